@@ -1,7 +1,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import Float64Array
+from meshwell.arrays import ByteArray, Float64Array
 
 def generate_rows(
     weights: Float64Array,
@@ -17,4 +17,7 @@ def generate_rows(
     floats: Float64Array,
     labels: NDArray[np.int8],
     /,
+) -> None: ...
+def fill_random_bytes(
+    buffer: ByteArray | bytearray, seed: int, stream_index: int, draw_index: int, /
 ) -> None: ...

@@ -11,6 +11,7 @@ simulator and the baselines see the same rows without sharing state. All methods
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import pairwise
 from typing import Any, Protocol
 
 import numpy as np
@@ -84,9 +85,9 @@ class RowSource(Protocol):
 
     def count_rows(self, round_number: int) -> Int64Array: ...
 
-    def encode_member_round(
-        self, member_index: int, round_number: int, encoder: RowEncoder
-    ) -> EncodedBatch: ...
+    def encode_round(
+        self, round_number: int, member_indexes: Sequence[int], encoder: RowEncoder
+    ) -> list[EncodedBatch]: ...
 
 
 def sample_zipf(count: int, size: int, rng: np.random.Generator, power: float = 1.0) -> Int64Array:
@@ -220,6 +221,17 @@ class StandardWorkload:
     ) -> EncodedBatch:
         """Return the rows of `generate_member_round` as parameter indexes."""
         return encoder.encode_columns(self.generate_member_round(member_index, round_number))
+
+    def encode_round(
+        self, round_number: int, member_indexes: Sequence[int], encoder: RowEncoder
+    ) -> list[EncodedBatch]:
+        """Return `encode_member_round` of each member, with the fixed costs of a single call."""
+        rows = self.generate_round(round_number, member_indexes)
+        batch = encoder.encode_columns(rows.columns)
+        return [
+            EncodedBatch(batch.indexes[start:end], batch.labels[start:end])
+            for start, end in pairwise(rows.member_offsets.tolist())
+        ]
 
     def _draw_rates(self, mean_rate: float, rng: np.random.Generator) -> Float64Array:
         rates = rng.lognormal(0.0, 0.4, self.member_count)

@@ -1,5 +1,7 @@
 """A file's rows, divided among simulated members and over rounds."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from meshwell.features import EncodedBatch, RowEncoder
@@ -43,7 +45,7 @@ class SplitFile:
         start = round_number * self.member_count
         return np.diff(self._offsets[start : start + self.member_count + 1])
 
-    def encode_member_round(
-        self, member_index: int, round_number: int, encoder: RowEncoder
-    ) -> EncodedBatch:
-        return self.get_rows(round_number, member_index)
+    def encode_round(
+        self, round_number: int, member_indexes: Sequence[int], encoder: RowEncoder
+    ) -> list[EncodedBatch]:
+        return [self.get_rows(round_number, index) for index in member_indexes]

@@ -11,7 +11,6 @@ from typing import TypeVar
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.config import Alliance
 from meshwell.core import LearnerSettings, LearnerStatus, Snapshot
-from meshwell.features import RowEncoder
 from meshwell.privacy import DEFAULT_DELTA
 from meshwell.protocol import PeerProtocolError
 from meshwell.storage import CorruptionError, StorageError
@@ -29,9 +28,8 @@ from meshwell.testbed.simulation.process import (
     SeededRandomSource,
     mark_image_restored,
 )
-from meshwell.testbed.simulation.producer import PRODUCER_ID, Producer
+from meshwell.testbed.simulation.producer import PRODUCER_ID, Producer, SharedStream
 from meshwell.testbed.simulation.settings import BOOT_ROUND, SimulationError, SimulationSettings
-from meshwell.testbed.workload import RowSource
 
 RESTART_DELAY_ROUNDS = 3
 STATUS_CHECK_INTERVAL_ROUNDS = 25
@@ -61,7 +59,7 @@ class Machine:
         slot: int,
         settings: SimulationSettings,
         alliance: Alliance,
-        workload: RowSource,
+        stream: SharedStream,
         adversary: Adversary | None,
     ) -> None:
         self.slot = slot
@@ -76,7 +74,7 @@ class Machine:
         self._disk = SimulatedDisk(self._rng)
         self._disk.on_operation = self._count_operation
         self._checkers = Checkers(slot, settings.features.parameter_count, self._disk)
-        self._producer = Producer(slot, workload, RowEncoder(settings.features), self._checkers)
+        self._producer = Producer(slot, stream, self._checkers)
         self._dishonest_slots = adversary.slots if adversary else frozenset()
         self._attacker = None
         if adversary is not None and slot in adversary.slots:
@@ -202,7 +200,8 @@ class Machine:
                 learner.close_link(slot)
         output = learner.run_round(now)
         self._checkers.observe_snapshot(learner.get_snapshot())
-        self._event_counts.update(event.name for event in output.events)
+        for event in output.events:
+            self._event_counts[event.name] += 1
         for slot in output.close_slots:
             self.network.close_link(slot)
         frames = output.frames
@@ -265,10 +264,12 @@ class Machine:
         self._end_process()
 
     def _get_faults(self, fault_type: type[FaultType]) -> list[FaultType]:
+        if not self._active_faults:
+            return []
         return [fault for fault in self._active_faults if isinstance(fault, fault_type)]
 
     def _count_operation(self, operation: str) -> None:
-        for fault in self._get_faults(faults.CrashAtOperation) if self._active_faults else ():
+        for fault in self._get_faults(faults.CrashAtOperation):
             if fault.operation not in (operation, "any"):
                 continue
             self._operation_counts[fault] += 1

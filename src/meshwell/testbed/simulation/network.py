@@ -4,7 +4,8 @@ import enum
 import heapq
 import random
 from dataclasses import dataclass, field
-from typing import NamedTuple
+
+import msgspec
 
 from meshwell.core import Learner
 from meshwell.testbed.simulation.faults import LinkFault
@@ -21,7 +22,7 @@ class MessageKind(enum.IntEnum):
     RESET = enum.auto()
 
 
-class Message(NamedTuple):
+class Message(msgspec.Struct, array_like=True, order=True, gc=False):
     """The first three fields are unique, and order a machine's input."""
 
     arrival_tick: int
@@ -33,7 +34,7 @@ class Message(NamedTuple):
     frame: bytes
 
 
-@dataclass
+@dataclass(slots=True)
 class _Connection:
     id: tuple[int, int]
     start_tick: int
@@ -167,6 +168,8 @@ class NetworkInterface:
         return self._tick - connection.start_tick >= DIAL_TIMEOUT_ROUNDS * self._ticks_per_round
 
     def _get_faults(self, target: int) -> list[LinkFault]:
+        if not self.faults:
+            return []
         return [fault for fault in self.faults if fault.targets is None or target in fault.targets]
 
     def _send_message(

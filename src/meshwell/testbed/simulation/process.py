@@ -5,16 +5,16 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
-
 from meshwell.arrays import ByteArray
 from meshwell.config import Alliance
 from meshwell.core import Instant, Lane, Learner, LearnerSettings, LearnerStore, Write
 from meshwell.storage import CorruptionError, StorageError
+from meshwell.testbed import _workload
 from meshwell.testbed.simulation.checkers import DATA_DIRECTORY
 from meshwell.testbed.simulation.disk import SimulatedDisk
 
 START_MARKER_PATH = Path("/config/started")
+_LANES = tuple(Lane)
 
 
 def mark_image_restored(
@@ -36,19 +36,19 @@ class SeededRandomSource:
     def __init__(self, seed: int, on_draw: Callable[[int], None]) -> None:
         self._seed = seed
         self._on_draw = on_draw
-        self._generator = np.random.SFC64(seed)
+        self._stream_index = self._draw_count = 0
 
     def select_stream(self, stream_index: int) -> None:
         """Switch to an independent stream.
 
         With one stream per tick, a run with a partition and its control draw the same noise.
         """
-        self._generator = np.random.SFC64([self._seed, stream_index % 2**32])
+        self._stream_index, self._draw_count = 1 + stream_index % 2**32, 0
 
     def fill_bytes(self, buffer: ByteArray | bytearray) -> None:
-        target = np.frombuffer(buffer, np.uint8)
-        target[:] = self._generator.random_raw(-(-len(target) // 8)).view(np.uint8)[: len(target)]
-        self._on_draw(len(target))
+        _workload.fill_random_bytes(buffer, self._seed, self._stream_index, self._draw_count)
+        self._draw_count += 1
+        self._on_draw(len(buffer))
 
 
 @dataclass
@@ -75,7 +75,7 @@ class LearnerProcess:
 
     def run_writes(self, stall_probability: float, rng: random.Random) -> None:
         """Execute and complete writes until each lane is idle or stalls."""
-        for lane in Lane:
+        for lane in _LANES:
             while self._advance_write(lane):
                 if stall_probability and rng.random() < stall_probability:
                     break

@@ -1,6 +1,7 @@
 """A member's producer: sends its stream in order, and resends whatever the learner lacks."""
 
 from array import array
+from collections.abc import Sequence
 from functools import partial
 
 from meshwell.core import BatchRequest, BatchResult, Learner, Outcome
@@ -12,6 +13,27 @@ PRODUCER_ID = f"{CANARY}-producer"
 MAX_BATCHES_PER_TICK = 8
 
 
+class SharedStream:
+    """The stream of a few members, whose newest round is generated and encoded in one call."""
+
+    def __init__(self, slots: Sequence[int], workload: RowSource, encoder: RowEncoder) -> None:
+        self._slots, self._workload, self._encoder = slots, workload, encoder
+        self._round_index = -1
+        self._batches: dict[int, EncodedBatch] = {}
+
+    def has_rows(self, slot: int, round_index: int) -> bool:
+        return bool(self._workload.count_rows(round_index)[slot])
+
+    def get_batch(self, slot: int, round_index: int) -> EncodedBatch:
+        if round_index > self._round_index:
+            batches = self._workload.encode_round(round_index, self._slots, self._encoder)
+            self._round_index = round_index
+            self._batches = dict(zip(self._slots, batches, strict=True))
+        if round_index == self._round_index:
+            return self._batches[slot]
+        return self._workload.encode_round(round_index, [slot], self._encoder)[0]
+
+
 class Producer:
     """One batch is in flight at a time.
 
@@ -19,12 +41,9 @@ class Producer:
     and that of an odd slot from the position that the learner reports, as a queue consumer does.
     """
 
-    def __init__(
-        self, slot: int, workload: RowSource, encoder: RowEncoder, checkers: Checkers
-    ) -> None:
+    def __init__(self, slot: int, stream: SharedStream, checkers: Checkers) -> None:
         self._slot = slot
-        self._workload = workload
-        self._encoder = encoder
+        self._stream = stream
         self._checkers = checkers
         self._stream_rounds = array("q")  # By sequence.
         self._next_sequence = 0
@@ -38,7 +57,7 @@ class Producer:
         return len(self._stream_rounds) - self._next_sequence
 
     def add_stream_round(self, round_index: int) -> None:
-        if self._workload.count_rows(round_index)[self._slot]:
+        if self._stream.has_rows(self._slot, round_index):
             self._stream_rounds.append(round_index)
 
     def start_tick(self, is_stalled: bool) -> None:
@@ -63,15 +82,12 @@ class Producer:
             learner.remove_fence(PRODUCER_ID, self._finish_request)
             return True
         self._sent_count = max(self._sent_count, sequence + 1)
-        batch = self._checkers.observe_submission(sequence, self._create_batch(sequence))
+        batch = self._stream.get_batch(self._slot, self._stream_rounds[sequence])
+        batch = self._checkers.observe_submission(sequence, batch)
         is_local_only = sequence < self._local_only_count
         request = BatchRequest(PRODUCER_ID, sequence, f"{CANARY}-{sequence}", batch, is_local_only)
         learner.submit_batch(request, partial(self._finish_batch, sequence))
         return True
-
-    def _create_batch(self, sequence: int) -> EncodedBatch:
-        round_index = self._stream_rounds[sequence]
-        return self._workload.encode_member_round(self._slot, round_index, self._encoder)
 
     def _finish_request(self, result: BatchResult) -> None:
         self._is_in_flight = False

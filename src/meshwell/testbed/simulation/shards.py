@@ -5,21 +5,26 @@ sorts its own input. The result therefore does not depend on how machines are as
 """
 
 import multiprocessing
-import os
-import pickle
 import signal
-import tempfile
 from collections.abc import Callable, Sequence
+from mmap import mmap
 from multiprocessing.connection import Connection
 from typing import Any
+
+import msgspec
 
 from meshwell.testbed.simulation.machine import Machine
 from meshwell.testbed.simulation.network import Message
 from meshwell.testbed.simulation.settings import SimulationError
 
 MIN_MEMBERS_PER_WORKER = 4
-# The (offset, length) of pickled messages in a worker's outbox file.
+# Address space only. Two of the largest frames on each of 14 links take 1.9 MB.
+OUTBOX_BYTES_PER_MACHINE = 2 * 2**20
+# The start and end offsets of encoded messages in a worker's outbox.
 Extent = tuple[int, int]
+
+_ENCODER = msgspec.msgpack.Encoder()
+_DECODER = msgspec.msgpack.Decoder(list[Message])
 
 
 def limit_worker_count(max_worker_count: int, member_count: int) -> int:
@@ -30,37 +35,41 @@ def limit_worker_count(max_worker_count: int, member_count: int) -> int:
 class _Shard:
     """The machines whose slot is `index` modulo the number of shards.
 
-    Messages for other shards go through temporary files, two per shard: in each tick a shard
-    writes one while the others read what it wrote to the other in the previous tick.
+    Messages for other shards go through shared memory, two outboxes per shard: in each tick a
+    shard writes one while the others read what it wrote to the other in the previous tick.
     """
 
-    def __init__(
-        self, index: int, machines: list[Machine], outboxes: list[tuple[int, int]]
-    ) -> None:
+    def __init__(self, index: int, machines: list[Machine], outboxes: list[list[mmap]]) -> None:
         self._index = index
         self._machines = {machine.slot: machine for machine in machines}
         self._outboxes = outboxes
+        self._buffer = bytearray()
 
     def run_tick(self, tick: int, incoming_extents: Sequence[Extent]) -> list[Extent]:
-        for outbox, (offset, length) in zip(self._outboxes, incoming_extents, strict=True):
-            if length:
-                self._deliver_messages(pickle.loads(os.pread(outbox[~tick % 2], length, offset)))
+        for outboxes, (start, end) in zip(self._outboxes, incoming_extents, strict=True):
+            if start < end:
+                self._deliver_messages(_DECODER.decode(memoryview(outboxes[~tick % 2])[start:end]))
         groups: list[list[Message]] = [[] for _ in self._outboxes]
         for machine in self._machines.values():
             for message in machine.run_tick(tick):
                 groups[message.target % len(groups)].append(message)
         self._deliver_messages(groups[self._index])
-        extents, offset = [], 0
-        for index, group in enumerate(groups):
-            data = pickle.dumps(group, 5) if group and index != self._index else b""
-            if data and os.pwrite(self._outboxes[self._index][tick % 2], data, offset) < len(data):
-                raise SimulationError(f"no temporary space for {len(data)} bytes of messages")
-            extents.append((offset, len(data)))
-            offset += len(data)
-        return extents
+        groups[self._index].clear()
+        outbox = self._outboxes[self._index][tick % 2]
+        outbox.seek(0)
+        return [self._write_messages(outbox, group) for group in groups]
 
     def call_machines(self, function: Callable[..., Any], *arguments: Any) -> dict[int, Any]:
         return {slot: function(machine, *arguments) for slot, machine in self._machines.items()}
+
+    def _write_messages(self, outbox: mmap, messages: list[Message]) -> Extent:
+        start = outbox.tell()
+        if messages:
+            _ENCODER.encode_into(messages, self._buffer)
+            if start + len(self._buffer) > len(outbox):
+                raise SimulationError(f"one tick's messages exceed {len(outbox)} bytes")
+            outbox.write(self._buffer)
+        return start, outbox.tell()
 
     def _deliver_messages(self, messages: list[Message]) -> None:
         for message in messages:
@@ -82,22 +91,21 @@ def _serve_shard(
         return  # The coordinator has finished.
 
 
-def _create_outbox() -> int:
-    """Return the descriptor of an unnamed file."""
-    with tempfile.TemporaryFile() as file:
-        return os.dup(file.fileno())
-
-
 class ShardPool:
     def __init__(
-        self, create_machine: Callable[[int], Machine], machine_count: int, worker_count: int
+        self,
+        create_machines: Callable[[Sequence[int]], list[Machine]],
+        machine_count: int,
+        worker_count: int,
     ) -> None:
         shard_count = min(worker_count, machine_count)
-        self._outboxes = [(_create_outbox(), _create_outbox()) for _ in range(shard_count)]
+        outbox_bytes = OUTBOX_BYTES_PER_MACHINE * (machine_count // shard_count + 1)
+        outbox_bytes = outbox_bytes if shard_count > 1 else 1
+        self._outboxes = [[mmap(-1, outbox_bytes) for _ in range(2)] for _ in range(shard_count)]
         self._extents: list[Sequence[Extent]] = [[(0, 0)] * shard_count] * shard_count
 
         def create_shard(index: int) -> _Shard:
-            machines = [create_machine(slot) for slot in range(index, machine_count, shard_count)]
+            machines = create_machines(range(index, machine_count, shard_count))
             return _Shard(index, machines, self._outboxes)
 
         self._pipes: list[Connection] = []
@@ -128,9 +136,7 @@ class ShardPool:
         for pipe, worker in zip(self._pipes, self._workers, strict=True):
             pipe.close()
             worker.join()
-        for outbox in self._outboxes:
-            os.close(outbox[0])
-            os.close(outbox[1])
+        self._outboxes.clear()
 
     def _call_shards(self, method: Callable[..., Any], arguments: Sequence[Any]) -> list[Any]:
         try:

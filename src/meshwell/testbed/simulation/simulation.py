@@ -2,14 +2,17 @@
 
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
+from functools import partial
 from typing import Self
 
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.core import LearnerStatus, Snapshot
+from meshwell.features import RowEncoder
 from meshwell.testbed.simulation.adversary import Adversary
 from meshwell.testbed.simulation.faults import Fault
 from meshwell.testbed.simulation.machine import Machine, MachineReport
 from meshwell.testbed.simulation.probes import install_probes
+from meshwell.testbed.simulation.producer import SharedStream
 from meshwell.testbed.simulation.settings import (
     BOOT_ROUND,
     SimulationSettings,
@@ -19,6 +22,9 @@ from meshwell.testbed.simulation.settings import (
 )
 from meshwell.testbed.simulation.shards import ShardPool
 from meshwell.testbed.workload import RowSource
+
+# The rows of this many members of the standard workload fit in a core's L2 cache.
+MEMBERS_PER_STREAM = 16
 
 
 class Simulation:
@@ -41,11 +47,8 @@ class Simulation:
         self._tick = BOOT_ROUND * settings.ticks_per_round
         with ExitStack() as stack:
             stack.enter_context(install_probes())
-            pool = ShardPool(
-                lambda slot: Machine(slot, settings, self.alliance, self.workload, adversary),
-                settings.member_count,
-                settings.worker_count,
-            )
+            create_machines = partial(self._create_machines, adversary)
+            pool = ShardPool(create_machines, settings.member_count, settings.worker_count)
             self._pool = stack.enter_context(closing(pool))
             self.add_faults(create_faults(settings) if faults is None else faults)
             self._resources = stack.pop_all()
@@ -80,3 +83,15 @@ class Simulation:
 
     def get_statuses(self) -> list[LearnerStatus | None]:
         return [report.status for report in self.get_reports()]
+
+    def _create_machines(self, adversary: Adversary | None, slots: Sequence[int]) -> list[Machine]:
+        encoder = RowEncoder(self.settings.features)
+        machines = []
+        for start in range(0, len(slots), MEMBERS_PER_STREAM):
+            stream_slots = slots[start : start + MEMBERS_PER_STREAM]
+            stream = SharedStream(stream_slots, self.workload, encoder)
+            machines += [
+                Machine(slot, self.settings, self.alliance, stream, adversary)
+                for slot in stream_slots
+            ]
+        return machines

@@ -55,7 +55,7 @@ def generate_textbook_models(
     for round_index in range(measured_rounds[-1]):
         if round_index in change_rounds:
             adjacency = create_adjacency(rings, [f for f in faults if f.is_active(round_index)])
-        batches = [workload.encode_member_round(slot, round_index, encoder) for slot in slots]
+        batches = workload.encode_round(round_index, slots, encoder)
         network.run_round(settings.start_round + round_index, batches, adjacency)
         if round_index + 1 in measured_rounds:
             yield round_index + 1, dict(enumerate(network.models.copy()))
