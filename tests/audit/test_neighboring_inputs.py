@@ -113,8 +113,19 @@ def record_frames(directory, monkeypatch, batch, is_local_only=False, delay_s=0.
 @pytest.mark.parametrize("row_count", [1, 500, 10_000])  # The last fills the log to a checkpoint.
 def test_rows_reach_frames_through_the_residuals_only(tmp_path, monkeypatch, row_count):
     batch = EncodedBatch(create_batch(0, row_count).indexes, np.ones(row_count, np.uint8))
+    draw, draw_sums = ResidualMechanism.draw_noised_residuals, []
+
+    def record_draw(*arguments):
+        draw_sums.append((outputs := draw(*arguments)).sum(dtype=float))
+        return outputs
+
+    monkeypatch.setattr(ResidualMechanism, "draw_noised_residuals", record_draw)
     expected = record_frames(tmp_path / "idle", monkeypatch, None)
-    assert record_frames(tmp_path / "shared", monkeypatch, batch) != expected
+    draw_count = len(draw_sums)
+    shared_frames = record_frames(tmp_path / "shared", monkeypatch, batch)
+    assert draw_sums[:draw_count] != draw_sums[draw_count:]
+    # Whether one row per round changes a quantized value depends on the noise.
+    assert shared_frames != expected or row_count == 1
     local_frames = record_frames(tmp_path / "local", monkeypatch, batch, is_local_only=True)
     assert len(local_frames) == len(expected)
     assert sum(map(operator.ne, local_frames, expected)) == 0

@@ -36,8 +36,8 @@ def test_link_delay_and_old_frames_do_not_move_the_clock():
     assert run_clock(0, 0, [-60] * 6, 3) == 0
 
 
-@pytest.mark.parametrize("jitter", [0, 0.5, 0.999])
-def test_late_rounds_are_skipped(jitter):
+@pytest.mark.parametrize("offset_s", [0, 0.07, 0.144])
+def test_late_rounds_are_skipped(offset_s):
     clock = RoundClock(GENESIS_S, 0.2, Instant(0, GENESIS_S))
-    assert clock.compute_deadline(10.05, jitter) == pytest.approx(10.2 + jitter * 0.14)
-    assert clock.compute_deadline(10.2, jitter) == pytest.approx(10.4 + jitter * 0.14)
+    assert clock.compute_deadline(10.05, offset_s) == pytest.approx(10.2 + offset_s)
+    assert clock.compute_deadline(10.2, offset_s) == pytest.approx(10.4 + offset_s)

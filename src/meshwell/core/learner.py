@@ -2,8 +2,9 @@
 
 It does no I/O and reads no clock. One thread drives it:
 
-1. At `next_deadline_s`, deliver the frames that have arrived, call `run_round`, send its frames,
-   make its dials and call `admit_rows`. Each dial ends in `open_link` or `close_link`.
+1. At `next_deadline_s`, deliver the frames that have arrived, call `run_round`, send its frames
+   in order, report how late that was to `jitter`, make its dials and call `admit_rows`. Each dial
+   ends in `open_link` or `close_link`.
 2. After any call, poll `take_write` on both lanes. Execute each write with `LearnerStore`, on any
    thread, and report it to `complete_write`.
 """
@@ -35,6 +36,7 @@ from meshwell.protocol import (
     Instant,
     Release,
     RoundClock,
+    SendJitter,
     compute_max_frame_bytes,
     encode_release,
     open_evidence,
@@ -101,6 +103,7 @@ class Learner:
         self._peers = Peers(own_slot, payload_bytes, peer_evidence)
         self.max_frame_bytes = compute_max_frame_bytes(payload_bytes)
         self._clock = RoundClock(alliance.genesis_time_s, alliance.schedule.round_interval_s, now)
+        self.jitter = SendJitter(alliance.schedule.round_interval_s, random_source.fill_bytes)
         self._round = stored.ledger_record.reserved_round
         self._schedule_round = self._clock.get_schedule_round(now.monotonic_s)
         self._state, self._is_joining = LearnerState.JOINING, True
@@ -166,8 +169,10 @@ class Learner:
             self._schedule_checkpoint()
         vote_s = self._clock.compute_vote_s(now)
         frames = peers.create_frames(release, is_contributor, self._seal_evidence(), vote_s)
-        jitter = draw_integer(self._random_source, 4) / 2**32
-        self.next_deadline_s = self._clock.compute_deadline(now.monotonic_s, jitter)
+        offset_s = self.jitter.draw_offset_s()
+        self.next_deadline_s = self._clock.compute_deadline(now.monotonic_s, offset_s)
+        if self.jitter.is_link_order_reversed:
+            frames.reverse()
         events, self._events = self._events, []
         return RoundOutput(frames, changes.dial_slots, changes.close_slots, events)
 

@@ -83,6 +83,7 @@ class RoundDriver:
         for event in output.events:
             self._log.write_event(event.level, event.name, **event.fields)
         lateness_s = end_time_s - deadline_s
+        self._learner.jitter.record_lateness(lateness_s)
         self._counters.round_count += 1
         self._counters.on_time_round_count += lateness_s <= ON_TIME_LIMIT_S
         # A clock correction also moves the schedule, but only lateness skips rounds.

@@ -2,6 +2,7 @@
 
 from meshwell.protocol.clock import Instant, RoundClock
 from meshwell.protocol.evidence import Evidence, open_evidence, seal_evidence
+from meshwell.protocol.jitter import SendJitter
 from meshwell.protocol.link import Link
 from meshwell.protocol.overlay import Overlay
 from meshwell.protocol.reachability import Reachability
@@ -28,6 +29,7 @@ __all__ = [
     "Reachability",
     "Release",
     "RoundClock",
+    "SendJitter",
     "compute_max_frame_bytes",
     "decode_frame",
     "decode_release",

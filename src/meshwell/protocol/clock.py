@@ -13,9 +13,6 @@ from typing import NamedTuple
 TOLERANCE_S, TOLERANCE_ROUNDS = 2.0, 3
 # Frames read after a pause carry old times. A correction waits until fresh ones confirm it.
 CONFIRMATION_ROUND_COUNT = 5
-# Sends are spread over this part of the round. The rest is left for transit, so that a release
-# arrives before any neighbor's next round.
-JITTER_FRACTION = 0.7
 MAX_SCHEDULE_TIME_S = 1e11
 
 
@@ -49,10 +46,10 @@ class RoundClock:
         start_time_s = self.get_schedule_round(now.monotonic_s) * self._round_interval_s
         return round(now.wall_s - (self._get_schedule_time(now.monotonic_s) - start_time_s), 3)
 
-    def compute_deadline(self, monotonic_s: float, jitter: float) -> float:
-        """Return the monotonic time of the next round's send, for `jitter` in [0, 1)."""
+    def compute_deadline(self, monotonic_s: float, offset_s: float) -> float:
+        """Return the monotonic time that is `offset_s` after the start of the next round."""
         next_round = self.get_schedule_round(monotonic_s) + 1
-        send_time_s = (next_round + JITTER_FRACTION * jitter) * self._round_interval_s
+        send_time_s = next_round * self._round_interval_s + offset_s
         return monotonic_s + send_time_s - self._get_schedule_time(monotonic_s)
 
     def apply_votes(self, now: Instant, wall_offsets_s: Iterable[float], is_joining: bool) -> None:
