@@ -2,7 +2,7 @@
 
     python experiments/cpu-per-round/profile_functions.py MEMBER_COUNT
 
-Each line gives the time in the interpreter and the time in other libraries that the function called.
+Each function has its time in the interpreter, plus its time in the other libraries that it calls.
 """
 
 import collections
