@@ -30,13 +30,14 @@ class BatchLog:
 
     def append(self, records: Sequence[bytes]) -> None:
         """Append all of `records` or none, with one sync. They are durable on return."""
-        self._log.append(
-            b"".join(part for record in records for part in (_LENGTH.pack(len(record)), record))
-        )
+        parts: list[bytes] = []
+        for record in records:
+            parts += _LENGTH.pack(len(record)), record
+        self._log.append(b"".join(parts))
 
     def write_checkpoint(self, state: bytes) -> None:
         """Atomically replace the checkpoint and all records by `state`, which must cover them."""
-        self._log.replace([_CHECKPOINT_TAG + state])
+        self._log.replace([_CHECKPOINT_TAG + state], is_preallocated=True)
 
     def close(self) -> None:
         self._log.close()

@@ -23,10 +23,14 @@ class CorruptionError(StorageError):
         return f"{self.path} is corrupt: {self.reason}"
 
 
+def create_storage_error(operation: str, path: Path, error: OSError) -> StorageError:
+    return StorageError(f"cannot {operation} {path}: {error.strerror or error}")
+
+
 @contextmanager
 def convert_os_errors(operation: str, path: Path) -> Iterator[None]:
     """Raise an `OSError` as a `StorageError` that names `operation` and `path`."""
     try:
         yield
     except OSError as error:
-        raise StorageError(f"cannot {operation} {path}: {error.strerror or error}") from error
+        raise create_storage_error(operation, path, error) from error

@@ -5,7 +5,12 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from meshwell.storage.errors import CorruptionError, StorageError, convert_os_errors
+from meshwell.storage.errors import (
+    CorruptionError,
+    StorageError,
+    convert_os_errors,
+    create_storage_error,
+)
 from meshwell.storage.file_system import File, FileSystem
 from meshwell.storage.frames import (
     FILE_HEADER_BYTES,
@@ -88,22 +93,26 @@ class LogFile:
             raise StorageError(f"cannot append to {self.path}: the log is not open")
         frame = encode_frame(self._end_offset, payload)
         frame_end_offset = self._end_offset + len(frame)
-        with convert_os_errors("append to", self.path):
+        try:  # With cold caches, `convert_os_errors` costs five more Python calls.
             if not self._is_directory_synced:
                 self._sync_directory()
             if frame_end_offset + FRAME_HEADER_BYTES > self._zeroed_offset:
-                file_size = frame_end_offset + self._format.growth_bytes
-                self._write_zeros(file, file_size + -file_size % _PAGE_BYTES)
+                self._write_zeros(file, self._compute_grown_size(frame_end_offset))
             elif self._has_failed_frame:
                 self._write_zeros(file, self._zeroed_offset)
             self._has_failed_frame = True
             file.write(self._end_offset, frame)
             file.sync()
+        except OSError as error:
+            raise create_storage_error("append to", self.path, error) from error
         self._has_failed_frame = False
         self._end_offset = frame_end_offset
 
-    def replace(self, payloads: Iterable[bytes]) -> None:
-        """Atomically replace the contents. After a failure the log holds the old or the new."""
+    def replace(self, payloads: Iterable[bytes], is_preallocated: bool = False) -> None:
+        """Atomically replace the contents. After a failure the log holds the old or the new.
+
+        With `is_preallocated`, the same sync covers the zeros that the next appends need.
+        """
         with convert_os_errors("replace", self.path):
             file = self._file_system.open_file(self._temporary_path, "create")
             try:
@@ -113,7 +122,10 @@ class LogFile:
                     frame = encode_frame(end_offset, payload)
                     file.write(end_offset, frame)
                     end_offset += len(frame)
-                file.write(end_offset, bytes(FRAME_HEADER_BYTES))
+                file_size = end_offset + FRAME_HEADER_BYTES
+                if is_preallocated:
+                    file_size = self._compute_grown_size(end_offset)
+                file.write(end_offset, bytes(file_size - end_offset))
                 file.sync()
                 self._file_system.replace_file(self._temporary_path, self.path)
             except (OSError, StorageError):
@@ -123,7 +135,7 @@ class LogFile:
                 raise
             previous_file, self._file = self._file, file
             self._end_offset = end_offset
-            self._zeroed_offset = end_offset + FRAME_HEADER_BYTES
+            self._zeroed_offset = file_size
             self._is_directory_synced = False
             if previous_file is not None:
                 previous_file.close()
@@ -160,6 +172,10 @@ class LogFile:
         file.write(last_offset, last_frame)
         self._write_zeros(file, file_size)
         return [payload for _, payload in frames]
+
+    def _compute_grown_size(self, end_offset: int) -> int:
+        file_size = end_offset + self._format.growth_bytes
+        return file_size + -file_size % _PAGE_BYTES
 
     def _write_zeros(self, file: File, end_offset: int) -> None:
         file.write(self._end_offset, bytes(end_offset - self._end_offset))
