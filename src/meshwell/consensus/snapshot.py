@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from meshwell.arrays import Float32Array
+from meshwell.arrays import Float32Array, create_resident_zeros
 from meshwell.consensus import _step
 
 BLOCK_SAMPLE_COUNT = 5  # samples are averaged in blocks first, which hides their rounding noise
@@ -21,7 +21,7 @@ class SnapshotAverage:
         self.parameters = parameters.copy()
         self.update_count = 0  # increases whenever `parameters` may have changed
         self._warm_up_parameters: Float32Array | None = None
-        self._state = np.zeros((3, len(parameters)), np.float32)  # as `_step.c` describes
+        self._state = create_resident_zeros((3, len(parameters)), np.float32)  # see `_step.c`
         self._state[1] = parameters
         self._block_total = self._state[0]
         self._sample_count = BLOCK_SAMPLE_COUNT * round(1 / SMOOTHING)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.arrays import Float32Array
+from meshwell.arrays import Float32Array, create_resident_zeros
 from meshwell.consensus import _step
 from meshwell.consensus.schedule import (
     DRAW_INTERVAL_ROUNDS,
@@ -46,10 +46,10 @@ class StepRule:
         parameter_count = sum(field_sizes)
         self.couplings: Float32Array = np.full(parameter_count, INITIAL_COUPLING, np.float32)
         # What each of the next DRAW_INTERVAL_ROUNDS releases adds to the consensus state.
-        self.increment: Float32Array = np.zeros(parameter_count, np.float32)
+        self.increment: Float32Array = create_resident_zeros(parameter_count, np.float32)
         self._noise_multiplier, self._curvature_gain = noise_multiplier, curvature_gain
         self._field_offsets = np.cumsum([0, *field_sizes], dtype=np.int64)
-        self._state = np.zeros((STATE_ARRAY_COUNT, parameter_count), np.float32)
+        self._state = create_resident_zeros((STATE_ARRAY_COUNT, parameter_count), np.float32)
         self._draw_count = 0
         self._table_key: tuple[FieldSchedule, MemberScale] | None = None
         self._table = np.zeros(0, np.float32)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray
+from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, create_resident_zeros
 from meshwell.privacy import _mechanism
 from meshwell.privacy.accountant import Accountant
 from meshwell.privacy.random_source import RandomSource
@@ -32,10 +32,10 @@ class ResidualMechanism:
         self._random_source = random_source
         self._field_offsets = np.cumsum([0, *field_sizes], dtype=np.int64)
         parameter_count = sum(field_sizes)
-        self._residuals = np.zeros((parameter_count, CHANNEL_COUNT))
-        self._noised_residuals = np.zeros((CHANNEL_COUNT, parameter_count), np.float32)
+        self._residuals = create_resident_zeros((parameter_count, CHANNEL_COUNT), np.float64)
+        self._noised_residuals = create_resident_zeros((CHANNEL_COUNT, parameter_count), np.float32)
         pair_count = (CHANNEL_COUNT * parameter_count + 1) // 2
-        self._random_bytes = np.zeros(RANDOM_BYTES_PER_PAIR * pair_count, np.uint8)
+        self._random_bytes = create_resident_zeros(RANDOM_BYTES_PER_PAIR * pair_count, np.uint8)
 
     def add_rows(self, consensus: Float32Array, indexes: IndexArray, labels: ByteArray) -> None:
         """Add each row's derivatives at `consensus`, which must depend on noised values only.
