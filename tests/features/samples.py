@@ -14,7 +14,7 @@ SPEC = FeatureSpec(
         Field(("mcc",), 509),
         Field(("merchant_id",), 20_011),
         Field(("mcc", "amount"), 700),
-        Field(("device",), 16),
+        Field(("device",), 16, has_missing_parameter=True),
     ),
     optional_columns=("device",),
 )

@@ -1,5 +1,7 @@
 """The feature specification and its file."""
 
+import string
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,10 +9,67 @@ from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
     FeatureSpecError,
     Field,
+    RowEncoder,
     format_feature_spec,
     load_feature_spec,
 )
 from tests.features.samples import SPEC
+
+CODE_LISTS = [
+    ("hour", range(24)),
+    ("entry_mode", range(32)),
+    ("entry_mode", ["00", "01", "02", "05", "07", "10", "80", "81", "90", "91", "95"]),
+    ("entry_mode", ["chip", "contactless", "swipe", "manual", "ecommerce", "recurring"]),
+    ("entry_mode", ["chip", "contactless", "swipe", "keyed", "online"]),
+    ("card_product", ["debit", "credit", "prepaid", "business"]),
+    (
+        "card_product",
+        [
+            "classic",
+            "gold",
+            "platinum",
+            "signature",
+            "infinite",
+            "business",
+            "corporate",
+            "prepaid",
+        ],
+    ),
+    ("cvv_result", "MNPSUX"),
+    ("cvv_result", ["match", "no match", "not processed", "not provided"]),
+    ("avs_result", "ABCDEFGIMNPRSUWXYZ"),
+    ("device_type", ["mobile", "desktop", "tablet", "pos", "atm"]),
+    ("device_type", ["ios", "android", "windows", "macos", "linux"]),
+    ("mcc", [4121, 4829, 5311, 5411, 5541, 5542, 5732, 5812, 5814, 5816, 6011, 6051, 6540, 7995]),
+]
+
+
+def encode_default_field(name, values):
+    spec = DEFAULT_FEATURE_SPEC
+    columns = {column: [None] * len(values) for column in spec.column_names} | {name: values}
+    indexes = RowEncoder(spec).encode_columns(columns, with_labels=False).indexes
+    return indexes[:, spec.field_names.index(name)].tolist()
+
+
+@pytest.mark.parametrize(
+    "field",
+    [field for field in DEFAULT_FEATURE_SPEC.fields if not field.is_hashed],
+    ids=lambda field: field.name,
+)
+def test_no_value_shares_the_default_parameter_of_a_missing_value(field):
+    values = [*range(-2_000, 10_000), 1.5, 0.7, 1e300]
+    if not field.edges:
+        values += [
+            f"{letter}-{number}" for letter in string.ascii_uppercase for number in range(99)
+        ]
+    missing_index, *indexes = encode_default_field(field.name, [None, *values])
+    assert missing_index not in indexes
+    assert len(set(indexes)) == field.parameter_count - 1
+
+
+@pytest.mark.parametrize(("name", "values"), CODE_LISTS)
+def test_usual_codes_have_distinct_default_parameters(name, values):
+    assert len(set(encode_default_field(name, list(values)))) == len(values)
 
 
 @pytest.mark.parametrize("spec", [SPEC, DEFAULT_FEATURE_SPEC])
@@ -26,6 +85,7 @@ def test_hash_changes_with_the_mapping():
         SPEC,
         replace(SPEC, label_column="label"),
         replace(SPEC, fields=SPEC.fields[::-1]),
+        replace(SPEC, fields=(*SPEC.fields[:-1], Field(("device",), 16))),
         replace(SPEC, fields=(*SPEC.fields[:-1], Field(("device",), 17))),
         replace(SPEC, fields=(Field(("amount",), edges=(0, 1, 2, 3, 4, 5)), *SPEC.fields[1:])),
     ]
@@ -46,6 +106,8 @@ def test_hash_changes_with_the_mapping():
         ('{columns = ["a"], size = 4}, {columns = ["A"], size = 4}', "used twice"),
         ('{columns = ["a", "label"], size = 4}', "'label' is empty or used twice"),
         ('{columns = ["a\\n"], size = 4}', "control character"),
+        ('{columns = ["a"], size = 1001, has_missing_parameter = true}', "at most 1000"),
+        ('{columns = ["a"], edges = [1], has_missing_parameter = true}', "one categorical"),
         ('{columns = ["a"], sizes = 4}', "unknown field `sizes`"),
     ],
 )

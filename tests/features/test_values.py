@@ -1,6 +1,7 @@
 """The mapping from values to indexes."""
 
 from decimal import Decimal
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from meshwell.features import (
     InvalidInputError,
     InvalidValueError,
     RowEncoder,
+    load_feature_spec,
 )
 from meshwell.features.spelling import normalize_label
 from meshwell.features.values import ValueEncoder
@@ -68,13 +70,15 @@ def test_arrays_match_the_twin(dtype):
 
 def test_encoding_version_1_does_not_change():
     """Members on different releases must agree, so these values are part of the protocol."""
-    row = dict.fromkeys(DEFAULT_FEATURE_SPEC.column_names, 7)
+    spec = load_feature_spec(Path(__file__).with_name("default-0.1.0.toml"))
+    row = dict.fromkeys(spec.column_names, 7)
     row |= {"amount": 42.5, "mcc": 5411, "merchant_id": "Café Noir", "device_type": None}
-    batch = RowEncoder(DEFAULT_FEATURE_SPEC).encode_rows([row], with_labels=False)
+    batch = RowEncoder(spec).encode_rows([row], with_labels=False)
     assert batch.indexes.tolist() == [
         [0, 8, 20, 29, 46, 56, 80, 92, 104, 112, 128, 136, 200, 641, 1293, 4293, 11957]
     ]
-    assert DEFAULT_FEATURE_SPEC.compute_hash().startswith("5320a557e83947dd")
+    assert spec.compute_hash().startswith("5320a557e83947dd")
+    assert DEFAULT_FEATURE_SPEC.compute_hash().startswith("cbbbbe10a1f46ca7")
 
 
 @pytest.mark.parametrize(

@@ -40,8 +40,10 @@ def encode_row(spec, row, decimal_mark=DecimalMark.ASSUMED_POINT):
             code = 0
             for column_code in codes:
                 code = (((code + column_code) * MULTIPLIER & MASK) >> 24) * 1_009
+        elif codes[0] == MISSING_CODE:
+            code = size - 1
         else:
-            code = size - 1 if codes[0] == MISSING_CODE else codes[0]
+            code = codes[0] % (size - field.has_missing_parameter)
         indexes.append(offset + code % size)
         offset += size
     return indexes

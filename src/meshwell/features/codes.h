@@ -3,6 +3,7 @@
 #include "native.h"
 
 enum { CATEGORY, NUMBER, LABEL };
+enum { DIRECT, HASHED, DIRECT_WITH_MISSING_PARAMETER }; /* A field's mapping. */
 enum { MAX_TEXT_LENGTH = 1024, MAX_EXACT_DIGIT_COUNT = 15 };
 static const uint64_t MISSING_CODE = 0x8000000000000000;
 
@@ -132,20 +133,21 @@ static Py_ssize_t count_fields(const Py_buffer *fields, Py_ssize_t column_count)
     return field_count;
 }
 
-/* `field` is {offset, size, is_hashed, column_count, column indexes...}. Each column has `stride`
+/* `field` is {offset, size, mapping, column_count, column indexes...}. Each column has `stride`
  * consecutive entries in `codes`. */
 static void map_block(const uint32_t *field, const uint64_t *codes, Py_ssize_t stride,
                       Py_ssize_t row_count, Py_ssize_t field_count, uint16_t *indexes) {
     uint64_t offset = field[0], size = field[1];
+    uint64_t modulus = size - (field[2] == DIRECT_WITH_MISSING_PARAMETER);
     for (Py_ssize_t row = 0; row < row_count; row++) {
         uint64_t code = 0;
-        if (field[2])
+        if (field[2] == HASHED)
             for (uint32_t i = 0; i < field[3]; i++)
                 code = ((code + codes[field[4 + i] * stride + row]) * 0x9E3779B97F4A7C15 >> 24) *
                        1009;
         else if (field[3])
             code = codes[field[4] * stride + row];
-        if (code >= size) code = code == MISSING_CODE ? size - 1 : code % size;
+        if (code >= modulus) code = code == MISSING_CODE ? size - 1 : code % modulus;
         indexes[row * field_count] = offset + code;
     }
 }

@@ -16,12 +16,12 @@ from meshwell.features.spec import (
     HASH_STRIDE,
     MAX_FIELD_COUNT,
     MAX_PARAMETER_COUNT,
+    MAX_UNHASHED_SIZE,
     FeatureSpec,
     Field,
 )
 from meshwell.features.spelling import CanonicalValue, DecimalMark, normalize_column_name
 from meshwell.features.tables import ReadOptions, open_table
-from meshwell.features.values import MAX_UNHASHED_SIZE
 
 LABEL_NAMES = (
     *("is_fraud", "fraud", "is_fraudulent", "fraudulent", "fraud_flag", "fraud_label"),
@@ -158,7 +158,7 @@ def _infer_field(name: str, values: Sequence[Any], decimal_mark: DecimalMark) ->
         return None
     codes = [value for value in categories if value is not None]
     if all(isinstance(code, int) and 0 <= code < MAX_UNHASHED_SIZE - 1 for code in codes):
-        return Field((name,), max(codes) + 2)
+        return _create_categorical_field(name, max(codes) + 2)
     # Collisions are unlikely only if the size is well above the square of the count.
     size = max(PARAMETERS_PER_CATEGORY * len(codes), min(4 * len(codes) ** 2, 256), 32)
     return _create_categorical_field(name, min(size, MAX_CATEGORICAL_SIZE))
@@ -184,7 +184,8 @@ def _create_numeric_field(name: str, numbers: Counter[float]) -> Field | None:
 
 
 def _create_categorical_field(name: str, size: int) -> Field:
-    return Field((name,), size - 1 if size % HASH_STRIDE == 0 else size)
+    size -= size % HASH_STRIDE == 0
+    return Field((name,), size, has_missing_parameter=size <= MAX_UNHASHED_SIZE)
 
 
 def _build_spec(label_column: str, fields: list[Field]) -> FeatureSpec:

@@ -16,6 +16,8 @@ MAX_PARAMETER_COUNT = 65_536
 MAX_FIELD_COUNT = 128
 # The hash ends with a multiplication by this prime, so it must not divide a field's size.
 HASH_STRIDE = 1_009
+# A smaller single-column field keeps integer codes in order, so that they do not collide.
+MAX_UNHASHED_SIZE = 1_000
 
 
 class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -24,11 +26,15 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     `edges` makes a single column numeric, here and in every cross that names it. A numeric field
     has one parameter per bucket and by default one more for a missing value; with
     `size = len(edges) + 1` a missing value shares the first bucket.
+
+    In a categorical field that is not hashed, a missing value has the last parameter. With
+    `has_missing_parameter`, no other value shares it.
     """
 
     columns: tuple[str, ...]
     size: int | None = None
     edges: tuple[float, ...] = ()
+    has_missing_parameter: bool = False
 
     def __post_init__(self) -> None:
         if not self.columns or len(set(self.columns)) != len(self.columns):
@@ -39,6 +45,11 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
             raise FeatureSpecError(
                 f"field {self.name!r} needs edges, or a size that is at least 2 and not a "
                 f"multiple of {HASH_STRIDE}; got size {self.size}"
+            )
+        if self.has_missing_parameter and (self.edges or self.is_hashed):
+            raise FeatureSpecError(
+                f"field {self.name!r} cannot set has_missing_parameter: it applies to one "
+                f"categorical column with a size of at most {MAX_UNHASHED_SIZE}"
             )
 
     def _validate_numeric(self) -> None:
@@ -56,6 +67,12 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     @property
     def name(self) -> str:
         return "*".join(self.columns)
+
+    @property
+    def is_hashed(self) -> bool:
+        return len(self.columns) > 1 or (
+            self.parameter_count > MAX_UNHASHED_SIZE and not self.edges
+        )
 
     @property
     def parameter_count(self) -> int:
@@ -118,6 +135,7 @@ class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return a SHA-256 digest of everything that determines a row's indexes."""
         fields = [
             (field.columns, field.parameter_count, [float(edge).hex() for edge in field.edges])
+            + (("has_missing_parameter",) if field.has_missing_parameter else ())
             for field in self.fields
         ]
         content = msgspec.json.encode((self.version, self.label_column, fields))
@@ -160,30 +178,31 @@ def format_feature_spec(spec: FeatureSpec) -> str:
 
 
 # The edges are literals, because computed ones could differ between machines in the last bit.
+# The small sizes keep the usual code lists free of collisions: see tests/features/test_spec.py.
 # fmt: off
 DEFAULT_FEATURE_SPEC = FeatureSpec(
     label_column="is_fraud",
     fields=(
-        Field(("amount",), 16, (
+        Field(("amount",), edges=(
             1.0, 1.772, 3.139, 5.561, 9.851, 17.451, 30.917, 54.772, 97.035, 171.906, 304.55,
             539.541, 955.85, 1693.384, 3000.0,
         )),
-        Field(("distance_km",), 12, (
+        Field(("distance_km",), edges=(
             0.5, 1.256, 3.155, 7.924, 19.905, 50.0, 125.594, 315.479, 792.447, 1990.536, 5000.0,
         )),
-        Field(("account_age_days",), 10, (
+        Field(("account_age_days",), edges=(
             15.0, 32.883, 72.084, 158.021, 346.411, 759.391, 1664.717, 3649.347, 8000.0,
         )),
-        Field(("txn_count_1h",), 10, (1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 10.0, 20.0)),
-        Field(("hour",), 24),
-        Field(("entry_mode",), 12),
-        Field(("card_product",), 12),
-        Field(("cvv_result",), 8),
-        Field(("avs_result",), 12),
-        Field(("device_type",), 12),
-        Field(("merchant_region",), 64),
-        Field(("merchant_country",), 127),
-        Field(("mcc",), 509),
+        Field(("txn_count_1h",), edges=(1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 10.0, 20.0)),
+        Field(("hour",), 25, has_missing_parameter=True),
+        Field(("entry_mode",), 33, has_missing_parameter=True),
+        Field(("card_product",), 12, has_missing_parameter=True),
+        Field(("cvv_result",), 13, has_missing_parameter=True),
+        Field(("avs_result",), 33, has_missing_parameter=True),
+        Field(("device_type",), 24, has_missing_parameter=True),
+        Field(("merchant_region",), 66, has_missing_parameter=True),
+        Field(("merchant_country",), 128, has_missing_parameter=True),
+        Field(("mcc",), 442, has_missing_parameter=True),
         Field(("mcc", "entry_mode"), 1_500),
         Field(("mcc", "amount"), 3_000),
         Field(("merchant_id",), 14_671),

@@ -14,8 +14,6 @@ from meshwell.features.limits import MAX_ROW_COUNT
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import CanonicalValue, DecimalMark
 
-# A smaller single-column field keeps integer codes in order, so that they do not collide.
-MAX_UNHASHED_SIZE = 1_000
 _RESERVED_CODES = array("Q", map(_encode.compute_text_code, spelling.RESERVED_WORDS)).tobytes()
 _MARK_CHARACTERS = {
     DecimalMark.POINT: ord("."),
@@ -173,13 +171,13 @@ class ValueEncoder:
 
 
 def _pack_fields(spec: FeatureSpec) -> bytes:
-    """Pack each field as offset, size, is_hashed, column count and column indexes."""
+    """Pack each field as offset, size, mapping (see `codes.h`), column count and indexes."""
     column_names = spec.column_names
     words, offset = array("I", [0, 1, False, 0]), 1
     for field in spec.fields:
         size = field.parameter_count
-        is_hashed = len(field.columns) > 1 or (size > MAX_UNHASHED_SIZE and not field.edges)
-        words.extend([offset, size, is_hashed, len(field.columns)])
+        mapping = 2 if field.has_missing_parameter else int(field.is_hashed)
+        words.extend([offset, size, mapping, len(field.columns)])
         words.extend(map(column_names.index, field.columns))
         offset += size
     return words.tobytes()
