@@ -6,8 +6,8 @@ from setuptools import Extension, setup
 
 # -ffast-math lets the compiler vectorize reductions and call the vector math library. It is not
 # passed to the linker, where it would change the floating-point mode of the whole process.
-# `features` parses untrusted numbers, so it needs exact NaN and infinity semantics.
-STRICT_FLOAT_PACKAGES = {"features"}
+# `features` and `protocol` check untrusted numbers, so they need exact NaN and infinity semantics.
+STRICT_FLOAT_PACKAGES = {"features", "protocol"}
 
 
 def create_extension(source: Path) -> Extension:

@@ -3,7 +3,7 @@ import pytest
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
-from meshwell.protocol import Frame, Overlay
+from meshwell.protocol import ROLE_CHANGED, Frame, Link, Overlay, encode_frame
 
 DIAL_TIMEOUT_TICKS = 15
 
@@ -38,14 +38,15 @@ class OverlayNetwork:
             if self.sides[slot] != self.sides[other_slot]:
                 self._lost_dials.append((self.tick + DIAL_TIMEOUT_TICKS, slot, other_slot))
                 continue
-            overlay.open_link(other_slot, self.tick, b"")
-            self.overlays[other_slot].open_link(slot, self.tick, b"")
+            overlay.open_link(other_slot, self.tick, Link(self.tick, b"", 0))
+            self.overlays[other_slot].open_link(slot, self.tick, Link(self.tick, b"", 0))
         for other_slot in overlay.links:
             link = self.overlays[other_slot].links.get(slot)
             if link is not None and self.sides[slot] == self.sides[other_slot]:
                 is_selected = other_slot in overlay.selected_slots
                 frame = Frame(True, is_selected, 6, self.tick, 0, 0, b"", b"", b"")
-                link.accept_frame(frame, 0, self.tick, 0)
+                if link.accept_frame(encode_frame(frame), self.tick, 0) & ROLE_CHANGED:
+                    self.overlays[other_slot].is_settled = False
 
     def get_edges(self):
         return {(a, b) for a, overlay in enumerate(self.overlays) for b in overlay.neighbor_slots}
@@ -77,6 +78,27 @@ def test_each_side_of_a_partition_reconnects_and_the_rings_return(island_size):
     network.sides[:] = 0
     network.run_ticks(60)
     assert network.get_edges() == original_edges
+
+
+@pytest.mark.parametrize("member_count", [3, 9, 70])
+def test_skipping_a_settled_selection_changes_nothing(member_count):
+    skipping, repeating = OverlayNetwork(member_count), OverlayNetwork(member_count)
+    rng, settled_count = np.random.default_rng(member_count), 0
+    for tick in range(900):
+        if tick % 150 == 50:
+            skipping.sides = repeating.sides = rng.random(member_count) < rng.choice([0.05, 0.5])
+        elif tick % 150 == 80:
+            skipping.sides[:] = 0
+        for overlay in repeating.overlays:
+            overlay.is_settled = False
+        settled_count += sum(overlay.is_settled for overlay in skipping.overlays)
+        skipping.run_ticks(1)
+        repeating.run_ticks(1)
+        for first, second in zip(skipping.overlays, repeating.overlays, strict=True):
+            assert first.neighbor_slots == second.neighbor_slots
+            assert first.guest_slots == second.guest_slots
+            assert list(first.links) == list(second.links)
+    assert settled_count > 300 * member_count
 
 
 def test_timeouts_lower_the_dial_rate_without_starving_any_member():

@@ -10,6 +10,7 @@ It does no I/O and reads no clock. One thread drives it:
 """
 
 import weakref
+from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from meshwell.config import Alliance
 from meshwell.core.admission import AdmissionQueue
 from meshwell.core.batch_log_lane import BatchLogLane
 from meshwell.core.ingest import BatchRequest, Ingest, ProducerStatus, ResultCallback
-from meshwell.core.peers import NO_EVIDENCE, Peers
+from meshwell.core.peers import Peers
 from meshwell.core.records import Checkpoint, Identity, encode_record
 from meshwell.core.recovery import check_identity, replay_log
 from meshwell.core.settings import LearnerSettings
@@ -32,6 +33,7 @@ from meshwell.errors import MeshwellError
 from meshwell.features import EncodedBatch, compute_probabilities
 from meshwell.privacy import RandomSource, draw_integer
 from meshwell.protocol import (
+    NO_EVIDENCE,
     Evidence,
     Instant,
     Release,
@@ -51,8 +53,8 @@ CHECKPOINT_LOG_BYTES = 8 << 20
 
 class RoundOutput(NamedTuple):
     frames: list[tuple[int, bytes]]  # by slot
-    dial_slots: list[int]
-    close_slots: list[int]  # already closed in the learner, so no `close_link` follows
+    dial_slots: Sequence[int]
+    close_slots: Sequence[int]  # already closed in the learner, so no `close_link` follows
     events: list[Event]
 
 
@@ -300,7 +302,7 @@ class Learner:
         payload = self._shared.create_payload(
             values, self._peers.get_member_scale(), self._ledger.durable.mu_squared
         )
-        ages = self._peers.reachability.encode_ages()
+        ages = self._peers.reachability.ages
         release = encode_release(Release(self._round, self._schedule_round, ages, payload))
         self._ledger.commit_release(self._round, release)
         self._release_count += 1

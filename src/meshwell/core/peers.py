@@ -1,5 +1,6 @@
 """The learner's view of the network: links, their frames, reachability and stored evidence."""
 
+from array import array
 from collections.abc import Collection
 
 import numpy as np
@@ -14,17 +15,17 @@ from meshwell.consensus import (
 )
 from meshwell.core.status import NeighborStatus
 from meshwell.protocol import (
-    Frame,
+    ECHO_CHANGED,
+    EVIDENCE_CHANGED,
+    NO_EVIDENCE,
+    ROLE_CHANGED,
     Instant,
+    Link,
     Overlay,
     Reachability,
-    decode_frame,
-    encode_frame,
 )
-from meshwell.protocol.evidence import EVIDENCE_BYTES
 from meshwell.protocol.overlay import MAX_DEGREE, MIN_DEGREE
 
-NO_EVIDENCE = bytes(EVIDENCE_BYTES)
 # A member with fewer links sends more of its noise over each. Rings repeat neighbors only in a
 # small roster, so in a large one a claim of a low degree does not widen the limits.
 MAX_UNEVEN_ROSTER_SIZE = 128
@@ -40,8 +41,8 @@ class Peers:
         self._own_slot = own_slot
         self._payload_bytes = payload_bytes
         self._public_values = np.zeros((2, 0))  # declared rate and noise multiplier, by slot
-        self._tolerances = np.ones(0)  # by slot
-        self._full_degree = 0
+        self._tolerances = array("d")  # by slot
+        self._uneven_degree = 0  # a neighbor with a lower degree gets wider limits
         self._scale_cache: tuple[bytearray, MemberScale] | None = None
 
     def set_roster(
@@ -60,47 +61,49 @@ class Peers:
             self._public_values[:, member.slot] = member.declared_rate, member.noise_multiplier
         self._public_values[1, self._own_slot] = own_noise_multiplier
         self._scale_cache = None
-        slots, self._full_degree = list(self.member_ids), 2 * alliance.ring_count
-        self._tolerances = np.ones(self._public_values.shape[1])
+        slots = list(self.member_ids)
+        is_uneven = len(slots) <= MAX_UNEVEN_ROSTER_SIZE
+        self._uneven_degree = 2 * alliance.ring_count if is_uneven else 0
+        tolerances = np.ones(self._public_values.shape[1])
         rates, noise_multipliers = self._public_values[:, slots]
-        self._tolerances[slots] = compute_tolerances(
+        tolerances[slots] = compute_tolerances(
             rates, noise_multipliers, slots.index(self._own_slot)
         )
+        self._tolerances = array("d", tolerances.tobytes())
 
     def open_link(self, slot: int) -> bool:
-        return self.overlay.open_link(slot, self.tick, self.evidence.get(slot, NO_EVIDENCE))
+        link = Link(self.tick, self.evidence.get(slot, NO_EVIDENCE), self._payload_bytes)
+        return self.overlay.open_link(slot, self.tick, link)
 
     def receive_frame(self, slot: int, data: bytes, now: Instant) -> bytes | None:
         """Record a frame. Return its echo if that differs from the link's previous one."""
         link = self.overlay.links.get(slot)
-        if link is None:
+        if link is None or not (changes := link.accept_frame(data, self.tick, now.monotonic_s)):
             return None
-        frame, previous_frame = decode_frame(data), link.last_frame
-        link.accept_frame(frame, self._payload_bytes, self.tick, now.monotonic_s)
-        if frame.evidence != NO_EVIDENCE:
-            self.evidence[slot] = frame.evidence
-        return None if previous_frame and previous_frame.echo == frame.echo else frame.echo
+        if changes & ROLE_CHANGED:
+            self.overlay.is_settled = False
+        if changes & EVIDENCE_CHANGED and link.peer_evidence != NO_EVIDENCE:
+            self.evidence[slot] = link.peer_evidence
+        return link.peer_echo if changes & ECHO_CHANGED else None
 
     def get_clock_votes(self) -> list[float]:
-        return [self.overlay.links[slot].wall_offset_s for slot in self.overlay.neighbor_slots]
+        links = self.overlay.links
+        return [links[slot].wall_offset_s for slot in self.overlay.neighbor_slots]
 
     def collect_releases(self, schedule_round: int) -> list[NeighborRelease]:
         """Return the neighbors' usable releases, and advance reachability by their ages."""
-        releases, ages = [], []
-        own_degree = len(self.overlay.neighbor_slots)
-        for slot in self.overlay.neighbor_slots:
-            link = self.overlay.links[slot]
-            release = link.select_release(self.tick, schedule_round)
-            if release is not None and link.last_frame is not None:
-                degree = max(own_degree, min(link.last_frame.degree, MAX_DEGREE))
-                tolerance = self._tolerances.item(slot)
-                if len(self.member_ids) <= MAX_UNEVEN_ROSTER_SIZE:
-                    tolerance *= max(1, self._full_degree / max(link.last_frame.degree, MIN_DEGREE))
-                releases.append(
-                    NeighborRelease(slot, release.payload, degree, link.delay_rounds, tolerance)
-                )
-                ages.append(release.ages)
-        self.reachability.advance_round(ages)
+        overlay, ages, releases = self.overlay, self.reachability.ages, []
+        own_degree = len(overlay.neighbor_slots)
+        for slot in overlay.neighbor_slots:
+            link = overlay.links[slot]
+            if (payload := link.select_release(self.tick, schedule_round, ages)) is None:
+                continue
+            degree, tolerance = link.degree, self._tolerances[slot]
+            if degree < self._uneven_degree:
+                tolerance *= self._uneven_degree / max(degree, MIN_DEGREE)
+            degree = own_degree if degree <= own_degree else min(degree, MAX_DEGREE)
+            releases.append(NeighborRelease(slot, payload, degree, link.delay_rounds, tolerance))
+        self.reachability.advance_round()
         return releases
 
     def list_neighbors(self, mixed_slots: Collection[int], mixer: Mixer) -> list[NeighborStatus]:
@@ -132,20 +135,8 @@ class Peers:
     def create_frames(
         self, release: bytes, is_contributor: bool, evidence: bytes, wall_s: float
     ) -> list[tuple[int, bytes]]:
-        overlay, frames = self.overlay, []
-        for slot, link in overlay.links.items():
-            is_recipient = slot in overlay.neighbor_slots or slot in overlay.guest_slots
-            has_release = link.start_frame(is_recipient and bool(release))
-            frame = Frame(
-                is_contributor,
-                slot in overlay.selected_slots,
-                len(overlay.neighbor_slots),
-                link.sent_sequence,
-                link.received_sequence,
-                wall_s,
-                evidence,
-                link.echo,
-                release if has_release else b"",
-            )
-            frames.append((slot, encode_frame(frame)))
+        degree, frames = len(self.overlay.neighbor_slots), []
+        for slot, link in self.overlay.links.items():
+            frame = link.create_frame(release, is_contributor, degree, wall_s, evidence)
+            frames.append((slot, frame))
         return frames

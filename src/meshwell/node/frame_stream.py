@@ -9,21 +9,32 @@ import socket
 import ssl
 import struct
 
+from meshwell.node._sockets import receive_bytes
 from meshwell.node.counters import TransportCounters
 from meshwell.node.sockets import wait_until_readable, wait_until_writable
 from meshwell.protocol import PeerProtocolError
 
 LENGTH_PREFIX = struct.Struct("<I")
+LENGTH_PREFIX_BYTES = LENGTH_PREFIX.size
 TLS_RECORD_BYTES = 16384
 MAX_HANDSHAKE_BYTES = 4 * TLS_RECORD_BYTES
-MAX_READ_BYTES = 1 << 18
-
-# Shared by all streams, which run on one thread.
-_read_buffer = memoryview(bytearray(MAX_READ_BYTES))
+READ_LIMIT_FRAMES = 2  # Bounds the bytes of one read, in units of the largest frame.
 
 
 class FrameStream:
     """Methods raise OSError (which includes ssl.SSLError) when the connection is unusable."""
+
+    __slots__ = (
+        "_counters",
+        "_handshake_bytes",
+        "_incoming",
+        "_outgoing",
+        "_plaintext",
+        "descriptor",
+        "socket",
+        "tls",
+        "unsent",
+    )
 
     def __init__(
         self,
@@ -35,20 +46,20 @@ class FrameStream:
         """`server_hostname` is None on the accepting side."""
         connection.setblocking(False)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.socket = connection
+        self.socket, self.descriptor = connection, connection.fileno()
         self._counters = counters
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self.tls = context.wrap_bio(
             self._incoming, self._outgoing, server_hostname is None, server_hostname
         )
-        self._plaintext = bytearray()
+        self._plaintext = b""
         self._handshake_bytes = 0
         self.unsent = b""
 
     @property
     def buffered_bytes(self) -> int:
-        """The number of decrypted bytes that `take_frame` has not returned."""
+        """The number of decrypted bytes that are not part of a returned frame."""
         return len(self._plaintext)
 
     async def complete_handshake(self) -> None:
@@ -66,34 +77,24 @@ class FrameStream:
                 return await self.drain_output()
 
     async def wait_for_first_frame(self, max_frame_bytes: int) -> bytes:
-        while True:
-            self._decrypt_input()
-            if (frame := self.take_frame(max_frame_bytes)) is not None:
-                return frame
+        while not (frames := self._decrypt_frames(max_frame_bytes, 1)):
             await self._wait_for_handshake_bytes()
+        return frames[0]
 
-    def read_input(self, max_bytes: int) -> None:
-        """Decrypt what has arrived, up to `max_bytes`, without waiting."""
-        if self._receive_bytes(max_bytes):
-            self._decrypt_input()
+    def read_frames(self, max_frame_bytes: int) -> list[bytes]:
+        """Return the frames that have arrived, without waiting. Raises PeerProtocolError too."""
+        if data := receive_bytes(self.descriptor, READ_LIMIT_FRAMES * max_frame_bytes):
+            self._counters.received_bytes += self._incoming.write(data)
+        return self._decrypt_frames(max_frame_bytes, -1)
 
-    def take_frame(self, max_frame_bytes: int) -> bytes | None:
-        plaintext = self._plaintext
-        if len(plaintext) < LENGTH_PREFIX.size:
-            return None
-        (length,) = LENGTH_PREFIX.unpack_from(plaintext)
-        if length > max_frame_bytes:
-            raise PeerProtocolError(f"frame of {length} bytes exceeds the limit {max_frame_bytes}")
-        end = LENGTH_PREFIX.size + length
-        if len(plaintext) < end:
-            return None
-        frame = bytes(memoryview(plaintext)[LENGTH_PREFIX.size : end])
-        del plaintext[:end]
-        return frame
+    def encrypt_frame(self, frame: bytes) -> bytes:
+        """Return the bytes to send next. The caller adds what it cannot send to `unsent`."""
+        self.tls.write(LENGTH_PREFIX.pack(len(frame)) + frame)
+        return self._outgoing.read()
 
     def write_frame(self, frame: bytes) -> None:
         """Encrypt `frame`. `flush_output` sends it."""
-        self.tls.write(LENGTH_PREFIX.pack(len(frame)) + frame)
+        self.unsent += self.encrypt_frame(frame)
 
     def flush_output(self) -> bool:
         """Send what the socket accepts, and return whether that was everything."""
@@ -115,25 +116,35 @@ class FrameStream:
         if self._handshake_bytes > MAX_HANDSHAKE_BYTES:
             raise PeerProtocolError(f"handshake exceeds the limit of {MAX_HANDSHAKE_BYTES} bytes")
         await wait_until_readable(self.socket)
-        self._handshake_bytes += self._receive_bytes(TLS_RECORD_BYTES)
-
-    def _receive_bytes(self, max_bytes: int) -> int:
-        try:
-            byte_count = self.socket.recv_into(_read_buffer[:max_bytes])
-        except BlockingIOError:
-            return 0
-        if byte_count == 0:
-            raise ConnectionResetError("the peer closed the connection")
+        byte_count = self._incoming.write(receive_bytes(self.descriptor, TLS_RECORD_BYTES))
+        self._handshake_bytes += byte_count
         self._counters.received_bytes += byte_count
-        return self._incoming.write(_read_buffer[:byte_count])
 
-    def _decrypt_input(self) -> None:
-        # Each read returns one whole record, so OpenSSL retains no plaintext between calls.
-        while self._incoming.pending:
-            try:
-                record = self.tls.read(TLS_RECORD_BYTES)
-            except ssl.SSLWantReadError:
-                return
-            if not record:
-                raise ConnectionResetError("the peer closed the TLS session")
-            self._plaintext += record
+    def _decrypt_frames(self, max_frame_bytes: int, max_count: int) -> list[bytes]:
+        """Return the complete frames. With a `max_count` of -1, return all of them."""
+        parts = [self._plaintext] if self._plaintext else []
+        try:
+            # Each read returns one whole record, so OpenSSL retains no plaintext between calls.
+            while self._incoming.pending:
+                if not (record := self.tls.read(TLS_RECORD_BYTES)):
+                    raise ConnectionResetError("the peer closed the TLS session")
+                parts.append(record)
+        except ssl.SSLWantReadError:
+            pass
+        plaintext = b"".join(parts)
+        frames: list[bytes] = []
+        offset = 0
+        while (start := offset + LENGTH_PREFIX_BYTES) <= len(plaintext):
+            if len(frames) == max_count:
+                break
+            (length,) = LENGTH_PREFIX.unpack_from(plaintext, offset)
+            if length > max_frame_bytes:
+                raise PeerProtocolError(
+                    f"frame of {length} bytes exceeds the limit {max_frame_bytes}"
+                )
+            if start + length > len(plaintext):
+                break
+            offset = start + length
+            frames.append(plaintext[start:offset])
+        self._plaintext = plaintext[offset:]
+        return frames

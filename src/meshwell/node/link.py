@@ -10,12 +10,23 @@ from meshwell.node.frame_stream import FrameStream
 from meshwell.node.rate_limit import TokenBucket
 from meshwell.protocol import PeerProtocolError
 
-MAX_FRAMES_PER_ROUND = 2  # In the long run. An honest peer sends one.
+# An honest peer sends one frame per round, and the jitter puts up to two in one read. Further ones
+# are a backlog, which is limited to one per round in the long run.
+FREE_FRAMES_PER_READ = 2
 FRAME_BURST_COUNT = 32
-READ_FRAMES_PER_ROUND = 2  # Bounds the bytes read in one round, in units of the largest frame.
 
 
 class Link:
+    __slots__ = (
+        "_counters",
+        "_frame_bucket",
+        "_pending_frame",
+        "is_waiting_for_writable",
+        "open_time_s",
+        "peer",
+        "stream",
+    )
+
     def __init__(
         self,
         stream: FrameStream,
@@ -27,31 +38,27 @@ class Link:
         self.peer = peer
         self.open_time_s = time.monotonic()
         self._counters = counters
-        self._frame_bucket = TokenBucket(MAX_FRAMES_PER_ROUND / round_interval_s, FRAME_BURST_COUNT)
+        self._frame_bucket = TokenBucket(1 / round_interval_s, FRAME_BURST_COUNT)
         self._pending_frame: bytes | None = None
-        self._is_waiting_for_writable = False
+        self.is_waiting_for_writable = False
 
-    def read_frames(self, max_frame_bytes: int) -> list[bytes]:
-        """Return the frames that have arrived. Raises OSError or PeerProtocolError."""
-        stream = self.stream
-        stream.read_input(READ_FRAMES_PER_ROUND * max_frame_bytes)
-        frames = []
-        while (frame := stream.take_frame(max_frame_bytes)) is not None:
+    def charge_backlog(self, frame_count: int) -> None:
+        """Account for a read of `frame_count` frames. Raises PeerProtocolError beyond the limit."""
+        for _ in range(frame_count - FREE_FRAMES_PER_READ):
             if not self._frame_bucket.take_token():
-                raise PeerProtocolError(f"more than {MAX_FRAMES_PER_ROUND} frames per round")
-            frames.append(frame)
-        return frames
+                raise PeerProtocolError(f"more than {FREE_FRAMES_PER_READ} frames per round")
 
-    def send_frame(self, frame: bytes) -> None:
-        """Send `frame`, or keep it as the only pending frame while the socket is full."""
-        if self._is_waiting_for_writable:
-            self._counters.replaced_frame_count += self._pending_frame is not None
-            self._pending_frame = frame
-            return
-        self.stream.write_frame(frame)
+    def defer_frame(self, frame: bytes) -> None:
+        """Keep `frame` as the only pending frame, while `is_waiting_for_writable`."""
+        self._counters.replaced_frame_count += self._pending_frame is not None
+        self._pending_frame = frame
+
+    def send_remainder(self, data: bytes) -> None:
+        """Send encrypted `data` now or once the socket has room. Raises OSError."""
+        self.stream.unsent += data
         if not self.stream.flush_output():
-            self._is_waiting_for_writable = True
-            asyncio.get_running_loop().add_writer(self.stream.socket.fileno(), self._resume_sending)
+            self.is_waiting_for_writable = True
+            asyncio.get_running_loop().add_writer(self.stream.descriptor, self._resume_sending)
 
     def close(self) -> None:
         self._cancel_writer()
@@ -67,9 +74,9 @@ class Link:
         frame, self._pending_frame = self._pending_frame, None
         if frame is not None:
             with contextlib.suppress(OSError):
-                self.send_frame(frame)
+                self.send_remainder(self.stream.encrypt_frame(frame))
 
     def _cancel_writer(self) -> None:
-        if self._is_waiting_for_writable:
-            self._is_waiting_for_writable = False
-            asyncio.get_running_loop().remove_writer(self.stream.socket.fileno())
+        if self.is_waiting_for_writable:
+            self.is_waiting_for_writable = False
+            asyncio.get_running_loop().remove_writer(self.stream.descriptor)

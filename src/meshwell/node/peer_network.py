@@ -8,11 +8,12 @@ import time
 from meshwell.config import Alliance, PeerIdentityError, PeerTls
 from meshwell.core import Instant, Learner
 from meshwell.errors import MeshwellError
+from meshwell.node._sockets import send_messages
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 from meshwell.node.frame_stream import FrameStream
 from meshwell.node.handshake import authenticate_inbound, authenticate_outbound, encode_hello
-from meshwell.node.link import Link
+from meshwell.node.link import FREE_FRAMES_PER_READ, Link
 from meshwell.node.rate_limit import TokenBucket
 from meshwell.node.sockets import connect_socket, wait_until_readable
 from meshwell.protocol import PeerProtocolError
@@ -55,21 +56,34 @@ class PeerNetwork:
                 self._drop_link(slot, error)
 
     def deliver_frames(self, now: Instant) -> None:
-        max_frame_bytes = self._learner.max_frame_bytes
-        for slot, link in list(self._links.items()):
+        learner = self._learner
+        for slot, link in self._links.copy().items():
             try:
-                for frame in link.read_frames(max_frame_bytes):
-                    self._learner.receive_frame(slot, frame, now)
+                frames = link.stream.read_frames(learner.max_frame_bytes)
+                if len(frames) > FREE_FRAMES_PER_READ:
+                    link.charge_backlog(len(frames))
+                for frame in frames:
+                    learner.receive_frame(slot, frame, now)
             except (OSError, PeerProtocolError) as error:
                 self._drop_link(slot, error)
 
     def send_frames(self, frames: list[tuple[int, bytes]]) -> None:
+        """Encrypt all frames first, so that the gaps between the sends say little of the load."""
+        messages = []
         for slot, frame in frames:
-            if (link := self._links.get(slot)) is not None:
-                try:
-                    link.send_frame(frame)
-                except OSError as error:
-                    self._drop_link(slot, error)
+            if (link := self._links.get(slot)) is None:
+                continue
+            if link.is_waiting_for_writable:
+                link.defer_frame(frame)
+                continue
+            try:
+                messages.append((link.stream.descriptor, link.stream.encrypt_frame(frame)))
+            except OSError as error:
+                self._drop_link(slot, error)
+        sent_bytes, remainders = send_messages(messages)
+        self._counters.sent_bytes += sent_bytes
+        if remainders:
+            self._send_remainders(dict(remainders))
 
     def start_dial(self, slot: int) -> None:
         if slot not in self._dials:
@@ -156,6 +170,14 @@ class PeerNetwork:
         self._links[peer.slot] = link
         self._log.write_event("info", "link_opened", peer=peer.id)
         return link
+
+    def _send_remainders(self, data_by_descriptor: dict[int, bytes]) -> None:
+        for slot, link in list(self._links.items()):
+            if data := data_by_descriptor.get(link.stream.descriptor):
+                try:
+                    link.send_remainder(data)
+                except OSError as error:
+                    self._drop_link(slot, error)
 
     def _has_precedence(self, current: Link, candidate: FrameStream) -> bool:
         """Of two simultaneous dials, both ends keep the one from the lower slot.

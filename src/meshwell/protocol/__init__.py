@@ -1,15 +1,14 @@
 """Wire format, overlay, reachability and round clock. Nothing here does I/O."""
 
+from meshwell.protocol._link import ECHO_CHANGED, EVIDENCE_CHANGED, ROLE_CHANGED, WIRE_VERSION, Link
 from meshwell.protocol.clock import Instant, RoundClock
-from meshwell.protocol.evidence import Evidence, open_evidence, seal_evidence
+from meshwell.protocol.errors import PeerProtocolError
+from meshwell.protocol.evidence import NO_EVIDENCE, Evidence, open_evidence, seal_evidence
 from meshwell.protocol.jitter import SendJitter
-from meshwell.protocol.link import Link
 from meshwell.protocol.overlay import Overlay
 from meshwell.protocol.reachability import Reachability
 from meshwell.protocol.wire import (
-    WIRE_VERSION,
     Frame,
-    PeerProtocolError,
     Release,
     compute_max_frame_bytes,
     decode_frame,
@@ -19,6 +18,10 @@ from meshwell.protocol.wire import (
 )
 
 __all__ = [
+    "ECHO_CHANGED",
+    "EVIDENCE_CHANGED",
+    "NO_EVIDENCE",
+    "ROLE_CHANGED",
     "WIRE_VERSION",
     "Evidence",
     "Frame",

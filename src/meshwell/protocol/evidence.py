@@ -9,9 +9,11 @@ import struct
 from functools import lru_cache
 from typing import NamedTuple
 
+from meshwell.protocol._link import EVIDENCE_BYTES
+
 FIELDS = struct.Struct("<QQQdd")
-TAG_BYTES = 16
-EVIDENCE_BYTES = FIELDS.size + TAG_BYTES
+TAG_BYTES = EVIDENCE_BYTES - FIELDS.size
+NO_EVIDENCE = bytes(EVIDENCE_BYTES)
 
 
 class Evidence(NamedTuple):

@@ -16,7 +16,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from meshwell.protocol.link import Link
+from meshwell.protocol._link import Link
 
 MIN_DEGREE, MAX_DEGREE = 4, 8
 MAX_GUEST_COUNT = 8
@@ -36,8 +36,11 @@ SMALL_ROSTER_SIZE, MAX_RECIPROCAL_RANK = 64, 4
 
 
 class OverlayChanges(NamedTuple):
-    dial_slots: list[int]
-    close_slots: list[int]
+    dial_slots: Sequence[int]
+    close_slots: Sequence[int]
+
+
+NO_CHANGES = OverlayChanges((), ())
 
 
 @lru_cache(maxsize=8)
@@ -63,9 +66,12 @@ class Overlay:
         self._new_dials: list[int] = []
         self._redials: dict[int, float] = {}  # due this tick, with elapsed time over interval
         self._dial_limit: float = MAX_DIAL_COUNT
+        # Whether the selection depends on no timer, so that it stands until a link changes.
+        self.is_settled = False
 
     def set_roster(self, alliance_id: str, ring_count: int, member_ids: Mapping[int, str]) -> None:
         """Set the members that may be linked, by slot, including this learner."""
+        self.is_settled = False
         self._permitted_slots = frozenset(member_ids) - {self._own_slot}
         self._candidate_lists = []
         for ring in range(ring_count):
@@ -74,8 +80,9 @@ class Overlay:
             successors = array("H", itertools.chain(order[index + 1 :], order[:index]))
             self._candidate_lists += [successors, successors[::-1]]
 
-    def open_link(self, slot: int, tick: int, echo: bytes) -> bool:
+    def open_link(self, slot: int, tick: int, link: Link) -> bool:
         """Start a link, replacing any earlier one. Return False if it is refused."""
+        self.is_settled = False
         if slot in self._dialing_slots and not self._is_slow(slot, tick):
             self._dial_limit = MAX_DIAL_COUNT
         is_expected = slot in self._dialing_slots or slot in self.links
@@ -84,11 +91,12 @@ class Overlay:
             len(self.links) >= MAX_LINK_COUNT and not is_expected
         ):
             return False
-        self.links[slot] = Link(tick, echo)
+        self.links[slot] = link
         self._attempt_ticks[slot] = tick
         return True
 
     def close_link(self, slot: int, tick: int) -> None:
+        self.is_settled = False
         if slot in self._dialing_slots and self._is_slow(slot, tick):
             self._dial_limit = max(MIN_DIAL_COUNT, self._dial_limit - DIAL_LIMIT_DECREASE)
         self._dialing_slots.discard(slot)
@@ -96,7 +104,20 @@ class Overlay:
         self._failure_ticks[slot] = tick
 
     def advance_tick(self, tick: int) -> OverlayChanges:
-        """Drop dead links, select the neighbors, and return the connections to change."""
+        """Drop dead links, select the neighbors, and return the connections to change.
+
+        The caller clears `is_settled` when a link reports ROLE_CHANGED.
+        """
+        if self.is_settled:
+            for link in self.links.values():
+                if link.has_timed_out(tick):
+                    break
+                link.last_selected_tick = tick
+            else:
+                return NO_CHANGES
+        return self._update_links(tick)
+
+    def _update_links(self, tick: int) -> OverlayChanges:
         close_slots = [
             slot
             for slot, link in self.links.items()
@@ -105,13 +126,18 @@ class Overlay:
         for slot in close_slots:
             self.close_link(slot, tick)
         self._new_dials, self._redials = [], {}
+        self.is_settled = not self._dialing_slots and self._dial_limit == MAX_DIAL_COUNT
         self._select_neighbors(tick)
         self._dial_limit = min(MAX_DIAL_COUNT, self._dial_limit + DIAL_LIMIT_INCREASE_PER_TICK)
         for slot in heapq.nlargest(MAX_REDIALS_PER_TICK, self._redials, self._redials.__getitem__):
             self._start_dial(slot, tick)
-        for slot in itertools.chain(self.neighbor_slots, self.guest_slots):
-            self.links[slot].last_selected_tick = tick
         for slot, link in list(self.links.items()):
+            link.is_selected = slot in self.selected_slots
+            link.is_recipient = slot in self.neighbor_slots or slot in self.guest_slots
+            if link.is_recipient:
+                link.last_selected_tick = tick
+                continue
+            self.is_settled = False
             if tick - link.last_selected_tick > UNSELECTED_TIMEOUT_TICKS:
                 self.close_link(slot, tick)
                 close_slots.append(slot)
@@ -150,10 +176,11 @@ class Overlay:
         pending_count = 0
         for rank, slot in enumerate(candidates):
             link = self.links.get(slot)
-            if link is not None and link.last_frame is not None:
+            if link is not None and link.has_frame:
                 if link.is_contributor:
                     return slot
                 continue
+            self.is_settled = False
             is_connecting = link is not None or slot in self._dialing_slots
             if slot in self._failure_ticks:
                 priority = (tick - self._failure_ticks[slot]) / (REDIAL_TICKS_PER_RANK * (1 + rank))

@@ -13,7 +13,7 @@ from typing import NamedTuple, Self
 from meshwell.config import ConfigWatcher
 from meshwell.errors import MeshwellError
 from meshwell.node.counters import TransportCounters
-from meshwell.node.frame_stream import MAX_READ_BYTES, FrameStream
+from meshwell.node.frame_stream import FrameStream
 from meshwell.node.handshake import authenticate_outbound
 from meshwell.node.sockets import connect_socket, wait_until_readable
 from meshwell.protocol import Frame, decode_frame, encode_frame
@@ -23,6 +23,7 @@ from meshwell.testbed.worker_process import WorkerProcess, run_event_loop
 
 LEARNER_SLOT, OBSERVER_SLOT = 0, 1
 DECLARED_RATES = (1_500.0, 1_500.0)
+MAX_FRAME_BYTES = 1 << 18
 REDIAL_INTERVAL_S = 0.05
 POLL_INTERVAL_S = 0.02
 REQUEST_TIMEOUT_S = PROGRESS_TIMEOUT_S = 60.0
@@ -113,8 +114,7 @@ async def _answer_frames(stream: FrameStream, record: Callable[[Observation], No
     while True:
         await wait_until_readable(stream.socket)
         arrival_s = time.time()
-        stream.read_input(MAX_READ_BYTES)
-        while (data := stream.take_frame(MAX_READ_BYTES)) is not None:
+        for data in stream.read_frames(MAX_FRAME_BYTES):
             record(Observation(arrival_s, data))
             reply = Frame(
                 is_contributor=True,
