@@ -13,8 +13,9 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 
 import numpy as np
+import orjson
 
-from meshwell.client import Body, ClientError, encode_body
+from meshwell.client import Body, ClientError
 from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.records import BATCHES, CANARY_VALUES, BatchEvent, TableWriter
 from meshwell.testbed.worker_process import WorkerGroup, run_event_loop
@@ -59,6 +60,11 @@ def get_phase(member_index: int) -> float:
 async def sleep_until(time_s: float) -> None:
     while (delay_s := time_s - time.time()) > 0:
         await asyncio.sleep(max(delay_s, 0.001))  # The event loop's timers count milliseconds.
+
+
+def encode_columns(columns: Columns) -> Body:
+    """Return the same bytes as the client's `encode_body`, with no Python object per value."""
+    return Body(orjson.dumps(columns, option=orjson.OPT_SERIALIZE_NUMPY))
 
 
 def generate_load(
@@ -123,7 +129,7 @@ class _MemberLoad:
         if self._settings.has_canaries and round_number % CANARY_INTERVAL_ROUNDS == 0:
             for name, value in CANARY_VALUES.items():
                 columns[name][0] = value
-        return row_count, encode_body(columns)
+        return row_count, encode_columns(columns)
 
     def _add_overload_rows(self, columns: Columns, round_number: int) -> Columns:
         workload, index = self._workload, self._member.index
