@@ -43,7 +43,7 @@ class Lane(Enum):
     BATCH_LOG = "batch_log"
 
 
-class Write(NamedTuple):
+class Write(msgspec.Struct, frozen=True, gc=False):
     lane: Lane
     records: Sequence[bytes]
     checkpoint: bytes | None = None  # covers all earlier writes; never combined with `records`
