@@ -31,6 +31,7 @@ def compute_figures(run: Run, records: Sequence[MemberRecord]) -> Figures:
         **_compute_round_figures(undisturbed),
         "ack_p50_ms": _compute_latency_ms(acknowledged, 0.5),
         "ack_p99_ms": _compute_latency_ms(acknowledged, 0.99),
+        "send_lag_p99_ms": _compute_latency_ms(map(_list_sends, undisturbed), 0.99),
         "survivor_ack_p99_ms": _compute_latency_ms(_select_survivor_batches(records), 0.99),
         "restart_ack_max_s": max(_list_restart_ack_times(records), default=None),
         "score_p99_ms": _compute_latency_ms(scores, 0.99),
@@ -87,6 +88,14 @@ def _compute_round_figures(records: Sequence[MemberRecord]) -> Figures:
 def _compute_latency_ms(tables: Iterable[Table], quantile: float) -> float | None:
     latencies_s = np.concatenate([[], *(table["time_s"] - table["due_s"] for table in tables)])
     return float(1_000 * np.quantile(latencies_s, quantile)) if len(latencies_s) else None
+
+
+def _list_sends(record: MemberRecord) -> Table:
+    """Return the sends, each due no earlier than the previous event: its producer was busy."""
+    batches = record.batches.copy()
+    batches["due_s"][1:] = np.maximum(batches["due_s"][1:], batches["time_s"][:-1])
+    sends: Table = batches[batches["event"] == BatchEvent.SENT]
+    return sends
 
 
 def _select_survivor_batches(records: Sequence[MemberRecord]) -> Iterable[Table]:
