@@ -12,6 +12,8 @@
 #define VECTORIZED
 #endif
 
+#define INLINE static inline __attribute__((always_inline))
+
 /* A buffer for the "y*" and "w*" formats that is released at the end of its scope. */
 #define BUFFER(name) Py_buffer name __attribute__((cleanup(PyBuffer_Release))) = {0}
 
@@ -28,11 +30,31 @@
     PyMODINIT_FUNC PyInit_##name(void) { return PyModule_Create(&module); }
 
 /* Whether every one of `count` parameter indexes is below `parameter_count`. */
-static inline int are_indexes_valid(const uint16_t *indexes, Py_ssize_t count,
-                                    Py_ssize_t parameter_count) {
+INLINE int are_indexes_valid(const uint16_t *indexes, Py_ssize_t count, Py_ssize_t parameter_count) {
     uint16_t largest = 0;
     for (Py_ssize_t i = 0; i < count; i++) largest = indexes[i] > largest ? indexes[i] : largest;
     return count == 0 || largest < parameter_count;
+}
+
+/* 2^exponent within 2e-7, for an exponent from -126 to 126. Unlike a call to the math library, it
+ * leaves the caller's vectors in registers, and it vectorizes with every C library. */
+INLINE float compute_exp2(float exponent) {
+    float whole = rintf(exponent), x = exponent - whole, scale;
+    int32_t bits = ((int32_t)whole + 127) << 23;
+    memcpy(&scale, &bits, sizeof scale);
+    return scale * (1 + x * 0.69314698f + x * x * ((0.24022242f + x * 0.055507338f) + x * x * (0.0096715136f + x * 0.0013264725f)));
+}
+
+/* log2(value) within 4e-7 plus rounding, for a positive normal value. */
+INLINE float compute_log2(float value) {
+    int32_t bits;
+    memcpy(&bits, &value, sizeof bits);
+    int32_t whole = (bits - 0x3f3504f3) >> 23; /* leaves a mantissa from sqrt(1/2) to sqrt(2) */
+    bits -= whole * (1 << 23);
+    memcpy(&value, &bits, sizeof value);
+    float x = value - 1, square = x * x;
+    return whole + x * ((1.4426997f - x * 0.72137587f) + square * (0.48046501f - x * 0.35896185f) +
+                        square * square * ((0.29726299f - x * 0.27269801f) + square * 0.17063313f));
 }
 
 static inline double compute_sigmoid(double logit) {

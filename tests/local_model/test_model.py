@@ -100,3 +100,19 @@ def test_index_outside_the_model_is_refused():
         model.learn_rows(snapshot, indexes, np.uint8([0]))
     with pytest.raises(ValueError, match="are_indexes_valid"):
         model.compute_logits(snapshot, indexes)
+
+
+@pytest.mark.parametrize("field_count", [1, 2, 4, 7, 17])
+@pytest.mark.parametrize("bias", [-2, -100, 100])
+def test_a_batch_matches_the_twin_and_reports_its_losses(field_count, bias):
+    rng, model = np.random.default_rng(field_count), LocalModel(5 * field_count)
+    snapshot, state = rng.normal(0, 0.3, 5 * field_count).astype(np.float32), decode_state(model)
+    snapshot[0] = bias
+    indexes = np.uint16(5 * np.arange(field_count) + rng.integers(0, 5, (101, field_count)))
+    indexes[:, 0], labels = 0, rng.integers(0, 2, 101, np.uint8)
+    rows = zip(indexes, labels, strict=True)
+    logits = [[learn_row_plainly(state, snapshot, *row) for row in rows], snapshot[indexes].sum(1)]
+    model.learn_rows(snapshot, indexes, labels)
+    np.testing.assert_allclose(decode_state(model), state, rtol=1e-3, atol=1e-4)
+    losses = np.logaddexp(0, np.clip(logits, -30, 30) * (1 - 2.0 * labels)).mean(1)
+    assert model.get_losses() == pytest.approx(losses, rel=1e-4)

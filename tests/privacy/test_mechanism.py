@@ -164,11 +164,14 @@ def test_row_outside_the_sensitivity_bound_is_refused(row, label):
         )
 
 
-def test_system_source_fills_the_whole_buffer():
-    buffer = np.zeros(100_003, np.uint8)
+@pytest.mark.parametrize("byte_count", [100_003, 2**17, 2**17 + 16, 2**17 + 33, 2**19 + 1])
+def test_system_source_fills_the_whole_buffer(byte_count):
+    buffer = np.zeros(byte_count, np.uint8)
     SystemRandomSource().fill_bytes(buffer)
     assert stats.chisquare(np.bincount(buffer, minlength=256)).pvalue > 1e-9
     assert buffer[-16:].any()
+    blocks = buffer[: byte_count // 16 * 16].view("V16")
+    assert len(np.unique(blocks)) == len(blocks)
 
 
 @pytest.mark.parametrize("byte_count", [16, 100])
@@ -184,3 +187,18 @@ def test_copied_source_does_not_repeat_the_stream(byte_count, monkeypatch):
         os._exit(0)
     os.waitpid(process_id, 0)
     assert int.from_bytes(os.read(read_descriptor, byte_count)) != draw_integer(source, byte_count)
+
+
+@pytest.mark.parametrize("chunk_size", [1, 7, 31, 177, 530])
+def test_chunks_drain_each_parameter_once_and_share_no_noise(chunk_size, monkeypatch):
+    rng, whole = np.random.default_rng(4), create_mechanism(SeededSource(2), FINE_MULTIPLIER)
+    monkeypatch.setattr("meshwell.privacy.mechanism.MAX_CHUNK_PARAMETER_COUNT", chunk_size)
+    chunked = create_mechanism(SeededSource(3), FINE_MULTIPLIER)
+    consensus, rows = rng.standard_normal(OFFSETS[-1], "f"), create_rows(rng, 2_000)
+    whole.add_rows(consensus, *rows)
+    chunked.add_rows(consensus, *rows)
+    couplings = np.float32(rng.uniform(0.01, 0.1, OFFSETS[-1]))
+    differences = [draw_once(chunked, couplings) - draw_once(whole, couplings) for _ in range(400)]
+    normals = differences / compute_deviations(couplings, FINE_MULTIPLIER) / math.sqrt(2)
+    assert normals.std(axis=0) == pytest.approx(1, abs=0.2)
+    assert np.abs(np.triu(np.corrcoef(normals.reshape(400, -1).T), 1)).max() < 0.3

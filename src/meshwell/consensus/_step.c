@@ -1,7 +1,6 @@
 /* The per-parameter loops of StepRule and SnapshotAverage. Rates and sums are per draw. */
 #include "native.h"
 
-#define INLINE static inline __attribute__((always_inline))
 #define STATE_ARRAY_COUNT 6
 #define UNIT_STEP_SIGNAL 100.0f /* the signal at which a parameter takes its field's full step */
 #define MAX_DECAY 0.5f
@@ -19,6 +18,8 @@ typedef struct {
 
 /* Maps a rate to a smoothing factor below 1. */
 INLINE float saturate_rate(float rate) { return rate / (1 + rate); }
+
+INLINE float compute_power(float base, float exponent) { return compute_exp2(exponent * compute_log2(base)); }
 
 /* `state` and `noised` hold one array after another, `stride` elements apart. */
 VECTORIZED static void step_field(float *restrict increments, float *restrict couplings,
@@ -43,7 +44,8 @@ VECTORIZED static void step_field(float *restrict increments, float *restrict co
             sample_precision / precision * (noised[2 * stride + i] / window - counts[i]);
         row_count = row_count * sqrtf(precision) > v.count_threshold ? row_count : 0;
         /* A parameter's own weight scales the number of frauds that its rows hold. */
-        row_count *= expf(v.weight_factor * fminf(fmaxf(snapshot[i], -MAX_WEIGHT), MAX_WEIGHT));
+        row_count *= compute_exp2((float)M_LOG2E * v.weight_factor *
+                                  fminf(fmaxf(snapshot[i], -MAX_WEIGHT), MAX_WEIGHT));
         float signal = v.signal_per_count * row_count;
 
         float change = snapshot[i] - trends[i];
@@ -53,7 +55,7 @@ VECTORIZED static void step_field(float *restrict increments, float *restrict co
 
         float saturated_signal = signal + v.step_signal;
         float step = v.step * signal / saturated_signal *
-                     powf(saturated_signal / UNIT_STEP_SIGNAL, v.step_exponent) /
+                     compute_power(saturated_signal / UNIT_STEP_SIGNAL, v.step_exponent) /
                      sqrtf(1 + v.sampling_noise * row_count / coupling);
         /* The lead term makes up for the delay of the drain, and adds to the loop gain. */
         float lead_smoothing = saturate_rate(v.lead_smoothing_per_coupling * coupling);
@@ -74,7 +76,7 @@ VECTORIZED static void step_field(float *restrict increments, float *restrict co
         increments[i] = v.increment_share * total;
 
         float free_coupling =
-            v.base_coupling * powf(1 + signal / v.coupling_signal, v.coupling_exponent) *
+            v.base_coupling * compute_power(1 + signal / v.coupling_signal, v.coupling_exponent) *
             (1 + v.coupling_boost * squared_change / (squared_change + v.coupling_boost_variance));
         couplings[i] = v.max_coupling * saturate_rate(free_coupling / v.max_coupling);
     }
@@ -136,4 +138,18 @@ static PyObject *update_average(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_step, METHOD(apply_draw), METHOD(update_average))
+VECTORIZED static void add_values(float *sums, const float *first, const float *second, Py_ssize_t count) {
+#pragma GCC ivdep
+    for (Py_ssize_t i = 0; i < count; i++) sums[i] = first[i] + second[i];
+}
+
+/* np.add without its dispatch, which costs more than the loop when the caches are cold. */
+static PyObject *add_arrays(PyObject *self, PyObject *args) {
+    BUFFER(sums); BUFFER(first); BUFFER(second);
+    if (!PyArg_ParseTuple(args, "w*y*y*", &sums, &first, &second)) return NULL;
+    REQUIRE(first.len == sums.len && second.len == sums.len);
+    add_values(sums.buf, first.buf, second.buf, COUNT(sums, float));
+    Py_RETURN_NONE;
+}
+
+DEFINE_MODULE(_step, METHOD(apply_draw), METHOD(update_average), METHOD(add_arrays))

@@ -6,7 +6,6 @@
 #define BLOCK_SIZE 128
 #define STEP_CODES_PER_OCTAVE 12
 #define UNIT_STEP_CODE 208 /* steps range from 6e-6 to 15 */
-#define INLINE static inline __attribute__((always_inline))
 
 typedef struct {
     int32_t start, count, is_wide, payload_offset, field_index;

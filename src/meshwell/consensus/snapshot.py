@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, create_resident_zeros
+from meshwell.arrays import Float32Array, allocate_array, allocate_copy
 from meshwell.consensus import _step
 
 BLOCK_SAMPLE_COUNT = 5  # samples are averaged in blocks first, which hides their rounding noise
@@ -18,10 +18,10 @@ WARM_UP_SAMPLE_COUNT = 2 * BLOCK_SAMPLE_COUNT
 
 class SnapshotAverage:
     def __init__(self, parameters: Float32Array) -> None:
-        self.parameters = parameters.copy()
+        self.parameters = allocate_copy(parameters)
         self.update_count = 0  # increases whenever `parameters` may have changed
         self._warm_up_parameters: Float32Array | None = None
-        self._state = create_resident_zeros((3, len(parameters)), np.float32)  # see `_step.c`
+        self._state = allocate_array((3, len(parameters)), np.float32)  # as `_step.c` describes
         self._state[1] = parameters
         self._block_total = self._state[0]
         self._sample_count = BLOCK_SAMPLE_COUNT * round(1 / SMOOTHING)
@@ -37,7 +37,7 @@ class SnapshotAverage:
         self._sample_count = 0
 
     def add_sample(self, consensus: Float32Array) -> None:
-        self._block_total += consensus
+        _step.add_arrays(self._block_total, self._block_total, consensus)
         self._sample_count += 1
         if self._sample_count % BLOCK_SAMPLE_COUNT:
             return
@@ -54,4 +54,4 @@ class SnapshotAverage:
         )
         self.update_count += 1
         if self._sample_count == WARM_UP_SAMPLE_COUNT:
-            self.parameters, self._warm_up_parameters = average, None
+            self.parameters[:], self._warm_up_parameters = average, None

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, create_resident_zeros
+from meshwell.arrays import Float32Array, allocate_array
 from meshwell.consensus import _step
 from meshwell.consensus.schedule import (
     DRAW_INTERVAL_ROUNDS,
@@ -44,12 +44,13 @@ class StepRule:
         self, field_sizes: Sequence[int], noise_multiplier: float, curvature_gain: float
     ) -> None:
         parameter_count = sum(field_sizes)
-        self.couplings: Float32Array = np.full(parameter_count, INITIAL_COUPLING, np.float32)
+        self.couplings = allocate_array((parameter_count,), np.float32)
+        self.couplings.fill(INITIAL_COUPLING)
         # What each of the next DRAW_INTERVAL_ROUNDS releases adds to the consensus state.
-        self.increment: Float32Array = create_resident_zeros(parameter_count, np.float32)
+        self.increment = allocate_array((parameter_count,), np.float32)
         self._noise_multiplier, self._curvature_gain = noise_multiplier, curvature_gain
         self._field_offsets = np.cumsum([0, *field_sizes], dtype=np.int64)
-        self._state = create_resident_zeros((STATE_ARRAY_COUNT, parameter_count), np.float32)
+        self._state = allocate_array((STATE_ARRAY_COUNT, parameter_count), np.float32)
         self._draw_count = 0
         self._table_key: tuple[FieldSchedule, MemberScale] | None = None
         self._table = np.zeros(0, np.float32)
@@ -79,6 +80,9 @@ class StepRule:
             self._table,
             max(values.curvature_smoothing, 1 / self._draw_count),
         )
+
+    def add_increment(self, release: Float32Array, consensus: Float32Array) -> None:
+        _step.add_arrays(release, consensus, self.increment)
 
     def _build_table(self, values: FieldSchedule, scale: MemberScale) -> Float32Array:
         """Return one StepValues struct of `_step.c` per field. Residuals are in units of rows."""

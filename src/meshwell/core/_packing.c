@@ -5,29 +5,43 @@
 #include "native.h"
 
 enum { HEADER_BYTES = 3, MAX_WIDTH = 16 };
+enum { GROUP_SIZE = 8 }; /* this many indexes fill whole bytes at any width */
+_Static_assert(PY_LITTLE_ENDIAN, "pack_field stores words least significant byte first");
 
 static Py_ssize_t count_field_bytes(Py_ssize_t row_count, int width) {
     return HEADER_BYTES + (row_count * width + 7) / 8;
 }
 
-static uint8_t *pack_field(uint8_t *output, const uint16_t *indexes, Py_ssize_t row_count,
-                           Py_ssize_t field_count) {
-    unsigned smallest = UINT16_MAX, largest = 0;
+/* Joins the low `width` bits of each of the word's four indexes. */
+INLINE uint64_t pack_word(uint64_t word, int width) {
+    uint64_t pairs = (word & 0x0000ffff0000ffff) | (word >> 16 & 0x0000ffff0000ffff) << width;
+    return (uint32_t)pairs | pairs >> 32 << 2 * width;
+}
+
+/* `column` has room for `row_count` indexes and a further group. Writes up to 16 bytes too many. */
+VECTORIZED static uint8_t *pack_field(uint8_t *output, uint16_t *restrict column, const uint16_t *indexes,
+                                      Py_ssize_t row_count, Py_ssize_t field_count) {
+    uint16_t smallest = UINT16_MAX, largest = 0;
+#pragma GCC unroll 8
+    for (Py_ssize_t row = 0; row < row_count; row++) column[row] = indexes[row * field_count];
     for (Py_ssize_t row = 0; row < row_count; row++) {
-        smallest = Py_MIN(smallest, indexes[row * field_count]);
-        largest = Py_MAX(largest, indexes[row * field_count]);
+        smallest = Py_MIN(smallest, column[row]);
+        largest = Py_MAX(largest, column[row]);
     }
-    int width = 0, bit_count = 0;
+    for (Py_ssize_t row = 0; row < row_count; row++) column[row] -= smallest;
+    memset(column + row_count, 0, GROUP_SIZE * sizeof *column);
+    int width = 0;
     while ((largest - smallest) >> width) width++;
-    *output++ = smallest, *output++ = smallest >> 8, *output++ = width;
-    uint32_t bits = 0;
-    for (Py_ssize_t row = 0; row < row_count; row++) {
-        bits |= (indexes[row * field_count] - smallest) << bit_count;
-        bit_count += width;
-        output[0] = bits, output[1] = bits >> 8, output[2] = bits >> 16; /* avoids a branch */
-        output += bit_count / 8, bits >>= bit_count & ~7, bit_count %= 8;
+    output[0] = smallest, output[1] = smallest >> 8, output[2] = width;
+    uint8_t *group = output + HEADER_BYTES;
+    for (Py_ssize_t row = 0; row < row_count; row += GROUP_SIZE, group += width) {
+        uint64_t halves[2];
+        memcpy(halves, column + row, sizeof halves);
+        unsigned __int128 bits = (unsigned __int128)pack_word(halves[1], width) << 4 * width;
+        bits |= pack_word(halves[0], width);
+        memcpy(group, &bits, sizeof bits);
     }
-    return output + (bit_count > 0);
+    return output + count_field_bytes(row_count, width);
 }
 
 static PyObject *pack_indexes(PyObject *self, PyObject *args) {
@@ -36,14 +50,15 @@ static PyObject *pack_indexes(PyObject *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*n", &indexes, &row_count)) return NULL;
     Py_ssize_t field_count = row_count > 0 ? COUNT(indexes, uint16_t) / row_count : 0;
     REQUIRE(indexes.len == row_count * field_count * (Py_ssize_t)sizeof(uint16_t));
-    /* pack_field writes up to 3 bytes past its result. */
-    uint8_t *start = PyMem_Malloc(field_count * count_field_bytes(row_count, MAX_WIDTH) + 3);
-    if (!start) return PyErr_NoMemory();
-    uint8_t *end = start;
+    Py_ssize_t column_size = (field_count ? row_count : 0) + GROUP_SIZE;
+    uint16_t *column = PyMem_Malloc(column_size * sizeof *column +
+                                    field_count * count_field_bytes(row_count, MAX_WIDTH) + 16);
+    if (!column) return PyErr_NoMemory();
+    uint8_t *start = (uint8_t *)(column + column_size), *end = start;
     for (Py_ssize_t field = 0; field < field_count; field++)
-        end = pack_field(end, (uint16_t *)indexes.buf + field, row_count, field_count);
+        end = pack_field(end, column, (uint16_t *)indexes.buf + field, row_count, field_count);
     PyObject *result = PyBytes_FromStringAndSize((char *)start, end - start);
-    PyMem_Free(start);
+    PyMem_Free(column);
     return result;
 }
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.arrays import Float32Array
+from meshwell.arrays import allocate_copy
 from meshwell.consensus import (
     DRAW_INTERVAL_ROUNDS,
     FieldSchedule,
@@ -48,13 +48,13 @@ class SharedModel:
         # A random phase spreads the draws of learners that start together.
         self._draw_phase = draw_integer(random_source, 2) % DRAW_INTERVAL_ROUNDS
         self._random_source = random_source
-        self._consensus: Float32Array = self.schedule.create_prior()
+        self._consensus = allocate_copy(self.schedule.create_prior())
         self.last_mixed_round: int | None = None
         if checkpoint is not None:
             self._consensus[:] = np.frombuffer(checkpoint.snapshot, "<f4")
             self.last_mixed_round = checkpoint.last_mixed_round
         self.snapshot = SnapshotAverage(self._consensus)
-        self._release = self._consensus.copy()
+        self._release = allocate_copy(self._consensus)
         self._payload: bytes | None = None  # the encoding of `_release`, until it is mixed
         self.is_adopting, self._has_joined = True, False
         self._adoption_ticks = self._isolated_ticks = 0
@@ -102,7 +102,7 @@ class SharedModel:
                 rule.couplings, values.max_couplings, reserved_mu_squared
             )
             rule.apply_draw(noised, self._consensus, self.snapshot.parameters, values, scale)
-        np.add(self._consensus, rule.increment, out=self._release)
+        rule.add_increment(self._release, self._consensus)
         self._payload = self._encode_release()
         return self._payload
 

@@ -2,66 +2,105 @@
 #include "native.h"
 
 enum { CORRECTION, STANDALONE, FILTER_COUNT };
+enum { LOCAL = FILTER_COUNT, SNAPSHOT, LOGIT_COUNT }; /* with the filters, the logits of a row */
 
 /* Keeps every acknowledged row reflected in the score, whatever the weights have learned. */
 #define MIN_WEIGHT 0.01f
 #define MAX_WEIGHT 1.0f
+#define MAX_LOGIT 30.0f
+#define CHUNK_ROW_COUNT 16 /* a product of this many odds below exp(MAX_LOGIT) fits a double */
 
-/* Both filters' state of one parameter, so that an update touches one cache line. */
-typedef struct {
-    float means[FILTER_COUNT], variances[FILTER_COUNT];
+/* Both filters' state of one parameter, so that an update is one vector operation. */
+typedef float Lanes __attribute__((vector_size(16), aligned(4)));
+typedef union {
+    struct {
+        float means[FILTER_COUNT], variances[FILTER_COUNT];
+    };
+    Lanes lanes;
 } Estimate;
 
 typedef struct {
-    Estimate sum; /* over the row's parameters */
-    float snapshot_logit, local_logit;
+    Lanes sum; /* of the row's estimates */
+    Lanes logits;
     float differences[FILTER_COUNT]; /* each filter's logit minus the snapshot's */
 } Prediction;
 
-static inline Prediction predict_row(const Estimate *parameters, const Estimate *weights,
-                                     const float *snapshot, const uint16_t *indexes,
-                                     Py_ssize_t field_count) {
-    Prediction result = {0};
+/* Also starts loading the row's estimates, which have usually left the cache. */
+INLINE float compute_snapshot_logit(const Estimate *parameters, const float *snapshot,
+                                    const uint16_t *indexes, Py_ssize_t field_count) {
+    float logit = 0;
     for (Py_ssize_t field = 0; field < field_count; field++) {
-        result.snapshot_logit += snapshot[indexes[field]];
-        for (int filter = 0; filter < FILTER_COUNT; filter++) {
-            result.sum.means[filter] += parameters[indexes[field]].means[filter];
-            result.sum.variances[filter] += parameters[indexes[field]].variances[filter];
-        }
+        __builtin_prefetch(parameters + indexes[field]);
+        logit += snapshot[indexes[field]];
     }
+    return logit;
+}
+
+INLINE Prediction predict_row(const Estimate *parameters, Lanes weights, float bias, float logit,
+                              const uint16_t *indexes, Py_ssize_t field_count) {
+    Lanes sums[4] = {0}; /* independent, because each row waits for the previous row's update */
+    Py_ssize_t field = 0;
+    for (; field < field_count % 4; field++) sums[0] += parameters[indexes[field]].lanes;
+    for (; field < field_count; field += 4)
+        for (int i = 0; i < 4; i++) sums[i] += parameters[indexes[field + i]].lanes;
+    Lanes sum = (sums[0] + sums[1]) + (sums[2] + sums[3]);
     /* The standalone model takes only the bias from the snapshot. */
-    result.differences[CORRECTION] = result.sum.means[CORRECTION];
-    result.differences[STANDALONE] = snapshot[0] + result.sum.means[STANDALONE] - result.snapshot_logit;
-    result.local_logit = result.snapshot_logit;
-    for (int filter = 0; filter < FILTER_COUNT; filter++)
-        result.local_logit += weights->means[filter] * result.differences[filter];
-    return result;
+    float correction = sum[CORRECTION], standalone = sum[STANDALONE] + (bias - logit);
+    float local = weights[CORRECTION] * correction + weights[STANDALONE] * standalone;
+    return (Prediction){sum, logit + (Lanes){correction, standalone, local, 0}, {correction, standalone}};
 }
 
-typedef struct {
-    float gradient, information;
-} Update;
-
-/* One step of an extended Kalman filter, for a logit of the given variance. */
-static inline Update compute_update(double probability, int label, float variance) {
-    float curvature = probability * (1 - probability), gain = 1 / (1 + curvature * variance);
-    return (Update){gain * (probability - label), gain * curvature};
-}
-
-static inline void update_weights(Estimate *weights, const float *differences, double probability,
-                                  int label) {
-    float variance = 0;
-    for (int filter = 0; filter < FILTER_COUNT; filter++)
-        variance += weights->variances[filter] * differences[filter] * differences[filter];
-    Update update = compute_update(probability, label, variance);
+/* One step of each extended Kalman filter. Returns each logit's odds against `label`. */
+INLINE Lanes learn_row(Estimate *parameters, Lanes *weights, Prediction prediction, int label,
+                       const uint16_t *indexes, Py_ssize_t field_count) {
+    float sign = 1 - 2 * label, covariances[FILTER_COUNT];
+    Lanes odds, variances = {prediction.sum[2], prediction.sum[3], 0, 0};
     for (int filter = 0; filter < FILTER_COUNT; filter++) {
-        float covariance = weights->variances[filter] * differences[filter];
-        weights->means[filter] -= covariance * update.gradient;
-        weights->variances[filter] -= covariance * covariance * update.information;
+        covariances[filter] = (*weights)[FILTER_COUNT + filter] * prediction.differences[filter];
+        variances[LOCAL] += covariances[filter] * prediction.differences[filter];
     }
+#pragma GCC unroll 1 /* a loop is vectorized, but its unrolled body is not */
+    for (int i = 0; i < LOGIT_COUNT; i++)
+        odds[i] = compute_exp2(sign * (float)M_LOG2E *
+                               fminf(MAX_LOGIT, fmaxf(-MAX_LOGIT, prediction.logits[i])));
+    /* The curvature is odds / (1 + odds)^2, and the filter's gain 1 / (1 + curvature * variance). */
+    Lanes information = odds / ((1 + odds) * (1 + odds) + odds * variances);
+    Lanes gradients = sign * (1 + odds) * information;
+    Lanes linear = {gradients[0], gradients[1], 0, 0}, quadratic = {0, 0, information[0], information[1]};
+#pragma GCC unroll 4
+    for (Py_ssize_t field = 0; field < field_count; field++) {
+        Lanes *lanes = &parameters[indexes[field]].lanes, old = *lanes;
+        Lanes variance = {old[2], old[3], old[2], old[3]};
+        *lanes = old - variance * (linear + variance * quadratic);
+    }
+    for (int filter = 0; filter < FILTER_COUNT; filter++) {
+        float mean = (*weights)[filter] - covariances[filter] * gradients[LOCAL];
+        (*weights)[filter] = fminf(MAX_WEIGHT, fmaxf(MIN_WEIGHT, mean));
+        (*weights)[FILTER_COUNT + filter] -= covariances[filter] * covariances[filter] * information[LOCAL];
+    }
+    return odds;
 }
 
-/* Returns the summed log losses of the local model and of the snapshot, before each update. */
+/* Adds the log losses of the local model and of the snapshot, before each update, to `losses`. */
+VECTORIZED static void learn_chunk(Estimate *parameters, Estimate *weights, const float *snapshot,
+                                   const uint16_t *indexes, const uint8_t *labels, int row_count,
+                                   Py_ssize_t field_count, double *losses) {
+    float logits[CHUNK_ROW_COUNT];
+    for (int row = 0; row < row_count; row++)
+        logits[row] = compute_snapshot_logit(parameters, snapshot, indexes + row * field_count, field_count);
+    double local_product = 1, snapshot_product = 1;
+    Lanes lanes = weights->lanes;
+    for (int row = 0; row < row_count; row++, indexes += field_count) {
+        Prediction prediction = predict_row(parameters, lanes, snapshot[0], logits[row], indexes, field_count);
+        Lanes odds = learn_row(parameters, &lanes, prediction, labels[row], indexes, field_count);
+        local_product *= 1.0 + odds[LOCAL];
+        snapshot_product *= 1.0 + odds[SNAPSHOT];
+    }
+    weights->lanes = lanes;
+    losses[0] += log(local_product);
+    losses[1] += log(snapshot_product);
+}
+
 static PyObject *learn_rows(PyObject *self, PyObject *args) {
     BUFFER(state); BUFFER(snapshot); BUFFER(indexes); BUFFER(labels);
     if (!PyArg_ParseTuple(args, "w*y*y*y*", &state, &snapshot, &indexes, &labels)) return NULL;
@@ -69,33 +108,12 @@ static PyObject *learn_rows(PyObject *self, PyObject *args) {
     Py_ssize_t field_count = labels.len ? COUNT(indexes, uint16_t) / labels.len : 0;
     REQUIRE(count > 0 && COUNT(state, Estimate) == count + 1);
     REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), count));
-    Estimate *parameters = state.buf, *weights = parameters + count;
-    const uint16_t *row_indexes = indexes.buf;
-    double local_loss = 0, snapshot_loss = 0;
-    for (Py_ssize_t row = 0; row < labels.len; row++, row_indexes += field_count) {
-        Prediction prediction = predict_row(parameters, weights, snapshot.buf, row_indexes, field_count);
-        int label = ((uint8_t *)labels.buf)[row];
-        float logit = prediction.snapshot_logit;
-        double probability = compute_sigmoid(prediction.local_logit);
-        local_loss -= log(label ? probability : 1 - probability);
-        snapshot_loss -= log(compute_sigmoid(label ? logit : -logit));
-        update_weights(weights, prediction.differences, probability, label);
-        Update updates[FILTER_COUNT];
-        for (int filter = 0; filter < FILTER_COUNT; filter++) {
-            weights->means[filter] = fminf(MAX_WEIGHT, fmaxf(MIN_WEIGHT, weights->means[filter]));
-            updates[filter] = compute_update(compute_sigmoid(logit + prediction.differences[filter]),
-                                             label, prediction.sum.variances[filter]);
-        }
-        for (Py_ssize_t field = 0; field < field_count; field++) {
-            Estimate *parameter = &parameters[row_indexes[field]];
-            for (int filter = 0; filter < FILTER_COUNT; filter++) {
-                float variance = parameter->variances[filter];
-                parameter->means[filter] -= variance * updates[filter].gradient;
-                parameter->variances[filter] -= variance * variance * updates[filter].information;
-            }
-        }
-    }
-    return Py_BuildValue("dd", local_loss, snapshot_loss);
+    double losses[2] = {0};
+    for (Py_ssize_t row = 0; row < labels.len; row += CHUNK_ROW_COUNT)
+        learn_chunk(state.buf, (Estimate *)state.buf + count, snapshot.buf,
+                    (uint16_t *)indexes.buf + row * field_count, (uint8_t *)labels.buf + row,
+                    Py_MIN(CHUNK_ROW_COUNT, labels.len - row), field_count, losses);
+    return Py_BuildValue("dd", losses[0], losses[1]);
 }
 
 static PyObject *compute_logits(PyObject *self, PyObject *args) {
@@ -107,9 +125,11 @@ static PyObject *compute_logits(PyObject *self, PyObject *args) {
     REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), count));
     const Estimate *parameters = state.buf;
     const uint16_t *row_indexes = indexes.buf;
-    for (Py_ssize_t row = 0; row < row_count; row++, row_indexes += field_count)
-        ((double *)logits.buf)[row] =
-            predict_row(parameters, parameters + count, snapshot.buf, row_indexes, field_count).local_logit;
+    for (Py_ssize_t row = 0; row < row_count; row++, row_indexes += field_count) {
+        float logit = compute_snapshot_logit(parameters, snapshot.buf, row_indexes, field_count);
+        ((double *)logits.buf)[row] = predict_row(parameters, parameters[count].lanes, *(float *)snapshot.buf,
+                                                  logit, row_indexes, field_count).logits[LOCAL];
+    }
     Py_RETURN_NONE;
 }
 

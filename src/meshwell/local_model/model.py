@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray
+from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, allocate_array
 from meshwell.local_model import _model
 
 # Each pair is (correction, standalone). Every value is a mean-reverting process with a stationary
@@ -36,7 +36,7 @@ class LocalModel:
 
     def __init__(self, parameter_count: int, state: bytes | None = None) -> None:
         # One Estimate struct of _model.c per parameter, and a last one for the weights.
-        self._state = np.empty((parameter_count + 1, 4), np.float32)
+        self._state = allocate_array((parameter_count + 1, 4), np.float32)
         if state is None:
             self._state[:-1] = (0, 0, *PARAMETER_VARIANCES)
             self._state[-1] = (*WEIGHT_MEANS, *WEIGHT_VARIANCES)

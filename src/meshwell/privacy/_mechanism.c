@@ -7,11 +7,14 @@
 #define GRID_RESOLUTION 16.0
 #define CHANNEL_COUNT 3 /* gradient, curvature and count, adjacent for each parameter */
 #define MIN_COUPLING 1e-9f
+#define MAX_LOGIT 30.0f
+#define CHUNK_ROW_COUNT 32
 
+/* Positive floats are ordered like their bits, so a limit on the bits also replaces NaN. */
 typedef union {
     float value;
     int32_t bits;
-} Coupling;
+} Float;
 
 VECTORIZED static int are_rows_valid(const uint16_t *indexes, const uint8_t *labels,
                                      Py_ssize_t row_count, const int64_t *offsets,
@@ -25,6 +28,40 @@ VECTORIZED static int are_rows_valid(const uint16_t *indexes, const uint8_t *lab
     return is_valid;
 }
 
+INLINE float clamp_logit(Float logit) {
+    int32_t magnitude = Py_MIN(logit.bits & INT32_MAX, (Float){MAX_LOGIT}.bits);
+    return (Float){.bits = (logit.bits & INT32_MIN) | magnitude}.value;
+}
+
+VECTORIZED static void add_chunk(double *restrict residuals, const float *consensus,
+                                 const uint16_t *indexes, const uint8_t *labels, int row_count,
+                                 Py_ssize_t field_count, double curvature_gain) {
+    double logits[CHUNK_ROW_COUNT] = {0}, probabilities[CHUNK_ROW_COUNT];
+    for (int row = 0; row < row_count; row++) {
+        float logit = 0;
+        for (Py_ssize_t i = row * field_count; i < (row + 1) * field_count; i++) {
+            __builtin_prefetch(residuals + CHANNEL_COUNT * indexes[i]);
+            logit += consensus[indexes[i]];
+        }
+        logits[row] = clamp_logit((Float){logit});
+    }
+    /* The count is constant, so that a row's rounding does not depend on its position. */
+    for (int row = 0; row < CHUNK_ROW_COUNT; row++) probabilities[row] = 1 / (1 + exp(-logits[row]));
+    for (int row = 0; row < row_count; row++) {
+        double gradient = probabilities[row] - labels[row];
+        double curvature = curvature_gain * probabilities[row] * (1 - probabilities[row]);
+        /* The count takes what is left of the unit norm: nearly all of it on a predictable row. */
+        double count = sqrt(fmax(0, 1 - gradient * gradient - curvature * curvature));
+#pragma GCC unroll 4
+        for (Py_ssize_t i = row * field_count; i < (row + 1) * field_count; i++) {
+            double *residual = residuals + CHANNEL_COUNT * indexes[i];
+            residual[0] += gradient;
+            residual[1] += curvature;
+            residual[2] += count;
+        }
+    }
+}
+
 static PyObject *add_rows(PyObject *self, PyObject *args) {
     BUFFER(residuals); BUFFER(consensus); BUFFER(indexes); BUFFER(labels); BUFFER(offsets);
     double curvature_gain;
@@ -36,29 +73,16 @@ static PyObject *add_rows(PyObject *self, PyObject *args) {
     REQUIRE(COUNT(residuals, double) == CHANNEL_COUNT * count);
     REQUIRE(COUNT(indexes, uint16_t) == labels.len * field_count);
     REQUIRE(are_rows_valid(indexes.buf, labels.buf, labels.len, offsets.buf, field_count));
-    const float *model = consensus.buf;
-    const uint16_t *row_indexes = indexes.buf;
-    for (Py_ssize_t row = 0; row < labels.len; row++, row_indexes += field_count) {
-        float logit = 0;
-        for (Py_ssize_t field = 0; field < field_count; field++) logit += model[row_indexes[field]];
-        double probability = compute_sigmoid(logit);
-        double gradient = probability - ((uint8_t *)labels.buf)[row];
-        double curvature = curvature_gain * probability * (1 - probability);
-        /* The count takes what is left of the unit norm: nearly all of it on a predictable row. */
-        double row_count = sqrt(fmax(0, 1 - gradient * gradient - curvature * curvature));
-        for (Py_ssize_t field = 0; field < field_count; field++) {
-            double *residual = (double *)residuals.buf + CHANNEL_COUNT * row_indexes[field];
-            residual[0] += gradient;
-            residual[1] += curvature;
-            residual[2] += row_count;
-        }
-    }
+    for (Py_ssize_t row = 0; row < labels.len; row += CHUNK_ROW_COUNT)
+        add_chunk(residuals.buf, consensus.buf, (uint16_t *)indexes.buf + row * field_count,
+                  (uint8_t *)labels.buf + row, Py_MIN(CHUNK_ROW_COUNT, labels.len - row), field_count,
+                  curvature_gain);
     Py_RETURN_NONE;
 }
 
 /* Returns the top 53 of the random bits at `source`, exactly. The compiler vectorizes neither an
  * access through a union nor, without AVX-512, a conversion from 64 bits. */
-static inline __attribute__((always_inline)) double read_random_integer(const double *source) {
+INLINE double read_random_integer(const double *source) {
     uint64_t bits;
     memcpy(&bits, source, sizeof bits);
     return (int32_t)(bits >> 38) * 0x1p27 + (int32_t)(bits >> 11 & 0x7ffffff);
@@ -77,9 +101,8 @@ VECTORIZED static void convert_to_normals(double *restrict first, double *restri
     }
 }
 
-/* Positive floats are ordered like their bit patterns, so this also replaces NaN and infinity. */
-VECTORIZED static void clamp_couplings(Coupling *couplings, Py_ssize_t count, double max_coupling) {
-    Coupling low = {MIN_COUPLING}, high = {max_coupling};
+VECTORIZED static void clamp_couplings(Float *couplings, Py_ssize_t count, double max_coupling) {
+    Float low = {MIN_COUPLING}, high = {max_coupling};
     high.bits -= high.value > max_coupling;
     for (Py_ssize_t i = 0; i < count; i++) {
         int32_t bits = couplings[i].bits < low.bits ? low.bits : couplings[i].bits;
@@ -90,7 +113,7 @@ VECTORIZED static void clamp_couplings(Coupling *couplings, Py_ssize_t count, do
 /* `unit_deviation` is z / sqrt(b), the noise that would pay for releasing a residual once. */
 VECTORIZED static void mask_field(double *restrict residuals, float *restrict noised,
                                   const double *restrict normals, const float *restrict couplings,
-                                  Py_ssize_t count, Py_ssize_t channel_stride,
+                                  Py_ssize_t count, Py_ssize_t noised_stride, Py_ssize_t normal_stride,
                                   double unit_deviation) {
 #pragma GCC ivdep
     for (Py_ssize_t i = 0; i < count; i++) {
@@ -99,9 +122,9 @@ VECTORIZED static void mask_field(double *restrict residuals, float *restrict no
         float step = 1 / (float)steps_per_row;
         for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
             double exact = residuals[CHANNEL_COUNT * i + channel];
-            double noise = GRID_RESOLUTION * normals[channel * channel_stride + i];
+            double noise = GRID_RESOLUTION * normals[channel * normal_stride + i];
             float step_count = rint(exact * steps_per_row + noise);
-            noised[channel * channel_stride + i] = step_count * step;
+            noised[channel * noised_stride + i] = step_count * step;
             /* Flushing to zero keeps idle parameters out of the slow subnormal range. */
             double drained = fabs(exact) < 1e-100 ? 0 : exact * (1 - coupling);
             residuals[CHANNEL_COUNT * i + channel] = drained;
@@ -109,29 +132,32 @@ VECTORIZED static void mask_field(double *restrict residuals, float *restrict no
     }
 }
 
+/* Acts on the parameters from `start` to `end`, for which `random` holds new random bits. */
 static PyObject *mask_and_drain(PyObject *self, PyObject *args) {
     BUFFER(residuals); BUFFER(noised); BUFFER(random); BUFFER(couplings); BUFFER(offsets);
     BUFFER(min_deviations); BUFFER(max_couplings);
-    if (!PyArg_ParseTuple(args, "w*w*w*w*y*y*y*", &residuals, &noised, &random, &couplings,
-                          &offsets, &min_deviations, &max_couplings))
+    Py_ssize_t start, end;
+    if (!PyArg_ParseTuple(args, "w*w*w*w*y*y*y*nn", &residuals, &noised, &random, &couplings,
+                          &offsets, &min_deviations, &max_couplings, &start, &end))
         return NULL;
     Py_ssize_t count = COUNT(couplings, float), field_count = COUNT(offsets, int64_t) - 1;
-    Py_ssize_t value_count = CHANNEL_COUNT * count, pair_count = (value_count + 1) / 2;
+    Py_ssize_t value_count = CHANNEL_COUNT * count, pair_count = COUNT(random, double) / 2;
     const int64_t *starts = offsets.buf;
     REQUIRE(field_count > 0 && starts[field_count] == count);
     REQUIRE(COUNT(residuals, double) == value_count && COUNT(noised, float) == value_count);
-    REQUIRE(COUNT(random, double) == 2 * pair_count);
+    REQUIRE(0 <= start && start < end && CHANNEL_COUNT * (end - start) <= 2 * pair_count);
     REQUIRE(COUNT(min_deviations, double) == field_count);
     REQUIRE(COUNT(max_couplings, double) == field_count);
     convert_to_normals(random.buf, (double *)random.buf + pair_count, pair_count);
     for (Py_ssize_t field = 0; field < field_count; field++) {
-        Py_ssize_t start = starts[field], size = starts[field + 1] - start;
+        Py_ssize_t first = Py_MAX(start, starts[field]), size = Py_MIN(end, starts[field + 1]) - first;
+        if (size <= 0) continue;
         double max_coupling = ((double *)max_couplings.buf)[field];
         double min_deviation = ((double *)min_deviations.buf)[field];
-        clamp_couplings((Coupling *)couplings.buf + start, size, max_coupling);
-        mask_field((double *)residuals.buf + CHANNEL_COUNT * start, (float *)noised.buf + start,
-                   (double *)random.buf + start, (float *)couplings.buf + start, size, count,
-                   min_deviation * sqrt(max_coupling * (2 - max_coupling)));
+        clamp_couplings((Float *)couplings.buf + first, size, max_coupling);
+        mask_field((double *)residuals.buf + CHANNEL_COUNT * first, (float *)noised.buf + first,
+                   (double *)random.buf + (first - start), (float *)couplings.buf + first, size, count,
+                   end - start, min_deviation * sqrt(max_coupling * (2 - max_coupling)));
     }
     Py_RETURN_NONE;
 }

@@ -20,5 +20,7 @@ def mask_and_drain(
     field_offsets: NDArray[int64],
     min_deviations: Float64Array,
     max_couplings: Float64Array,
+    start: int,
+    end: int,
     /,
 ) -> None: ...

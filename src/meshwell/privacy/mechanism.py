@@ -1,10 +1,11 @@
 """Draining residuals and the noise that masks them."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, create_resident_zeros
+from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, allocate_array
 from meshwell.privacy import _mechanism
 from meshwell.privacy.accountant import Accountant
 from meshwell.privacy.random_source import RandomSource
@@ -13,6 +14,7 @@ from meshwell.privacy.random_source import RandomSource
 CURVATURE_GAIN = 2.5
 CHANNEL_COUNT = 3
 RANDOM_BYTES_PER_PAIR = 16  # of normals
+MAX_CHUNK_PARAMETER_COUNT = 4_096  # so that the random bytes of a chunk stay in the cache
 
 
 class ResidualMechanism:
@@ -32,10 +34,12 @@ class ResidualMechanism:
         self._random_source = random_source
         self._field_offsets = np.cumsum([0, *field_sizes], dtype=np.int64)
         parameter_count = sum(field_sizes)
-        self._residuals = create_resident_zeros((parameter_count, CHANNEL_COUNT), np.float64)
-        self._noised_residuals = create_resident_zeros((CHANNEL_COUNT, parameter_count), np.float32)
-        pair_count = (CHANNEL_COUNT * parameter_count + 1) // 2
-        self._random_bytes = create_resident_zeros(RANDOM_BYTES_PER_PAIR * pair_count, np.uint8)
+        self._residuals = allocate_array((parameter_count, CHANNEL_COUNT), np.float64)
+        self._noised_residuals = allocate_array((CHANNEL_COUNT, parameter_count), np.float32)
+        chunk_count = math.ceil(parameter_count / MAX_CHUNK_PARAMETER_COUNT)
+        self._chunk_size = math.ceil(parameter_count / chunk_count)
+        pair_count = math.ceil(CHANNEL_COUNT * self._chunk_size / 2)
+        self._random_bytes = allocate_array((RANDOM_BYTES_PER_PAIR * pair_count,), np.uint8)
 
     def add_rows(self, consensus: Float32Array, indexes: IndexArray, labels: ByteArray) -> None:
         """Add each row's derivatives at `consensus`, which must depend on noised values only.
@@ -60,14 +64,17 @@ class ResidualMechanism:
         charged for. The result is valid until the next draw.
         """
         min_deviations = self.accountant.charge_draw(max_couplings, reserved_mu_squared)
-        self._random_source.fill_bytes(self._random_bytes)
-        _mechanism.mask_and_drain(
-            self._residuals,
-            self._noised_residuals,
-            self._random_bytes,
-            couplings,
-            self._field_offsets,
-            min_deviations,
-            max_couplings,
-        )
+        for start in range(0, len(self._residuals), self._chunk_size):
+            self._random_source.fill_bytes(self._random_bytes)
+            _mechanism.mask_and_drain(
+                self._residuals,
+                self._noised_residuals,
+                self._random_bytes,
+                couplings,
+                self._field_offsets,
+                min_deviations,
+                max_couplings,
+                start,
+                start + self._chunk_size,
+            )
         return self._noised_residuals

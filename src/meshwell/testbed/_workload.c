@@ -42,7 +42,6 @@ typedef struct {
 } Block;
 
 #define FOR_ROWS _Pragma("GCC unroll 1") for (int i = 0; i < BLOCK; i++)
-#define INLINE static inline __attribute__((always_inline))
 
 INLINE uint64_t mix_bits(uint64_t x) {
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9ULL;
