@@ -12,6 +12,7 @@ from meshwell.features import (
     MAX_ROW_COUNT,
     InputTooLargeError,
     InvalidInputError,
+    RowEncoder,
     UnsupportedMediaTypeError,
     csv_body,
     json_body,
@@ -246,7 +247,10 @@ def test_native_csv_splitter_agrees_with_the_csv_module(rows, delimiter, line_en
 
     with patch.object(csv_body, "CHUNK_LINE_COUNT", line_count):
         actual = encode_or_describe()
-        with patch.object(CsvTable, "split_lines", return_value=None):
+        with (
+            patch.object(CsvTable, "split_lines", return_value=None),
+            patch.object(RowEncoder, "encode_plain_body", return_value=None),
+        ):
             assert actual == encode_or_describe()
 
 

@@ -11,6 +11,8 @@ from hypothesis import strategies as st
 from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
     DecimalMark,
+    FeatureSpec,
+    Field,
     InvalidInputError,
     InvalidValueError,
     RowEncoder,
@@ -52,6 +54,35 @@ def test_native_encoder_matches_its_twin(value, column, decimal_mark):
             encoder.encode_values(*arguments)
     else:
         assert encoder.encode_values(*arguments).indexes.tolist() == [expected]
+
+
+@settings(max_examples=2_000)
+@given(
+    st.from_regex(r"[$£€ ]{0,2}-?[0-9]{0,3}[.,]?[0-9]{0,3}[$£€ ]{0,2}", fullmatch=True),
+    st.sampled_from(DecimalMark),
+)
+def test_currency_signs_in_cells_match_the_twin(text, decimal_mark):
+    encoder, cell_text = ValueEncoder(SPEC, with_labels=False), text.encode()
+    row = {**ROW, "amount": text}
+    sources = [np.array([[0, len(cell_text)]], np.uint32)]
+    sources += [[row.get(name)] for name in encoder.column_names[1:]]
+    normalize = encoder.create_normalizer(0, decimal_mark)
+    arguments = (sources, 1, normalize, None, decimal_mark, cell_text)
+    try:
+        expected = twin.encode_row(SPEC, row, decimal_mark)
+    except ValueError:
+        with pytest.raises(InvalidValueError):
+            encoder.encode_values(*arguments)
+    else:
+        assert encoder.encode_values(*arguments).indexes.tolist() == [expected]
+
+
+@pytest.mark.parametrize("edge_count", [1, 2, 15, 16, 17, 33, 100])
+def test_buckets_match_the_twin_at_and_between_edges(edge_count):
+    spec = FeatureSpec("is_fraud", (Field(("amount",), edges=tuple(range(edge_count))),))
+    rows = [{"amount": value / 2} for value in range(-2, 2 * edge_count + 2)]
+    batch = RowEncoder(spec).encode_rows(rows, with_labels=False)
+    assert batch.indexes.tolist() == [twin.encode_row(spec, row) for row in rows]
 
 
 @pytest.mark.parametrize("dtype", ["i1", "u2", ">i4", "i8", "u8", "f4", "f8", "?", "U4", "O"])

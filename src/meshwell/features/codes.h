@@ -1,34 +1,29 @@
-/* Plain values to codes, and codes to indexes. Shared by _encode.c and _plain_json.c. */
+/* Plain values to codes, and codes to indexes. */
 #pragma once
 #include "native.h"
 
 enum { CATEGORY, NUMBER, LABEL };
 enum { DIRECT, HASHED, DIRECT_WITH_MISSING_PARAMETER }; /* A field's mapping. */
-enum { MAX_TEXT_LENGTH = 1024, MAX_EXACT_DIGIT_COUNT = 15 };
+enum { MAX_TEXT_LENGTH = 1024, MAX_NUMBER_LENGTH = 64, MAX_EXACT_DIGIT_COUNT = 15 };
+enum { MAX_SCANNED_EDGE_COUNT = 16 };
 static const uint64_t MISSING_CODE = 0x8000000000000000;
 
-typedef struct Rules Rules;
-
-typedef struct Column {
-    PyObject *values;    /* A list or tuple of values, or of rows if `position` is not negative. */
-    Py_ssize_t position; /* The column's index within each row. */
-    Py_buffer array;     /* Instead of `values`: int64, float64, or uint32 pairs (spans). */
+typedef struct {
     int kind;
     const double *edges;
     Py_ssize_t edge_count;
-    /* Stores the codes of rows `start` to `stop`, or returns 0 with an exception set. */
-    int (*convert)(const Rules *, const struct Column *, Py_ssize_t column_index, Py_ssize_t start,
-                   Py_ssize_t stop, uint64_t *codes);
 } Column;
 
-struct Rules {
+typedef struct {
     PyObject *normalize, *absent_marker;
     const char *cell_text; /* The UTF-8 text that spans, as (offset, length), refer to. */
     Py_ssize_t cell_text_length;
     const uint64_t *reserved_codes;
     Py_ssize_t reserved_count;
     int decimal_mark; /* A character, or -1 to pass every fraction to the callback. */
-};
+} Rules;
+
+static inline int is_digit(char character) { return (unsigned char)(character - '0') < 10; }
 
 /* FNV-1a of the text with ASCII letters in lower case, folded so that the low bits mix. */
 static uint64_t hash_text(const char *text, Py_ssize_t length) {
@@ -37,14 +32,22 @@ static uint64_t hash_text(const char *text, Py_ssize_t length) {
     return hash ^ hash >> 32;
 }
 
+/* Returns the number of `edges` that are at most `value`. Neither loop branches on the value. */
+static inline uint64_t find_bucket(const double *edges, size_t count, double value) {
+    typedef double Pair __attribute__((vector_size(16), aligned(8)));
+    const double *edge = edges;
+    for (; count > MAX_SCANNED_EDGE_COUNT; count -= count / 2)
+        edge += (edge[count / 2] <= value) * (count / 2);
+    int64_t __attribute__((vector_size(16))) sums = {0}; /* A true comparison is -1. */
+    for (size_t i = 0; i + 2 <= count; i += 2) sums += *(const Pair *)&edge[i] <= value;
+    return edge - edges - sums[0] - sums[1] + (count & (edge[count - 1] <= value));
+}
+
 /* Each function for one value stores the code and returns 1, or returns 0 if the value is not plain. */
 static inline int convert_double(const Column *column, double value, uint64_t *code) {
     if (!isfinite(value)) return 0;
     if (column->kind == NUMBER) {
-        const double *edge = column->edges;
-        for (Py_ssize_t count = column->edge_count; count > 1; count -= count / 2)
-            edge += (edge[count / 2] <= value) * (count / 2);
-        *code = edge - column->edges + (*edge <= value);
+        *code = find_bucket(column->edges, column->edge_count, value);
     } else if (column->kind == LABEL) {
         *code = value == 1;
         return value == 0 || value == 1;
@@ -92,17 +95,52 @@ static inline int convert_label_word(const char *text, Py_ssize_t length, uint64
            (length <= 2 && !PyOS_strnicmp(text, "no", length));
 }
 
+/* Removes one dollar, pound or euro sign from either end, and a space beside it. */
+static inline void remove_currency_sign(const char **text, Py_ssize_t *length) {
+    static const struct { char text[4]; int length; } signs[] = {{"$", 1}, {"\u00a3", 2}, {"\u20ac", 3}};
+    if (is_digit(**text) && is_digit((*text)[*length - 1])) return;
+    for (int i = 0; i < 3 && *length > signs[i].length; i++) {
+        int size = signs[i].length;
+        if (!memcmp(*text, signs[i].text, size)) {
+            size += (*text)[size] == ' ' && *length > size + 1;
+            *text += size, *length -= size;
+            return;
+        }
+        if (!memcmp(*text + *length - size, signs[i].text, size)) {
+            *length -= size + ((*text)[*length - size - 1] == ' ');
+            return;
+        }
+    }
+}
+
+/* A number with too many digits for an exact quotient, as programs print a computed float64. */
+static int convert_long_number(const Rules *rules, const Column *column, const char *text,
+                               Py_ssize_t length, uint64_t *code) {
+    char number[MAX_NUMBER_LENGTH + 1];
+    Py_ssize_t first = *text == '-', mark_count = 0;
+    if (length > MAX_NUMBER_LENGTH || !is_digit(text[first])) return 0;
+    for (Py_ssize_t i = 0; i < length; i++) {
+        int is_mark = (uint8_t)text[i] == rules->decimal_mark;
+        if ((mark_count += is_mark) > 1 || !(is_mark || is_digit(text[i]) || i < first)) return 0;
+        number[i] = is_mark ? '.' : text[i];
+    }
+    number[length] = 0;
+    return convert_double(column, PyOS_string_to_double(number, NULL, NULL), code);
+}
+
 static inline int convert_text(const Rules *rules, const Column *column, const char *text,
                                Py_ssize_t length, uint64_t *code) {
     if (length == 0) return convert_missing(column, code);
     if (length > MAX_TEXT_LENGTH) return 0;
-    if (*text == '$' && column->kind == NUMBER && length > 1) text++, length--;
+    if (column->kind == NUMBER) remove_currency_sign(&text, &length);
+    if (column->kind == NUMBER && length > MAX_EXACT_DIGIT_COUNT)
+        return convert_long_number(rules, column, text, length, code);
     const char *cursor = text + (*text == '-'), *first_digit = cursor;
     const char *end = text + Py_MIN(length, MAX_EXACT_DIGIT_COUNT);
     int64_t digits = 0, scale = 1, sign = *text == '-' ? -1 : 1;
-    while (cursor < end && Py_ISDIGIT(*cursor)) digits = digits * 10 + (*cursor++ - '0');
+    while (cursor < end && is_digit(*cursor)) digits = digits * 10 + (*cursor++ - '0');
     if (cursor > first_digit && cursor < end && (uint8_t)*cursor == rules->decimal_mark)
-        for (cursor++; cursor < end && Py_ISDIGIT(*cursor); scale *= 10)
+        for (cursor++; cursor < end && is_digit(*cursor); scale *= 10)
             digits = digits * 10 + (*cursor++ - '0');
     if (cursor != text + length || cursor == first_digit)
         return column->kind == LABEL ? convert_label_word(text, length, code)
@@ -121,9 +159,9 @@ static void load_edges(Column *column, PyObject *edges) {
     }
 }
 
-/* Returns 0 if `fields` is malformed. */
-static Py_ssize_t count_fields(const Py_buffer *fields, Py_ssize_t column_count) {
-    const uint32_t *field = fields->buf, *end = field + COUNT(*fields, uint32_t);
+/* Returns 0 if the fields are malformed. */
+static Py_ssize_t count_fields(const uint32_t *field, Py_ssize_t word_count, Py_ssize_t column_count) {
+    const uint32_t *end = field + word_count;
     Py_ssize_t field_count = 0;
     for (; field < end; field += 4 + field[3], field_count++) {
         if (end - field < 4 || end - field - 4 < field[3] || field[1] == 0) return 0;
@@ -133,21 +171,30 @@ static Py_ssize_t count_fields(const Py_buffer *fields, Py_ssize_t column_count)
     return field_count;
 }
 
+static inline uint64_t reduce_code(uint64_t code, uint64_t size, uint64_t modulus) {
+    if (__builtin_expect(code < modulus, 1)) return code;
+    return code == MISSING_CODE ? size - 1 : code % modulus;
+}
+
 /* `field` is {offset, size, mapping, column_count, column indexes...}. Each column has `stride`
  * consecutive entries in `codes`. */
 static void map_block(const uint32_t *field, const uint64_t *codes, Py_ssize_t stride,
-                      Py_ssize_t row_count, Py_ssize_t field_count, uint16_t *indexes) {
+                      Py_ssize_t row_count, Py_ssize_t field_count, uint16_t *restrict indexes) {
     uint64_t offset = field[0], size = field[1];
-    uint64_t modulus = size - (field[2] == DIRECT_WITH_MISSING_PARAMETER);
-    for (Py_ssize_t row = 0; row < row_count; row++) {
-        uint64_t code = 0;
-        if (field[2] == HASHED)
-            for (uint32_t i = 0; i < field[3]; i++)
-                code = ((code + codes[field[4 + i] * stride + row]) * 0x9E3779B97F4A7C15 >> 24) *
-                       1009;
-        else if (field[3])
-            code = codes[field[4] * stride + row];
-        if (code >= modulus) code = code == MISSING_CODE ? size - 1 : code % modulus;
-        indexes[row * field_count] = offset + code;
+    const uint32_t *columns = field + 4, column_count = field[3];
+    if (!column_count) {
+        for (Py_ssize_t row = 0; row < row_count; row++) indexes[row * field_count] = offset;
+    } else if (field[2] != HASHED) {
+        uint64_t modulus = size - (field[2] == DIRECT_WITH_MISSING_PARAMETER);
+        codes += columns[0] * stride;
+        for (Py_ssize_t row = 0; row < row_count; row++)
+            indexes[row * field_count] = offset + reduce_code(codes[row], size, modulus);
+    } else {
+        for (Py_ssize_t row = 0; row < row_count; row++) {
+            uint64_t code = 0;
+            for (uint32_t i = 0; i < column_count; i++)
+                code = ((code + codes[columns[i] * stride + row]) * 0x9E3779B97F4A7C15 >> 24) * 1009;
+            indexes[row * field_count] = offset + code % size;
+        }
     }
 }

@@ -12,7 +12,7 @@ from typing import NamedTuple, TextIO
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.features import _csv_split
+from meshwell.features import _encode
 from meshwell.features.errors import (
     HeaderNotFoundError,
     InputTooLargeError,
@@ -175,9 +175,7 @@ class CsvTable:
         text = "".join(lines).encode()
         text += b"" if text.endswith((b"\n", b"\r")) else b"\n"
         spans, marks = np.empty((row_width, len(lines), 2), np.uint32), bytearray(row_width)
-        if not _csv_split.split_lines(
-            text, self.delimiter, self._header_number_count, spans, marks
-        ):
+        if not _encode.split_lines(text, self.delimiter, self._header_number_count, spans, marks):
             return None
         if self.decimal_mark not in (DecimalMark.POINT, DecimalMark.COMMA):
             found_marks = functools.reduce(or_, (marks[i] for i in numeric_positions), 0)

@@ -5,14 +5,14 @@ from collections.abc import Generator, Mapping, Sequence
 from typing import Any
 
 from meshwell.features.columns import Columns, select_columns, select_rows
-from meshwell.features.csv_body import encode_csv_body
+from meshwell.features.csv_body import encode_csv_body, encode_plain_csv
 from meshwell.features.errors import InputTooLargeError, UnsupportedMediaTypeError, format_value
 from meshwell.features.json_body import START_PATTERN, JsonBodyEncoder
 from meshwell.features.limits import MAX_BODY_BYTES
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.values import EncodedBatch, ValueEncoder
 
-MAX_PLAIN_JSON_BYTES = 256 * 1024  # About a millisecond of work.
+MAX_PLAIN_JSON_BYTES = 768 * 1024  # About a millisecond of work.
 # curl and urllib send the second one for any body unless the caller sets the header.
 _UNDECLARED_MEDIA_TYPES = ("", "application/x-www-form-urlencoded")
 _CHARSET_PATTERN = re.compile(r'charset="?([^";\s]*)')
@@ -61,26 +61,36 @@ class RowEncoder:
         """
         if len(body) > MAX_BODY_BYTES:
             raise InputTooLargeError(f"the body is larger than {MAX_BODY_BYTES} bytes")
-        media_type, _, parameters = content_type.lower().partition(";")
-        media_type = media_type.strip()
-        if media_type in _UNDECLARED_MEDIA_TYPES:
-            media_type = "application/json" if START_PATTERN.match(body) else "text/csv"
-        if media_type == "application/json":
-            if len(body) <= MAX_PLAIN_JSON_BYTES and (
-                batch := self._encoders[with_labels].encode_plain_json(body)
-            ):
-                return batch
-            return (yield from self._json_encoders[with_labels].encode_body(body))
-        if media_type == "text/csv":
-            encoding = _get_csv_encoding(parameters)
+        if batch := self.encode_plain_body(body, content_type, with_labels):
+            return batch
+        if encoding := _find_csv_encoding(body, content_type):
             return (yield from encode_csv_body(self._encoders[with_labels], body, encoding))
+        return (yield from self._json_encoders[with_labels].encode_body(body))
+
+    def encode_plain_body(
+        self, body: bytes, content_type: str, with_labels: bool = True
+    ) -> EncodedBatch | None:
+        """Return the result of `encode_body` if one native pass yields it, and otherwise None."""
+        encoder = self._encoders[with_labels]
+        if content_type != "application/json" and (
+            encoding := _find_csv_encoding(body, content_type)
+        ):
+            return encode_plain_csv(encoder, body, encoding)
+        return encoder.encode_plain_body(body) if len(body) <= MAX_PLAIN_JSON_BYTES else None
+
+
+def _find_csv_encoding(body: bytes, content_type: str) -> str | None:
+    """Return the text encoding of a CSV body, or None for a JSON body."""
+    media_type, _, parameters = content_type.lower().partition(";")
+    media_type = media_type.strip()
+    is_undeclared = media_type in _UNDECLARED_MEDIA_TYPES
+    if media_type == "application/json" or (is_undeclared and START_PATTERN.match(body)):
+        return None
+    if media_type != "text/csv" and not is_undeclared:
         raise UnsupportedMediaTypeError(
             f"Content-Type must be application/json or text/csv, got {format_value(content_type)}"
         )
-
-
-def _get_csv_encoding(content_type_parameters: str) -> str:
-    match = _CHARSET_PATTERN.search(content_type_parameters)
+    match = _CHARSET_PATTERN.search(parameters) if parameters else None
     charset = match[1] if match else "utf-8"
     if charset not in _CSV_ENCODINGS:
         raise UnsupportedMediaTypeError(

@@ -57,7 +57,7 @@ class JsonBodyEncoder:
         while True:
             end = find_chunk_end(body, start, ROWS_CHUNK_BYTES, 1, steps.row_count)
             is_last_chunk = not body.startswith(b",", end)
-            if batch := encoder.encode_plain_json(_create_array(body, start, end)):
+            if batch := encoder.encode_plain_body(_create_array(body, start, end)):
                 check_row_count(steps.row_count + batch.row_count)
                 steps.add_batch(batch)
                 absent_columns = []  # A plain chunk has every required column.

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from meshwell.features import _json_scan
+from meshwell.features import _encode
 from meshwell.features.errors import InputTooLargeError, InvalidInputError, format_value
 from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_JSON_DEPTH, MAX_ROW_BYTES
 
@@ -31,7 +31,7 @@ def find_chunk_end(
     `key_depth` is the depth of the objects whose keys are column names, or -1 if there are none.
     """
     max_length = min_length + MAX_ROW_BYTES
-    status, offset, comma_count = _json_scan.scan_members(
+    status, offset, comma_count = _encode.scan_members(
         text, start, min_length, max_length, key_depth, MAX_JSON_DEPTH, MAX_COLUMN_COUNT
     )
     if status == 0:

@@ -2,19 +2,20 @@
 
 from array import array
 from collections.abc import Callable, Container, Iterable, Sequence
-from dataclasses import dataclass
 
 import msgspec
 import numpy as np
+from numpy import frombuffer
 
 from meshwell.arrays import ByteArray, IndexArray
-from meshwell.features import _encode, _plain_json, spelling
+from meshwell.features import _encode, spelling
 from meshwell.features.errors import InvalidInputError, InvalidValueError
 from meshwell.features.limits import MAX_ROW_COUNT
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import CanonicalValue, DecimalMark
 
 _RESERVED_CODES = array("Q", map(_encode.compute_text_code, spelling.RESERVED_WORDS)).tobytes()
+_LABEL_TYPE = np.dtype(np.uint8)
 _MARK_CHARACTERS = {
     DecimalMark.POINT: ord("."),
     DecimalMark.ASSUMED_POINT: ord("."),
@@ -27,8 +28,7 @@ Row = tuple[object, ...]
 Normalizer = Callable[[int, int, object], CanonicalValue]
 
 
-@dataclass(frozen=True, slots=True)
-class EncodedBatch:
+class EncodedBatch(msgspec.Struct, frozen=True, gc=False):
     """The active parameter of each field in each row. `labels` is empty for unlabelled rows."""
 
     indexes: IndexArray
@@ -70,7 +70,9 @@ class ValueEncoder:
         self._normalizers.append(spelling.normalize_label)
         self._fields = _pack_fields(spec)
         self.column_indexes = tuple(range(len(self.column_names)))
-        self._plain_json_plan = (
+        self._row_type = np.dtype((np.uint16, (self._field_count,)))
+        self._plain_body_plan = (
+            MAX_ROW_COUNT,
             tuple(name.encode() for name in self.column_names),
             bytes(name in spec.optional_columns for name in self.column_names),
             self._edges,
@@ -109,15 +111,16 @@ class ValueEncoder:
         sources = (rows,) * len(self.column_indexes)
         return self.encode_values(sources, len(rows), normalize, self.column_indexes)
 
-    def encode_plain_json(self, body: bytes) -> EncodedBatch | None:
-        """Encode `body` in one pass, or return None if it is not plain (see `_plain_json.c`)."""
-        result = _plain_json.encode_document(body, MAX_ROW_COUNT, *self._plain_json_plan)
+    def encode_plain_body(self, body: bytes, csv_layout: bytes = b"") -> EncodedBatch | None:
+        """Encode `body` in one pass, or return None if it is not plain (see `plain_body.h`).
+
+        `body` is JSON, or with `csv_layout` the lines below a CSV header.
+        """
+        result = _encode.encode_plain_body(body, csv_layout, self._plain_body_plan)
         if result is None:
             return None
-        row_count, indexes, labels = result
         return EncodedBatch(
-            np.ndarray((row_count, self._field_count), np.uint16, indexes),
-            np.ndarray(len(labels), np.uint8, labels),
+            frombuffer(result[0], self._row_type), frombuffer(result[1], _LABEL_TYPE)
         )
 
     def create_normalizer(

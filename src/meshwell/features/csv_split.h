@@ -1,5 +1,6 @@
 /* Locates the cells of regular CSV lines without creating a string per cell. If any line is
  * irregular, the caller parses all of them with the csv module, which is also this code's twin. */
+#pragma once
 #include "native.h"
 
 enum { HAS_POINT = 1, HAS_COMMA = 2, ENDS_QUOTED_CELL = 4, ENDS_CELL = 8 };
@@ -48,5 +49,3 @@ static PyObject *split_lines(PyObject *self, PyObject *args) {
                           (uint32_t *)spans.buf + 2 * i, 2 * line_count, marks.buf);
     return PyBool_FromLong(line == text + Py_SIZE(bytes));
 }
-
-DEFINE_MODULE(_csv_split, METHOD(split_lines))

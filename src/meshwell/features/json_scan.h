@@ -1,5 +1,6 @@
 /* Finds where a JSON container can be split, so that msgspec parses it in short steps. The same
  * pass finds duplicate keys, which msgspec accepts silently. It validates nothing else. */
+#pragma once
 #include "native.h"
 
 enum { OK, DUPLICATE_KEY, TOO_MANY_KEYS, TOO_DEEP, TOO_LONG };
@@ -75,5 +76,3 @@ static PyObject *scan_members(PyObject *self, PyObject *args) {
     if (cursor == end && end < text + body.len) status = TOO_LONG;
     return Py_BuildValue("inn", status, cursor - text, comma_count);
 }
-
-DEFINE_MODULE(_json_scan, METHOD(scan_members))
