@@ -1,9 +1,12 @@
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import astuple
 
 from meshwell.core import BatchRequest, Lane, Outcome, producers
 from meshwell.core.ingest import MAX_PENDING_ROW_COUNT
+from meshwell.features import concatenate_batches
+from meshwell.local_model import LocalModel
 from tests.core.network import create_batch
 
 
@@ -14,9 +17,9 @@ def submit_without_writing(learner, sequence, batch, results):
 def test_sequences_are_checked_across_a_restart(network):
     assert network.submit_batch(0, 0, create_batch(0)).outcome is Outcome.ACCEPTED
     learner = network.restart_learner(0)
-    assert network.submit_batch(0, 0, create_batch(0))[:2] == (Outcome.DUPLICATE, 1)
-    assert network.submit_batch(0, 0, create_batch(1))[:2] == (Outcome.CONTENT_CONFLICT, 1)
-    assert network.submit_batch(0, 2, create_batch(2))[:2] == (Outcome.SEQUENCE_GAP, 1)
+    assert astuple(network.submit_batch(0, 0, create_batch(0)))[:2] == (Outcome.DUPLICATE, 1)
+    assert astuple(network.submit_batch(0, 0, create_batch(1)))[:2] == (Outcome.CONTENT_CONFLICT, 1)
+    assert astuple(network.submit_batch(0, 2, create_batch(2)))[:2] == (Outcome.SEQUENCE_GAP, 1)
     assert learner.get_producer("producer")[:2] == (1, "0")
     assert learner.get_status().transaction_count == 20
 
@@ -43,7 +46,7 @@ def test_nothing_is_answered_or_applied_before_it_is_durable(network):
 
 def test_failed_write_changes_nothing_and_can_be_retried(network):
     network.failing_lanes.add((0, Lane.BATCH_LOG))
-    assert network.submit_batch(0, 0, create_batch(0))[:2] == (Outcome.STORAGE_FAILED, 0)
+    assert astuple(network.submit_batch(0, 0, create_batch(0)))[:2] == (Outcome.STORAGE_FAILED, 0)
     assert network.learners[0].get_status().is_batch_log_failing
     network.failing_lanes.clear()
     assert network.submit_batch(0, 0, create_batch(1)).outcome is Outcome.ACCEPTED
@@ -98,3 +101,29 @@ def test_rows_from_before_genesis_do_not_build_a_backlog(network, admitted_rows)
     network.submit_batch(0, 1, create_batch(1))
     network.run_rounds(20)
     assert admitted_rows == [row.tobytes() for row in create_batch(1).indexes]
+
+
+@pytest.mark.parametrize("max_row_count", [1, 7, 20, 130, 10_000])
+def test_completion_in_steps_trains_each_row_once_before_its_answer(
+    network, monkeypatch, max_row_count
+):
+    learner, results, trained_rows = network.learners[0], [], []
+    monkeypatch.setattr(
+        LocalModel, "learn_rows", lambda _, __, indexes, labels: trained_rows.extend(indexes)
+    )
+    batches = [create_batch(seed, row_count) for seed, row_count in enumerate((20, 0, 333, 1))]
+    for sequence, batch in enumerate(batches):
+        submit_without_writing(learner, sequence, batch, results)
+    write = learner.take_write(Lane.BATCH_LOG)
+    submit_without_writing(learner, len(batches), create_batch(9), results)  # not in `write`
+    learner.request_checkpoint()
+    is_complete = False
+    while not is_complete:
+        assert learner.take_write(Lane.BATCH_LOG) is None
+        previous_count = len(trained_rows)
+        is_complete = learner.complete_write(write, None, max_row_count)
+        assert len(trained_rows) - previous_count <= max_row_count
+        answered_count = sum(batch.row_count for batch in batches[: len(results)])
+        assert learner.get_status().transaction_count == answered_count <= len(trained_rows)
+    assert [result.outcome for result in results] == [Outcome.ACCEPTED] * len(batches)
+    np.testing.assert_array_equal(trained_rows, concatenate_batches(batches).indexes)

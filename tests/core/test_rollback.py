@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from meshwell.core import Lane, LearnerState, Outcome
+from meshwell.core import BatchResult, Lane, LearnerState, Outcome
 from meshwell.features import EncodedBatch
 from meshwell.protocol import decode_release
 from tests.core.network import Network, create_batch
@@ -31,7 +31,7 @@ def test_gap_fences_a_producer_until_it_is_past_what_it_had_sent(network, admitt
     send_batches(network, range(5))
     network.run_rounds(15)
     network.replace_disk(0)
-    assert network.submit_batch(0, 5, create_batch(5)) == (Outcome.SEQUENCE_GAP, 0, True)
+    assert network.submit_batch(0, 5, create_batch(5)) == BatchResult(Outcome.SEQUENCE_GAP, 0, True)
     send_batches(network, range(3))
     network.restart_learner(0)
     send_batches(network, range(3, 8))

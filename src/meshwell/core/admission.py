@@ -6,7 +6,6 @@ residuals by more than its own norm. The queue therefore counts rounds, empty on
 """
 
 from collections import deque
-from collections.abc import Iterator
 
 from meshwell.features import EncodedBatch
 
@@ -29,25 +28,26 @@ class AdmissionQueue:
         return self._row_count >= MAX_WAITING_ROW_COUNT
 
     def add_batch(self, batch: EncodedBatch) -> None:
-        if batch.row_count:
+        if row_count := len(batch.indexes):
             self._open_group.append(batch)
-            self._row_count += batch.row_count
+            self._row_count += row_count
 
     def close_group(self, admitting_epoch: int) -> None:
         """Call once per release. It permits one admission."""
         self._groups.append((admitting_epoch, self._open_group))
         self._open_group, self._is_admission_due = [], True
 
-    def take_admitted(self, durable_epoch: int) -> Iterator[EncodedBatch]:
-        """Remove and yield the batches of the permitted admission. None is ever yielded twice."""
+    def take_admitted(self, durable_epoch: int) -> list[EncodedBatch]:
+        """Remove and return the batches of the permitted admission."""
+        batches: list[EncodedBatch] = []
         group_count = GROUPS_PER_ADMISSION if self._is_admission_due else 0
         self._is_admission_due = False
-        for _ in range(group_count):
-            if not self._groups or self._groups[0][0] > durable_epoch:
-                return
+        while group_count and self._groups and self._groups[0][0] <= durable_epoch:
+            group_count -= 1
             for batch in self._groups.popleft()[1]:
-                self._row_count -= batch.row_count
-                yield batch
+                self._row_count -= len(batch.indexes)
+                batches.append(batch)
+        return batches
 
     def discard_rows(self) -> None:
         self._open_group.clear()

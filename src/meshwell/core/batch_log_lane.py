@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from meshwell.arrays import Float32Array
 from meshwell.core.ingest import Ingest
 from meshwell.core.store import Lane, Write
 
@@ -27,12 +28,22 @@ class BatchLogLane:
         if self._is_checkpoint_due or self._log_bytes >= self._max_log_bytes:
             self._is_write_in_flight, self._is_checkpoint_due, self._log_bytes = True, False, 0
             return Write(Lane.BATCH_LOG, [], self._encode_checkpoint())
-        records = self._ingest.take_records()
-        self._is_write_in_flight = bool(records)
-        self._log_bytes += sum(map(len, records))
-        return Write(Lane.BATCH_LOG, records) if records else None
+        records = self._ingest.unwritten_records
+        if not records:
+            return None
+        self._is_write_in_flight, self._ingest.unwritten_records = True, []
+        for record in records:
+            self._log_bytes += len(record)
+        return Write(Lane.BATCH_LOG, records)
 
-    def complete_write(self, write: Write, is_durable: bool) -> None:
-        self._is_write_in_flight = False
+    def complete_write(
+        self, write: Write, is_durable: bool, snapshot: Float32Array, max_row_count: int
+    ) -> bool:
+        """The write stays in flight until its rows are trained, so no checkpoint splits a batch."""
         if write.checkpoint is None:
-            self._ingest.complete_records(is_durable)
+            if not is_durable:
+                self._ingest.fail_records()
+            elif not self._ingest.apply_durable_records(snapshot, max_row_count):
+                return False
+        self._is_write_in_flight = False
+        return True

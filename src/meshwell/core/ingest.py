@@ -3,22 +3,27 @@
 Nothing is applied or answered as accepted before its record is durable.
 """
 
-import hashlib
+from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
 from enum import Enum
+from hashlib import sha256
 from typing import NamedTuple
 
+from msgspec import Struct
 from msgspec.structs import replace
 
+from meshwell.arrays import Float32Array
 from meshwell.core._packing import pack_indexes
+from meshwell.core.admission import AdmissionQueue
 from meshwell.core.producers import DIGEST_BYTES, ProducerTable
 from meshwell.core.records import BatchRecord, FenceRecord, LogRecord, encode_record
 from meshwell.features import EncodedBatch
+from meshwell.local_model import LocalModel
 
 MAX_PRODUCER_COUNT = 100_000
 MAX_PENDING_ROW_COUNT = 200_000
 MAX_PENDING_REQUEST_COUNT = 1_024
+ROWS_PER_ANSWER = 100  # Answering a request takes as long as training on this many rows.
 
 
 class Outcome(Enum):
@@ -32,7 +37,7 @@ class Outcome(Enum):
     STORAGE_FAILED = "storage_failed"
 
 
-class BatchRequest(NamedTuple):
+class BatchRequest(Struct, frozen=True, gc=False):
     producer_id: str
     sequence: int  # non-negative, and below 2**63
     cursor: str | None
@@ -40,7 +45,7 @@ class BatchRequest(NamedTuple):
     is_local_only: bool = False
 
 
-class BatchResult(NamedTuple):
+class BatchResult(Struct, frozen=True, gc=False):
     outcome: Outcome
     next_sequence: int
     is_fenced: bool  # whether the producer's next batch will train the local model only
@@ -55,11 +60,11 @@ class ProducerStatus(NamedTuple):
 ResultCallback = Callable[[BatchResult], object]
 
 
-@dataclass
-class PendingRecord:
+class _PendingRecord(Struct):
     record: LogRecord
-    waiters: list[tuple[ResultCallback, Outcome]] = field(default_factory=list)
-    request: BatchRequest | None = None
+    waiters: list[tuple[ResultCallback, Outcome]]
+    request: BatchRequest | None = None  # None for a fence
+    trained_row_count: int = 0
 
 
 class Ingest:
@@ -67,16 +72,17 @@ class Ingest:
         self,
         table: ProducerTable,
         rollback_id: int,
-        learn_batch: Callable[[EncodedBatch, bool], None],
+        local_model: LocalModel,
+        admission: AdmissionQueue,
     ) -> None:
-        """`learn_batch` gets each durable batch once, and whether it may enter the residuals."""
         self.table = table
         self.has_failed = False
+        self.unwritten_records: list[bytes] = []  # The caller takes these by replacing the list.
         self._rollback_id = rollback_id
-        self._learn_batch = learn_batch
-        self._queued: list[PendingRecord] = []
-        self._in_flight: list[PendingRecord] = []
-        self._pending_batches: dict[str, list[PendingRecord]] = {}  # by producer, in sequence
+        self._local_model = local_model
+        self._admission = admission
+        self._pending: deque[_PendingRecord] = deque()  # in log order: in flight, then unwritten
+        self._pending_batches: dict[tuple[str, int], _PendingRecord] = {}  # by producer, sequence
         self._pending_row_count = self._pending_request_count = 0
         self._gap_fences: dict[str, FenceRecord] = {}  # the gaps that this process has seen
 
@@ -85,74 +91,97 @@ class Ingest:
         is_fenced = self.table.is_fenced(producer_id, self._rollback_id)
         return ProducerStatus(producer.next_sequence, producer.cursor, is_fenced)
 
-    def submit_batch(self, request: BatchRequest, on_done: ResultCallback, is_full: bool) -> None:
-        """With `is_full`, a batch that is not stored yet is refused as overload."""
-        producer_id, sequence, cursor, batch, _ = request
-        indexes, labels = pack_indexes(batch.indexes, batch.row_count), batch.labels.tobytes()
-        digest = hashlib.sha256(indexes + labels).digest()[:DIGEST_BYTES]
-        index = sequence - self.table.get_producer(producer_id).next_sequence
-        if index < 0:
+    def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
+        producer_id, sequence, batch = request.producer_id, request.sequence, request.batch
+        indexes, labels = pack_indexes(batch.indexes, len(batch.indexes)), batch.labels.tobytes()
+        digest = sha256(indexes + labels).digest()[:DIGEST_BYTES]
+        next_sequence = self.table.get_producer(producer_id).next_sequence
+        if sequence < next_sequence:
             stored_digest = self.table.get_digest(producer_id, sequence)
             outcomes = {None: Outcome.SEQUENCE_EXPIRED, digest: Outcome.DUPLICATE}
             self._report_outcome(
                 on_done, outcomes.get(stored_digest, Outcome.CONTENT_CONFLICT), producer_id
             )
             return
-        if is_full:
+        if self._admission.is_full and not request.is_local_only:
             self._report_outcome(on_done, Outcome.OVERLOADED, producer_id)
             return
         if not self._admit_request(producer_id, len(labels), on_done):
             return
-        pending = self._pending_batches.get(producer_id, [])
-        if index < len(pending):
-            record = pending[index].record
+        batches, key = self._pending_batches, (producer_id, sequence)
+        if key in batches:
+            record = batches[key].record
             is_same = isinstance(record, BatchRecord) and record.digest == digest
             outcome = Outcome.DUPLICATE if is_same else Outcome.CONTENT_CONFLICT
-            pending[index].waiters.append((on_done, outcome))
-        elif index > len(pending):
+            batches[key].waiters.append((on_done, outcome))
+        elif sequence == next_sequence or (producer_id, sequence - 1) in batches:
+            record = BatchRecord(producer_id, sequence, request.cursor, digest, indexes, labels)
+            batches[key] = pending = _PendingRecord(record, [(on_done, Outcome.ACCEPTED)], request)
+            self._pending_row_count += len(labels)
+            self._queue_record(pending)
+        else:
             # The producer is ahead of the log, so this disk may have lost batches up to `sequence`
             # that were released. The fence is durable before the producer is told to resend.
             fence = FenceRecord(producer_id, sequence + 1, self._rollback_id, digest)
             self._gap_fences[producer_id] = fence
-            self._queued.append(PendingRecord(fence, [(on_done, Outcome.SEQUENCE_GAP)]))
-        else:
-            record = BatchRecord(producer_id, sequence, cursor, digest, indexes, labels)
-            self._queued.append(PendingRecord(record, [(on_done, Outcome.ACCEPTED)], request))
-            self._pending_batches.setdefault(producer_id, []).append(self._queued[-1])
-            self._pending_row_count += len(labels)
+            self._queue_record(_PendingRecord(fence, [(on_done, Outcome.SEQUENCE_GAP)]))
 
     def remove_fence(self, producer_id: str | None, on_done: ResultCallback) -> None:
         if self._admit_request(producer_id, 0, on_done):
             record = FenceRecord(producer_id, 0, self._rollback_id)
-            self._queued.append(PendingRecord(record, [(on_done, Outcome.ACCEPTED)]))
+            self._queue_record(_PendingRecord(record, [(on_done, Outcome.ACCEPTED)]))
 
     def record_rollback(self, rollback_id: int) -> None:
         """Fence every producer. One that has already shown a gap keeps that as its bound."""
         self._rollback_id = rollback_id
         for fence in self._gap_fences.values():
-            self._queued.append(PendingRecord(replace(fence, rollback_id=rollback_id)))
+            self._queue_record(_PendingRecord(replace(fence, rollback_id=rollback_id), []))
 
-    def take_records(self) -> list[bytes]:
-        """Start a group commit of everything queued. The previous one must be complete."""
-        self._in_flight, self._queued = self._queued, []
-        return [encode_record(pending.record) for pending in self._in_flight]
-
-    def complete_records(self, is_durable: bool) -> None:
-        completed, self._in_flight = self._in_flight, []
-        self.has_failed = not is_durable
-        if not is_durable:  # queued sequences follow the failed ones, so they fail too
-            completed, self._queued = completed + self._queued, []
-        for pending in completed:
-            self._pending_request_count -= len(pending.waiters)
-            if pending.request is not None:
-                self._remove_pending_batch(pending.request)
-            if is_durable:
-                self._apply_record(pending)
-        # A callback may submit again, so none runs before the state is consistent.
-        for pending in completed:
+    def apply_durable_records(self, snapshot: Float32Array, max_row_count: int) -> bool:
+        """Apply and answer the records in flight. Return False if `max_row_count` ran out first."""
+        self.has_failed = False
+        while len(self._pending) > len(self.unwritten_records):
+            if max_row_count <= 0:
+                return False
+            pending = self._pending[0]
+            record, request = pending.record, pending.request
+            if isinstance(record, FenceRecord):
+                self.table.apply_fence(record)
+            elif request is not None:
+                indexes, labels = request.batch.indexes, request.batch.labels
+                start, row_count = pending.trained_row_count, len(record.labels)
+                pending.trained_row_count = end = start + max_row_count
+                if start or end < row_count:
+                    indexes, labels = indexes[start:end], labels[start:end]
+                self._local_model.learn_rows(snapshot, indexes, labels)
+                if end < row_count:
+                    return False
+                max_row_count = end - row_count
+                producer_id = record.producer_id
+                if not (
+                    request.is_local_only or self.table.is_fenced(producer_id, self._rollback_id)
+                ):
+                    self._admission.add_batch(request.batch)
+                self.table.apply_batch(record)
+                del self._pending_batches[producer_id, record.sequence]
+                self._pending_row_count -= row_count
+            self._pending.popleft()
+            # A callback may submit again, so none runs before the state is consistent.
             for on_done, outcome in pending.waiters:
-                final_outcome = outcome if is_durable else Outcome.STORAGE_FAILED
-                self._report_outcome(on_done, final_outcome, pending.record.producer_id)
+                self._pending_request_count -= 1
+                max_row_count -= ROWS_PER_ANSWER
+                self._report_outcome(on_done, outcome, record.producer_id)
+        return True
+
+    def fail_records(self) -> None:
+        """Refuse every pending record: the unwritten sequences follow the failed ones."""
+        self.has_failed = True
+        failed, self._pending = self._pending, deque()
+        self.unwritten_records, self._pending_batches = [], {}
+        self._pending_row_count = self._pending_request_count = 0
+        for pending in failed:
+            for on_done, _ in pending.waiters:
+                self._report_outcome(on_done, Outcome.STORAGE_FAILED, pending.record.producer_id)
 
     def _admit_request(
         self, producer_id: str | None, row_count: int, on_done: ResultCallback
@@ -170,23 +199,15 @@ class Ingest:
         self._pending_request_count += 1
         return True
 
-    def _remove_pending_batch(self, request: BatchRequest) -> None:
-        self._pending_row_count -= len(request.batch.labels)
-        del self._pending_batches[request.producer_id][0]
-        if not self._pending_batches[request.producer_id]:
-            del self._pending_batches[request.producer_id]
-
-    def _apply_record(self, pending: PendingRecord) -> None:
-        record, request = pending.record, pending.request
-        if isinstance(record, FenceRecord):
-            self.table.apply_fence(record)
-        elif request is not None:
-            is_fenced = self.table.is_fenced(record.producer_id, self._rollback_id)
-            self.table.apply_batch(record)
-            self._learn_batch(request.batch, not (is_fenced or request.is_local_only))
+    def _queue_record(self, pending: _PendingRecord) -> None:
+        self.unwritten_records.append(encode_record(pending.record))
+        self._pending.append(pending)
 
     def _report_outcome(
         self, on_done: ResultCallback, outcome: Outcome, producer_id: str | None
     ) -> None:
-        status = self.get_producer(producer_id or "")
-        on_done(BatchResult(outcome, status.next_sequence, status.is_fenced))
+        table, producer_id = self.table, producer_id or ""
+        next_sequence = table.get_producer(producer_id).next_sequence
+        on_done(
+            BatchResult(outcome, next_sequence, table.is_fenced(producer_id, self._rollback_id))
+        )

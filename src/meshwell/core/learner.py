@@ -6,9 +6,10 @@ It does no I/O and reads no clock. One thread drives it:
    in order, report how late that was to `jitter`, make its dials and call `admit_rows`. Each dial
    ends in `open_link` or `close_link`.
 2. After any call, poll `take_write` on both lanes. Execute each write with `LearnerStore`, on any
-   thread, and report it to `complete_write`.
+   thread, and report it to `complete_write`. A batch, fence or completion affects only its lane.
 """
 
+import sys
 import weakref
 from collections.abc import Sequence
 from functools import partial
@@ -30,7 +31,7 @@ from meshwell.core.spend import SpendLedger
 from meshwell.core.status import Event, LearnerState, LearnerStatus
 from meshwell.core.store import Lane, StoredState, Write
 from meshwell.errors import MeshwellError
-from meshwell.features import EncodedBatch, compute_probabilities
+from meshwell.features import compute_probabilities
 from meshwell.privacy import RandomSource, draw_integer
 from meshwell.protocol import (
     NO_EVIDENCE,
@@ -90,13 +91,13 @@ class Learner:
         table, self._local_model = replay_log(stored, self._published, field_count)
         # A reference cycle would keep a discarded learner's arrays until the next full collection.
         learner = weakref.proxy(self)
+        self._admission = AdmissionQueue()
         self._ingest = Ingest(
-            table, stored.ledger_record.rollback_id, partial(Learner._learn_batch, learner)
+            table, stored.ledger_record.rollback_id, self._local_model, self._admission
         )
         self._batch_log = BatchLogLane(
             self._ingest, partial(Learner._encode_checkpoint, learner), CHECKPOINT_LOG_BYTES
         )
-        self._admission = AdmissionQueue()
         accountant = self._shared.mechanism.accountant
         self._ledger = SpendLedger(stored.ledger_record, accountant, self._noise_multiplier)
         payload_bytes = self._shared.quantizer.payload_bytes
@@ -185,8 +186,7 @@ class Learner:
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
         """Call `on_done` exactly once, either now or from `complete_write`."""
-        is_full = self._admission.is_full and not request.is_local_only
-        self._ingest.submit_batch(request, on_done, is_full)
+        self._ingest.submit_batch(request, on_done)
 
     def remove_fence(self, producer_id: str | None, on_done: ResultCallback) -> None:
         """Record that one producer, or with None every producer, resends nothing from now on."""
@@ -207,14 +207,17 @@ class Learner:
             return None if record is None else Write(lane, [encode_record(record)])
         return self._batch_log.take_write()
 
-    def complete_write(self, write: Write, error: StorageError | None) -> None:
-        had_failed = (self._ledger if write.lane is Lane.LEDGER else self._ingest).has_failed
-        if error is not None and not had_failed:
+    def complete_write(
+        self, write: Write, error: StorageError | None, max_row_count: int = sys.maxsize
+    ) -> bool:
+        """Train on at most `max_row_count` rows. Call again until the result is True."""
+        is_ledger = write.lane is Lane.LEDGER
+        if error is not None and not (self._ledger if is_ledger else self._ingest).has_failed:
             self._add_event("error", "write_failed", lane=write.lane.value, cause=str(error))
-        if write.lane is Lane.LEDGER:
+        if is_ledger:
             self._ledger.complete_record(error is None)
-        else:
-            self._batch_log.complete_write(write, error is None)
+            return True
+        return self._batch_log.complete_write(write, error is None, self._published, max_row_count)
 
     def score(self, indexes: IndexArray, use_snapshot: bool) -> Float64Array:
         if use_snapshot:
@@ -316,11 +319,6 @@ class Learner:
                 self._published[:] = snapshot.parameters
                 self._published_update_count = snapshot.update_count
             self._published_round = self._round
-
-    def _learn_batch(self, batch: EncodedBatch, is_shareable: bool) -> None:
-        self._local_model.learn_rows(self._published, batch.indexes, batch.labels)
-        if is_shareable:
-            self._admission.add_batch(batch)
 
     def _record_rollback(self, evidence: Evidence, slot: int) -> None:
         rollback_id = draw_integer(self._random_source, 7) + 1

@@ -107,10 +107,12 @@ LogRecord = BatchRecord | FenceRecord
 LEDGER_DECODER = msgspec.msgpack.Decoder(LedgerRecord)
 LOG_DECODER: msgspec.msgpack.Decoder[LogRecord] = msgspec.msgpack.Decoder(LogRecord)
 CHECKPOINT_DECODER = msgspec.msgpack.Decoder(Checkpoint)
+_VERSION_PREFIX = bytes([RECORD_VERSION])
+_encode_msgpack = msgspec.msgpack.Encoder().encode
 
 
 def encode_record(record: LedgerRecord | LogRecord | Checkpoint) -> bytes:
-    return bytes([RECORD_VERSION]) + msgspec.msgpack.encode(record)
+    return _VERSION_PREFIX + _encode_msgpack(record)
 
 
 def decode_record(data: bytes, decoder: "msgspec.msgpack.Decoder[Record]") -> Record:
