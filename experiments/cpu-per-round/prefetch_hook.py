@@ -12,7 +12,7 @@ import types
 
 from prefetch import prefetch_lines
 
-from meshwell.node.disk_writer import DiskWriter
+from meshwell.node.disk_writer import LaneWriter
 from meshwell.node.http_connection import HttpConnection
 from meshwell.node.round_driver import RoundDriver
 
@@ -97,4 +97,4 @@ def wrap_method(owner, name, traced_call_number):
 def install_prefetch(_member):
     wrap_method(RoundDriver, "_handle_timer", 31)
     wrap_method(HttpConnection, "data_received", 12)
-    wrap_method(DiskWriter, "_complete_write", 24)
+    wrap_method(LaneWriter, "_complete_write", 24)

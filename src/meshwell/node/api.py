@@ -59,7 +59,7 @@ class MemberApi:
         self,
         learner: Learner,
         features: FeatureSpec,
-        start_writes: Callable[[], None],
+        start_write: Callable[[], None],
         run_due_round: Callable[[], None],
         metrics: Metrics,
         counters: TransportCounters,
@@ -69,7 +69,7 @@ class MemberApi:
         self._features = features
         self._feature_spec_hash = features.compute_hash()
         self._encoder = RowEncoder(features)
-        self._start_writes = start_writes
+        self._start_write = start_write
         self._run_due_round = run_due_round
         self._metrics = metrics
         self._counters = counters
@@ -149,7 +149,7 @@ class MemberApi:
             BatchRequest(producer_id, sequence, cursor, batch, is_local_only),
             lambda result: respond(_create_batch_response(result)),
         )
-        self._start_writes()
+        self._start_write()
 
     def _get_producer(self, request: Request, _: bytes, respond: Responder) -> None:
         producer = self._learner.get_producer(parse_producer_id(request))
@@ -160,7 +160,7 @@ class MemberApi:
         self._learner.remove_fence(
             producer_id, lambda result: respond(_create_batch_response(result))
         )
-        self._start_writes()
+        self._start_write()
 
     def _score_rows(self, request: Request, body: bytes, respond: Responder) -> Job:
         use_snapshot = parse_choice(request, "model", ("local", "snapshot")) == "snapshot"

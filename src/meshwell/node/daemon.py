@@ -90,7 +90,7 @@ class Daemon:
         api = MemberApi(
             learner,
             alliance.features,
-            self._writer.start_writes,
+            self._writer.batch_log.start_write,
             self._rounds.run_due_round,
             metrics,
             counters,

@@ -1,42 +1,81 @@
 """Runs the learner's writes off the event loop."""
 
 import asyncio
-import socket
 import threading
 from collections.abc import Callable
+from os import close, eventfd, eventfd_read, eventfd_write
 
 from meshwell.core import Lane, Learner, LearnerStore, Write
+from meshwell.node._handover import signal_and_wait
 from meshwell.storage import StorageError
 
+TRAINED_ROWS_PER_STEP = 4_000  # About a millisecond of work.
 
-class _LaneThread:
-    """Executes one write at a time. One byte on a socket pair hands it over, in each direction.
+
+class LaneWriter:
+    """Executes one lane's writes on a thread. An eventfd hands each over, in each direction.
 
     A queue or `call_soon_threadsafe` would wake the other thread while this one holds the GIL, so
     that it would block again at once. A system call releases the GIL first.
     """
 
-    def __init__(self, lane: Lane, store: LearnerStore) -> None:
-        self.lane = lane
+    def __init__(
+        self,
+        lane: Lane,
+        learner: Learner,
+        store: LearnerStore,
+        report_failure: Callable[[Exception], None],
+    ) -> None:
         self.write: Write | None = None
-        self.error: Exception | None = None
-        self._store = store
-        self.loop_socket, self._thread_socket = socket.socketpair()
-        self._thread = threading.Thread(target=self._execute_writes, name=lane.value)
+        self._error: StorageError | None = None
+        self._lane, self._learner = lane, learner
+        self._report_failure = report_failure
+        self._start_event, self._done_event = eventfd(0), eventfd(0)
+        loop = asyncio.get_running_loop()
+        loop.add_reader(self._done_event, self._complete_write)
+        self._thread = threading.Thread(
+            target=self._execute_writes, args=(store, loop), name=lane.value
+        )
         self._thread.start()
 
-    def stop(self) -> None:
-        with self.loop_socket, self._thread_socket:
-            self.loop_socket.shutdown(socket.SHUT_WR)
-            self._thread.join()
+    def start_write(self) -> None:
+        """Call last in a callback: the thread may preempt the caller."""
+        if self.write is None and (write := self._learner.take_write(self._lane)) is not None:
+            self.write = write
+            eventfd_write(self._start_event, 1)
 
-    def _execute_writes(self) -> None:
-        while self._thread_socket.recv(1) and self.write is not None:
+    def stop_thread(self) -> None:
+        asyncio.get_running_loop().remove_reader(self._done_event)
+        self.write = None
+        eventfd_write(self._start_event, 1)
+        self._thread.join()
+        close(self._start_event)
+        close(self._done_event)
+
+    def _execute_writes(self, store: LearnerStore, loop: asyncio.AbstractEventLoop) -> None:
+        eventfd_read(self._start_event)
+        while (write := self.write) is not None:
             try:
-                self._store.execute(self.write)
+                store.execute(write)
+            except StorageError as error:
+                self._error = error
             except Exception as error:
-                self.error = error
-            self._thread_socket.send(b"\0")
+                loop.call_soon_threadsafe(self._report_failure, error)
+                return
+            signal_and_wait(self._done_event, self._start_event)
+
+    def _complete_write(self) -> None:
+        """The event stays readable until the last step, and other callbacks run between steps."""
+        try:
+            if self.write is None:
+                raise RuntimeError("a write completed, but none was in flight")
+            if self._learner.complete_write(self.write, self._error, TRAINED_ROWS_PER_STEP):
+                eventfd_read(self._done_event)
+                self.write = self._error = None
+                self.start_write()
+        except Exception as failure:
+            asyncio.get_running_loop().remove_reader(self._done_event)
+            self._report_failure(failure)
 
 
 class DiskWriter:
@@ -45,37 +84,18 @@ class DiskWriter:
     def __init__(
         self, learner: Learner, store: LearnerStore, report_failure: Callable[[Exception], None]
     ) -> None:
-        self._learner = learner
-        self._report_failure = report_failure
-        self._loop = asyncio.get_running_loop()
-        self._threads = [_LaneThread(lane, store) for lane in Lane]
-        for thread in self._threads:
-            self._loop.add_reader(thread.loop_socket.fileno(), self._complete_write, thread)
+        self.ledger = LaneWriter(Lane.LEDGER, learner, store, report_failure)
+        self.batch_log = LaneWriter(Lane.BATCH_LOG, learner, store, report_failure)
 
     @property
     def is_idle(self) -> bool:
-        return all(thread.write is None for thread in self._threads)
+        return self.ledger.write is None and self.batch_log.write is None
 
     def start_writes(self) -> None:
-        """Call after every learner method that can produce a write."""
-        for thread in self._threads:
-            if thread.write is None and (write := self._learner.take_write(thread.lane)):
-                thread.write = write
-                # Waking the thread last keeps it from preempting the rest of this callback.
-                self._loop.call_soon(thread.loop_socket.send, b"\0")
+        """Call after every learner method that can produce a write on either lane."""
+        self.ledger.start_write()
+        self.batch_log.start_write()
 
     def stop_threads(self) -> None:
-        for thread in self._threads:
-            self._loop.remove_reader(thread.loop_socket.fileno())
-            thread.stop()
-
-    def _complete_write(self, thread: _LaneThread) -> None:
-        thread.loop_socket.recv(1)
-        write, error, thread.write, thread.error = thread.write, thread.error, None, None
-        try:
-            if write is None or not (error is None or isinstance(error, StorageError)):
-                raise error or RuntimeError("a write completed, but none was in flight")
-            self._learner.complete_write(write, error)
-            self.start_writes()
-        except Exception as failure:
-            self._report_failure(failure)
+        self.ledger.stop_thread()
+        self.batch_log.stop_thread()
