@@ -11,7 +11,7 @@ def run_clock(boot_error_s, own_error_s, neighbor_errors_s, round_count=10):
     for index in range(round_count):
         now = Instant(index * 0.2, GENESIS_S + index * 0.2 + own_error_s)
         clock.apply_votes(now, [GENESIS_S + error_s for error_s in neighbor_errors_s], False)
-    return clock.get_schedule_round(0) * 0.2
+    return clock.locate_round(Instant(0, GENESIS_S))[0] * 0.2
 
 
 @pytest.mark.parametrize("error_s", [YEAR_S, -YEAR_S, 3_600, -3_600, 30, 1e308])
@@ -36,8 +36,21 @@ def test_link_delay_and_old_frames_do_not_move_the_clock():
     assert run_clock(0, 0, [-60] * 6, 3) == 0
 
 
-@pytest.mark.parametrize("offset_s", [0, 0.07, 0.144])
-def test_late_rounds_are_skipped(offset_s):
+@pytest.mark.parametrize(
+    ("time_s", "schedule_round", "next_start_s"),
+    [(10.05, 50, 10.2), (10.2, 51, 10.4), (-0.1, -1, 0)],
+)
+def test_late_rounds_are_skipped(time_s, schedule_round, next_start_s):
     clock = RoundClock(GENESIS_S, 0.2, Instant(0, GENESIS_S))
-    assert clock.compute_deadline(10.05, offset_s) == pytest.approx(10.2 + offset_s)
-    assert clock.compute_deadline(10.2, offset_s) == pytest.approx(10.4 + offset_s)
+    expected = schedule_round, GENESIS_S + next_start_s - 0.2, next_start_s
+    times = clock.locate_round(Instant(time_s, GENESIS_S + time_s))
+    assert times == pytest.approx(expected, abs=1e-6)
+
+
+def test_votes_are_due_every_round_only_while_the_clocks_disagree():
+    now = Instant(0, GENESIS_S)
+    clock = RoundClock(GENESIS_S, 0.2, now)
+    clock.apply_votes(now, [GENESIS_S] * 6, False)
+    assert clock.rounds_until_vote > 1
+    clock.apply_votes(now, [GENESIS_S + 60] * 6, False)
+    assert clock.rounds_until_vote == 1

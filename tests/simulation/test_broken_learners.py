@@ -55,7 +55,7 @@ def rewrite_frames(output, rewrite_frame):
     frames = [
         (slot, encode_frame(rewrite_frame(decode_frame(data)))) for slot, data in output.frames
     ]
-    return output._replace(frames=frames)
+    return msgspec.structs.replace(output, frames=frames)
 
 
 def test_send_before_sync(find_violations):

@@ -15,15 +15,17 @@ from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array, IndexArray
+from meshwell.arrays import Float32Array, Float64Array, IndexArray, allocate_copy
 from meshwell.config import Alliance
+from meshwell.consensus import FieldSchedule, NeighborRelease
 from meshwell.core.admission import AdmissionQueue
 from meshwell.core.batch_log_lane import BatchLogLane
 from meshwell.core.ingest import BatchRequest, Ingest, ProducerStatus, ResultCallback
 from meshwell.core.peers import Peers
-from meshwell.core.records import Checkpoint, Identity, encode_record
+from meshwell.core.records import Checkpoint, Identity, LedgerRecord, encode_record
 from meshwell.core.recovery import check_identity, replay_log
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.shared_model import SharedModel
@@ -37,12 +39,11 @@ from meshwell.protocol import (
     NO_EVIDENCE,
     Evidence,
     Instant,
-    Release,
     RoundClock,
     SendJitter,
     compute_max_frame_bytes,
-    encode_release,
     open_evidence,
+    pack_release,
     seal_evidence,
 )
 from meshwell.storage import StorageError
@@ -50,9 +51,10 @@ from meshwell.storage import StorageError
 JOIN_TIMEOUT_TICKS = 15  # without any neighbor, before the checkpoint or the prior is published
 CHECKPOINT_INTERVAL_TICKS = 600
 CHECKPOINT_LOG_BYTES = 8 << 20
+ACTIVE = LearnerState.ACTIVE
 
 
-class RoundOutput(NamedTuple):
+class RoundOutput(msgspec.Struct, frozen=True, gc=False):
     frames: list[tuple[int, bytes]]  # by slot
     dial_slots: Sequence[int]
     close_slots: Sequence[int]  # already closed in the learner, so no `close_link` follows
@@ -84,7 +86,7 @@ class Learner:
             random_source,
             stored.checkpoint,
         )
-        self._published = self._shared.snapshot.parameters.copy()
+        self._published = allocate_copy(self._shared.snapshot.parameters)
         self._published_round: int | None = None
         self._published_update_count = 0
         field_count = len(alliance.features.field_sizes)
@@ -108,11 +110,13 @@ class Learner:
         self._clock = RoundClock(alliance.genesis_time_s, alliance.schedule.round_interval_s, now)
         self.jitter = SendJitter(alliance.schedule.round_interval_s, random_source.fill_bytes)
         self._round = stored.ledger_record.reserved_round
-        self._schedule_round = self._clock.get_schedule_round(now.monotonic_s)
+        self.schedule_round = self._clock.locate_round(now)[0]
         self._state, self._is_joining = LearnerState.JOINING, True
         self._incarnation = draw_integer(random_source, 8)
         self._events: list[Event] = []
-        self._mixed_slots: set[int] = set()
+        self._mixed_releases: list[NeighborRelease] = []
+        self._sealed_record: LedgerRecord | None = None
+        self._sealed_evidence = NO_EVIDENCE
         self._release_count = 0
         self._schedule_checkpoint()  # stores the identity, and bounds replay in a restart loop
         self._checkpoint_phase = draw_integer(random_source, 2)
@@ -125,6 +129,7 @@ class Learner:
             raise MeshwellError("the member id, alliance id and features cannot change")
         alliance.get_member(settings.member_id)  # raises if this member was removed
         self._evidence_key, self._alliance_version = settings.evidence_key, alliance.version
+        self._sealed_record = None
         self._ledger.set_cap(settings.epsilon_cap, settings.delta)
         self._shared.schedule.set_member_count(len(alliance.members))
         self._peers.set_roster(alliance, settings.blocked_members, self._noise_multiplier)
@@ -137,8 +142,9 @@ class Learner:
 
     def receive_frame(self, slot: int, frame: bytes, now: Instant) -> None:
         """Raises PeerProtocolError, after which the caller closes the link."""
-        echo = self._peers.receive_frame(slot, frame, now)
-        evidence = None if echo is None else open_evidence(echo, self._evidence_key)
+        if (echo := self._peers.receive_frame(slot, frame, now)) is None:
+            return
+        evidence = open_evidence(echo, self._evidence_key)
         if evidence is None or evidence.incarnation == self._incarnation:
             return
         if self._ledger.is_past_ledger(evidence):
@@ -147,33 +153,40 @@ class Learner:
     def run_round(self, now: Instant) -> RoundOutput:
         self.admit_rows()
         self._now = now
-        peers, ledger = self._peers, self._ledger
+        peers, ledger, clock, shared = self._peers, self._ledger, self._clock, self._shared
         peers.tick += 1
         changes = peers.overlay.advance_tick(peers.tick)
-        self._clock.apply_votes(now, peers.get_clock_votes(), self._published_round is None)
-        self._schedule_round = self._clock.get_schedule_round(now.monotonic_s)
+        clock.rounds_until_vote -= 1
+        if clock.rounds_until_vote <= 0:
+            clock.apply_votes(now, peers.get_clock_votes(), self._published_round is None)
+        self.schedule_round, vote_s, next_start_s = clock.locate_round(now)
         self._round += 1
-        self._merge_releases()
-        self._update_state()
-        release = self._create_release() if self._state is LearnerState.ACTIVE else b""
-        is_contributor = self._state not in (LearnerState.EXHAUSTED, LearnerState.STORAGE_FAILED)
-        if self._state not in (LearnerState.ACTIVE, LearnerState.JOINING):
+        self._mixed_releases = peers.collect_releases(self.schedule_round)
+        if neighbor_count := len(peers.overlay.neighbor_slots):
+            shared.merge_releases(self._mixed_releases, neighbor_count, self.schedule_round)
+        else:
+            shared.hold_state()
+        values = shared.schedule.get_values(self.schedule_round)
+        release, is_contributor = b"", True
+        if self._update_state(neighbor_count):
+            release = self._create_release(values)
+        elif self._state is not LearnerState.JOINING:
+            is_contributor = self._state not in (
+                LearnerState.EXHAUSTED,
+                LearnerState.STORAGE_FAILED,
+            )
             # These rows train the local model only. As one backlog, they would overshoot.
             self._admission.discard_rows()
         self._publish_snapshot()
-        values = self._shared.schedule.get_values(self._schedule_round)
         self._local_model.advance_round(values.time_scale_rounds)
-        is_expecting_release = bool(peers.overlay.neighbor_slots)
-        ledger.reserve_ahead(
-            self._round, values.max_couplings if is_expecting_release else None, bool(release)
-        )
-        ledger.retry_failed_write()
+        couplings = values.max_couplings if neighbor_count else None
+        ledger.reserve_ahead(self._round, couplings, bool(release))
+        if ledger.has_failed:
+            ledger.retry_failed_write()
         if (peers.tick + self._checkpoint_phase) % CHECKPOINT_INTERVAL_TICKS == 0:
             self._schedule_checkpoint()
-        vote_s = self._clock.compute_vote_s(now)
         frames = peers.create_frames(release, is_contributor, self._seal_evidence(), vote_s)
-        offset_s = self.jitter.draw_offset_s()
-        self.next_deadline_s = self._clock.compute_deadline(now.monotonic_s, offset_s)
+        self.next_deadline_s = next_start_s + self.jitter.draw_offset_s()
         if self.jitter.is_link_order_reversed:
             frames.reverse()
         events, self._events = self._events, []
@@ -225,10 +238,6 @@ class Learner:
         return compute_probabilities(self._local_model.compute_logits(self._published, indexes))
 
     @property
-    def schedule_round(self) -> int:
-        return self._schedule_round
-
-    @property
     def published_round(self) -> int | None:
         return self._published_round
 
@@ -244,7 +253,7 @@ class Learner:
             member_id=self._identity.member_id,
             state=self._state,
             round=self._published_round or min(self._round, ledger.durable.reserved_round),
-            schedule_round=self._schedule_round,
+            schedule_round=self.schedule_round,
             last_release_round=ledger.draft.last_release_round,
             release_count=self._release_count,
             transaction_count=table.state.transaction_count,
@@ -252,7 +261,7 @@ class Learner:
             epsilon_cap=ledger.draft.epsilon_cap,
             delta=ledger.draft.delta,
             noise_multiplier=self._noise_multiplier,
-            neighbors=peers.list_neighbors(self._mixed_slots, self._shared.mixer),
+            neighbors=peers.list_neighbors(self._mixed_releases, self._shared.mixer),
             reachable_member_count=max(1, peers.count_reachable()),
             member_count=len(peers.member_ids),
             alliance_version=self._alliance_version,
@@ -266,39 +275,31 @@ class Learner:
             is_batch_log_failing=self._ingest.has_failed,
         )
 
-    def _merge_releases(self) -> None:
-        releases = self._peers.collect_releases(self._schedule_round)
-        self._mixed_slots = {release.slot for release in releases}
-        if neighbor_count := len(self._peers.overlay.neighbor_slots):
-            self._shared.merge_releases(releases, neighbor_count, self._schedule_round)
-        else:
-            self._shared.hold_state()
-
-    def _update_state(self) -> None:
-        has_neighbors = bool(self._peers.overlay.neighbor_slots)
+    def _update_state(self, neighbor_count: int) -> bool:
+        """Return whether the learner is active."""
         is_searching = self._published_round is None and self._peers.tick <= JOIN_TIMEOUT_TICKS
-        is_joining = self._shared.is_adopting if has_neighbors else is_searching
+        is_joining = self._shared.is_adopting if neighbor_count else is_searching
         if not is_joining:  # by now the neighbors have corrected a wrong clock
-            self._round = max(self._round, self._schedule_round)
+            self._round = max(self._round, self.schedule_round)
         if self._ledger.is_exhausted:
             state = LearnerState.EXHAUSTED
         elif self._ledger.has_failed and not self._ledger.is_round_reserved(self._round):
             state = LearnerState.STORAGE_FAILED
         elif is_joining:
             state = LearnerState.JOINING
-        elif not has_neighbors:
+        elif not neighbor_count:
             state = LearnerState.ISOLATED
         else:
-            state = LearnerState.WAITING if self._schedule_round < 0 else LearnerState.ACTIVE
+            state = LearnerState.WAITING if self.schedule_round < 0 else ACTIVE
         self._is_joining = is_joining
         if state is not self._state:
             is_healthy = state in (LearnerState.JOINING, LearnerState.WAITING, LearnerState.ACTIVE)
             self._add_event("info" if is_healthy else "warning", "state_changed", state=state.value)
             self._state = state
+        return state is ACTIVE
 
-    def _create_release(self) -> bytes:
+    def _create_release(self, values: FieldSchedule) -> bytes:
         """Return this round's release, or nothing if its spend is not durably reserved."""
-        values = self._shared.schedule.get_values(self._schedule_round)
         if not self._ledger.authorize_release(self._round, values.max_couplings):
             return b""
         self._admission.close_group(self._ledger.draft.epoch + 1)
@@ -306,14 +307,14 @@ class Learner:
             values, self._peers.get_member_scale(), self._ledger.durable.mu_squared
         )
         ages = self._peers.reachability.ages
-        release = encode_release(Release(self._round, self._schedule_round, ages, payload))
+        release = pack_release(self._round, self.schedule_round, ages, payload)
         self._ledger.commit_release(self._round, release)
         self._release_count += 1
         return release
 
     def _publish_snapshot(self) -> None:
         snapshot = self._shared.snapshot
-        is_catching_up = self._is_joining or (snapshot.is_warming_up and bool(self._mixed_slots))
+        is_catching_up = self._is_joining or (snapshot.is_warming_up and bool(self._mixed_releases))
         if not is_catching_up and self._ledger.is_round_reserved(self._round):
             if self._published_update_count != snapshot.update_count:
                 self._published[:] = snapshot.parameters
@@ -336,9 +337,14 @@ class Learner:
 
     def _seal_evidence(self) -> bytes:
         """Neighbors keep an earlier process's evidence until this one has read their echoes."""
-        if self._is_joining or self._ledger.durable.rollback_id != self._ledger.draft.rollback_id:
+        ledger = self._ledger
+        if self._is_joining or ledger.durable.rollback_id != ledger.draft.rollback_id:
             return NO_EVIDENCE
-        return seal_evidence(self._ledger.get_evidence(self._incarnation), self._evidence_key)
+        if self._sealed_record is not ledger.durable:
+            evidence = ledger.get_evidence(self._incarnation)
+            self._sealed_evidence = seal_evidence(evidence, self._evidence_key)
+            self._sealed_record = ledger.durable
+        return self._sealed_evidence
 
     def _schedule_checkpoint(self) -> None:
         """Fix the state that neighbors can see after a restart. A full log must not call this.

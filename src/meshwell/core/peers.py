@@ -106,7 +106,8 @@ class Peers:
         self.reachability.advance_round()
         return releases
 
-    def list_neighbors(self, mixed_slots: Collection[int], mixer: Mixer) -> list[NeighborStatus]:
+    def list_neighbors(self, mixed: list[NeighborRelease], mixer: Mixer) -> list[NeighborStatus]:
+        mixed_slots = {release.slot for release in mixed}
         return [
             NeighborStatus(
                 self.member_ids[slot],

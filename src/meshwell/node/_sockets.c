@@ -1,6 +1,7 @@
 /* Reads and writes on non-blocking sockets, without an exception or a GIL release for each call. */
 #include "native.h"
 #include <sys/socket.h>
+#include <sys/timerfd.h>
 
 enum { MAX_READ_BYTES = 1 << 18 };
 
@@ -41,4 +42,19 @@ static PyObject *send_messages(PyObject *self, PyObject *args) {
     return remainders ? Py_BuildValue("nN", total_bytes, remainders) : NULL;
 }
 
-DEFINE_MODULE(_sockets, METHOD(receive_bytes), METHOD(send_messages))
+static PyObject *create_timer(PyObject *self, PyObject *args) {
+    int descriptor = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC);
+    return descriptor < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(descriptor);
+}
+
+static PyObject *set_timer(PyObject *self, PyObject *args) {
+    int descriptor;
+    double delay_s;
+    if (!PyArg_ParseTuple(args, "id", &descriptor, &delay_s)) return NULL;
+    int64_t delay_ns = delay_s > 0 ? delay_s * 1e9 + 1 : 1; /* 0 would disarm the timer */
+    struct itimerspec setting = {.it_value = {delay_ns / 1000000000, delay_ns % 1000000000}};
+    if (timerfd_settime(descriptor, 0, &setting, NULL)) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
+DEFINE_MODULE(_sockets, METHOD(create_timer), METHOD(set_timer), METHOD(receive_bytes), METHOD(send_messages))

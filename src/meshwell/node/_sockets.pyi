@@ -7,3 +7,9 @@ def send_messages(messages: list[tuple[int, bytes]], /) -> tuple[int, list[tuple
     Returns the number of bytes sent, and the (descriptor, data) that a socket did not accept,
     whether it was full or had failed.
     """
+
+def create_timer() -> int:
+    """Return a timerfd on the monotonic clock. `os` has these calls only from Python 3.13."""
+
+def set_timer(descriptor: int, delay_s: float, /) -> None:
+    """Make the timer unreadable now, and readable from `delay_s` on."""

@@ -1,6 +1,13 @@
 """Wire format, overlay, reachability and round clock. Nothing here does I/O."""
 
-from meshwell.protocol._link import ECHO_CHANGED, EVIDENCE_CHANGED, ROLE_CHANGED, WIRE_VERSION, Link
+from meshwell.protocol._link import (
+    ECHO_CHANGED,
+    EVIDENCE_CHANGED,
+    ROLE_CHANGED,
+    WIRE_VERSION,
+    Link,
+    pack_release,
+)
 from meshwell.protocol.clock import Instant, RoundClock
 from meshwell.protocol.errors import PeerProtocolError
 from meshwell.protocol.evidence import NO_EVIDENCE, Evidence, open_evidence, seal_evidence
@@ -39,5 +46,6 @@ __all__ = [
     "encode_frame",
     "encode_release",
     "open_evidence",
+    "pack_release",
     "seal_evidence",
 ]

@@ -6,17 +6,19 @@ corrected time, so errors do not circulate and repairing the clocks repairs the 
 
 import math
 from collections.abc import Iterable
-from typing import NamedTuple
+
+import msgspec
 
 # A neighbor's vote is late by the link's delay and by up to two rounds, so smaller differences are
 # not evidence.
 TOLERANCE_S, TOLERANCE_ROUNDS = 2.0, 3
 # Frames read after a pause carry old times. A correction waits until fresh ones confirm it.
 CONFIRMATION_ROUND_COUNT = 5
+VOTE_INTERVAL_ROUNDS = 5  # while the clocks agree
 MAX_SCHEDULE_TIME_S = 1e11
 
 
-class Instant(NamedTuple):
+class Instant(msgspec.Struct, frozen=True, gc=False):
     monotonic_s: float
     wall_s: float
 
@@ -26,31 +28,27 @@ class RoundClock:
         self._genesis_time_s = genesis_time_s
         self._round_interval_s = round_interval_s
         self._tolerance_s = max(TOLERANCE_S, TOLERANCE_ROUNDS * round_interval_s)
-        self._wall_offset_s = now.wall_s - now.monotonic_s
+        self._set_wall_offset(now.wall_s - now.monotonic_s)
         self._disagreement_count = 0
+        self.rounds_until_vote = 0  # At 0 or below, `apply_votes` is due.
 
-    def get_schedule_round(self, monotonic_s: float) -> int:
-        """Return the schedule's round, which is negative before genesis and can move either way."""
-        return math.floor(self._get_schedule_time(monotonic_s) / self._round_interval_s + 1e-3)
+    def locate_round(self, now: Instant) -> tuple[int, float, float]:
+        """Return the schedule's round, this learner's vote, and the next round's monotonic start.
+
+        The round is negative before genesis, and can move either way. The vote is what the wall
+        clock read at its start, in whole milliseconds. A frame with `now.wall_s` itself would let a
+        neighbor subtract the jitter from the arrival time. That leaves the round's CPU time, which
+        depends on the load.
+        """
+        interval_s, time_s = self._round_interval_s, now.monotonic_s + self._schedule_offset_s
+        schedule_round = math.floor(time_s / interval_s + 1e-3)
+        elapsed_s = time_s - schedule_round * interval_s
+        vote_s = round(1e3 * (now.wall_s - elapsed_s)) / 1e3
+        return schedule_round, vote_s, now.monotonic_s - elapsed_s + interval_s
 
     def get_wall_error_s(self, now: Instant) -> float:
         """Return how far the wall clock is ahead of the corrected time."""
         return now.wall_s - now.monotonic_s - self._wall_offset_s
-
-    def compute_vote_s(self, now: Instant) -> float:
-        """Return what the wall clock read at the start of the current round, in whole milliseconds.
-
-        A frame with `now.wall_s` itself would let a neighbor subtract the jitter from the arrival
-        time. That leaves the round's CPU time, which depends on the load.
-        """
-        start_time_s = self.get_schedule_round(now.monotonic_s) * self._round_interval_s
-        return round(now.wall_s - (self._get_schedule_time(now.monotonic_s) - start_time_s), 3)
-
-    def compute_deadline(self, monotonic_s: float, offset_s: float) -> float:
-        """Return the monotonic time that is `offset_s` after the start of the next round."""
-        next_round = self.get_schedule_round(monotonic_s) + 1
-        send_time_s = next_round * self._round_interval_s + offset_s
-        return monotonic_s + send_time_s - self._get_schedule_time(monotonic_s)
 
     def apply_votes(self, now: Instant, wall_offsets_s: Iterable[float], is_joining: bool) -> None:
         """Correct the clock by the neighbors' wall clocks, each minus our monotonic clock."""
@@ -64,12 +62,16 @@ class RoundClock:
         if abs(median_s - self._wall_offset_s) <= self._tolerance_s:
             self._disagreement_count = 0
             if median_s == own_offset_s:
-                self._wall_offset_s = own_offset_s
+                self._set_wall_offset(own_offset_s)
         elif len(votes) > 1:
             self._disagreement_count += 1
             if is_joining or self._disagreement_count >= CONFIRMATION_ROUND_COUNT:
-                self._wall_offset_s, self._disagreement_count = median_s, 0
+                self._set_wall_offset(median_s)
+                self._disagreement_count = 0
+        is_urgent = is_joining or self._disagreement_count
+        self.rounds_until_vote = 1 if is_urgent else VOTE_INTERVAL_ROUNDS
 
-    def _get_schedule_time(self, monotonic_s: float) -> float:
-        offset_s = self._wall_offset_s - self._genesis_time_s
-        return monotonic_s + min(MAX_SCHEDULE_TIME_S, max(-MAX_SCHEDULE_TIME_S, offset_s))
+    def _set_wall_offset(self, wall_offset_s: float) -> None:
+        self._wall_offset_s = wall_offset_s
+        offset_s = wall_offset_s - self._genesis_time_s
+        self._schedule_offset_s = min(MAX_SCHEDULE_TIME_S, max(-MAX_SCHEDULE_TIME_S, offset_s))

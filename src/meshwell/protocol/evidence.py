@@ -6,7 +6,6 @@ learner holds the key, so a neighbor can withhold that proof but cannot forge it
 
 import hmac
 import struct
-from functools import lru_cache
 from typing import NamedTuple
 
 from meshwell.protocol._link import EVIDENCE_BYTES
@@ -25,7 +24,6 @@ class Evidence(NamedTuple):
     exhausted_mu_squared: float
 
 
-@lru_cache(maxsize=4)
 def seal_evidence(evidence: Evidence, key: bytes) -> bytes:
     fields = FIELDS.pack(*evidence)
     return fields + hmac.digest(key, fields, "sha256")[:TAG_BYTES]

@@ -14,7 +14,8 @@ import itertools
 from array import array
 from collections.abc import Iterator, Mapping, Sequence
 from functools import lru_cache
-from typing import NamedTuple
+
+import msgspec
 
 from meshwell.protocol._link import Link
 
@@ -35,7 +36,7 @@ UNSELECTED_TIMEOUT_TICKS = 10
 SMALL_ROSTER_SIZE, MAX_RECIPROCAL_RANK = 64, 4
 
 
-class OverlayChanges(NamedTuple):
+class OverlayChanges(msgspec.Struct, frozen=True):
     dial_slots: Sequence[int]
     close_slots: Sequence[int]
 

@@ -27,7 +27,7 @@ class Frame(NamedTuple):
 class Release(NamedTuple):
     round: int
     schedule_round: int
-    ages: bytes | bytearray  # one byte per roster slot
+    ages: bytes  # one byte per roster slot
     payload: bytes  # the quantized parameters
 
 

@@ -28,7 +28,7 @@ class MachineClock:
     def reset_monotonic_clock(self) -> None:
         """Model a reboot."""
         self._monotonic_offset_s -= self._tick_start.monotonic_s
-        self._tick_start = self._tick_start._replace(monotonic_s=0.0)
+        self._tick_start = Instant(0.0, self._tick_start.wall_s)
 
     def is_due(self, deadline_s: float) -> bool:
         return deadline_s < self._tick_start.monotonic_s + self._tick_interval_s
