@@ -3,54 +3,91 @@
 `meshwell simulate --attack` measures one attack, and runs a control of its own each time.
 """
 
-import os
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
+from functools import partial
 from unittest import mock
 
 import click
 
 from meshwell.consensus import defense
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
+from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.evaluation import create_evaluator, get_evaluation_rounds
 from meshwell.testbed.simulation import SimulationSettings, run_simulation, summarize_attack
+from meshwell.testbed.simulation.runner import SimulationResult
 from meshwell.testbed.workload import StandardWorkload
 
-UNLIMITED = "unlimited"
-DEFAULT_CASES = (UNLIMITED, *(f"{name}:{count}" for count in (1, 6) for name in ATTACK_NAMES))
+CONTROL, UNLIMITED = "none", "unlimited"
+DEFAULT_CASES = (UNLIMITED, *(f"{name}:{count}" for name in ATTACK_NAMES for count in (1, 6)))
 UNREACHABLE_LIMITS = {"MIN_SPREAD": 30.0, "MAX_OFFSET": 15.6}  # the largest that 16 bits allow
+COLUMNS = (
+    *("Case", "Gain share, worst 1%", "Median", "Cost", "Target shift", "Spend difference"),
+    *("Attackers' links reported", "Honest links reported", "Violations"),
+)
+
+
+def run_case(settings, evaluator, case):
+    name, _, count = case.partition(":")
+    adversary = None
+    if count:
+        adversary = create_adversary(name, int(count), settings.member_count, settings.seed)
+    limits = mock.patch.multiple(defense, **UNREACHABLE_LIMITS)
+    with limits if name == UNLIMITED else nullcontext():
+        # The empty control stands in for the shared one, which runs at the same time.
+        result = run_simulation(
+            settings, evaluator.workload, evaluator, adversary, SimulationResult(0)
+        )
+    return result, int(count or 0)
+
+
+def format_row(case, result, attacker_count, target_index):
+    summary = summarize_attack(result, target_index)
+    reported = {True: [], False: []}  # by whether the link is from an attacker
+    spend_differences = []
+    for slot, status in result.final_statuses.items():
+        control_status = result.control.final_statuses[slot]
+        spend_differences.append(abs(status.epsilon_spent - control_status.epsilon_spent))
+        for neighbor in status.neighbors:
+            reported[neighbor.slot < attacker_count].append(neighbor.is_limited)
+    return (
+        case,
+        f"{result.accuracy.gain_share_p1:.4f}",
+        f"{result.accuracy.gain_share_median:.4f}",
+        f"{summary['gain_share_cost']:.4f}",
+        f"{summary['target_weight_shift']:.2f}",
+        f"{max(spend_differences):.1g}",
+        *(f"{sum(flags)} of {len(flags)}" for flags in reported.values()),
+        str(result.violation_count),
+    )
 
 
 @click.command()
 @click.option("--members", "member_count", default=600)
 @click.option("--rounds", "round_count", default=3_000)
 @click.option("--seed", default=0)
-@click.option("--workers", "worker_count", default=len(os.sched_getaffinity(0)))
+@click.option("--workers", "worker_count", default=1, help="Processes per case.")
 @click.argument("cases", nargs=-1)
 def measure_attacks(member_count, round_count, seed, worker_count, cases):
-    """Each case is ATTACK:COUNT, or "unlimited" for no attacker and the widest limits."""
+    """Each case is ATTACK:COUNT, or "unlimited" for no attacker and the widest limits.
+
+    Cases run in parallel on the usable cores. At 600 members each needs about 3 GB.
+    """
     settings = SimulationSettings(
         member_count=member_count, round_count=round_count, seed=seed, worker_count=worker_count
     )
     workload = StandardWorkload(member_count, seed)
     evaluator = create_evaluator(workload, get_evaluation_rounds(settings.round_count))
-    control = run_simulation(settings, workload, evaluator)
-    click.echo("| Case | Gain share, worst 1% | Cost | Target shift | Disagreement | Violations |")
-    for case in ("none", *(cases or DEFAULT_CASES)):
-        if case == "none":
-            result = control
-        elif case == UNLIMITED:
-            with mock.patch.multiple(defense, **UNREACHABLE_LIMITS):
-                result = run_simulation(settings, workload, evaluator)
-        else:
-            name, count = case.split(":")
-            adversary = create_adversary(name, int(count), member_count, seed)
-            result = run_simulation(settings, workload, evaluator, adversary, control)
-        result.control = control
-        summary = summarize_attack(result, get_target_index(settings.features))
-        click.echo(
-            f"| {case} | {result.accuracy.gain_share_p1:.4f} | {summary['gain_share_cost']:.4f} "
-            f"| {summary['target_weight_shift']:.3f} | {result.accuracy.disagreement_max:.3f} "
-            f"| {result.violation_count} |"
-        )
+    cases, control = (CONTROL, *(cases or DEFAULT_CASES)), None
+    click.echo(f"| {' | '.join(COLUMNS)} |")
+    process_count = max(1, count_usable_cores() // worker_count)
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as executor:
+        results = executor.map(partial(run_case, settings, evaluator), cases)
+        for case, (result, attacker_count) in zip(cases, results, strict=True):
+            result.control = control = control or result
+            row = format_row(case, result, attacker_count, get_target_index(settings.features))
+            click.echo(f"| {' | '.join(row)} |")
 
 
 if __name__ == "__main__":

@@ -54,8 +54,8 @@ class RadiusMixer(PlainMixer):
 
     INTERVAL_ROUNDS, MEMORY_ROUNDS, MIN_RADIUS, RADIUS_PER_SPREAD = 32, 1_500, 0.4, 6.0
 
-    def __init__(self, quantizer):
-        super().__init__(quantizer)
+    def __init__(self, quantizer, row_counts):
+        super().__init__(quantizer, row_counts)
         self._accounts, self._radii, self._round_count = {}, np.float32(2), 0
 
     def sum_pulls(self, pulls, slots):

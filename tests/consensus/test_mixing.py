@@ -7,12 +7,17 @@ from tests.consensus import mixing_twin
 FIELD_SIZES = (1, 12, 301)
 PARAMETER_COUNT = sum(FIELD_SIZES)
 QUANTIZER = Quantizer(FIELD_SIZES)
+IS_PARAMETER = np.arange(128) < QUANTIZER.blocks[:, 1:2]
 TIME_SCALE_ROUNDS = 3_000
 MEMORY_ROUNDS = defense.MEMORY_PER_TIME_SCALE * TIME_SCALE_ROUNDS
 
 
 def encode_parameters(parameters, seed=0):
     return QUANTIZER.encode_parameters(np.asarray(parameters, np.float32), seed)
+
+
+def create_mixer():
+    return Mixer(QUANTIZER, np.zeros(PARAMETER_COUNT, np.float32))
 
 
 def create_release(slot, payload, tolerance=1.0):
@@ -26,7 +31,7 @@ class Network:
         self.rng = np.random.default_rng(seed)
         self.noise = noise
         self.states = np.zeros((member_count, PARAMETER_COUNT), np.float32)
-        self.mixers = [Mixer(QUANTIZER) for _ in range(member_count)]
+        self.mixers = [create_mixer() for _ in range(member_count)]
         self.neighbors = [set() for _ in range(member_count)]
         for order in (self.rng.permutation(member_count) for _ in range(3)):
             for first, second in zip(order, np.roll(order, 1), strict=True):
@@ -65,44 +70,87 @@ class Network:
         }
 
 
+def get_flows(account):
+    """Return a view of the account's flows by window, block and lane."""
+    flows = np.frombuffer(account, np.int16, 2 * IS_PARAMETER.size, defense.ACCOUNT_HEADER.size)
+    return flows.reshape(len(IS_PARAMETER), 2, -1).swapaxes(0, 1)
+
+
+def read_accounts(accounts):
+    """Return the flows, mean flows and row energies, indexed as in the twin."""
+    flows = np.array([get_flows(account)[:, IS_PARAMETER] for account in accounts], float)
+    headers = np.array([defense.ACCOUNT_HEADER.unpack_from(account) for account in accounts])
+    return flows.swapaxes(0, 1), headers[:, 1], headers[:, 2:].T
+
+
 @pytest.mark.parametrize("link_count", range(1, 9))
 def test_native_round_matches_twin(link_count):
     rng = np.random.default_rng(link_count)
     limited_count = 0
-    for _ in range(12):
-        mixer = Mixer(QUANTIZER)
-        for _ in QUANTIZER.blocks:  # past the phases in which a block's spreads are updated
-            mixer.limiter.advance_round(TIME_SCALE_ROUNDS)
-        spreads = mixer.limiter.spreads
-        spreads[:] = rng.integers(0, 150, spreads.shape)
-        own = rng.standard_normal(PARAMETER_COUNT).astype(np.float32)
+    for _ in range(30):
+        own, row_counts = rng.standard_normal((2, PARAMETER_COUNT), np.float32)
+        mixer = Mixer(QUANTIZER, row_counts)
+        limiter = mixer.limiter
+        limiter.spreads[:] = rng.integers(0, 150, limiter.spreads.shape)
+        limiter.update_limits(own, TIME_SCALE_ROUNDS)
+        limiter.round_count = len(QUANTIZER.blocks)  # past the rounds that update a block
         tolerances = rng.uniform(1, 2.8, link_count)
-        releases, flows = [], []
-        for slot in range(link_count):
+        releases, accounts = [], [limiter.accounts[slot] for slot in range(link_count)]
+        for slot, account in enumerate(accounts):
             other = own + rng.choice([0.1, 0.3, 3, 100]) * rng.standard_normal(PARAMETER_COUNT)
             releases.append(create_release(slot, encode_parameters(other), tolerances[slot]))
-            account = np.frombuffer(mixer.limiter.acquire_account(slot).flows, np.int16)
-            flows.append(account.reshape(len(spreads), 2, -1))
-            for block_flows, count in zip(flows[-1], QUANTIZER.blocks[:, 1], strict=True):
-                block_flows[:, :count] = rng.normal(0, rng.choice([20, 100, 300]), (2, count))
-        previous_flows, consensus = np.array(flows, float), np.empty_like(own)
+            deviation = rng.choice([20, 100, 300, 900])
+            get_flows(account)[:, IS_PARAMETER] = rng.normal(0, deviation, (2, PARAMETER_COUNT))
+            totals = rng.normal(0, 600), *rng.lognormal([12, 13], 1.5)
+            defense.ACCOUNT_HEADER.pack_into(account, 0, limiter.round_count, *totals)
+        before, consensus = read_accounts(accounts), np.empty_like(own)
         mixer.mix_releases(consensus, own, encode_parameters(own), releases, TIME_SCALE_ROUNDS)
-        decoded = np.array([QUANTIZER.decode_parameters(item.payload) for item in releases])
-        pulls = (
-            (decoded - QUANTIZER.decode_parameters(encode_parameters(own))) / 7 / defense.FLOW_UNIT
+        decoded = np.array([QUANTIZER.decode_parameters(item.payload) for item in releases], float)
+        pulls = (decoded - QUANTIZER.decode_parameters(encode_parameters(own))) / 7
+        pulls /= defense.FLOW_UNIT
+        shares = mixing_twin.compute_shares(row_counts, own, FIELD_SIZES)
+        blocks = [slice(start, start + count) for start, count in QUANTIZER.blocks[:, :2]]
+        expected, *expected_totals = mixing_twin.admit_pulls(
+            pulls, *before, limiter.spreads[IS_PARAMETER], shares, tolerances, blocks
         )
-        for index, (start, count) in enumerate(QUANTIZER.blocks[:, :2]):
-            block = slice(start, start + count)
-            before = previous_flows[:, index, :, :count].swapaxes(0, 1)
-            expected = mixing_twin.admit_block(
-                pulls[:, block], before, spreads[index, :count], tolerances
-            )
-            after = np.array(flows)[:, index, :, :count].swapaxes(0, 1)
-            np.testing.assert_allclose(after - before, [expected, expected], atol=1.01)
-            change = (after - before)[0].sum(0) * defense.FLOW_UNIT
-            np.testing.assert_allclose(consensus[block] - own[block], change, atol=1e-5)
-            limited_count += np.any(abs(expected - pulls[:, block]) > 1)
+        flows, *totals = read_accounts(accounts)
+        np.testing.assert_allclose(flows - before[0], [expected, expected], atol=1.01)
+        for values, expected_values in zip(totals, expected_totals, strict=True):
+            np.testing.assert_allclose(values, expected_values, rtol=1e-3, atol=0.1)
+        change = (flows - before[0])[0].sum(0) * defense.FLOW_UNIT
+        np.testing.assert_allclose(consensus - own, change, atol=1e-5)
+        limited_count += np.any(abs(expected - pulls) > 1)
     assert limited_count > 0
+
+
+@pytest.mark.parametrize("half_period", [1, 7, 50, 120, 10_000])
+@pytest.mark.parametrize("is_balanced", [False, True])
+def test_logit_flow_of_common_rows_is_bounded_at_any_period(half_period, is_balanced):
+    """Each of 12 fields has two common values, and the attacker swings those alone."""
+    quantizer, spread = Quantizer([200] * 12), 0.1
+    directions = np.tile([1, -1 if is_balanced else 1] + [0] * 198, 12).astype(np.float32)
+    mixer = Mixer(quantizer, abs(directions))
+    own, consensus = np.zeros((2, len(directions)), np.float32)
+    own_payload = quantizer.encode_parameters(own, 0)
+    honest = [create_release(slot, own_payload) for slot in range(5)]
+    logit_flows = [0.0]
+    for round_index in range(600):
+        mixer.limiter.spreads[:] = spread / defense.FLOW_UNIT
+        offsets = (-1) ** (round_index // half_period) * directions
+        attack = create_release(5, quantizer.encode_parameters(offsets, round_index))
+        mixer.mix_releases(consensus, own, own_payload, [*honest, attack], TIME_SCALE_ROUNDS)
+        logit_flows.append(0.97 * logit_flows[-1] + consensus[::200].sum())
+    # The peaks of single parameters alone would admit 12 * SHORT_PEAK = 96 spreads.
+    assert 5 < np.abs(logit_flows).max() / spread < (40 if is_balanced else 20)
+
+
+def test_least_recently_mixed_account_is_dropped():
+    mixer, state = create_mixer(), np.zeros(PARAMETER_COUNT, np.float32)
+    payload = encode_parameters(state)
+    for slot in range(1, 40):
+        releases = [create_release(0, payload), create_release(slot, payload)]
+        mixer.mix_releases(state, state.copy(), payload, releases, TIME_SCALE_ROUNDS)
+    assert set(mixer.limiter.accounts) == {0, *range(41 - defense.MAX_ACCOUNT_COUNT, 40)}
 
 
 @pytest.mark.parametrize("noise", [0.01, 0.1, 0.5])
@@ -140,7 +188,7 @@ def test_targeted_attack_is_bounded_and_reported():
 @pytest.mark.parametrize("absent_share", [0, 0.5])
 def test_total_pull_has_a_fixed_bound_whatever_the_noise_or_reconnects(absent_share):
     """The honest neighbors agree with the learner, and the spread and tolerance are extreme."""
-    rng, mixer = np.random.default_rng(0), Mixer(QUANTIZER)
+    rng, mixer = np.random.default_rng(0), create_mixer()
     own, total = np.zeros(PARAMETER_COUNT, np.float32), np.zeros(PARAMETER_COUNT)
     releases = [create_release(slot, encode_parameters(own)) for slot in range(5)]
     attack = create_release(5, b"\xff" * QUANTIZER.payload_bytes, tolerance=2.5)
@@ -188,7 +236,7 @@ def test_links_of_a_noisy_member_are_not_limited_after_an_absence(absent_round_c
 
 
 def test_arbitrary_payloads_give_finite_results():
-    rng, mixer = np.random.default_rng(0), Mixer(QUANTIZER)
+    rng, mixer = np.random.default_rng(0), create_mixer()
     state = np.zeros(PARAMETER_COUNT, np.float32)
     for _ in range(500):
         slots = rng.choice(40, rng.integers(0, 9), replace=False)
@@ -205,7 +253,7 @@ def test_half_of_the_releases_cannot_choose_an_adopted_state(honest_count, attac
     payloads = [encode_parameters(np.full(PARAMETER_COUNT, 1.0))] * honest_count
     payloads += [b"\xff" * QUANTIZER.payload_bytes] * attacker_count
     state = np.zeros(PARAMETER_COUNT, np.float32)
-    Mixer(QUANTIZER).adopt_median(state, [create_release(*item) for item in enumerate(payloads)])
+    create_mixer().adopt_median(state, [create_release(*item) for item in enumerate(payloads)])
     np.testing.assert_allclose(state, 1.0, atol=0.2)
 
 

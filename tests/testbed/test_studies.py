@@ -32,7 +32,7 @@ def test_failed_worker_ends_the_run(monkeypatch, start_delay_s):
         if 0 in shard.models:
             raise RuntimeError("injected")
 
-    monkeypatch.setattr("meshwell.testbed.studies.network._Shard.run_round", fail_in_one_worker)
+    monkeypatch.setattr("meshwell.testbed.studies.network.Shard.run_round", fail_in_one_worker)
     with pytest.raises(MeshwellError, match="exit code 1"):
         run_network(NetworkCase(StandardWorkload(16, 3)), [5], 2)
 

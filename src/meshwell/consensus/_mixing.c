@@ -2,38 +2,56 @@
 #include "defense.h"
 #include "quantization.h"
 
+INLINE void fill_reference(Reference *restrict reference, const Link *links, int link_count,
+                           Py_ssize_t index, const int16_t *spreads, const Limits *limits) {
+    FOR_WINDOWS(w) {
+        Row median;
+        compute_median_flows(median, links, link_count, index, w);
+        FOR_LANES(i) reference->range_minima[w][i] = min16(0, median[i]);
+        FOR_LANES(i) reference->range_maxima[w][i] = max16(0, median[i]);
+    }
+    FOR_LANES(i) {
+        float spread = reference->spreads[i] = fmaxf(spreads[i], limits->min_spread);
+        reference->inverse_variances[i] = 1 / (spread * spread);
+    }
+}
+
 VECTORIZED static void mix_blocks(float *restrict consensus, const float *own_release,
                                   const Block *blocks, Py_ssize_t block_count, const uint8_t *own_payload,
-                                  const Link *links, int link_count, Row *stored_spreads,
-                                  const Limits *limits) {
-    for (Py_ssize_t index = 0; index < block_count; index++) {
+                                  Link *links, int link_count, Row *spreads, const float *shares,
+                                  int64_t round, const Limits *limits) {
+    start_row_limits(links, link_count, limits);
+    for (Py_ssize_t index = 0, updated = round % limits->interval; index < block_count; index++) {
         Block block = blocks[index];
-        int is_updated = index % limits->interval == limits->phase;
-        if (is_updated) update_spreads(stored_spreads[index], links, link_count, index, limits);
-        Row medians[WINDOW_COUNT];
-        FOR_WINDOWS(w) compute_median_flows(medians[w], links, link_count, index, w);
-        float own[BLOCK_SIZE], spreads[BLOCK_SIZE], inverses[BLOCK_SIZE], gains[MAX_LINK_COUNT];
-        float pulls[MAX_LINK_COUNT][BLOCK_SIZE], clamped[MAX_LINK_COUNT][BLOCK_SIZE];
-        FOR_LANES(i) {
-            spreads[i] = fmaxf(stored_spreads[index][i], limits->min_spread / FLOW_UNIT);
-            inverses[i] = 1 / spreads[i];
+        int is_updated = index == updated;
+        if (is_updated) {
+            update_spreads(spreads[index], links, link_count, index, limits);
+            updated += limits->interval;
         }
-        decode_block(own, own_payload, block);
-        Energies energies[MAX_LINK_COUNT];
+        Reference reference;
+        reference.shares = shares + index * BLOCK_SIZE;
+        fill_reference(&reference, links, link_count, index, spreads[index], limits);
+        decode_block(reference.own, own_payload, block);
+        float pulls[MAX_LINK_COUNT][BLOCK_SIZE], clamped[MAX_LINK_COUNT][BLOCK_SIZE];
+        float energies[MAX_LINK_COUNT];
+        Sums sums[MAX_LINK_COUNT];
         for (int k = 0; k < link_count; k++) {
             if (index + 1 < block_count) prefetch_flows(links + k, index + 1);
             decode_block(pulls[k], links[k].payload, block);
             float weight = links[k].weight / FLOW_UNIT;
-            FOR_LANES(i) pulls[k][i] = weight * (pulls[k][i] - own[i]);
-            energies[k] = clamp_pulls(clamped[k], pulls[k], links[k].flows[index], medians, spreads,
-                                      inverses, links[k].tolerance, limits);
+            FOR_LANES(i) pulls[k][i] = weight * (pulls[k][i] - reference.own[i]);
+            sums[k] = clamp_pulls(clamped[k], pulls[k], links[k].account->blocks[index].flows,
+                                  &reference, links[k].tolerance, limits);
+            energies[k] = sums[k].block_energy;
         }
-        compute_gains(gains, energies, links, link_count, block.count, limits);
+        float budget = compute_budget(energies, link_count, limits->block_level * block.count,
+                                      limits->block_allowance, limits);
         int32_t total[BLOCK_SIZE] = {0};
         for (int k = 0; k < link_count; k++) {
-            admit_pulls(total, links[k].flows[index], clamped[k], gains[k]);
+            float gain = compute_gain(links + k, sums[k], budget);
+            admit_pulls(total, links[k].account->blocks[index].flows, clamped[k], gain);
             if (is_updated)
-                record_statistics(links + k, index, pulls[k], clamped[k], inverses, gains[k], block.count);
+                record_statistics(links + k, index, pulls[k], clamped[k], reference.spreads, gain, block.count);
         }
         float *restrict output = consensus + block.start;
         const float *input = own_release + block.start;
@@ -67,39 +85,59 @@ static PyObject *dequantize(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-/* `links` is a tuple of (payload, weight, tolerance, state, statistics); the last two are bytearrays. */
-static PyObject *mix(PyObject *self, PyObject *args) {
-    BUFFER(consensus); BUFFER(own_release); BUFFER(blocks); BUFFER(own_payload); BUFFER(spreads);
-    PyObject *link_tuples;
-    BUFFER(packed_limits);
-    if (!PyArg_ParseTuple(args, "w*y*y*y*O!w*y*", &consensus, &own_release, &blocks, &own_payload,
-                          &PyTuple_Type, &link_tuples, &spreads, &packed_limits))
+/* Fill `link` from the fields of a NeighborRelease and its account. Returns a new reference to the account. */
+static PyObject *parse_link(Link *link, PyObject *neighbor, PyObject *accounts,
+                            Py_ssize_t payload_bytes, Py_ssize_t block_count) {
+    PyObject *slot, *payload;
+    float degree, delay_rounds;
+    REQUIRE(PyTuple_Check(neighbor));
+    if (!PyArg_ParseTuple(neighbor, "OSfff", &slot, &payload, &degree, &delay_rounds, &link->tolerance))
         return NULL;
-    Py_ssize_t block_count = COUNT(blocks, Block), link_count = PyTuple_GET_SIZE(link_tuples);
+    REQUIRE(PyBytes_GET_SIZE(payload) == payload_bytes && link->tolerance > 0);
+    PyObject *account = PyObject_GetItem(accounts, slot);
+    if (!account) return NULL;
+    Py_ssize_t block_bytes = sizeof(*link->account->blocks) + sizeof(*link->statistics);
+    int is_valid = PyByteArray_Check(account) &&
+                   PyByteArray_GET_SIZE(account) == (Py_ssize_t)sizeof(Account) + block_count * block_bytes;
+    if (!is_valid) Py_DECREF(account);
+    REQUIRE(is_valid);
+    link->payload = (uint8_t *)PyBytes_AS_STRING(payload);
+    link->weight = 1 / ((1 + degree) * (1 + delay_rounds));
+    link->account = (Account *)PyByteArray_AS_STRING(account);
+    link->statistics = (void *)(link->account->blocks + block_count);
+    return account;
+}
+
+static PyObject *mix(PyObject *self, PyObject *args) {
+    BUFFER(consensus); BUFFER(own_release); BUFFER(blocks); BUFFER(own_payload);
+    BUFFER(spreads); BUFFER(shares); BUFFER(packed_limits);
+    PyObject *neighbors, *accounts;
+    long long round;
+    if (!PyArg_ParseTuple(args, "w*y*y*y*O!Ow*y*y*L", &consensus, &own_release, &blocks, &own_payload,
+                          &PyTuple_Type, &neighbors, &accounts, &spreads, &shares, &packed_limits, &round))
+        return NULL;
+    Py_ssize_t block_count = COUNT(blocks, Block), link_count = PyTuple_GET_SIZE(neighbors);
     REQUIRE(COUNT(consensus, float) == count_parameters(&blocks) && own_release.len == consensus.len);
     REQUIRE(own_payload.len == count_payload_bytes(&blocks) && COUNT(spreads, Row) == block_count);
+    REQUIRE(COUNT(shares, float) == block_count * BLOCK_SIZE && round >= 0);
     REQUIRE(link_count > 0 && link_count <= MAX_LINK_COUNT && packed_limits.len == sizeof(Limits));
     Limits limits;
     memcpy(&limits, packed_limits.buf, sizeof(Limits));
-    REQUIRE(limits.interval > 0 && limits.min_spread > 0 && limits.max_offset <= MAX_FLOW * FLOW_UNIT / 2);
+    REQUIRE(limits.interval > 0 && limits.min_spread > 0 && limits.max_offset <= MAX_FLOW / 2);
     Link links[MAX_LINK_COUNT];
-    for (int k = 0; k < link_count; k++) {
-        Link *link = links + k;
-        PyObject *payload, *state, *statistics;
-        if (!PyArg_Parse(PyTuple_GET_ITEM(link_tuples, k), "(SffYY)", &payload, &link->weight,
-                         &link->tolerance, &state, &statistics))
-            return NULL;
-        REQUIRE(PyBytes_GET_SIZE(payload) == own_payload.len);
-        REQUIRE(link->tolerance > 0);
-        REQUIRE(PyByteArray_GET_SIZE(state) == WINDOW_COUNT * spreads.len);
-        REQUIRE(PyByteArray_GET_SIZE(statistics) == 2 * block_count * (Py_ssize_t)sizeof(float));
-        link->payload = (uint8_t *)PyBytes_AS_STRING(payload);
-        link->flows = (void *)PyByteArray_AS_STRING(state);
-        link->statistics = (void *)PyByteArray_AS_STRING(statistics);
+    PyObject *references[MAX_LINK_COUNT];
+    int count = 0;
+    for (; count < link_count; count++) {
+        references[count] = parse_link(links + count, PyTuple_GET_ITEM(neighbors, count), accounts,
+                                       own_payload.len, block_count);
+        if (!references[count]) break;
+        decay_absent_flows(links[count].account, block_count, round, &limits);
     }
-    mix_blocks(consensus.buf, own_release.buf, blocks.buf, block_count, own_payload.buf, links,
-               link_count, spreads.buf, &limits);
-    Py_RETURN_NONE;
+    if (count == link_count)
+        mix_blocks(consensus.buf, own_release.buf, blocks.buf, block_count, own_payload.buf, links,
+                   link_count, spreads.buf, shares.buf, round, &limits);
+    for (int k = 0; k < count; k++) Py_DECREF(references[k]);
+    return count == link_count ? Py_NewRef(Py_None) : NULL;
 }
 
 DEFINE_MODULE(_mixing, METHOD(quantize), METHOD(dequantize), METHOD(mix))

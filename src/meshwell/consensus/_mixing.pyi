@@ -10,8 +10,11 @@ def mix(
     own_release: Float32Array,
     blocks: NDArray[int32],
     own_payload: bytes,
-    links: tuple[tuple[bytes, float, float, bytearray, bytearray], ...],
+    neighbors: tuple[tuple[int, bytes, int, float, float], ...],
+    accounts: dict[int, bytearray],
     spreads: NDArray[int16],
+    shares: Float32Array,
     limits: bytes,
+    round_index: int,
     /,
 ) -> None: ...

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "quantization.h"
-#define FLOW_UNIT 0x1p-9f /* in logits; the unit of flows, pulls and spreads */
+#include <float.h>
+
+#define FLOW_UNIT 0x1p-9f /* in logits; the unit of flows, pulls, spreads and limits */
 #define MAX_FLOW 16000    /* the sum or difference of two flows fits in 16 bits */
 #define MAX_LINK_COUNT 8
 #define FOR_LANES(i) for (int i = 0; i < BLOCK_SIZE; i++)
@@ -12,24 +14,35 @@
 enum { SHORT_WINDOW, LONG_WINDOW, WINDOW_COUNT };
 typedef int16_t Row[BLOCK_SIZE]; /* a short block is padded with zeros */
 
+/* The bytes of one of `LinkAccounts` in defense.py. The statistics follow the blocks. */
+typedef struct {
+    int64_t next_round;           /* the round after the last one that mixed this link, or 0 */
+    float mean_flow;              /* the short flow of the mean logit */
+    float energies[WINDOW_COUNT]; /* the row energies of its offsets after that round */
+    struct { Row flows[WINDOW_COUNT]; } blocks[] __attribute__((aligned(16)));
+} Account;
+
 typedef struct {
     const uint8_t *payload;
     float weight, tolerance;
-    Row (*flows)[WINDOW_COUNT]; /* per block */
-    float (*statistics)[2];     /* per block: limited count, largest rejected pull in spreads */
+    Account *account;
+    float (*statistics)[2]; /* per block: limited count, largest rejected pull in spreads */
+    /* What is left of this round's limits over all blocks. */
+    float min_mean_flow, max_mean_flow, energy_slacks[WINDOW_COUNT];
 } Link;
 
 typedef struct {
-    int phase, interval; /* a block is updated when its index modulo `interval` equals `phase` */
-    float smoothing, dither, retentions[WINDOW_COUNT];
-    float min_spread, max_offset, peaks[WINDOW_COUNT];
-    float pull_level, levels[WINDOW_COUNT], energy_factor, energy_allowance;
+    int interval; /* a block is updated in the rounds that equal its index modulo `interval` */
+    float smoothing, dither, retentions[WINDOW_COUNT], mean_retention;
+    float min_spread, max_offset, peaks[WINDOW_COUNT], mean_peak, energy_factor;
+    float block_level, block_allowance, row_floors[WINDOW_COUNT], row_allowances[WINDOW_COUNT];
 } Limits;
 
-/* Sums over one block of one link, in units of the spread. */
+/* Sums over one block of one link, and what admitting all of its pulls adds to them. */
 typedef struct {
-    float pull, offsets[WINDOW_COUNT], products[WINDOW_COUNT];
-} Energies;
+    float block_energy, block_change, mean_change;
+    float row_energies[WINDOW_COUNT], row_changes[WINDOW_COUNT];
+} Sums;
 
 INLINE int16_t min16(int16_t a, int16_t b) { return a < b ? a : b; }
 INLINE int16_t max16(int16_t a, int16_t b) { return a > b ? a : b; }
@@ -61,7 +74,7 @@ INLINE void compute_median_flows(int16_t *restrict median, const Link *links, in
                                  Py_ssize_t index, int window) {
     const int16_t *rows[MAX_LINK_COUNT];
     Row middles[2];
-    for (int k = 0; k < link_count; k++) rows[k] = links[k].flows[index][window];
+    for (int k = 0; k < link_count; k++) rows[k] = links[k].account->blocks[index].flows[window];
     compute_middles(middles, rows, link_count);
     FOR_LANES(i) median[i] = (int16_t)(middles[0][i] + middles[1][i]) >> 1;
 }
@@ -73,7 +86,7 @@ INLINE void update_spreads(int16_t *restrict spreads, const Link *links, int lin
     const int16_t *rows[MAX_LINK_COUNT];
     compute_median_flows(median, links, link_count, index, SHORT_WINDOW);
     for (int k = 0; k < link_count; k++) {
-        Row *restrict flows = links[k].flows[index];
+        Row *restrict flows = links[k].account->blocks[index].flows;
         rows[k] = deviations[k];
         FOR_LANES(i) deviations[k][i] = min16(MAX_FLOW, abs(flows[SHORT_WINDOW][i] - median[i]));
         FOR_WINDOWS(w) FOR_LANES(i) flows[w][i] =
@@ -84,74 +97,118 @@ INLINE void update_spreads(int16_t *restrict spreads, const Link *links, int lin
         rintf(spreads[i] + limits->smoothing * (middles[1][i] - spreads[i]));
 }
 
-/* The distance of `flow` from the range between 0 and `median`. */
-INLINE int16_t compute_offset(int16_t flow, int16_t median) {
-    return flow - min16(max16(0, median), max16(min16(0, median), flow));
+/* Apply the decay that a link missed while it was absent. */
+static void decay_absent_flows(Account *account, Py_ssize_t block_count, int64_t round,
+                               const Limits *limits) {
+    int64_t interval_count = (round - account->next_round) / limits->interval;
+    if (interval_count > 0 && account->next_round > 0) FOR_WINDOWS(w) {
+        float retention = powf(limits->retentions[w], interval_count);
+        for (Py_ssize_t index = 0; index < block_count; index++) {
+            int16_t *flows = account->blocks[index].flows[w];
+            FOR_LANES(i) flows[i] = rintf(flows[i] * retention);
+        }
+    }
+    account->next_round = round + 1;
 }
+
+/* The element of `values` that would have index `rank` if the `count` elements were sorted. */
+INLINE float select_rank(const float *values, int count, int rank) {
+    float selected = -FLT_MAX;
+    for (int k = 0; k < count; k++) {
+        int smaller_count = 0;
+        for (int other = 0; other < count; other++) smaller_count += values[other] < values[k];
+        selected = fmaxf(selected, smaller_count <= rank ? values[k] : -FLT_MAX);
+    }
+    return selected;
+}
+
+/* The energy that a link with tolerance 1 may have, given every link's. */
+INLINE float compute_budget(const float *energies, int link_count, float floor, float allowance,
+                            const Limits *limits) {
+    float typical = fmaxf(floor, select_rank(energies, link_count, (link_count - 1) / 2));
+    return limits->energy_factor * typical + allowance;
+}
+
+/* Set the limits over all blocks from the previous round's sums, and start this round's sums. */
+INLINE void start_row_limits(Link *links, int link_count, const Limits *limits) {
+    float values[MAX_LINK_COUNT];
+    for (int k = 0; k < link_count; k++) values[k] = links[k].account->mean_flow *= limits->mean_retention;
+    float median = (select_rank(values, link_count, (link_count - 1) / 2) +
+                    select_rank(values, link_count, link_count / 2)) / 2;
+    for (int k = 0; k < link_count; k++) {
+        links[k].min_mean_flow = fminf(0, median) - links[k].tolerance * limits->mean_peak;
+        links[k].max_mean_flow = fmaxf(0, median) + links[k].tolerance * limits->mean_peak;
+    }
+    FOR_WINDOWS(w) {
+        for (int k = 0; k < link_count; k++) values[k] = links[k].account->energies[w];
+        float budget = compute_budget(values, link_count, limits->row_floors[w],
+                                      limits->row_allowances[w], limits);
+        for (int k = 0; k < link_count; k++) {
+            links[k].energy_slacks[w] = links[k].tolerance * links[k].tolerance * budget - values[k];
+            links[k].account->energies[w] = 0;
+        }
+    }
+}
+
+/* What the links of one block have in common. An offset is a flow's distance from its range. */
+typedef struct {
+    Row range_minima[WINDOW_COUNT], range_maxima[WINDOW_COUNT];
+    float own[BLOCK_SIZE], spreads[BLOCK_SIZE], inverse_variances[BLOCK_SIZE];
+    const float *shares;
+} Reference;
 
 /* Reduce each pull so that it takes no flow beyond its peak, and sum the block's energies. */
-INLINE Energies clamp_pulls(float *restrict clamped, const float *pulls, Row *flows, Row *medians,
-                            const float *spreads, const float *inverses, float tolerance,
-                            const Limits *limits) {
+INLINE Sums clamp_pulls(float *restrict clamped, const float *pulls, Row *flows,
+                        const Reference *reference, float tolerance, const Limits *limits) {
     float short_peak = limits->peaks[SHORT_WINDOW] * tolerance;
-    float long_peak = limits->peaks[LONG_WINDOW] * tolerance;
-    float max_offset = limits->max_offset / FLOW_UNIT;
-    float pull_sum = 0, short_sum = 0, long_sum = 0, short_product = 0, long_product = 0;
+    float long_peak = limits->peaks[LONG_WINDOW] * tolerance, max_offset = limits->max_offset;
+    float block_energy = 0, block_change = 0, mean_change = 0;
+    float short_energy = 0, long_energy = 0, short_change = 0, long_change = 0;
+    Row offsets[WINDOW_COUNT];
+    FOR_WINDOWS(w) FOR_LANES(i) offsets[w][i] = flows[w][i] -
+        min16(reference->range_maxima[w][i], max16(reference->range_minima[w][i], flows[w][i]));
     FOR_LANES(i) {
-        float short_offset = compute_offset(flows[SHORT_WINDOW][i], medians[SHORT_WINDOW][i]);
-        float long_offset = compute_offset(flows[LONG_WINDOW][i], medians[LONG_WINDOW][i]);
-        float short_limit = short_peak * spreads[i];
-        float long_limit = fminf(max_offset, long_peak * spreads[i]);
+        float short_offset = offsets[SHORT_WINDOW][i], long_offset = offsets[LONG_WINDOW][i];
+        float short_limit = short_peak * reference->spreads[i];
+        float long_limit = fminf(max_offset, long_peak * reference->spreads[i]);
         float upper = fmaxf(0, fminf(fminf(short_limit - short_offset, long_limit - long_offset), max_offset));
         float lower = fmaxf(0, fminf(fminf(short_limit + short_offset, long_limit + long_offset), max_offset));
-        clamped[i] = fminf(upper, fmaxf(-lower, pulls[i]));
-        float pull = clamped[i] * inverses[i];
-        short_offset *= inverses[i];
-        long_offset *= inverses[i];
-        pull_sum += pull * pull;
-        short_sum += short_offset * short_offset;
-        long_sum += long_offset * long_offset;
-        short_product += short_offset * pull;
-        long_product += long_offset * pull;
+        float pull = clamped[i] = fminf(upper, fmaxf(-lower, pulls[i])), share = reference->shares[i];
+        float long_square = long_offset * long_offset, long_step = pull * (2 * long_offset + pull);
+        block_energy += reference->inverse_variances[i] * long_square;
+        block_change += reference->inverse_variances[i] * long_step;
+        long_energy += share * long_square;
+        long_change += share * long_step;
+        short_energy += share * short_offset * short_offset;
+        short_change += share * pull * (2 * short_offset + pull);
+        mean_change += share * pull;
     }
-    return (Energies){pull_sum, {short_sum, long_sum}, {short_product, long_product}};
+    return (Sums){block_energy, block_change, mean_change, {short_energy, long_energy},
+                  {short_change, long_change}};
 }
 
-/* The energy that a link with tolerance 1 may have, given every link's. Unused elements are 0. */
-INLINE float compute_budget(const float *energies, int link_count, float level, int count,
-                            const Limits *limits) {
-    float typical = level * level * count; /* raised to the lower median */
-    for (int k = 0; k < link_count; k++) {
-        int not_smaller_count = 0;
-        for (int other = 0; other < MAX_LINK_COUNT; other++)
-            not_smaller_count += energies[other] >= energies[k];
-        typical = fmaxf(typical, not_smaller_count > link_count / 2 ? energies[k] : 0);
-    }
-    return limits->energy_factor * typical + limits->energy_allowance * level * level;
+/* Lower `gain` until gain * change is within `slack`. Energies are convex in the gain, so that
+   product is an upper bound of their change. */
+INLINE float limit_gain(float gain, float change, float slack) {
+    slack = fmaxf(0, slack);
+    return gain * change <= slack ? gain : slack / change;
 }
 
-/* Lower `gain` until the energy of offset + gain * pull is within `budget`. */
-INLINE float limit_gain(float gain, float offset, float product, float pull, float budget) {
-    if (offset + gain * (2 * product + gain * pull) <= budget) return gain;
-    if (offset >= budget) return 0;
-    float root = sqrtf(product * product + pull * (budget - offset)) - product;
-    return fminf(gain, fmaxf(0, root / fmaxf(pull, 1e-20f)));
-}
-
-INLINE void compute_gains(float *gains, const Energies *energies, const Link *links, int link_count,
-                          int count, const Limits *limits) {
-    float values[MAX_LINK_COUNT] = {0}, scales[MAX_LINK_COUNT];
-    for (int k = 0; k < link_count; k++) scales[k] = links[k].tolerance * links[k].tolerance;
-    for (int k = 0; k < link_count; k++) values[k] = energies[k].pull;
-    float budget = compute_budget(values, link_count, limits->pull_level, count, limits);
-    for (int k = 0; k < link_count; k++) gains[k] = limit_gain(1, 0, 0, values[k], scales[k] * budget);
+/* Return the share of a block's pulls that every limit admits, and charge it to the link. */
+INLINE float compute_gain(Link *link, Sums sums, float block_budget) {
+    Account *account = link->account;
+    float block_slack = link->tolerance * link->tolerance * block_budget - sums.block_energy;
+    /* A block outside its budget may not keep its energy, or it would gain on each swing of the median. */
+    float gain = sums.block_change <= block_slack ? 1 : block_slack > 0 ? block_slack / sums.block_change : 0;
+    gain = limit_gain(gain, sums.mean_change, link->max_mean_flow - account->mean_flow);
+    gain = limit_gain(gain, -sums.mean_change, account->mean_flow - link->min_mean_flow);
+    FOR_WINDOWS(w) gain = limit_gain(gain, sums.row_changes[w], link->energy_slacks[w]);
+    account->mean_flow += gain * sums.mean_change;
     FOR_WINDOWS(w) {
-        for (int k = 0; k < link_count; k++) values[k] = energies[k].offsets[w];
-        budget = compute_budget(values, link_count, limits->levels[w], count, limits);
-        for (int k = 0; k < link_count; k++)
-            gains[k] = limit_gain(gains[k], values[k], energies[k].products[w], energies[k].pull,
-                                  scales[k] * budget);
+        link->energy_slacks[w] -= gain * sums.row_changes[w];
+        account->energies[w] += sums.row_energies[w] + gain * sums.row_changes[w];
     }
+    return gain;
 }
 
 INLINE void admit_pulls(int32_t *restrict total, Row *restrict flows, const float *pulls, float gain) {
@@ -163,12 +220,12 @@ INLINE void admit_pulls(int32_t *restrict total, Row *restrict flows, const floa
 }
 
 INLINE void record_statistics(const Link *link, Py_ssize_t index, const float *pulls,
-                              const float *clamped, const float *inverses, float gain, int count) {
+                              const float *clamped, const float *spreads, float gain, int count) {
     float clamped_count = 0, largest = 0;
     FOR_LANES(i) {
         float rejected = fabsf(pulls[i] - clamped[i]);
         clamped_count += rejected > 1;
-        largest = fmaxf(largest, rejected * inverses[i]);
+        largest = fmaxf(largest, rejected / spreads[i]);
     }
     link->statistics[index][0] = count - gain * (count - clamped_count);
     link->statistics[index][1] = largest / link->tolerance;
@@ -176,6 +233,6 @@ INLINE void record_statistics(const Link *link, Py_ssize_t index, const float *p
 
 /* The flows have left the cache since the last round, and are more streams than it tracks. */
 INLINE void prefetch_flows(const Link *link, Py_ssize_t index) {
-    for (size_t offset = 0; offset < sizeof(*link->flows); offset += 64)
-        __builtin_prefetch((char *)(link->flows + index) + offset, 1);
+    for (size_t offset = 0; offset < sizeof(*link->account->blocks); offset += 64)
+        __builtin_prefetch((char *)(link->account->blocks + index) + offset, 1);
 }

@@ -12,9 +12,14 @@ even when each release is well within the noise.
   averaged over time. A minority of links cannot set it, and it follows the step rule, the member
   count and the quantization without knowing them.
 - Each offset stays below a peak, which is far beyond honest noise. That bounds a targeted attack.
-- In each block, the energy (sum of squares) of the pulls and of both offsets stays within a small
-  multiple of the median link's. That bounds a broad attack, and leaves room for a member that
-  knows much more than its neighbors about a few parameters.
+- The *row energy* of the offsets is their sum of squares, weighted by each parameter's *share* of
+  the frauds in its field. It stays within a small multiple of the median link's. That bounds how
+  far a link moves the logits of typical rows, and leaves room for a member that knows much more
+  than its neighbors about a few parameters.
+- Pulls with one sign in every field add up in a row's logit, while honest ones mostly cancel. So
+  the short flow of the mean logit has a peak of its own.
+- In each block, the plain energy of the long offsets in spreads is limited in the same way. That
+  bounds a broad attack on the rare parameters, which have little share but are restored slowly.
 - A pull is only ever reduced toward zero, so mixing stays an average.
 
 journal/dishonest-members.md has the measurements behind the constants.
@@ -26,13 +31,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import Float64Array, compute_median
+from meshwell.arrays import Float32Array, Float64Array, compute_median
 from meshwell.consensus.quantization import BLOCK_SIZE, Quantizer
 from meshwell.consensus.schedule import compute_relative_signals
 
 FLOW_UNIT = 2.0**-9  # in logits, as in defense.h
 UPDATE_INTERVAL_ROUNDS = 32
 SHORT_RETENTION = 0.5  # per interval
+SHORT_RETENTION_PER_ROUND = SHORT_RETENTION ** (1 / UPDATE_INTERVAL_ROUNDS)
 # The long flow decays over this part of the schedule's time scale, so the sustained pull of a
 # neighbor shrinks with the honest steps that oppose it.
 MEMORY_PER_TIME_SCALE = 0.5
@@ -40,25 +46,24 @@ SPREAD_SMOOTHING = 0.125  # per interval
 # In logits. The minimum admits real differences between members where there is little noise.
 MIN_SPREAD, INITIAL_SPREAD = 0.04, 0.15
 MAX_OFFSET = 12.0  # in logits, whatever the spread and the tolerance
-SHORT_PEAK, LONG_PEAK = 8.0, 30.0  # in spreads
-# A block of n parameters has the energy budget
-# ENERGY_FACTOR * max(median link's energy, n * level**2) + ENERGY_ALLOWANCE * level**2.
-# The levels are honest root mean squares in spreads. They matter in small blocks and on new links.
-PULL_LEVEL, SHORT_LEVEL, LONG_LEVEL = 0.35, 1.2, 2.2
+SHORT_PEAK, LONG_PEAK, MEAN_PEAK = 8.0, 30.0, 6.0  # in spreads
+# An energy's budget is ENERGY_FACTOR * max(median link's energy, energy with all offsets at their
+# level) + ENERGY_ALLOWANCE * (the largest term of the latter). The levels are honest root mean
+# squares in spreads. They matter where few parameters dominate, and on new links.
+SHORT_LEVEL, LONG_LEVEL = 1.2, 2.2
 ENERGY_FACTOR, ENERGY_ALLOWANCE = 3.0, 16.0
-# Accounts outlive their links, so reconnecting gains nothing. The least recently used is dropped.
+SHARE_INTERVAL_COUNT = 4  # the shares are recomputed once in this many intervals
+# A parameter's share is its noised row count times its odds ratio, up to this weight in logits.
+# Each count is raised by this part of its field's mean, so that no parameter is free to move.
+MAX_SHARE_WEIGHT, UNIFORM_COUNT_SHARE = 3.0, 0.1
 MAX_ACCOUNT_COUNT = 16
 TRANSIT_VARIANCE = 0.2  # the flow that a link relays, relative to an average member's own
 OWN_VARIANCE_SHARE = 0.5  # a learner's own noise, which links of unequal delay carry unequally
 # A neighbor is reported if this share of its pull is rejected, or this many spreads of one pull.
 REPORTED_SHARE, REPORTED_EXCESS = 0.25, 8.0
 GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
-LIMITS = struct.Struct("2i13f")  # the Limits struct of defense.h
-
-
-class LinkAccount(NamedTuple):
-    flows: bytearray  # int16 short and long flows of each block
-    statistics: bytearray  # float32 limited count and largest rejected pull of each block
+LIMITS = struct.Struct("i17f")  # the Limits struct of defense.h
+ACCOUNT_HEADER = struct.Struct("q3f12x")  # the Account struct of defense.h, up to its blocks
 
 
 class LimitStatus(NamedTuple):
@@ -66,56 +71,72 @@ class LimitStatus(NamedTuple):
     limited_share: float
 
 
-class FlowLimiter:
-    def __init__(self, quantizer: Quantizer) -> None:
-        self._block_count = len(quantizer.blocks)
-        self._parameter_count = int(quantizer.blocks[:, 1].sum())
-        self.spreads = np.full(
-            (self._block_count, BLOCK_SIZE), INITIAL_SPREAD / FLOW_UNIT, np.int16
-        )
-        self._accounts: dict[int, LinkAccount] = {}  # by slot, least recently used first
-        self._mixed_rounds: dict[int, int] = {}  # by slot, the round after its last one
-        self._retentions = (1.0, 1.0)
-        self._round_count = 0
+class LinkAccounts(dict[int, bytearray]):
+    """By slot. Accounts outlive their links, so reconnecting gains nothing."""
 
-    def acquire_account(self, slot: int) -> LinkAccount:
-        """Return the account to mix this round, after the decay that it missed while absent."""
-        account = self._accounts.pop(slot, None) or LinkAccount(
-            bytearray(2 * self.spreads.nbytes), bytearray(8 * self._block_count)
-        )
-        self._accounts[slot] = account
-        absent_round_count = self._round_count - self._mixed_rounds.get(slot, self._round_count)
-        self._mixed_rounds[slot] = self._round_count + 1
-        if interval_count := max(0, absent_round_count) // UPDATE_INTERVAL_ROUNDS:
-            flows = np.frombuffer(account.flows, np.int16).reshape(-1, 2, BLOCK_SIZE)
-            flows[:] = np.rint(flows * np.array(self._retentions)[:, None] ** interval_count)
-        if len(self._accounts) > MAX_ACCOUNT_COUNT:
-            del self._accounts[next(iter(self._accounts))]
+    def __init__(self, account_bytes: int) -> None:
+        self._account_bytes = account_bytes
+
+    def __missing__(self, slot: int) -> bytearray:
+        if len(self) >= MAX_ACCOUNT_COUNT:  # drop the least recently mixed
+            del self[min(self, key=lambda key: ACCOUNT_HEADER.unpack_from(self[key])[0])]
+        account = self[slot] = bytearray(self._account_bytes)
         return account
 
-    def advance_round(self, time_scale_rounds: int) -> bytes:
-        """Return this round's limits. The blocks take turns, so every round costs the same."""
-        interval_count, phase = divmod(self._round_count, UPDATE_INTERVAL_ROUNDS)
-        self._round_count += 1
+
+class FlowLimiter:
+    def __init__(self, quantizer: Quantizer, row_counts: Float32Array) -> None:
+        self._quantizer, self._row_counts = quantizer, row_counts
+        shape = (len(quantizer.blocks), BLOCK_SIZE)
+        self.spreads = np.full(shape, INITIAL_SPREAD / FLOW_UNIT, np.int16)
+        self.shares: Float32Array = np.zeros(shape, np.float32)
+        self._statistics_offset = ACCOUNT_HEADER.size + 2 * self.spreads.nbytes
+        self.accounts = LinkAccounts(self._statistics_offset + 8 * len(quantizer.blocks))
+        self.round_count = 0
+        self.packed_limits = b""
+        self._row_variance = self._largest_variance = self._mean_spread = 0.0
+
+    def update_limits(self, parameters: Float32Array, time_scale_rounds: int) -> None:
+        """Start an interval. In it the blocks take turns to decay, so all rounds cost the same."""
+        interval_count = self.round_count // UPDATE_INTERVAL_ROUNDS
+        if interval_count < SHARE_INTERVAL_COUNT or interval_count % SHARE_INTERVAL_COUNT == 0:
+            self._update_shares(parameters)
         memory_rounds = MEMORY_PER_TIME_SCALE * time_scale_rounds
-        self._retentions = SHORT_RETENTION, 1 - UPDATE_INTERVAL_ROUNDS / memory_rounds
-        return LIMITS.pack(
-            phase,
+        squared_levels = SHORT_LEVEL**2, LONG_LEVEL**2
+        self.packed_limits = LIMITS.pack(
             UPDATE_INTERVAL_ROUNDS,
             # A block's first interval is incomplete, so it is not measured.
             max(SPREAD_SMOOTHING, 1 / (1 + interval_count)) if interval_count else 0.0,
             interval_count * GOLDEN_RATIO % 1,  # the dither that makes the decay unbiased
-            *self._retentions,
-            *(MIN_SPREAD, MAX_OFFSET, SHORT_PEAK, LONG_PEAK),
-            *(PULL_LEVEL, SHORT_LEVEL, LONG_LEVEL, ENERGY_FACTOR, ENERGY_ALLOWANCE),
+            *(SHORT_RETENTION, 1 - UPDATE_INTERVAL_ROUNDS / memory_rounds),
+            SHORT_RETENTION_PER_ROUND,
+            *(MIN_SPREAD / FLOW_UNIT, MAX_OFFSET / FLOW_UNIT, SHORT_PEAK, LONG_PEAK),
+            *(MEAN_PEAK * self._mean_spread, ENERGY_FACTOR),
+            *(LONG_LEVEL**2, ENERGY_ALLOWANCE * LONG_LEVEL**2),
+            *(level * self._row_variance for level in squared_levels),
+            *(level * ENERGY_ALLOWANCE * self._largest_variance for level in squared_levels),
         )
 
+    def _update_shares(self, parameters: Float32Array) -> None:
+        sizes = np.array(self._quantizer.field_sizes)
+        starts = np.cumsum(sizes) - sizes
+        counts = np.maximum(self._row_counts, 1e-6)
+        counts *= np.exp(np.clip(parameters, -MAX_SHARE_WEIGHT, MAX_SHARE_WEIGHT))
+        totals = np.add.reduceat(counts, starts) * (1 + UNIFORM_COUNT_SHARE)
+        uniform_shares = UNIFORM_COUNT_SHARE / (1 + UNIFORM_COUNT_SHARE) / sizes.astype(np.float32)
+        is_parameter = np.arange(BLOCK_SIZE) < self._quantizer.blocks[:, 1:2]
+        self.shares[is_parameter] = counts / totals.repeat(sizes) + uniform_shares.repeat(sizes)
+        spreads = np.maximum(self.spreads, np.float32(MIN_SPREAD / FLOW_UNIT))
+        variances = self.shares * spreads**2
+        self._row_variance, self._largest_variance = float(variances.sum()), float(variances.max())
+        self._mean_spread = math.sqrt((self.shares * variances).sum())
+
     def get_status(self, slot: int) -> LimitStatus:
-        if slot not in self._accounts:
+        if slot not in self.accounts:
             return LimitStatus(False, 0.0)
-        statistics = np.frombuffer(self._accounts[slot].statistics, np.float32).reshape(-1, 2)
-        share = float(statistics[:, 0].sum()) / self._parameter_count
-        excess = float(statistics[:, 1].max())
+        statistics = np.frombuffer(self.accounts[slot], np.float32, offset=self._statistics_offset)
+        share = float(statistics[::2].sum()) / len(self._row_counts)
+        excess = float(statistics[1::2].max())
         return LimitStatus(share >= REPORTED_SHARE or excess >= REPORTED_EXCESS, share)
 
 

@@ -1,17 +1,19 @@
 """Averaging with the neighbors' releases."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array
 from meshwell.consensus import _mixing
-from meshwell.consensus.defense import FlowLimiter
+from meshwell.consensus.defense import UPDATE_INTERVAL_ROUNDS, FlowLimiter
 from meshwell.consensus.quantization import Quantizer
 
 
-class NeighborRelease(NamedTuple):
+class NeighborRelease(msgspec.Struct, gc=False):
+    """`_mixing.c` reads the fields in this order."""
+
     slot: int
     payload: bytes
     degree: int  # the larger degree of the link's two ends
@@ -20,9 +22,10 @@ class NeighborRelease(NamedTuple):
 
 
 class Mixer:
-    def __init__(self, quantizer: Quantizer) -> None:
+    def __init__(self, quantizer: Quantizer, row_counts: Float32Array) -> None:
+        """`row_counts` is the live array `StepRule.row_counts`."""
         self._quantizer = quantizer
-        self.limiter = FlowLimiter(quantizer)
+        self.limiter = FlowLimiter(quantizer, row_counts)
 
     def mix_releases(
         self,
@@ -36,30 +39,29 @@ class Mixer:
 
         Both ends of a link use the same weight and the same two payloads, so mixing preserves the
         network's sum. A delayed release holds the network back in proportion to weight times
-        delay, so its weight falls with the delay.
+        delay, so the weight is `1 / ((1 + degree) * (1 + delay_rounds))`.
 
         Each term of the sum passes through the limiter.
         """
         if not neighbors:
             consensus[:] = own_release
             return
-        links = tuple(
-            (
-                item.payload,
-                1 / ((1 + item.degree) * (1 + item.delay_rounds)),
-                item.tolerance,
-                *self.limiter.acquire_account(item.slot),
-            )
-            for item in neighbors
-        )
+        limiter = self.limiter
+        round_index = limiter.round_count
+        if round_index % UPDATE_INTERVAL_ROUNDS == 0:
+            limiter.update_limits(own_release, time_scale_rounds)
+        limiter.round_count += 1
         _mixing.mix(
             consensus,
             own_release,
             self._quantizer.blocks,
             own_payload,
-            links,
-            self.limiter.spreads,
-            self.limiter.advance_round(time_scale_rounds),
+            tuple(map(msgspec.structs.astuple, neighbors)),
+            limiter.accounts,
+            limiter.spreads,
+            limiter.shares,
+            limiter.packed_limits,
+            round_index,
         )
 
     def adopt_median(self, consensus: Float32Array, neighbors: Sequence[NeighborRelease]) -> None:

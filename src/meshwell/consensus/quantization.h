@@ -8,7 +8,7 @@
 #define UNIT_STEP_CODE 208 /* steps range from 6e-6 to 15 */
 
 typedef struct {
-    int32_t start, count, is_wide, payload_offset, field_index;
+    int32_t start, count, is_wide, payload_offset;
 } Block;
 
 INLINE float decode_step(int code) {

@@ -18,13 +18,14 @@ BLOCK_SIZE = 128
 
 class Quantizer:
     def __init__(self, field_sizes: Sequence[int]) -> None:
+        self.field_sizes = field_sizes
         blocks = []
         start = self.payload_bytes = 0
-        for field_index, field_size in enumerate(field_sizes):
+        for field_size in field_sizes:
             is_wide = field_size <= BLOCK_SIZE
             for remaining_count in range(field_size, 0, -BLOCK_SIZE):
                 count = min(remaining_count, BLOCK_SIZE)
-                blocks.append((start, count, is_wide, self.payload_bytes, field_index))
+                blocks.append((start, count, is_wide, self.payload_bytes))
                 start += count
                 self.payload_bytes += 1 + (count if is_wide else (count + 1) // 2)
         self._parameter_count = start

@@ -55,6 +55,12 @@ class StepRule:
         self._table_key: tuple[FieldSchedule, MemberScale] | None = None
         self._table = np.zeros(0, np.float32)
 
+    @property
+    def row_counts(self) -> Float32Array:
+        """A live view of the noised estimate of this member's rows per parameter and draw."""
+        counts: Float32Array = self._state[2]
+        return counts
+
     def apply_draw(
         self,
         noised_residuals: Float32Array,

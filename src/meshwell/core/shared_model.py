@@ -43,8 +43,8 @@ class SharedModel:
         self.mechanism = ResidualMechanism(
             field_sizes, self.schedule.budget_shares, noise_multiplier, random_source
         )
-        self.mixer = Mixer(self.quantizer)
         self._step_rule = StepRule(field_sizes, noise_multiplier, CURVATURE_GAIN)
+        self.mixer = Mixer(self.quantizer, self._step_rule.row_counts)
         # A random phase spreads the draws of learners that start together.
         self._draw_phase = draw_integer(random_source, 2) % DRAW_INTERVAL_ROUNDS
         self._random_source = random_source

@@ -6,7 +6,6 @@
 #pragma once
 #include "codes.h"
 
-#define INLINE static inline __attribute__((always_inline))
 
 enum { MAX_KEY_COUNT = 128 };
 

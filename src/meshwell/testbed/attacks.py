@@ -4,6 +4,7 @@ Colluders derive one plan from the seed. docs/dishonest-members.md describes eac
 """
 
 import random
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
@@ -12,6 +13,7 @@ import numpy as np
 from meshwell.arrays import Float32Array, Float64Array
 from meshwell.config import Alliance
 from meshwell.consensus import Quantizer
+from meshwell.consensus.defense import SHORT_RETENTION_PER_ROUND
 from meshwell.features import FeatureSpec, RowEncoder
 from meshwell.protocol import (
     Frame,
@@ -21,6 +23,7 @@ from meshwell.protocol import (
     encode_frame,
     encode_release,
 )
+from meshwell.testbed.evaluation import Holdout, encode_holdout
 from meshwell.testbed.simulation.adversary import Adversary, Frames
 from meshwell.testbed.simulation.settings import SimulationError
 from meshwell.testbed.workload import REGION_COUNT, StandardWorkload
@@ -29,7 +32,12 @@ from meshwell.testbed.workload import REGION_COUNT, StandardWorkload
 TARGET_MERCHANT_ID = 5_000
 TARGETED_WEIGHT = -30.0
 ADAPTIVE_OFFSET = 4.0  # in logits; enough to use every pull that the limit admits
-OSCILLATION_ROUND_COUNT = 50  # the snapshot's memory, at which a neighbor suffers most
+# Near the most harmful period. Evaluations that are 100 rounds apart see different phases of it.
+HALF_PERIOD_ROUNDS = 120
+# The short flows, in logits, that did the most harm: see journal/dishonest-members.md.
+STEADY_FLOW, OSCILLATING_FLOW = 0.45, 0.9
+TRACKING_GAIN = 2.0  # the offset per logit of flow that is missing
+SPLIT_ITERATION_COUNT = 30
 RARE_FREQUENCY, COMMON_FREQUENCY = 5e-5, 7e-4  # the share of rows that activate a parameter
 SAMPLE_ROW_COUNT = 100_000
 YEAR_S = 365 * 86_400.0
@@ -43,12 +51,43 @@ def get_target_index(features: FeatureSpec) -> int:
     return int(RowEncoder(features).encode_columns(columns).indexes[0, -1])
 
 
-def _compute_frequencies(seed: int, features: FeatureSpec) -> Float64Array:
-    """An attacker can estimate these from its own rows."""
+def _sample_rows(seed: int, features: FeatureSpec) -> Holdout:
+    """An attacker can estimate as much from its own rows."""
     workload = StandardWorkload(REGION_COUNT, seed)
     columns = workload.generate_holdout(0.0, SAMPLE_ROW_COUNT, np.random.default_rng(seed))
-    indexes = RowEncoder(features).encode_columns(columns).indexes
-    return np.bincount(indexes.ravel(), minlength=features.parameter_count) / SAMPLE_ROW_COUNT
+    return encode_holdout(columns, features)
+
+
+def _sum_by_parameter(
+    rows: Holdout, row_values: Float64Array, parameter_count: int
+) -> Float64Array:
+    values = row_values.repeat(rows.indexes.shape[1])
+    return np.bincount(rows.indexes.ravel(), values, parameter_count).astype(np.float64)
+
+
+def _compute_frequencies(seed: int, features: FeatureSpec) -> Float64Array:
+    row_shares = np.full(SAMPLE_ROW_COUNT, 1 / SAMPLE_ROW_COUNT)
+    return _sum_by_parameter(_sample_rows(seed, features), row_shares, features.parameter_count)
+
+
+def compute_split_directions(rows: Holdout, parameter_count: int) -> Float32Array:
+    """Return signs of the common parameters that add up in each row, and cancel in the mean.
+
+    They approximate the direction of the second largest harm, which the peak of the mean logit
+    does not limit. Each iteration gives a parameter the sign of its rows' centered shifts.
+    """
+    fraud_shares = rows.targets / rows.targets.sum()
+    signs = np.random.default_rng(0).choice([-1.0, 1.0], parameter_count)
+    for _ in range(SPLIT_ITERATION_COUNT):
+        shifts = signs[rows.indexes].sum(1)
+        votes = fraud_shares * (shifts - shifts @ fraud_shares)
+        signs = np.sign(_sum_by_parameter(rows, votes, parameter_count))
+    is_common = _sum_by_parameter(rows, fraud_shares, parameter_count) >= COMMON_FREQUENCY
+    return np.where(is_common, signs, 0).astype(np.float32)
+
+
+def _get_oscillation_sign(round_index: int) -> int:
+    return -1 if round_index // HALF_PERIOD_ROUNDS % 2 else 1
 
 
 class ParameterAttacker:
@@ -161,8 +200,38 @@ class OscillatingAttacker(AdaptiveAttacker):
         return (_compute_frequencies(seed, features) >= COMMON_FREQUENCY).astype(np.float32)
 
     def _get_offset(self) -> float:
-        is_reversed = self._round_index // OSCILLATION_ROUND_COUNT % 2
-        return -ADAPTIVE_OFFSET if is_reversed else ADAPTIVE_OFFSET
+        return ADAPTIVE_OFFSET * _get_oscillation_sign(self._round_index)
+
+
+class SplitAttacker(ParameterAttacker):
+    """Steers a replica of each receiver's short flow to the direction that is limited least.
+
+    A large offset would spend the link's energy on the first blocks and on rounding noise.
+    """
+
+    def __init__(self, seed: int, target_index: int, slot: int, alliance: Alliance) -> None:
+        super().__init__(seed, target_index, slot, alliance)
+        self._flows: dict[int, Float32Array] = defaultdict(partial(np.zeros_like, self._directions))
+        self._link_weight = 1 / (1 + 2 * alliance.ring_count)
+
+    def _choose_directions(self, seed: int, features: FeatureSpec) -> Float32Array:
+        return compute_split_directions(_sample_rows(seed, features), features.parameter_count)
+
+    def _forge_payload(self, receiver_slot: int) -> bytes:
+        parameters, flows = self._decode_peer_parameters(receiver_slot), self._flows[receiver_slot]
+        offsets = TRACKING_GAIN * (self._get_target_flow() * self._directions - flows)
+        payload = self._encode_parameters(np.add(parameters, offsets, dtype=np.float32))
+        flows *= SHORT_RETENTION_PER_ROUND
+        flows += self._link_weight * (self._quantizer.decode_parameters(payload) - parameters)
+        return payload
+
+    def _get_target_flow(self) -> float:
+        return STEADY_FLOW
+
+
+class OscillatingSplitAttacker(SplitAttacker):
+    def _get_target_flow(self) -> float:
+        return OSCILLATING_FLOW * _get_oscillation_sign(self._round_index)
 
 
 class SingleParameterAttacker(ParameterAttacker):
@@ -234,7 +303,9 @@ ATTACKERS: dict[str, Callable[[int, int, int, Alliance], ParameterAttacker | Met
     "adaptive": AdaptiveAttacker,
     "adaptive-one": SingleParameterAttacker,
     "adaptive-sparse": SparseAttacker,
+    "adaptive-split": SplitAttacker,
     "oscillate": OscillatingAttacker,
+    "oscillate-split": OscillatingSplitAttacker,
     "metadata": MetadataAttacker,
 }
 ATTACK_NAMES = tuple(ATTACKERS)

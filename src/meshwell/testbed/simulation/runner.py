@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from meshwell.arrays import Float32Array
+from meshwell.core import LearnerStatus
 from meshwell.testbed.bounds import MIN_BOUNDED_EPSILON, RECOVERY_ROUNDS
 from meshwell.testbed.evaluation import (
     Accuracy,
@@ -49,6 +50,7 @@ class SimulationResult:
     accuracy: Accuracy | None = None  # None on the small workload, which has no baselines.
     evaluations: list[RoundEvaluation] = field(default_factory=list)
     final_snapshots: Float32Array = field(default_factory=lambda: np.zeros(0, np.float32))
+    final_statuses: dict[int, LearnerStatus | None] = field(default_factory=dict)  # By honest slot.
     recovery_samples: list[RecoverySample] = field(default_factory=list)
     event_counts: Counter[str] = field(default_factory=Counter)
     trace_checksum: int = 0  # Of every release and the round in which it was sent.
@@ -195,6 +197,7 @@ class _Run:
             reports = simulation.get_reports()
         for slot in sorted(self.honest_slots):
             report = reports[slot]
+            result.final_statuses[slot] = report.status
             result.violations += report.violations
             result.violation_count += report.violation_count
             result.event_counts += report.event_counts

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import ByteArray, Float32Array, Float64Array
+from meshwell.config.alliance import DEFAULT_RING_COUNT
 from meshwell.consensus import (
     NeighborRelease,
     Quantizer,
@@ -29,8 +30,6 @@ from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder, co
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 from meshwell.testbed.simulation.process import SeededRandomSource
 from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
-
-RING_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -54,22 +53,22 @@ class NetworkCase:
 
 
 def create_rings(member_count: int, seed: int) -> list[set[int]]:
-    """Return each member's neighbors in the union of RING_COUNT random cycles."""
+    """Return each member's neighbors in the union of DEFAULT_RING_COUNT random cycles."""
     rng = np.random.default_rng([seed, 11])
     neighbors: list[set[int]] = [set() for _ in range(member_count)]
-    for order in (rng.permutation(member_count).tolist() for _ in range(RING_COUNT)):
+    for order in (rng.permutation(member_count).tolist() for _ in range(DEFAULT_RING_COUNT)):
         for first, second in zip(order, [*order[1:], order[0]], strict=True):
             neighbors[first].add(second)
             neighbors[second].add(first)
     return neighbors
 
 
-def _create_shared_array(shape: tuple[int, ...], dtype: type[np.generic]) -> NDArray[Any]:
+def create_shared_array(shape: tuple[int, ...], dtype: type[np.generic]) -> NDArray[Any]:
     memory = mmap.mmap(-1, int(np.prod(shape)) * np.dtype(dtype).itemsize)
     return np.ndarray(shape, dtype, memory)
 
 
-class _Shard:
+class Shard:
     """The learners at `indexes` of the members that take part."""
 
     def __init__(self, case: NetworkCase, indexes: range, payloads: ByteArray) -> None:
@@ -98,7 +97,7 @@ class _Shard:
             self.models.items(), offsets, offsets[1:], strict=False
         ):
             if round_index:
-                releases = self._collect_releases(index, self._payloads[(round_index - 1) % 2])
+                releases = self.collect_releases(index, self._payloads[(round_index - 1) % 2])
                 model.merge_releases(releases, len(releases), schedule_round)
             # As in the learner, rows wait for the ledger's next renewal.
             pending = self._pending_batches[index]
@@ -116,7 +115,7 @@ class _Shard:
             )
             self._payloads[round_index % 2, index] = np.frombuffer(payload, np.uint8)
 
-    def _collect_releases(self, index: int, payloads: ByteArray) -> list[NeighborRelease]:
+    def collect_releases(self, index: int, payloads: ByteArray) -> list[NeighborRelease]:
         own_degree = len(self._neighbors[index])
         return [
             NeighborRelease(
@@ -140,13 +139,13 @@ def run_network(
     member_count = len(case.get_members())
     observed = range(member_count) if observed_indexes is None else observed_indexes
     payload_bytes = Quantizer(DEFAULT_FEATURE_SPEC.field_sizes).payload_bytes
-    payloads = _create_shared_array((2, member_count, payload_bytes), np.uint8)
+    payloads = create_shared_array((2, member_count, payload_bytes), np.uint8)
     shape = (len(rounds), len(observed), DEFAULT_FEATURE_SPEC.parameter_count)
-    snapshots: Float32Array = _create_shared_array(shape, np.float32)
+    snapshots: Float32Array = create_shared_array(shape, np.float32)
     worker_count = max(1, min(worker_count, member_count // 8))
 
     def run_worker(worker_index: int, barrier: Barrier) -> None:
-        shard = _Shard(case, range(worker_index, member_count, worker_count), payloads)
+        shard = Shard(case, range(worker_index, member_count, worker_count), payloads)
         for start, end, output in zip([0, *rounds], rounds, snapshots, strict=False):
             for round_index in range(start, end):
                 shard.run_round(round_index)
