@@ -62,7 +62,7 @@ def run_learners(learner_count):
         SharedModel(STANDARD_SCHEDULE, sizes, 1.1, source, None) for _ in range(learner_count)
     ]
     local_models = [LocalModel(sum(sizes)) for _ in models]
-    values, scale = models[0].schedule.get_values(0), MemberScale(1_000, 28.0, 1.0, 28.0)
+    values, scale = models[0].schedule.get_values(0), MemberScale(1_000, 28.0, 1.0, 28.0, 0.0)
     payloads = collections.deque(maxlen=LINK_COUNT)
     for step in range(-STEP_COUNT // 5, STEP_COUNT):
         if step == 0:

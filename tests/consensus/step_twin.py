@@ -74,5 +74,6 @@ class StepTwin:
         total = np.clip(total, consensus - constants.MAX_STATE, consensus + constants.MAX_STATE)
         growth = (1 + signal / constants.COUPLING_SIGNAL) ** constants.SIGNAL_COUPLING_EXPONENT
         growth *= compute_boost(constants.COUPLING_BOOST, constants.COUPLING_BOOST_VARIANCE)
+        growth = growth * (1 + scale.early_boost * values.early_share)
         inverse = 1 / (expand(values.base_couplings) * growth) + 1 / expand(values.max_couplings)
         return -total / DRAW_INTERVAL_ROUNDS, 1 / inverse

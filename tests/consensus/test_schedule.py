@@ -13,7 +13,9 @@ def create_schedule(drift_horizon, field_sizes=DEFAULT_FEATURE_SPEC.field_sizes)
 
 def compute_scales(rates, multipliers):
     rates, multipliers = np.broadcast_arrays(np.float64(rates), np.float64(multipliers))
-    return [compute_member_scale(rates, multipliers, index) for index in range(len(rates))]
+    return [
+        compute_member_scale(rates, multipliers, index, len(rates)) for index in range(len(rates))
+    ]
 
 
 @pytest.mark.parametrize("field_sizes", [(1, 2), (1, 65_535), (1, *[3] * 60)])
@@ -51,9 +53,9 @@ def test_members_count_by_rate_over_noise_variance():
 @pytest.mark.parametrize(("rate", "multiplier"), [(1e7, 1.5), (1e7, 1e-3), (0, 1e6), (0, 1e-3)])
 def test_one_extreme_declaration_changes_the_other_steps_little(rate, multiplier):
     rates, multipliers = np.full(200, 1_500.0), np.full(200, 1.5)
-    expected = compute_member_scale(rates, multipliers, 1)
+    expected = compute_member_scale(rates, multipliers, 1, len(rates))
     rates[0], multipliers[0] = rate, multiplier
-    assert compute_member_scale(rates, multipliers, 1).step > 0.6 * expected.step
+    assert compute_member_scale(rates, multipliers, 1, len(rates)).step > 0.6 * expected.step
 
 
 def test_roster_of_idle_members_has_finite_scales():
@@ -62,13 +64,10 @@ def test_roster_of_idle_members_has_finite_scales():
 
 
 def test_early_boost_fades_with_age_and_size_and_leaves_the_spend_alone():
-    def get_values(member_count, schedule_round):
-        schedule = Schedule(ScheduleSettings(drift_horizon=3_000), (1, 300))
-        schedule.set_member_count(member_count)
-        return schedule.get_values(schedule_round)
-
+    schedule = Schedule(ScheduleSettings(drift_horizon=3_000), (1, 300))
     cases = [(2, 0), (128, 0), (128, 1_500), (600, 0), (2, 3_000)]
-    values = [get_values(*case) for case in cases]
-    couplings = [item.base_couplings[1] for item in values]
-    assert couplings[0] > couplings[1] > couplings[2] > couplings[3] == couplings[4]
+    values = [schedule.get_values(schedule_round) for _, schedule_round in cases]
+    scales = [compute_member_scale(np.ones(2), np.ones(2), 0, size) for size, _ in cases]
+    boosts = [a.early_boost * b.early_share for a, b in zip(scales, values, strict=True)]
+    assert boosts[0] > boosts[1] > boosts[2] > boosts[3] == boosts[4] == 0
     assert len({item.max_couplings.tobytes() for item in values}) == 1

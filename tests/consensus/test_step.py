@@ -13,7 +13,7 @@ from tests.core.network import SeededSource
 SIZES = (1, 7, 301)
 OFFSETS = np.cumsum([0, *SIZES])
 NOISE_MULTIPLIER = 1.5
-SCALE = compute_member_scale(np.arange(1.0, 31), np.full(30, NOISE_MULTIPLIER), 20)
+SCALE = compute_member_scale(np.arange(1.0, 31), np.full(30, NOISE_MULTIPLIER), 20, 100)
 
 
 def create_parts(base_rate=0.003):

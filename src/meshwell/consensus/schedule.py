@@ -66,6 +66,7 @@ class FieldSchedule:
     """The values at one time scale. Arrays have one element per field, and rates are per draw."""
 
     time_scale_rounds: int
+    early_share: float  # the part of `MemberScale.early_boost` that still applies
     budget_shares: Float64Array
     base_couplings: Float64Array
     max_couplings: Float64Array
@@ -88,6 +89,7 @@ class MemberScale:
     step: float  # the factor on `FieldSchedule.steps`
     loop_gain: float  # its share of the alliance's loop gain, where the mean is 1
     signal: float  # converts the member's own curvature to the alliance's signal-to-noise ratio
+    early_boost: float  # the multiple by which the base couplings start larger
 
 
 def _compute_shares(sizes: Float64Array, exponent: float) -> Float64Array:
@@ -103,16 +105,8 @@ class Schedule:
         self.budget_shares = _compute_shares(
             np.add(field_sizes, BUDGET_SIZE_OFFSET), BUDGET_EXPONENT
         )
-        self._smallness = 0.0
-        self._cache_key = (MIN_TIME_SCALE_ROUNDS, 0.0)
-        self._cached_values = self._compute_values(*self._cache_key)
-
-    def set_member_count(self, member_count: int) -> None:
-        """Set the roster's size. Until it is set, the alliance counts as large."""
-        smallness = math.log(
-            LARGE_MEMBER_COUNT / member_count, LARGE_MEMBER_COUNT / SMALL_MEMBER_COUNT
-        )
-        self._smallness = min(1.0, max(0.0, smallness))
+        self._interval_index = 0
+        self._values = self._compute_values(MIN_TIME_SCALE_ROUNDS, 1.0)
 
     def create_prior(self) -> Float32Array:
         """Return the model that predicts the base rate for every row."""
@@ -122,22 +116,24 @@ class Schedule:
 
     def get_values(self, schedule_round: int) -> FieldSchedule:
         """Return the round's values: the same object for as long as they do not change."""
-        age = schedule_round - schedule_round % UPDATE_INTERVAL_ROUNDS
-        early_share = self._smallness * max(0.0, 1 - max(0, age) / MIN_TIME_SCALE_ROUNDS) ** 2
-        age = min(age, self._settings.drift_horizon or age, MAX_TIME_SCALE_ROUNDS)
-        key = (max(age, MIN_TIME_SCALE_ROUNDS), early_share)
-        if key != self._cache_key:
-            self._cache_key, self._cached_values = key, self._compute_values(*key)
-        return self._cached_values
+        interval_index = schedule_round // UPDATE_INTERVAL_ROUNDS
+        if interval_index != self._interval_index:
+            self._interval_index, age = interval_index, interval_index * UPDATE_INTERVAL_ROUNDS
+            early_share = max(0.0, 1 - max(0, age) / MIN_TIME_SCALE_ROUNDS) ** 2
+            age = min(age, self._settings.drift_horizon or age, MAX_TIME_SCALE_ROUNDS)
+            key = (max(age, MIN_TIME_SCALE_ROUNDS), early_share)
+            if key != (self._values.time_scale_rounds, self._values.early_share):
+                self._values = self._compute_values(*key)
+        return self._values
 
     def _compute_values(self, time_scale_rounds: int, early_share: float) -> FieldSchedule:
         unit_rate = DRAW_INTERVAL_ROUNDS / time_scale_rounds
-        base_coupling = BASE_COUPLING * (1 + EARLY_COUPLING_BOOST * early_share)
         loop_gain_shares = _compute_shares(self._relative_sizes, LOOP_GAIN_EXPONENT)
         return FieldSchedule(
             time_scale_rounds=time_scale_rounds,
+            early_share=early_share,
             budget_shares=self.budget_shares,
-            base_couplings=base_coupling * unit_rate * self._relative_sizes**COUPLING_EXPONENT,
+            base_couplings=BASE_COUPLING * unit_rate * self._relative_sizes**COUPLING_EXPONENT,
             max_couplings=np.full(len(self.budget_shares), MAX_COUPLING * unit_rate),
             steps=STEP * self._relative_sizes**STEP_EXPONENT,
             boost_scales=self._relative_sizes**BOOST_EXPONENT,
@@ -164,7 +160,7 @@ def compute_relative_signals(rates: Float64Array, noise_multipliers: Float64Arra
 
 
 def compute_member_scale(
-    rates: Float64Array, noise_multipliers: Float64Array, own_index: int
+    rates: Float64Array, noise_multipliers: Float64Array, own_index: int, roster_size: int
 ) -> MemberScale:
     """Return the scale of member `own_index` among the reachable members given.
 
@@ -173,9 +169,11 @@ def compute_member_scale(
     """
     relative_signal = float(compute_relative_signals(rates, noise_multipliers)[own_index])
     unit_step = math.sqrt(len(rates)) / float(noise_multipliers[own_index])
+    smallness = math.log(LARGE_MEMBER_COUNT / roster_size, LARGE_MEMBER_COUNT / SMALL_MEMBER_COUNT)
     return MemberScale(
         member_count=len(rates),
         step=unit_step * relative_signal,
         loop_gain=relative_signal**2,
         signal=unit_step / relative_signal,
+        early_boost=EARLY_COUPLING_BOOST * min(1.0, max(0.0, smallness)),
     )

@@ -104,7 +104,7 @@ class StepRule:
             "signal_per_count": values.label_variance * amplitudes * scale.signal * draw_count,
             "sampling_noise": SAMPLING_NOISE * values.label_variance / noise_variances,
             "step": values.steps * amplitudes * scale.step,
-            "base_coupling": values.base_couplings,
+            "base_coupling": values.base_couplings * (1 + scale.early_boost * values.early_share),
             "max_coupling": values.max_couplings,
             "inverse_max_loop_gain": 1 / (values.max_loop_gains * max_loop_gain_scale),
             "coupling_per_loop_gain": 1 / (values.loop_gains_per_coupling * scale.loop_gain),

@@ -131,7 +131,6 @@ class Learner:
         self._evidence_key, self._alliance_version = settings.evidence_key, alliance.version
         self._sealed_record = None
         self._ledger.set_cap(settings.epsilon_cap, settings.delta)
-        self._shared.schedule.set_member_count(len(alliance.members))
         self._peers.set_roster(alliance, settings.blocked_members, self._noise_multiplier)
 
     def open_link(self, slot: int) -> bool:

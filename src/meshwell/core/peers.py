@@ -130,7 +130,8 @@ class Peers:
             mask &= self._public_values[1] > 0  # the slot of a former member has no values
             rates, noise_multipliers = self._public_values[:, mask]
             own_index = int(np.count_nonzero(mask[: self._own_slot]))
-            self._scale_cache = key, compute_member_scale(rates, noise_multipliers, own_index)
+            scale = compute_member_scale(rates, noise_multipliers, own_index, len(self.member_ids))
+            self._scale_cache = key, scale
         return self._scale_cache[1]
 
     def create_frames(

@@ -78,7 +78,7 @@ class Shard:
         rates, multipliers = case.compute_roster()
         self._neighbors = create_rings(len(rates), case.workload.seed)
         self._tolerances = {i: compute_tolerances(rates, multipliers, i) for i in indexes}
-        self._scales = {i: compute_member_scale(rates, multipliers, i) for i in indexes}
+        self._scales = {i: compute_member_scale(rates, multipliers, i, len(rates)) for i in indexes}
         self._pending_batches: dict[int, list[EncodedBatch]] = {i: [] for i in indexes}
         self.models = {}
         for index in indexes:
@@ -87,7 +87,6 @@ class Shard:
                 case.schedule, DEFAULT_FEATURE_SPEC.field_sizes, multipliers[index], source, None
             )
             self.models[index].is_adopting = False
-            self.models[index].schedule.set_member_count(len(rates))
 
     def run_round(self, round_index: int) -> None:
         schedule_round = self._case.start_round + round_index
