@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from meshwell.core import BatchResult, Lane, LearnerState, Outcome
+from meshwell.core import BatchResult, Lane, LearnerState, Outcome, get_witness_path
+from meshwell.core.spend import SpendLedger
 from meshwell.features import EncodedBatch
 from meshwell.protocol import decode_release
 from tests.core.network import Network, create_batch
@@ -136,6 +137,52 @@ def test_marker_reveals_a_wipe_without_any_neighbor(network, tmp_path):
     for is_expected_fenced in (False, True):
         learner = network.replace_disk(0, marker_path=tmp_path / "marker")
         assert learner.get_producer("producer").is_fenced == is_expected_fenced
+
+
+@pytest.mark.parametrize("lost_round_count", [1, 6, 12, 23, 70])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_witness_reveals_a_rollback_that_every_neighbor_conceals(
+    network, admitted_rows, tmp_path, monkeypatch, lost_round_count, is_restarted
+):
+    monkeypatch.setattr(SpendLedger, "is_past_ledger", lambda *_: False)
+    settings = {"marker_path": tmp_path / "marker"}
+    network.restart_learner(0, **settings)
+    send_batches(network, range(2), 15)
+    copy = network.copy_disk(0)
+    send_batches(network, range(2, 2 + lost_round_count), 1)
+    before = network.learners[0].get_status()
+    if is_restarted:
+        network.restart_learner(0, **settings)
+    network.replace_disk(0, copy, **settings)
+    network.run_rounds(30)
+    send_batches(network, range(2, 2 + lost_round_count), 1)
+    network.run_rounds(40)
+    assert 0 < len(admitted_rows) == len(set(admitted_rows))
+    assert network.learners[0].get_status().epsilon_spent >= before.epsilon_spent
+    rounds = [decode_release(release).round for release in dict.fromkeys(network.releases[0])]
+    assert rounds == sorted(set(rounds))
+
+
+@pytest.mark.parametrize(
+    "change_witness",
+    [
+        lambda data, old_data: data,
+        lambda data, old_data: old_data,
+        lambda data, old_data: data[:16] + old_data[16:],
+        lambda data, old_data: data[:3],
+        lambda data, old_data: bytes(len(data)),
+    ],
+    ids=["current", "old", "torn", "truncated", "zeroed"],
+)
+def test_witness_after_a_power_loss_fences_nobody(network, tmp_path, change_witness):
+    marker_path = tmp_path / "marker"
+    network.restart_learner(0, marker_path=marker_path)
+    network.run_rounds(20)
+    witness_path = get_witness_path(marker_path)
+    old_data = witness_path.read_bytes()
+    network.run_rounds(20)
+    witness_path.write_bytes(change_witness(witness_path.read_bytes(), old_data))
+    assert not network.restart_learner(0, marker_path=marker_path).get_producer("p").is_fenced
 
 
 def test_crash_before_the_first_round_is_not_taken_for_a_wipe(network, tmp_path):

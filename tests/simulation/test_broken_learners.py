@@ -7,6 +7,7 @@ from meshwell.consensus import Mixer
 from meshwell.core import Learner, spend
 from meshwell.core.producers import ProducerTable
 from meshwell.core.records import BatchRecord
+from meshwell.core.witness import WitnessWriter
 from meshwell.local_model import LocalModel
 from meshwell.privacy import Accountant
 from meshwell.protocol import decode_frame, decode_release, encode_frame, encode_release
@@ -16,6 +17,7 @@ from meshwell.testbed.simulation.faults import (
     ClockFault,
     Crash,
     DiskFault,
+    DiskRollback,
     DiskWipe,
     SettingsChange,
 )
@@ -120,6 +122,18 @@ def test_lower_snapshot_round(find_violations):
 def test_resent_rows_are_not_fenced(find_violations):
     wipe = DiskWipe(members=[1], start_round=50, duration_rounds=2, is_machine_replaced=True)
     violations = find_violations(ProducerTable, "is_fenced", lambda *_: False, wipe)
+    expect_violation(violations, "P1", "is released again")
+
+
+def test_witness_is_not_written(find_violations):
+    rollback = DiskRollback(
+        members=ALL_SLOTS,
+        start_round=60,
+        duration_rounds=2,
+        age_rounds=30,
+        is_data_directory_only=True,
+    )
+    violations = find_violations(WitnessWriter, "write_record", lambda *_: None, rollback)
     expect_violation(violations, "P1", "is released again")
 
 

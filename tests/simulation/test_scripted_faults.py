@@ -1,5 +1,7 @@
 """Scripted scenarios. The checkers run throughout, in addition to the assertions here."""
 
+from functools import partial
+
 import pytest
 
 from meshwell.core import LearnerState
@@ -7,7 +9,9 @@ from meshwell.testbed.simulation.faults import (
     BitFlip,
     Crash,
     CrashAtOperation,
+    DiskRollback,
     DiskWipe,
+    Shutdown,
     create_partition,
 )
 from tests.simulation.support import (
@@ -114,9 +118,23 @@ def test_flipped_bits_are_refused_and_the_wiped_learners_rejoin():
         assert get_violations(simulation) == []
 
 
-def test_disk_wiped_in_isolation_is_counted_as_unproven():
-    faults = create_partition([[0], range(1, 6)], start_round=40, duration_rounds=100)
-    faults.append(DiskWipe(members=[0], start_round=50, duration_rounds=2))
-    with start_simulation(6, faults) as simulation:
-        simulation.run_rounds(100)
-        assert count_events(simulation, "unproven_disk_loss") == 1
+@pytest.mark.parametrize(
+    ("create_loss", "unproven_count"),
+    [
+        (DiskWipe, 0),
+        (partial(DiskRollback, age_rounds=30, is_declared=True), 0),
+        (partial(DiskRollback, age_rounds=30, is_data_directory_only=True), 0),
+        (partial(DiskRollback, age_rounds=30), 1),
+        (partial(DiskWipe, is_machine_replaced=True), 1),
+    ],
+)
+def test_only_the_loss_of_every_file_needs_a_neighbor(create_loss, unproven_count):
+    """Member 1 resumes from the learner's cursor, and then links to members without evidence."""
+    faults = [Shutdown(members=[2, 3], start_round=0, duration_rounds=60)]
+    faults += [Shutdown(members=[0], start_round=60, duration_rounds=None)]
+    faults.append(create_loss(members=[1], start_round=60, duration_rounds=5))
+    with start_simulation(4, faults) as simulation:
+        simulation.run_rounds(150)
+        assert simulation.get_statuses()[1].state is LearnerState.ACTIVE
+        assert count_events(simulation, "unproven_disk_loss") == unproven_count
+        assert get_violations(simulation) == []

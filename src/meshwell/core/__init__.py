@@ -12,6 +12,7 @@ from meshwell.core.records import LedgerRecord, decode_ledger_record
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.status import Event, LearnerState, LearnerStatus, NeighborStatus
 from meshwell.core.store import Lane, LearnerStore, StoredState, Write, read_start_marker
+from meshwell.core.witness import get_witness_path, read_witness
 from meshwell.protocol import Instant
 
 __all__ = [
@@ -35,5 +36,7 @@ __all__ = [
     "StoredState",
     "Write",
     "decode_ledger_record",
+    "get_witness_path",
     "read_start_marker",
+    "read_witness",
 ]

@@ -21,6 +21,7 @@ from meshwell.core.records import (
     encode_record,
 )
 from meshwell.core.settings import LearnerSettings
+from meshwell.core.witness import WitnessWriter, read_witness
 from meshwell.storage import (
     BatchLog,
     FileSystem,
@@ -62,6 +63,7 @@ class LearnerStore:
             stack.enter_context(closing(lock_directory(file_system, directory)))
             self._ledger = stack.enter_context(closing(Ledger(file_system, directory)))
             self._batch_log = stack.enter_context(closing(BatchLog(file_system, directory)))
+            self._witness = stack.enter_context(closing(WitnessWriter()))
             self._resources = stack.pop_all()
 
     def recover(self) -> StoredState:
@@ -76,6 +78,7 @@ class LearnerStore:
         """Make `write` durable or raise StorageError. Lanes may run concurrently."""
         if write.lane is Lane.LEDGER:
             self._ledger.append(*write.records)
+            self._witness.write_record(*write.records)
         elif write.checkpoint is not None:
             self._batch_log.write_checkpoint(write.checkpoint)
         else:
@@ -112,29 +115,35 @@ class LearnerStore:
         self._ledger.append(encode_record(marked_record))
 
     def detect_wipe(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
-        """Mark an empty ledger as restored if `marker_path` shows that the member has run before.
+        """Mark the ledger as restored if it is empty beside the marker, or behind its witness.
 
         `marker_path` is outside the data directory. It keeps the settings with the highest spend
         limit that the member has started with. On a read-only file system it cannot be written,
-        and a wipe is detected by the neighbors' evidence alone.
+        nor can the witness beside it, and a loss is detected by the neighbors' evidence alone.
         """
         has_marker = self._file_system.has_file(marker_path)
         marker_records = read_start_marker(self._file_system, marker_path)
         settings_record = _create_first_record(settings, wall_s)
-        is_wiped = has_marker and self._ledger.last_record is None
-        if is_wiped:
-            self.mark_restored(settings, wall_s, marker_records)
+        witness_records = read_witness(self._file_system, marker_path)
+        # Each record that admits rows or permits a release also raises `reserved_round`.
+        reserved_round = self._read_last_record().reserved_round
+        is_lost = (has_marker and self._ledger.last_record is None) or any(
+            record.reserved_round > reserved_round for record in witness_records
+        )
+        if is_lost:
+            self.mark_restored(settings, wall_s, marker_records + witness_records)
         elif self._ledger.last_record is None:  # Or a crash now would look like a wipe.
             self._ledger.append(encode_record(settings_record))
         highest_record = max(
             [*marker_records, settings_record],
             key=lambda record: charge_rollback(record, 0).mu_squared,
         )
+        self._witness.open_file(self._file_system, marker_path)
         with suppress(OSError, StorageError):
             if highest_record is settings_record:
                 write_record_file(self._file_system, marker_path, encode_record(settings_record))
             self._file_system.sync_directory(marker_path.parent)
-        return is_wiped
+        return is_lost
 
     def close(self) -> None:
         self._resources.close()

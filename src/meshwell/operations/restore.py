@@ -25,6 +25,7 @@ from meshwell.core import (
     LedgerRecord,
     decode_ledger_record,
     read_start_marker,
+    read_witness,
 )
 from meshwell.operations.backup import (
     LOG_DIRECTORY_NAME,
@@ -69,7 +70,9 @@ def restore_backup(config_path: Path, backup_directory: Path) -> RestoreResult:
             (data_directory, log_directory) if is_kept else (log_directory, data_directory)
         )
         other_records = _read_newest_records(other_directory)
-        other_records += read_start_marker(FILE_SYSTEM, get_start_marker_path(config_path))
+        marker_path = get_start_marker_path(config_path)
+        other_records += read_start_marker(FILE_SYSTEM, marker_path)
+        other_records += read_witness(FILE_SYSTEM, marker_path)
         copy_ledger(FILE_SYSTEM, base_directory, staging_directory)
         with contextlib.closing(LearnerStore(FILE_SYSTEM, staging_directory)) as store:
             store.mark_restored(LearnerSettings.from_config(config), time.time(), other_records)

@@ -169,16 +169,22 @@ class SimulatedDisk:
             for path, inode in self._durable_entries.items()
         }
 
+    def read_directory(self, directory: Path) -> dict[Path, bytes]:
+        """Return the current content of each file in `directory`."""
+        entries = self._entries.items()
+        return {path: bytes(inode.cache) for path, inode in entries if path.parent == directory}
+
     def load_image(self, image: dict[Path, bytes]) -> None:
         """Replace all files. An empty `image` wipes the disk."""
         self._entries = {path: _Inode(content) for path, content in image.items()}
         self._durable_entries = dict(self._entries)
 
-    def flip_bit(self) -> None:
+    def flip_bit(self, excluded_path: Path | None = None) -> None:
         """Flip one bit of a random file's data, half of the time near the end of that data."""
         image = self.get_durable_image()
-        if paths := sorted(path for path, content in image.items() if content.strip(b"\0")):
-            path = self.rng.choice(paths)
+        paths = {path for path, content in image.items() if content.strip(b"\0")} - {excluded_path}
+        if paths:
+            path = self.rng.choice(sorted(paths))
             content, size = bytearray(image[path]), len(image[path].rstrip(b"\0"))
             offset = self.rng.randrange(self.rng.choice([0, max(0, size - 100)]), size)
             content[offset] ^= 1 << self.rng.randrange(8)

@@ -59,11 +59,13 @@ class DiskWipe(Outage):
 class DiskRollback(Outage):
     """The disk returns to its state of `age_rounds` earlier.
 
-    With `is_declared` it is marked as `meshwell restore` marks it. Otherwise nobody says so.
+    With `is_declared` it is marked as `meshwell restore` marks it. Otherwise nobody says so. With
+    `is_data_directory_only` the files beside the member file keep their newest content.
     """
 
     age_rounds: int
     is_declared: bool = False
+    is_data_directory_only: bool = False
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)

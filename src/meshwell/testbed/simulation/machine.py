@@ -10,13 +10,13 @@ from typing import TypeVar
 
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.config import Alliance
-from meshwell.core import LearnerSettings, LearnerStatus, Snapshot
+from meshwell.core import LearnerSettings, LearnerStatus, Snapshot, get_witness_path
 from meshwell.privacy import DEFAULT_DELTA
 from meshwell.protocol import PeerProtocolError
 from meshwell.storage import CorruptionError, StorageError
 from meshwell.testbed.simulation import faults
 from meshwell.testbed.simulation.adversary import Adversary
-from meshwell.testbed.simulation.checkers import CANARY, Checkers, Violation
+from meshwell.testbed.simulation.checkers import CANARY, DATA_DIRECTORY, Checkers, Violation
 from meshwell.testbed.simulation.clock import MachineClock
 from meshwell.testbed.simulation.disk import SimulatedCrash, SimulatedDisk
 from meshwell.testbed.simulation.faults import Fault
@@ -90,7 +90,7 @@ class Machine:
         )
         self._checkers.spend.set_cap(self._learner_settings.epsilon_cap)
         self._process: LearnerProcess | None = None
-        self._round_index = self._restart_round = BOOT_ROUND
+        self._round_index = self._restart_round = self._power_loss_round = BOOT_ROUND
         self._is_powered = True
         self._scheduled_faults: defaultdict[int, list[Fault]] = defaultdict(list)
         self._active_faults: list[Fault] = []
@@ -235,7 +235,10 @@ class Machine:
             if not self._event_counts["BitFlip"]:
                 self._checkers.log.add_violation("error", str(error))
             self._event_counts["corruption_detected"] += 1
-            self._wipe_data_directory()
+            if error.path == START_MARKER_PATH:
+                self._replace_disk({START_MARKER_PATH: b""}, True)
+            else:
+                self._wipe_data_directory()
         except StorageError:
             self._end_process()
         else:
@@ -250,13 +253,21 @@ class Machine:
         self.network.drop_connections(self._is_powered)
 
     def _lose_power(self) -> None:
-        self._is_powered = False
+        self._is_powered, self._power_loss_round = False, self._round_index
         self._disk.lose_power()
         self._clock.reset_monotonic_clock()
 
     def _wipe_data_directory(self) -> None:
-        has_marker = START_MARKER_PATH in self._disk.get_durable_image()
-        self._replace_disk({START_MARKER_PATH: b""} if has_marker else {}, has_marker)
+        image = self._disk.read_directory(START_MARKER_PATH.parent)
+        self._replace_disk(image, START_MARKER_PATH in image)
+
+    def _roll_back_data_directory(self, fault: faults.DiskRollback) -> None:
+        image = self._backups.pop(fault, {})
+        image = {path: content for path, content in image.items() if path.parent == DATA_DIRECTORY}
+        # The witness is not synced, and the simulated disk writes nothing back by itself.
+        is_witness_current = self._power_loss_round < fault.start_round - fault.age_rounds
+        image |= self._disk.read_directory(START_MARKER_PATH.parent)
+        self._replace_disk(image, is_witness_current)
 
     def _replace_disk(self, image: dict[Path, bytes], is_loss_known: bool = False) -> None:
         self._disk.load_image(image)
@@ -310,12 +321,14 @@ class Machine:
             case faults.BitFlip():
                 self._lose_power()
                 self._end_process()
-                self._disk.flip_bit()
+                self._disk.flip_bit(excluded_path=get_witness_path(START_MARKER_PATH))
             case faults.DiskWipe(is_machine_replaced=False):
                 self._wipe_data_directory()
             case faults.DiskRollback(is_declared=True):
                 image, wall_s = self._backups.pop(fault, {}), self._clock.get_instant().wall_s
                 self._replace_disk(mark_image_restored(image, self._learner_settings, wall_s), True)
+            case faults.DiskRollback(is_data_directory_only=True):
+                self._roll_back_data_directory(fault)
             case faults.DiskWipe() | faults.DiskRollback():
                 self._replace_disk(self._backups.pop(fault, {}))
             case faults.SettingsChange():

@@ -164,7 +164,7 @@ def _boot_with_wrong_year(window: FaultWindow) -> list[Fault]:
 
 
 def _roll_back_disks(
-    window: FaultWindow, is_clock_set_back: bool = False, is_declared: bool = False
+    window: FaultWindow, is_clock_set_back: bool = False, **flags: bool
 ) -> list[Fault]:
     members = window.draw_members(0.1)
     age_rounds = min(window.start_round, window.duration_rounds)
@@ -174,7 +174,7 @@ def _roll_back_disks(
         start_round=start_round,
         duration_rounds=RESTART_ROUNDS,
         age_rounds=age_rounds,
-        is_declared=is_declared,
+        **flags,
     )
     clock_fault = ClockFault(
         members=members,
@@ -233,6 +233,7 @@ _BASIC_SCENARIOS: dict[str, Scenario] = {
         DiskWipe, 0.1, duration_rounds=RESTART_ROUNDS, is_machine_replaced=True
     ),
     "disk-restore": partial(_roll_back_disks, is_declared=True),
+    "data-rollback": partial(_roll_back_disks, is_data_directory_only=True),
     "disk-rollback": _roll_back_disks,
     "disk-and-clock-rollback": partial(_roll_back_disks, is_clock_set_back=True),
     "cap-reached": partial(_change_settings, noise_factor=0.5),

@@ -41,10 +41,11 @@ class Checkers:
         self.snapshots.start_process()
 
     def observe_disk_loss(self, is_loss_known: bool) -> None:
-        """With `is_loss_known`, the disk itself shows the loss, so P1 needs no neighbor's proof."""
+        """With `is_loss_known`, the disk itself shows the loss, so no promise needs a neighbor."""
         self.spend.record_disk_loss()
         self.ingest.record_disk_loss()
-        self._evidence.record_disk_loss()
+        if not is_loss_known:
+            self._evidence.record_disk_loss()
         self._is_loss_known = is_loss_known
 
     def observe_submission(self, sequence: int, batch: EncodedBatch) -> EncodedBatch:
