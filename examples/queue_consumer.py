@@ -18,18 +18,17 @@ from pathlib import Path
 
 from meshwell.client import Client, ClientError, Producer, Row, SequenceError
 
-BATCH_ROW_COUNT = 1_000
 POLL_INTERVAL_S = 0.2
 
 
-def read_messages(queue_path: Path, offset: int) -> tuple[list[Row], int]:
-    """Return the complete messages from `offset` on, up to one batch, and the offset after them."""
+def read_messages(queue_path: Path, offset: int, row_count: int) -> tuple[list[Row], int]:
+    """Return up to `row_count` complete messages from `offset` on, and the offset after them."""
     rows: list[Row] = []
     with queue_path.open("rb") as queue:
         if offset > queue.seek(0, os.SEEK_END):
             sys.exit(f"{queue_path} ends before the learner's cursor {offset}: it is another queue")
         queue.seek(offset)
-        while len(rows) < BATCH_ROW_COUNT and (line := queue.readline()).endswith(b"\n"):
+        while len(rows) < row_count and (line := queue.readline()).endswith(b"\n"):
             try:
                 rows += [json.loads(line)] if line.strip() else []
             except ValueError as error:
@@ -51,7 +50,8 @@ def consume_queue(producer: Producer, queue_path: Path, is_following: bool) -> N
         if fence_end_offset is not None and offset >= fence_end_offset:
             producer.remove_fence()
             fence_end_offset = None
-        rows, end_offset = read_messages(queue_path, offset)
+        # With a fixed batch size, one row of a backlog would shift all later batches.
+        rows, end_offset = read_messages(queue_path, offset, producer.get_batch_row_count())
         if not rows:
             if not is_following:
                 return

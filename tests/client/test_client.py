@@ -19,6 +19,7 @@ from meshwell.client import (
     Body,
     Client,
     ClientError,
+    Producer,
     SequenceError,
     TransportError,
     encode_body,
@@ -218,7 +219,8 @@ def test_late_response_does_not_answer_the_next_request(client_type, server, get
     client.close()
 
 
-def test_records_are_batched_with_the_last_cursor(server):
+def test_records_are_batched_with_the_last_cursor(server, monkeypatch):
+    monkeypatch.setattr(Producer, "get_batch_row_count", lambda _, max_row_count: max_row_count)
     server.script = [NEW_PRODUCER, *map(create_receipt, (1, 2, 3))]
     with Client(server.url, **TOKENS) as client:
         client.create_producer("p").send_records((({"x": i}, f"c{i}") for i in range(5)), 2)

@@ -20,6 +20,7 @@ from hypothesis import strategies as st
 from meshwell.cli import root_command
 from meshwell.client import Producer, TransportError
 from meshwell.client.ingest_cursor import ResumeError
+from meshwell.client.ingest_file import MAX_BATCH_ROW_COUNT
 from meshwell.client.ingest_rejects import escape_cell
 from meshwell.features import InvalidInputError
 from tests.features.samples import SPEC, format_csv, format_json_lines, generate_rows
@@ -114,10 +115,12 @@ def test_identical_rows_are_separate_transactions(driver):
 
 @pytest.mark.parametrize("batch_count", [1, 2, 3])
 def test_run_continues_after_an_interruption(driver, batch_count, monkeypatch):
-    send = Producer.send
+    send, row_counts = Producer.send, []
+    driver.rows += generate_rows(ROW_COUNT, next(SEEDS))
 
-    def send_and_interrupt(producer, *arguments):
-        receipt = send(producer, *arguments)
+    def send_and_interrupt(producer, columns, *arguments):
+        receipt = send(producer, columns, *arguments)
+        row_counts.append(len(columns["mcc"]))
         if producer.next_sequence == batch_count:
             raise TransportError("interrupted before the acknowledgement")
         return receipt
@@ -126,10 +129,28 @@ def test_run_continues_after_an_interruption(driver, batch_count, monkeypatch):
     monkeypatch.setattr(Producer, "send", send_and_interrupt)
     with pytest.raises(TransportError):
         driver.run_command("ingest", driver.path)
-    assert driver.count_transactions() == min(2_000 * batch_count, ROW_COUNT)
+    assert driver.count_transactions() == sum(row_counts)
     monkeypatch.undo()
     driver.run_command("ingest", driver.path)
-    assert driver.count_transactions() == ROW_COUNT
+    assert driver.count_transactions() == len(driver.rows)
+
+
+@pytest.mark.parametrize("format_rows", [format_csv, format_json_lines])
+def test_every_batch_has_the_secret_size_of_its_sequence(driver, format_rows, monkeypatch):
+    """Also after a run that ended anywhere, and across the reader's preview and blank lines."""
+    send, differences = Producer.send, []
+
+    def record_size(producer, columns, *arguments):
+        differences.append(len(columns["mcc"]) - producer.get_batch_row_count(MAX_BATCH_ROW_COUNT))
+        return send(producer, columns, *arguments)
+
+    rows = generate_rows(20_000, next(SEEDS))
+    monkeypatch.setattr(Producer, "send", record_size)
+    for start, stop in ((0, 9_000), (9_000, 20_000)):
+        differences.clear()
+        text = format_rows(rows[:stop]).replace("\n", "\n\n", 50)
+        assert driver.ingest_text(text) == (stop - start, start, 0)
+        assert set(differences[:-1]) == {0}
 
 
 def test_concurrent_runs_from_standard_input_survive_a_learner_crash(driver, cluster):
@@ -185,6 +206,18 @@ def test_overlapping_export_is_refused_until_trimmed(driver, first_range, second
     assert driver.count_transactions() == ROW_COUNT
 
 
+@pytest.mark.parametrize("repeated_row_count", [1, 23, 40])
+def test_overlap_that_starts_at_the_end_of_a_batch_is_not_sent(
+    driver, monkeypatch, repeated_row_count
+):
+    monkeypatch.setattr(Producer, "get_batch_row_count", lambda *_: 1_000)
+    old_rows = driver.rows[2_000 - repeated_row_count :]
+    driver.ingest_text(format_csv(old_rows))
+    with pytest.raises(ResumeError, match="already ingested"):
+        driver.ingest_text(format_csv(driver.rows))
+    assert driver.count_transactions() == len(old_rows) + 1_000
+
+
 def test_overlap_is_allowed_for_local_only_rows(driver):
     driver.ingest_text(format_csv(driver.rows))
     assert driver.ingest_text(format_csv(driver.rows[100:400]), "--local-only") == (300, 0, 0)
@@ -199,14 +232,16 @@ def test_files_with_few_distinct_rows_do_not_overlap(driver):
 
 def test_run_stops_at_an_invalid_row_and_continues_once_it_is_corrected(driver):
     rows = list(driver.rows)
-    rows[2_500] = {**rows[2_500], "amount": "ten"}
+    rows[4_500] = {**rows[4_500], "amount": "ten"}
     driver.path.write_text(format_csv(rows))
     result = driver.run_process("ingest", driver.path)
     assert result.returncode == 1
+    row_count = driver.count_transactions()
+    assert 0 < row_count <= 4_500
     assert re.fullmatch(
-        r"Error: line 2502, column 'amount', value 'ten'.*2000 rows.*\n", result.stderr
+        rf"Error: line 4502, column 'amount', value 'ten'.* {row_count} rows.*\n", result.stderr
     )
-    assert driver.ingest_text(format_csv(driver.rows)) == (3_000, 2_000, 0)
+    assert driver.ingest_text(format_csv(driver.rows)) == (ROW_COUNT - row_count, row_count, 0)
 
 
 def test_rejected_rows_can_be_corrected_and_ingested(driver):
@@ -264,7 +299,7 @@ def test_local_only_reaches_the_learner(driver, monkeypatch):
 
     monkeypatch.setattr(Producer, "send", record_flag)
     driver.ingest_text(format_csv(driver.rows), "--local-only")
-    assert flags == [True] * 3
+    assert len(flags) > 1 and all(flags)
 
 
 @settings(max_examples=500)

@@ -51,6 +51,14 @@ def is_unfenced_receipt(line):
     return "rows are durable" in line and "fenced" not in line
 
 
+def read_receipts(consumer, row_count):
+    """Return the output lines that acknowledge the next `row_count` rows."""
+    lines = []
+    while sum(int(line.split()[0]) for line in lines) < row_count:
+        lines.append(consumer.stdout.readline())
+    return lines
+
+
 def count_transactions(member):
     return get_status(member)["transaction_count"]
 
@@ -77,13 +85,13 @@ def test_rows_that_a_wiped_learner_lost_are_resent_behind_a_fence(cluster, queue
     member = cluster.members[0]
     append_text(queue_path, encode_messages(2_500, seed=1))
     with start_consumer(member, queue_path, "--follow") as consumer:
-        assert all(is_unfenced_receipt(consumer.stdout.readline()) for _ in range(3))
+        assert all(map(is_unfenced_receipt, read_receipts(consumer, 2_500)))
         cluster.kill([0])
         shutil.rmtree(member.data_directory)
         cluster.start([0])
         cluster.wait_until_ready([0])
         append_text(queue_path, encode_messages(1, seed=2))
-        assert all("fenced" in consumer.stdout.readline() for _ in range(3))
+        assert all("fenced" in line for line in read_receipts(consumer, 2_501))
         assert count_transactions(member) == 2_501
         wait_until(lambda: not get_status(member)["fenced_producers"])
         append_text(queue_path, encode_messages(1, seed=3))
@@ -92,10 +100,11 @@ def test_rows_that_a_wiped_learner_lost_are_resent_behind_a_fence(cluster, queue
 
 def test_invalid_row_stops_the_consumer_and_is_not_skipped(cluster, queue_path):
     member, invalid_row = cluster.members[0], {**generate_rows(1)[0], "amount": "twelve"}
-    append_text(queue_path, f"{encode_messages(1_200, seed=1)}{json.dumps(invalid_row)}\n")
+    append_text(queue_path, f"{encode_messages(2_200, seed=1)}{json.dumps(invalid_row)}\n")
     with start_consumer(member, queue_path) as consumer:
-        _, error_text = consumer.communicate()
+        output, error_text = consumer.communicate()
     assert consumer.returncode == 1
     assert "twelve" in error_text
     assert "Traceback" not in error_text
-    assert count_transactions(member) == 1_000
+    row_counts = [int(line.split()[0]) for line in output.splitlines()]
+    assert 0 < count_transactions(member) == sum(row_counts) <= 2_200

@@ -125,7 +125,7 @@ class AsyncProducer(ProducerState):
     """Sends numbered batches. Concurrent calls run one at a time, in order."""
 
     def __init__(self, client: AsyncClient, producer_id: str, retry_timeout_s: float) -> None:
-        super().__init__(producer_id, retry_timeout_s)
+        super().__init__(client.endpoint, producer_id, retry_timeout_s)
         self._client = client
         self._lock = asyncio.Lock()
 
@@ -138,7 +138,7 @@ class AsyncProducer(ProducerState):
         self, batch: Batch, cursor: str | None = None, local_only: bool = False
     ) -> BatchReceipt:
         async with self._lock:
-            request = self._create_request(self._client.endpoint, batch, cursor, local_only)
+            request = self._create_request(batch, cursor, local_only)
             return self._apply_receipt(await self._execute_with_retries(request), cursor)
 
     async def remove_fence(self) -> None:

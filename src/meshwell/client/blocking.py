@@ -17,7 +17,7 @@ from meshwell.client.messages import (
     Scores,
     Snapshot,
 )
-from meshwell.client.producer import ProducerState
+from meshwell.client.producer import DEFAULT_MAX_ROW_COUNT, ProducerState
 from meshwell.client.protocol import Endpoint, Request, Response
 from meshwell.client.retry import DEFAULT_RETRY_TIMEOUT_S, Backoff
 
@@ -141,7 +141,7 @@ class Producer(ProducerState):
     """Sends numbered batches, so that each is applied once however often it is retried."""
 
     def __init__(self, client: Client, producer_id: str, retry_timeout_s: float) -> None:
-        super().__init__(producer_id, retry_timeout_s)
+        super().__init__(client.endpoint, producer_id, retry_timeout_s)
         self._client = client
 
     def resume(self) -> None:
@@ -157,20 +157,18 @@ class Producer(ProducerState):
 
         After an error, either send the same batch again or call `resume`.
         """
-        request = self._create_request(self._client.endpoint, batch, cursor, local_only)
+        request = self._create_request(batch, cursor, local_only)
         return self._apply_receipt(self._execute_with_retries(request), cursor)
 
     def send_records(
         self,
         records: Iterable[tuple[Row, str | None]],
-        batch_row_count: int = 1_000,
+        batch_row_count: int = DEFAULT_MAX_ROW_COUNT,
         local_only: bool = False,
     ) -> None:
         """Send (row, cursor after that row) pairs in batches of up to `batch_row_count` rows."""
-        if batch_row_count < 1:
-            raise ClientError(f"batch_row_count must be at least 1, not {batch_row_count}")
         iterator = iter(records)
-        while chunk := list(islice(iterator, batch_row_count)):
+        while chunk := list(islice(iterator, self.get_batch_row_count(batch_row_count))):
             self.send([row for row, _ in chunk], chunk[-1][1], local_only)
 
     def remove_fence(self) -> None:

@@ -2,8 +2,11 @@
 
 from typing import NamedTuple
 
+from meshwell.client.batch_sizes import derive_batch_row_count
 from meshwell.client.messages import Batch, BatchReceipt, ProducerStatus, encode_body
 from meshwell.client.protocol import Endpoint, Request
+
+DEFAULT_MAX_ROW_COUNT = 2_000
 
 
 class _SentBatch(NamedTuple):
@@ -19,7 +22,8 @@ class ProducerState:
     back, it sends `local_only` until it is past the sequence and the content of its last batch.
     """
 
-    def __init__(self, producer_id: str, retry_timeout_s: float) -> None:
+    def __init__(self, endpoint: Endpoint, producer_id: str, retry_timeout_s: float) -> None:
+        self._endpoint = endpoint
         self.producer_id = producer_id
         self.retry_timeout_s = retry_timeout_s
         self.next_sequence = 0
@@ -35,16 +39,29 @@ class ProducerState:
         """Whether the next batch will train the local model only."""
         return self._is_fenced_by_learner or self._is_resending()
 
+    def get_batch_row_count(
+        self, max_row_count: int = DEFAULT_MAX_ROW_COUNT, sequence: int | None = None
+    ) -> int:
+        """Return how many rows of a backlog to put in the next batch, or in batch `sequence`.
+
+        The count is about half of `max_row_count`, and secret. A fixed one would weaken privacy.
+        """
+        sequence = self.next_sequence if sequence is None else sequence
+        key = self._endpoint.batch_size_key
+        return derive_batch_row_count(key, self.producer_id, sequence, max_row_count)
+
     def _is_resending(self) -> bool:
         return self.next_sequence < self._fenced_below_sequence or self._awaited_data is not None
 
     def _create_request(
-        self, endpoint: Endpoint, batch: Batch, cursor: str | None, local_only: bool
+        self, batch: Batch, cursor: str | None, local_only: bool
     ) -> Request[BatchReceipt]:
         body = encode_body(batch)
         self._last_sent = _SentBatch(self.next_sequence, body.data)
         local_only = local_only or self._is_resending()
-        return endpoint.put_batch(self.producer_id, self.next_sequence, body, cursor, local_only)
+        return self._endpoint.put_batch(
+            self.producer_id, self.next_sequence, body, cursor, local_only
+        )
 
     def _apply_status(self, status: ProducerStatus) -> None:
         if status.next_sequence < self.next_sequence:

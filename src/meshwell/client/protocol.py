@@ -135,6 +135,7 @@ class Endpoint:
         self.api_url = api_url
         self.host = url.hostname
         self.tls_context = ssl.create_default_context() if url.scheme == "https" else None
+        self.batch_size_key = (tokens.get("ingest") or "").encode(errors="replace")
         self._path_prefix = url.path.rstrip("/")
         host_header = f"Host: {url.netloc}\r\n"
         self._scope_headers: dict[str | None, str] = {None: host_header}
