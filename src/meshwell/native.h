@@ -36,6 +36,10 @@ INLINE int are_indexes_valid(const uint16_t *indexes, Py_ssize_t count, Py_ssize
     return count == 0 || largest < parameter_count;
 }
 
+INLINE void prefetch_bytes(const void *start, int byte_count) {
+    for (int offset = 0; offset < byte_count; offset += 64) __builtin_prefetch((const char *)start + offset);
+}
+
 /* 2^exponent within 2e-7, for an exponent from -126 to 126. Unlike a call to the math library, it
  * leaves the caller's vectors in registers, and it vectorizes with every C library. */
 INLINE float compute_exp2(float exponent) {

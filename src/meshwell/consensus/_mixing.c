@@ -20,6 +20,7 @@ VECTORIZED static void mix_blocks(float *restrict consensus, const float *own_re
                                   const Block *blocks, Py_ssize_t block_count, const uint8_t *own_payload,
                                   Link *links, int link_count, Row *spreads, const float *shares,
                                   int64_t round, const Limits *limits) {
+    int32_t total[BLOCK_SIZE] = {0};
     start_row_limits(links, link_count, limits);
     for (Py_ssize_t index = 0, updated = round % limits->interval; index < block_count; index++) {
         Block block = blocks[index];
@@ -28,6 +29,10 @@ VECTORIZED static void mix_blocks(float *restrict consensus, const float *own_re
             update_spreads(spreads[index], links, link_count, index, limits);
             updated += limits->interval;
         }
+        /* The arrays have left the cache since the last round, and are more streams than it tracks. */
+        Py_ssize_t next_index = Py_MIN(index + 1, block_count - 1);
+        prefetch_bytes(spreads + next_index, sizeof(Row));
+        prefetch_bytes(shares + next_index * BLOCK_SIZE, BLOCK_SIZE * sizeof(float));
         Reference reference;
         reference.shares = shares + index * BLOCK_SIZE;
         fill_reference(&reference, links, link_count, index, spreads[index], limits);
@@ -36,7 +41,8 @@ VECTORIZED static void mix_blocks(float *restrict consensus, const float *own_re
         float energies[MAX_LINK_COUNT];
         Sums sums[MAX_LINK_COUNT];
         for (int k = 0; k < link_count; k++) {
-            if (index + 1 < block_count) prefetch_flows(links + k, index + 1);
+            prefetch_bytes(links[k].account->blocks + next_index, sizeof(*links->account->blocks));
+            __builtin_prefetch(links[k].payload + blocks[next_index].payload_offset + BLOCK_SIZE / 2);
             decode_block(pulls[k], links[k].payload, block);
             float weight = links[k].weight / FLOW_UNIT;
             FOR_LANES(i) pulls[k][i] = weight * (pulls[k][i] - reference.own[i]);
@@ -46,7 +52,8 @@ VECTORIZED static void mix_blocks(float *restrict consensus, const float *own_re
         }
         float budget = compute_budget(energies, link_count, limits->block_level * block.count,
                                       limits->block_allowance, limits);
-        int32_t total[BLOCK_SIZE] = {0};
+        prefetch_bytes(consensus + blocks[next_index].start, BLOCK_SIZE * sizeof(float));
+        prefetch_bytes(own_release + blocks[next_index].start, BLOCK_SIZE * sizeof(float));
         for (int k = 0; k < link_count; k++) {
             float gain = compute_gain(links + k, sums[k], budget);
             admit_pulls(total, links[k].account->blocks[index].flows, clamped[k], gain);
@@ -55,7 +62,10 @@ VECTORIZED static void mix_blocks(float *restrict consensus, const float *own_re
         }
         float *restrict output = consensus + block.start;
         const float *input = own_release + block.start;
-        for (Py_ssize_t i = 0; i < block.count; i++) output[i] = input[i] + FLOW_UNIT * total[i];
+        for (Py_ssize_t i = 0; i < block.count; i++) {
+            output[i] = input[i] + FLOW_UNIT * total[i];
+            total[i] = 0;
+        }
     }
 }
 
@@ -97,13 +107,14 @@ static PyObject *parse_link(Link *link, PyObject *neighbor, PyObject *accounts,
     PyObject *account = PyObject_GetItem(accounts, slot);
     if (!account) return NULL;
     Py_ssize_t block_bytes = sizeof(*link->account->blocks) + sizeof(*link->statistics);
-    int is_valid = PyByteArray_Check(account) &&
-                   PyByteArray_GET_SIZE(account) == (Py_ssize_t)sizeof(Account) + block_count * block_bytes;
+    Py_buffer *view = PyMemoryView_Check(account) ? PyMemoryView_GET_BUFFER(account) : NULL;
+    int is_valid = view && view->len == (Py_ssize_t)sizeof(Account) + block_count * block_bytes &&
+                   !view->readonly && (uintptr_t)view->buf % _Alignof(Account) == 0;
     if (!is_valid) Py_DECREF(account);
     REQUIRE(is_valid);
     link->payload = (uint8_t *)PyBytes_AS_STRING(payload);
     link->weight = 1 / ((1 + degree) * (1 + delay_rounds));
-    link->account = (Account *)PyByteArray_AS_STRING(account);
+    link->account = view->buf;
     link->statistics = (void *)(link->account->blocks + block_count);
     return account;
 }

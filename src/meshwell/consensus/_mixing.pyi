@@ -11,7 +11,7 @@ def mix(
     blocks: NDArray[int32],
     own_payload: bytes,
     neighbors: tuple[tuple[int, bytes, int, float, float], ...],
-    accounts: dict[int, bytearray],
+    accounts: dict[int, memoryview],
     spreads: NDArray[int16],
     shares: Float32Array,
     limits: bytes,

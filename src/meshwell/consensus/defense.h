@@ -19,7 +19,7 @@ typedef struct {
     int64_t next_round;           /* the round after the last one that mixed this link, or 0 */
     float mean_flow;              /* the short flow of the mean logit */
     float energies[WINDOW_COUNT]; /* the row energies of its offsets after that round */
-    struct { Row flows[WINDOW_COUNT]; } blocks[] __attribute__((aligned(16)));
+    struct { Row flows[WINDOW_COUNT]; } blocks[] __attribute__((aligned(64)));
 } Account;
 
 typedef struct {
@@ -157,6 +157,11 @@ typedef struct {
     const float *shares;
 } Reference;
 
+INLINE int16_t compute_offset(Row *flows, const Reference *reference, int window, int i) {
+    int16_t flow = flows[window][i];
+    return flow - min16(reference->range_maxima[window][i], max16(reference->range_minima[window][i], flow));
+}
+
 /* Reduce each pull so that it takes no flow beyond its peak, and sum the block's energies. */
 INLINE Sums clamp_pulls(float *restrict clamped, const float *pulls, Row *flows,
                         const Reference *reference, float tolerance, const Limits *limits) {
@@ -164,16 +169,15 @@ INLINE Sums clamp_pulls(float *restrict clamped, const float *pulls, Row *flows,
     float long_peak = limits->peaks[LONG_WINDOW] * tolerance, max_offset = limits->max_offset;
     float block_energy = 0, block_change = 0, mean_change = 0;
     float short_energy = 0, long_energy = 0, short_change = 0, long_change = 0;
-    Row offsets[WINDOW_COUNT];
-    FOR_WINDOWS(w) FOR_LANES(i) offsets[w][i] = flows[w][i] -
-        min16(reference->range_maxima[w][i], max16(reference->range_minima[w][i], flows[w][i]));
+#pragma GCC unroll 4
     FOR_LANES(i) {
-        float short_offset = offsets[SHORT_WINDOW][i], long_offset = offsets[LONG_WINDOW][i];
+        float short_offset = compute_offset(flows, reference, SHORT_WINDOW, i);
+        float long_offset = compute_offset(flows, reference, LONG_WINDOW, i);
         float short_limit = short_peak * reference->spreads[i];
         float long_limit = fminf(max_offset, long_peak * reference->spreads[i]);
-        float upper = fmaxf(0, fminf(fminf(short_limit - short_offset, long_limit - long_offset), max_offset));
-        float lower = fmaxf(0, fminf(fminf(short_limit + short_offset, long_limit + long_offset), max_offset));
-        float pull = clamped[i] = fminf(upper, fmaxf(-lower, pulls[i])), share = reference->shares[i];
+        float sign = copysignf(1, pulls[i]), magnitude = fminf(fabsf(pulls[i]), max_offset);
+        float slack = fminf(short_limit - sign * short_offset, long_limit - sign * long_offset);
+        float pull = clamped[i] = sign * fmaxf(0, fminf(magnitude, slack)), share = reference->shares[i];
         float long_square = long_offset * long_offset, long_step = pull * (2 * long_offset + pull);
         block_energy += reference->inverse_variances[i] * long_square;
         block_change += reference->inverse_variances[i] * long_step;
@@ -231,8 +235,3 @@ INLINE void record_statistics(const Link *link, Py_ssize_t index, const float *p
     link->statistics[index][1] = largest / link->tolerance;
 }
 
-/* The flows have left the cache since the last round, and are more streams than it tracks. */
-INLINE void prefetch_flows(const Link *link, Py_ssize_t index) {
-    for (size_t offset = 0; offset < sizeof(*link->account->blocks); offset += 64)
-        __builtin_prefetch((char *)(link->account->blocks + index) + offset, 1);
-}

@@ -31,7 +31,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array, compute_median
+from meshwell.arrays import Float32Array, Float64Array, allocate_array, compute_median
 from meshwell.consensus.quantization import BLOCK_SIZE, Quantizer
 from meshwell.consensus.schedule import compute_relative_signals
 
@@ -63,7 +63,7 @@ OWN_VARIANCE_SHARE = 0.5  # a learner's own noise, which links of unequal delay 
 REPORTED_SHARE, REPORTED_EXCESS = 0.25, 8.0
 GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 LIMITS = struct.Struct("i17f")  # the Limits struct of defense.h
-ACCOUNT_HEADER = struct.Struct("q3f12x")  # the Account struct of defense.h, up to its blocks
+ACCOUNT_HEADER = struct.Struct("q3f44x")  # the Account struct of defense.h, up to its blocks
 
 
 class LimitStatus(NamedTuple):
@@ -71,16 +71,19 @@ class LimitStatus(NamedTuple):
     limited_share: float
 
 
-class LinkAccounts(dict[int, bytearray]):
+class LinkAccounts(dict[int, memoryview]):
     """By slot. Accounts outlive their links, so reconnecting gains nothing."""
 
     def __init__(self, account_bytes: int) -> None:
         self._account_bytes = account_bytes
 
-    def __missing__(self, slot: int) -> bytearray:
-        if len(self) >= MAX_ACCOUNT_COUNT:  # drop the least recently mixed
-            del self[min(self, key=lambda key: ACCOUNT_HEADER.unpack_from(self[key])[0])]
-        account = self[slot] = bytearray(self._account_bytes)
+    def __missing__(self, slot: int) -> memoryview:
+        if len(self) < MAX_ACCOUNT_COUNT:
+            account = allocate_array((self._account_bytes,), np.uint8).data
+        else:  # reuse the least recently mixed
+            account = self.pop(min(self, key=lambda key: ACCOUNT_HEADER.unpack_from(self[key])[0]))
+            account[:] = bytes(len(account))
+        self[slot] = account
         return account
 
 
@@ -88,8 +91,9 @@ class FlowLimiter:
     def __init__(self, quantizer: Quantizer, row_counts: Float32Array) -> None:
         self._quantizer, self._row_counts = quantizer, row_counts
         shape = (len(quantizer.blocks), BLOCK_SIZE)
-        self.spreads = np.full(shape, INITIAL_SPREAD / FLOW_UNIT, np.int16)
-        self.shares: Float32Array = np.zeros(shape, np.float32)
+        self.spreads = allocate_array(shape, np.int16)
+        self.spreads.fill(INITIAL_SPREAD / FLOW_UNIT)
+        self.shares = allocate_array(shape, np.float32)
         self._statistics_offset = ACCOUNT_HEADER.size + 2 * self.spreads.nbytes
         self.accounts = LinkAccounts(self._statistics_offset + 8 * len(quantizer.blocks))
         self.round_count = 0

@@ -11,8 +11,11 @@ typedef struct {
     int32_t start, count, is_wide, payload_offset;
 } Block;
 
-INLINE float decode_step(int code) {
-    return exp2f((float)(code - UNIT_STEP_CODE) / STEP_CODES_PER_OCTAVE);
+static float steps[256]; /* by code; a call to exp2f would spill the caller's vectors */
+
+__attribute__((constructor)) static void fill_steps(void) {
+    for (volatile int code = 0; code < 256; code++) /* the vector exp2f would round differently */
+        steps[code] = exp2f((float)(code - UNIT_STEP_CODE) / STEP_CODES_PER_OCTAVE);
 }
 
 INLINE float get_center(Block block) { return block.is_wide ? 127.5f : 7.5f; }
@@ -50,7 +53,7 @@ VECTORIZED static void encode_blocks(uint8_t *payload, const float *parameters, 
         float code = ceilf(log2f(largest / center) * STEP_CODES_PER_OCTAVE) + UNIT_STEP_CODE;
         uint8_t *bytes = payload + block.payload_offset;
         *bytes = fminf(255, fmaxf(0, code));
-        float inverse_step = 1 / decode_step(*bytes++);
+        float inverse_step = 1 / steps[*bytes++];
         int32_t levels[BLOCK_SIZE + 1];
         for (int i = 0; i < block.count; i++) {
             float dither = hash_to_uniform(seed + block.start + i);
@@ -74,7 +77,7 @@ INLINE void decode_nibbles(float *restrict values, const uint8_t *bytes, int byt
 /* Writes BLOCK_SIZE values, padded with zeros. */
 INLINE void decode_block(float *restrict values, const uint8_t *payload, Block block) {
     const uint8_t *bytes = payload + block.payload_offset;
-    float step = decode_step(*bytes++), center = get_center(block);
+    float step = steps[*bytes++], center = get_center(block);
     if (!block.is_wide && block.count == BLOCK_SIZE) { /* the constant count unrolls the loops */
         decode_nibbles(values, bytes, BLOCK_SIZE / 2, center, step);
         return;
