@@ -2,8 +2,8 @@
 
     python experiments/ingest-path-cpu/compare_trees.py MEMBER_COUNT OLD/src NEW/src ...
 
-The clusters share the cores and the seed, so machine load affects all of them alike. A learner
-without scoring load is reported per thread; the others give the CPU per scoring request.
+The clusters share the cores and the seed, so machine load affects all of them alike. Learners
+without scoring load are reported per thread. MEMBER_COUNT is at most 50, so one has that load.
 """
 
 import functools
@@ -35,11 +35,14 @@ def read_counters(metrics):
     for thread in threading.enumerate():
         if thread is not threading.current_thread():
             cpu_s = time.clock_gettime(time.pthread_getcpuclockid(thread.ident))
-            status = Path(f"/proc/self/task/{thread.native_id}/status").read_text()
+            # A fork leaves the main thread with its parent's `native_id`.
+            task_id = os.getpid() if thread is threading.main_thread() else thread.native_id
+            status = Path(f"/proc/self/task/{task_id}/status").read_text()
             index = THREAD_NAMES.index(thread.name) if thread.name in THREAD_NAMES else -1
             counters[index] += cpu_s * 1e6, sum(map(int, re.findall(r"ctxt_switches:(.*)", status)))
-    requests = next(metrics._collect_observations()).samples
-    return counters, sum(item.value for item in requests if item.labels["route"] == "score_rows")
+    return counters, metrics._request_counts["score_rows", 200] + sum(
+        route == "score_rows" for route, _, _ in getattr(metrics, "_new_requests", ())
+    )
 
 
 def save_counters(instances, output_path):
@@ -67,10 +70,9 @@ def measure_tree(member_count):
             settings = BenchSettings(member_count, ROUND_COUNT, seed=7)
             host.run_locally(directory / "run", settings, lambda _: None)
         results = [json.loads(path.read_text()) for path in directory.glob("*.json")]
-    mean = np.mean([counters for score_count, counters in results if not score_count], axis=0)
-    score_us = np.mean(
-        [(np.array(counters) - mean)[:, 0].sum() / count for count, counters in results if count]
-    )
+    results.sort()  # The learner with scoring load is last. The others get a few probes.
+    probe_count, mean = results[0][0], np.mean([counters for _, counters in results[:-1]], axis=0)
+    score_us = (results[-1][1] - mean)[:, 0].sum() / (results[-1][0] - probe_count)
     rows = zip(("total", *THREAD_NAMES), (mean.sum(0), *mean), strict=True)
     for name, row in rows:
         cpu_us, switch_count = row / (DURATION_S * ROUNDS_PER_S)

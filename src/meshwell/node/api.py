@@ -1,8 +1,8 @@
 """The endpoints of the member API. docs/api.md is their reference."""
 
-import functools
-import re
+import time
 from collections.abc import Callable, Generator
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -22,20 +22,28 @@ from meshwell.node.api_arguments import parse_choice, parse_cursor, parse_intege
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 from meshwell.node.http_messages import (
-    BodyBudget,
+    Handler,
     HttpError,
+    Job,
+    Request,
     Responder,
     Response,
+    Route,
     create_error_response,
     create_json_response,
+    encode_head_lines,
 )
-from meshwell.node.jobs import Job, JobQueue
+from meshwell.node.jobs import JobQueue
 from meshwell.node.metrics import METRICS_CONTENT_TYPE, Metrics
-from meshwell.node.routing import Request, Route
 from meshwell.node.status_page import STATUS_PAGE_HEADERS, get_status_page
 
 BUFFERED_BYTES_PER_SCOPE = 2 * MAX_BODY_BYTES
 NUMBERS_PER_STEP = 8192
+SUBMITTED_ROWS_PER_STEP = 4_000
+SUBMIT_TIME_PER_ROW_S = 250e-9  # An upper estimate for packing and hashing.
+METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
+STATUS_PAGE_HEAD_LINES = encode_head_lines(200, "text/html; charset=utf-8", STATUS_PAGE_HEADERS)
+RECEIPT_FORMAT = b'{"next_sequence":%d,"is_duplicate":%b,"is_fenced":%b}'
 REFUSALS = {
     Outcome.SEQUENCE_GAP: (
         409,
@@ -50,8 +58,6 @@ REFUSALS = {
 }
 
 T = TypeVar("T")
-Handler = Callable[[Request, bytes, Responder], None]
-JobHandler = Callable[[Request, bytes, Responder], Job]
 
 
 class MemberApi:
@@ -78,96 +84,84 @@ class MemberApi:
     def create_routes(self) -> list[Route]:
         """Each scope has its own queue and body budget, so ingest overload spares scoring."""
         queues = {
-            scope: JobQueue(self._run_due_round) for scope in ("ingest", "score", "monitor", None)
+            scope: JobQueue(self._run_due_round, self._convert_error)
+            for scope in ("ingest", "score", "monitor", None)
         }
 
         def create_route(
-            method: bytes,
-            pattern: bytes,
-            scope: str | None,
-            handler: Handler | JobHandler,
-            *query_names: str,
+            method: bytes, path: str, scope: str | None, handler: Handler, *query_names: str
         ) -> Route:
-            start_job = functools.partial(self._start_job, queues[scope], handler)
-            budget = BodyBudget(BUFFERED_BYTES_PER_SCOPE) if method in (b"PUT", b"POST") else None
-            name = handler.__name__.removeprefix("_")
-            return Route(method, re.compile(pattern), name, scope, start_job, query_names, budget)
+            name, schedule = handler.__name__.removeprefix("_"), queues[scope].schedule_request
+            body_bytes = BUFFERED_BYTES_PER_SCOPE if method in (b"PUT", b"POST") else None
+            return Route(method, path, name, scope, handler, schedule, query_names, body_bytes)
 
-        producer = b"/v1/producers/([^/]+)"
-        batch = producer + b"/batches/([^/]+)"
+        batch_path = "/v1/producers/*/batches/*"
         return [
-            create_route(b"PUT", batch, "ingest", self._put_batch, "cursor", "local_only"),
-            create_route(b"POST", b"/v1/score", "score", self._score_rows, "model", "explain"),
-            create_route(b"GET", producer, "ingest", self._get_producer),
-            create_route(b"DELETE", producer + b"/fence", "ingest", self._remove_fence),
-            create_route(b"DELETE", b"/v1/fence", "ingest", self._remove_fence),
-            create_route(b"GET", b"/v1/snapshot", "monitor", self._get_snapshot, "encoding"),
-            create_route(b"GET", b"/v1/status", "monitor", self._get_status),
-            create_route(b"GET", b"/metrics", "monitor", self._get_metrics),
-            create_route(b"GET", b"/healthz", None, self._get_liveness),
-            create_route(b"GET", b"/readyz", None, self._get_readiness),
-            create_route(b"GET", b"/", None, self._get_status_page),
+            create_route(b"PUT", batch_path, "ingest", self._put_batch, "cursor", "local_only"),
+            create_route(b"POST", "/v1/score", "score", self._score_rows, "model", "explain"),
+            create_route(b"GET", "/v1/producers/*", "ingest", self._get_producer),
+            create_route(b"DELETE", "/v1/producers/*/fence", "ingest", self._remove_fence),
+            create_route(b"DELETE", "/v1/fence", "ingest", self._remove_fence),
+            create_route(b"GET", "/v1/snapshot", "monitor", self._get_snapshot, "encoding"),
+            create_route(b"GET", "/v1/status", "monitor", self._get_status),
+            create_route(b"GET", "/metrics", "monitor", self._get_metrics),
+            create_route(b"GET", "/healthz", None, self._get_liveness),
+            create_route(b"GET", "/readyz", None, self._get_readiness),
+            create_route(b"GET", "/", None, self._get_status_page),
         ]
 
-    def _start_job(
-        self,
-        queue: JobQueue,
-        handler: Handler | JobHandler,
-        request: Request,
-        body: bytes,
-        respond: Responder,
-    ) -> None:
-        try:
-            queue.start_job(self._run_handler(handler, request, body, respond))
-        except HttpError as error:
-            respond(error.response)
+    def _convert_error(self, error: Exception) -> Response:
+        if isinstance(error, HttpError):
+            return error.response
+        if isinstance(error, InputTooLargeError):
+            return create_error_response(413, "too_large", str(error))
+        if isinstance(error, UnsupportedMediaTypeError):
+            return create_error_response(415, "unsupported_media_type", str(error))
+        if isinstance(error, InvalidInputError):
+            return create_error_response(400, "invalid_input", str(error))
+        self._log.write_exception("request_failed", error)
+        return create_error_response(500, "internal_error", "see the learner's log")
 
-    def _run_handler(
-        self, handler: Handler | JobHandler, request: Request, body: bytes, respond: Responder
-    ) -> Job:
-        try:
-            yield from handler(request, body, respond) or ()
-        except HttpError as error:
-            respond(error.response)
-        except InputTooLargeError as error:
-            respond(create_error_response(413, "too_large", str(error)))
-        except UnsupportedMediaTypeError as error:
-            respond(create_error_response(415, "unsupported_media_type", str(error)))
-        except InvalidInputError as error:
-            respond(create_error_response(400, "invalid_input", str(error)))
-        except Exception as error:
-            self._log.write_exception("request_failed", error)
-            respond(create_error_response(500, "internal_error", "see the learner's log"))
-
-    def _put_batch(self, request: Request, body: bytes, respond: Responder) -> Job:
+    def _put_batch(self, request: Request, respond: Responder) -> Job:
         producer_id = parse_producer_id(request)
         sequence = parse_integer("sequence", request.path_parameters[1])
         cursor = parse_cursor(request)
         is_local_only = parse_choice(request, "local_only", ("false", "true")) == "true"
-        batch = yield from self._encoder.encode_body(body, request.content_type)
+        batch = yield from self._encoder.encode_body(request.body, request.content_type)
+        if len(batch.indexes) > SUBMITTED_ROWS_PER_STEP:
+            yield from self._wait_for_interval(len(batch.indexes) * SUBMIT_TIME_PER_ROW_S)
         self._learner.submit_batch(
             BatchRequest(producer_id, sequence, cursor, batch, is_local_only),
-            lambda result: respond(_create_batch_response(result)),
+            partial(_send_batch_result, respond),
         )
         self._start_write()
 
-    def _get_producer(self, request: Request, _: bytes, respond: Responder) -> None:
+    def _wait_for_interval(self, duration_s: float) -> Job:
+        """Let a round that is due within `duration_s` run first: its lateness would show load."""
+        yield
+        deadline_s = self._learner.next_deadline_s
+        if deadline_s - time.monotonic() < duration_s:
+            while time.monotonic() < deadline_s:
+                yield
+            yield
+
+    def _get_producer(self, request: Request, respond: Responder) -> None:
         producer = self._learner.get_producer(parse_producer_id(request))
         respond(create_json_response(producer._asdict()))
 
-    def _remove_fence(self, request: Request, _: bytes, respond: Responder) -> None:
+    def _remove_fence(self, request: Request, respond: Responder) -> None:
         producer_id = parse_producer_id(request) if request.path_parameters else None
-        self._learner.remove_fence(
-            producer_id, lambda result: respond(_create_batch_response(result))
-        )
+        self._learner.remove_fence(producer_id, partial(_send_batch_result, respond))
         self._start_write()
 
-    def _score_rows(self, request: Request, body: bytes, respond: Responder) -> Job:
+    def _score_rows(self, request: Request, respond: Responder) -> Job:
         use_snapshot = parse_choice(request, "model", ("local", "snapshot")) == "snapshot"
         explain = request.query.get("explain")
         if explain is not None and not use_snapshot:
             raise HttpError(400, "invalid_request", "explain requires model=snapshot")
-        batch = yield from self._encoder.encode_body(body, request.content_type, with_labels=False)
+        batch = yield from self._encoder.encode_body(
+            request.body, request.content_type, with_labels=False
+        )
         result: dict[str, object] = {"round": _require_ready(self._learner.published_round)}
         probabilities = self._learner.score(batch.indexes, use_snapshot)
         if explain is not None:
@@ -179,7 +173,7 @@ class MemberApi:
         result["probabilities"] = yield from _encode_numbers(probabilities)
         respond(create_json_response(result))
 
-    def _get_snapshot(self, request: Request, _: bytes, respond: Responder) -> Job:
+    def _get_snapshot(self, request: Request, respond: Responder) -> Job:
         encoding = parse_choice(request, "encoding", ("numbers", "base64"))
         snapshot = _require_ready(self._learner.get_snapshot())
         parameters: bytes | msgspec.Raw
@@ -190,23 +184,23 @@ class MemberApi:
         result = {"round": snapshot.round, "feature_spec_hash": self._feature_spec_hash}
         respond(create_json_response({**result, "parameters": parameters}))
 
-    def _get_status(self, _: Request, __: bytes, respond: Responder) -> None:
+    def _get_status(self, _: Request, respond: Responder) -> None:
         status = msgspec.structs.asdict(self._learner.get_status())
         respond(create_json_response({**status, "transport": self._counters}))
 
-    def _get_metrics(self, _: Request, __: bytes, respond: Responder) -> None:
+    def _get_metrics(self, _: Request, respond: Responder) -> None:
         text = self._metrics.render(self._learner.get_status(), self._counters)
-        respond(Response(200, text, METRICS_CONTENT_TYPE))
+        respond(Response(text, head_lines=METRICS_HEAD_LINES))
 
-    def _get_liveness(self, _: Request, __: bytes, respond: Responder) -> None:
+    def _get_liveness(self, _: Request, respond: Responder) -> None:
         respond(create_json_response({}))
 
-    def _get_readiness(self, _: Request, __: bytes, respond: Responder) -> None:
+    def _get_readiness(self, _: Request, respond: Responder) -> None:
         _require_ready(self._learner.published_round)
         respond(create_json_response({}))
 
-    def _get_status_page(self, _: Request, __: bytes, respond: Responder) -> None:
-        respond(Response(200, get_status_page(), "text/html; charset=utf-8", STATUS_PAGE_HEADERS))
+    def _get_status_page(self, _: Request, respond: Responder) -> None:
+        respond(Response(get_status_page(), head_lines=STATUS_PAGE_HEAD_LINES))
 
 
 def _require_ready(value: T | None) -> T:
@@ -215,18 +209,15 @@ def _require_ready(value: T | None) -> T:
     return value
 
 
-def _create_batch_response(result: BatchResult) -> Response:
-    if result.outcome in REFUSALS:
-        status, message = REFUSALS[result.outcome]
-        code = result.outcome.value
-        return create_error_response(status, code, message, next_sequence=result.next_sequence)
-    return create_json_response(
-        {
-            "next_sequence": result.next_sequence,
-            "is_duplicate": result.outcome is Outcome.DUPLICATE,
-            "is_fenced": result.is_fenced,
-        }
-    )
+def _send_batch_result(respond: Responder, result: BatchResult) -> None:
+    outcome, next_sequence = result.outcome, result.next_sequence
+    if outcome is Outcome.ACCEPTED or outcome is Outcome.DUPLICATE:
+        is_duplicate = b"false" if outcome is Outcome.ACCEPTED else b"true"
+        is_fenced = b"true" if result.is_fenced else b"false"
+        respond(Response(RECEIPT_FORMAT % (next_sequence, is_duplicate, is_fenced)))
+    else:
+        status, message = REFUSALS[outcome]
+        respond(create_error_response(status, outcome.value, message, next_sequence=next_sequence))
 
 
 def _encode_numbers(values: Float64Array) -> Generator[None, None, msgspec.Raw]:

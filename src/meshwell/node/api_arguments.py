@@ -1,13 +1,9 @@
 """Validation of path and query parameters."""
 
-import re
-
-from meshwell.node.http_messages import HttpError
-from meshwell.node.routing import Request
+from meshwell.node.http_messages import HttpError, Request
 
 MAX_PRODUCER_ID_BYTES = 128
 MAX_CURSOR_BYTES = 1024
-INTEGER_PATTERN = re.compile(r"[0-9]{1,18}")
 
 
 def parse_producer_id(request: Request) -> str:
@@ -26,7 +22,7 @@ def parse_cursor(request: Request) -> str | None:
 
 
 def parse_integer(name: str, text: str) -> int:
-    if not INTEGER_PATTERN.fullmatch(text):
+    if not (text.isascii() and text.isdigit() and len(text) <= 18):
         raise _create_parameter_error(name, text, "a non-negative integer of at most 18 digits")
     return int(text)
 

@@ -7,16 +7,17 @@ LINGER_TIMEOUT_S, because closing a socket with unread input would reset it and 
 """
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from io import BytesIO
+from time import monotonic
 from typing import cast
 
 import httptools
+from msgspec import Struct
 
 from meshwell.features import MAX_BODY_BYTES
-from meshwell.node.http_messages import Endpoint, HttpError, RequestHead, Response
+from meshwell.node.http_messages import HttpError, Request, RequestRouter, Response
 
 MAX_HEAD_BYTES = 16 * 1024
 MAX_CHUNK_COUNT = 65_536
@@ -27,53 +28,64 @@ BODY_TIMEOUT_S = 60.0
 WRITE_TIMEOUT_S = 30.0
 IDLE_TIMEOUT_S = 120.0
 LINGER_TIMEOUT_S = 5.0
+HEADER_DELIMITER_BYTES = len(b": \r\n")
+RESPONSE_FORMAT = b"%b\r\nContent-Length: %d\r\nConnection: %b\r\n\r\n%b"
 
 
-@dataclass(slots=True)
-class ConnectionHooks:
-    route_request: Callable[[RequestHead], Endpoint]
-    observe_request: Callable[[str, int, float], None]  # Endpoint name, status, duration_s.
+class ConnectionHooks(Struct):
+    route_request: RequestRouter
+    observe_request: Callable[[str, int, float], None]  # Route name, status, duration_s.
     add_connection: Callable[["HttpConnection"], None]
     remove_connection: Callable[["HttpConnection"], None]
 
 
-@dataclass(slots=True)
-class _Exchange:
+class _Exchange(Struct, gc=False):
     """A request, from its first byte until its response is written."""
 
     start_time_s: float
-    head: RequestHead
+    headers: dict[bytes, bytes]  # Lowercase names. Trailers are added too late to be read.
+    method: bytes = b""
+    target: bytes = b""
     head_bytes: int = 0
-    endpoint: Endpoint | None = None
+    request: Request | None = None
     refusal: Response | None = None
-    is_head_complete: bool = False
     keeps_alive: bool = False
-    chunks: list[bytes] = field(default_factory=list)
-    body_bytes: int = 0
     reserved_bytes: int = 0
+    chunk_count: int = 0
+    buffer: BytesIO | None = None  # Holds a body of several chunks: joining 32 MiB takes 10 ms.
 
     def reserve_body(self, total_bytes: int) -> None:
-        if total_bytes <= self.reserved_bytes:
-            return
         if total_bytes > MAX_BODY_BYTES:
             raise HttpError(413, "too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
-        if self.endpoint is None or self.endpoint.body_budget is None:
+        if self.request is None or (free_bytes := self.request.route.free_body_bytes) is None:
             raise HttpError(400, "invalid_request", "this request takes no body")
-        self.endpoint.body_budget.reserve_bytes(total_bytes - self.reserved_bytes)
-        self.reserved_bytes = total_bytes
+        free_bytes -= total_bytes - self.reserved_bytes
+        if free_bytes < 0:
+            raise HttpError(429, "overloaded", "too many request bytes are in progress")
+        self.request.route.free_body_bytes, self.reserved_bytes = free_bytes, total_bytes
+
+    def append_chunk(self, chunk: bytes) -> None:
+        self.buffer = buffer = self.buffer or BytesIO()
+        if buffer.tell() + len(chunk) > self.reserved_bytes:
+            self.reserve_body(buffer.tell() + len(chunk))
+        buffer.write(chunk)
+        self.chunk_count += 1
+        if self.chunk_count > MAX_CHUNK_COUNT:
+            raise HttpError(413, "too_large", f"the body has over {MAX_CHUNK_COUNT} chunks")
 
     def release_body(self) -> None:
-        if self.endpoint is not None and self.endpoint.body_budget is not None:
-            self.endpoint.body_budget.release_bytes(self.reserved_bytes)
-        self.reserved_bytes = 0
-        self.chunks.clear()
+        if self.request is not None and self.request.route.free_body_bytes is not None:
+            self.request.route.free_body_bytes += self.reserved_bytes
+            self.reserved_bytes, self.request.body, self.buffer = 0, b"", None
 
 
 class HttpConnection(asyncio.Protocol):
     def __init__(self, hooks: ConnectionHooks) -> None:
         self._hooks = hooks
-        self._parser: httptools.HttpRequestParser | None = httptools.HttpRequestParser(self)
-        self._incoming: _Exchange | None = None
+        self._parser = httptools.HttpRequestParser(self)
+        self._is_parsing = True
+        self._incoming = _Exchange(0.0, {})
+        self._is_receiving = False  # Whether `_incoming` is incomplete.
         self._queue: deque[_Exchange] = deque()
         self._active: _Exchange | None = None
         self._unreported_bytes = 0  # Input since the last parser callback that delivered any.
@@ -81,7 +93,7 @@ class HttpConnection(asyncio.Protocol):
         self._is_writing_paused = False
         self._is_closed = False
         self.is_authenticated = False
-        self.deadline_s = time.monotonic() + HEAD_TIMEOUT_S
+        self.deadline_s = monotonic() + HEAD_TIMEOUT_S
 
     @property
     def is_busy(self) -> bool:
@@ -99,6 +111,7 @@ class HttpConnection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._discard_requests()
+        del self._parser  # It refers to this object.
         self._hooks.remove_connection(self)
 
     def eof_received(self) -> bool:
@@ -116,7 +129,7 @@ class HttpConnection(asyncio.Protocol):
         asyncio.get_running_loop().call_soon(self._start_next_request)
 
     def data_received(self, data: bytes) -> None:
-        if self._parser is None:
+        if not self._is_parsing:
             return
         self._unreported_bytes += len(data)
         try:
@@ -126,7 +139,7 @@ class HttpConnection(asyncio.Protocol):
                 raise
             self._refuse_and_close(error.__context__)
         except httptools.HttpParserUpgrade:
-            self._parser = None  # on_headers_complete has arranged to close the connection.
+            self._is_parsing = False  # on_headers_complete has arranged to close the connection.
         except httptools.HttpParserError as error:
             self._refuse_and_close(HttpError(400, "invalid_request", f"invalid HTTP: {error}"))
         else:
@@ -138,99 +151,107 @@ class HttpConnection(asyncio.Protocol):
     # httptools callbacks
 
     def on_message_begin(self) -> None:
-        now_s = time.monotonic()
-        self._incoming = _Exchange(now_s, RequestHead(b"", b"", {}))
+        now_s = monotonic()
+        self._incoming, self._is_receiving = _Exchange(now_s, {}), True
         self.deadline_s = now_s + HEAD_TIMEOUT_S
-        if len(self._queue) >= MAX_PIPELINED_REQUESTS:
+        if self._queue and len(self._queue) >= MAX_PIPELINED_REQUESTS:
             raise HttpError(429, "overloaded", f"over {MAX_PIPELINED_REQUESTS} pipelined requests")
 
     def on_url(self, url: bytes) -> None:
-        self._count_head_bytes(len(url)).head.target += url
+        exchange = self._incoming
+        exchange.target += url
+        exchange.head_bytes += len(url)
+        if exchange.head_bytes > MAX_HEAD_BYTES:
+            raise _create_head_size_error()
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        exchange = self._count_head_bytes(len(name) + len(value) + len(b": \r\n"))
-        if not exchange.is_head_complete:  # Trailers are ignored.
-            exchange.head.headers[name.lower()] = value
+        exchange = self._incoming
+        exchange.headers[name.lower()] = value
+        exchange.head_bytes += len(name) + len(value) + HEADER_DELIMITER_BYTES
+        if exchange.head_bytes > MAX_HEAD_BYTES:
+            raise _create_head_size_error()
 
     def on_headers_complete(self) -> None:
-        exchange = cast(_Exchange, self._incoming)
-        parser = cast(httptools.HttpRequestParser, self._parser)
-        headers = exchange.head.headers
-        exchange.head.method = parser.get_method()
-        exchange.is_head_complete = True
+        exchange, parser = self._incoming, self._parser
+        headers = exchange.headers
+        exchange.method = method = parser.get_method()
         body_bytes = int(headers.get(b"content-length", 0))
-        is_chunked = b"transfer-encoding" in headers
-        expects_continue = headers.get(b"expect", b"").lower() == b"100-continue"
-        if parser.should_upgrade() and (body_bytes or is_chunked):  # The parser would skip it.
+        expects_continue = b"expect" in headers and headers[b"expect"].lower() == b"100-continue"
+        if not parser.should_upgrade():
+            exchange.keeps_alive = parser.should_keep_alive()
+        elif body_bytes or b"transfer-encoding" in headers:  # The parser would skip the body.
             raise HttpError(400, "invalid_request", "Upgrade is not supported: use HTTP/1.1")
-        exchange.keeps_alive = parser.should_keep_alive() and not parser.should_upgrade()
         self.deadline_s = exchange.start_time_s + BODY_TIMEOUT_S
         try:
-            exchange.endpoint = self._hooks.route_request(exchange.head)
-            self.is_authenticated |= exchange.endpoint.is_authenticated
-            exchange.reserve_body(body_bytes)
+            exchange.request = request = self._hooks.route_request(method, exchange.target, headers)
+            self.is_authenticated |= request.route.scope is not None
+            if body_bytes:
+                exchange.reserve_body(body_bytes)
         except HttpError as error:
+            is_chunked = b"transfer-encoding" in headers
             if is_chunked or expects_continue or body_bytes > MAX_DISCARDED_BODY_BYTES:
                 raise
             exchange.refusal = error.response
         if expects_continue and self._active is None and not self._queue:
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
-    def on_body(self, body: bytes) -> None:
-        exchange = cast(_Exchange, self._incoming)
+    def on_body(self, chunk: bytes) -> None:
+        exchange = self._incoming
         self._unreported_bytes = 0
-        if exchange.refusal is None:
-            exchange.body_bytes += len(body)
-            exchange.reserve_body(exchange.body_bytes)
-            exchange.chunks.append(body)
-            if len(exchange.chunks) > MAX_CHUNK_COUNT:
-                raise HttpError(413, "too_large", f"the body has over {MAX_CHUNK_COUNT} chunks")
+        if exchange.request is None or exchange.refusal is not None:
+            return
+        if exchange.buffer is None and len(chunk) == exchange.reserved_bytes:
+            exchange.request.body = chunk
+        else:
+            exchange.append_chunk(chunk)
 
     def on_message_complete(self) -> None:
-        self._queue.append(cast(_Exchange, self._incoming))
-        self._incoming = None
-        self._unreported_bytes = 0
-
-    def _count_head_bytes(self, byte_count: int) -> _Exchange:
-        exchange = cast(_Exchange, self._incoming)
-        exchange.head_bytes += byte_count
-        if exchange.head_bytes > MAX_HEAD_BYTES:
-            raise _create_head_size_error()
-        return exchange
+        exchange = self._incoming
+        if exchange.buffer is not None and exchange.request is not None:
+            exchange.request.body = exchange.buffer.getvalue()  # This does not copy.
+        self._queue.append(exchange)
+        self._is_receiving, self._unreported_bytes = False, 0
 
     def _refuse_and_close(self, error: HttpError) -> None:
-        exchange = self._incoming or _Exchange(time.monotonic(), RequestHead(b"", b"", {}))
+        exchange = self._incoming if self._is_receiving else _Exchange(monotonic(), {})
         exchange.refusal = error.response
         exchange.keeps_alive = False
         self._queue.append(exchange)
-        self._incoming = self._parser = None
+        self._is_receiving = self._is_parsing = False
 
     def _start_next_request(self) -> None:
         if self._is_closed:
             return
-        if self._queue and self._active is None and not self._is_writing_paused:
-            exchange = self._active = self._queue.popleft()
-            if exchange.refusal is not None:
-                self._send_response(exchange.refusal)
-            else:
-                body = b"".join(exchange.chunks)
-                exchange.chunks.clear()
-                cast(Endpoint, exchange.endpoint).handle_request(body, self._send_response)
-        self._set_reading_paused(bool(self._queue))
+        queue, exchange = self._queue, None
+        if queue and self._active is None and not self._is_writing_paused:
+            exchange = self._active = queue.popleft()
+        if queue or self._is_reading_paused:
+            self._set_reading_paused(bool(queue))
+        if exchange is None:
+            return
+        if exchange.refusal is not None:
+            self._send_response(exchange.refusal)
+        elif exchange.request is not None:
+            exchange.request.route.schedule_request(exchange.request, self._send_response)
 
     def _send_response(self, response: Response) -> None:
-        exchange, self._active = cast(_Exchange, self._active), None
+        exchange, self._active = self._active, None
+        if exchange is None:
+            raise RuntimeError("a request got a second response")
         exchange.release_body()
         is_open = not self._is_closed and not self._transport.is_closing()
         if is_open:
-            body = b"" if exchange.head.method == b"HEAD" else response.body
-            self._transport.write(response.encode_head(exchange.keeps_alive) + body)
-        now_s = time.monotonic()
-        name = "unknown" if exchange.endpoint is None else exchange.endpoint.name
+            connection = b"keep-alive" if exchange.keeps_alive else b"close"
+            body = b"" if exchange.method == b"HEAD" else response.body
+            self._transport.write(
+                RESPONSE_FORMAT % (response.head_lines, len(response.body), connection, body)
+            )
+        now_s = monotonic()
+        name = "unknown" if exchange.request is None else exchange.request.route.name
         self._hooks.observe_request(name, response.status, now_s - exchange.start_time_s)
         if is_open and not exchange.keeps_alive:
-            self._close_after_output(is_input_pending=self._parser is None)
-        elif self._incoming is None:
+            self._close_after_output(is_input_pending=not self._is_parsing)
+        elif not self._is_receiving:
             self.deadline_s = now_s + IDLE_TIMEOUT_S
         if self._is_writing_paused:
             self.deadline_s = now_s + WRITE_TIMEOUT_S
@@ -239,7 +260,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _close_after_output(self, is_input_pending: bool) -> None:
         self._discard_requests()
-        self.deadline_s = time.monotonic() + LINGER_TIMEOUT_S
+        self.deadline_s = monotonic() + LINGER_TIMEOUT_S
         if is_input_pending:
             self._set_reading_paused(False)
             self._transport.write_eof()
@@ -247,11 +268,11 @@ class HttpConnection(asyncio.Protocol):
             self._transport.close()
 
     def _discard_requests(self) -> None:
-        for exchange in (*self._queue, self._incoming):
-            if exchange is not None:
-                exchange.release_body()
-        self._queue.clear()
-        self._incoming = self._parser = None
+        if self._is_receiving:
+            self._incoming.release_body()
+        while self._queue:
+            self._queue.pop().release_body()
+        self._is_receiving = self._is_parsing = False
         self._is_closed = True
 
     def _set_reading_paused(self, is_paused: bool) -> None:

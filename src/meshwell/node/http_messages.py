@@ -1,41 +1,46 @@
 """Requests, responses and refusals of the member API."""
 
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping
 from http import HTTPStatus
-from typing import NamedTuple
 
 import msgspec
 
-RETRY_HEADERS = {"Retry-After": "1"}
-_STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
+
+def encode_head_lines(
+    status: int, content_type: str, headers: Mapping[str, str] | None = None
+) -> bytes:
+    """Return the status line and the headers that depend on neither the body nor the connection."""
+    lines = [
+        f"HTTP/1.1 {status} {HTTPStatus(status).phrase}",
+        f"Content-Type: {content_type}",
+        "Cache-Control: no-store",
+        "X-Content-Type-Options: nosniff",
+        *(f"{name}: {value}" for name, value in (headers or {}).items()),
+    ]
+    return "\r\n".join(lines).encode()
 
 
-class Response(NamedTuple):
-    status: int
+class Response(msgspec.Struct, frozen=True, gc=False):
     body: bytes
-    content_type: str = "application/json"
-    headers: Mapping[str, str] = {}
-
-    def encode_head(self, keeps_alive: bool) -> bytes:
-        head = (
-            f"{_STATUS_LINES[self.status]}\r\nContent-Type: {self.content_type}\r\n"
-            f"Content-Length: {len(self.body)}\r\nCache-Control: no-store\r\n"
-            f"X-Content-Type-Options: nosniff\r\n"
-            f"Connection: {'keep-alive' if keeps_alive else 'close'}\r\n"
-        )
-        for name, value in self.headers.items():
-            head += f"{name}: {value}\r\n"
-        return f"{head}\r\n".encode()
+    status: int = 200
+    head_lines: bytes = encode_head_lines(200, "application/json")
 
 
 def create_json_response(value: object) -> Response:
-    return Response(200, msgspec.json.encode(value))
+    return Response(msgspec.json.encode(value))
 
 
-def create_error_response(status: int, code: str, message: str, **details: object) -> Response:
+def create_error_response(
+    status: int,
+    code: str,
+    message: str,
+    headers: Mapping[str, str] | None = None,
+    **details: object,
+) -> Response:
     body = msgspec.json.encode({"error": code, "message": message, **details})
-    return Response(status, body, headers=RETRY_HEADERS if status in (429, 503) else {})
+    if status in (429, 503):
+        headers = {"Retry-After": "1"}
+    return Response(body, status, encode_head_lines(status, "application/json", headers))
 
 
 class HttpError(Exception):
@@ -45,41 +50,36 @@ class HttpError(Exception):
         self, status: int, code: str, message: str, headers: Mapping[str, str] | None = None
     ) -> None:
         super().__init__(message)
-        self.response = create_error_response(status, code, message)
-        if headers is not None:
-            self.response = self.response._replace(headers=headers)
-
-
-class BodyBudget:
-    """Bounds the request bodies that are buffered or in progress, over all connections."""
-
-    def __init__(self, max_bytes: int) -> None:
-        self._free_bytes = max_bytes
-
-    def reserve_bytes(self, byte_count: int) -> None:
-        if byte_count > self._free_bytes:
-            raise HttpError(429, "overloaded", "too many request bytes are in progress")
-        self._free_bytes -= byte_count
-
-    def release_bytes(self, byte_count: int) -> None:
-        self._free_bytes += byte_count
+        self.response = create_error_response(status, code, message, headers)
 
 
 Responder = Callable[[Response], None]
+Job = Iterator[None]  # Yields after about a millisecond of work.
+# Calls the responder exactly once, now or later, or raises. It may leave its work to a job.
+Handler = Callable[["Request", Responder], Job | None]
 
 
-@dataclass(slots=True)
-class Endpoint:
+class Route(msgspec.Struct):
+    method: bytes
+    path: str  # `*` stands for a parameter.
+    name: str
+    scope: str | None  # A field of Tokens, or None for a public route.
+    handle_request: Handler
+    schedule_request: Callable[["Request", Responder], None]  # Runs `handle_request` in its turn.
+    query_names: tuple[str, ...] = ()
+    # Bounds the bodies in progress, over all connections. None: the route takes no body.
+    free_body_bytes: int | None = None
+
+
+class Request(msgspec.Struct, gc=False):
     """The result of routing and authorizing a request head."""
 
-    name: str
-    handle_request: Callable[[bytes, Responder], None]  # Calls the responder exactly once.
-    body_budget: BodyBudget | None  # None: the endpoint takes no body.
-    is_authenticated: bool
+    route: Route
+    path_parameters: list[str]
+    query: dict[str, str]
+    content_type: str
+    body: bytes = b""
 
 
-@dataclass(slots=True)
-class RequestHead:
-    method: bytes
-    target: bytes
-    headers: dict[bytes, bytes]  # Lowercase names.
+# Takes the method, the target and the headers by lowercase name. Raises HttpError.
+RequestRouter = Callable[[bytes, bytes, dict[bytes, bytes]], Request]

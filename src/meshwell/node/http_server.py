@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from meshwell.node.http_connection import ConnectionHooks, HttpConnection
-from meshwell.node.http_messages import Endpoint, RequestHead
+from meshwell.node.http_messages import RequestRouter
 from meshwell.node.sockets import LISTEN_BACKLOG
 
 MAX_CONNECTION_COUNT = 512
@@ -15,7 +15,7 @@ MAX_CONNECTION_COUNT = 512
 class HttpServer:
     def __init__(
         self,
-        route_request: Callable[[RequestHead], Endpoint],
+        route_request: RequestRouter,
         observe_request: Callable[[str, int, float], None],
     ) -> None:
         self._connections: set[HttpConnection] = set()

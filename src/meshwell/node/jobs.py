@@ -2,11 +2,10 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Generator
+from collections.abc import Callable
 
-from meshwell.node.http_messages import HttpError
+from meshwell.node.http_messages import Job, Request, Responder, Response, create_error_response
 
-Job = Generator[None, None, None]  # Yields after about a millisecond of work.
 MAX_JOB_COUNT = 64
 
 
@@ -15,25 +14,33 @@ class JobQueue:
     behind a large one. A round that is due runs before the next step.
     """
 
-    def __init__(self, run_due_round: Callable[[], None]) -> None:
+    def __init__(
+        self, run_due_round: Callable[[], None], convert_error: Callable[[Exception], Response]
+    ) -> None:
         self._run_due_round = run_due_round
-        self._jobs: deque[Job] = deque()
+        self._convert_error = convert_error
+        self._jobs: deque[tuple[Request, Responder, Job | None]] = deque()
 
-    def start_job(self, job: Job) -> None:
-        """Raises HttpError, without starting `job`, if the queue is full."""
-        if len(self._jobs) >= MAX_JOB_COUNT:
-            raise HttpError(429, "overloaded", f"{MAX_JOB_COUNT} requests are already queued")
-        self._jobs.append(job)
-        if len(self._jobs) == 1:
-            self._run_step()
+    def schedule_request(self, request: Request, respond: Responder) -> None:
+        if not self._jobs:
+            self._run_step(request, respond, None)
+        elif len(self._jobs) < MAX_JOB_COUNT:
+            self._jobs.append((request, respond, None))
+        else:
+            message = f"{MAX_JOB_COUNT} requests are already queued"
+            respond(create_error_response(429, "overloaded", message))
 
-    def _run_step(self) -> None:
+    def _run_step(self, request: Request, respond: Responder, job: Job | None) -> None:
         self._run_due_round()
         try:
-            next(self._jobs[0])
-        except StopIteration:
-            self._jobs.popleft()
-        else:
-            self._jobs.rotate(-1)
+            job = job or request.route.handle_request(request, respond)
+            for _ in job or ():
+                self._jobs.append((request, respond, job))
+                break
+        except Exception as error:
+            respond(self._convert_error(error))
         if self._jobs:
-            asyncio.get_running_loop().call_soon(self._run_step)
+            asyncio.get_running_loop().call_soon(self._run_next_step)
+
+    def _run_next_step(self) -> None:
+        self._run_step(*self._jobs.popleft())

@@ -21,6 +21,7 @@ from meshwell.node.counters import TransportCounters
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 BUCKET_BOUNDS_S = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 2.0, math.inf)
+OBSERVATIONS_PER_BATCH = 64
 
 # Each entry is (metric name without its prefix, source field, help text).
 _STATUS_GAUGES = (
@@ -82,18 +83,24 @@ class Metrics:
         self._request_durations: defaultdict[str, _Histogram] = defaultdict(_Histogram)
         self._round_lateness = _Histogram()
         self._round_durations = _Histogram()
+        # Observations are counted in batches, which pay for the cache misses once.
+        self._new_requests: list[tuple[str, int, float]] = []
+        self._new_rounds: list[tuple[float, float]] = []
         self._process_collector = ProcessCollector(registry=None)
 
     def observe_request(self, route: str, status: int, duration_s: float) -> None:
         """`route` is a handler's name and never client input, so the label set is bounded."""
-        self._request_counts[route, status] += 1
-        self._request_durations[route].add_duration(duration_s)
+        self._new_requests.append((route, status, duration_s))
+        if len(self._new_requests) >= OBSERVATIONS_PER_BATCH:
+            self._count_observations()
 
     def observe_round(self, lateness_s: float, duration_s: float) -> None:
-        self._round_lateness.add_duration(lateness_s)
-        self._round_durations.add_duration(duration_s)
+        self._new_rounds.append((lateness_s, duration_s))
+        if len(self._new_rounds) >= OBSERVATIONS_PER_BATCH:
+            self._count_observations()
 
     def render(self, status: LearnerStatus, counters: TransportCounters) -> bytes:
+        self._count_observations()
         families = [
             *_collect_fields(status, counters),
             *_collect_derived_gauges(status),
@@ -101,6 +108,15 @@ class Metrics:
             *self._process_collector.collect(),
         ]
         return generate_latest(_Scrape(families))
+
+    def _count_observations(self) -> None:
+        for route, status, duration_s in self._new_requests:
+            self._request_counts[route, status] += 1
+            self._request_durations[route].add_duration(duration_s)
+        for lateness_s, duration_s in self._new_rounds:
+            self._round_lateness.add_duration(lateness_s)
+            self._round_durations.add_duration(duration_s)
+        self._new_requests, self._new_rounds = [], []
 
     def _collect_observations(self) -> Iterator[Metric]:
         requests = CounterMetricFamily(

@@ -1,99 +1,94 @@
 """Matches a request head to a route, and checks its token and query parameters."""
 
-import functools
-import hmac
-import re
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from urllib.parse import parse_qsl, unquote
+from collections.abc import Sequence
+from hmac import compare_digest
+from urllib.parse import unquote, unquote_plus
 
 import msgspec
 
 from meshwell.config import Tokens
-from meshwell.node.http_messages import BodyBudget, Endpoint, HttpError, RequestHead, Responder
+from meshwell.node.http_messages import HttpError, Request, Route
 
-
-@dataclass(slots=True)
-class Request:
-    path_parameters: list[str]
-    query: dict[str, str]
-    content_type: str
-
-
-@dataclass(frozen=True, slots=True)
-class Route:
-    method: bytes
-    pattern: re.Pattern[bytes]
-    name: str
-    scope: str | None  # A field of Tokens, or None for a public route.
-    handle_request: Callable[[Request, bytes, Responder], None]
-    query_names: tuple[str, ...] = ()
-    body_budget: BodyBudget | None = None
+# Names and parameters alternate after the version, as in /v1/producers/*/batches/*.
+_PARAMETER_SEGMENTS = slice(3, None, 2)
 
 
 class Router:
     def __init__(self, routes: Sequence[Route], tokens: Tokens) -> None:
-        self._routes = routes
+        self._routes: dict[tuple[str, int], Route] = {}
+        for route in routes:
+            self._routes[route.path.replace("/*", ""), route.path.count("*")] = route
         self._is_stopping = False
         self.apply_tokens(tokens)
 
     def apply_tokens(self, tokens: Tokens) -> None:
-        self._tokens: dict[str, bytes] = {
-            scope: token.encode() for scope, token in msgspec.structs.asdict(tokens).items()
+        self._authorizations: dict[str, bytes] = {
+            scope: f"Bearer {token}".encode()
+            for scope, token in msgspec.structs.asdict(tokens).items()
         }
 
     def refuse_requests(self) -> None:
         self._is_stopping = True
 
-    def route_request(self, head: RequestHead) -> Endpoint:
+    def route_request(self, method: bytes, target: bytes, headers: dict[bytes, bytes]) -> Request:
         if self._is_stopping:
             raise HttpError(503, "stopping", "the learner is stopping")
-        path, _, query = head.target.partition(b"?")
-        route, match = self._find_route(b"GET" if head.method == b"HEAD" else head.method, path)
-        if route.scope is not None:
-            self._check_token(route.scope, head.headers.get(b"authorization", b""))
-        if head.headers.get(b"content-encoding", b"identity").lower() != b"identity":
-            raise HttpError(415, "unsupported_media_type", "Content-Encoding is not supported")
         try:
-            request = Request(
-                [unquote(group.decode(), errors="strict") for group in match.groups()],
-                _parse_query(query, route.query_names) if query else {},
-                head.headers.get(b"content-type", b"").decode(),
+            path, _, query = target.decode().partition("?")
+            segments = path.split("/")
+            parameters = segments[_PARAMETER_SEGMENTS]
+            del segments[_PARAMETER_SEGMENTS]
+            route = self._routes.get(("/".join(segments), len(parameters)))
+            if route is None or "" in parameters:
+                raise HttpError(404, "not_found", "no endpoint has this path")
+            if method != route.method and (method, route.method) != (b"HEAD", b"GET"):
+                allowed = route.method.decode()
+                message = f"this path requires the method {allowed}"
+                raise HttpError(405, "method_not_allowed", message, {"Allow": allowed})
+            if route.scope is not None:
+                authorization = headers.get(b"authorization", b"")
+                if not compare_digest(authorization, self._authorizations[route.scope]):
+                    self._check_token(route.scope, authorization)
+            if (
+                b"content-encoding" in headers
+                and headers[b"content-encoding"].lower() != b"identity"
+            ):
+                raise HttpError(415, "unsupported_media_type", "Content-Encoding is not supported")
+            if "%" in path:
+                parameters = [unquote(parameter, errors="strict") for parameter in parameters]
+            return Request(
+                route,
+                parameters,
+                _parse_query(query, route.query_names),
+                headers.get(b"content-type", b"").decode(),
             )
         except UnicodeError:
             message = "the URL and Content-Type must be UTF-8"
             raise HttpError(400, "invalid_request", message) from None
-        handle_request = functools.partial(route.handle_request, request)
-        return Endpoint(route.name, handle_request, route.body_budget, route.scope is not None)
-
-    def _find_route(self, method: bytes, path: bytes) -> tuple[Route, re.Match[bytes]]:
-        for route in self._routes:
-            if match := route.pattern.fullmatch(path):
-                if route.method != method:
-                    allowed = route.method.decode()
-                    message = f"this path requires the method {allowed}"
-                    raise HttpError(405, "method_not_allowed", message, {"Allow": allowed})
-                return route, match
-        raise HttpError(404, "not_found", "no endpoint has this path")
 
     def _check_token(self, scope: str, authorization: bytes) -> None:
+        """Accept any spelling of the scheme and of the spaces around the token."""
         scheme, _, token = authorization.partition(b" ")
-        token = token.strip() if scheme.lower() == b"bearer" else b""
-        if hmac.compare_digest(token, self._tokens[scope]):
+        authorization = b"Bearer " + token.strip() if scheme.lower() == b"bearer" else b""
+        if compare_digest(authorization, self._authorizations[scope]):
             return
         message = f"this request requires 'Authorization: Bearer' with the {scope} token"
-        if any(hmac.compare_digest(token, other) for other in self._tokens.values()):
+        if any(compare_digest(authorization, other) for other in self._authorizations.values()):
             raise HttpError(403, "forbidden", message)
         raise HttpError(401, "unauthorized", message, {"WWW-Authenticate": "Bearer"})
 
 
-def _parse_query(query: bytes, allowed_names: tuple[str, ...]) -> dict[str, str]:
+def _parse_query(query: str, allowed_names: tuple[str, ...]) -> dict[str, str]:
     """Refuse unknown names: ignoring a misspelled `local_only` would release private rows."""
     parameters: dict[str, str] = {}
-    for name, value in parse_qsl(query.decode(), keep_blank_values=True, errors="strict"):
-        if name not in allowed_names or name in parameters:
+    for pair in query.split("&"):  # `parse_qsl` costs 35 microseconds on cold caches.
+        name, _, value = pair.partition("=")
+        if "%" in pair or "+" in pair:
+            name, value = unquote_plus(name, errors="strict"), unquote_plus(value, errors="strict")
+        if name in allowed_names and name not in parameters:
+            parameters[name] = value
+        elif pair:
             expected = ", ".join(allowed_names) or "none"
             message = f"unknown or repeated query parameter {name[:60]!r}; expected {expected}"
             raise HttpError(400, "invalid_request", message)
-        parameters[name] = value
     return parameters
