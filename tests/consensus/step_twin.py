@@ -1,4 +1,4 @@
-"""The step of docs/algorithm.md in plain NumPy, as an oracle for `_step.c`."""
+"""The step of docs/algorithm.md in plain NumPy, as an oracle for `step.h`."""
 
 import numpy as np
 

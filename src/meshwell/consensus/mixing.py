@@ -6,13 +6,13 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array
-from meshwell.consensus import _mixing
+from meshwell.consensus import _loops
 from meshwell.consensus.defense import UPDATE_INTERVAL_ROUNDS, FlowLimiter
 from meshwell.consensus.quantization import Quantizer
 
 
 class NeighborRelease(msgspec.Struct, gc=False):
-    """`_mixing.c` reads the fields in this order."""
+    """`_loops.c` reads the fields in this order."""
 
     slot: int
     payload: bytes
@@ -51,7 +51,7 @@ class Mixer:
         if round_index % UPDATE_INTERVAL_ROUNDS == 0:
             limiter.update_limits(own_release, time_scale_rounds)
         limiter.round_count += 1
-        _mixing.mix(
+        _loops.mix(
             consensus,
             own_release,
             self._quantizer.blocks,

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshwell.arrays import Float32Array
-from meshwell.consensus import _mixing
+from meshwell.consensus import _loops
 
 BLOCK_SIZE = 128
 
@@ -32,9 +32,9 @@ class Quantizer:
         self.blocks = np.array(blocks, np.int32)  # the Block struct of quantization.h
 
     def encode_parameters(self, parameters: Float32Array, rounding_seed: int) -> bytes:
-        return _mixing.quantize(parameters, self.blocks, rounding_seed)
+        return _loops.quantize(parameters, self.blocks, rounding_seed)
 
     def decode_parameters(self, payload: bytes) -> Float32Array:
         parameters = np.empty(self._parameter_count, np.float32)
-        _mixing.dequantize(parameters, self.blocks, payload)
+        _loops.dequantize(parameters, self.blocks, payload)
         return parameters

@@ -3,7 +3,7 @@
 import numpy as np
 
 from meshwell.arrays import Float32Array, allocate_array, allocate_copy
-from meshwell.consensus import _step
+from meshwell.consensus import _loops
 
 BLOCK_SAMPLE_COUNT = 5  # samples are averaged in blocks first, which hides their rounding noise
 # Per round. It does not decay with the schedule, so that snapshots agree soon after a partition.
@@ -21,7 +21,7 @@ class SnapshotAverage:
         self.parameters = allocate_copy(parameters)
         self.update_count = 0  # increases whenever `parameters` may have changed
         self._warm_up_parameters: Float32Array | None = None
-        self._state = allocate_array((3, len(parameters)), np.float32)  # as `_step.c` describes
+        self._state = allocate_array((3, len(parameters)), np.float32)  # as `step.h` describes
         self._state[1] = parameters
         self._block_total = self._state[0]
         self._sample_count = BLOCK_SAMPLE_COUNT * round(1 / SMOOTHING)
@@ -37,12 +37,12 @@ class SnapshotAverage:
         self._sample_count = 0
 
     def add_sample(self, consensus: Float32Array) -> None:
-        _step.add_arrays(self._block_total, self._block_total, consensus)
+        _loops.add_arrays(self._block_total, self._block_total, consensus)
         self._sample_count += 1
         if self._sample_count % BLOCK_SAMPLE_COUNT:
             return
         average = self.parameters if self._warm_up_parameters is None else self._warm_up_parameters
-        _step.update_average(
+        _loops.update_average(
             average,
             self._state,
             BLOCK_SAMPLE_COUNT,

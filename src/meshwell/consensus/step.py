@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshwell.arrays import Float32Array, allocate_array
-from meshwell.consensus import _step
+from meshwell.consensus import _loops
 from meshwell.consensus.schedule import (
     DRAW_INTERVAL_ROUNDS,
     MIN_TIME_SCALE_ROUNDS,
@@ -38,7 +38,7 @@ STATE_ARRAY_COUNT = 6
 
 
 class StepRule:
-    """Sees noised arrays only. `_step.c` has the formulas, and docs/algorithm.md the reasons."""
+    """Sees noised arrays only. `step.h` has the formulas, and docs/algorithm.md the reasons."""
 
     def __init__(
         self, field_sizes: Sequence[int], noise_multiplier: float, curvature_gain: float
@@ -75,7 +75,7 @@ class StepRule:
         self._draw_count += 1
         if self._table_key != (values, scale):
             self._table_key, self._table = (values, scale), self._build_table(values, scale)
-        _step.apply_draw(
+        _loops.apply_draw(
             self.increment,
             self.couplings,
             self._state,
@@ -88,10 +88,10 @@ class StepRule:
         )
 
     def add_increment(self, release: Float32Array, consensus: Float32Array) -> None:
-        _step.add_arrays(release, consensus, self.increment)
+        _loops.add_arrays(release, consensus, self.increment)
 
     def _build_table(self, values: FieldSchedule, scale: MemberScale) -> Float32Array:
-        """Return one StepValues struct of `_step.c` per field. Residuals are in units of rows."""
+        """Return one StepValues struct of `step.h` per field. Residuals are in units of rows."""
         amplitudes = np.sqrt(values.budget_shares)
         noise_variances = self._noise_multiplier**2 / values.budget_shares
         draw_count = values.time_scale_rounds / DRAW_INTERVAL_ROUNDS

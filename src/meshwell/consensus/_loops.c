@@ -1,6 +1,7 @@
-/* One round of mixing over quantized releases, and the entry points of the codec that it inlines. */
+/* The native module of this package: one round of mixing, the codec that it inlines, and step.h. */
 #include "defense.h"
 #include "quantization.h"
+#include "step.h"
 
 INLINE void fill_reference(Reference *restrict reference, const Link *links, int link_count,
                            Py_ssize_t index, const int16_t *spreads, const Limits *limits) {
@@ -151,4 +152,5 @@ static PyObject *mix(PyObject *self, PyObject *args) {
     return count == link_count ? Py_NewRef(Py_None) : NULL;
 }
 
-DEFINE_MODULE(_mixing, METHOD(quantize), METHOD(dequantize), METHOD(mix))
+DEFINE_MODULE(_loops, METHOD(quantize), METHOD(dequantize), METHOD(mix), METHOD(apply_draw),
+              METHOD(update_average), METHOD(add_arrays))

@@ -1,4 +1,6 @@
 /* The per-parameter loops of StepRule and SnapshotAverage. Rates and sums are per draw. */
+#pragma once
+
 #include "native.h"
 
 #define STATE_ARRAY_COUNT 6
@@ -151,5 +153,3 @@ static PyObject *add_arrays(PyObject *self, PyObject *args) {
     add_values(sums.buf, first.buf, second.buf, COUNT(sums, float));
     Py_RETURN_NONE;
 }
-
-DEFINE_MODULE(_step, METHOD(apply_draw), METHOD(update_average), METHOD(add_arrays))
