@@ -43,7 +43,7 @@ def compute_block_gains(pulls, offsets, tolerances):
     level_terms = np.full(pulls.shape[1], defense.LONG_LEVEL**2)
     budgets = tolerances**2 * compute_budget(before, level_terms)
     return [
-        1.0 if end <= budget else 0.0 if start >= budget else (budget - start) / (end - start)
+        1.0 if end <= max(start, budget) else max(0, budget - start) / (end - start)
         for start, end, budget in zip(before, after, budgets, strict=True)
     ]
 

@@ -37,7 +37,7 @@ class Network:
             for first, second in zip(order, np.roll(order, 1), strict=True):
                 self.neighbors[first].add(int(second))
                 self.neighbors[second].add(int(first))
-        self.tolerances = np.ones(member_count)
+        self.tolerances = np.ones((member_count, member_count))  # by receiver and sender
         self.noise_sum = np.zeros(PARAMETER_COUNT)
 
     def run_rounds(self, round_count, forge_payload=None):
@@ -52,7 +52,8 @@ class Network:
                 if forge_payload and 0 in received:
                     received[0] = forge_payload(releases[slot])
                 neighbors = [
-                    create_release(*item, self.tolerances[item[0]]) for item in received.items()
+                    create_release(*item, self.tolerances[slot, item[0]])
+                    for item in received.items()
                 ]
                 mixer.mix_releases(
                     self.states[slot], releases[slot], payloads[slot], neighbors, TIME_SCALE_ROUNDS
@@ -144,6 +145,19 @@ def test_logit_flow_of_common_rows_is_bounded_at_any_period(half_period, is_bala
     assert 5 < np.abs(logit_flows).max() / spread < (40 if is_balanced else 20)
 
 
+@pytest.mark.parametrize("window", [0, 1], ids=["short", "long"])
+def test_link_outside_its_budgets_may_pull_back_but_not_further(window):
+    """A muted link could never follow the median back, so an honest one would stay limited."""
+    own, consensus = np.zeros((2, PARAMETER_COUNT), np.float32)
+    for offset, expected in ((-0.7, -0.1), (0.7, 0.0)):
+        mixer = create_mixer()
+        releases = [create_release(slot, encode_parameters(own)) for slot in range(6)]
+        get_flows(mixer.limiter.accounts[5])[window, IS_PARAMETER] = 3 / defense.FLOW_UNIT
+        releases[5] = create_release(5, encode_parameters(own + offset))
+        mixer.mix_releases(consensus, own, encode_parameters(own), releases, TIME_SCALE_ROUNDS)
+        np.testing.assert_allclose(consensus[13:], expected, atol=0.02)
+
+
 def test_least_recently_mixed_account_is_dropped():
     mixer, state = create_mixer(), np.zeros(PARAMETER_COUNT, np.float32)
     payload = encode_parameters(state)
@@ -215,11 +229,13 @@ def test_sides_of_a_partition_agree_again_without_noise(side_count, seed):
 
 
 @pytest.mark.parametrize("absent_round_count", [0, 300, 4_000], ids=["new", "brief", "long"])
-def test_links_of_a_noisy_member_are_not_limited_after_an_absence(absent_round_count):
+@pytest.mark.parametrize("seed", [0, 7])
+def test_links_of_a_noisy_member_are_not_limited_after_an_absence(absent_round_count, seed):
     """Its own noise moves the median, which a link cannot follow while it is absent or limited."""
-    network = Network(member_count=12)
+    network = Network(member_count=12, seed=seed)
     network.noise = np.float32([[0.4]] + [[0.1]] * 11)
-    network.tolerances[0] = 4
+    rates = network.noise[:, 0].astype(float)
+    network.tolerances[:] = [compute_tolerances(rates, np.ones(12), slot) for slot in range(12)]
     absent_slots = sorted(network.neighbors[0])[:2]
     if absent_round_count:
         network.run_rounds(1_000)

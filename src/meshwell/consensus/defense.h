@@ -192,7 +192,7 @@ INLINE Sums clamp_pulls(float *restrict clamped, const float *pulls, Row *flows,
 }
 
 /* Lower `gain` until gain * change is within `slack`. Energies are convex in the gain, so that
-   product is an upper bound of their change. */
+   product is an upper bound of their change. A link that is outside a limit may still move back. */
 INLINE float limit_gain(float gain, float change, float slack) {
     slack = fmaxf(0, slack);
     return gain * change <= slack ? gain : slack / change;
@@ -202,8 +202,7 @@ INLINE float limit_gain(float gain, float change, float slack) {
 INLINE float compute_gain(Link *link, Sums sums, float block_budget) {
     Account *account = link->account;
     float block_slack = link->tolerance * link->tolerance * block_budget - sums.block_energy;
-    /* A block outside its budget may not keep its energy, or it would gain on each swing of the median. */
-    float gain = sums.block_change <= block_slack ? 1 : block_slack > 0 ? block_slack / sums.block_change : 0;
+    float gain = limit_gain(1, sums.block_change, block_slack);
     gain = limit_gain(gain, sums.mean_change, link->max_mean_flow - account->mean_flow);
     gain = limit_gain(gain, -sums.mean_change, account->mean_flow - link->min_mean_flow);
     FOR_WINDOWS(w) gain = limit_gain(gain, sums.row_changes[w], link->energy_slacks[w]);
