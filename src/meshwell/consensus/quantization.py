@@ -14,6 +14,7 @@ from meshwell.arrays import Float32Array
 from meshwell.consensus import _loops
 
 BLOCK_SIZE = 128
+MAX_WIDE_FIELD_SIZE = BLOCK_SIZE
 
 
 class Quantizer:
@@ -22,7 +23,7 @@ class Quantizer:
         blocks = []
         start = self.payload_bytes = 0
         for field_size in field_sizes:
-            is_wide = field_size <= BLOCK_SIZE
+            is_wide = field_size <= MAX_WIDE_FIELD_SIZE
             for remaining_count in range(field_size, 0, -BLOCK_SIZE):
                 count = min(remaining_count, BLOCK_SIZE)
                 blocks.append((start, count, is_wide, self.payload_bytes))
