@@ -7,6 +7,7 @@ from meshwell.features import InvalidInputError
 from meshwell.node.event_log import EventLog
 from meshwell.node.peer_network import PeerNetwork
 from meshwell.privacy import Accountant
+from meshwell.protocol import jitter
 
 
 def scale_noise(factor, _member):
@@ -21,6 +22,13 @@ def pad_and_delay_frames_after_ingest(_member):
         return [(slot, data + b"\0") for slot, data in frames]
 
     _change_sends_after_ingest(change_frames)
+
+
+def delay_sends_without_jitter(_member):
+    """Every send is meant for the middle of the jitter's window, and is 10 ms late."""
+    jitter.WINDOW_START, jitter.WINDOW_LENGTH = 0.37, 0.0
+    send_frames = PeerNetwork.send_frames
+    PeerNetwork.send_frames = lambda *arguments: (time.sleep(0.01), send_frames(*arguments))
 
 
 def _change_sends_after_ingest(change_frames):

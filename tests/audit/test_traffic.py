@@ -3,7 +3,8 @@ import pytest
 from scipy.stats import mannwhitneyu
 
 from meshwell.testbed.audit import TrafficSettings, audit_traffic
-from meshwell.testbed.audit.traffic import compute_auc
+from meshwell.testbed.audit.traffic import record_traffic
+from meshwell.testbed.audit.windows import compute_auc
 from tests.audit import defects
 
 SETTINGS = TrafficSettings(cycle_count=2, phase_s=4.0)
@@ -20,6 +21,14 @@ def test_dependence_on_the_load_is_detected():
     assert result.is_violation, result
     assert result.windows[0].aucs["size"] > 0.8
     assert result.windows[0].aucs["timestamp_age"] > 0.75
+
+
+def test_the_daemon_cancels_its_lateness():
+    """A constant delay before each send does not move the sends within the round."""
+    record = record_traffic(TrafficSettings(phase_s=4.0), defects.delay_sends_without_jitter)
+    for features, trace in zip(record.features, record.traces, strict=True):
+        assert np.median(trace.observed_s) > 0.01
+        assert np.median(features["delay"]) == pytest.approx(0.074, abs=0.005)
 
 
 @pytest.mark.parametrize("shift", [-2, 0, 1, 10])

@@ -50,7 +50,8 @@ def measure_epsilon(epsilon: float, label: int, run_count: int, release_count: i
     "cycle_count",
     type=click.IntRange(1, 1_000),
     default=1,
-    help="Each cycle takes 40 s: 100 frames of an idle learner and 100 of a saturated one.",
+    help="Each cycle takes 40 s: 100 frames of an idle learner and 100 of a saturated one. "
+    "From 4 cycles on, their lateness is also replayed in windows of one minute.",
 )
 @click.option(
     "--batch-rows",

@@ -1,8 +1,11 @@
-"""One real learner whose only neighbor is an observer that records every frame."""
+"""One real learner whose neighbors are observers that record every frame."""
 
 import asyncio
 import contextlib
 import itertools
+import os
+import socket
+import struct
 import tempfile
 import time
 from collections.abc import Callable
@@ -21,12 +24,14 @@ from meshwell.testbed.cluster import Cluster, ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook
 from meshwell.testbed.worker_process import WorkerProcess, run_event_loop
 
-LEARNER_SLOT, OBSERVER_SLOT = 0, 1
+LEARNER_SLOT = 0
 DECLARED_RATES = (1_500.0, 1_500.0)
 MAX_FRAME_BYTES = 1 << 18
 REDIAL_INTERVAL_S = 0.05
 POLL_INTERVAL_S = 0.02
 REQUEST_TIMEOUT_S = PROGRESS_TIMEOUT_S = 60.0
+SO_TIMESTAMPNS = 35  # Linux; the socket module lacks it.
+_TIMESPEC = struct.Struct("ll")
 
 
 class AuditError(MeshwellError):
@@ -39,7 +44,7 @@ class Observation(NamedTuple):
 
 
 class ObservedLearner:
-    """Runs the learner in a temporary directory. `settings` must declare two members."""
+    """Runs the learner in a temporary directory. Every other member is an observer."""
 
     def __init__(self, settings: ClusterSettings, learner_hook: LearnerHook | None = None) -> None:
         with contextlib.ExitStack() as resources:
@@ -48,9 +53,11 @@ class ObservedLearner:
             resources.enter_context(self.cluster)
             self.member = self.cluster.members[LEARNER_SLOT]
             self.client = resources.enter_context(self.member.create_client(REQUEST_TIMEOUT_S))
-            self._observer = WorkerProcess(serve_observer)
-            resources.callback(self._observer.close)
-            self._observer.send((self.cluster.members[OBSERVER_SLOT].config,))
+            self._observers = []
+            for member in self.cluster.members[LEARNER_SLOT + 1 :]:
+                self._observers.append(WorkerProcess(serve_observer))
+                resources.callback(self._observers[-1].close)
+                self._observers[-1].send((member.config,))
             self.start_learner()
             self._resources = resources.pop_all()
 
@@ -78,15 +85,17 @@ class ObservedLearner:
             elif time.monotonic() - progress_time_s > PROGRESS_TIMEOUT_S:
                 raise AuditError(f"no release in {PROGRESS_TIMEOUT_S:g} s: state={status['state']}")
 
-    def take_observations(self) -> list[Observation]:
+    def take_observations(self, observer_index: int = 0) -> list[Observation]:
         """Return the frames that have arrived since the previous call."""
-        self._observer.send(None)
-        observations: list[Observation] = self._observer.receive()
+        self._observers[observer_index].send(None)
+        observations: list[Observation] = self._observers[observer_index].receive()
         return observations
 
 
 def serve_observer(connection: Connection, config_path: Path) -> None:
     """In a worker process, so that the load does not delay the timestamps."""
+    # An observer that preempted the learner on waking would delay the frame to the next one.
+    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     observations: list[Observation] = []
 
     def send_observations(_: None) -> None:
@@ -108,12 +117,22 @@ async def _observe_learner(watcher: ConfigWatcher, record: Callable[[Observation
         await asyncio.sleep(REDIAL_INTERVAL_S)
 
 
+def _read_arrival_time_s(connection: socket.socket) -> float:
+    """Return the kernel's time for the next unread byte, without this process's own delay."""
+    _, messages, *_ = connection.recvmsg(1, socket.CMSG_SPACE(_TIMESPEC.size), socket.MSG_PEEK)
+    if not messages:  # The byte arrived before the option took effect.
+        return time.time()
+    seconds, nanoseconds = _TIMESPEC.unpack(messages[0][2])
+    return float(seconds + nanoseconds / 1e9)
+
+
 async def _answer_frames(stream: FrameStream, record: Callable[[Observation], None]) -> None:
     """Acknowledge each frame. Send no release, so that the learner's state is its own steps."""
     sequences = itertools.count(1)
+    stream.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     while True:
         await wait_until_readable(stream.socket)
-        arrival_s = time.time()
+        arrival_s = _read_arrival_time_s(stream.socket)
         for data in stream.read_frames(MAX_FRAME_BYTES):
             record(Observation(arrival_s, data))
             reply = Frame(
