@@ -58,7 +58,7 @@ copied after each process ends, and parsed by a separate reader. Three clients u
 - A prober polls status and snapshot twice a second. It also ingests fraud at a new merchant, and
   checks by scoring that the local model still shows it after a restart.
 
-`prepare.py` lists 19 fault scripts: crash loops, pauses, wipes with and without the start marker,
+`prepare.py` lists 20 fault scripts: crash loops, pauses, wipes with and without the start marker,
 restores, unannounced rollbacks, failing syncs, and caps reached, lowered or raised around a crash.
 Some run in isolation. In every run, two members join and one is removed during a 40 s partition.
 `--scripts random` draws the mix instead.

@@ -18,9 +18,10 @@ from pathlib import Path
 
 import clients
 import numpy as np
-from record import Record, read_events
+from record import UNANNOUNCED_LOSS_METHODS, Record, read_events
 
 from meshwell.config import get_start_marker_path, load_member_config, update_member_file
+from meshwell.core import get_witness_path
 from meshwell.testbed.workload import StandardWorkload
 
 HOLDOUT_ROW_COUNT = 1_000
@@ -82,14 +83,19 @@ class Member:
         self._process.send_signal(signal.SIGCONT)
 
     def lose_disk(self, method):
-        """`method` is "wipe", "wipe_with_marker", "roll_back", "restore" or "restore_over_logs"."""
+        """`method` is "wipe", "wipe_with_marker", "roll_back", "roll_back_with_witness", "restore"
+        or "restore_over_logs".
+        """
         self.stop_learner()
         self._record.write_event("disk_loss", method=method)
         if method != "restore_over_logs":
             shutil.rmtree(self._data_directory)
+        marker_path = get_start_marker_path(self._member_path)
+        if method in UNANNOUNCED_LOSS_METHODS:
+            get_witness_path(marker_path).unlink()
         if method == "wipe_with_marker":
-            get_start_marker_path(self._member_path).unlink()
-        elif method == "roll_back":
+            marker_path.unlink()
+        elif method.startswith("roll_back"):
             shutil.copytree(self._backup_directory, self._data_directory)
         elif method.startswith("restore"):
             self._run_command("restore", self._backup_directory)

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 import numpy as np
+from record import UNANNOUNCED_LOSS_METHODS
 
 from meshwell.consensus import DRAW_INTERVAL_ROUNDS, Schedule
 from meshwell.features import DEFAULT_FEATURE_SPEC
@@ -89,9 +90,9 @@ class MemberHistory:
 
     def _apply_disk_loss(self, event):
         self.counts["disk losses"] += 1
-        self._process_count_at_loss = self._process_count
         self._producers_with_loss = set(self._sent)
-        if event["method"] in ("wipe_with_marker", "roll_back"):
+        if event["method"] in UNANNOUNCED_LOSS_METHODS:
+            self._process_count_at_loss = self._process_count
             # Only a neighbor can tell the learner its spend, which it must know before it sends.
             self._evidence_deadline_s = event["time_s"] + EVIDENCE_TIMEOUT_S
         is_wipe = event["method"].startswith("wipe")

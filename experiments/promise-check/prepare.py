@@ -6,6 +6,8 @@ import random
 import time
 from pathlib import Path
 
+from record import UNANNOUNCED_LOSS_METHODS
+
 from meshwell.config import build_alliance, build_next_version, create_member, save_alliance
 from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
 
@@ -29,7 +31,12 @@ SCRIPTS = {
     "wipe": {"actions": [(20, CRASH), (55, "lose_disk", "wipe")]},
     "wipe with the marker": {"actions": [(25, CRASH), (65, "lose_disk", "wipe_with_marker")]},
     "unannounced rollback": {"actions": [(20, "copy_disk"), (45, "lose_disk", "roll_back")]},
-    "rollback by 2 s": {"actions": [(68, "copy_disk"), (70, "lose_disk", "roll_back")]},
+    "rollback with the witness": {
+        "actions": [(20, "copy_disk"), (45, "lose_disk", "roll_back_with_witness")]
+    },
+    "rollback by 2 s": {
+        "actions": [(68, "copy_disk"), (70, "lose_disk", "roll_back_with_witness")]
+    },
     "crashes, then wipe in isolation": {
         "actions": [(20, CRASH), (30, CRASH), (36, CRASH), (50, "lose_disk", "wipe")],
         "isolation": (42, 70),
@@ -82,9 +89,11 @@ DEFECT_SCRIPTS = {
 
 def draw_script(rng):
     """Crashes, pauses, cap changes and a full disk at random times, and one disk loss."""
-    method = rng.choice(["wipe", "wipe_with_marker", "roll_back", "restore", "restore_over_logs"])
+    method = rng.choice(
+        ["wipe", "roll_back", "restore", "restore_over_logs", *UNANNOUNCED_LOSS_METHODS]
+    )
     loss_s = rng.uniform(45, 130)
-    actions = [(rng.uniform(12, 40), "copy_disk" if method == "roll_back" else "create_backup")]
+    actions = [(rng.uniform(12, 40), "copy_disk" if "roll_back" in method else "create_backup")]
     actions.append((loss_s, "lose_disk", method))
     for time_s in [rng.uniform(10, 135) for _ in range(4)] + [loss_s + rng.uniform(1, 5)]:
         choices = [(CRASH,), (CRASH,), ("pause_learner", 4), ("set_cap", rng.choice([2, 4, 8]))]

@@ -8,6 +8,8 @@ import os
 import time
 from pathlib import Path
 
+# These also remove the witness, so that only a neighbor can reveal the loss.
+UNANNOUNCED_LOSS_METHODS = ("wipe_with_marker", "roll_back_with_witness")
 ROUND_INTERVAL_S = 0.2
 CANARY_MERCHANT_ID = 987_654_321_987
 CANARY_PATTERNS = (str(CANARY_MERCHANT_ID).encode(), CANARY_MERCHANT_ID.to_bytes(8, "little"))

@@ -185,6 +185,22 @@ def test_witness_after_a_power_loss_fences_nobody(network, tmp_path, change_witn
     assert not network.restart_learner(0, marker_path=marker_path).get_producer("p").is_fenced
 
 
+def test_late_evidence_of_a_witnessed_loss_does_not_fence_again(tmp_path):
+    network, settings = Network(tmp_path, 2), {"marker_path": tmp_path / "marker"}
+    network.restart_learner(0, **settings)
+    network.run_rounds(100)
+    network.learners[1].request_checkpoint()
+    network.execute_writes(1)
+    network.kill_learner(1)
+    network.replace_disk(0, **settings).remove_fence(None, lambda result: None)
+    network.execute_writes(0)
+    learner = network.restart_learner(0, **settings)
+    network.start_learner(1)
+    network.run_rounds(40)
+    assert learner.get_status().state is LearnerState.ACTIVE
+    assert not learner.get_producer("producer").is_fenced
+
+
 def test_crash_before_the_first_round_is_not_taken_for_a_wipe(network, tmp_path):
     network.replace_disk(0, marker_path=tmp_path / "marker")
     learner = network.restart_learner(0, marker_path=tmp_path / "marker")

@@ -109,13 +109,20 @@ def test_kill_under_load_loses_nothing_acknowledged(tmp_path):
         assert not client.get_producer("p").is_fenced
 
 
-def test_learner_at_its_cap_sends_no_more_parameters(tmp_path):
-    # In an older alliance the spend grows slowly enough for a cap above the first reservation.
-    with run_cluster(tmp_path, 3, schedule=ScheduleSettings(), genesis_delay_s=-20_000) as cluster:
+@pytest.mark.parametrize("age_s", [0, 20_000])
+def test_learner_at_its_cap_sends_no_more_parameters(tmp_path, age_s):
+    with run_cluster(tmp_path, 3, schedule=ScheduleSettings(), genesis_delay_s=-age_s) as cluster:
         member = cluster.members[0]
         wait_until(lambda: get_status(member)["release_count"] > 0)
-        cap = get_status(member)["epsilon_spent"] * 1.05
-        update_member_file(member.config, {"epsilon_cap": cap})
+        if age_s:  # The spend grows slowly enough for a cap above the first reservation.
+            cap = get_status(member)["epsilon_spent"] * 1.05
+            update_member_file(member.config, {"epsilon_cap": cap})
+        else:  # The first reservation is the limit, so only less noise can reach the cap.
+            cap = get_status(member)["epsilon_cap"]
+            update_member_file(member.config, {"noise_multiplier": 1.45})
+            cluster.kill([0])
+            cluster.start([0])
+            cluster.wait_until_ready([0])
         wait_until(lambda: get_status(member)["state"] == "exhausted", timeout_s=90)
         for _ in range(2):
             before = get_status(member)
