@@ -1,0 +1,290 @@
+"""The connection's framing against llhttp, and the router's URL decoding against urllib."""
+
+import asyncio
+import io
+import random
+from itertools import pairwise
+from types import SimpleNamespace
+from urllib.parse import parse_qsl, unquote
+
+import httptools
+import pytest
+
+from meshwell.config import Tokens
+from meshwell.node.http_body import MAX_CHUNK_COUNT, MAX_HEAD_BYTES
+from meshwell.node.http_connection import (
+    BODY_TIMEOUT_S,
+    HEAD_TIMEOUT_S,
+    IDLE_TIMEOUT_S,
+    ConnectionHooks,
+    HttpConnection,
+)
+from meshwell.node.http_messages import HttpError, Request, Response, Route
+from meshwell.node.routing import Router
+
+CHUNKED_HEAD = b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+HEADER_LINES = [
+    b"Host: localhost",
+    b"authorization:Bearer abc ",
+    b"AUTHORIZATION: \tBearer x\ty",
+    b"Content-Type: text/csv; charset=\xc3\xa9",
+    b"X-Empty:",
+    b"X-Content-Length: 7",
+]
+CONNECTION_LINES = [[], [], [], [b"Connection: Keep-Alive"], [b"Connection: te , close"]]
+INSERTIONS = [
+    *(bytes([value]) for value in b'\r\n \t:;,="\\0519afx+-\0\x0b\x7f\xff'),
+    b"\r\n",
+    b"Content-Length: 2\r\n",
+    b"Transfer-Encoding: chunked\r\n",
+]
+
+
+class Server:
+    """A connection without a socket, whose only route accepts every request."""
+
+    def __init__(self):
+        self.requests, self.statuses, self.is_closed = [], [], False
+        self.route = Route(b"", "", "", None, None, self._record_request, (), 1 << 20)
+        self.connection = HttpConnection(
+            ConnectionHooks(
+                self._route_request,
+                lambda _, status, __: self.statuses.append(status),
+                lambda _: None,
+                lambda _: None,
+            )
+        )
+        transport = SimpleNamespace(
+            write=io.BytesIO().write,
+            is_closing=lambda: False,
+            pause_reading=lambda: None,
+            resume_reading=lambda: None,
+            close=self._close,
+            write_eof=self._close,
+        )
+        self.connection.connection_made(transport)
+
+    async def send_parts(self, parts):
+        for part in parts:
+            self.connection.data_received(part)
+            status_count = None
+            while status_count != len(self.statuses):
+                status_count = len(self.statuses)
+                await asyncio.sleep(0)
+        return self
+
+    def _close(self):
+        self.is_closed = True
+
+    def _route_request(self, request):
+        request.route = self.route
+        return self.route
+
+    def _record_request(self, _, request, respond):
+        headers = request.authorization, request.content_type_header
+        self.requests.append(
+            (request.method, request.target, *headers, request.keeps_alive, request.body)
+        )
+        respond(Response(b""))
+
+
+class ReferenceParser:
+    def __init__(self, data):
+        self.requests, self.error = [], None
+        self._parser = httptools.HttpRequestParser(self)
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserError as error:
+            self.error = error
+
+    def on_message_begin(self):
+        self._target, self._headers, self._body = b"", {}, b""
+
+    def on_url(self, url):
+        self._target += url
+
+    def on_header(self, name, value):
+        self._headers[name.lower()] = value.strip(b" \t")
+
+    def on_headers_complete(self):
+        headers = (self._headers.get(name, b"") for name in (b"authorization", b"content-type"))
+        parser = self._parser
+        self._head = (parser.get_method(), self._target, *headers, parser.should_keep_alive())
+
+    def on_body(self, body):
+        self._body += body
+
+    def on_message_complete(self):
+        self.requests.append((*self._head, self._body))
+
+
+def generate_request(rng):
+    lines = rng.sample(HEADER_LINES, rng.randrange(4)) + rng.choice(CONNECTION_LINES)
+    version, body = rng.choice([b"1.1"] * 5 + [b"1.0"]), b""
+    parts = [rng.choice([b"x", b"0\r\n\r\n", b"GET / HTTP/1.1\r\n\r\n"]) for _ in range(3)]
+    parts = parts[: rng.randrange(4)]
+    if version == b"1.1" and rng.random() < 0.5:
+        lines.append(rng.choice([b"Transfer-Encoding: chunked", b"transfer-encoding:CHUNKED"]))
+        for part in [*parts, b""]:
+            size = rng.choice([b"%x", b"%04X"]) % len(part)
+            extension = rng.choice([b"", b"", b";a", b';a=b;c="d e"'])
+            trailers = b"" if part else rng.choice([b"", b"Authorization: late\r\n"])
+            body += size + extension + b"\r\n" + part + trailers + b"\r\n"
+    elif parts:
+        body = b"".join(parts)
+        lines.append(rng.choice([b"Content-Length: %d", b"content-length:0%d "]) % len(body))
+    rng.shuffle(lines)
+    start = rng.choice([b"PUT /v1/a?b=%20", b"GET /", b"\r\nPOST /x"])
+    return b"\r\n".join([start + b" HTTP/" + version, *lines, b"", body])
+
+
+def split_randomly(data, rng):
+    count = rng.choice([0, 1, 3, len(data) - 1])
+    offsets = [0, *sorted(rng.sample(range(1, len(data)), count)), len(data)]
+    return [data[start:end] for start, end in pairwise(offsets)]
+
+
+def test_valid_requests_are_framed_like_llhttp_at_any_split():
+    async def compare_streams(rng):
+        for _ in range(2_000):
+            data = b"".join(generate_request(rng) for _ in range(3))
+            server = await Server().send_parts(split_randomly(data, rng))
+            assert server.requests == ReferenceParser(data).requests, data
+            assert set(server.statuses) == {200}
+            assert server.route.reserved_bytes == 0
+
+    asyncio.run(compare_streams(random.Random(3)))
+
+
+def test_no_damaged_request_is_accepted_with_other_framing_than_in_llhttp():
+    async def compare_streams(rng):
+        refusal_count = 0
+        for _ in range(20_000):
+            data = bytearray(generate_request(rng) + generate_request(rng))
+            for _ in range(rng.randint(1, 2)):
+                index = rng.randrange(len(data))
+                data[index : index + rng.randrange(2)] = rng.choice([b"", *INSERTIONS])
+            data = bytes(data)
+            server = await Server().send_parts([data])
+            split_server = await Server().send_parts(split_randomly(data, rng))
+            assert (server.requests, server.statuses) == (
+                split_server.requests,
+                split_server.statuses,
+            ), data
+            refusal_count += 400 in server.statuses
+            assert server.is_closed or 400 not in server.statuses
+            if b"\t\r\n" in data:  # llhttp does not strip a trailing tab, as RFC 9110 requires.
+                continue
+            reference = ReferenceParser(data)
+            requests = server.requests
+            # These reach the router, which answers 404 or 405.
+            if isinstance(
+                reference.error,
+                httptools.HttpParserInvalidMethodError | httptools.HttpParserInvalidURLError,
+            ):
+                requests = requests[: len(reference.requests)]
+            assert requests == reference.requests[: len(requests)], (data, reference.error)
+            server.connection.connection_lost(None)
+            assert server.route.reserved_bytes == 0
+        assert 5_000 < refusal_count < 15_000
+
+    asyncio.run(compare_streams(random.Random(4)))
+
+
+@pytest.mark.parametrize(
+    ("data", "status"),
+    [
+        (b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 1\r\n\r\nx", 400),
+        (b"PUT / HTTP/1.1\r\nContent-Length : 1\r\n\r\nx", 400),
+        (b"PUT / HTTP/1.1\r\nContent-Length: +1\r\n\r\nx", 400),
+        (b"PUT / HTTP/1.1\r\nA: b\nContent-Length: 1\r\n\r\nx", 400),
+        (b"PUT / HTTP/1.1\r\nA: b\r\n Content-Length: 1\r\n\r\nx", 400),
+        (b"PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\nx" % (2**64 + 1), 413),
+        (CHUNKED_HEAD.replace(b"1.1", b"1.0") + b"0\r\n\r\n", 400),
+        (CHUNKED_HEAD + b"1\r\nxy\r\n0\r\n\r\n", 400),
+        (CHUNKED_HEAD + b"1;a\nx\r\n0\r\n\r\n", 400),
+        (CHUNKED_HEAD + b"%x\r\nx\r\n0\r\n\r\n" % (2**64 + 1) + bytes(1 << 20), 429),
+        (CHUNKED_HEAD + b"1;" + b"a" * MAX_HEAD_BYTES + b"\r\nx\r\n0\r\n\r\n", 431),
+        (CHUNKED_HEAD + b"0\r\n" + b"A: b\r\n" * MAX_HEAD_BYTES + b"\r\n", 431),
+        (b"GET / HTTP/1.1\r\n" + b"A: b\r\n" * MAX_HEAD_BYTES + b"\r\n", 431),
+        (CHUNKED_HEAD + b"1\r\nx\r\n" * (MAX_CHUNK_COUNT + 1) + b"0\r\n\r\n", 413),
+    ],
+    ids=range(14),
+)
+@pytest.mark.parametrize("read_bytes", [1_000, 1 << 30])
+def test_ambiguous_or_oversized_framing_closes_the_connection(data, status, read_bytes):
+    parts = [data[start : start + read_bytes] for start in range(0, len(data), read_bytes)]
+    server = asyncio.run(Server().send_parts(parts))
+    assert (server.statuses, server.requests, server.is_closed) == ([status], [], True)
+    assert server.route.reserved_bytes == 0
+
+
+@pytest.mark.parametrize(
+    ("parts", "deadline_s"),
+    [
+        ([b"GET / HTTP/1.1\r\n\r\n", b"\r\n"], 1 + IDLE_TIMEOUT_S),
+        ([b"GET / HTTP/1.1\r\n\r\n", b"G", b"E"], 2 + HEAD_TIMEOUT_S),
+        ([b"GET / HTTP/1.1\r\n\r\nG", b"E"], 1 + HEAD_TIMEOUT_S),
+        ([CHUNKED_HEAD[:9], CHUNKED_HEAD[9:], b"1\r\nx"], 1 + BODY_TIMEOUT_S),
+    ],
+)
+def test_timeouts_count_from_the_first_byte_of_a_request(monkeypatch, parts, deadline_s):
+    server = Server()
+    for time_s, part in enumerate(parts, 1):
+        monkeypatch.setattr("meshwell.node.http_connection.monotonic", lambda now=time_s: now)
+        asyncio.run(server.send_parts([part]))
+    assert server.connection.deadline_s == deadline_s
+
+
+def create_router(scope=None):
+    route = Route(b"GET", "/v1/items/*/parts/*", "", scope, None, None, ("a", "b c"))
+    return Router([route], Tokens("i" * 16, "s" * 16, "m" * 16))
+
+
+def get_refusal_status(router, **fields):
+    with pytest.raises(HttpError) as error:
+        router.route_request(Request(method=b"GET", **fields))
+    return error.value.response.status
+
+
+def test_parameters_are_decoded_like_urllib():
+    router, rng, accepted_count = create_router(), random.Random(5), 0
+    pieces = ["a", "a=", "&", "=", "b+c", "b%20c=", "%61", "%", "%2F", "%c3%A9", "%ff", "+", ";"]
+    for _ in range(5_000):
+        segment, query = ("".join(rng.choices(pieces, k=rng.randint(1, 4))) for _ in range(2))
+        request = Request(method=b"GET", target=f"/v1/items/{segment}/parts/7?{query}".encode())
+        try:
+            parameters = [unquote(segment, errors="strict"), "7"]
+            pairs = parse_qsl(query, keep_blank_values=True, errors="strict")
+            is_valid = len(dict(pairs)) == len(pairs) and set(dict(pairs)) <= {"a", "b c"}
+        except UnicodeError:
+            is_valid = False
+        if is_valid:
+            router.route_request(request)
+            assert (request.path_parameters, request.query) == (parameters, dict(pairs))
+            accepted_count += 1
+        else:
+            assert get_refusal_status(router, target=request.target) == 400
+    assert accepted_count > 300
+
+
+@pytest.mark.parametrize(
+    "target",
+    [
+        b"/v1/items//parts/7",
+        b"/v1/items/x/parts",
+        b"/v1/items/x/parts/7/",
+        b"/v1/items/parts",
+        b"*",
+    ],
+)
+def test_similar_path_is_not_found(target):
+    assert get_refusal_status(create_router(), target=target) == 404
+
+
+def test_authorization_scheme_is_case_insensitive_and_the_token_is_not():
+    router, target = create_router("score"), b"/v1/items/x/parts/7"
+    request = Request(method=b"GET", target=target, authorization=b"bEARER  " + b"s" * 16)
+    assert router.route_request(request).scope == "score"
+    for authorization in (b"Bearer " + b"S" * 16, b"Basic " + b"s" * 16, b"s" * 16):
+        assert get_refusal_status(router, target=target, authorization=authorization) == 401
