@@ -31,9 +31,9 @@ VECTORIZED static void mix_blocks(float *restrict consensus, const float *own_re
             updated += limits->interval;
         }
         /* The arrays have left the cache since the last round, and are more streams than it tracks. */
-        Py_ssize_t next_index = Py_MIN(index + 1, block_count - 1);
-        prefetch_bytes(spreads + next_index, sizeof(Row));
-        prefetch_bytes(shares + next_index * BLOCK_SIZE, BLOCK_SIZE * sizeof(float));
+        Py_ssize_t prefetch_index = Py_MIN(index + 2, block_count - 1);
+        prefetch_bytes(spreads + prefetch_index, sizeof(Row));
+        prefetch_bytes(shares + prefetch_index * BLOCK_SIZE, BLOCK_SIZE * sizeof(float));
         Reference reference;
         reference.shares = shares + index * BLOCK_SIZE;
         fill_reference(&reference, links, link_count, index, spreads[index], limits);
@@ -42,8 +42,8 @@ VECTORIZED static void mix_blocks(float *restrict consensus, const float *own_re
         float energies[MAX_LINK_COUNT];
         Sums sums[MAX_LINK_COUNT];
         for (int k = 0; k < link_count; k++) {
-            prefetch_bytes(links[k].account->blocks + next_index, sizeof(*links->account->blocks));
-            __builtin_prefetch(links[k].payload + blocks[next_index].payload_offset + BLOCK_SIZE / 2);
+            prefetch_bytes(links[k].account->blocks + prefetch_index, sizeof(*links->account->blocks));
+            __builtin_prefetch(links[k].payload + blocks[prefetch_index].payload_offset + BLOCK_SIZE / 2);
             decode_block(pulls[k], links[k].payload, block);
             float weight = links[k].weight / FLOW_UNIT;
             FOR_LANES(i) pulls[k][i] = weight * (pulls[k][i] - reference.own[i]);
@@ -53,8 +53,8 @@ VECTORIZED static void mix_blocks(float *restrict consensus, const float *own_re
         }
         float budget = compute_budget(energies, link_count, limits->block_level * block.count,
                                       limits->block_allowance, limits);
-        prefetch_bytes(consensus + blocks[next_index].start, BLOCK_SIZE * sizeof(float));
-        prefetch_bytes(own_release + blocks[next_index].start, BLOCK_SIZE * sizeof(float));
+        prefetch_bytes(consensus + blocks[prefetch_index].start, BLOCK_SIZE * sizeof(float));
+        prefetch_bytes(own_release + blocks[prefetch_index].start, BLOCK_SIZE * sizeof(float));
         for (int k = 0; k < link_count; k++) {
             float gain = compute_gain(links + k, sums[k], budget);
             admit_pulls(total, links[k].account->blocks[index].flows, clamped[k], gain);

@@ -3,6 +3,7 @@
 
 #include "native.h"
 
+#define CHUNK_SIZE 64
 #define STATE_ARRAY_COUNT 6
 #define UNIT_STEP_SIGNAL 100.0f /* the signal at which a parameter takes its field's full step */
 #define MAX_DECAY 0.5f
@@ -24,7 +25,7 @@ INLINE float saturate_rate(float rate) { return rate / (1 + rate); }
 INLINE float compute_power(float base, float exponent) { return compute_exp2(exponent * compute_log2(base)); }
 
 /* `state` and `noised` hold one array after another, `stride` elements apart. */
-VECTORIZED static void step_field(float *restrict increments, float *restrict couplings,
+VECTORIZED static void step_chunk(float *restrict increments, float *restrict couplings,
                                   float *restrict state, const float *restrict noised,
                                   const float *restrict consensus, const float *restrict snapshot,
                                   Py_ssize_t count, Py_ssize_t stride, StepValues v,
@@ -84,6 +85,10 @@ VECTORIZED static void step_field(float *restrict increments, float *restrict co
     }
 }
 
+INLINE void prefetch_chunk(const float *current) {
+    prefetch_bytes(current + 2 * CHUNK_SIZE, CHUNK_SIZE * sizeof(float));
+}
+
 static PyObject *apply_draw(PyObject *self, PyObject *args) {
     BUFFER(increments); BUFFER(couplings); BUFFER(state); BUFFER(noised); BUFFER(consensus);
     BUFFER(snapshot); BUFFER(offsets); BUFFER(table);
@@ -97,14 +102,19 @@ static PyObject *apply_draw(PyObject *self, PyObject *args) {
     REQUIRE(consensus.len == increments.len && snapshot.len == increments.len);
     REQUIRE(state.len == STATE_ARRAY_COUNT * increments.len && noised.len == 3 * increments.len);
     REQUIRE(table.len == field_count * (Py_ssize_t)sizeof(StepValues));
-    for (Py_ssize_t field = 0; field < field_count; field++) {
-        int64_t start = starts[field];
-        step_field((float *)increments.buf + start, (float *)couplings.buf + start,
-                   (float *)state.buf + start, (float *)noised.buf + start,
-                   (float *)consensus.buf + start, (float *)snapshot.buf + start,
-                   starts[field + 1] - start, count, ((StepValues *)table.buf)[field],
-                   curvature_smoothing);
-    }
+    float *arrays[] = {increments.buf, couplings.buf, consensus.buf, snapshot.buf};
+    for (Py_ssize_t field = 0; field < field_count; field++)
+        for (int64_t start = starts[field]; start < starts[field + 1]; start += CHUNK_SIZE) {
+            if (start + 3 * CHUNK_SIZE <= count) { /* more streams than the hardware prefetches */
+                for (size_t i = 0; i < Py_ARRAY_LENGTH(arrays); i++) prefetch_chunk(arrays[i] + start);
+                for (int i = 0; i < STATE_ARRAY_COUNT; i++) prefetch_chunk((float *)state.buf + i * count + start);
+            }
+            step_chunk((float *)increments.buf + start, (float *)couplings.buf + start,
+                       (float *)state.buf + start, (float *)noised.buf + start,
+                       (float *)consensus.buf + start, (float *)snapshot.buf + start,
+                       Py_MIN(CHUNK_SIZE, starts[field + 1] - start), count,
+                       ((StepValues *)table.buf)[field], curvature_smoothing);
+        }
     Py_RETURN_NONE;
 }
 

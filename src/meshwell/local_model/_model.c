@@ -9,6 +9,7 @@ enum { LOCAL = FILTER_COUNT, SNAPSHOT, LOGIT_COUNT }; /* with the filters, the l
 #define MAX_WEIGHT 1.0f
 #define MAX_LOGIT 30.0f
 #define CHUNK_ROW_COUNT 16 /* a product of this many odds below exp(MAX_LOGIT) fits a double */
+#define PREFETCH_ROW_COUNT 8
 
 /* Both filters' state of one parameter, so that an update is one vector operation. */
 typedef float Lanes __attribute__((vector_size(16), aligned(4)));
@@ -25,14 +26,18 @@ typedef struct {
     float differences[FILTER_COUNT]; /* each filter's logit minus the snapshot's */
 } Prediction;
 
-/* Also starts loading the row's estimates, which have usually left the cache. */
-INLINE float compute_snapshot_logit(const Estimate *parameters, const float *snapshot,
-                                    const uint16_t *indexes, Py_ssize_t field_count) {
-    float logit = 0;
+INLINE void prefetch_row(const Estimate *parameters, const float *snapshot, const uint16_t *indexes,
+                         Py_ssize_t field_count) {
+#pragma GCC unroll 4
     for (Py_ssize_t field = 0; field < field_count; field++) {
+        __builtin_prefetch(snapshot + indexes[field]);
         __builtin_prefetch(parameters + indexes[field]);
-        logit += snapshot[indexes[field]];
     }
+}
+
+INLINE float compute_snapshot_logit(const float *snapshot, const uint16_t *indexes, Py_ssize_t field_count) {
+    float logit = 0;
+    for (Py_ssize_t field = 0; field < field_count; field++) logit += snapshot[indexes[field]];
     return logit;
 }
 
@@ -83,15 +88,15 @@ INLINE Lanes learn_row(Estimate *parameters, Lanes *weights, Prediction predicti
 
 /* Adds the log losses of the local model and of the snapshot, before each update, to `losses`. */
 VECTORIZED static void learn_chunk(Estimate *parameters, Estimate *weights, const float *snapshot,
-                                   const uint16_t *indexes, const uint8_t *labels, int row_count,
-                                   Py_ssize_t field_count, double *losses) {
-    float logits[CHUNK_ROW_COUNT];
-    for (int row = 0; row < row_count; row++)
-        logits[row] = compute_snapshot_logit(parameters, snapshot, indexes + row * field_count, field_count);
+                                   const uint16_t *indexes, const uint8_t *labels,
+                                   Py_ssize_t remaining_count, Py_ssize_t field_count, double *losses) {
     double local_product = 1, snapshot_product = 1;
     Lanes lanes = weights->lanes;
-    for (int row = 0; row < row_count; row++, indexes += field_count) {
-        Prediction prediction = predict_row(parameters, lanes, snapshot[0], logits[row], indexes, field_count);
+    for (int row = 0; row < Py_MIN(CHUNK_ROW_COUNT, remaining_count); row++, indexes += field_count) {
+        if (row + PREFETCH_ROW_COUNT < remaining_count)
+            prefetch_row(parameters, snapshot, indexes + PREFETCH_ROW_COUNT * field_count, field_count);
+        float logit = compute_snapshot_logit(snapshot, indexes, field_count);
+        Prediction prediction = predict_row(parameters, lanes, snapshot[0], logit, indexes, field_count);
         Lanes odds = learn_row(parameters, &lanes, prediction, labels[row], indexes, field_count);
         local_product *= 1.0 + odds[LOCAL];
         snapshot_product *= 1.0 + odds[SNAPSHOT];
@@ -112,7 +117,7 @@ static PyObject *learn_rows(PyObject *self, PyObject *args) {
     for (Py_ssize_t row = 0; row < labels.len; row += CHUNK_ROW_COUNT)
         learn_chunk(state.buf, (Estimate *)state.buf + count, snapshot.buf,
                     (uint16_t *)indexes.buf + row * field_count, (uint8_t *)labels.buf + row,
-                    Py_MIN(CHUNK_ROW_COUNT, labels.len - row), field_count, losses);
+                    labels.len - row, field_count, losses);
     return Py_BuildValue("dd", losses[0], losses[1]);
 }
 
@@ -126,7 +131,7 @@ static PyObject *compute_logits(PyObject *self, PyObject *args) {
     const Estimate *parameters = state.buf;
     const uint16_t *row_indexes = indexes.buf;
     for (Py_ssize_t row = 0; row < row_count; row++, row_indexes += field_count) {
-        float logit = compute_snapshot_logit(parameters, snapshot.buf, row_indexes, field_count);
+        float logit = compute_snapshot_logit(snapshot.buf, row_indexes, field_count);
         ((double *)logits.buf)[row] = predict_row(parameters, parameters[count].lanes, *(float *)snapshot.buf,
                                                   logit, row_indexes, field_count).logits[LOCAL];
     }

@@ -41,6 +41,7 @@ VECTORIZED static void add_chunk(double *restrict residuals, const float *consen
         float logit = 0;
         for (Py_ssize_t i = row * field_count; i < (row + 1) * field_count; i++) {
             __builtin_prefetch(residuals + CHANNEL_COUNT * indexes[i]);
+            __builtin_prefetch(residuals + CHANNEL_COUNT * indexes[i] + CHANNEL_COUNT - 1);
             logit += consensus[indexes[i]];
         }
         logits[row] = clamp_logit((Float){logit});
