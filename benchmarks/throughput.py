@@ -3,6 +3,7 @@
 The learner has two neighbors and keeps running rounds. Prints the tables of docs/throughput.md.
 """
 
+import contextlib
 import csv
 import io
 import itertools
@@ -22,9 +23,9 @@ import psutil
 import pyarrow
 import pyarrow.parquet
 
-from meshwell.client import Body, Scorer, encode_body
+from meshwell.client import Body, ClientError, Scorer, encode_body
 from meshwell.client.scorer import save_snapshot
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder, run_to_completion
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from meshwell.testbed.workload import StandardWorkload
 
@@ -39,6 +40,8 @@ FORMATS = (
 )
 PRODUCER_COUNT = 4
 DISTINCT_BODY_COUNT = 16
+REPLAYED_ROW_COUNTS = (0, 30_000, 210_000)
+CACHE_FLUSH_BYTES = 96 << 20
 TEXT_COLUMNS = ("merchant_id", "merchant_country", "entry_mode", "card_product", "device_type")
 
 
@@ -81,6 +84,23 @@ def measure_longest_step_ms(encoder, body):
     times_s = [time.thread_time()]
     times_s += [time.thread_time() for _ in encoder.encode_body(body.data, body.content_type)]
     return 1_000 * np.diff([*times_s, time.thread_time()]).max()
+
+
+def measure_cold_encoding_us(encoder, body):
+    """Return the time of encoding a copy of `body` after other work has evicted the caches."""
+    np.ones(CACHE_FLUSH_BYTES // 8).sum()
+    data, start_s = bytes(bytearray(body.data)), time.perf_counter()
+    run_to_completion(encoder.encode_body(data, body.content_type))
+    return 1e6 * (time.perf_counter() - start_s)
+
+
+def wait_for_status(member):
+    deadline_s = time.monotonic() + 60
+    while time.monotonic() < deadline_s:
+        with contextlib.suppress(ClientError), member.create_client() as client:
+            return client.get_status()
+        time.sleep(0.001)
+    raise RuntimeError(f"{member.id} does not answer after 60 s")
 
 
 class Benchmark:
@@ -131,6 +151,31 @@ class Benchmark:
             yield "Scoring, ms", *cell, measure_latency_ms(self._client.score, bodies, 0.5)
             steps_ms = [measure_longest_step_ms(encoder, body) for body in bodies]
             yield "Longest encoding step, ms", *cell, np.median(steps_ms)
+            times_us = [measure_cold_encoding_us(encoder, body) for body in bodies]
+            yield "Encoding with cold caches, us", *cell, np.median(times_us)
+
+    def measure_recovery(self, cluster):
+        """Kill a neighbor of the pinned learner some rows after the checkpoint of a clean stop."""
+        member = cluster.members[1]
+        for row_count in REPLAYED_ROW_COUNTS:
+            bodies = [encode_body(self.generate_columns(300)) for _ in range(row_count // 300)]
+            cluster.stop([1])
+            cluster.start([1])
+            cluster.wait_until_ready()
+            with member.create_client() as client:
+                producer = client.create_producer(f"benchmark-{next(self._producer_numbers)}")
+                for body in bodies:
+                    producer.send(body)
+                expected_count = client.get_status()["transaction_count"]
+            cluster.kill([1])
+            start_s = time.perf_counter()
+            cluster.start([1])
+            if wait_for_status(member)["transaction_count"] != expected_count:
+                raise RuntimeError("transaction_count differs after the restart")
+            cell = ("Recovery after SIGKILL, ms", f"{row_count:,} rows in the log")
+            yield *cell, "until the API answers", 1_000 * (time.perf_counter() - start_s)
+            cluster.wait_until_ready([1])
+            yield *cell, "until ready", 1_000 * (time.perf_counter() - start_s)
 
     def measure_scorer(self):
         path, snapshot = self._directory / "snapshot.json", self._client.get_snapshot()
@@ -237,6 +282,7 @@ def main(core, repeats, duration_s, file_rows, peer_python, seed):
                 benchmark.measure_requests(),
                 benchmark.measure_peers(peer_python, core) if peer_python else (),
                 benchmark.measure_scorer(),
+                benchmark.measure_recovery(cluster),
                 benchmark.measure_ingest_command(file_rows),
             )
             for table, row, column, value in results:

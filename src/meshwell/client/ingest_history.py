@@ -59,13 +59,15 @@ class IngestHistory:
 
     def find_overlap(self, windows: Windows, producer_id: str) -> Overlap | None:
         """Return the first of `windows` that another producer has sent."""
+        # One statement per batch: each one releases the GIL, and waits for the parser to return it.
         query = (
-            "SELECT name FROM windows JOIN files ON id = file_id "
-            "WHERE digest = ? AND producer_id != ?"
+            "SELECT digest, name FROM windows JOIN files ON id = file_id "
+            f"WHERE digest IN ({','.join('?' * len(windows))}) AND producer_id != ?"
         )
+        file_names = dict(self._connection.execute(query, (*windows.values(), producer_id)))
         for row_index, digest in windows.items():
-            for (file_name,) in self._connection.execute(query, (digest, producer_id)):
-                return Overlap(row_index, file_name)
+            if digest in file_names:
+                return Overlap(row_index, file_names[digest])
         return None
 
     def add_windows(self, windows: Windows, producer_id: str) -> None:
@@ -73,10 +75,13 @@ class IngestHistory:
             self._connection.execute(
                 "INSERT OR IGNORE INTO files VALUES (NULL, ?, ?)", (producer_id, self._file_name)
             )
-            self._connection.executemany(
-                "INSERT OR IGNORE INTO windows SELECT ?, id FROM files WHERE producer_id = ?",
-                ((digest, producer_id) for digest in windows.values()),
-            )
+            if windows:
+                self._connection.execute(
+                    "INSERT OR IGNORE INTO windows SELECT column1, id "
+                    f"FROM (VALUES {','.join(['(?)'] * len(windows))}), files "
+                    "WHERE producer_id = ?",
+                    (*windows.values(), producer_id),
+                )
 
 
 def _hash_rows(matrix: np.ndarray) -> np.ndarray:

@@ -1,7 +1,9 @@
 """Validation of columns and rows that are given as Python objects."""
 
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from itertools import repeat
+from operator import itemgetter
 from typing import Any
 
 import msgspec
@@ -60,6 +62,9 @@ def select_columns(encoder: ValueEncoder, columns: Mapping[str, object]) -> list
 
 def select_rows(encoder: ValueEncoder, rows: Sequence[Mapping[str, Any]]) -> list[Row]:
     """Return each row's value, or UNSET, for each of `encoder.column_names`."""
+    if len(encoder.column_names) > 1 and set(map(type, rows)) == {dict}:
+        with suppress(KeyError):
+            return list(map(itemgetter(*encoder.column_names), rows))
     selected_rows = []
     for row_number, row in enumerate(rows, start=1):
         if not isinstance(row, dict | Mapping):

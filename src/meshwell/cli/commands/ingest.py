@@ -1,6 +1,7 @@
 """`meshwell ingest`."""
 
 import gc
+import sys
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -19,6 +20,8 @@ from meshwell.features import ReadOptions, open_file_reader
 
 # Above the objects in a batch: the default makes the collector traverse rows that are in use.
 GC_THRESHOLD = 50_000
+# The sending thread needs the GIL back from the parser after each of its system calls.
+SWITCH_INTERVAL_S = 0.0002
 
 
 @click.command()
@@ -65,6 +68,7 @@ def command(
     config = load_member_config(config_path)
     spec = load_member_alliance(config).features
     gc.set_threshold(GC_THRESHOLD)
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
     console = Console(stderr=True)
     with ExitStack() as stack:
         client = stack.enter_context(Client(config.api_url, ingest_token=config.tokens.ingest))
