@@ -56,12 +56,17 @@ def test_native_encoder_matches_its_twin(value, column, decimal_mark):
         assert encoder.encode_values(*arguments).indexes.tolist() == [expected]
 
 
-@settings(max_examples=2_000)
+FORMATTED_NUMBER_PATTERN = (
+    r"[$£€ ]{0,2}-?[0-9]{0,4}([.,][0-9]{3}){0,2}[.,]?([0-9]{0,3}|[0-9]{16})[$£€ ]{0,2}"
+)
+
+
+@settings(max_examples=4_000)
 @given(
-    st.from_regex(r"[$£€ ]{0,2}-?[0-9]{0,3}[.,]?[0-9]{0,3}[$£€ ]{0,2}", fullmatch=True),
+    st.from_regex(FORMATTED_NUMBER_PATTERN, fullmatch=True),
     st.sampled_from(DecimalMark),
 )
-def test_currency_signs_in_cells_match_the_twin(text, decimal_mark):
+def test_formatted_numbers_in_cells_match_the_twin(text, decimal_mark):
     encoder, cell_text = ValueEncoder(SPEC, with_labels=False), text.encode()
     row = {**ROW, "amount": text}
     sources = [np.array([[0, len(cell_text)]], np.uint32)]

@@ -88,10 +88,11 @@ static int convert_word(const Rules *rules, const char *text, Py_ssize_t length,
     return has_letter;
 }
 
-/* The common spellings of the common label. The callback has the others. */
+/* The common spellings of a label. The callback has the others. */
 static inline int convert_label_word(const char *text, Py_ssize_t length, uint64_t *code) {
-    *code = 0;
-    return (length == 5 && !PyOS_strnicmp(text, "false", 5)) ||
+    *code = (length == 4 && !PyOS_strnicmp(text, "true", 4)) ||
+            (length == 3 && !PyOS_strnicmp(text, "yes", 3));
+    return *code || (length == 5 && !PyOS_strnicmp(text, "false", 5)) ||
            (length <= 2 && !PyOS_strnicmp(text, "no", length));
 }
 
@@ -113,19 +114,27 @@ static inline void remove_currency_sign(const char **text, Py_ssize_t *length) {
     }
 }
 
-/* A number with too many digits for an exact quotient, as programs print a computed float64. */
+/* A number with too many digits for an exact quotient, or with groups of three digits before a
+ * fraction, which make the decimal mark unambiguous. */
 static int convert_long_number(const Rules *rules, const Column *column, const char *text,
                                Py_ssize_t length, uint64_t *code) {
-    char number[MAX_NUMBER_LENGTH + 1];
-    Py_ssize_t first = *text == '-', mark_count = 0;
-    if (length > MAX_NUMBER_LENGTH || !is_digit(text[first])) return 0;
-    for (Py_ssize_t i = 0; i < length; i++) {
-        int is_mark = (uint8_t)text[i] == rules->decimal_mark;
-        if ((mark_count += is_mark) > 1 || !(is_mark || is_digit(text[i]) || i < first)) return 0;
-        number[i] = is_mark ? '.' : text[i];
-    }
-    number[length] = 0;
-    return convert_double(column, PyOS_string_to_double(number, NULL, NULL), code);
+    char number[MAX_NUMBER_LENGTH + 1], *output = number;
+    if (length > MAX_NUMBER_LENGTH || length == 0) return 0;
+    const char *end = text + length, group_mark = rules->decimal_mark == '.' ? ',' : '.';
+    if (*text == '-') *output++ = *text++;
+    const char *first = text;
+    while (text < end && is_digit(*text)) *output++ = *text++;
+    if (text == first) return 0;
+    int can_group = text - first <= 3 && *first != '0', is_grouped = 0;
+    for (; can_group && end - text > 5 && *text == group_mark; text += 4, is_grouped = 1)
+        for (int i = 1; i <= 3; i++)
+            if (!is_digit(*output++ = text[i])) return 0;
+    if (end - text > 1 && (uint8_t)*text == rules->decimal_mark)
+        for (*output++ = '.', text++; text < end && is_digit(*text);) *output++ = *text++;
+    else if (is_grouped)
+        return 0;
+    *output = 0;
+    return text == end && convert_double(column, PyOS_string_to_double(number, NULL, NULL), code);
 }
 
 static inline int convert_text(const Rules *rules, const Column *column, const char *text,
@@ -133,8 +142,6 @@ static inline int convert_text(const Rules *rules, const Column *column, const c
     if (length == 0) return convert_missing(column, code);
     if (length > MAX_TEXT_LENGTH) return 0;
     if (column->kind == NUMBER) remove_currency_sign(&text, &length);
-    if (column->kind == NUMBER && length > MAX_EXACT_DIGIT_COUNT)
-        return convert_long_number(rules, column, text, length, code);
     const char *cursor = text + (*text == '-'), *first_digit = cursor;
     const char *end = text + Py_MIN(length, MAX_EXACT_DIGIT_COUNT);
     int64_t digits = 0, scale = 1, sign = *text == '-' ? -1 : 1;
@@ -143,8 +150,9 @@ static inline int convert_text(const Rules *rules, const Column *column, const c
         for (cursor++; cursor < end && is_digit(*cursor); scale *= 10)
             digits = digits * 10 + (*cursor++ - '0');
     if (cursor != text + length || cursor == first_digit)
-        return column->kind == LABEL ? convert_label_word(text, length, code)
-                                     : column->kind == CATEGORY && convert_word(rules, text, length, code);
+        return column->kind == LABEL    ? convert_label_word(text, length, code)
+               : column->kind == NUMBER ? convert_long_number(rules, column, text, length, code)
+                                        : convert_word(rules, text, length, code);
     if (scale == 1) return convert_integer(column, sign * digits, code);
     /* Both operands are exact, so the quotient is the correctly rounded value. */
     return convert_double(column, (double)(sign * digits) / scale, code);

@@ -13,7 +13,7 @@ from meshwell.features.values import EncodedBatch, ValueEncoder
 
 # About a millisecond of work if the lines are irregular.
 CHUNK_LINE_COUNT = 400
-PLAIN_CHUNK_BYTES = 256 * 1024
+PLAIN_CHUNK_BYTES = 192 * 1024
 MAX_LINE_COUNT = 4 * MAX_ROW_COUNT
 
 

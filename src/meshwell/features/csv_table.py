@@ -182,7 +182,7 @@ class CsvTable:
             if found_marks == _HAS_POINT and self.decimal_mark is DecimalMark.ASSUMED_POINT:
                 self.decimal_mark = DecimalMark.POINT
             elif found_marks:
-                self.update_decimal_mark(
+                self._detect_decimal_mark(
                     text[offset : offset + length].decode()
                     for position in numeric_positions
                     for offset, length in spans[position].tolist()
@@ -239,8 +239,11 @@ class CsvTable:
         cells = list(numeric_cells)
         text = "".join(cells)
         if "," in text or self.decimal_mark is DecimalMark.UNKNOWN:
-            marked_cells = (cell for cell in cells if "," in cell or "." in cell)
-            sample = islice(marked_cells, DECIMAL_SAMPLE_CELL_COUNT)
-            self.decimal_mark = detect_decimal_mark(sample, self.decimal_mark)
+            self._detect_decimal_mark(cells)
         elif "." in text:
             self.decimal_mark = DecimalMark.POINT
+
+    def _detect_decimal_mark(self, numeric_cells: Iterable[str]) -> None:
+        marked_cells = (cell for cell in numeric_cells if "," in cell or "." in cell)
+        sample = islice(marked_cells, DECIMAL_SAMPLE_CELL_COUNT)
+        self.decimal_mark = detect_decimal_mark(sample, self.decimal_mark)

@@ -12,7 +12,7 @@ from meshwell.features.limits import MAX_BODY_BYTES
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.values import EncodedBatch, ValueEncoder
 
-MAX_PLAIN_JSON_BYTES = 768 * 1024  # About a millisecond of work.
+MAX_PLAIN_JSON_BYTES = 384 * 1024  # About a millisecond of work.
 # curl and urllib send the second one for any body unless the caller sets the header.
 _UNDECLARED_MEDIA_TYPES = ("", "application/x-www-form-urlencoded")
 _CHARSET_PATTERN = re.compile(r'charset="?([^";\s]*)')
