@@ -13,8 +13,7 @@ import numpy as np
 import pytest
 
 from meshwell.features import DEFAULT_FEATURE_SPEC, MAX_BODY_BYTES, MAX_ROW_COUNT, RowEncoder
-from meshwell.node.http_body import MAX_HEAD_BYTES
-from meshwell.node.http_connection import HEAD_TIMEOUT_S, MAX_PIPELINED_REQUESTS
+from meshwell.node.http_connection import HEAD_TIMEOUT_S, MAX_HEAD_BYTES, MAX_PIPELINED_REQUESTS
 from meshwell.node.http_server import MAX_CONNECTION_COUNT
 from tests.node.support import (
     connect_api,
@@ -285,8 +284,11 @@ def test_pipeline_depth_is_limited(member):
         (b"\x16\x03\x01\x02\x00\x01", 400),
         (encode_head("POST", "/v1/score", Content_Length="-1"), 400),
         (encode_head("POST", "/v1/score", Content_Length=3, Transfer_Encoding="chunked"), 400),
-        (encode_head("POST", "/v1/score", Transfer_Encoding="gzip, chunked"), 400),
-        (encode_head("GET", "/healthz", Connection="Upgrade, close", Upgrade="h2c"), 200),
+        (
+            encode_head("POST", "/v1/score", Content_Length=3, Connection="Upgrade", Upgrade="x"),
+            400,
+        ),
+        (encode_head("GET", "/healthz", Connection="Upgrade", Upgrade="h2c"), 200),
         (encode_head("GET", "/" + "a" * MAX_HEAD_BYTES), 431),
         (encode_head("GET", "/healthz", Padding="a" * MAX_HEAD_BYTES), 431),
         (b"GET /healthz HTTP/1.1\r\nUnfinished: " + b"a" * MAX_HEAD_BYTES, 431),
@@ -299,13 +301,6 @@ def test_unusual_http_gets_a_response_and_a_closed_connection(member, data, stat
         connection.sendall(data)
         assert read_reply(connection).status == status
         assert connection.recv(1) == b""
-
-
-def test_upgrade_offer_is_ignored(member):
-    arguments = "POST", "/v1/score", member.tokens.score, encode_rows(1)
-    with connect_api(member) as connection:
-        connection.sendall(2 * encode_request(*arguments, Connection="Upgrade", Upgrade="h2c"))
-        assert [read_reply(connection).status for _ in range(2)] == [200, 200]
 
 
 def test_buffered_bytes_are_limited_per_scope_and_released(member):

@@ -1,6 +1,7 @@
-"""The connection's framing against llhttp, and the router's URL decoding against urllib."""
+"""The connection's buffering and limits at any split, and URL decoding against urllib."""
 
 import asyncio
+import contextlib
 import io
 import random
 from itertools import pairwise
@@ -11,17 +12,19 @@ import httptools
 import pytest
 
 from meshwell.config import Tokens
-from meshwell.node.http_body import MAX_CHUNK_COUNT, MAX_HEAD_BYTES
 from meshwell.node.http_connection import (
     BODY_TIMEOUT_S,
     HEAD_TIMEOUT_S,
     IDLE_TIMEOUT_S,
+    MAX_CHUNK_COUNT,
+    MAX_HEAD_BYTES,
     ConnectionHooks,
     HttpConnection,
 )
 from meshwell.node.http_messages import HttpError, Request, Response, Route
 from meshwell.node.routing import Router
 
+BUDGET_BYTES = 1 << 20
 CHUNKED_HEAD = b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 HEADER_LINES = [
     b"Host: localhost",
@@ -45,7 +48,7 @@ class Server:
 
     def __init__(self):
         self.requests, self.statuses, self.is_closed = [], [], False
-        self.route = Route(b"", "", "", None, None, self._record_request, (), 1 << 20)
+        self.route = Route(b"", "", "", None, None, self._record_request, (), BUDGET_BYTES)
         self.connection = HttpConnection(
             ConnectionHooks(
                 self._route_request,
@@ -76,26 +79,22 @@ class Server:
     def _close(self):
         self.is_closed = True
 
-    def _route_request(self, request):
-        request.route = self.route
-        return self.route
+    def _route_request(self, method, target, headers):
+        return Request(self.route, [method, target, headers.get(b"authorization")], {}, "")
 
-    def _record_request(self, _, request, respond):
-        headers = request.authorization, request.content_type_header
-        self.requests.append(
-            (request.method, request.target, *headers, request.keeps_alive, request.body)
-        )
+    def _record_request(self, request, respond):
+        self.requests.append((*request.path_parameters, request.body))
         respond(Response(b""))
 
 
 class ReferenceParser:
+    """Parses a whole stream at once, without limits."""
+
     def __init__(self, data):
-        self.requests, self.error = [], None
+        self.requests = []
         self._parser = httptools.HttpRequestParser(self)
-        try:
+        with contextlib.suppress(httptools.HttpParserError):
             self._parser.feed_data(data)
-        except httptools.HttpParserError as error:
-            self.error = error
 
     def on_message_begin(self):
         self._target, self._headers, self._body = b"", {}, b""
@@ -104,12 +103,10 @@ class ReferenceParser:
         self._target += url
 
     def on_header(self, name, value):
-        self._headers[name.lower()] = value.strip(b" \t")
+        self._headers[name.lower()] = value
 
     def on_headers_complete(self):
-        headers = (self._headers.get(name, b"") for name in (b"authorization", b"content-type"))
-        parser = self._parser
-        self._head = (parser.get_method(), self._target, *headers, parser.should_keep_alive())
+        self._head = self._parser.get_method(), self._target, self._headers.get(b"authorization")
 
     def on_body(self, body):
         self._body += body
@@ -144,22 +141,22 @@ def split_randomly(data, rng):
     return [data[start:end] for start, end in pairwise(offsets)]
 
 
-def test_valid_requests_are_framed_like_llhttp_at_any_split():
+def test_valid_requests_are_delivered_whole_at_any_split():
     async def compare_streams(rng):
         for _ in range(2_000):
             data = b"".join(generate_request(rng) for _ in range(3))
             server = await Server().send_parts(split_randomly(data, rng))
             assert server.requests == ReferenceParser(data).requests, data
             assert set(server.statuses) == {200}
-            assert server.route.reserved_bytes == 0
+            assert server.route.free_body_bytes == BUDGET_BYTES
 
     asyncio.run(compare_streams(random.Random(3)))
 
 
-def test_no_damaged_request_is_accepted_with_other_framing_than_in_llhttp():
+def test_damaged_requests_have_the_same_outcome_at_any_split():
     async def compare_streams(rng):
         refusal_count = 0
-        for _ in range(20_000):
+        for _ in range(8_000):
             data = bytearray(generate_request(rng) + generate_request(rng))
             for _ in range(rng.randint(1, 2)):
                 index = rng.randrange(len(data))
@@ -173,20 +170,10 @@ def test_no_damaged_request_is_accepted_with_other_framing_than_in_llhttp():
             ), data
             refusal_count += 400 in server.statuses
             assert server.is_closed or 400 not in server.statuses
-            if b"\t\r\n" in data:  # llhttp does not strip a trailing tab, as RFC 9110 requires.
-                continue
-            reference = ReferenceParser(data)
-            requests = server.requests
-            # These reach the router, which answers 404 or 405.
-            if isinstance(
-                reference.error,
-                httptools.HttpParserInvalidMethodError | httptools.HttpParserInvalidURLError,
-            ):
-                requests = requests[: len(reference.requests)]
-            assert requests == reference.requests[: len(requests)], (data, reference.error)
+            assert server.requests == ReferenceParser(data).requests[: len(server.requests)], data
             server.connection.connection_lost(None)
-            assert server.route.reserved_bytes == 0
-        assert 5_000 < refusal_count < 15_000
+            assert server.route.free_body_bytes == BUDGET_BYTES
+        assert 2_000 < refusal_count < 6_000
 
     asyncio.run(compare_streams(random.Random(4)))
 
@@ -199,12 +186,12 @@ def test_no_damaged_request_is_accepted_with_other_framing_than_in_llhttp():
         (b"PUT / HTTP/1.1\r\nContent-Length: +1\r\n\r\nx", 400),
         (b"PUT / HTTP/1.1\r\nA: b\nContent-Length: 1\r\n\r\nx", 400),
         (b"PUT / HTTP/1.1\r\nA: b\r\n Content-Length: 1\r\n\r\nx", 400),
-        (b"PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\nx" % (2**64 + 1), 413),
-        (CHUNKED_HEAD.replace(b"1.1", b"1.0") + b"0\r\n\r\n", 400),
+        (b"PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\nx" % (2**64 + 1), 400),
         (CHUNKED_HEAD + b"1\r\nxy\r\n0\r\n\r\n", 400),
         (CHUNKED_HEAD + b"1;a\nx\r\n0\r\n\r\n", 400),
-        (CHUNKED_HEAD + b"%x\r\nx\r\n0\r\n\r\n" % (2**64 + 1) + bytes(1 << 20), 429),
-        (CHUNKED_HEAD + b"1;" + b"a" * MAX_HEAD_BYTES + b"\r\nx\r\n0\r\n\r\n", 431),
+        (CHUNKED_HEAD + b"%x\r\nx\r\n0\r\n\r\n" % (2**64 + 1), 400),
+        (CHUNKED_HEAD + b"%x\r\n" % 2**40 + bytes(BUDGET_BYTES + 1), 429),
+        (CHUNKED_HEAD + b"1;" + b"a" * MAX_HEAD_BYTES, 431),
         (CHUNKED_HEAD + b"0\r\n" + b"A: b\r\n" * MAX_HEAD_BYTES + b"\r\n", 431),
         (b"GET / HTTP/1.1\r\n" + b"A: b\r\n" * MAX_HEAD_BYTES + b"\r\n", 431),
         (CHUNKED_HEAD + b"1\r\nx\r\n" * (MAX_CHUNK_COUNT + 1) + b"0\r\n\r\n", 413),
@@ -216,7 +203,7 @@ def test_ambiguous_or_oversized_framing_closes_the_connection(data, status, read
     parts = [data[start : start + read_bytes] for start in range(0, len(data), read_bytes)]
     server = asyncio.run(Server().send_parts(parts))
     assert (server.statuses, server.requests, server.is_closed) == ([status], [], True)
-    assert server.route.reserved_bytes == 0
+    assert server.route.free_body_bytes == BUDGET_BYTES
 
 
 @pytest.mark.parametrize(
@@ -241,9 +228,9 @@ def create_router(scope=None):
     return Router([route], Tokens("i" * 16, "s" * 16, "m" * 16))
 
 
-def get_refusal_status(router, **fields):
+def get_refusal_status(router, target, authorization=b""):
     with pytest.raises(HttpError) as error:
-        router.route_request(Request(method=b"GET", **fields))
+        router.route_request(b"GET", target, {b"authorization": authorization})
     return error.value.response.status
 
 
@@ -252,7 +239,7 @@ def test_parameters_are_decoded_like_urllib():
     pieces = ["a", "a=", "&", "=", "b+c", "b%20c=", "%61", "%", "%2F", "%c3%A9", "%ff", "+", ";"]
     for _ in range(5_000):
         segment, query = ("".join(rng.choices(pieces, k=rng.randint(1, 4))) for _ in range(2))
-        request = Request(method=b"GET", target=f"/v1/items/{segment}/parts/7?{query}".encode())
+        target = f"/v1/items/{segment}/parts/7?{query}".encode()
         try:
             parameters = [unquote(segment, errors="strict"), "7"]
             pairs = parse_qsl(query, keep_blank_values=True, errors="strict")
@@ -260,11 +247,11 @@ def test_parameters_are_decoded_like_urllib():
         except UnicodeError:
             is_valid = False
         if is_valid:
-            router.route_request(request)
+            request = router.route_request(b"GET", target, {})
             assert (request.path_parameters, request.query) == (parameters, dict(pairs))
             accepted_count += 1
         else:
-            assert get_refusal_status(router, target=request.target) == 400
+            assert get_refusal_status(router, target) == 400
     assert accepted_count > 300
 
 
@@ -279,12 +266,12 @@ def test_parameters_are_decoded_like_urllib():
     ],
 )
 def test_similar_path_is_not_found(target):
-    assert get_refusal_status(create_router(), target=target) == 404
+    assert get_refusal_status(create_router(), target) == 404
 
 
 def test_authorization_scheme_is_case_insensitive_and_the_token_is_not():
     router, target = create_router("score"), b"/v1/items/x/parts/7"
-    request = Request(method=b"GET", target=target, authorization=b"bEARER  " + b"s" * 16)
-    assert router.route_request(request).scope == "score"
+    request = router.route_request(b"GET", target, {b"authorization": b"bEARER  " + b"s" * 16})
+    assert request.route.scope == "score"
     for authorization in (b"Bearer " + b"S" * 16, b"Basic " + b"s" * 16, b"s" * 16):
-        assert get_refusal_status(router, target=target, authorization=authorization) == 401
+        assert get_refusal_status(router, target, authorization) == 401

@@ -91,9 +91,9 @@ class MemberApi:
         def create_route(
             method: bytes, path: str, scope: str | None, handler: Handler, *query_names: str
         ) -> Route:
-            name, run_handler = handler.__name__.removeprefix("_"), queues[scope].run_handler
-            body_bytes = BUFFERED_BYTES_PER_SCOPE if method in (b"PUT", b"POST") else 0
-            return Route(method, path, name, scope, handler, run_handler, query_names, body_bytes)
+            name, schedule = handler.__name__.removeprefix("_"), queues[scope].schedule_request
+            body_bytes = BUFFERED_BYTES_PER_SCOPE if method in (b"PUT", b"POST") else None
+            return Route(method, path, name, scope, handler, schedule, query_names, body_bytes)
 
         batch_path = "/v1/producers/*/batches/*"
         return [

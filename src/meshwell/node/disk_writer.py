@@ -6,7 +6,7 @@ from collections.abc import Callable
 from os import close, eventfd, eventfd_read, eventfd_write
 
 from meshwell.core import Lane, Learner, LearnerStore, Write
-from meshwell.node._handover import signal_and_wait
+from meshwell.node._system import signal_and_wait
 from meshwell.storage import StorageError
 
 TRAINED_ROWS_PER_STEP = 4_000  # About a millisecond of work.

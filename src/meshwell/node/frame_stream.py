@@ -9,7 +9,7 @@ import socket
 import ssl
 import struct
 
-from meshwell.node._sockets import receive_bytes
+from meshwell.node._system import receive_bytes
 from meshwell.node.counters import TransportCounters
 from meshwell.node.sockets import wait_until_readable, wait_until_writable
 from meshwell.protocol import PeerProtocolError

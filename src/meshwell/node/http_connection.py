@@ -4,28 +4,23 @@ A request is routed and authorized when its head is complete, before any of its 
 Pipelined requests are handled one at a time, in order. A refusal of a small body discards the body
 and keeps the connection. Any other refusal closes the write side and discards input for up to
 LINGER_TIMEOUT_S, because closing a socket with unread input would reset it and lose the response.
-An offer to upgrade the protocol is ignored.
 """
 
 import asyncio
 from collections import deque
 from collections.abc import Callable
+from io import BytesIO
 from time import monotonic
 from typing import cast
 
+import httptools
 from msgspec import Struct
 
-from meshwell.node._http import parse_head
-from meshwell.node.http_body import (
-    MAX_HEAD_BYTES,
-    BodyReader,
-    create_head_size_error,
-    create_syntax_error,
-    release_body,
-    reserve_body_bytes,
-)
+from meshwell.features import MAX_BODY_BYTES
 from meshwell.node.http_messages import HttpError, Request, RequestRouter, Response
 
+MAX_HEAD_BYTES = 16 * 1024
+MAX_CHUNK_COUNT = 65_536
 MAX_DISCARDED_BODY_BYTES = 1 << 20
 MAX_PIPELINED_REQUESTS = 32
 HEAD_TIMEOUT_S = 10.0
@@ -33,6 +28,7 @@ BODY_TIMEOUT_S = 60.0
 WRITE_TIMEOUT_S = 30.0
 IDLE_TIMEOUT_S = 120.0
 LINGER_TIMEOUT_S = 5.0
+HEADER_DELIMITER_BYTES = len(b": \r\n")
 RESPONSE_FORMAT = b"%b\r\nContent-Length: %d\r\nConnection: %b\r\n\r\n%b"
 
 
@@ -43,16 +39,56 @@ class ConnectionHooks(Struct):
     remove_connection: Callable[["HttpConnection"], None]
 
 
+class _Exchange(Struct, gc=False):
+    """A request, from its first byte until its response is written."""
+
+    start_time_s: float
+    headers: dict[bytes, bytes]  # Lowercase names. Trailers are added too late to be read.
+    method: bytes = b""
+    target: bytes = b""
+    head_bytes: int = 0
+    request: Request | None = None
+    refusal: Response | None = None
+    keeps_alive: bool = False
+    reserved_bytes: int = 0
+    chunk_count: int = 0
+    buffer: BytesIO | None = None  # Holds a body of several chunks: joining 32 MiB takes 10 ms.
+
+    def reserve_body(self, total_bytes: int) -> None:
+        if total_bytes > MAX_BODY_BYTES:
+            raise HttpError(413, "too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
+        if self.request is None or (free_bytes := self.request.route.free_body_bytes) is None:
+            raise HttpError(400, "invalid_request", "this request takes no body")
+        free_bytes -= total_bytes - self.reserved_bytes
+        if free_bytes < 0:
+            raise HttpError(429, "overloaded", "too many request bytes are in progress")
+        self.request.route.free_body_bytes, self.reserved_bytes = free_bytes, total_bytes
+
+    def append_chunk(self, chunk: bytes) -> None:
+        self.buffer = buffer = self.buffer or BytesIO()
+        if buffer.tell() + len(chunk) > self.reserved_bytes:
+            self.reserve_body(buffer.tell() + len(chunk))
+        buffer.write(chunk)
+        self.chunk_count += 1
+        if self.chunk_count > MAX_CHUNK_COUNT:
+            raise HttpError(413, "too_large", f"the body has over {MAX_CHUNK_COUNT} chunks")
+
+    def release_body(self) -> None:
+        if self.request is not None and self.request.route.free_body_bytes is not None:
+            self.request.route.free_body_bytes += self.reserved_bytes
+            self.reserved_bytes, self.request.body, self.buffer = 0, b"", None
+
+
 class HttpConnection(asyncio.Protocol):
     def __init__(self, hooks: ConnectionHooks) -> None:
         self._hooks = hooks
-        self._partial_input = b""  # An unfinished head, or an unfinished line of a chunked body.
-        self._head_start_time_s: float | None = None  # Of an unfinished head.
-        self._body_reader: BodyReader | None = None
-        self._queue: deque[Request] = deque()
-        self._active: Request | None = None
+        self._parser = httptools.HttpRequestParser(self)
         self._is_parsing = True
-        self._is_input_pending = False  # Whether the client sent more than was parsed.
+        self._incoming = _Exchange(0.0, {})
+        self._is_receiving = False  # Whether `_incoming` is incomplete.
+        self._queue: deque[_Exchange] = deque()
+        self._active: _Exchange | None = None
+        self._unreported_bytes = 0  # Input since the last parser callback that delivered any.
         self._is_reading_paused = False
         self._is_writing_paused = False
         self._is_closed = False
@@ -75,6 +111,7 @@ class HttpConnection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._discard_requests()
+        del self._parser  # It refers to this object.
         self._hooks.remove_connection(self)
 
     def eof_received(self) -> bool:
@@ -92,142 +129,157 @@ class HttpConnection(asyncio.Protocol):
         asyncio.get_running_loop().call_soon(self._start_next_request)
 
     def data_received(self, data: bytes) -> None:
-        if self._partial_input:
-            data, self._partial_input = self._partial_input + data, b""
-        offset, size = 0, len(data)
+        if not self._is_parsing:
+            return
+        self._unreported_bytes += len(data)
         try:
-            while offset < size:
-                if self._body_reader is not None:
-                    offset = self._read_body(self._body_reader, data, offset)
-                elif self._is_parsing:
-                    offset = self._read_request(data, offset)
-                else:
-                    offset, self._is_input_pending = size, True
-        except HttpError as error:
-            self._refuse_and_close(error)
+            self._parser.feed_data(data)
+        except httptools.HttpParserCallbackError as error:
+            if not isinstance(error.__context__, HttpError):
+                raise
+            self._refuse_and_close(error.__context__)
+        except httptools.HttpParserUpgrade:
+            self._is_parsing = False  # on_headers_complete has arranged to close the connection.
+        except httptools.HttpParserError as error:
+            self._refuse_and_close(HttpError(400, "invalid_request", f"invalid HTTP: {error}"))
+        else:
+            # The parser buffers an unfinished header or trailer without a callback.
+            if self._unreported_bytes > MAX_HEAD_BYTES:
+                self._refuse_and_close(_create_head_size_error())
         self._start_next_request()
 
-    def _read_request(self, data: bytes, offset: int) -> int:
-        """Read a head, and its body if that is whole. Return the offset of the remaining input."""
-        try:
-            head = parse_head(data, offset, MAX_HEAD_BYTES)
-        except ValueError as error:
-            raise create_syntax_error(error) from None
-        if head is None:
-            self._keep_partial_head(data[offset:].lstrip(b"\r\n"))
-            return len(data)
-        if len(self._queue) >= MAX_PIPELINED_REQUESTS:
+    # httptools callbacks
+
+    def on_message_begin(self) -> None:
+        now_s = monotonic()
+        self._incoming, self._is_receiving = _Exchange(now_s, {}), True
+        self.deadline_s = now_s + HEAD_TIMEOUT_S
+        if self._queue and len(self._queue) >= MAX_PIPELINED_REQUESTS:
             raise HttpError(429, "overloaded", f"over {MAX_PIPELINED_REQUESTS} pipelined requests")
-        request = Request(*head)
-        request.start_time_s = self._head_start_time_s or monotonic()
-        self._head_start_time_s, self._is_parsing = None, request.keeps_alive
-        start, body_bytes = request.body_offset, request.content_length
+
+    def on_url(self, url: bytes) -> None:
+        exchange = self._incoming
+        exchange.target += url
+        exchange.head_bytes += len(url)
+        if exchange.head_bytes > MAX_HEAD_BYTES:
+            raise _create_head_size_error()
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        exchange = self._incoming
+        exchange.headers[name.lower()] = value
+        exchange.head_bytes += len(name) + len(value) + HEADER_DELIMITER_BYTES
+        if exchange.head_bytes > MAX_HEAD_BYTES:
+            raise _create_head_size_error()
+
+    def on_headers_complete(self) -> None:
+        exchange, parser = self._incoming, self._parser
+        headers = exchange.headers
+        exchange.method = method = parser.get_method()
+        body_bytes = int(headers.get(b"content-length", 0))
+        expects_continue = b"expect" in headers and headers[b"expect"].lower() == b"100-continue"
+        if not parser.should_upgrade():
+            exchange.keeps_alive = parser.should_keep_alive()
+        elif body_bytes or b"transfer-encoding" in headers:  # The parser would skip the body.
+            raise HttpError(400, "invalid_request", "Upgrade is not supported: use HTTP/1.1")
+        self.deadline_s = exchange.start_time_s + BODY_TIMEOUT_S
         try:
-            self.is_authenticated |= self._hooks.route_request(request).scope is not None
+            exchange.request = request = self._hooks.route_request(method, exchange.target, headers)
+            self.is_authenticated |= request.route.scope is not None
             if body_bytes:
-                reserve_body_bytes(request, body_bytes)
+                exchange.reserve_body(body_bytes)
         except HttpError as error:
-            if (
-                request.is_chunked
-                or request.expects_continue
-                or body_bytes > MAX_DISCARDED_BODY_BYTES
-            ):
-                self._refuse_and_close(error, request)
-                return start
-            request.refusal = error.response
-        if request.expects_continue and self._active is None and not self._queue:
+            is_chunked = b"transfer-encoding" in headers
+            if is_chunked or expects_continue or body_bytes > MAX_DISCARDED_BODY_BYTES:
+                raise
+            exchange.refusal = error.response
+        if expects_continue and self._active is None and not self._queue:
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-        end = start + body_bytes
-        if end > len(data) or request.is_chunked:
-            self._body_reader = BodyReader(request)
-            self.deadline_s = request.start_time_s + BODY_TIMEOUT_S
-            return start
-        request.body = data[start:end]
-        self._queue.append(request)
-        return end
 
-    def _keep_partial_head(self, data: bytes) -> None:
-        if len(data) >= MAX_HEAD_BYTES:
-            raise create_head_size_error()
-        self._partial_input = data
-        if data and self._head_start_time_s is None:
-            self._head_start_time_s = monotonic()
-            self.deadline_s = self._head_start_time_s + HEAD_TIMEOUT_S
+    def on_body(self, chunk: bytes) -> None:
+        exchange = self._incoming
+        self._unreported_bytes = 0
+        if exchange.request is None or exchange.refusal is not None:
+            return
+        if exchange.buffer is None and len(chunk) == exchange.reserved_bytes:
+            exchange.request.body = chunk
+        else:
+            exchange.append_chunk(chunk)
 
-    def _read_body(self, reader: BodyReader, data: bytes, offset: int) -> int:
-        offset = reader.read_input(data, offset)
-        if not reader.is_complete:
-            self._partial_input = data[offset:]
-            return len(data)
-        self._body_reader = None
-        self._queue.append(reader.request)
-        return offset
+    def on_message_complete(self) -> None:
+        exchange = self._incoming
+        if exchange.buffer is not None and exchange.request is not None:
+            exchange.request.body = exchange.buffer.getvalue()  # This does not copy.
+        self._queue.append(exchange)
+        self._is_receiving, self._unreported_bytes = False, 0
 
-    def _refuse_and_close(self, error: HttpError, request: Request | None = None) -> None:
-        if self._body_reader is not None:
-            request = self._body_reader.request
-        elif request is None:
-            request = Request(start_time_s=self._head_start_time_s or monotonic())
-        request.refusal, request.keeps_alive = error.response, False
-        self._queue.append(request)
-        self._body_reader, self._is_parsing, self._is_input_pending = None, False, True
+    def _refuse_and_close(self, error: HttpError) -> None:
+        exchange = self._incoming if self._is_receiving else _Exchange(monotonic(), {})
+        exchange.refusal = error.response
+        exchange.keeps_alive = False
+        self._queue.append(exchange)
+        self._is_receiving = self._is_parsing = False
 
     def _start_next_request(self) -> None:
         if self._is_closed:
             return
-        queue, request = self._queue, None
+        queue, exchange = self._queue, None
         if queue and self._active is None and not self._is_writing_paused:
-            request = self._active = queue.popleft()
+            exchange = self._active = queue.popleft()
         if queue or self._is_reading_paused:
             self._set_reading_paused(bool(queue))
-        if request is None:
+        if exchange is None:
             return
-        if request.refusal is not None:
-            self._send_response(request.refusal)
-        elif (route := request.route) is not None:
-            route.run_handler(route.handle_request, request, self._send_response)
+        if exchange.refusal is not None:
+            self._send_response(exchange.refusal)
+        elif exchange.request is not None:
+            exchange.request.route.schedule_request(exchange.request, self._send_response)
 
     def _send_response(self, response: Response) -> None:
-        request, self._active = self._active, None
-        if request is None:
+        exchange, self._active = self._active, None
+        if exchange is None:
             raise RuntimeError("a request got a second response")
-        release_body(request)
+        exchange.release_body()
         is_open = not self._is_closed and not self._transport.is_closing()
         if is_open:
-            connection = b"keep-alive" if request.keeps_alive else b"close"
-            body = b"" if request.method == b"HEAD" else response.body
+            connection = b"keep-alive" if exchange.keeps_alive else b"close"
+            body = b"" if exchange.method == b"HEAD" else response.body
             self._transport.write(
                 RESPONSE_FORMAT % (response.head_lines, len(response.body), connection, body)
             )
         now_s = monotonic()
-        name = "unknown" if request.route is None else request.route.name
-        self._hooks.observe_request(name, response.status, now_s - request.start_time_s)
-        if is_open and not request.keeps_alive:
-            self._close_after_output()
-        elif self._body_reader is None and not self._partial_input:
+        name = "unknown" if exchange.request is None else exchange.request.route.name
+        self._hooks.observe_request(name, response.status, now_s - exchange.start_time_s)
+        if is_open and not exchange.keeps_alive:
+            self._close_after_output(is_input_pending=not self._is_parsing)
+        elif not self._is_receiving:
             self.deadline_s = now_s + IDLE_TIMEOUT_S
         if self._is_writing_paused:
             self.deadline_s = now_s + WRITE_TIMEOUT_S
         if self._queue:
             asyncio.get_running_loop().call_soon(self._start_next_request)
 
-    def _close_after_output(self) -> None:
+    def _close_after_output(self, is_input_pending: bool) -> None:
         self._discard_requests()
         self.deadline_s = monotonic() + LINGER_TIMEOUT_S
-        if self._is_input_pending:
+        if is_input_pending:
             self._set_reading_paused(False)
             self._transport.write_eof()
         else:
             self._transport.close()
 
     def _discard_requests(self) -> None:
-        if self._body_reader is not None:
-            release_body(self._body_reader.request)
+        if self._is_receiving:
+            self._incoming.release_body()
         while self._queue:
-            release_body(self._queue.pop())
-        self._body_reader, self._is_parsing, self._is_closed = None, False, True
+            self._queue.pop().release_body()
+        self._is_receiving = self._is_parsing = False
+        self._is_closed = True
 
     def _set_reading_paused(self, is_paused: bool) -> None:
         if is_paused != self._is_reading_paused and not self._transport.is_closing():
             self._is_reading_paused = is_paused
             (self._transport.pause_reading if is_paused else self._transport.resume_reading)()
+
+
+def _create_head_size_error() -> HttpError:
+    return HttpError(431, "head_too_large", f"the request head exceeds {MAX_HEAD_BYTES} bytes")

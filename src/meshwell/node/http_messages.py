@@ -1,12 +1,9 @@
 """Requests, responses and refusals of the member API."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from http import HTTPStatus
-from types import MappingProxyType
 
 import msgspec
-
-_NO_QUERY: Mapping[str, str] = MappingProxyType({})
 
 
 def encode_head_lines(
@@ -68,36 +65,21 @@ class Route(msgspec.Struct):
     name: str
     scope: str | None  # A field of Tokens, or None for a public route.
     handle_request: Handler
-    run_handler: Callable[[Handler, "Request", Responder], None]  # Runs it in its turn.
+    schedule_request: Callable[["Request", Responder], None]  # Runs `handle_request` in its turn.
     query_names: tuple[str, ...] = ()
-    max_body_bytes: int = 0  # Bounds the bodies in progress, over all connections.
-    reserved_bytes: int = 0
+    # Bounds the bodies in progress, over all connections. None: the route takes no body.
+    free_body_bytes: int | None = None
 
 
 class Request(msgspec.Struct, gc=False):
-    """A request, from the end of its head until its response is written."""
+    """The result of routing and authorizing a request head."""
 
-    # From `parse_head`, in this order.
-    body_offset: int = 0
-    method: bytes = b""
-    target: bytes = b""  # ASCII
-    authorization: bytes = b""
-    content_type_header: bytes = b""
-    content_length: int = 0
-    is_chunked: bool = False
-    is_compressed: bool = False
-    expects_continue: bool = False
-    keeps_alive: bool = False
-    # From the router.
-    route: Route | None = None
-    path_parameters: Sequence[str] = ()
-    query: Mapping[str, str] = _NO_QUERY
-    content_type: str = ""
-    # From the connection.
-    start_time_s: float = 0.0
-    refusal: Response | None = None
-    reserved_bytes: int = 0
+    route: Route
+    path_parameters: list[str]
+    query: dict[str, str]
+    content_type: str
     body: bytes = b""
 
 
-RequestRouter = Callable[[Request], Route]  # Sets the router's fields, or raises HttpError.
+# Takes the method, the target and the headers by lowercase name. Raises HttpError.
+RequestRouter = Callable[[bytes, bytes, dict[bytes, bytes]], Request]

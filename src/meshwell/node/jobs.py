@@ -4,14 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 
-from meshwell.node.http_messages import (
-    Handler,
-    Job,
-    Request,
-    Responder,
-    Response,
-    create_error_response,
-)
+from meshwell.node.http_messages import Job, Request, Responder, Response, create_error_response
 
 MAX_JOB_COUNT = 64
 
@@ -26,25 +19,23 @@ class JobQueue:
     ) -> None:
         self._run_due_round = run_due_round
         self._convert_error = convert_error
-        self._jobs: deque[tuple[Handler, Request, Responder, Job | None]] = deque()
+        self._jobs: deque[tuple[Request, Responder, Job | None]] = deque()
 
-    def run_handler(self, handler: Handler, request: Request, respond: Responder) -> None:
+    def schedule_request(self, request: Request, respond: Responder) -> None:
         if not self._jobs:
-            self._run_step(handler, request, respond, None)
+            self._run_step(request, respond, None)
         elif len(self._jobs) < MAX_JOB_COUNT:
-            self._jobs.append((handler, request, respond, None))
+            self._jobs.append((request, respond, None))
         else:
             message = f"{MAX_JOB_COUNT} requests are already queued"
             respond(create_error_response(429, "overloaded", message))
 
-    def _run_step(
-        self, handler: Handler, request: Request, respond: Responder, job: Job | None
-    ) -> None:
+    def _run_step(self, request: Request, respond: Responder, job: Job | None) -> None:
         self._run_due_round()
         try:
-            job = job or handler(request, respond)
+            job = job or request.route.handle_request(request, respond)
             for _ in job or ():
-                self._jobs.append((handler, request, respond, job))
+                self._jobs.append((request, respond, job))
                 break
         except Exception as error:
             respond(self._convert_error(error))

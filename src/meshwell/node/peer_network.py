@@ -8,7 +8,7 @@ import time
 from meshwell.config import Alliance, PeerIdentityError, PeerTls
 from meshwell.core import Instant, Learner
 from meshwell.errors import MeshwellError
-from meshwell.node._sockets import send_messages
+from meshwell.node._system import send_messages
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 from meshwell.node.frame_stream import FrameStream

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 
 from meshwell.core import Instant, Learner, RoundOutput
-from meshwell.node._sockets import create_timer, set_timer
+from meshwell.node._system import create_timer, set_timer
 from meshwell.node.counters import ON_TIME_LIMIT_S, TransportCounters
 from meshwell.node.disk_writer import DiskWriter
 from meshwell.node.event_log import EventLog

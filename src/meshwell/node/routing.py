@@ -30,39 +30,41 @@ class Router:
     def refuse_requests(self) -> None:
         self._is_stopping = True
 
-    def route_request(self, request: Request) -> Route:
+    def route_request(self, method: bytes, target: bytes, headers: dict[bytes, bytes]) -> Request:
         if self._is_stopping:
             raise HttpError(503, "stopping", "the learner is stopping")
         try:
-            path, _, query = request.target.decode().partition("?")
+            path, _, query = target.decode().partition("?")
             segments = path.split("/")
             parameters = segments[_PARAMETER_SEGMENTS]
             del segments[_PARAMETER_SEGMENTS]
             route = self._routes.get(("/".join(segments), len(parameters)))
             if route is None or "" in parameters:
                 raise HttpError(404, "not_found", "no endpoint has this path")
-            if request.method != route.method and (request.method, route.method) != (
-                b"HEAD",
-                b"GET",
-            ):
+            if method != route.method and (method, route.method) != (b"HEAD", b"GET"):
                 allowed = route.method.decode()
                 message = f"this path requires the method {allowed}"
                 raise HttpError(405, "method_not_allowed", message, {"Allow": allowed})
-            scope, authorization = route.scope, request.authorization
-            if scope is not None and not compare_digest(authorization, self._authorizations[scope]):
-                self._check_token(scope, authorization)
-            if request.is_compressed:
+            if route.scope is not None:
+                authorization = headers.get(b"authorization", b"")
+                if not compare_digest(authorization, self._authorizations[route.scope]):
+                    self._check_token(route.scope, authorization)
+            if (
+                b"content-encoding" in headers
+                and headers[b"content-encoding"].lower() != b"identity"
+            ):
                 raise HttpError(415, "unsupported_media_type", "Content-Encoding is not supported")
             if "%" in path:
                 parameters = [unquote(parameter, errors="strict") for parameter in parameters]
-            if query:
-                request.query = _parse_query(query, route.query_names)
-            request.content_type = request.content_type_header.decode()
+            return Request(
+                route,
+                parameters,
+                _parse_query(query, route.query_names),
+                headers.get(b"content-type", b"").decode(),
+            )
         except UnicodeError:
             message = "the URL and Content-Type must be UTF-8"
             raise HttpError(400, "invalid_request", message) from None
-        request.route, request.path_parameters = route, parameters
-        return route
 
     def _check_token(self, scope: str, authorization: bytes) -> None:
         """Accept any spelling of the scheme and of the spaces around the token."""

@@ -1,5 +1,6 @@
-/* Reads and writes on non-blocking sockets, without an exception or a GIL release for each call. */
+/* System calls on sockets, timers and eventfds, without an exception or a GIL release for each. */
 #include "native.h"
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 
@@ -57,4 +58,19 @@ static PyObject *set_timer(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_sockets, METHOD(create_timer), METHOD(set_timer), METHOD(receive_bytes), METHOD(send_messages))
+static PyObject *signal_and_wait(PyObject *self, PyObject *args) {
+    int signal_descriptor, wait_descriptor, result;
+    if (!PyArg_ParseTuple(args, "ii", &signal_descriptor, &wait_descriptor)) return NULL;
+    eventfd_t count;
+    Py_BEGIN_ALLOW_THREADS
+    result = eventfd_write(signal_descriptor, 1);
+    if (result == 0)
+        do result = eventfd_read(wait_descriptor, &count);
+        while (result < 0 && errno == EINTR);
+    Py_END_ALLOW_THREADS
+    if (result < 0) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
+DEFINE_MODULE(_system, METHOD(signal_and_wait), METHOD(create_timer), METHOD(set_timer),
+              METHOD(receive_bytes), METHOD(send_messages))
