@@ -25,10 +25,19 @@ def pad_and_delay_frames_after_ingest(_member):
 
 
 def delay_sends_without_jitter(_member):
-    """Every send is meant for the middle of the jitter's window, and is 10 ms late."""
+    """Every send is meant for the middle of the jitter's window, and is 10 ms late.
+
+    A further delay follows the send, which the learner must not take for lateness.
+    """
     jitter.WINDOW_START, jitter.WINDOW_LENGTH = 0.37, 0.0
     send_frames = PeerNetwork.send_frames
-    PeerNetwork.send_frames = lambda *arguments: (time.sleep(0.01), send_frames(*arguments))
+
+    def send_between_delays(*arguments):
+        time.sleep(0.01)
+        send_frames(*arguments)
+        time.sleep(0.01)
+
+    PeerNetwork.send_frames = send_between_delays
 
 
 def _change_sends_after_ingest(change_frames):

@@ -45,6 +45,7 @@ class PeerNetwork:
         self._dials: dict[int, asyncio.Task[None]] = {}
         self._inbound_handshakes: list[asyncio.Task[None]] = []  # Oldest first.
         self._ban_end_times_s: dict[int, float] = {}
+        self.send_time_s = 0.0  # When `send_frames` last handed its frames to the kernel.
 
     def apply_roster(self, alliance: Alliance, tls: PeerTls) -> None:
         """Close the links of members that were removed or blocked, or whose key was revoked."""
@@ -80,6 +81,8 @@ class PeerNetwork:
                 messages.append((link.stream.descriptor, link.stream.encrypt_frame(frame)))
             except OSError as error:
                 self._drop_link(slot, error)
+        # Read first: a send can yield the processor, which delays this thread but not the frame.
+        self.send_time_s = time.monotonic()
         sent_bytes, remainders = send_messages(messages)
         self._counters.sent_bytes += sent_bytes
         if remainders:

@@ -75,7 +75,7 @@ class RoundDriver:
         self._network.send_frames(output.frames)
         end_time_s = time.monotonic()
         lateness_s = end_time_s - deadline_s
-        learner.jitter.record_lateness(lateness_s)
+        learner.jitter.record_lateness(self._network.send_time_s - deadline_s)
         self._writer.start_writes()
         learner.admit_rows()
         if output.close_slots or output.dial_slots or output.events:
