@@ -1,10 +1,13 @@
 # CPU per round, and 1,000 learners on one machine
 
+The first part is the first attempt, which ended at 3.2 ms. [The second attempt](#the-second-attempt)
+follows it.
+
 ## Problem
 
 The target was 2.0 ms per learner and round. The baseline took 3.3 ms with 600 learners and 4.6 ms
 with 1,000, where acknowledgements also took seconds. The result is 3.2 ms at 1,000, with the flow
-limiter and a heavier local model added meanwhile: a miss. `docs/performance.md` has the figures.
+limiter and a heavier local model added meanwhile: a miss.
 
 Timers around each part, with 100 learners at the real cadence, gave these microseconds of 3,900:
 
@@ -88,3 +91,48 @@ Every log then grows for the first time at once; that this is the cause is a gue
 These were chosen from the starting design's cost table, without further comparison: httptools
 instead of aiohttp; peer sockets drained once per round, with TLS on memory buffers so that a link
 costs one `recv` and one `send`; one thread per log; and one queue of 1 ms steps per API scope.
+
+## The second attempt
+
+The first attempt had no profile by Python function, because `perf` cannot name them in 3.11 and a
+tracing profiler warms the caches. `experiments/cpu-per-round/profile_functions.py` samples the running
+function from a signal handler, in a real cluster. It showed that a function of five lines costs 5 to
+30 microseconds when it runs once per wake-up, and that no part was cheap:
+
+| User time per round, microseconds | Interpreter | Other libraries |
+| --- | --- | --- |
+| HTTP, routing and API | 480 | 260, with the body's encoding |
+| Links, TLS, overlay | 445 | 260 |
+| The round: clock, schedule, spend, mixing | 335 | 660 |
+| Ingest and the local model | 230 | 250 |
+| Disk thread and its hand-over | 170 | 30 |
+| All, with smaller parts | 1,810 | 1,530 |
+
+So the work was split by path, and each path had to touch far fewer objects. The other paths are in
+[ingest-path-cpu.md](ingest-path-cpu.md) and [numeric-loops.md](numeric-loops.md). These figures are
+for links and the round. Each is the profile's sum, in microseconds, over the functions concerned, on a
+machine whose load moved all figures by up to 20%.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A link's state, validation and frame header in one native structure (`protocol/_link.c`) | 190 | 85 |
+| The overlay skips its selection while no link has changed and no timer matters | 73 | 9 |
+| One native `recv` without an exception for an empty socket, one native loop of sends, and the frame rate charged only for a backlog | 215 | 140 |
+| Clock votes every fifth round while they agree, and one clock call per round instead of three | 47 | 16 |
+| A timerfd instead of the loop's timer, which took a second loop iteration to free, and a flatter driver | 87 | 38 |
+
+One trap: the link module checks that a peer's clock is finite, and `-ffast-math` would have compiled
+that check away. `protocol` is built without it, and a test sends NaN and both infinities.
+
+These gave nothing. They ran side by side in one cluster of 72 learners (`compare_variants.py`), which
+removes the confounding of the earlier attempts:
+
+| Variant | CPU per round, ms | PSS, MB |
+| --- | --- | --- |
+| None | 2.50 | 18.7 |
+| The whole heap collapsed into huge pages | 2.47 | 45.9 |
+| Each learner pinned to a core | 2.51 | 18.7 |
+| `SCHED_BATCH`, so that a wake-up preempts nobody | 2.54 | 18.8 |
+
+Nor did one pair of TLS memory buffers shared by all links, meant to stay warm from link to link: TLS
+took 0.51 of the mixing loop's time with it and 0.52 without.
