@@ -1,11 +1,12 @@
 """Microseconds per round of each numeric loop, cycling through many learners' states.
 
-    python experiments/cpu-per-round/numeric_loops.py LEARNER_COUNT
+    python experiments/cpu-per-round/numeric_loops.py LEARNER_COUNT [--small-pages]
 
 With 100 learners the arrays are in DRAM, as in a cluster. With 1 they stay in the caches.
 """
 
 import collections
+import ctypes
 import math
 import sys
 import time
@@ -22,6 +23,7 @@ from meshwell.privacy import Accountant, ResidualMechanism, SystemRandomSource
 from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
 
 LINK_COUNT, ROW_COUNT, BATCH_COUNT, STEP_COUNT = 6, 300, 64, 10_000
+PR_SET_THP_DISABLE = 41
 TIMED_METHODS = {
     LocalModel: ["learn_rows", "advance_round"],
     ResidualMechanism: ["add_rows", "draw_noised_residuals"],
@@ -79,6 +81,8 @@ def run_learners(learner_count):
 
 
 if __name__ == "__main__":
+    if "--small-pages" in sys.argv:
+        ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
     for owner, names in TIMED_METHODS.items():
         for name in names:
             setattr(owner, name, wrap_function(getattr(owner, name)))
