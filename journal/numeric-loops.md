@@ -47,7 +47,7 @@ A build for AVX2 alone took 631 µs and one for SSE2 alone 1,008, in one run eac
 | Step: inline `exp2` and `log2` polynomials instead of `powf` and `expf` | 57 to 17-22, warm | Each library call spilled every vector register. |
 | Step: chunks of 64, with 10 streams prefetched | 2 to 13 | |
 | AES-256-GCM in one call instead of a CTR context | about 22 | The library's GCM ran at 12 GB/s and its CTR at 4.5, which does not use VAES. It needs `cryptography` 47. |
-| Noise in five chunks, each under its own key | none; about 5 lost | It saves 384 kB. The 480 kB buffer had stayed in the 1 MB L2 cache. |
+| Noise in five chunks, each under its own key | none; about 5 lost | It saves 384 kB. The 480 kB buffer probably stayed in the 1 MB L2 cache. |
 | Packing: one field transposed, then 8 indexes per store | 12 | The format is unchanged. |
 | Accountant on lists | 3 | |
 | Sums in C instead of `np.add` | none in this benchmark | In the cluster the snapshot's call fell from 44 to 19-24, together with huge pages. |
@@ -59,7 +59,7 @@ A build for AVX2 alone took 631 µs and one for SSE2 alone 1,008, in one run eac
 ## Huge pages
 
 `allocate_array` puts a learner's long-lived arrays, about 2.9 MB, on two huge pages. A first trial
-with glibc's tunable gave 732 to 529 µs, most of which was the machine's noise. Once the loops
+with glibc's tunable gave 732 to 529 µs, in single runs on the noisy machine. Once the loops
 prefetch, the gain is 22 to 62 µs. It costs the unused 1.1 MB of the second page. It was kept because
 CPU is the required figure that is closest to its limit, and memory is well within its own.
 

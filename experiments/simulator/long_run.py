@@ -1,9 +1,11 @@
 """Print one learner's disk use, memory and restart cost over ten times the usual run length."""
 
 import gc
+import mmap
 import time
 import tracemalloc
 
+from meshwell.arrays import HUGE_PAGE_BYTES
 from meshwell.storage import LEDGER_FORMAT
 from meshwell.testbed.simulation import Simulation, SimulationSettings
 from meshwell.testbed.simulation.faults import Crash
@@ -13,7 +15,9 @@ MEMBER_COUNT, PERIOD_ROUNDS, PERIOD_COUNT = 2, 3_000, 10
 
 def get_product_bytes():
     gc.collect()  # Learners that the simulator has crashed stay in reference cycles.
-    return sum(
+    # tracemalloc does not see the mappings of `allocate_array`. One page of each is for alignment.
+    mappings = [item for item in gc.get_objects() if isinstance(item, mmap.mmap)]
+    return sum(len(mapping) - HUGE_PAGE_BYTES for mapping in mappings) + sum(
         statistic.size
         for statistic in tracemalloc.take_snapshot().statistics("filename")
         if "/meshwell/" in (name := statistic.traceback[0].filename) and "testbed" not in name
