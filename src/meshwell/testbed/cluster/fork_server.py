@@ -32,27 +32,13 @@ def serve_forks(connection: Connection, learner_hook: LearnerHook | None) -> Non
     _fillers = _fill_heap_gaps()
     gc.freeze()  # A child's collector then leaves the shared pages unwritten.
     while True:
-        connection.send(_fork_learners(connection, connection.recv(), learner_hook))
-
-
-def _fork_learners(
-    connection: Connection, members: list[ClusterMember], learner_hook: LearnerHook | None
-) -> list[int]:
-    """The children wait on a pipe until all exist.
-
-    Early ones would take the CPU from this loop, and open links in place of their absent neighbors.
-    """
-    pids = []
-    read_descriptor, write_descriptor = os.pipe()
-    for member in members:
-        pids.append(os.fork())
-        if pids[-1] == 0:
-            connection.close()
-            os.close(write_descriptor)
-            _run_child(member, learner_hook, read_descriptor)
-    os.close(read_descriptor)
-    os.close(write_descriptor)
-    return pids
+        pids = []
+        for member in connection.recv():
+            pids.append(os.fork())
+            if pids[-1] == 0:
+                connection.close()
+                _run_child(member, learner_hook)
+        connection.send(pids)
 
 
 def _fill_heap_gaps() -> list[bytes]:
@@ -64,16 +50,12 @@ def _fill_heap_gaps() -> list[bytes]:
     return [bytes(size) for size in FILLER_SIZES for _ in range(FILLERS_PER_SIZE)]
 
 
-def _run_child(
-    member: ClusterMember, learner_hook: LearnerHook | None, barrier_descriptor: int
-) -> NoReturn:
+def _run_child(member: ClusterMember, learner_hook: LearnerHook | None) -> NoReturn:
     exit_status = 1
     try:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         if sys.platform == "linux":
             ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-        os.read(barrier_descriptor, 1)
-        os.close(barrier_descriptor)
         with member.log_path.open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stderr.fileno())
         if learner_hook is not None:
