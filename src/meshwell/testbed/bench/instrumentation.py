@@ -8,6 +8,7 @@ from pathlib import Path
 
 from meshwell.core import Instant, Learner
 from meshwell.protocol import decode_frame, decode_release
+from meshwell.testbed._search import contains_any
 from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.records import CANARY_PATTERNS, RELEASES, TableWriter
 
@@ -26,7 +27,7 @@ def _record_received_releases(record: TableWriter) -> None:
     def record_and_receive(learner: Learner, slot: int, frame: bytes, now: Instant) -> None:
         if release := decode_frame(frame).release:
             digest = int.from_bytes(hashlib.sha256(release).digest()[:8])
-            has_canary = any(pattern in frame for pattern in CANARY_PATTERNS)
+            has_canary = contains_any(frame, CANARY_PATTERNS)
             record.append(slot, decode_release(release).round, len(release), digest, has_canary)
         receive_frame(learner, slot, frame, now)
 
