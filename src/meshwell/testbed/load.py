@@ -49,7 +49,9 @@ class LoadGenerator(WorkerGroup):
     """Starts sending on construction. The load on a member ends at its first permanent error."""
 
     def __init__(self, members: Sequence[ClusterMember], settings: LoadSettings) -> None:
-        super().__init__(generate_load, members, MEMBERS_PER_WORKER, settings)
+        super().__init__(
+            generate_load, members, MEMBERS_PER_WORKER, settings, has_own_sessions=True
+        )
 
 
 def get_phase(member_index: int) -> float:

@@ -2,8 +2,9 @@
 
 A worker is a fresh interpreter in its own process group, so that a terminal's SIGINT reaches only
 the parent. It reads end of file on its connection when the parent exits, and then kills its group.
-It shares the parent's session: Linux gives each session an equal share of CPU time, so one load
-worker in its own session would weigh as much as all learners together.
+Linux gives each session an equal share of CPU time, so a worker in its own session weighs as much
+as all learners together. Only workers that time requests get one: their work is bounded, and on a
+saturated host their wait for a core would count as the learners' latency.
 """
 
 import asyncio
@@ -32,7 +33,7 @@ class WorkerError(MeshwellError):
 class WorkerProcess:
     """Runs `target(connection, *arguments)`. The first message sent is the tuple of arguments."""
 
-    def __init__(self, target: Callable[..., None]) -> None:
+    def __init__(self, target: Callable[..., None], has_own_session: bool = False) -> None:
         self._name = target.__name__
         self._connection, child_connection = multiprocessing.Pipe()
         with child_connection:
@@ -41,7 +42,8 @@ class WorkerProcess:
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[child_connection.fileno()],
-                process_group=0,
+                start_new_session=has_own_session,
+                process_group=None if has_own_session else 0,
                 env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
             )
         self.pid = self._process.pid
@@ -83,9 +85,10 @@ class WorkerGroup:
         items: Sequence[object],
         items_per_worker: int,
         *arguments: object,
+        has_own_sessions: bool = False,
     ) -> None:
         worker_count = min(-(-len(items) // items_per_worker), count_usable_cores())
-        self._workers = [WorkerProcess(target) for _ in range(worker_count)]
+        self._workers = [WorkerProcess(target, has_own_sessions) for _ in range(worker_count)]
         for index, worker in enumerate(self._workers):
             worker.send((items[index::worker_count], *arguments))
         self._pending_workers = list(self._workers)

@@ -179,7 +179,12 @@ class _HostRun:
         return [
             LoadGenerator(self._members, load_settings),
             WorkerGroup(monitor_members, self._members, *arguments),
-            WorkerGroup(score_at_members, select_scoring_members(self._members), *arguments),
+            WorkerGroup(
+                score_at_members,
+                select_scoring_members(self._members),
+                *arguments,
+                has_own_sessions=True,
+            ),
         ]
 
     def _start_faults(self, resources: contextlib.ExitStack) -> Future[None]:
