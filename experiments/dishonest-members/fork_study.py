@@ -1,173 +1,141 @@
-"""Compare attacks and limits on 600 members, each for a few hundred rounds from one saved state.
+"""Compare attacks and limits on 600 members, each for a few hundred rounds from one warm state.
 
-    python experiments/dishonest-members/fork_study.py warm-up STATE_DIRECTORY
-    python experiments/dishonest-members/fork_study.py compare STATE_DIRECTORY none split/50/4 ...
+    python experiments/dishonest-members/fork_study.py none common/100/4 split/50/0.45,MEAN_PEAK=99
 
-A case is DIRECTION/HALF_PERIOD/AMPLITUDE, "sign-flip" or "none", then any ",CONSTANT=VALUE"
-of defense.py. The first case is the control. All cases draw the same rows and noise.
+A case is DIRECTION/HALF_PERIOD/AMPLITUDE, "sign-flip" or "none", then any ",CONSTANT=VALUE" of
+defense.py. The first case is the control. All cases draw the same rows and noise.
 """
 
 import multiprocessing
-import os
-import pickle
-from functools import partial
-from pathlib import Path
 
 import click
-import msgspec
 import numpy as np
 
 from meshwell.consensus import Quantizer, defense
 from meshwell.features import DEFAULT_FEATURE_SPEC
 from meshwell.testbed.attacks import TRACKING_GAIN, compute_split_directions
+from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.evaluation import compute_base_loss, create_holdout, evaluate_models
 from meshwell.testbed.studies.network import NetworkCase, Shard, create_rings, create_shared_array
 from meshwell.testbed.workload import StandardWorkload
 
-MEMBER_COUNT, ATTACKER_COUNT, SEED, WARM_UP_ROUNDS = 600, 6, 3, 2_400
+MEMBER_COUNT, ATTACKER_COUNT, SEED = 600, 6, 3
+WARM_UP_ROUNDS, CASE_ROUNDS = 2_400, 260
+EVALUATED_STEPS = range(65, CASE_ROUNDS, 13)
 CONTROL_GAIN_SHARE = 0.93  # converts a loss to a gain share without training the baselines
-EVALUATION_INTERVAL_ROUNDS, SETTLING_ROUNDS = 13, 60
 CASE = NetworkCase(StandardWorkload(MEMBER_COUNT, SEED))
+HOLDOUT = create_holdout(CASE.workload, WARM_UP_ROUNDS + CASE_ROUNDS // 2, 100_000)
 QUANTIZER = Quantizer(DEFAULT_FEATURE_SPEC.field_sizes)
 IS_PARAMETER = np.arange(128) < QUANTIZER.blocks[:, 1:2]
-PAYLOAD_SHAPE = (2, MEMBER_COUNT, QUANTIZER.payload_bytes)
 NEIGHBORS = create_rings(MEMBER_COUNT, SEED)
 VICTIMS = sorted(set().union(*NEIGHBORS[:ATTACKER_COUNT]) - set(range(ATTACKER_COUNT)))
 OBSERVED = VICTIMS + [index for index in range(100, 200) if index not in VICTIMS][:28]
-
-
-def create_direction(name, holdout):
-    split = compute_split_directions(holdout, DEFAULT_FEATURE_SPEC.parameter_count)
-    random_signs = np.random.default_rng(0).choice([-1, 1], len(split))
-    return {"split": split, "common": abs(split), "random": abs(split) * random_signs}[name]
+SPLIT = compute_split_directions(HOLDOUT, DEFAULT_FEATURE_SPEC.parameter_count)
+DIRECTIONS = {
+    "split": SPLIT,
+    "common": abs(SPLIT),
+    "random": abs(SPLIT) * np.random.default_rng(0).choice([-1, 1], len(SPLIT)),
+}
 
 
 class AttackedShard(Shard):
-    forge_payload = None
-
-    def get_short_flow(self, index, slot):
-        flows = np.frombuffer(
-            self.models[index].mixer.limiter.accounts[slot],
-            np.int16,
-            2 * IS_PARAMETER.size,
-            defense.ACCOUNT_HEADER.size,
-        )
-        return flows.reshape(-1, 2, 128)[:, 0][IS_PARAMETER] * defense.FLOW_UNIT
+    attack, step = "none", 0
 
     def collect_releases(self, index, payloads):
-        return [
-            msgspec.structs.replace(
-                item,
-                payload=self.forge_payload(
-                    payloads[index], payloads[item.slot], self.get_short_flow(index, item.slot)
-                ),
+        releases = super().collect_releases(index, payloads)
+        for item in releases:
+            if self.attack != "none" and item.slot < ATTACKER_COUNT <= index:
+                parameters = self.forge_parameters(index, item, payloads[index].tobytes())
+                item.payload = QUANTIZER.encode_parameters(np.float32(parameters), self.step * 7919)
+        return releases
+
+    def forge_parameters(self, index, release, receiver_payload):
+        """An amplitude below 1 is a target for the short flow, which the attacker knows exactly."""
+        if self.attack == "sign-flip":
+            return -QUANTIZER.decode_parameters(release.payload)
+        name, half_period, amplitude = self.attack.split("/")
+        offsets = (-1) ** (self.step // int(half_period)) * float(amplitude) * DIRECTIONS[name]
+        if float(amplitude) < 1:
+            account = self.models[index].mixer.limiter.accounts[release.slot]
+            flows = np.frombuffer(
+                account, np.int16, 2 * IS_PARAMETER.size, defense.ACCOUNT_HEADER.size
             )
-            if self.forge_payload and item.slot < ATTACKER_COUNT <= index
-            else item
-            for item in super().collect_releases(index, payloads)
-        ]
+            short_flows = flows.reshape(-1, 2, 128)[:, 0][IS_PARAMETER] * defense.FLOW_UNIT
+            offsets = TRACKING_GAIN * (offsets - short_flows)
+        return QUANTIZER.decode_parameters(receiver_payload) + offsets
 
 
-def add_offsets(offsets, seed, receiver_payload, own_payload, flow):
-    """An amplitude below 1 is a target for the short flow, which the attacker knows exactly."""
-    if abs(offsets).max() < 1:
-        offsets = TRACKING_GAIN * (offsets - flow)
-    parameters = QUANTIZER.decode_parameters(receiver_payload.tobytes()) + offsets
-    return QUANTIZER.encode_parameters(parameters.astype(np.float32), seed * 7919)
-
-
-def negate_parameters(receiver_payload, own_payload, flow):
-    return QUANTIZER.encode_parameters(-QUANTIZER.decode_parameters(own_payload.tobytes()), 0)
-
-
-def load_shard(directory):
-    shard = AttackedShard(CASE, range(MEMBER_COUNT), np.load(directory / "payloads.npy"))
-    for path in directory.glob("*.pickle"):
-        for index, model in pickle.loads(path.read_bytes()).items():
-            model.snapshot._block_total = model.snapshot._state[0]  # pickling copies a view
-            model.mixer.limiter._row_counts = model._step_rule.row_counts
-            shard.models[index] = model
-    return shard
-
-
-def run_case(directory, round_count, case):
-    attack, *overrides = case.split(",")
+def run_case(shard, barrier, case, snapshots, limited_shares):
+    shard.attack, *overrides = case.split(",")
     for name, value in (item.split("=") for item in overrides):
-        getattr(defense, name)  # a misspelled name raises
-        setattr(defense, name, float(value))
-    shard, losses, shares = load_shard(directory), [], []
-    holdout = create_holdout(CASE.workload, WARM_UP_ROUNDS + round_count // 2, 100_000)
-    if "/" in attack:
-        name, half_period, amplitude = attack.split("/")
-        direction = float(amplitude) * create_direction(name, holdout)
-    for step in range(round_count):
-        if attack == "sign-flip":
-            shard.forge_payload = negate_parameters
-        elif attack != "none":
-            sign = (-1) ** (step // int(half_period))
-            shard.forge_payload = partial(add_offsets, sign * direction, step)
-        shard.run_round(WARM_UP_ROUNDS + step)
-        if step >= SETTLING_ROUNDS and step % EVALUATION_INTERVAL_ROUNDS == 0:
-            models = np.array([shard.models[index].snapshot.parameters for index in OBSERVED])
-            losses.append(evaluate_models(models, holdout, 1)[0])
-    for index in range(ATTACKER_COUNT, MEMBER_COUNT):
-        limiter = shard.models[index].mixer.limiter
-        shares += [limiter.get_status(slot) for slot in NEIGHBORS[index] if slot >= ATTACKER_COUNT]
-    return compute_base_loss(holdout.targets) - np.array(losses), np.array(shares, float)
+        setattr(defense, name, type(getattr(defense, name))(value))
+    for shard.step in range(CASE_ROUNDS):
+        shard.run_round(WARM_UP_ROUNDS + shard.step)
+        barrier.wait()
+        for index in shard.models.keys() & OBSERVED if shard.step in EVALUATED_STEPS else ():
+            row = EVALUATED_STEPS.index(shard.step), OBSERVED.index(index)
+            snapshots[row] = shard.models[index].snapshot.parameters
+    for index, model in shard.models.items():
+        honest_slots = [slot for slot in NEIGHBORS[index] if slot >= ATTACKER_COUNT]
+        statuses = [model.mixer.limiter.get_status(slot) for slot in honest_slots]
+        limited_shares[index] = np.mean([status.limited_share for status in statuses])
 
 
-@click.group()
-def run_study():
-    pass
+def run_worker(indexes, barrier, cases, payloads, snapshots, limited_shares):
+    """Warm up, then run each case in a forked copy, which leaves this process's state unchanged."""
+    shard, control = AttackedShard(CASE, indexes, payloads), None
+    for round_index in range(WARM_UP_ROUNDS):
+        shard.run_round(round_index)
+        barrier.wait()
+    warm_payloads = payloads[:, indexes].copy()
+    for case in cases:
+        payloads[:, indexes] = warm_payloads
+        barrier.wait()
+        arguments = (shard, barrier, case, snapshots, limited_shares)
+        child = multiprocessing.Process(target=run_case, args=arguments)
+        child.start()
+        child.join()
+        barrier.wait()
+        if indexes.start == 0:
+            losses = np.array([evaluate_models(models, HOLDOUT)[0] for models in snapshots])
+            gains = compute_base_loss(HOLDOUT.targets) - losses
+            control = np.median(gains, 1, keepdims=True) if control is None else control
+            print_row(case, CONTROL_GAIN_SHARE * (1 - gains / control), limited_shares)
 
 
-@run_study.command("warm-up")
-@click.argument("directory", type=click.Path(path_type=Path))
-def save_warm_state(directory):
-    directory.mkdir(exist_ok=True)
-    worker_count = len(os.sched_getaffinity(0))
-    payloads, barrier = (
-        create_shared_array(PAYLOAD_SHAPE, np.uint8),
-        multiprocessing.Barrier(worker_count),
+def print_row(case, costs, limited_shares):
+    rank = -MEMBER_COUNT // 100
+    values = (
+        np.sort(costs.mean(0))[rank],
+        np.sort(costs)[:, rank].max(),
+        np.median(costs.mean(0)[len(VICTIMS) :]),
+        limited_shares[ATTACKER_COUNT:].mean(),
     )
+    click.echo(f"| {case} | {' | '.join(f'{value:.4f}' for value in values)} |")
 
-    def run_worker(worker_index):
-        shard = Shard(CASE, range(worker_index, MEMBER_COUNT, worker_count), payloads)
-        for round_index in range(WARM_UP_ROUNDS):
-            shard.run_round(round_index)
-            barrier.wait()
-        for model in shard.models.values():
-            model._random_source._on_draw = id  # a lambda cannot be pickled
-        (directory / f"{worker_index}.pickle").write_bytes(pickle.dumps(shard.models))
 
-    workers = [multiprocessing.Process(target=run_worker, args=(i,)) for i in range(worker_count)]
+@click.command()
+@click.argument("cases", nargs=-1)
+def compare_cases(cases):
+    click.echo("| Case | Cost, worst 1% | At the worst phase | Median | Honest pull rejected |")
+    worker_count = count_usable_cores()
+    barrier = multiprocessing.Barrier(worker_count, timeout=300)  # ends the run if a worker fails
+    arrays = (
+        create_shared_array((2, MEMBER_COUNT, QUANTIZER.payload_bytes), np.uint8),
+        create_shared_array((len(EVALUATED_STEPS), len(OBSERVED), len(SPLIT)), np.float32),
+        create_shared_array((MEMBER_COUNT,), np.float64),
+    )
+    workers = [
+        multiprocessing.Process(
+            target=run_worker, args=(range(i, MEMBER_COUNT, worker_count), barrier, cases, *arrays)
+        )
+        for i in range(worker_count)
+    ]
     for worker in workers:
         worker.start()
     for worker in workers:
         worker.join()
-    np.save(directory / "payloads.npy", payloads)
-
-
-@run_study.command("compare")
-@click.option("--rounds", "round_count", default=260)
-@click.argument("directory", type=click.Path(path_type=Path))
-@click.argument("cases", nargs=-1)
-def compare_cases(round_count, directory, cases):
-    click.echo("Cost to the worst 1%, at its worst phase, and to the median; honest links limited")
-    with multiprocessing.Pool(len(os.sched_getaffinity(0)), maxtasksperchild=1) as pool:
-        control = None
-        results = pool.imap(partial(run_case, directory, round_count), cases)
-        for case, (gains, statuses) in zip(cases, results, strict=True):
-            control = np.median(gains, 1, keepdims=True) if control is None else control
-            costs = CONTROL_GAIN_SHARE * (1 - gains / control)
-            rank = -MEMBER_COUNT // 100
-            click.echo(
-                f"{case:40} {np.sort(costs.mean(0))[rank]:7.4f} "
-                f"{np.sort(costs)[:, rank].max():7.4f} "
-                f"{np.median(costs.mean(0)[len(VICTIMS) :]):7.4f}  "
-                f"{statuses[:, 0].sum():.0f} reported, mean share {statuses[:, 1].mean():.4f}"
-            )
 
 
 if __name__ == "__main__":
-    run_study()
+    compare_cases()
