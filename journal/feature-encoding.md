@@ -52,6 +52,40 @@ parsed again by `json` to name the row and column.
 value is plain. With currency signs and accented names, a step took up to 31 ms. The step size now
 halves whenever a step needs more than 128 callbacks.
 
+## One pass for CSV, and no branch per digit
+
+With 300-row batches, CSV reached 243,000 durable rows/s and JSON rows 357,000. CSV built a text
+stream, a header and a list of lines for each request. The JSON pass mispredicted the end of most
+numbers, and scanned every key twice.
+
+These are encoding times for 300 rows, in microseconds. The two versions ran alternately on one
+core, three times, on 64 distinct bodies of seed 6. Each cell has the median and the worst run.
+
+| Body | Change that acts on it | Warm, before | Warm, after | Cold, before | Cold, after |
+| --- | --- | --- | --- | --- | --- |
+| JSON columns | Up to 7 digits read as one word; a loop for integer codes; buckets by vector comparison; one mapping loop per kind of field | 63, 64 | 38, 40 | 106, 125 | 80, 83 |
+| JSON rows | Those, and keys compared as raw bytes with the first row's | 95, 170 | 56, 58 | 131, 140 | 90, 90 |
+| CSV | The same single pass, with the header's layout cached | 144, 152 | 43, 43 | 400, 426 | 99, 133 |
+| CSV with `$1,234.50` and `TRUE` | And groups of digits and true labels in C | 169, 174 | 46, 46 | 470, 474 | 96, 127 |
+| CSV with `"12,50 €"` | Currency signs in C; the decimal mark from a lazy sample | 3,020, 3,040 | 220, 227 | 3,500, 4,270 | 558, 616 |
+
+The four changes for JSON columns were not timed apart. Half of its cold time is fixed: one row
+takes 38 us cold and 3 us warm, because the interpreter's code and objects come from memory.
+
+**A one-pass encoder is as slow as its rarest value.** After CSV got its pass, the `$` body gained
+nothing: 0.3% of the labels were `TRUE`, which only Python knew, so most bodies were parsed twice.
+
+**A larger single pass was built and cut back.** With a limit of 768 KiB, 10,000 rows of JSON columns
+reached 2,190,000 durable rows/s, but in one step of 1.9 ms. A late round shows load to the neighbors,
+so the limit is 384 KiB. Larger column bodies go through msgspec, at three times the cost per row.
+
+The differential test found that the new pass accepted a header that lacked a required column, if no
+row followed. The test's oracle had also used the pass under test for arrays of rows; it no longer
+does. The tests of the encoder pass under AddressSanitizer and UndefinedBehaviorSanitizer.
+
+`Scorer.score` on dicts now selects values with one `itemgetter`: 144 us for 300 rows, against 478 on
+the general path. The four native modules became one.
+
 ## CSV parsers
 
 Parsing alone, 300 rows, from `experiments/feature-encoding/csv_parsers.py`:
@@ -77,7 +111,8 @@ names or serial numbers as features.
 
 ## Left as it is
 
-- A formatted value costs several microseconds in Python.
+- A currency code, an accounting negative or text outside ASCII costs several microseconds in Python.
+- A CSV body with semicolons or decimal commas takes the general path.
 - The default specification has no spare parameter for a missing number, so one shares the first
   bucket. Declared numeric fields get their own.
 - Text in a small field can collide. `meshwell data check` shows it; a declared vocabulary would

@@ -46,3 +46,16 @@ The two changes were not timed apart, and the gain is within this machine's nois
 several times slower than the learner, because the digest and the rejects file need every cell as a
 Python string. That was accepted: a year of a typical credit union, 50 million rows, takes about
 seven minutes.
+
+The ingest history later put 250 SQL statements per batch on the sending thread. Each released the
+GIL and waited up to 5 ms for the parser to return it, so the two threads took turns. Seconds for
+300,000 rows, start-up included, in three alternated runs on a loaded machine:
+
+| Version | CSV | JSON Lines | Parquet |
+| --- | --- | --- | --- |
+| Before | 4.0, 4.3, 4.6 | 5.3, 5.9, 5.4 | 3.1, 3.6, 3.2 |
+| One statement per batch for each of lookup and insert | 3.2, 4.6, 4.0 | 4.2, 4.5, 4.5 | 2.0, 2.6, 3.1 |
+| And a GIL switch interval of 0.2 ms | 2.8, 3.0, 3.0 | 3.8, 4.4, 4.2 | 2.8, 2.8, 2.5 |
+
+The last two also hashed the windows on the parsing thread, which was not kept when batches got
+secret sizes. The rest of the profile is flat: no line has more than 13%.

@@ -19,6 +19,33 @@ that case. Lockstep also suffers on a shared machine, because every tick waits f
 Noise comes from one stream per machine, process and tick, not one per process. An isolated learner
 draws nothing, and with a single stream it would come back out of step with its control run.
 
+## The simulator's own cost
+
+A 600-member run cost 55 CPU-minutes, too much for a table of attacks. In a py-spy profile, about
+40% of a member's round was outside the product. The host's speed varied by a factor of two within
+minutes, so the versions ran at the same time on the same four cores, and their CPU times were
+compared: 200 members, 220 rounds, four workers, seed 5, three runs.
+
+| Version | CPU seconds | Against the first |
+| --- | --- | --- |
+| dee9a29 | 80.8, 64.6, 73.3 | |
+| Rows for 16 members per call, native noise, no fault lookups without faults | 70.3, 56.0, 61.1 | -13%, -13%, -17% |
+| And messages as msgpack structs in shared memory, not pickled tuples in files | 64.5, 52.3, 62.3 | -20%, -19%, -15% |
+
+In the profile, generating and encoding rows fell from 12.7% to 5.6%: for 300 rows, NumPy's fixed
+costs exceeded the work. Noise fell from 8.3% to 0.9%, and half of that had been seeding a new SFC64
+in every tick. It is now SplitMix64 of (seed, tick, draw, word), which needs no seeding.
+
+**Wrong guess: TLB misses.** The first run with `glibc.malloc.hugetlb=1` was 30% faster. That was
+the host. Sharing a core with its control, it gained 3 to 5%, and `PYTHONMALLOC=malloc` added nothing.
+That does not pay for an allocator hook, so the simulator sets neither.
+
+What remains outside the product is flat: rows 8%, checkers 10%, network and shards 10%, disk 2%. The
+baselines take another 160 CPU seconds per seed at 600 members, which `benchmarks/attacks.py` pays once.
+
+`bench` and `simulate` still name similar faults differently. Both sets of names are in released
+commands, and aliases would be code for old programs only.
+
 ## What the checkers can see
 
 Frames and snapshots are not enough for P1 and P4: whether a row entered the residuals twice is
