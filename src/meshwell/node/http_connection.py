@@ -154,7 +154,7 @@ class HttpConnection(asyncio.Protocol):
         now_s = monotonic()
         self._incoming, self._is_receiving = _Exchange(now_s, {}), True
         self.deadline_s = now_s + HEAD_TIMEOUT_S
-        if self._queue and len(self._queue) >= MAX_PIPELINED_REQUESTS:
+        if len(self._queue) >= MAX_PIPELINED_REQUESTS:
             raise HttpError(429, "overloaded", f"over {MAX_PIPELINED_REQUESTS} pipelined requests")
 
     def on_url(self, url: bytes) -> None:
