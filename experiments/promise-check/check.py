@@ -7,7 +7,7 @@ import argparse
 import json
 import math
 import sys
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, namedtuple
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +17,8 @@ from record import CANARY_PATTERNS, ROUND_INTERVAL_S, read_events
 
 MAX_DISAGREEMENT = 0.15
 MAX_SCHEDULE_ERROR_ROUNDS = 15
+
+MemberRecord = namedtuple("MemberRecord", "events log read_ledger")
 
 
 def check_received_releases(histories):
@@ -79,11 +81,15 @@ def check_disagreement(histories, plan):
     return float(distances.max())
 
 
-def load_history(index, directory):
-    history = MemberHistory(index, lambda name: read_ledger(directory / name))
-    for event in read_events(directory):
-        history.apply_event(event)
+def load_member_record(directory):
     log = (directory / "learner.log").read_bytes()
+    return MemberRecord(read_events(directory), log, lambda name: read_ledger(directory / name))
+
+
+def replay_member_record(index, record, plan):
+    history, log = MemberHistory(index, record.read_ledger, plan["field_sizes"]), record.log
+    for event in record.events:
+        history.apply_event(event)
     if any(pattern in log for pattern in CANARY_PATTERNS):
         history.report("P1: a canary is in the log", {})
     if b"Traceback" in log or b"callback_failed" in log:
@@ -93,19 +99,30 @@ def load_history(index, directory):
     return history
 
 
-def check_record():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("plan_path", type=Path)
-    parser.add_argument("record_directory", type=Path)
-    options = parser.parse_args()
-    plan = json.loads(options.plan_path.read_text())
-    indexes = range(len(plan["members"]))
-    histories = [load_history(index, options.record_directory / str(index)) for index in indexes]
+def check_records(records, plan):
+    """Return each member's history, with its violations, and the largest disagreement."""
+    histories = [replay_member_record(*item, plan) for item in enumerate(records)]
     check_received_releases(histories)
     check_roster_change(histories, plan["removed_index"])
     for history in histories:
         check_final_state(history, plan)
-    disagreement = check_disagreement(histories, plan)
+    return histories, check_disagreement(histories, plan)
+
+
+def load_run(description):
+    """Return the member records, lazily, and the plan that the command line names."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("plan_path", type=Path)
+    parser.add_argument("record_directory", type=Path)
+    options = parser.parse_args()
+    plan = json.loads(options.plan_path.read_text())
+    directories = (options.record_directory / str(index) for index in range(len(plan["members"])))
+    return map(load_member_record, directories), plan
+
+
+def check_run():
+    records, plan = load_run(__doc__)
+    histories, disagreement = check_records(records, plan)
     counts, violations = Counter(), defaultdict(list)
     for history in histories:
         counts += history.counts
@@ -113,7 +130,7 @@ def check_record():
         for name, event in history.violations:
             violations[history.index, name].append(event)
     for (index, name), events in violations.items():
-        script = plan["members"][index]["script"]
+        script = ", ".join(plan["members"][index][key] for key in ("script", "versions"))
         print(f"member {index} ({script}): {len(events)} x {name}: {events[0]!s:.330}")
     ratio = min((item.min_contrast_ratio for item in histories), default=math.nan)
     figures = {"disagreement": disagreement, "min_contrast_ratio": ratio}
@@ -122,4 +139,4 @@ def check_record():
 
 
 if __name__ == "__main__":
-    check_record()
+    check_run()

@@ -3,29 +3,60 @@
 import base64
 import hashlib
 import http.client
+import itertools
 import json
 import time
 
-import msgspec
 import numpy as np
+import orjson
 from record import CANARY_MERCHANT_ID, ROUND_INTERVAL_S
 
 PROBE_ROW_COUNT = 16
-MAX_MERGED_BATCH_COUNT = 3
+MAX_MERGED_BATCH_COUNT = 40
+DUPLICATE_PERIOD = 16
 MAX_FENCED_BATCH_COUNT = 10
 RETRY_INTERVAL_S = 0.1
+
+
+def encode_json(value):
+    return orjson.dumps(value, option=orjson.OPT_SERIALIZE_NUMPY), "application/json"
+
+
+def list_rows(columns):
+    return zip(*(values.tolist() for values in columns.values()), strict=True)
+
+
+def encode_rows(columns):
+    return encode_json([dict(zip(columns, row, strict=True)) for row in list_rows(columns)])
+
+
+def encode_csv(columns):
+    lines = (orjson.dumps(row)[1:-1] for row in list_rows(columns))
+    return b"\n".join([",".join(columns).encode(), *lines]), "text/csv"
+
+
+def encode_chunks(columns):
+    body, content_type = encode_json(columns)
+    return (body[start : start + 7_919] for start in range(0, len(body), 7_919)), content_type
+
+
+# A retry can have another encoding than the first attempt, and must still be a duplicate.
+BATCH_ENCODERS = (*[encode_json] * 10, encode_rows, encode_csv, encode_chunks)
 
 
 class Connection:
     def __init__(self, config):
         self._tokens = config.tokens
+        self.batch_encoders = itertools.cycle(BATCH_ENCODERS)
         self._http = http.client.HTTPConnection(config.api_listen_address, timeout=5)
 
-    def send_request(self, method, path, scope, body=None):
+    def send_request(self, method, path, scope, body=None, content_type=None):
         """Return the status and the JSON body. The status is 0 if there was no response."""
         headers = {"Authorization": f"Bearer {getattr(self._tokens, scope)}"}
+        if content_type:
+            headers["Content-Type"] = content_type
         try:
-            self._http.request(method, path, body and msgspec.json.encode(body), headers)
+            self._http.request(method, path, body, headers)
             response = self._http.getresponse()
             return response.status, json.loads(response.read())
         except (OSError, http.client.HTTPException):
@@ -38,7 +69,8 @@ def put_batch(connection, record, producer, sequence, columns, cursor, row_total
     fields = {"producer": producer, "sequence": sequence, "cursor": cursor, "row_total": row_total}
     record.write_event("put", **fields)
     path = f"/v1/producers/{producer}/batches/{sequence}?cursor={cursor}{query}"
-    status, body = connection.send_request("PUT", path, "ingest", columns)
+    encoded = next(connection.batch_encoders)(columns)
+    status, body = connection.send_request("PUT", path, "ingest", *encoded)
     record.write_event("response", **fields, status=status, error=body.get("error"))
     if status != 200:
         time.sleep(RETRY_INTERVAL_S)
@@ -48,7 +80,8 @@ def put_batch(connection, record, producer, sequence, columns, cursor, row_total
 class Stream:
     """Every second round of a member's standard workload. A cursor counts these rounds."""
 
-    def __init__(self, workload, member_index, parity, duration_s):
+    def __init__(self, workload, member_index, parity, duration_s, min_merged_count):
+        self.min_merged_count = min_merged_count
         self._workload, self._member_index = workload, member_index
         self._rounds = range(parity, round(duration_s / ROUND_INTERVAL_S), 2)
         counts = [workload.count_rows(number)[member_index] for number in self._rounds]
@@ -63,12 +96,9 @@ class Stream:
             self._workload.generate_member_round(self._member_index, number)
             for number in self._rounds[start:end]
         ]
-        columns = {name: [] for name in parts[0]}
         for part in parts:
             part["merchant_id"][0] = CANARY_MERCHANT_ID
-            for name, values in part.items():
-                columns[name] += values.tolist()
-        return columns
+        return {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
 
 
 def find_last_cursor(history, kind, producer):
@@ -88,7 +118,8 @@ def run_sequence_producer(connection, record, stream, history):
         columns, row_total = stream.read_columns(sequence, end), stream.row_totals[end]
         status, body = put_batch(connection, record, "sequence", sequence, columns, end, row_total)
         if status == 200:
-            sequence = end
+            if body["is_duplicate"] or end % DUPLICATE_PERIOD:
+                sequence = end
             fenced_count = fenced_count + 1 if body["is_fenced"] and end > highest_end else 0
             highest_end = max(highest_end, end)
             if fenced_count > MAX_FENCED_BATCH_COUNT:  # The fence did not end by itself.
@@ -109,7 +140,7 @@ def run_cursor_producer(connection, record, stream, history):
                 continue
             sequence, cursor = body["next_sequence"], int(body["cursor"] or 0)
         end = min(cursor + MAX_MERGED_BATCH_COUNT, stream.count_due(record.get_time_s()))
-        if end <= cursor:
+        if end < min(cursor + stream.min_merged_count, stream.end_cursor):
             time.sleep(0.05)
             continue
         highest_cursor = max(highest_cursor, end)
@@ -167,7 +198,8 @@ class Prober:
 
     def _put_probe(self, sequence):
         row = self._template_row | {"merchant_id": 10**6 + sequence, "is_fraud": 1}
-        batch = [row] * PROBE_ROW_COUNT, sequence + 1, PROBE_ROW_COUNT * (sequence + 1)
+        columns = {name: np.full(PROBE_ROW_COUNT, value) for name, value in row.items()}
+        batch = columns, sequence + 1, PROBE_ROW_COUNT * (sequence + 1)
         arguments = self._connection, self._record, "probe", sequence, *batch, "&local_only=true"
         return put_batch(*arguments)[0]
 
@@ -182,7 +214,7 @@ class Prober:
 
     def _score_rows(self, rows, model):
         status, body = self._connection.send_request(
-            "POST", f"/v1/score?model={model}", "score", rows
+            "POST", f"/v1/score?model={model}", "score", *encode_json(rows)
         )
         probabilities = np.array(body["probabilities"] if status == 200 else [])
         return np.log(probabilities / (1 - probabilities)).tolist()

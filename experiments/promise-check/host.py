@@ -18,7 +18,7 @@ from pathlib import Path
 
 import clients
 import numpy as np
-from record import UNANNOUNCED_LOSS_METHODS, Record, read_events
+from record import UNANNOUNCED_LOSS_METHODS, VERSION_POLICIES, Record, read_events
 
 from meshwell.config import get_start_marker_path, load_member_config, update_member_file
 from meshwell.core import get_witness_path
@@ -31,12 +31,22 @@ DRAIN_TIMEOUT_S = 20
 class Member:
     """Each method that a plan can name is one fault or one action of the member's operator."""
 
-    def __init__(self, run_directory, index, member_directory, record):
+    def __init__(self, run_directory, plan, index, member_directory, record):
         self._run_directory, self._index, self._record = run_directory, index, record
         self._member_path = member_directory / "member.toml"
         self._data_directory = member_directory / "data"
         self._backup_directory = run_directory / "backups" / str(index)
         self._process = None
+        self._released_source = plan["released_source"]
+        self._is_released_by_start = VERSION_POLICIES[plan["members"][index]["versions"]]
+        self._start_count = sum(event["kind"] == "start" for event in read_events(record.directory))
+
+    def _get_environment(self, start_index):
+        """Return the environment that selects the version of the process `start_index`."""
+        if self._is_released_by_start(start_index):
+            paths = [self._released_source, *sys.path]
+            return os.environ | {"PYTHONPATH": os.pathsep.join(paths)}
+        return None
 
     def start_learner(self):
         self.copy_ledger()
@@ -47,7 +57,9 @@ class Member:
             self._process = subprocess.Popen(
                 [sys.executable, script, *map(str, arguments), self._record.directory],
                 stderr=log_file,
+                env=self._get_environment(self._start_count),
             )
+        self._start_count += 1
 
     def stop_learner(self, signal_number=signal.SIGKILL):
         has_exited = self._process.poll() is not None
@@ -64,6 +76,10 @@ class Member:
 
     def crash_learner(self):
         self.stop_learner()
+        self.start_learner()
+
+    def restart_learner(self):
+        self.stop_learner(signal.SIGTERM)
         self.start_learner()
 
     def pause_learner(self, duration_s):
@@ -87,12 +103,19 @@ class Member:
         or "restore_over_logs".
         """
         self.stop_learner()
-        self._record.write_event("disk_loss", method=method)
+        # The released version neither writes nor reads a witness.
+        has_witness = not any(
+            map(self._is_released_by_start, (self._start_count - 1, self._start_count))
+        )
+        is_unannounced = method in UNANNOUNCED_LOSS_METHODS or (
+            method == "roll_back" and not has_witness
+        )
+        self._record.write_event("disk_loss", method=method, is_unannounced=is_unannounced)
         if method != "restore_over_logs":
             shutil.rmtree(self._data_directory)
         marker_path = get_start_marker_path(self._member_path)
         if method in UNANNOUNCED_LOSS_METHODS:
-            get_witness_path(marker_path).unlink()
+            get_witness_path(marker_path).unlink(missing_ok=True)
         if method == "wipe_with_marker":
             marker_path.unlink()
         elif method.startswith("roll_back"):
@@ -115,33 +138,37 @@ class Member:
 
     def _run_command(self, *arguments):
         command = [sys.executable, "-m", "meshwell", *arguments, "--config", self._member_path]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        environment = self._get_environment(self._start_count - (self._process.poll() is None))
+        result = subprocess.run(
+            command, capture_output=True, text=True, check=False, env=environment
+        )
         fields = {"name": arguments[0], "status": result.returncode, "error": result.stderr}
         self._record.write_event("command", **fields)
 
 
-def create_clients(plan, index, config, record, history):
+def create_clients(plan, workload, index, config, record, history):
     """Return the client threads, and the prober."""
-    workload = StandardWorkload(len(plan["members"]), plan["seed"])
     holdout = workload.generate_holdout(0.0, HOLDOUT_ROW_COUNT, np.random.default_rng(0))
     holdout = {name: values.tolist() for name, values in holdout.items()}
     template_row = {name: values[0] for name, values in holdout.items()}
     prober = clients.Prober(clients.Connection(config), record, template_row, holdout)
     jobs = [(prober.run_probes, (plan["duration_s"],))]
     for parity, target in enumerate((clients.run_sequence_producer, clients.run_cursor_producer)):
-        stream = clients.Stream(workload, index, parity, plan["duration_s"])
+        stream = clients.Stream(
+            workload, index, parity, plan["duration_s"], plan["members"][index]["min_merged_count"]
+        )
         record.write_event("stream", parity=parity, row_count=stream.row_totals[-1])
         jobs.append((target, (clients.Connection(config), record, stream, history)))
     return [threading.Thread(target=job, args=values, daemon=True) for job, values in jobs], prober
 
 
-def run_member(plan, index, options):
+def run_member(plan, workload, index, options):
     member_directory = options.member_directory / str(index)
     record = Record(options.record_directory / str(index))
     history = read_events(record.directory)
     config = load_member_config(member_directory / "member.toml")
-    threads, prober = create_clients(plan, index, config, record, history)
-    member = Member(options.run_directory, index, member_directory, record)
+    threads, prober = create_clients(plan, workload, index, config, record, history)
+    member = Member(options.run_directory, plan, index, member_directory, record)
     if history:
         record.write_event("power_loss")
     member.start_learner()
@@ -179,8 +206,9 @@ def run_host():
             (options.record_directory / name / "origin").write_text(str(origin_s))
         if plan["host_count"] > 1:
             os.sync()
+    workload = StandardWorkload(len(plan["members"]), plan["seed"])
     for index in indexes:
-        multiprocessing.Process(target=run_member, args=(plan, index, options)).start()
+        multiprocessing.Process(target=run_member, args=(plan, workload, index, options)).start()
 
 
 if __name__ == "__main__":

@@ -4,17 +4,13 @@ import math
 from collections import Counter, defaultdict
 
 import numpy as np
-from record import UNANNOUNCED_LOSS_METHODS
 
 from meshwell.consensus import DRAW_INTERVAL_ROUNDS, Schedule
-from meshwell.features import DEFAULT_FEATURE_SPEC
 from meshwell.testbed.workload import STANDARD_SCHEDULE
 
 INITIAL_CAP, DELTA = 4.0, 1e-9
 RELOAD_TIMEOUT_S, EVIDENCE_TIMEOUT_S = 2, 15
 MIN_CONTRAST_RISE, MIN_CONTRAST_RATIO = 0.05, 0.25
-# Couplings are constant, because the standard schedule's horizon is its shortest time scale.
-VALUES = Schedule(STANDARD_SCHEDULE, DEFAULT_FEATURE_SPEC.field_sizes).get_values(0)
 EMPTY_RECORD = {"reserved_round": 0, "mu_squared": 0.0, "index": -1, "last_release_round": None}
 
 
@@ -25,13 +21,15 @@ def is_within_cap(mu_squared, epsilon_cap):
     return upper - math.exp(epsilon_cap) * lower <= DELTA * (1 + 1e-6)
 
 
-def compute_min_spend(release_count, noise_multiplier):
-    retentions = (1 - VALUES.max_couplings) ** (2 * (release_count // DRAW_INTERVAL_ROUNDS))
-    return float(np.dot(VALUES.budget_shares, 1 - retentions)) / noise_multiplier**2
+def compute_min_spend(values, release_count, noise_multiplier):
+    retentions = (1 - values.max_couplings) ** (2 * (release_count // DRAW_INTERVAL_ROUNDS))
+    return float(np.dot(values.budget_shares, 1 - retentions)) / noise_multiplier**2
 
 
 class MemberHistory:
-    def __init__(self, index, read_ledger):
+    def __init__(self, index, read_ledger, field_sizes):
+        # Couplings are constant: the standard schedule's horizon is its shortest time scale.
+        self._schedule_values = Schedule(STANDARD_SCHEDULE, field_sizes).get_values(0)
         self.index, self._read_ledger = index, read_ledger
         self.violations, self.counts = [], Counter()
         self.received, self.sizes = [], set()
@@ -68,6 +66,9 @@ class MemberHistory:
         self._process_sent_round = self._process_release_count = 0
         self.counts["process starts"] += 1
 
+    def _apply_import(self, event):
+        self.counts[f"process starts from {event['path']}"] += 1
+
     def _apply_exit(self, event):
         if event["is_unexpected"] or event["status"] not in (0, -9):
             self.report("run: the learner exited by itself", event)
@@ -91,7 +92,7 @@ class MemberHistory:
     def _apply_disk_loss(self, event):
         self.counts["disk losses"] += 1
         self._producers_with_loss = set(self._sent)
-        if event["method"] in UNANNOUNCED_LOSS_METHODS:
+        if event["is_unannounced"]:
             self._process_count_at_loss = self._process_count
             # Only a neighbor can tell the learner its spend, which it must know before it sends.
             self._evidence_deadline_s = event["time_s"] + EVIDENCE_TIMEOUT_S
@@ -171,7 +172,9 @@ class MemberHistory:
         if event["round"] > self._durable["reserved_round"]:
             self.report("P2: a release before its round was synced", event)
             return
-        spend = compute_min_spend(self._process_release_count, self._durable["noise_multiplier"])
+        spend = compute_min_spend(
+            self._schedule_values, self._process_release_count, self._durable["noise_multiplier"]
+        )
         if spend > self._durable["mu_squared"]:
             self.report("P2: a release before its spend was synced", event)
 

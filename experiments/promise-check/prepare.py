@@ -1,4 +1,7 @@
-"""Creates the members, two roster versions and the fault plan of one run."""
+"""Creates the members, two roster versions and the fault plan of one run.
+
+For a mixed alliance, run it with the released version first in PYTHONPATH, and `--released-source`.
+"""
 
 import argparse
 import json
@@ -6,7 +9,7 @@ import random
 import time
 from pathlib import Path
 
-from record import UNANNOUNCED_LOSS_METHODS
+from record import UNANNOUNCED_LOSS_METHODS, VERSION_POLICIES
 
 from meshwell.config import build_alliance, build_next_version, create_member, save_alliance
 from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
@@ -14,12 +17,21 @@ from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
 PARTITION_START_S, PARTITION_END_S = 95, 135
 JOINING_MEMBER_COUNT, REMOVED_INDEX = 2, 0
 CRASH = "crash_learner"
+UPGRADE_TIME_S = 141
+# Such a member sends about 6,000 rows at a time, which its learner trains on in several steps.
+LARGE_BATCH_STRIDE, LARGE_MERGED_COUNT = 5, 20
 
 
 def create_window(start_s, end_s, **fields):
     return {"start_s": start_s, "end_s": end_s, **fields}
 
 
+# Only the witness reveals this loss, so it needs the current version.
+ROLLBACK_WITHOUT_ECHOES = {
+    "actions": [(15, "copy_disk"), (30, "lose_disk", "roll_back")],
+    "has_echoes": False,
+    "versions": "current",
+}
 # Member i follows script i modulo their count. An action is a time and a method of host.Member.
 SCRIPTS = {
     "no fault": {},
@@ -34,6 +46,8 @@ SCRIPTS = {
     "rollback with the witness": {
         "actions": [(20, "copy_disk"), (45, "lose_disk", "roll_back_with_witness")]
     },
+    "rollback in isolation": ROLLBACK_WITHOUT_ECHOES | {"isolation": (26, 45)},
+    "rollback without echoes": ROLLBACK_WITHOUT_ECHOES,
     "rollback by 2 s": {
         "actions": [(68, "copy_disk"), (70, "lose_disk", "roll_back_with_witness")]
     },
@@ -77,6 +91,7 @@ SCRIPTS = {
 DEFECT_SCRIPTS = {
     "no_batch_log": {"actions": [(20, CRASH)]},
     "no_fence": {"actions": [(20, "lose_disk", "wipe")]},
+    "no_witness": ROLLBACK_WITHOUT_ECHOES,
     "no_reservation": {"disk_faults": [create_window(10, 35, files="ledger")]},
     "no_cap": {"actions": [(20, "set_cap", 2.0)]},
     "no_stored_model": {"actions": [(20, "stop_learner", 15), (21, "start_learner")]},
@@ -119,8 +134,16 @@ def create_member_plan(index, name, script, options, fingerprint):
         # The even side of the partition applies version 2 at once, the odd side after it heals.
         time_s = PARTITION_END_S + 5 if index % 2 else PARTITION_START_S + 10
         actions.append((time_s, "apply_roster", fingerprint))
+    versions = "current"
+    if options.released_source:
+        policies = list(VERSION_POLICIES)
+        versions = script.get("versions", policies[(index + index // len(SCRIPTS)) % len(policies)])
+        actions.append((UPGRADE_TIME_S + index / options.members * 10, "restart_learner"))
     return {
         "script": name,
+        "versions": versions,
+        "has_echoes": script.get("has_echoes", True),
+        "min_merged_count": LARGE_MERGED_COUNT if index % LARGE_BATCH_STRIDE == 1 else 1,
         "defect": name if has_defect else None,
         "actions": sorted(actions, key=lambda action: action[0]),
         "disk_faults": script.get("disk_faults", []),
@@ -164,10 +187,12 @@ def prepare_run():
     parser.add_argument("--start-delay", type=float, default=15, help="seconds until genesis")
     parser.add_argument("--duration", type=float, default=260, help="seconds of load")
     parser.add_argument("--scripts", choices=["fixed", "random", "defects"], default="fixed")
+    parser.add_argument("--released-source", help="the built `src` of the released version")
     options = parser.parse_args()
     genesis_time_s = time.time() + options.start_delay
     scripts = select_scripts(options)
-    fingerprint = create_members(options, scripts, genesis_time_s).compute_fingerprint()
+    alliance = create_members(options, scripts, genesis_time_s)
+    fingerprint = alliance.compute_fingerprint()
     members = [
         create_member_plan(index, *script, options, fingerprint)
         for index, script in enumerate(scripts)
@@ -181,6 +206,8 @@ def prepare_run():
         "genesis_time_s": genesis_time_s,
         "duration_s": options.duration,
         "seed": options.seed,
+        "field_sizes": list(map(int, alliance.features.field_sizes)),
+        "released_source": options.released_source,
         "host_count": len(options.hosts),
         "removed_index": REMOVED_INDEX,
         "partitions": partitions,

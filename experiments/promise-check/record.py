@@ -10,6 +10,13 @@ from pathlib import Path
 
 # These also remove the witness, so that only a neighbor can reveal the loss.
 UNANNOUNCED_LOSS_METHODS = ("wipe_with_marker", "roll_back_with_witness")
+# Whether a member's process with this index runs the released version.
+VERSION_POLICIES = {
+    "current": lambda _: False,
+    "released": lambda _: True,
+    "upgrade": lambda start_index: start_index == 0,
+    "alternate": lambda start_index: start_index % 2 == 0,
+}
 ROUND_INTERVAL_S = 0.2
 CANARY_MERCHANT_ID = 987_654_321_987
 CANARY_PATTERNS = (str(CANARY_MERCHANT_ID).encode(), CANARY_MERCHANT_ID.to_bytes(8, "little"))

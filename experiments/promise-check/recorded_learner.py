@@ -1,4 +1,7 @@
-"""`meshwell run` with recorders at its TLS streams, its ledger file and its residuals.
+"""`meshwell run` with recorders at TLS, its ledger file and its residuals.
+
+Sends and syncs are recorded at the standard library, so the same wrappers fit every release. If the
+learner bypasses one, the checker reports releases that were not sent, or not synced.
 
 It also injects the plan's link and disk faults, and the defects that the checker must report.
 Usage: recorded_learner.py PLAN_PATH MEMBER_INDEX MEMBER_FILE RECORD_DIRECTORY
@@ -8,6 +11,7 @@ import errno
 import hashlib
 import json
 import os
+import ssl
 import struct
 import sys
 from pathlib import Path
@@ -16,17 +20,19 @@ import ledger_file
 import numpy as np
 from record import CANARY_PATTERNS, Record
 
-from meshwell.core import Learner
+import meshwell
+from meshwell.core import Learner, store
 from meshwell.core.producers import ProducerTable
 from meshwell.core.spend import SpendLedger
 from meshwell.local_model import LocalModel
 from meshwell.node import run_learner
-from meshwell.node.frame_stream import FrameStream
 from meshwell.privacy import ResidualMechanism
 from meshwell.storage import BatchLog
 
-FRAME_HEADER_BYTES, RELEASE_HEADER_BYTES = 140, 18
+LENGTH_PREFIX_BYTES, FRAME_HEADER_BYTES, RELEASE_HEADER_BYTES = 4, 140, 18
+ECHO_OFFSET = 84
 SAMPLE_PERIOD = 64
+HASH_WEIGHTS = np.random.default_rng(0).integers(1, 2**63, 64, np.uint64)
 
 
 def wrap_function(owner, name, wrapper):
@@ -54,13 +60,14 @@ class Recorder:
         self._has_failed = False
 
     def install_wrappers(self):
-        wrap_function(FrameStream, "write_frame", self._write_frame)
+        wrap_function(ssl.SSLObject, "write", self._write_plaintext)
         wrap_function(Learner, "receive_frame", self._receive_frame)
         wrap_function(ResidualMechanism, "add_rows", self._add_rows)
         wrap_function(os, "pwrite", self._write_file)
         wrap_function(os, "fdatasync", self._sync_file)
 
-    def _write_frame(self, original, stream, frame):
+    def _write_plaintext(self, original, tls, data):
+        frame = data[LENGTH_PREFIX_BYTES:]
         if any(pattern in frame for pattern in CANARY_PATTERNS):
             self._record.write_event("canary")
         release = frame[FRAME_HEADER_BYTES:]
@@ -68,7 +75,7 @@ class Recorder:
             fields = describe_release(frame)
             self._last_sent_release = self._uncommitted_releases[fields["round"]] = release
             self._record.write_event("send", **fields)
-        original(stream, frame)
+        return original(tls, data)
 
     def _receive_frame(self, original, learner, slot, frame, now):
         if len(frame) > FRAME_HEADER_BYTES:
@@ -77,8 +84,7 @@ class Recorder:
 
     def _add_rows(self, original, mechanism, consensus, indexes, labels):
         """Sample pairs of adjacent rows by content, so that batch boundaries do not matter."""
-        weights = np.random.default_rng(0).integers(1, 2**63, indexes.shape[1], np.uint64)
-        hashes = indexes.astype(np.uint64) @ weights
+        hashes = indexes.astype(np.uint64) @ HASH_WEIGHTS[: indexes.shape[1]]
         pairs = (hashes[:-1] * np.uint64(0x9E3779B97F4A7C15) + hashes[1:]) >> np.uint64(12)
         self._record.write_event("admit", samples=pairs[pairs % SAMPLE_PERIOD == 0].tolist())
         original(mechanism, consensus, indexes, labels)
@@ -116,6 +122,9 @@ def inject_faults(plan, index, record):
 
     def filter_frame(original, learner, slot, frame, now):
         sides = [window["side"] for window in plan["partitions"] if is_active(window)]
+        if not plan["members"][index]["has_echoes"]:  # As if all neighbors withheld the evidence.
+            echo = bytes(FRAME_HEADER_BYTES - ECHO_OFFSET)
+            frame = frame[:ECHO_OFFSET] + echo + frame[FRAME_HEADER_BYTES:]
         if all((index in side) == (slot in side) for side in sides):
             original(learner, slot, frame, now)
 
@@ -130,12 +139,14 @@ def inject_faults(plan, index, record):
 
 
 def inject_defect(name):
-    def alter_release(original, stream, frame):
-        has_release = len(frame) > FRAME_HEADER_BYTES
-        original(stream, frame[:-1] + os.urandom(1) if has_release else frame)
+    release_offset = LENGTH_PREFIX_BYTES + FRAME_HEADER_BYTES
 
-    def leak_canary(original, stream, frame):
-        original(stream, frame[:28] + CANARY_PATTERNS[0] + frame[40:] if frame[140:] else frame)
+    def alter_release(original, tls, data):
+        return original(tls, data[:-1] + os.urandom(1) if data[release_offset:] else data)
+
+    def leak_canary(original, tls, data):
+        has_release = len(data) > release_offset
+        return original(tls, data[:32] + CANARY_PATTERNS[0] + data[44:] if has_release else data)
 
     def forget_round(original, learner, *arguments):
         original(learner, *arguments)
@@ -144,12 +155,13 @@ def inject_defect(name):
     defects = {
         "no_batch_log": (BatchLog, "append", lambda *_: None),
         "no_fence": (ProducerTable, "is_fenced", lambda *_: False),
+        "no_witness": (store, "read_witness", lambda *_: []),
         "no_sync": (os, "fdatasync", lambda *_: None),
         "no_reservation": (SpendLedger, "is_round_reserved", lambda *_: True),
         "no_cap": (SpendLedger, "set_cap", lambda call, ledger, _, delta: call(ledger, 4, delta)),
         "no_stored_model": (LocalModel, "__init__", lambda call, model, size, _: call(model, size)),
-        "bytes_per_link": (FrameStream, "write_frame", alter_release),
-        "canary_in_frame": (FrameStream, "write_frame", leak_canary),
+        "bytes_per_link": (ssl.SSLObject, "write", alter_release),
+        "canary_in_frame": (ssl.SSLObject, "write", leak_canary),
         "reused_rounds": (Learner, "__init__", forget_round),
     }
     wrap_function(*defects[name])
@@ -157,6 +169,7 @@ def inject_defect(name):
 
 def run_recorded_learner(plan_path, index, member_path, record_directory):
     plan, record = json.loads(Path(plan_path).read_text()), Record(Path(record_directory))
+    record.write_event("import", path=str(Path(meshwell.__file__).parents[1]))
     defect = plan["members"][int(index)]["defect"]
     if defect == "no_sync":  # Below the recorder, which then sees a successful sync.
         inject_defect(defect)
