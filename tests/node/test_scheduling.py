@@ -100,3 +100,17 @@ def test_writes_run_on_the_thread_and_complete_in_steps_on_the_loop(error):
         for write in writes[: 20 if is_defect else None]
         for _ in range(3)
     ]
+
+
+@pytest.mark.parametrize("lane", Lane)
+def test_no_write_starts_after_the_thread_has_stopped(lane):
+    """A request or a reload can still run while the event loop shuts down."""
+    pending = [Write(lane, [b"record"])]
+
+    async def start_late_write():
+        writer = LaneWriter(lane, SimpleNamespace(take_write=lambda _: pending.pop()), None, None)
+        writer.stop_thread()
+        writer.start_write()
+
+    asyncio.run(start_late_write())
+    assert len(pending) == 1

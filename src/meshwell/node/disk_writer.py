@@ -49,6 +49,8 @@ class LaneWriter:
         self.write = None
         eventfd_write(self._start_event, 1)
         self._thread.join()
+        # This write never completes, so that no later one signals a closed or reused descriptor.
+        self.write = Write(self._lane, [])
         close(self._start_event)
         close(self._done_event)
 
