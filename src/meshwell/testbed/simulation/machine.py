@@ -235,8 +235,9 @@ class Machine:
             if not self._event_counts["BitFlip"]:
                 self._checkers.log.add_violation("error", str(error))
             self._event_counts["corruption_detected"] += 1
-            if error.path == START_MARKER_PATH:
-                self._replace_disk({START_MARKER_PATH: b""}, True)
+            if error.path == START_MARKER_PATH:  # The operator empties it, and keeps the logs.
+                self._disk.load_image(self._disk.get_durable_image() | {START_MARKER_PATH: b""})
+                self._end_process()
             else:
                 self._wipe_data_directory()
         except StorageError:
