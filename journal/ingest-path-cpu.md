@@ -7,7 +7,7 @@ acknowledgement: 480 in HTTP, routing and the API, 230 in the core, 56 in the ha
 thread and 40 in the maintenance thread. A learner wakes with cold caches, so each distinct function,
 type and library costs misses ([cpu-per-round.md](cpu-per-round.md)). The target was 300 µs.
 
-**The target was missed.** The same parts now take about 560 µs in
+**The target was missed.** The same parts now take about 580 µs in
 `experiments/cpu-per-round/profile_functions.py 48`, on a run in which unchanged code was 15% slower.
 
 A second problem was a leak. One callback trained on up to 200,000 durable rows, so under
