@@ -40,12 +40,9 @@ statistical audit and the simulator's checkers passed with them in place.
 
 ## What stays open
 
-- A producer that cuts batches by row count has the flaw of finding 1 outside the learner.
-  `meshwell ingest` is one. Cutting at rows chosen by a hash does not help: an added row can be a cut.
-  docs/privacy.md states it.
-- Timing is masked, not private. Over a minute the saturated learner's few milliseconds show, and a
-  handshake's response time has no jitter at all. Closing that needs rounds and peer sockets in a
-  process of their own.
+- Producers that cut batches by row count had the flaw of finding 1 outside the learner; see
+  [batch-boundaries.md](batch-boundaries.md).
+- Timing is masked, not private; see [send-timing.md](send-timing.md).
 - The floating-point argument is an estimate. A discrete Gaussian sampler would make it a proof.
 
 ## Building the audits

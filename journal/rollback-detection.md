@@ -45,9 +45,31 @@ would count past the evidence and hide it at its next start.
 - Seeds 184, 255 and 267 wiped a disk while no neighbor with evidence was reachable. A marker beside
   the member file now reveals a wiped data directory without any neighbor.
 
+## Evidence that neighbors cannot withhold
+
+The adversary is all other members, so their echoes are no defense against it. With no marker, gap or
+honest neighbor, a rollback released resent rows twice.
+
+| Option | Verdict |
+| --- | --- |
+| Fence every producer that reads its cursor after a start | Closes it, but the learner cannot tell when the resend ends, so each crash would need an operator. |
+| Share no rows until a former neighbor has answered | Helps in a partition only. A dishonest neighbor answers with old evidence. |
+| Treat a long downtime as a rollback | An image can be restored within seconds, and outages are long. |
+| Keep the sent position in the producer | Covers one producer, and the queue consumer's point is to keep nothing. |
+| A copy of each ledger record beside the member file | Chosen: the witness. |
+
+The witness costs one 256-byte write every 2 s. A sync would add a tenth to a learner's disk
+operations, and would matter only for a power loss followed by the restore of an image under 30 s old.
+It is written after the ledger's sync, so an old or torn witness can miss a rollback but cannot report
+a false one. It also carries the epoch across a wipe, so a neighbor's late evidence no longer fences a
+producer a second time.
+
 ## What stays open
 
 After a rollback the learner cannot know how far a producer had got, unless the producer shows a gap.
 Such producers stay fenced until they or the operator lift the fence. That loses contribution, never
-privacy. For a restored image the evidence lives with the neighbors: if all of them withhold it or
-lost it, and nobody runs `meshwell restore`, the rollback goes unseen.
+privacy.
+
+A whole machine image rolls the witness back too. Its files are exactly those of a crash at the time
+of the image, so only state outside the machine can reveal it: a neighbor, a producer's sequence, a
+hardware counter, or the operator's `meshwell restore`.

@@ -1,0 +1,43 @@
+# Collisions in the default features
+
+## Problem
+
+A missing `hour` shared the parameter of 23. Encoding the usual code lists showed many more, which
+the standard workload hides because its codes are small integers:
+
+| Field | Shared one parameter |
+| --- | --- |
+| The four numeric fields | Missing and the first bucket |
+| `avs_result` | `Y` (match), `U` and `E`; `N` (no match), `Z`, `R` and `F`; `X` and missing |
+| `cvv_result` | `M` (match) and `U`; `P` and `X` |
+| `entry_mode` | `chip` and `ecommerce`; `07` and `91`; `manual` and missing |
+| `card_product` | `gold`, `signature` and `prepaid` |
+| `device_type` | `mobile`, `ios` and missing |
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| One more parameter for `hour` | Any text can still land on the last parameter. |
+| A new encoding version that reserves it | The same effect as the last option, but with two versions of every rule to keep. |
+| A declared vocabulary per field | Removes all collisions of listed values. It needs a lookup in the native encoder, and the default would still have to guess the lists. Not built. |
+| A flag that reserves the last parameter, and sizes searched for the usual lists | Chosen. |
+
+A specification without the flag has the same hash and mapping as before, and every alliance file
+contains its specification, so existing alliances do not change. They also keep their collisions:
+features are fixed for the life of an alliance.
+
+The 67 new parameters come from `mcc` (509 to 442), so the total is still 20,000 and the hashed
+fields are unchanged. Of 50 common merchant categories, none collide at the new size, and some did at
+the old. The code lists were written by a model from memory, not taken from a card network's manual.
+
+| `meshwell simulate --members 24 --rounds 1500`, gain share of the worst 1% | Seed 5 | Seed 6 |
+| --- | --- | --- |
+| Previous default | 0.823 | 0.782 |
+| New default | 0.827 | 0.789 |
+
+## What stays open
+
+Text outside those lists, regions and countries can still collide: 50 two-letter states cannot be
+expected to hash into 65 parameters without. `meshwell data check` shows it. In `merchant_id` and the
+crosses, a missing value is hashed like any other.
