@@ -9,7 +9,7 @@ every later boundary.
 That matters. A row that enters one draw later adds `sum_f 2 b_f gamma_f / z^2` to `mu^2`, and one
 boundary per draw, so one per second, separates two draws. The table is computed from the default
 schedule, for moved rows that share no parameter, at the lowest couplings. Frequent parameters have
-couplings over 100 times as large.
+couplings up to 170 times as large.
 
 | Alliance | Epsilon, 7 s of ingest | 7 minutes (50 million rows) |
 | --- | --- | --- |
