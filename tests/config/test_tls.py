@@ -43,7 +43,7 @@ def run_handshake(client_context, server_hostname, server_context):
     upstream, downstream = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(downstream, upstream, server_hostname=server_hostname)
     server = server_context.wrap_bio(upstream, downstream, server_side=True)
-    for connection in (client, server):
+    for connection in (client, server) * 2:  # A HelloRetryRequest adds a round trip.
         with contextlib.suppress(ssl.SSLWantReadError):
             connection.do_handshake()
     client.do_handshake()
@@ -64,6 +64,14 @@ def test_members_identify_each_other_over_tls_1_3(tmp_path, alliance):
     probe_context = alder.create_probe_context(BIRCH)
     _, server = run_handshake(probe_context, alder.server_hostname, birch.server_context)
     assert server.selected_alpn_protocol() == PROBE_PROTOCOL
+
+
+@pytest.mark.parametrize("group", ["prime256v1", "secp384r1", "secp521r1"])
+def test_listener_may_restrict_the_key_exchange_group(tmp_path, alliance, group):
+    """A host's OpenSSL policy can do that, so a dialer must offer every group of its own policy."""
+    alder, birch = load_tls(tmp_path, "alder"), load_tls(tmp_path, "birch")
+    birch.server_context.set_ecdh_curve(group)
+    assert birch.identify_peer(connect_members(alder, BIRCH, birch)[1]).id == "alder"
 
 
 def test_another_member_at_the_dialed_address_is_refused(tmp_path, alliance):

@@ -19,9 +19,6 @@ from meshwell.errors import MeshwellError
 
 PROBE_PROTOCOL = "meshwell-probe/1"
 CONTEXT_CACHE_SIZE = 32
-# P-256: every TLS 1.3 peer must support it, and it is as strong as the Ed25519 identities. A host's
-# OpenSSL may prefer P-384, which makes a handshake three times as costly.
-KEY_EXCHANGE_GROUP = "prime256v1"
 
 
 class PeerIdentityError(MeshwellError):
@@ -102,8 +99,6 @@ class PeerTls:
         if protocol == ssl.PROTOCOL_TLS_SERVER:
             context.num_tickets = 0  # A resumed session would skip certificate verification.
             context.set_alpn_protocols([PROBE_PROTOCOL])
-        else:
-            context.set_ecdh_curve(KEY_EXCHANGE_GROUP)
         try:
             # The empty password makes an encrypted key fail, where OpenSSL would prompt for one.
             context.load_cert_chain(self._config.certificate_path, self._config.key_path, "")
