@@ -140,6 +140,27 @@ def test_gradient_and_curvature_leave_room_for_the_count():
     assert np.max(probabilities**2 + curvatures**2) <= 1
 
 
+@pytest.mark.parametrize("field_count", [3, 17, 128])
+def test_a_row_adds_the_same_vector_at_any_position_in_its_batch(field_count):
+    """An added row shifts the later ones. Differences in their float32 logits would add up."""
+    rng, row_count = np.random.default_rng(4), 100
+    consensus = rng.standard_normal(field_count * row_count, "f") / np.float32(field_count**0.5)
+    indexes = np.uint16(np.add.outer(np.arange(row_count), row_count * np.arange(field_count)))
+    labels = rng.integers(0, 2, row_count, np.uint8)
+
+    def compute_residuals(boundaries):
+        sizes, shares = [row_count] * field_count, np.full(field_count, 1 / field_count)
+        mechanism = ResidualMechanism(sizes, shares, 1.5, SeededSource(2))
+        for start, end in itertools.pairwise(boundaries):
+            mechanism.add_rows(consensus, indexes[start:end], labels[start:end])
+        return mechanism._residuals
+
+    expected = compute_residuals(range(row_count + 1))
+    assert np.linalg.norm(expected, axis=1) == pytest.approx(1, abs=1e-15)
+    for boundary in range(row_count):
+        assert np.abs(compute_residuals([0, boundary, row_count]) - expected).max() < 1e-13
+
+
 def test_residuals_are_the_drained_sums_of_the_rows():
     rng = np.random.default_rng(3)
     consensus, (indexes, labels) = rng.standard_normal(OFFSETS[-1], "f"), create_rows(rng, 2_000)
