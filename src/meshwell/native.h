@@ -1,4 +1,4 @@
-/* Argument handling shared by the native modules. */
+/* Argument handling and numeric functions shared by the native modules. */
 #pragma once
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -13,6 +13,8 @@
 #endif
 
 #define INLINE static inline __attribute__((always_inline))
+
+#define MAX_LOGIT 30.0f /* as in features/scores.py */
 
 /* A buffer for the "y*" and "w*" formats that is released at the end of its scope. */
 #define BUFFER(name) Py_buffer name __attribute__((cleanup(PyBuffer_Release))) = {0}
@@ -59,8 +61,4 @@ INLINE float compute_log2(float value) {
     float x = value - 1, square = x * x;
     return whole + x * ((1.4426997f - x * 0.72137587f) + square * (0.48046501f - x * 0.35896185f) +
                         square * square * ((0.29726299f - x * 0.27269801f) + square * 0.17063313f));
-}
-
-static inline double compute_sigmoid(double logit) {
-    return 1 / (1 + exp(-fmin(30, fmax(-30, logit))));
 }

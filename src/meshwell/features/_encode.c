@@ -159,7 +159,7 @@ static PyObject *encode_values(PyObject *self, PyObject *args) {
         for (Py_ssize_t i = 0; is_valid && i < column_count; i++)
             is_valid = columns[i].convert(&rules, &columns[i], i, start, stop, codes[i]);
         uint16_t *output = (uint16_t *)indexes.buf + start * field_count;
-        for (field = first; is_valid && field < end; field += 4 + field[3])
+        for (field = first; is_valid && field < end; field = get_next_field(field))
             map_block(field, codes[0], BLOCK_ROW_COUNT, stop - start, field_count, output++);
         for (Py_ssize_t row = start; is_valid && labels.len && row < stop; row++)
             ((uint8_t *)labels.buf)[row] = codes[column_count - 1][row - start];

@@ -4,6 +4,8 @@
 
 enum { CATEGORY, NUMBER, LABEL };
 enum { DIRECT, HASHED, DIRECT_WITH_MISSING_PARAMETER }; /* A field's mapping. */
+/* The uint32 words of a packed field. Its column indexes start at FIELD_COLUMNS. */
+enum { FIELD_OFFSET, FIELD_SIZE, FIELD_MAPPING, FIELD_COLUMN_COUNT, FIELD_COLUMNS };
 enum { MAX_TEXT_LENGTH = 1024, MAX_NUMBER_LENGTH = 64, MAX_EXACT_DIGIT_COUNT = 15 };
 enum { MAX_SCANNED_EDGE_COUNT = 16 };
 static const uint64_t MISSING_CODE = 0x8000000000000000;
@@ -167,14 +169,19 @@ static void load_edges(Column *column, PyObject *edges) {
     }
 }
 
+INLINE const uint32_t *get_next_field(const uint32_t *field) {
+    return field + FIELD_COLUMNS + field[FIELD_COLUMN_COUNT];
+}
+
 /* Returns 0 if the fields are malformed. */
 static Py_ssize_t count_fields(const uint32_t *field, Py_ssize_t word_count, Py_ssize_t column_count) {
     const uint32_t *end = field + word_count;
     Py_ssize_t field_count = 0;
-    for (; field < end; field += 4 + field[3], field_count++) {
-        if (end - field < 4 || end - field - 4 < field[3] || field[1] == 0) return 0;
-        for (uint32_t i = 0; i < field[3]; i++)
-            if (field[4 + i] >= column_count) return 0;
+    for (; field < end; field = get_next_field(field), field_count++) {
+        Py_ssize_t remaining_count = end - field - FIELD_COLUMNS;
+        if (remaining_count < 0 || remaining_count < field[FIELD_COLUMN_COUNT] || field[FIELD_SIZE] == 0) return 0;
+        for (uint32_t i = 0; i < field[FIELD_COLUMN_COUNT]; i++)
+            if (field[FIELD_COLUMNS + i] >= column_count) return 0;
     }
     return field_count;
 }
@@ -184,16 +191,15 @@ static inline uint64_t reduce_code(uint64_t code, uint64_t size, uint64_t modulu
     return code == MISSING_CODE ? size - 1 : code % modulus;
 }
 
-/* `field` is {offset, size, mapping, column_count, column indexes...}. Each column has `stride`
- * consecutive entries in `codes`. */
+/* Each column has `stride` consecutive entries in `codes`. */
 static void map_block(const uint32_t *field, const uint64_t *codes, Py_ssize_t stride,
                       Py_ssize_t row_count, Py_ssize_t field_count, uint16_t *restrict indexes) {
-    uint64_t offset = field[0], size = field[1];
-    const uint32_t *columns = field + 4, column_count = field[3];
+    uint64_t offset = field[FIELD_OFFSET], size = field[FIELD_SIZE];
+    const uint32_t *columns = field + FIELD_COLUMNS, column_count = field[FIELD_COLUMN_COUNT];
     if (!column_count) {
         for (Py_ssize_t row = 0; row < row_count; row++) indexes[row * field_count] = offset;
-    } else if (field[2] != HASHED) {
-        uint64_t modulus = size - (field[2] == DIRECT_WITH_MISSING_PARAMETER);
+    } else if (field[FIELD_MAPPING] != HASHED) {
+        uint64_t modulus = size - (field[FIELD_MAPPING] == DIRECT_WITH_MISSING_PARAMETER);
         codes += columns[0] * stride;
         for (Py_ssize_t row = 0; row < row_count; row++)
             indexes[row * field_count] = offset + reduce_code(codes[row], size, modulus);

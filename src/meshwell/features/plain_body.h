@@ -6,7 +6,6 @@
 #pragma once
 #include "codes.h"
 
-
 enum { MAX_KEY_COUNT = 128 };
 
 typedef struct {
@@ -66,7 +65,7 @@ static PyObject *create_batch(const Parser *parser, const uint32_t *field, Py_ss
     PyObject *labels = PyBytes_FromStringAndSize(NULL, label_count);
     PyObject *batch = indexes && labels ? PyTuple_Pack(2, indexes, labels) : NULL;
     if (batch) {
-        for (Py_ssize_t i = 0; i < field_count; i++, field += 4 + field[3])
+        for (Py_ssize_t i = 0; i < field_count; i++, field = get_next_field(field))
             map_block(field, parser->codes, parser->max_row_count, row_count, field_count,
                       (uint16_t *)PyBytes_AS_STRING(indexes) + i);
         const uint64_t *label_codes = &parser->codes[last * parser->max_row_count];

@@ -16,6 +16,7 @@ from meshwell.features.spelling import CanonicalValue, DecimalMark
 
 _RESERVED_CODES = array("Q", map(_encode.compute_text_code, spelling.RESERVED_WORDS)).tobytes()
 _LABEL_TYPE = np.dtype(np.uint8)
+_DIRECT, _HASHED, _DIRECT_WITH_MISSING_PARAMETER = range(3)  # The mappings of codes.h.
 _MARK_CHARACTERS = {
     DecimalMark.POINT: ord("."),
     DecimalMark.ASSUMED_POINT: ord("."),
@@ -174,12 +175,14 @@ class ValueEncoder:
 
 
 def _pack_fields(spec: FeatureSpec) -> bytes:
-    """Pack each field as offset, size, mapping (see `codes.h`), column count and indexes."""
+    """Pack each field as offset, size, mapping, column count and column indexes."""
     column_names = spec.column_names
-    words, offset = array("I", [0, 1, False, 0]), 1
+    words, offset = array("I", [0, 1, _DIRECT, 0]), 1  # The bias.
     for field in spec.fields:
         size = field.parameter_count
-        mapping = 2 if field.has_missing_parameter else int(field.is_hashed)
+        mapping = _HASHED if field.is_hashed else _DIRECT
+        if field.has_missing_parameter:
+            mapping = _DIRECT_WITH_MISSING_PARAMETER
         words.extend([offset, size, mapping, len(field.columns)])
         words.extend(map(column_names.index, field.columns))
         offset += size

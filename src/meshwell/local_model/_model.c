@@ -7,7 +7,6 @@ enum { LOCAL = FILTER_COUNT, SNAPSHOT, LOGIT_COUNT }; /* with the filters, the l
 /* Keeps every acknowledged row reflected in the score, whatever the weights have learned. */
 #define MIN_WEIGHT 0.01f
 #define MAX_WEIGHT 1.0f
-#define MAX_LOGIT 30.0f
 #define CHUNK_ROW_COUNT 16 /* a product of this many odds below exp(MAX_LOGIT) fits a double */
 #define PREFETCH_ROW_COUNT 8
 

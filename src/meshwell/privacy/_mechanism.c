@@ -7,7 +7,6 @@
 #define GRID_RESOLUTION 16.0
 #define CHANNEL_COUNT 3 /* gradient, curvature and count, adjacent for each parameter */
 #define MIN_COUPLING 1e-9f
-#define MAX_LOGIT 30.0f
 #define CHUNK_ROW_COUNT 32
 
 /* Positive floats are ordered like their bits, so a limit on the bits also replaces NaN. */

@@ -10,6 +10,10 @@
 typedef double Derivatives __attribute__((vector_size(16), aligned(8))); /* gradient, curvature */
 typedef float Lanes __attribute__((vector_size(4 * LANE_COUNT), aligned(4)));
 
+static inline double compute_sigmoid(double logit) {
+    return 1 / (1 + exp(-fmin(MAX_LOGIT, fmax(-MAX_LOGIT, logit))));
+}
+
 VECTORIZED static void add_derivatives(const double *parameters, const uint16_t *indexes,
                                        const uint8_t *labels, Py_ssize_t row_count,
                                        Py_ssize_t field_count, Derivatives *sums) {
