@@ -74,7 +74,7 @@ class Network:
         store = self.stores[slot] = LearnerStore(LocalFileSystem(), self.directory / str(slot))
         learner_settings = self.create_settings(slot, **settings)
         if marker_path is not None:
-            store.detect_wipe(marker_path, learner_settings, self.now.wall_s)
+            store.detect_disk_loss(marker_path, learner_settings, self.now.wall_s)
         self.learners[slot] = Learner(
             learner_settings,
             self.alliance,

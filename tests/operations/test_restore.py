@@ -77,7 +77,7 @@ def test_lost_disk_is_charged_under_settings_that_only_the_start_marker_knows(
 ):
     settings = LearnerSettings("alder", 6.0, 1e-9, None, bytes(32))
     with contextlib.closing(LearnerStore(LocalFileSystem(), data_directory)) as store:
-        store.detect_wipe(get_start_marker_path(config_path), settings, 0.0)
+        store.detect_disk_loss(get_start_marker_path(config_path), settings, 0.0)
     shutil.rmtree(data_directory)
     restore_backup(config_path, backup_directory)
     check_restored(data_directory, 1 / calibrate_noise_multiplier(6, 1e-9) ** 2, 140)

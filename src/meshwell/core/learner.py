@@ -87,7 +87,7 @@ class Learner:
             stored.checkpoint,
         )
         self._published = allocate_copy(self._shared.snapshot.parameters)
-        self._published_round: int | None = None
+        self.published_round: int | None = None
         self._published_update_count = 0
         field_count = len(alliance.features.field_sizes)
         table, self._local_model = replay_log(stored, self._published, field_count)
@@ -157,7 +157,7 @@ class Learner:
         changes = peers.overlay.advance_tick(peers.tick)
         clock.rounds_until_vote -= 1
         if clock.rounds_until_vote <= 0:
-            clock.apply_votes(now, peers.get_clock_votes(), self._published_round is None)
+            clock.apply_votes(now, peers.get_clock_votes(), self.published_round is None)
         self.schedule_round, vote_s, next_start_s = clock.locate_round(now)
         self._round += 1
         self._mixed_releases = peers.collect_releases(self.schedule_round)
@@ -236,14 +236,10 @@ class Learner:
             return compute_probabilities(self._published[indexes].sum(1, dtype=np.float64))
         return compute_probabilities(self._local_model.compute_logits(self._published, indexes))
 
-    @property
-    def published_round(self) -> int | None:
-        return self._published_round
-
     def get_snapshot(self) -> Snapshot | None:
-        if self._published_round is None:
+        if self.published_round is None:
             return None
-        return Snapshot(self._published_round, self._published.copy())
+        return Snapshot(self.published_round, self._published.copy())
 
     def get_status(self) -> LearnerStatus:
         peers, ledger, table = self._peers, self._ledger, self._ingest.table
@@ -251,7 +247,7 @@ class Learner:
         return LearnerStatus(
             member_id=self._identity.member_id,
             state=self._state,
-            round=self._published_round or min(self._round, ledger.durable.reserved_round),
+            round=self.published_round or min(self._round, ledger.durable.reserved_round),
             schedule_round=self.schedule_round,
             last_release_round=ledger.draft.last_release_round,
             release_count=self._release_count,
@@ -276,7 +272,7 @@ class Learner:
 
     def _update_state(self, neighbor_count: int) -> bool:
         """Return whether the learner is active."""
-        is_searching = self._published_round is None and self._peers.tick <= JOIN_TIMEOUT_TICKS
+        is_searching = self.published_round is None and self._peers.tick <= JOIN_TIMEOUT_TICKS
         is_joining = self._shared.is_adopting if neighbor_count else is_searching
         if not is_joining:  # by now the neighbors have corrected a wrong clock
             self._round = max(self._round, self.schedule_round)
@@ -318,7 +314,7 @@ class Learner:
             if self._published_update_count != snapshot.update_count:
                 self._published[:] = snapshot.parameters
                 self._published_update_count = snapshot.update_count
-            self._published_round = self._round
+            self.published_round = self._round
 
     def _record_rollback(self, evidence: Evidence, slot: int) -> None:
         rollback_id = draw_integer(self._random_source, 7) + 1

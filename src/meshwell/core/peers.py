@@ -17,6 +17,8 @@ from meshwell.core.status import NeighborStatus
 from meshwell.protocol import (
     ECHO_CHANGED,
     EVIDENCE_CHANGED,
+    MAX_DEGREE,
+    MIN_DEGREE,
     NO_EVIDENCE,
     ROLE_CHANGED,
     Instant,
@@ -24,7 +26,6 @@ from meshwell.protocol import (
     Overlay,
     Reachability,
 )
-from meshwell.protocol.overlay import MAX_DEGREE, MIN_DEGREE
 
 # A member with fewer links sends more of its noise over each. Rings repeat neighbors only in a
 # small roster, so in a large one a claim of a low degree does not widen the limits.

@@ -114,7 +114,7 @@ class LearnerStore:
         )
         self._ledger.append(encode_record(marked_record))
 
-    def detect_wipe(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
+    def detect_disk_loss(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
         """Mark the ledger as restored if it is empty beside the marker, or behind its witness.
 
         `marker_path` is outside the data directory. It keeps the settings with the highest spend

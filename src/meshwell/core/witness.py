@@ -14,8 +14,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from meshwell.core.records import LedgerRecord, decode_ledger_record
-from meshwell.storage import File, FileSystem
-from meshwell.storage.errors import convert_os_errors
+from meshwell.storage import File, FileSystem, convert_os_errors
 
 _HEADER = struct.Struct("<IH")
 _FILE_BYTES = 256  # Within one sector, and a later write needs no more space than the first.

@@ -129,14 +129,14 @@ class MemberApi:
         is_local_only = parse_choice(request, "local_only", ("false", "true")) == "true"
         batch = yield from self._encoder.encode_body(request.body, request.content_type)
         if len(batch.indexes) > SUBMITTED_ROWS_PER_STEP:
-            yield from self._wait_for_interval(len(batch.indexes) * SUBMIT_TIME_PER_ROW_S)
+            yield from self._wait_for_due_round(len(batch.indexes) * SUBMIT_TIME_PER_ROW_S)
         self._learner.submit_batch(
             BatchRequest(producer_id, sequence, cursor, batch, is_local_only),
             partial(_send_batch_result, respond),
         )
         self._start_write()
 
-    def _wait_for_interval(self, duration_s: float) -> Job:
+    def _wait_for_due_round(self, duration_s: float) -> Job:
         """Let a round that is due within `duration_s` run first: its lateness would show load."""
         yield
         deadline_s = self._learner.next_deadline_s

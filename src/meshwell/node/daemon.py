@@ -43,7 +43,9 @@ def run_learner(config_path: Path) -> None:
         create_listener("peer_listen_address", config.peer_listen_address) as peer_listener,
     ):
         settings = LearnerSettings.from_config(config)
-        if store.detect_wipe(get_start_marker_path(config_path), settings, read_clock().wall_s):
+        if store.detect_disk_loss(
+            get_start_marker_path(config_path), settings, read_clock().wall_s
+        ):
             reason = "the data directory is empty or older than when this member last ran"
             EventLog(config.member_id).write_event("error", "rollback_detected", reason=reason)
         uvloop.run(_serve(watcher, store, api_listener, peer_listener))

@@ -12,7 +12,7 @@ from meshwell.protocol.clock import Instant, RoundClock
 from meshwell.protocol.errors import PeerProtocolError
 from meshwell.protocol.evidence import NO_EVIDENCE, Evidence, open_evidence, seal_evidence
 from meshwell.protocol.jitter import SendJitter
-from meshwell.protocol.overlay import Overlay
+from meshwell.protocol.overlay import MAX_DEGREE, MIN_DEGREE, Overlay
 from meshwell.protocol.reachability import Reachability
 from meshwell.protocol.wire import (
     Frame,
@@ -27,6 +27,8 @@ from meshwell.protocol.wire import (
 __all__ = [
     "ECHO_CHANGED",
     "EVIDENCE_CHANGED",
+    "MAX_DEGREE",
+    "MIN_DEGREE",
     "NO_EVIDENCE",
     "ROLE_CHANGED",
     "WIRE_VERSION",

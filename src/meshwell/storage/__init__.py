@@ -6,7 +6,7 @@ and once a later append succeeds the failed records never reappear.
 
 from meshwell.storage.backup import copy_batch_log, copy_ledger
 from meshwell.storage.batch_log import BATCH_LOG_FORMAT, BatchLog
-from meshwell.storage.errors import CorruptionError, StorageError
+from meshwell.storage.errors import CorruptionError, StorageError, convert_os_errors
 from meshwell.storage.file_system import (
     Closeable,
     File,
@@ -32,6 +32,7 @@ __all__ = [
     "OpenMode",
     "ReadableFile",
     "StorageError",
+    "convert_os_errors",
     "copy_batch_log",
     "copy_ledger",
     "lock_directory",

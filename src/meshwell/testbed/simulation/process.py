@@ -69,7 +69,7 @@ class LearnerProcess:
     ) -> None:
         self.random_source = random_source
         self._store = LearnerStore(disk, DATA_DIRECTORY)
-        self._store.detect_wipe(START_MARKER_PATH, settings, now.wall_s)
+        self._store.detect_disk_loss(START_MARKER_PATH, settings, now.wall_s)
         self.learner = Learner(settings, alliance, self._store.recover(), random_source, now)
         self._pending_writes: dict[Lane, _PendingWrite] = {}
 

@@ -164,7 +164,7 @@ def _boot_with_wrong_year(window: FaultWindow) -> list[Fault]:
 
 
 def _roll_back_disks(
-    window: FaultWindow, is_clock_set_back: bool = False, **flags: bool
+    window: FaultWindow, is_clock_set_back: bool = False, **rollback_options: bool
 ) -> list[Fault]:
     members = window.draw_members(0.1)
     age_rounds = min(window.start_round, window.duration_rounds)
@@ -174,7 +174,7 @@ def _roll_back_disks(
         start_round=start_round,
         duration_rounds=RESTART_ROUNDS,
         age_rounds=age_rounds,
-        **flags,
+        **rollback_options,
     )
     clock_fault = ClockFault(
         members=members,

@@ -48,7 +48,8 @@ class _Shard:
     def run_tick(self, tick: int, incoming_extents: Sequence[Extent]) -> list[Extent]:
         for outboxes, (start, end) in zip(self._outboxes, incoming_extents, strict=True):
             if start < end:
-                self._deliver_messages(_DECODER.decode(memoryview(outboxes[~tick % 2])[start:end]))
+                outbox = outboxes[(tick - 1) % 2]
+                self._deliver_messages(_DECODER.decode(memoryview(outbox)[start:end]))
         groups: list[list[Message]] = [[] for _ in self._outboxes]
         for machine in self._machines.values():
             for message in machine.run_tick(tick):
