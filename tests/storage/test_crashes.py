@@ -109,3 +109,13 @@ def test_fuzzed_files_are_read_or_refused_with_bounded_reads(payloads, mutations
         with suppress(CorruptionError):
             open_log(disk)
         assert disk.read_bytes <= 10 * len(content)
+
+
+def test_an_append_after_a_checkpoint_needs_one_sync_and_no_growth():
+    disk = SimulatedDisk(random.Random(0))
+    log, operations = BatchLog(disk, DIRECTORY), []
+    log.recover()
+    log.write_checkpoint(b"state")
+    file_sizes, disk.on_operation = disk.get_file_sizes(), operations.append
+    log.append([bytes(4_500)])
+    assert (operations.count("sync"), disk.get_file_sizes()) == (1, file_sizes)

@@ -1,0 +1,106 @@
+# Acknowledgement latency at 1,000 learners
+
+## Problem
+
+With 1,000 learners on 32 cores the acknowledgement p99 was 323 ms, set by the first 3 seconds. While
+a tenth of the learners restarted it was 1,110 ms at the others, and every such run reported about
+100 missing snapshots. The target for both latencies is 50 ms. The disk was the suspect.
+
+`experiments/tail-latency/timeline.py` prints a run's latencies per window, beside the machine's
+CPU, page faults and disk. It showed four causes, and the disk's limit was only the last.
+
+| Cause | Evidence |
+| --- | --- |
+| The load generator waited for a core | Its send lag was about half of the p99 in most windows |
+| First touches of memory after genesis | 1,300 page faults per learner, at about 10 µs each |
+| Handshakes and process starts after a kill | Busy cores rose from 24 to 31, while disk writes fell |
+| Every batch log grew at its first append | 190 to 230 MB/s in the first 1.5 s, against 70 later |
+
+## Results
+
+`timeline.py 1.5 --members 1000 --rounds 150 --seed 7 --faults kill-tenth`. The first two commits ran
+alternately, then the last two. Cells list the three runs. Later commits also contain the work of
+[cpu-per-round.md](cpu-per-round.md); only the last two differ by a single change.
+
+| | `dee9a29` | `a0fdcb5` | `b6c9eff` | `518ec45` |
+| --- | --- | --- | --- | --- |
+| Adds | | Preallocation, resident arrays, orjson, fork barrier | P-256, canary search, no barrier | Sessions |
+| Host's wait for CPU, s | 41, 17, 14 | 26, 69, 19 | 23, 11, 29 | 134, 59, 9 |
+| Ack p99 in the first 1.5 s, ms | 2,052, 1,114, 1,180 | 216, 834, 165 | 87, 94, 97 | 539, 125, 76 |
+| Ack p99 at the survivors, ms | 5,184, 1,743, 1,544 | 1,478, 2,169, 1,246 | 504, 304, 407 | 2,842, 190, 83 |
+| Send lag p99 at the first kill, ms | 586, 798, 593 | 357, 25, 420 | 358, 239, 305 | 2, 5, 3 |
+| Start, s | 13.2, 13.5, 14.3 | 13.0, 13.5, 13.1 | 12.2, 8.8, 9.8 | 9.5, 8.5, 8.7 |
+| Violations | 100, 100, 93 | 14, 91, 3 | 56, 20, 6 | 34, 100, 57 |
+
+No run met 50 ms at the survivors, and the last two columns include P-256, which was reverted. When
+the host steals several cores, its disk can slow too: writes fall below the 17,000 per second that the
+load needs, and acknowledgements take seconds on any commit.
+
+## Kept
+
+| Change | Own gain |
+| --- | --- |
+| A checkpoint's sync also covers the zeros for the next appends | Disk writes in the first 1.5 s: from 190 to 230 MB/s to under 70 |
+| Seven fewer Python calls per append | With the row above, 407 to 318 µs per append (`log_cost.py`) |
+| The draw's arrays are touched at start | Moves 900 of the 1,300 page faults before readiness |
+| The fork server initializes `cryptography` | About 50 fewer page faults at the first draw |
+| The load generator encodes arrays with orjson, to the same bytes | 172 to 55 µs per batch, with warm caches |
+| A vectorized canary search in the recorder | 25 to 2 µs per frame; `memmem` alone took 12 |
+| Load and scoring workers run in their own sessions | The last two columns above |
+
+Sessions were rejected once ([test-bed.md](test-bed.md#scheduling)), when every worker had one and
+other jobs shared the machine. Now only the workers that time requests do. They send the same
+batches at the same due times, and their CPU time still comes out of the learners' cores.
+
+## Tried and dropped
+
+`append_cost.py` with 80 processes, each appending 4.5 kB five times per second:
+
+| Append | CPU, µs | Median latency, µs |
+| --- | --- | --- |
+| `pwrite` and `fdatasync` over zeros (kept) | 280 | 817 |
+| `O_DSYNC` | 281 | 791 |
+| `O_DSYNC` and `O_DIRECT` | 257 | 782 |
+| The same after `fallocate`, with no zeros written | 281 | 857 |
+
+The wrong guess was that the second system call and the page cache are the cost. One call with
+`RWF_DSYNC` in the real log (`write-durably.patch`) took 325 µs against 318. `O_DIRECT` would save
+1% of a round, for aligned buffers and a second path on file systems without it. So a sync still
+takes three disk operations and zeros still double the payload's bytes. The inode write is probably
+the modification time, which ext4 without a journal writes even in `fdatasync`; the `lazytime` mount
+option was not tried.
+
+**A barrier after the forks** (`fork-barrier.patch`) again left the start time unchanged. It ended
+the restarts sooner, but as one burst of 100 processes. Its effect on latency was not measured alone.
+
+**Dialing with P-256.** This machine's OpenSSL configuration prefers P-384, and a handshake costs
+5.0 ms for both ends against 1.1 ms with P-256. Python 3.11 can only restrict a context to one group.
+That overrides the operator's policy, excludes post-quantum groups, and fails against a host that
+omits P-256, so it was reverted. The group list in `openssl.cnf` is the place for this choice.
+
+**A cheaper start.** A forked learner answers after 45 ms of CPU and 4,300 page faults. Parsing the
+roster of 1,000 is about a fifth of that and no other part stands out, so nothing was changed. A TLS
+context costs 0.9 to 1.3 ms per peer; one context for all would weaken the pinning.
+
+## The missing snapshots
+
+In 11 of the 12 runs above, the violation count equals the number of members without a snapshot at
+round 125 (the other has 91 and 86). The check was right: restarted members had not rejoined.
+`kill-tenth` should end at two thirds of the run, which is 20 s here. But each of its three cycles
+takes 2 s of downtime, and 0.6 to 2.9 s to kill and fork 100 processes, so the last restart ended at
+25 to 28 s. A learner then needs about 3 s to link, adopt its neighbors' state and average ten
+samples. Round 125 is at 25 s, and its snapshot is due by 30 s.
+
+Neither the schedule nor the check was changed. With 100 to 120 learners the restarts end at about
+24 s and nothing is missing. With 90 rounds even those runs fail, because the last restart comes 1 s
+before the end. At 300 rounds the restarts should end about 5 s before the first evaluated round.
+
+## Overload
+
+One producer has one batch in flight, so ten times the declared rate never filled a queue.
+`tests/node/test_overload.py` sends 20,000-row batches without pause for 6 s. In one run:
+
+| Limit | Producers | Accepted | Refused with 429 and `Retry-After` | Rounds on time |
+| --- | --- | --- | --- | --- |
+| The core | 128 | 127 | 451 | 66 of 66 |
+| Syncs of 500 ms | 24 | 41 | 71 | 67 of 67 |
