@@ -8,6 +8,7 @@ import argparse
 import json
 import multiprocessing
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -15,6 +16,7 @@ import sys
 import threading
 import time
 from pathlib import Path
+from subprocess import PIPE
 
 import clients
 import numpy as np
@@ -28,6 +30,36 @@ HOLDOUT_ROW_COUNT = 1_000
 DRAIN_TIMEOUT_S = 20
 
 
+class ForkServer:
+    """A `recorded_learner.py` process of one version, which runs one learner at a time."""
+
+    def __init__(self, arguments, log_path, source_directory):
+        self.environment = dict(os.environ)
+        if source_directory:
+            self.environment["PYTHONPATH"] = os.pathsep.join([source_directory, *sys.path])
+        command = [sys.executable, Path(__file__).with_name("recorded_learner.py"), *arguments]
+        with log_path.open("ab") as log_file:
+            self._server = subprocess.Popen(
+                command, 0, stdin=PIPE, stdout=PIPE, stderr=log_file, env=self.environment
+            )
+        self._pid = None
+
+    def fork_learner(self):
+        self._server.stdin.write(b"\n")
+        self._pid = int(self._server.stdout.readline())
+
+    def is_running(self):
+        return self._pid is not None and not select.select([self._server.stdout], [], [], 0)[0]
+
+    def send_signal(self, signal_number):
+        if self.is_running():
+            os.kill(self._pid, signal_number)
+
+    def wait_for_exit(self):
+        self._pid = None
+        return int(self._server.stdout.readline())
+
+
 class Member:
     """Each method that a plan can name is one fault or one action of the member's operator."""
 
@@ -37,34 +69,30 @@ class Member:
         self._data_directory = member_directory / "data"
         self._backup_directory = run_directory / "backups" / str(index)
         self._process = None
-        self._released_source = plan["released_source"]
         self._is_released_by_start = VERSION_POLICIES[plan["members"][index]["versions"]]
         self._start_count = sum(event["kind"] == "start" for event in read_events(record.directory))
-
-    def _get_environment(self, start_index):
-        """Return the environment that selects the version of the process `start_index`."""
-        if self._is_released_by_start(start_index):
-            paths = [self._released_source, *sys.path]
-            return os.environ | {"PYTHONPATH": os.pathsep.join(paths)}
-        return None
+        arguments = run_directory / "plan.json", str(index), self._member_path, record.directory
+        self._servers = {
+            is_released: ForkServer(
+                arguments,
+                record.directory / "learner.log",
+                plan["released_source"] if is_released else None,
+            )
+            for is_released in set(map(self._is_released_by_start, (0, 1)))
+        }
 
     def start_learner(self):
         self.copy_ledger()
         self._record.write_event("start")
-        script = Path(__file__).with_name("recorded_learner.py")
-        arguments = self._run_directory / "plan.json", self._index, self._member_path
-        with (self._record.directory / "learner.log").open("ab") as log_file:
-            self._process = subprocess.Popen(
-                [sys.executable, script, *map(str, arguments), self._record.directory],
-                stderr=log_file,
-                env=self._get_environment(self._start_count),
-            )
+        self._process = self._servers[self._is_released_by_start(self._start_count)]
+        self._process.fork_learner()
         self._start_count += 1
 
     def stop_learner(self, signal_number=signal.SIGKILL):
-        has_exited = self._process.poll() is not None
+        has_exited = not self._process.is_running()
         self._process.send_signal(signal_number)
-        self._record.write_event("exit", status=self._process.wait(), is_unexpected=has_exited)
+        status = self._process.wait_for_exit()
+        self._record.write_event("exit", status=status, is_unexpected=has_exited)
         time.sleep(0.5)  # The clients record their last responses.
         self.copy_ledger()
 
@@ -138,7 +166,8 @@ class Member:
 
     def _run_command(self, *arguments):
         command = [sys.executable, "-m", "meshwell", *arguments, "--config", self._member_path]
-        environment = self._get_environment(self._start_count - (self._process.poll() is None))
+        start_index = self._start_count - self._process.is_running()
+        environment = self._servers[self._is_released_by_start(start_index)].environment
         result = subprocess.run(
             command, capture_output=True, text=True, check=False, env=environment
         )

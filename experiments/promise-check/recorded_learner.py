@@ -4,6 +4,8 @@ Sends and syncs are recorded at the standard library, so the same wrappers fit e
 learner bypasses one, the checker reports releases that were not sent, or not synced.
 
 It also injects the plan's link and disk faults, and the defects that the checker must report.
+Each line on standard input forks one learner, because imports would take longer than a crash loop's
+interval on a loaded machine. The output is its process id, and later its exit status.
 Usage: recorded_learner.py PLAN_PATH MEMBER_INDEX MEMBER_FILE RECORD_DIRECTORY
 """
 
@@ -180,5 +182,14 @@ def run_recorded_learner(plan_path, index, member_path, record_directory):
     run_learner(Path(member_path))
 
 
+def serve_forks():
+    while sys.stdin.readline():
+        if (pid := os.fork()) == 0:
+            run_recorded_learner(*sys.argv[1:])
+            return
+        print(pid, flush=True)
+        print(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]), flush=True)
+
+
 if __name__ == "__main__":
-    run_recorded_learner(*sys.argv[1:])
+    serve_forks()
