@@ -59,3 +59,7 @@ GIL and waited up to 5 ms for the parser to return it, so the two threads took t
 
 The last two also hashed the windows on the parsing thread, which was not kept when batches got
 secret sizes. The rest of the profile is flat: no line has more than 13%.
+
+Even so, a first run over 1,000,000 rows of CSV measured 66,700 rows/s, against 117,000 in the
+previous edition of `docs/throughput.md`. The two were not alternated, and the cause was not isolated.
+The likeliest is the history's synced commit per batch, since a repeated run did not get slower.
