@@ -23,7 +23,8 @@ import psutil
 from meshwell.testbed.bench import host
 from meshwell.testbed.bench.settings import BenchSettings
 
-DELAY_S, DURATION_S, ROUND_COUNT, ROUNDS_PER_S = 18, 16, 170, 5
+DELAY_S, DURATION_S, ROUNDS_PER_S = 18, 16, 5
+ROUND_COUNT = (DELAY_S + DURATION_S + 8) * ROUNDS_PER_S  # The learners must outlive the timing.
 HUGE_PAGE_BYTES, MADV_HUGEPAGE, MADV_COLLAPSE = 2 << 20, 14, 25
 
 

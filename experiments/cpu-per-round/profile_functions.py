@@ -27,8 +27,8 @@ import numpy as np
 from meshwell.testbed.bench import host
 from meshwell.testbed.bench.settings import BenchSettings
 
-PERIOD_NS, DELAY_S, DURATION_S, ROUND_COUNT = 500_000, 22, 20, 200
-ROUNDS_PER_S = 5
+PERIOD_NS, DELAY_S, DURATION_S, ROUNDS_PER_S = 500_000, 22, 20, 5
+ROUND_COUNT = (DELAY_S + DURATION_S + 8) * ROUNDS_PER_S  # The learners must outlive the sampling.
 
 
 def list_code_objects():
