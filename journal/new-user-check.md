@@ -55,9 +55,9 @@ ingested twice.
 
 ## Left as it is
 
-- A missing `hour` has the parameter of 23, and a missing `amount` that of the first bucket. A spare
-  parameter would change the default fields, on which every accuracy figure was measured.
-  `data check` now warns when a file has such a collision, and declared fields avoid it.
+- A missing `hour` had the parameter of 23, and a missing `amount` that of the first bucket.
+  `data check` warns when a file has such a collision. The default fields of 0.2.0 have none, but an
+  alliance founded with those of 0.1.0 keeps them.
 - `hour` is categorical, so 25 and "noon" are accepted. The specification has no ranges.
 - With a `--noise-multiplier` so small that the first draw would pass the cap, the learner reports the
   whole cap as spent although it released nothing. The error is on the safe side.
@@ -75,3 +75,55 @@ it. With the default specification, no rewritten file was misread silently.
 
 Under conda-forge's Python 3.14, before the `memfd_create` fix, 1,106 tests passed and the simulator's
 failed. After it, only the backtest and scripted fault tests were run there again, and they passed.
+
+## The second check, for 0.2.0
+
+Another model that wrote none of the code read the changes since 0.1.0. In a fresh clone it then ran
+`make demo` and the examples of the README, joining, data, scoring, client, operating and deciding.
+All of them ran. The systemd steps and the other `bash` blocks were not run.
+
+### The upgrade
+
+Three members were created and run with 0.1.0. One was upgraded with `pip install .`, from
+`cryptography` 46, while the other two kept running.
+
+| Step | Result |
+| --- | --- |
+| Restart on the existing data | Same row count, spend and feature hash; it mixed with both old neighbors |
+| Append to a file that 0.1.0 had ingested; ingest a slice of it | Sent only the new rows; refused the slice |
+| An audit anchor, a snapshot and a backup from 0.1.0 | Verified; the same sum of 3,000 scores; restored and fenced |
+| Build the next roster version with either release | The same bytes |
+| Found an alliance with the previous default features | The fingerprint that 0.1.0 computes |
+| The 15 examples of the 0.1.0 data, scoring, client, API, configuration and monitoring pages | All ran |
+| Return to 0.1.0, then upgrade again | Same row count, and no false rollback from the older witness |
+
+### The rewritten encoders
+
+Four samples (CSV, JSON Lines, JSON rows and JSON columns) were rewritten in 232 ways that
+spreadsheets and people save. Each copy gave the sample's result, a different one because a value had
+been changed on purpose, or an error. Those copies, and 1,500 files with unusual spellings of numbers,
+codes and labels, then went through both releases as a file, a CSV body and a JSON body. All 7,317
+results were equal: 1,981 encodings and 5,336 error messages, most of the latter for the wrong media
+type. The guess that the new one-pass CSV encoder would settle a decimal mark differently was wrong.
+
+### Findings
+
+| Finding | Fix |
+| --- | --- |
+| The changelog said that the API accepts an `Upgrade` offer with a body. That held for a parser that was dropped. | Removed; the API page now states the refusal |
+| The changelog had no upgrade steps, and both releases printed the same `--version` | Steps, and version 0.2.0 |
+| `pip install .` in a used checkout also installed deleted modules, from `build/`. Nothing imported them. | The steps remove `build/` first |
+| A producer written like the 0.1.0 queue consumer keeps its fixed batch size, and so the leak that secret sizes close | The changelog names the one call to add |
+| The joining guide waited for the learner with `doctor`, which succeeds while the learner is stopped | It polls `/readyz` first |
+| The README's cluster left private keys in the checkout as untracked files | Ignored by Git |
+| The witness was not among the member directory's files. `ingest` was said to wait 60 s, but waits 10 s at its start. | Corrected |
+| Two profilers in `experiments/cpu-per-round/` printed NaN or divided by zero with few members | Their runs now outlast the measurement |
+| Five of the six patches in `experiments/` no longer applied | Each names the commit to which it applies |
+
+Reading the code found no dead function and no duplicated logic beyond what the per-round paths
+inline on purpose. It changed two misleading names, three definitions of the logit limit and the
+bare indexes into a packed field. A simulated run had the same trace checksum before and after.
+
+Left as it is: the API splits a query string and formats a receipt without a library call, and both
+are covered by tests. `restore` beside a running learner says that the directory is locked, not that
+the learner must be stopped.
