@@ -145,5 +145,5 @@ def test_votes_read_a_round_late_do_not_move_the_clock(round_interval_s):
     for index in range(1, 20):
         time_s = (index + 0.49) * round_interval_s
         _, vote_s, _ = clock.locate_round(Instant(*[(index - 1) * round_interval_s] * 2))
-        clock.apply_votes(Instant(time_s, time_s), [vote_s - time_s] * 6, False)
+        clock.apply_votes(Instant(time_s, time_s), [(vote_s - time_s, None)] * 6, False)
     assert clock.get_wall_error_s(Instant(0, 0)) == 0

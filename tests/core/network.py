@@ -55,6 +55,7 @@ class Network:
         self.learners, self.stores, self.links = {}, {}, set()
         self.failing_lanes, self.stalled_lanes = set(), set()  # of (slot, lane)
         self.releases = {slot: [] for slot in range(member_count)}
+        self.wall_errors_s = {}  # by slot
         self._start_count = 0
         for slot in range(member_count):
             self.start_learner(slot)
@@ -62,6 +63,9 @@ class Network:
     @property
     def now(self):
         return Instant(self.time_s, GENESIS_TIME_S + self.time_s)
+
+    def read_clock(self, slot):
+        return Instant(self.time_s, self.now.wall_s + self.wall_errors_s.get(slot, 0))
 
     def create_settings(self, slot, epsilon_cap=4.0, noise_multiplier=None, blocked_members=()):
         key = bytes([slot]) * 32
@@ -80,7 +84,7 @@ class Network:
             self.alliance,
             store.recover(),
             SeededSource(self._start_count),
-            self.now,
+            self.read_clock(slot),
         )
         return self.learners[slot]
 
@@ -130,7 +134,7 @@ class Network:
                 self._run_round(slot)
 
     def _run_round(self, slot):
-        output = self.learners[slot].run_round(self.now)
+        output = self.learners[slot].run_round(self.read_clock(slot))
         for other_slot in output.close_slots:
             self._close_link(slot, other_slot)
         for other_slot, frame in output.frames:

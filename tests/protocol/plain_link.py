@@ -57,6 +57,10 @@ class PlainLink:
     def delay_rounds(self):
         return max(0, self._sent_sequence - self._acknowledged_sequence - 1) / 2
 
+    @property
+    def schedule_round(self):
+        return self._releases[-1][1].schedule_round if self._releases else None
+
     def has_timed_out(self, tick):
         return (
             tick - self._last_heard_tick > SILENCE_TIMEOUT_TICKS

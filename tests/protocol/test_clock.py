@@ -10,7 +10,9 @@ def run_clock(boot_error_s, own_error_s, neighbor_errors_s, round_count=10):
     clock = RoundClock(GENESIS_S, 0.2, Instant(0, GENESIS_S + boot_error_s))
     for index in range(round_count):
         now = Instant(index * 0.2, GENESIS_S + index * 0.2 + own_error_s)
-        clock.apply_votes(now, [GENESIS_S + error_s for error_s in neighbor_errors_s], False)
+        clock.apply_votes(
+            now, [(GENESIS_S + error_s, None) for error_s in neighbor_errors_s], False
+        )
     return clock.locate_round(Instant(0, GENESIS_S))[0] * 0.2
 
 
@@ -26,6 +28,12 @@ class TestWrongClock:
     @pytest.mark.parametrize("honest_count", [0, 1, 5])
     def test_one_neighbor_is_ignored(self, error_s, honest_count):
         assert run_clock(0, 0, [error_s] + [0] * honest_count) == 0
+
+    def test_neighbors_schedules_are_not_votes(self, error_s):
+        now = Instant(0, GENESIS_S)
+        clock = RoundClock(GENESIS_S, 0.2, now)
+        clock.apply_votes(now, [(GENESIS_S, int(min(error_s, YEAR_S) / 0.2))] * 6, True)
+        assert clock.locate_round(now)[0] == 0
 
     def test_repairing_every_wall_clock_repairs_the_schedule(self, error_s):
         assert run_clock(error_s, 0, [0]) == 0
@@ -50,7 +58,7 @@ def test_late_rounds_are_skipped(time_s, schedule_round, next_start_s):
 def test_votes_are_due_every_round_only_while_the_clocks_disagree():
     now = Instant(0, GENESIS_S)
     clock = RoundClock(GENESIS_S, 0.2, now)
-    clock.apply_votes(now, [GENESIS_S] * 6, False)
+    clock.apply_votes(now, [(GENESIS_S, None)] * 6, False)
     assert clock.rounds_until_vote > 1
-    clock.apply_votes(now, [GENESIS_S + 60] * 6, False)
+    clock.apply_votes(now, [(GENESIS_S + 60, None)] * 6, False)
     assert clock.rounds_until_vote == 1

@@ -85,6 +85,7 @@ def test_native_link_matches_its_twin(seed):
         assert (native.peer_evidence, native.peer_echo) == (frame.evidence, frame.echo)
         assert native.has_frame == (frame.sequence > 0)
         assert native.wall_offset_s == plain.wall_offset_s
+        assert native.schedule_round == plain.schedule_round
         assert native.delay_rounds == plain.delay_rounds
         compare_call("has_timed_out", tick)
         ages = rng.randbytes(rng.randrange(40))

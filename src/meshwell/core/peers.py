@@ -87,9 +87,9 @@ class Peers:
             self.evidence[slot] = link.peer_evidence
         return link.peer_echo if changes & ECHO_CHANGED else None
 
-    def get_clock_votes(self) -> list[float]:
-        links = self.overlay.links
-        return [links[slot].wall_offset_s for slot in self.overlay.neighbor_slots]
+    def get_clock_votes(self) -> list[tuple[float, int | None]]:
+        links = map(self.overlay.links.__getitem__, self.overlay.neighbor_slots)
+        return [(link.wall_offset_s, link.schedule_round) for link in links]
 
     def collect_releases(self, schedule_round: int) -> list[NeighborRelease]:
         """Return the neighbors' usable releases, and advance reachability by their ages."""

@@ -170,6 +170,11 @@ static PyObject *get_delay_rounds(Link *link, void *closure) {
     return PyFloat_FromDouble(Py_MAX(0, unacknowledged_count - 1) / 2.0);
 }
 
+static PyObject *get_schedule_round(Link *link, void *closure) {
+    if (!link->releases[0].payload) Py_RETURN_NONE;
+    return PyLong_FromLongLong(link->releases[0].schedule_round);
+}
+
 static PyObject *get_evidence_field(PyObject *self, void *offset) {
     return PyBytes_FromStringAndSize((char *)self + (size_t)offset, EVIDENCE_BYTES);
 }
@@ -190,6 +195,7 @@ static PyTypeObject link_type = {
         MEMBER(wall_offset_s, T_DOUBLE, READONLY), MEMBER(is_selected, T_BOOL, 0),
         MEMBER(is_recipient, T_BOOL, 0), MEMBER(last_selected_tick, T_LONGLONG, 0), {0}},
     .tp_getset = (PyGetSetDef[]){{"delay_rounds", (getter)get_delay_rounds},
+                                 {"schedule_round", (getter)get_schedule_round},
                                  EVIDENCE_FIELD(peer_evidence), EVIDENCE_FIELD(peer_echo), {0}},
 };
 

@@ -23,6 +23,7 @@ class Link:
     wall_offset_s: float  # the peer's wall clock minus our monotonic clock
     peer_evidence: bytes
     peer_echo: bytes
+    schedule_round: int | None  # of the peer's newest release, if there was one
     # Half the round trip, beyond what a healthy link takes. Both ends see the same value.
     delay_rounds: float
 

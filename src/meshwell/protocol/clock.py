@@ -1,7 +1,8 @@
 """Schedule time: seconds since genesis, advanced by the monotonic clock.
 
 The learner's wall clock and each neighbor's are one vote each. A vote is a raw wall clock, never a
-corrected time, so errors do not circulate and repairing the clocks repairs the network.
+corrected time, so errors do not circulate and repairing the clocks repairs the network. A neighbor
+whose corrected time agrees with the learner's wall clock votes for that clock, not for its own.
 """
 
 import math
@@ -50,10 +51,23 @@ class RoundClock:
         """Return how far the wall clock is ahead of the corrected time."""
         return now.wall_s - now.monotonic_s - self._wall_offset_s
 
-    def apply_votes(self, now: Instant, wall_offsets_s: Iterable[float], is_joining: bool) -> None:
-        """Correct the clock by the neighbors' wall clocks, each minus our monotonic clock."""
-        own_offset_s = now.wall_s - now.monotonic_s
-        votes = sorted([own_offset_s, *wall_offsets_s])
+    def apply_votes(
+        self, now: Instant, neighbor_times: Iterable[tuple[float, int | None]], is_joining: bool
+    ) -> None:
+        """Correct the clock by the median vote.
+
+        `neighbor_times` has each neighbor's wall clock minus our monotonic clock, and the schedule
+        round of its newest release.
+        """
+        own_offset_s, own_time_s = now.wall_s - now.monotonic_s, now.wall_s - self._genesis_time_s
+        votes = [own_offset_s]
+        for wall_offset_s, schedule_round in neighbor_times:
+            is_confirming = (
+                schedule_round is not None
+                and abs(schedule_round * self._round_interval_s - own_time_s) <= self._tolerance_s
+            )
+            votes.append(own_offset_s if is_confirming else wall_offset_s)
+        votes.sort()
         # With an even count, any value between the two middle votes is a median.
         low_s, high_s = votes[(len(votes) - 1) // 2], votes[len(votes) // 2]
         median_s = min(high_s, max(low_s, self._wall_offset_s))

@@ -1,0 +1,47 @@
+"""Several members can share a wrong clock, through one host or one time server."""
+
+import pytest
+
+from meshwell.core import LearnerState
+from tests.core.network import ROUND_INTERVAL_S, Network
+
+MEMBER_COUNT = 40
+YEAR_S = 3.15e7
+
+
+def list_slots_off_schedule(network):
+    expected_round = network.time_s / ROUND_INTERVAL_S
+    return [
+        slot
+        for slot, learner in network.learners.items()
+        if abs(learner.schedule_round - expected_round) > 2
+        or learner.get_status().state is not LearnerState.ACTIVE
+    ]
+
+
+@pytest.mark.parametrize("error_s", [-YEAR_S, 3_600])
+@pytest.mark.parametrize("is_at_boot", [False, True])
+def test_corrected_neighbors_do_not_outvote_a_correct_clock(tmp_path, error_s, is_at_boot):
+    network = Network(tmp_path, MEMBER_COUNT)
+    network.run_rounds(40)
+    neighbors = network.learners[0].get_status().neighbors
+    for neighbor in neighbors[: (len(neighbors) + 1) // 2 + 1]:  # A majority of the votes.
+        network.wall_errors_s[neighbor.slot] = error_s
+        if is_at_boot:
+            network.restart_learner(neighbor.slot)
+    network.run_rounds(60)
+    assert list_slots_off_schedule(network) == []
+
+
+@pytest.mark.parametrize("error_s", [-3_600, 3_600])
+def test_repairing_the_clocks_one_by_one_repairs_every_schedule(tmp_path, error_s):
+    network = Network(tmp_path, 12)
+    network.time_s = 7_200.0  # The wrong schedule is also after genesis, so releases carry it.
+    network.wall_errors_s = dict.fromkeys(network.learners, error_s)
+    network.run_rounds(40)
+    assert list_slots_off_schedule(network) == list(network.learners)
+    while network.wall_errors_s:
+        network.wall_errors_s.popitem()
+        network.run_rounds(10)
+    network.run_rounds(20)
+    assert list_slots_off_schedule(network) == []
