@@ -78,9 +78,10 @@ failed. After it, only the backtest and scripted fault tests were run there agai
 
 ## The second check, for 0.2.0
 
-Another model that wrote none of the code read the changes since 0.1.0. In a fresh clone it then ran
-`make demo` and the examples of the README, joining, data, scoring, client, operating and deciding.
-All of them ran. The systemd steps and the other `bash` blocks were not run.
+Another model that wrote none of the code read most of the changes since 0.1.0, but not the native
+loops of `consensus/`. In a fresh clone it then ran `make demo` and the examples of the README,
+joining, data, scoring, client, operating and deciding. All of them ran. The systemd steps and the
+other `bash` blocks were not run.
 
 ### The upgrade
 
@@ -100,11 +101,11 @@ Three members were created and run with 0.1.0. One was upgraded with `pip instal
 ### The rewritten encoders
 
 Four samples (CSV, JSON Lines, JSON rows and JSON columns) were rewritten in 232 ways that
-spreadsheets and people save. Each copy gave the sample's result, a different one because a value had
-been changed on purpose, or an error. Those copies, and 1,500 files with unusual spellings of numbers,
-codes and labels, then went through both releases as a file, a CSV body and a JSON body. All 7,317
-results were equal: 1,981 encodings and 5,336 error messages, most of the latter for the wrong media
-type. The guess that the new one-pass CSV encoder would settle a decimal mark differently was wrong.
+spreadsheets and people save. Each copy gave the sample's result, a different one because a value
+had been changed on purpose, or an error. Those copies, and 1,500 files with unusual spellings of
+numbers, codes and labels, then went through both releases as a file, a CSV body and a JSON body.
+Each gave the same encoding, or the same error message, in both. The guess that the new one-pass CSV
+encoder would settle a decimal mark differently was wrong.
 
 ### Findings
 
@@ -120,10 +121,10 @@ type. The guess that the new one-pass CSV encoder would settle a decimal mark di
 | Two profilers in `experiments/cpu-per-round/` printed NaN or divided by zero with few members | Their runs now outlast the measurement |
 | Five of the six patches in `experiments/` no longer applied | Each names the commit to which it applies |
 
-Reading the code found no dead function and no duplicated logic beyond what the per-round paths
-inline on purpose. It changed two misleading names, three definitions of the logit limit and the
-bare indexes into a packed field. A simulated run had the same trace checksum before and after.
+Reading the code, with a search for unused names and repeated lines, found no dead function. It
+changed two misleading names, three native definitions of the logit limit and the bare indexes into
+a packed field. A simulated run had the same trace checksum before and after.
 
-Left as it is: the API splits a query string and formats a receipt without a library call, and both
-are covered by tests. `restore` beside a running learner says that the directory is locked, not that
-the learner must be stopped.
+Left as it is: the API splits a query string and formats a receipt without a library call, to save
+time per request. The blocking and asyncio clients mirror each other. `restore` beside a running
+learner says that the directory is locked, not that the learner must be stopped.
