@@ -72,7 +72,7 @@ def format_row(case, result, attacker_count, target_index):
 def measure_attacks(member_count, round_count, seed, worker_count, cases):
     """Each case is ATTACK:COUNT, or "unlimited" for no attacker and the widest limits.
 
-    Cases run in parallel on the usable cores. At 600 members each needs about 3 GB.
+    Cases run in parallel on the usable cores. At 600 members each needs about 5 GB.
     """
     settings = SimulationSettings(
         member_count=member_count, round_count=round_count, seed=seed, worker_count=worker_count

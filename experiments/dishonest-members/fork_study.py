@@ -25,6 +25,7 @@ EVALUATED_STEPS = range(65, CASE_ROUNDS, 13)
 CONTROL_GAIN_SHARE = 0.93  # converts a loss to a gain share without training the baselines
 CASE = NetworkCase(StandardWorkload(MEMBER_COUNT, SEED))
 HOLDOUT = create_holdout(CASE.workload, WARM_UP_ROUNDS + CASE_ROUNDS // 2, 100_000)
+FIELD_SIZES = np.array(DEFAULT_FEATURE_SPEC.field_sizes)
 QUANTIZER = Quantizer(DEFAULT_FEATURE_SPEC.field_sizes)
 IS_PARAMETER = np.arange(128) < QUANTIZER.blocks[:, 1:2]
 NEIGHBORS = create_rings(MEMBER_COUNT, SEED)
@@ -33,6 +34,8 @@ OBSERVED = VICTIMS + [index for index in range(100, 200) if index not in VICTIMS
 SPLIT = compute_split_directions(HOLDOUT, DEFAULT_FEATURE_SPEC.parameter_count)
 DIRECTIONS = {
     "split": SPLIT,
+    # The fields that follow from the merchant. The small ones then spend none of the budget.
+    "merchant": SPLIT * np.repeat(FIELD_SIZES > 128, FIELD_SIZES),
     "common": abs(SPLIT),
     "random": abs(SPLIT) * np.random.default_rng(0).choice([-1, 1], len(SPLIT)),
 }
@@ -50,12 +53,12 @@ class AttackedShard(Shard):
         return releases
 
     def forge_parameters(self, index, release, receiver_payload):
-        """An amplitude below 1 is a target for the short flow, which the attacker knows exactly."""
+        """An amplitude below 4 is a target for the short flow, which the attacker knows exactly."""
         if self.attack == "sign-flip":
             return -QUANTIZER.decode_parameters(release.payload)
         name, half_period, amplitude = self.attack.split("/")
         offsets = (-1) ** (self.step // int(half_period)) * float(amplitude) * DIRECTIONS[name]
-        if float(amplitude) < 1:
+        if float(amplitude) < 4:
             account = self.models[index].mixer.limiter.accounts[release.slot]
             flows = np.frombuffer(
                 account, np.int16, 2 * IS_PARAMETER.size, defense.ACCOUNT_HEADER.size

@@ -14,6 +14,7 @@ from meshwell.arrays import Float32Array, Float64Array
 from meshwell.config import Alliance
 from meshwell.consensus import Quantizer
 from meshwell.consensus.defense import SHORT_RETENTION_PER_ROUND
+from meshwell.consensus.quantization import BLOCK_SIZE
 from meshwell.features import FeatureSpec, RowEncoder
 from meshwell.protocol import (
     Frame,
@@ -35,7 +36,7 @@ ADAPTIVE_OFFSET = 4.0  # in logits; enough to use every pull that the limit admi
 # Near the most harmful period. Evaluations that are 100 rounds apart see different phases of it.
 HALF_PERIOD_ROUNDS = 120
 # The short flows, in logits, that did the most harm: see journal/dishonest-members.md.
-STEADY_FLOW, OSCILLATING_FLOW = 0.45, 0.9
+STEADY_FLOW, OSCILLATING_FLOW, MERCHANT_FLOW = 0.45, 0.9, 1.0
 TRACKING_GAIN = 2.0  # the offset per logit of flow that is missing
 SPLIT_ITERATION_COUNT = 30
 RARE_FREQUENCY, COMMON_FREQUENCY = 5e-5, 7e-4  # the share of rows that activate a parameter
@@ -234,6 +235,18 @@ class OscillatingSplitAttacker(SplitAttacker):
         return OSCILLATING_FLOW * _get_oscillation_sign(self._round_index)
 
 
+class OscillatingMerchantAttacker(SplitAttacker):
+    """Spends the whole budget on the large fields, whose values all follow from the merchant."""
+
+    def _choose_directions(self, seed: int, features: FeatureSpec) -> Float32Array:
+        sizes = np.array(features.field_sizes)
+        is_large = np.repeat(sizes > BLOCK_SIZE, sizes)
+        return np.where(is_large, super()._choose_directions(seed, features), 0)
+
+    def _get_target_flow(self) -> float:
+        return MERCHANT_FLOW * _get_oscillation_sign(self._round_index)
+
+
 class SingleParameterAttacker(ParameterAttacker):
     """Is honest but for the target, on which it holds each link at its limit."""
 
@@ -306,6 +319,7 @@ ATTACKERS: dict[str, Callable[[int, int, int, Alliance], ParameterAttacker | Met
     "adaptive-split": SplitAttacker,
     "oscillate": OscillatingAttacker,
     "oscillate-split": OscillatingSplitAttacker,
+    "oscillate-merchant": OscillatingMerchantAttacker,
     "metadata": MetadataAttacker,
 }
 ATTACK_NAMES = tuple(ATTACKERS)
