@@ -92,3 +92,63 @@ The first reading had passed over a wipe that charged nothing; another check cau
 | The monotonic clock stops in a suspend, and NTP slews it | Quotations of clock_gettime(2) | Either only moves the schedule, which the neighbors correct. No spend or noise derives from a clock. |
 | `-ffast-math` does not change the process's floating-point mode | Subnormals survive importing the daemon | Holds. |
 | Vector `log` and `cos` are accurate in the tails | Compared with NumPy down to a uniform of 2^-53 | Holds; now a test. |
+
+## After the rewrite for speed
+
+Much of the learner was rewritten after release 0.1.0. A model that had written none of it read
+the changed product code, each path in the table above, and all of the product's C. It found no new
+leak, two regressions, and one gap that the first reading had missed.
+
+| | Finding | Evidence | Outcome |
+| --- | --- | --- | --- |
+| 8 | A dialer offered only P-256. TLS 1.3 requires that a peer implements it, but a host's policy may disable it, and two such hosts never linked. The setting also overrode the operator's policy. | The handshake failed against a listener restricted to P-384 or P-521. | Reverted, with a test for each group. The faster handshake of [tail-latency.md](tail-latency.md) is lost where the host prefers P-384. |
+| 9 | A batch that finished encoding while the event loop shut down signalled a closed eventfd. Its producer would get a 500, which it does not retry. | `OSError` from a write started after `stop_thread`. | A stopped lane starts no write. Tested on both lanes. |
+| 10 | One CSV row can decide the decimal mark, and so change the encoding of the others. Release 0.1.0 does the same. | A row with `2,50` moved five rows with `1.234` to another amount bucket. | Not fixed; stated in docs/privacy.md. It needs an input in which no other number shows the mark. A refusal would break valid exports, and with `--rejects` one row would still remove the others. |
+| 11 | Training in steps moves a batch's entry into its admission group from when it is durable to when it is acknowledged. | Read. | The threat model now says so. |
+
+A wrong guess: that vectorizing `add_rows` made a row's float32 logit depend on its position, so that
+one added row would perturb all later ones. The vectors do differ by position, but by at most 4e-16,
+like any float64 sum. A test now bounds it.
+
+| Change | Why it holds |
+| --- | --- |
+| AES-GCM noise | Each key is used once. The tag is masked with counter block 1, and the key stream starts at block 2. Chunks share no normals. |
+| `-ffast-math` | The count is computed from the row's own rounded probability, so the norm is 1 within 1e-15 whatever the error of `exp`. Logits and couplings are clamped as integers. The noise is added in float64, before the rounding. |
+| The accountant's cache | Its key is the couplings and the draw count, and each charge clears it. |
+| Huge-page arenas | The mapping is private, so a forked process has its own residuals. |
+| The limiter's shares | They come from `StepRule`'s noised counts and the release only. |
+| Cached evidence | It is sealed again for each durable record and each reload. |
+| The witness | It is written after its record is durable and before that epoch's rows are admitted. A new epoch always raises the reserved round, which is what is compared. |
+| Training in steps | A write stays in flight until its last step, so no checkpoint holds part of a batch. The fence is read after the last step. |
+| Secret batch sizes | After a change of token a resend has other boundaries. The awaited batch then never arrives, and the producer stays fenced. |
+| Send jitter | It reads the lateness and moves deadlines, and no byte of a frame. |
+| Native links and sends | Each frame byte is written. Lengths are checked before use. A short or failed `send` leaves a remainder, which precedes later frames. |
+| Preallocation | The zeros are synced with the checkpoint, before the rename. |
+| Routing | A token is compared in constant time before any body is buffered. Unknown and repeated query names are refused, escaped or not. |
+
+| Assumption | Source | Result |
+| --- | --- | --- |
+| `timerfd_settime` clears the expiration count, so the timer needs no read | `timerfd_setup` in Linux | Holds. |
+| `set_ecdh_curve` only states a preference | Handshakes on OpenSSL 3.0 | False: it replaces the list. Finding 8. |
+| The event loop may make a watched descriptor non-blocking | uvloop passes it to `uv_poll_init` | Harmless: the eventfd on which a thread blocks is never watched. |
+
+### Memory safety
+
+The native modules were built with `-O1 -fno-wrapv -fsanitize=address,undefined,float-cast-overflow`,
+and run with `PYTHONMALLOC=malloc`. Each arena array got an allocation of its own, because a read
+past one array into the next, which may be the residuals, is otherwise invisible. A deliberate
+read past such an array was reported. The AVX2 and AVX-512 clones were not instrumented.
+
+The sanitizers reported nothing in the project's code, at commit d8fdfef:
+
+- All tests of `protocol`, `features`, `privacy`, `local_model` and `storage` passed, and those of
+  packing, quantization, the step and the snapshot. The rest of `core` and the mixing tests were
+  stopped early for lack of CPU time, with no failure.
+- Of the 157 `node` tests, 152 passed. Two need a browser, which does not start under the sanitizer.
+  Three with time limits failed on a shared core, with no report, and passed in the ordinary build.
+- A one-off fuzzer gave 45,093 bodies, most of them mutated, to the native encoders. The 3,015 that they
+  accepted matched the general encoder. It also ran 30,000 damaged frames, 12,000 rounds of mixing
+  with random and extreme payloads, and 5,000 damaged packed batches.
+
+The later changes were read but not run under the sanitizers: new names, and the clock vote that uses
+a neighbor's schedule round. That vote reads received values and clocks only.
