@@ -12,11 +12,13 @@ full load, and checks the record. The code is in `experiments/promise-check/`.
 | --- | --- | --- |
 | **P1.** No raw row and no un-noised parameter leaves | `rows_reach_frames_through_the_residuals_only`, `canaries_are_found_only_in_a_leaking_learner`, `measured_epsilon_is_below_the_recorded_one` | Canaries in frames and logs |
 | The local model feeds nothing shared, and no interface returns it | `rows_reach_frames_through_the_residuals_only`, `explanation_is_offered_for_the_snapshot_only` | |
-| One row changes the draws by at most the charge | `row_has_norm_one_at_any_consensus_state`, `one_row_changes_the_draws_by_at_most_the_charge`, `an_added_row_moves_no_other_row` | |
+| One row changes the draws by at most the charge | `row_has_norm_one_at_any_consensus_state`, `one_row_changes_the_draws_by_at_most_the_charge`, `an_added_row_moves_no_other_row`, `a_row_adds_the_same_vector_at_any_position_in_its_batch` | |
+| The client's batch sizes are secret, and repeat in a resend | `batch_boundaries_do_not_reveal_an_added_row`, `sizes_repeat_only_for_the_same_token_producer_and_sequence` | |
 | A row enters the residuals at most once, after it is durable; replay does not enter | `each_row_enters_the_residuals_once`, `nothing_is_answered_or_applied_before_it_is_durable`, `replay_into_the_residual` | Traced rows |
 | Rows resent after a wipe or restore train the local model only; fences are durable | `tests/core/test_rollback.py`, `resent_rows_are_local_only_even_if_the_learner_lifts_its_fence` | Traced rows |
-| No size, count or send time depends on rows; idle learners send like busy ones | `every_neighbor_gets_the_same_release_of_the_same_size`, `one_frame_does_not_reveal_the_load`, `frames_do_not_reveal_the_jitter` | Sizes |
-| Spend never waits for ingest; overload refuses input before it delays a round | `stalled_batch_log_refuses_input_and_does_not_delay_releases`, `large_batches_delay_neither_rounds_nor_scoring` | |
+| The witness reveals a rollback without any neighbor, and a power loss is not taken for one | `witness_reveals_a_rollback_that_every_neighbor_conceals`, `witness_after_a_power_loss_fences_nobody` | Traced rows with echoes withheld; logs after power losses |
+| No size, count or send time depends on rows; idle learners send like busy ones | `every_neighbor_gets_the_same_release_of_the_same_size`, `one_frame_does_not_reveal_the_load`, `frames_do_not_reveal_the_jitter`, `a_minute_of_send_times_does_not_reveal_the_lateness` | Sizes |
+| Spend never waits for ingest; overload refuses input before it delays a round | `stalled_batch_log_refuses_input_and_does_not_delay_releases`, `large_batches_delay_neither_rounds_nor_scoring`, `excess_is_refused_with_retry_after_and_rounds_stay_on_time` | |
 | Noise is keyed by the operating system, never by the round; outputs are on a grid | `copied_source_does_not_repeat_the_stream`, `outputs_are_multiples_of_a_sixteenth_of_the_deviation`, **`noise_is_not_a_function_of_the_keys_the_disk_or_the_round`** | |
 | **P2.** Spend is synced before sending | `nothing_leaves_past_the_durable_reservation`, `send_before_sync`, `confirmed_records_survive_any_sequence_of_faults` | Sends against syncs, and against the disk after each crash |
 | Spend only grows, and stays within the cap | `calibration_matches_autodp`, `epsilon_never_falls_as_the_spend_approaches_its_limit`, **`known_loss_lowers_neither_spend_nor_round_without_evidence`** | Ledgers and statuses |
@@ -25,22 +27,24 @@ full load, and checks the record. The code is in `experiments/promise-check/`.
 | The ledger is a hash chain that commits to the releases | `rewritten_record_breaks_the_hash_chain`, `anchor_detects_a_shortened_or_rewritten_ledger` | Digests against the bytes sent |
 | **P3.** One draw and one byte string per round; no round is used twice | `fresh_noise_on_a_retransmission`, `restart_replays_the_log_and_continues_above_every_used_round`, `wiped_learner_charges_the_limit_and_continues_above_its_rounds` | Bytes sent and received |
 | **P4.** 200 means durable and applied once; retries, gaps and conflicts are told apart | `kill_under_load_loses_nothing_acknowledged`, `sequences_are_checked_across_a_restart`, `each_row_counts_once_across_crashes_of_both_sides` | Counts, sequences |
+| A large batch is trained once, in steps, before its answer; encoding and framing do not change a batch | `completion_in_steps_trains_each_row_once_before_its_answer`, `plain_bodies_agree_with_the_general_encoder` | 6,000-row batches; duplicates in other encodings |
 | The row is in the local model after a restart | `acknowledged_rows_stay_in_the_local_model`, `checkpointed_local_model_is_not_loaded` | Scores of probe rows |
 | A failed write is not acknowledged; a torn tail is discarded; other damage names the file; one process per directory | `failed_write_changes_nothing_and_can_be_retried`, `tests/storage/test_logs.py` | Full disks, power losses |
 | A backup has every earlier batch; a restore lowers nothing | `backup_restore_and_unfence`, `tests/operations/test_restore.py` | Counts, ledgers |
 | **P5.** Snapshot rounds only rise | `lower_snapshot_round`, `restarted_learner_does_not_publish_its_older_checkpoint`, **`known_loss_lowers_neither_spend_nor_round_without_evidence`** | Polled snapshots |
 | 500 rounds after a partition: disagreement at most 0.15, gain share within 0.02 | `partition_of_60_seconds_heals_without_coordination`, `partition_heals_after_the_schedule_has_decayed` | Disagreement only |
 | Isolated and exhausted learners keep learning locally; an isolated one freezes its snapshot | **`learner_that_does_not_release_still_trains_its_local_model`**, `isolated_learner_publishes_a_frozen_model` | |
-| A clock step, a wrong clock at boot or one lying peer does no lasting harm | `tests/protocol/test_clock.py`, `named_fault_breaks_no_promise` | Stepped clocks |
+| A clock step, a wrong clock at boot or one lying peer does no lasting harm | `tests/protocol/test_clock.py`, `named_fault_breaks_no_promise`, **`corrected_neighbors_do_not_outvote_a_correct_clock`**, **`repairing_the_clocks_one_by_one_repairs_every_schedule`** | Stepped clocks |
 | The overlay heals without coordination; a cold start cannot deadlock | `each_side_of_a_partition_reconnects_and_the_rings_return`, `simultaneous_start_forms_one_network` | Final states |
 | An ordinary crash fences nobody | `ordinary_restarts_are_not_taken_for_a_rollback`, **`crash_before_the_first_round_is_not_taken_for_a_wipe`** | Logs |
 | A slow link delays nothing; every frame is bounded and validated | `tests/protocol/test_link.py`, `tests/node/test_peer_guards.py`, `mutated_frames_break_no_promise_of_the_receivers` | |
-| A dishonest member's effect is bounded | `attack_has_bounded_effect_and_breaks_no_promise`, `total_pull_has_a_fixed_bound_whatever_the_noise_or_reconnects` | |
+| A dishonest member's effect is bounded | `attack_has_bounded_effect_and_breaks_no_promise`, `total_pull_has_a_fixed_bound_whatever_the_noise_or_reconnects`, `logit_flow_of_common_rows_is_bounded_at_any_period` | |
 | Mutual TLS 1.3 pinned to the roster; slots are permanent | `tests/config/test_tls.py`, `slots_are_permanent_and_never_reused` | |
 | A new roster, cap or block applies within 2 s, and versions may overlap | `join_rotate_and_revoke_without_restarts`, `block_move_leave_and_return` | Sends and receipts after 2 s |
 | Two members map a value to the same parameter | `encoding_version_1_does_not_change`, `spellings_of_one_value_share_their_indexes` | |
 | One token per scope; stated limits; no row value in a log; private files | `tests/node/test_api.py`, `secrets_are_private_under_any_umask` | Canaries in logs |
 | `ingest` counts each row once; a `Scorer` equals the learner and outlives it | `tests/client/test_ingest_file.py`, `scorer_agrees_with_the_learner_and_outlives_it` | |
+| Members upgrade from 0.1.0 one at a time, and its files open unchanged | `learner_continues_from_the_data_directory`, `backup_restores_after_the_loss_of_the_data_directory` | Mixed alliances |
 | An unknown format version is refused and changes nothing | `unknown_version_is_refused_and_changes_no_log` | |
 | Each alert fires on its fault only; the documented commands run | `fault_fires_its_alert_and_no_other`, `examples_run` | |
 
