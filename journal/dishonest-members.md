@@ -96,9 +96,7 @@ Oscillation is the weak point. With 100 members and a draft of the new rule, one
 attacker cost the worst 1% 0.0076, where two `adaptive` attackers cost 0.002 and two
 `adaptive-sparse` ones 0.003. A short peak of 4.5 spreads instead of 8 lowered that to 0.0051, but
 cost 0.0015 with no attacker, so it was not kept. With the final rule and 32 members, the same
-attack costs 0.18, and that is open. Evaluation rounds are multiples of its period, so they all
-see the same phase. Not tried: a budget over all blocks on the short
-offsets in logits, which the common parameters would dominate.
+attack cost 0.18. [Limits on rows](#limits-on-rows) closed that.
 
 ## A lock-in, found on 51 machines
 
@@ -115,28 +113,116 @@ a link's pull rejected. Three changes, made together, brought it under 10%:
 
 The run on 51 machines was not repeated, so this may not have been its only cause.
 
+It was not. The 12-member test passed on 11 of 16 seeds only. A block outside its budget was muted,
+for fear that a link allowed to keep its energy would gain on every swing of the median. Admitting
+pulls that lower the energy cut the samples with over 10% rejected from 10 of 64 to 2. The test also
+gave the noisy member narrower limits than the product does. With the product's, all 64 are 0.00.
+
 ## Smaller decisions
 
 - **Measured spread, not the schedule's.** The update rule was replaced while this was built, and
   its noise now differs widely between parameters. The levels and peaks needed no retuning.
 - **Flows are not stored relative to the median.** Forgiving a link when the median moves, or
   freezing its offset while it is absent, would let it gain on every swing of the median.
-- **A block outside its budget is muted, not allowed to keep its energy,** for the same reason.
 - **Adoption.** At a cold start no honest learner releases until it times out, so an attacker's
   release was the only one, and was adopted. Adoption now needs most neighbors. With an even count
   it moves to the nearer middle value, because their mean is half the attacker's.
 - **No penalty for exceeding a limit.** It would lower the cost of crude attacks but not the worst
   case, and it would turn a false report into a cut link.
 
+## Limits on rows
+
+With the limits per parameter and per block, one oscillating attacker among 600 cost the worst 1%
+0.0135 and six cost 0.181, against goals of 0.01 and 0.03. All of their links were reported, so muting
+a reported link would have passed that test. It was not built, because an attacker just inside the
+limits does nearly the same harm unreported.
+
+The harm is the change in a row's logit, a sum over 17 fields. The limits missed it in two ways:
+
+- Honest short flows cancel across fields: their mean logit is 0.07 on the median link, and below
+  0.35 on all of 1,342. One sign in every field added up to several logits.
+- A block of 128 merchants holds about one common merchant. That one could take the block's whole
+  budget, up to its peak of 8 spreads, where honest flows are 1.5.
+
+So each link got a peak for the mean logit, and one budget over all blocks for its squared offsets,
+weighted by each parameter's share of the frauds. The shares come from the step rule's noised counts,
+so they cost no privacy. These replaced the per-block budgets of the pulls and of the short offsets.
+Blocks are charged in order against what the previous round left, which keeps the loop to one pass.
+Correcting a round later was rejected on paper: one round's pull can be the whole attack.
+
+`experiments/dishonest-members/fork_study.py` warms up 600 members on seed 3, then runs each case for
+260 rounds with six attackers, at 2 CPU-minutes instead of 30. A case is a direction, a half period
+and an amplitude. An amplitude of 4 is a plain offset, and a smaller one is a short flow that the
+attacker holds with exact knowledge of the receiver's. `common` has one sign. `split` has the signs
+that add up within rows but cancel in the mean. `merchant` is `split` on the four large fields.
+
+| Case | Cost before | Cost after | After, at the worst phase |
+| --- | --- | --- | --- |
+| `none` | 0.0003 | 0.0003 | 0.001 |
+| `common/1/4` | | 0.003 | 0.004 |
+| `common/20/4` | 0.037 | 0.002 | 0.003 |
+| `common/50/4` | 0.115 | 0.002 | 0.004 |
+| `common/100/4` | 0.152 | 0.003 | 0.004 |
+| `common/1000/4` | 0.021 | 0.002 | 0.003 |
+| `split/50/4` | 0.061 | 0.006 | 0.011 |
+| `split/1000/4` | 0.033 | 0.013 | 0.019 |
+| `sign-flip` | 0.014 | 0.008 | 0.012 |
+| `split/100/0.3` | | 0.008 | 0.012 |
+| `split/100/0.9` | | 0.010 | 0.019 |
+| `merchant/50/0.7` | | 0.016 | 0.023 |
+| `merchant/100/0.45` | | 0.009 | 0.014 |
+| `merchant/100/0.7` | | 0.018 | 0.030 |
+| `merchant/100/0.99` | | 0.027 | 0.058 |
+| `merchant/120/1.3` | | 0.023 | 0.079 |
+| `merchant/120/2.5` | | 0.019 | 0.043 |
+| `merchant/100/4` | | 0.023 | 0.044 |
+| `merchant/1000/0.7` | | 0.011 | 0.013 |
+
+Each part's own gain, as the cost without it and with it:
+
+| Removed | Case | Without | With |
+| --- | --- | --- | --- |
+| The mean logit's peak (`MEAN_PEAK=99`) | `common/100/4` | 0.045 | 0.003 |
+| The short budget over all blocks (`SHORT_LEVEL=99`) | `split/50/4` | 0.105 | 0.006 |
+| Both | `common/100/4` | 0.425 | 0.003 |
+| The counts, leaving uniform shares (`UNIFORM_COUNT_SHARE=1000`) | `merchant/100/4` | 0.044 | 0.023 |
+| The odds ratio in the shares (`MAX_SHARE_WEIGHT=0`) | `split/100/0.9` | 0.009 | 0.010 |
+
+The odds ratio shows no gain there, and the long budget over all blocks was not measured alone.
+
+Tighter variants, none of them in the product:
+
+| Variant | Case | Cost, from | To | Honest pull rejected, from 0.03% |
+| --- | --- | --- | --- | --- |
+| The earlier limits with `MIN_SPREAD=0.01` | `common/50/4` | 0.115 | 0.086 | 0.17% |
+| A prototype: budgets of 2 and 2.5 median links, each divided by its tolerance first | `split/50/4` | 0.006 | 0.002 | 0.78%, and 4 links reported |
+| `SHORT_PEAK=4` | `merchant/120/1.3` | 0.023 | 0.025 | 0.01% |
+| `SHORT_LEVEL=0.6` | `merchant/120/1.3` | 0.023 | 0.010 | 0.06% |
+| The same and `ENERGY_FACTOR=2` | `merchant/120/1.3` | 0.023 | 0.007 | 0.31% |
+
+`SHORT_LEVEL=0.6` is the next step. It cost 0.0001 with no attacker, but it also lowers the rate at
+which a link may catch up, and partitions were not measured with it.
+
+Wrong guesses:
+
+- The minimum spread was the first suspect. Dividing it by four gained only a quarter.
+- `split` was taken for the strongest attack, at 0.010. Then uniform shares did better against it than
+  real ones, which made no sense. The attack was spending its budget on the small fields, which come
+  first. `merchant` leaves them alone and does 2.7 times the harm. A stronger one may exist.
+- The first oscillation had a period of 100 rounds, the interval between evaluations, so all of them
+  saw one phase. It is now 240, which is also more harmful.
+- An attack that runs from the start is not the worst. Six steady `split` attackers cost 0.001 after
+  3,000 rounds of seed 3, and 0.009 when they start late with an unspent long flow.
+
+## Lies about reachability
+
+Ages merge by minimum, so one liar makes its whole side of a partition count every member. Requiring
+two neighbors to agree cannot work: a member's age starts from one source, and honest neighbors repeat
+the lie. Not built: a learner knows how many ring positions it skips to reach its neighbors, which
+estimates the reachable share without trusting anyone.
+
 ## Cost
 
-Mixing six links with cold caches took 80 to 90 microseconds without the limit and takes 170 to 190
-with it, on a busy machine. Sorting rows through memory was 30% of the first version, so the median
-is now a sorting network in registers. The flows take 86 kB per link.
-
-## Oscillation at 600 members
-
-With the final limiter, one oscillating attacker cost the worst 1% 0.0135, and six cost 0.181, against
-goals of 0.01 and 0.03. All of their links were reported, and none of 3,500 honest ones. Muting a
-reported link would therefore pass this test. It was not built: an attacker that stays just inside the
-limits does nearly the same harm unreported, so the limit itself has to be tighter.
+The flows take 86 kB per link. Sorting rows through memory was 30% of the first version, so the median
+is a sorting network in registers. The native loop keeps the accounts, so a round makes one Python
+call. [numeric-loops.md](numeric-loops.md) has the timings.
