@@ -52,7 +52,7 @@ The tests in bold were added by this check.
 
 ## The record
 
-Each member runs as a real process with wrappers that log every release sent and received, every
+Each member runs as a real process with wrappers that log every release given to TLS or received, every
 synced ledger record, and one in 64 pairs of adjacent rows that enter the residuals. Its ledger is
 copied after each process ends, and parsed by a separate reader. Three clients use plain HTTP:
 
@@ -62,24 +62,33 @@ copied after each process ends, and parsed by a separate reader. Three clients u
 - A prober polls status and snapshot twice a second. It also ingests fraud at a new merchant, and
   checks by scoring that the local model still shows it after a restart.
 
-`prepare.py` lists 20 fault scripts: crash loops, pauses, wipes with and without the start marker,
+Batches are JSON columns, JSON rows, CSV or chunked, and some are sent twice in different encodings.
+One member in five sends 6,000 rows at a time.
+
+`prepare.py` lists 22 fault scripts: crash loops, pauses, wipes with and without the start marker,
 restores, unannounced rollbacks, failing syncs, and caps reached, lowered or raised around a crash.
 Some run in isolation. In every run, two members join and one is removed during a 40 s partition.
-`--scripts random` draws the mix instead.
+`--scripts random` draws the mix instead. With `--released-source`, version 0.1.0 writes the member
+files, and members run it never, always, until their first restart, or at every second start.
 
 ```bash
 cd experiments/promise-check
 python prepare.py /tmp/check/run      # on several hosts: --hosts A,B --listen-host 0.0.0.0
 python host.py /tmp/check/run /tmp/check/members /tmp/check/record    # each host: --host-index N
 python check.py /tmp/check/run/plan.json /tmp/check/record
+python mutate_record.py /tmp/check/run/plan.json /tmp/check/record    # negative controls
 ```
 
-On 20 virtual machines (2 AMD EPYC cores each) the scripts ran with these faults on top: 15 to 25 ms
+For 0.1.0, the scripts ran on 20 virtual machines (2 AMD EPYC cores each) with these faults on top: 15 to 25 ms
 of delay and 1% loss each way; a one-way and a 55 s three-way partition; clocks stepped by +1 hour,
 -400 days and +4,000 days, the last two also at boot; a file system filled to its last block, with a
 power loss while it was full; five more single power losses; and one of all machines.
 
-## Findings
+For 0.2.0, they ran on 9 such machines in three sites with round trips of 30, 55 and 80 ms, and 1% loss
+on the longest path: a 10 s one-way and a 30 s three-way partition; clocks stepped by +1 hour and -400
+days, also at boot; a full file system with a power loss; five more single power losses; and one of all.
+
+## Findings before 0.1.0
 
 | # | Fault | What happened at 82ade82 (5 and 6: after fixes 1 to 4) | Fix |
 | --- | --- | --- | --- |
@@ -97,13 +106,28 @@ For 2, withholding the snapshot until a neighbor answers was rejected: a restore
 score during an outage. For 6, ignoring evidence whose round is already covered was rejected. The
 ledger cannot tell it from the evidence of a second, unannounced rollback without a new field.
 
+## Findings before 0.2.0
+
+| # | Fault | What happened at ca3d5ce | Fix |
+| --- | --- | --- | --- |
+| 7 | Four of a learner's six neighbors share a host whose clock is 400 days behind | They corrected their own schedules, but their raw votes moved the learner before genesis. It released nothing for the rest of the run. 0.1.0 has the same rule. | A neighbor whose schedule agrees with the learner's wall clock votes for that clock |
+| 8 | Both directories are lost unannounced, in a partition, on an overloaded machine | The learner rejoined, or timed out, before it reached a neighbor with recent evidence. Rounds repeated, the spend fell, and resent rows were released twice. | None: its files are those of a first start or a crash. [guarantees.md](../docs/guarantees.md#a-lost-disk) named only unreachable or dishonest neighbors, and now names this too. |
+| 9 | SIGTERM under load | 0.1.0 logs `callback_failed` after `stopped`. No promise breaks. | Not seen in 0.2.0, whose writer is new |
+
+For 7, voting with corrected times was rejected, because a wrong time would then outlive the repair of
+every clock. `clock_votes.py` boots a share of 1,000 members with one wrong clock. At 10, 20, 30 and
+40%, the members on a wrong schedule fall from 1, 28, 129 and 305 to 1, 17, 90 and 244. So the fix
+does not make a widely shared wrong clock harmless. The repeat had other rings, so only the new test
+is known to contain the original case.
+
 ## The checker can fail
 
-`--scripts defects` gives each learner one defect: no batch log, no fence, no sync, no reservation,
+`--scripts defects` gives each learner one defect: no batch log, no fence, no witness, no sync, no reservation,
 an ignored cap, a local model that is not loaded, other bytes per link, a canary in a frame, or reused
 rounds. Each was reported under its promise; the missing sync needs a power loss.
+`mutate_record.py` damages a passing record once for each of the 37 checks, and each one failed.
 
-The checker was itself wrong four times, and each correction was run against the earlier records or
+Before 0.1.0, the checker was itself wrong four times, and each correction was run against the earlier records or
 the defects:
 
 - It expected a backup's rows after a wipe.
@@ -115,6 +139,38 @@ the defects:
   now have 16 rows, and count only if the snapshot moved by less than half of their effect.
 
 ## Outcome
+
+After the last change to the learner, 8c05990, one run each. The single machine had 3 cores and kept
+its data in memory, so only the last two columns test syncs. A report is one member and one check.
+
+| | One machine | Mixed versions | Random mix | Random mix, less load | 9 machines | 9 machines, mixed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Members; seconds; seed | 66; 260; 21 | 66; 260; 22 | 66; 260; 23 | 30; 260; 23 | 88; 310; 31 | 44; 310; 32 |
+| Starts; disk losses; learners hit by a power loss | 186; 42; 0 | 252; 42; 0 | 319; 66; 0 | 150; 30; 0 | 395; 56; 147 | 242; 28; 74 |
+| Rows ingested, millions | 25.8 | 25.8 | 25.8 | 11.7 | 41.0 | 20.5 |
+| Releases sent | 65,206 | 56,025 | 50,416 | 29,264 | 104,485 | 51,335 |
+| Probes across a restart | 51 | 100 | 91 | 62 | 175 | 153 |
+| Disagreement | 0.025 | 0.041 | 0.039 | 0.023 | 0.035 | 0.024 |
+| **Reports** | **0** | **1** | **16** | **1** | **1** | **0** |
+| Reports before fix 7 | 0 | 0 | 6 | Not run | 2 | 0 |
+
+No check was changed for these reports:
+
+- The mixed run's is finding 9, in a 0.1.0 process.
+- 14 of the 16 are finding 8, at eight members that each lost both directories. Four of them released
+  rows twice. Those cores were overloaded: a restore took 20 s. The other two are one learner that
+  refused to start while its syncs failed, with an error that names the file.
+- The two single reports are probes whose contrast fell after a crash. In both, the workload had a fraud
+  row at the probe's reference merchant between the two measurements, and the probes before and after
+  had none: `probe_collisions.py 88 31 42 15 25 43` and `30 23 4 16 85 102`. The counts and sequences
+  were right. A reference merchant that no row can reach would remove this false alarm.
+
+Of the four runs with 1,000 learners in [testbed.md](../docs/testbed.md#several-hosts), three went
+wrong in their setup. A fault script was replaced before it healed a partition (D). That partition
+kept one site from receiving the next run's files (C). One host's port range included that of the
+file server (B); its log was lost, so that cause is inferred.
+
+## Outcome for 0.1.0
 
 After the last fix, at 72425b1, one run each. Disagreement is the largest at the end: about 500 rounds
 after the last fault on 20 machines, and 600 on one.
@@ -137,13 +193,12 @@ With all five fixes, 400 further random simulator seeds (5,000 to 5,399) had no 
 
 ## What this does not show
 
-- P5's gain share bound needs a control run, which only the simulator has. The disagreement violations
-  at 1,000 members in [testbed.md](../docs/testbed.md) were not retried at that size.
+- P5's gain share bound needs a control run, which only the simulator has.
 - The record shows that rows enter the residuals once, not that the noise is large enough. That is
   the subject of [the privacy audit](privacy-audit.md).
 - About 2% of the releases were not matched to a digest. Those of the last ten rounds before a crash
   reach no record, and a digest that covers a failed record or an unsent release cannot be recomputed.
-- No run lost a disk twice during one resend, or rolled one back unannounced with no evidence anywhere.
+- No run lost a disk twice during one resend.
   [guarantees.md](../docs/guarantees.md#a-lost-disk) states what then holds.
 - When all machines lose power at once, the round numbers rise but the shared model returns to the
   checkpoints, up to 600 rounds old. In the first run on 20 machines, the spread of its logits fell
