@@ -58,8 +58,12 @@ the previous round's frames first, which costs a round of delay (-0.007 gain sha
 
 ## What stays open
 
-- The gap between two links, to observers with clocks and paths good to some microseconds. Padding it
-  means spinning: masking a 13 microsecond shift takes an estimated 0.7 ms of CPU per round.
+- The gap between two links. It was expected to vanish under 0.1 ms of network noise, and did not: a
+  minute still gives an AUC of 1.0 on one core. There, about a tenth of a saturated learner's gaps
+  were 0.8 ms or more, against 0.1 ms at most when idle, presumably through preemption between two
+  sends. With four cores the AUC of 5 s fell from 0.9 to 0.7. Padding the gap means spinning, an
+  estimated 0.7 ms of CPU per round, and would not stop preemption. An independent send time per link
+  would close it, for one wake-up per link.
 - Active probes. A handshake is answered at once. A neighbor can also time its frames so that the
   acknowledgement shows when the sockets were read, and the time from there to the send is the round's
   CPU time. Neither was measured. Closing them needs the peer sockets in a process of their own.
