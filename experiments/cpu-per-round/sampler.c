@@ -9,6 +9,7 @@
 #include <linux/perf_event.h>
 #include <signal.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <ucontext.h>
 
 enum { MAX_SAMPLE_COUNT = 1 << 16 };
@@ -18,10 +19,13 @@ static int sample_count;
 static __thread PyThreadState *thread_state __attribute__((tls_model("initial-exec")));
 
 static void record_sample(int signal_number, siginfo_t *info, void *context) {
-    _PyInterpreterFrame *frame = thread_state->cframe->current_frame;
+    /* `current_frame` is briefly uninitialized on entry to the interpreter, so the kernel reads it. */
+    _PyInterpreterFrame frame = {0};
+    process_vm_readv(getpid(), &(struct iovec){&frame, sizeof frame}, 1,
+                     &(struct iovec){thread_state->cframe->current_frame, sizeof frame}, 1, 0);
     int index = __atomic_fetch_add(&sample_count, 1, __ATOMIC_RELAXED) % MAX_SAMPLE_COUNT;
-    samples[index].code = frame ? frame->f_code : NULL;
-    samples[index].offset = frame ? (long)frame->prev_instr : 0;
+    samples[index].code = frame.f_code;
+    samples[index].offset = (long)frame.prev_instr;
     samples[index].address = ((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP];
 }
 
