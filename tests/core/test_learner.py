@@ -170,3 +170,8 @@ def test_discarded_learner_is_freed_without_the_cycle_collector(network):
         assert reference() is None
     finally:
         gc.enable()
+
+
+def test_learner_has_few_enough_attributes_for_specialized_access(network):
+    """From 30 attributes on, CPython 3.11 looks each up by name. See journal/cpu-per-round.md."""
+    assert len(vars(network.learners[0])) < 30

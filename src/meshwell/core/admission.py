@@ -28,7 +28,7 @@ class AdmissionQueue:
         return self._row_count >= MAX_WAITING_ROW_COUNT
 
     def add_batch(self, batch: EncodedBatch) -> None:
-        if row_count := len(batch.indexes):
+        if row_count := len(batch.label_buffer):
             self._open_group.append(batch)
             self._row_count += row_count
 
@@ -45,7 +45,7 @@ class AdmissionQueue:
         while group_count and self._groups and self._groups[0][0] <= durable_epoch:
             group_count -= 1
             for batch in self._groups.popleft()[1]:
-                self._row_count -= len(batch.indexes)
+                self._row_count -= len(batch.label_buffer)
                 batches.append(batch)
         return batches
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from meshwell.arrays import Float32Array
 from meshwell.core.ingest import Ingest
-from meshwell.core.store import Lane, Write
+from meshwell.core.store import BATCH_LOG_LANE, Write
 
 
 class BatchLogLane:
@@ -27,14 +27,14 @@ class BatchLogLane:
             return None
         if self._is_checkpoint_due or self._log_bytes >= self._max_log_bytes:
             self._is_write_in_flight, self._is_checkpoint_due, self._log_bytes = True, False, 0
-            return Write(Lane.BATCH_LOG, [], self._encode_checkpoint())
+            return Write(BATCH_LOG_LANE, [], self._encode_checkpoint())
         records = self._ingest.unwritten_records
         if not records:
             return None
         self._is_write_in_flight, self._ingest.unwritten_records = True, []
         for record in records:
             self._log_bytes += len(record)
-        return Write(Lane.BATCH_LOG, records)
+        return Write(BATCH_LOG_LANE, records)
 
     def complete_write(
         self, write: Write, is_durable: bool, snapshot: Float32Array, max_row_count: int

@@ -37,6 +37,9 @@ class Outcome(Enum):
     STORAGE_FAILED = "storage_failed"
 
 
+ACCEPTED = Outcome.ACCEPTED
+
+
 class BatchRequest(Struct, frozen=True, gc=False):
     producer_id: str
     sequence: int  # non-negative, and below 2**63
@@ -93,7 +96,8 @@ class Ingest:
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
         producer_id, sequence, batch = request.producer_id, request.sequence, request.batch
-        indexes, labels = pack_indexes(batch.indexes, len(batch.indexes)), batch.labels.tobytes()
+        labels = bytes(batch.label_buffer)
+        indexes = pack_indexes(batch.index_buffer, len(labels))
         digest = sha256(indexes + labels).digest()[:DIGEST_BYTES]
         next_sequence = self.table.get_producer(producer_id).next_sequence
         if sequence < next_sequence:
@@ -116,7 +120,7 @@ class Ingest:
             batches[key].waiters.append((on_done, outcome))
         elif sequence == next_sequence or (producer_id, sequence - 1) in batches:
             record = BatchRecord(producer_id, sequence, request.cursor, digest, indexes, labels)
-            batches[key] = pending = _PendingRecord(record, [(on_done, Outcome.ACCEPTED)], request)
+            batches[key] = pending = _PendingRecord(record, [(on_done, ACCEPTED)], request)
             self._pending_row_count += len(labels)
             self._queue_record(pending)
         else:
@@ -129,7 +133,7 @@ class Ingest:
     def remove_fence(self, producer_id: str | None, on_done: ResultCallback) -> None:
         if self._admit_request(producer_id, 0, on_done):
             record = FenceRecord(producer_id, 0, self._rollback_id)
-            self._queue_record(_PendingRecord(record, [(on_done, Outcome.ACCEPTED)]))
+            self._queue_record(_PendingRecord(record, [(on_done, ACCEPTED)]))
 
     def record_rollback(self, rollback_id: int) -> None:
         """Fence every producer. One that has already shown a gap keeps that as its bound."""
@@ -148,12 +152,12 @@ class Ingest:
             if isinstance(record, FenceRecord):
                 self.table.apply_fence(record)
             elif request is not None:
-                indexes, labels = request.batch.indexes, request.batch.labels
+                batch = request.batch
                 start, row_count = pending.trained_row_count, len(record.labels)
                 pending.trained_row_count = end = start + max_row_count
                 if start or end < row_count:
-                    indexes, labels = indexes[start:end], labels[start:end]
-                self._local_model.learn_rows(snapshot, indexes, labels)
+                    batch = EncodedBatch(batch.indexes[start:end], batch.labels[start:end])
+                self._local_model.learn_rows(snapshot, batch.index_buffer, batch.label_buffer)
                 if end < row_count:
                     return False
                 max_row_count = end - row_count

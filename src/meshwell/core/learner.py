@@ -31,7 +31,7 @@ from meshwell.core.settings import LearnerSettings
 from meshwell.core.shared_model import SharedModel
 from meshwell.core.spend import SpendLedger
 from meshwell.core.status import Event, LearnerState, LearnerStatus
-from meshwell.core.store import Lane, StoredState, Write
+from meshwell.core.store import LEDGER_LANE, Lane, StoredState, Write
 from meshwell.errors import MeshwellError
 from meshwell.features import compute_probabilities
 from meshwell.privacy import RandomSource, draw_integer
@@ -78,11 +78,11 @@ class Learner:
         self._identity = _get_identity(settings, alliance)
         check_identity(stored.checkpoint, self._identity)
         self._random_source, self._now = random_source, now
-        self._noise_multiplier = settings.select_noise_multiplier()
+        noise_multiplier = settings.select_noise_multiplier()
         self._shared = SharedModel(
             alliance.schedule,
             alliance.features.field_sizes,
-            self._noise_multiplier,
+            noise_multiplier,
             random_source,
             stored.checkpoint,
         )
@@ -101,7 +101,7 @@ class Learner:
             self._ingest, partial(Learner._encode_checkpoint, learner), CHECKPOINT_LOG_BYTES
         )
         accountant = self._shared.mechanism.accountant
-        self._ledger = SpendLedger(stored.ledger_record, accountant, self._noise_multiplier)
+        self._ledger = SpendLedger(stored.ledger_record, accountant, noise_multiplier)
         payload_bytes = self._shared.quantizer.payload_bytes
         peer_evidence = stored.checkpoint.peer_evidence if stored.checkpoint else {}
         own_slot = alliance.get_member(settings.member_id).slot
@@ -115,8 +115,7 @@ class Learner:
         self._incarnation = draw_integer(random_source, 8)
         self._events: list[Event] = []
         self._mixed_releases: list[NeighborRelease] = []
-        self._sealed_record: LedgerRecord | None = None
-        self._sealed_evidence = NO_EVIDENCE
+        self._evidence_cache: tuple[LedgerRecord, bytes] | None = None
         self._release_count = 0
         self._schedule_checkpoint()  # stores the identity, and bounds replay in a restart loop
         self._checkpoint_phase = draw_integer(random_source, 2)
@@ -128,10 +127,10 @@ class Learner:
         if _get_identity(settings, alliance) != self._identity:
             raise MeshwellError("the member id, alliance id and features cannot change")
         alliance.get_member(settings.member_id)  # raises if this member was removed
-        self._evidence_key, self._alliance_version = settings.evidence_key, alliance.version
-        self._sealed_record = None
+        self._evidence_key, self._evidence_cache = settings.evidence_key, None
         self._ledger.set_cap(settings.epsilon_cap, settings.delta)
-        self._peers.set_roster(alliance, settings.blocked_members, self._noise_multiplier)
+        noise_multiplier = self._ledger.draft.noise_multiplier
+        self._peers.set_roster(alliance, settings.blocked_members, noise_multiplier)
 
     def open_link(self, slot: int) -> bool:
         return self._peers.open_link(slot)
@@ -214,7 +213,7 @@ class Learner:
 
     def take_write(self, lane: Lane) -> Write | None:
         """Return the lane's next write, unless its previous one is still in flight."""
-        if lane is Lane.LEDGER:
+        if lane is LEDGER_LANE:
             record = self._ledger.take_record(self._now.wall_s)
             return None if record is None else Write(lane, [encode_record(record)])
         return self._batch_log.take_write()
@@ -223,7 +222,7 @@ class Learner:
         self, write: Write, error: StorageError | None, max_row_count: int = sys.maxsize
     ) -> bool:
         """Train on at most `max_row_count` rows. Call again until the result is True."""
-        is_ledger = write.lane is Lane.LEDGER
+        is_ledger = write.lane is LEDGER_LANE
         if error is not None and not (self._ledger if is_ledger else self._ingest).has_failed:
             self._add_event("error", "write_failed", lane=write.lane.value, cause=str(error))
         if is_ledger:
@@ -255,11 +254,11 @@ class Learner:
             epsilon_spent=ledger.compute_epsilon_spent(),
             epsilon_cap=ledger.draft.epsilon_cap,
             delta=ledger.draft.delta,
-            noise_multiplier=self._noise_multiplier,
+            noise_multiplier=ledger.draft.noise_multiplier,
             neighbors=peers.list_neighbors(self._mixed_releases, self._shared.mixer),
             reachable_member_count=max(1, peers.count_reachable()),
             member_count=len(peers.member_ids),
-            alliance_version=self._alliance_version,
+            alliance_version=peers.alliance_version,
             feature_spec_hash=self._identity.feature_spec_hash,
             wall_clock_error_s=self._clock.get_wall_error_s(self._now),
             local_loss=losses.local if losses else None,
@@ -335,11 +334,10 @@ class Learner:
         ledger = self._ledger
         if self._is_joining or ledger.durable.rollback_id != ledger.draft.rollback_id:
             return NO_EVIDENCE
-        if self._sealed_record is not ledger.durable:
+        if self._evidence_cache is None or self._evidence_cache[0] is not ledger.durable:
             evidence = ledger.get_evidence(self._incarnation)
-            self._sealed_evidence = seal_evidence(evidence, self._evidence_key)
-            self._sealed_record = ledger.durable
-        return self._sealed_evidence
+            self._evidence_cache = ledger.durable, seal_evidence(evidence, self._evidence_key)
+        return self._evidence_cache[1]
 
     def _schedule_checkpoint(self) -> None:
         """Fix the state that neighbors can see after a restart. A full log must not call this.

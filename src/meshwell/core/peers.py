@@ -38,7 +38,7 @@ class Peers:
         self.reachability = Reachability(own_slot + 1, own_slot)
         self.evidence = evidence  # each peer's newest, to be echoed after it restarts
         self.member_ids: dict[int, str] = {}
-        self.tick = 0
+        self.alliance_version = self.tick = 0
         self._own_slot = own_slot
         self._payload_bytes = payload_bytes
         self._public_values = np.zeros((2, 0))  # declared rate and noise multiplier, by slot
@@ -50,6 +50,7 @@ class Peers:
         self, alliance: Alliance, blocked_members: Collection[str], own_noise_multiplier: float
     ) -> None:
         self.member_ids = {member.slot: member.id for member in alliance.members}
+        self.alliance_version = alliance.version
         linkable_ids = {
             slot: member_id
             for slot, member_id in self.member_ids.items()

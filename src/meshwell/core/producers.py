@@ -30,9 +30,8 @@ class ProducerTable:
         producer = self.get_producer(producer_id)
         if producer.next_sequence < producer.fenced_below_sequence or producer.awaited_digest:
             return True
-        return (
-            self.is_rollback_unbounded(rollback_id) and rollback_id != producer.bounded_rollback_id
-        )
+        is_bounded = rollback_id == producer.bounded_rollback_id
+        return not is_bounded and self.is_rollback_unbounded(rollback_id)
 
     def list_fenced_producers(self, rollback_id: int) -> list[str]:
         return [

@@ -60,7 +60,7 @@ class SharedModel:
         self._adoption_ticks = self._isolated_ticks = 0
 
     def add_rows(self, batch: EncodedBatch) -> None:
-        self.mechanism.add_rows(self._consensus, batch.indexes, batch.labels)
+        self.mechanism.add_rows(self._consensus, batch.index_buffer, batch.label_buffer)
 
     def hold_state(self) -> None:
         """Run a round without a neighbor: no noise, no weight decay, no change."""

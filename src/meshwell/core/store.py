@@ -44,6 +44,10 @@ class Lane(Enum):
     BATCH_LOG = "batch_log"
 
 
+# For the paths of every round: reading a member from its enum costs several cache misses.
+LEDGER_LANE, BATCH_LOG_LANE = Lane.LEDGER, Lane.BATCH_LOG
+
+
 class Write(msgspec.Struct, frozen=True, gc=False):
     lane: Lane
     records: Sequence[bytes]
@@ -76,7 +80,7 @@ class LearnerStore:
 
     def execute(self, write: Write) -> None:
         """Make `write` durable or raise StorageError. Lanes may run concurrently."""
-        if write.lane is Lane.LEDGER:
+        if write.lane is LEDGER_LANE:
             self._ledger.append(*write.records)
             self._witness.write_record(*write.records)
         elif write.checkpoint is not None:

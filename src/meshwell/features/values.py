@@ -15,7 +15,6 @@ from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import CanonicalValue, DecimalMark
 
 _RESERVED_CODES = array("Q", map(_encode.compute_text_code, spelling.RESERVED_WORDS)).tobytes()
-_LABEL_TYPE = np.dtype(np.uint8)
 _DIRECT, _HASHED, _DIRECT_WITH_MISSING_PARAMETER = range(3)  # The mappings of codes.h.
 _MARK_CHARACTERS = {
     DecimalMark.POINT: ord("."),
@@ -30,14 +29,30 @@ Normalizer = Callable[[int, int, object], CanonicalValue]
 
 
 class EncodedBatch(msgspec.Struct, frozen=True, gc=False):
-    """The active parameter of each field in each row. `labels` is empty for unlabelled rows."""
+    """The active parameter of each field in each row. `labels` is empty for unlabelled rows.
 
-    indexes: IndexArray
-    labels: ByteArray
+    A batch with labels may hold the bytes of both arrays. The native loops take either form, so
+    that ingest does not pay for NumPy's cache misses.
+    """
+
+    index_buffer: IndexArray | bytes
+    label_buffer: ByteArray | bytes
+
+    @property
+    def indexes(self) -> IndexArray:
+        if isinstance(self.index_buffer, bytes):
+            return frombuffer(self.index_buffer, np.uint16).reshape(self.row_count, -1)
+        return self.index_buffer
+
+    @property
+    def labels(self) -> ByteArray:
+        if isinstance(self.label_buffer, bytes):
+            return frombuffer(self.label_buffer, np.uint8)
+        return self.label_buffer
 
     @property
     def row_count(self) -> int:
-        return len(self.indexes)
+        return len(self.label_buffer) or len(self.index_buffer)
 
 
 def concatenate_batches(batches: Sequence[EncodedBatch]) -> EncodedBatch:
@@ -120,9 +135,8 @@ class ValueEncoder:
         result = _encode.encode_plain_body(body, csv_layout, self._plain_body_plan)
         if result is None:
             return None
-        return EncodedBatch(
-            frombuffer(result[0], self._row_type), frombuffer(result[1], _LABEL_TYPE)
-        )
+        indexes, labels = result
+        return EncodedBatch(indexes if labels else frombuffer(indexes, self._row_type), labels)
 
     def create_normalizer(
         self, first_row_index: int = 0, decimal_mark: DecimalMark = DecimalMark.ASSUMED_POINT

@@ -1,7 +1,11 @@
 from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray
 
 def learn_rows(
-    state: Float32Array, snapshot: Float32Array, indexes: IndexArray, labels: ByteArray, /
+    state: Float32Array,
+    snapshot: Float32Array,
+    indexes: IndexArray | bytes,
+    labels: ByteArray | bytes,
+    /,
 ) -> tuple[float, float]: ...
 def compute_logits(
     logits: Float64Array, state: Float32Array, snapshot: Float32Array, indexes: IndexArray, /

@@ -49,7 +49,9 @@ class LocalModel:
         """Return the state for the member's own checkpoint."""
         return self._state.astype("<f4", copy=False).tobytes()
 
-    def learn_rows(self, snapshot: Float32Array, indexes: IndexArray, labels: ByteArray) -> None:
+    def learn_rows(
+        self, snapshot: Float32Array, indexes: IndexArray | bytes, labels: ByteArray | bytes
+    ) -> None:
         local_loss, snapshot_loss = _model.learn_rows(self._state, snapshot, indexes, labels)
         retention = max(0.0, 1 - len(labels) / LOSS_WINDOW_ROWS)
         self._row_weight = retention * self._row_weight + len(labels)

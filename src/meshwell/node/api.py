@@ -44,6 +44,7 @@ SUBMIT_TIME_PER_ROW_S = 250e-9  # An upper estimate for packing and hashing.
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
 STATUS_PAGE_HEAD_LINES = encode_head_lines(200, "text/html; charset=utf-8", STATUS_PAGE_HEADERS)
 RECEIPT_FORMAT = b'{"next_sequence":%d,"is_duplicate":%b,"is_fenced":%b}'
+ACCEPTED = Outcome.ACCEPTED
 REFUSALS = {
     Outcome.SEQUENCE_GAP: (
         409,
@@ -128,8 +129,8 @@ class MemberApi:
         cursor = parse_cursor(request)
         is_local_only = parse_choice(request, "local_only", ("false", "true")) == "true"
         batch = yield from self._encoder.encode_body(request.body, request.content_type)
-        if len(batch.indexes) > SUBMITTED_ROWS_PER_STEP:
-            yield from self._wait_for_due_round(len(batch.indexes) * SUBMIT_TIME_PER_ROW_S)
+        if len(batch.label_buffer) > SUBMITTED_ROWS_PER_STEP:
+            yield from self._wait_for_due_round(batch.row_count * SUBMIT_TIME_PER_ROW_S)
         self._learner.submit_batch(
             BatchRequest(producer_id, sequence, cursor, batch, is_local_only),
             partial(_send_batch_result, respond),
@@ -211,8 +212,8 @@ def _require_ready(value: T | None) -> T:
 
 def _send_batch_result(respond: Responder, result: BatchResult) -> None:
     outcome, next_sequence = result.outcome, result.next_sequence
-    if outcome is Outcome.ACCEPTED or outcome is Outcome.DUPLICATE:
-        is_duplicate = b"false" if outcome is Outcome.ACCEPTED else b"true"
+    if outcome is ACCEPTED or outcome is Outcome.DUPLICATE:
+        is_duplicate = b"false" if outcome is ACCEPTED else b"true"
         is_fenced = b"true" if result.is_fenced else b"false"
         respond(Response(RECEIPT_FORMAT % (next_sequence, is_duplicate, is_fenced)))
     else:

@@ -27,7 +27,7 @@ from meshwell.node.sockets import create_listener, is_loopback_listener
 from meshwell.privacy import SystemRandomSource
 from meshwell.storage import LocalFileSystem
 
-MAINTENANCE_INTERVAL_S = 1.0
+MAINTENANCE_INTERVAL_S = 1.5  # With the reload itself, within the documented 2 s.
 SHUTDOWN_POLL_INTERVAL_S = 0.005
 GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thread.
 
@@ -106,8 +106,9 @@ class Daemon:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             self._loop.add_signal_handler(signal_number, self._stop_requested.set)
         self._log_start(api_listener)
-        is_stopping = threading.Event()
-        maintenance = threading.Thread(target=self._run_maintenance, args=(is_stopping,))
+        serving_lock = threading.Lock()  # Waiting on an Event would add 10 us to each round.
+        serving_lock.acquire()
+        maintenance = threading.Thread(target=self._run_maintenance, args=(serving_lock,))
         maintenance.start()
         try:
             self._writer.start_writes()
@@ -121,7 +122,7 @@ class Daemon:
             self._router.refuse_requests()
             await self._write_final_checkpoint()
         finally:
-            is_stopping.set()
+            serving_lock.release()
             maintenance.join()
             self._writer.stop_threads()
         if self._failure is not None:
@@ -152,10 +153,10 @@ class Daemon:
                 reason="rows and tokens cross the network unencrypted: use a TLS reverse proxy",
             )
 
-    def _run_maintenance(self, is_stopping: threading.Event) -> None:
+    def _run_maintenance(self, serving_lock: threading.Lock) -> None:
         """Runs on its own thread, because reading a large roster takes longer than a round."""
         watcher = self._watcher
-        while not is_stopping.wait(MAINTENANCE_INTERVAL_S):
+        while not serving_lock.acquire(timeout=MAINTENANCE_INTERVAL_S):
             if self._http.find_expired_connections():
                 self._loop.call_soon_threadsafe(self._http.close_expired_connections)
             try:

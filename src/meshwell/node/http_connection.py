@@ -9,6 +9,7 @@ LINGER_TIMEOUT_S, because closing a socket with unread input would reset it and 
 import asyncio
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass
 from io import BytesIO
 from time import monotonic
 from typing import cast
@@ -39,7 +40,8 @@ class ConnectionHooks(Struct):
     remove_connection: Callable[["HttpConnection"], None]
 
 
-class _Exchange(Struct, gc=False):
+@dataclass(slots=True, eq=False)  # The interpreter does not specialize a store to a Struct.
+class _Exchange:
     """A request, from its first byte until its response is written."""
 
     start_time_s: float

@@ -6,8 +6,8 @@ from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray
 def add_rows(
     residuals: Float64Array,
     consensus: Float32Array,
-    indexes: IndexArray,
-    labels: ByteArray,
+    indexes: IndexArray | bytes,
+    labels: ByteArray | bytes,
     field_offsets: NDArray[int64],
     curvature_gain: float,
     /,

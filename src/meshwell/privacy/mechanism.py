@@ -41,7 +41,9 @@ class ResidualMechanism:
         pair_count = math.ceil(CHANNEL_COUNT * self._chunk_size / 2)
         self._random_bytes = allocate_array((RANDOM_BYTES_PER_PAIR * pair_count,), np.uint8)
 
-    def add_rows(self, consensus: Float32Array, indexes: IndexArray, labels: ByteArray) -> None:
+    def add_rows(
+        self, consensus: Float32Array, indexes: IndexArray | bytes, labels: ByteArray | bytes
+    ) -> None:
         """Add each row's derivatives at `consensus`, which must depend on noised values only.
 
         Raises ValueError, before any change, if a row has an index outside its field or a label

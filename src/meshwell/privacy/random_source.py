@@ -1,6 +1,6 @@
 """Random bytes for noise."""
 
-import os
+from os import urandom
 from typing import Protocol
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -27,13 +27,16 @@ class SystemRandomSource:
     """
 
     def fill_bytes(self, buffer: ByteArray | bytearray) -> None:
+        if type(buffer) is bytearray and len(buffer) <= KEY_BYTES:  # needs no memoryview
+            buffer[:] = urandom(len(buffer))
+            return
         view = memoryview(buffer)  # type: ignore[arg-type]
         while len(view) > KEY_BYTES:
             chunk, view = view[: len(ZEROS)], view[len(ZEROS) :]
-            cipher = AESGCM(os.urandom(KEY_BYTES))
+            cipher = AESGCM(urandom(KEY_BYTES))
             cipher.encrypt_into(NONCE, ZEROS[: len(chunk) - TAG_BYTES], None, chunk)
         if view:
-            view[:] = os.urandom(len(view))
+            view[:] = urandom(len(view))
 
 
 def draw_integer(random_source: RandomSource, byte_count: int) -> int:

@@ -13,10 +13,10 @@ corruption. That includes a flipped bit in the last frame, and a truncated file.
 """
 
 import struct
-import zlib
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from zlib import crc32
 
 import numpy as np
 
@@ -34,12 +34,13 @@ _MASK = struct.pack("<Q", 0x9E3779B97F4A7C15)
 _MARKER = 0x4D415246
 _SEARCH_BLOCK_BYTES = 1 << 20
 _READ_ATTEMPT_COUNT = 3
+_pack_header, _pack_checked_fields = struct.Struct("<IIII").pack, struct.Struct("<IIIQ").pack
 
 
 def encode_file_header(magic: bytes, version: int = FORMAT_VERSION) -> bytes:
     """Return the header for a log whose type is identified by the 8 bytes of `magic`."""
     fields = struct.pack("<8sI", magic, version)
-    return fields + struct.pack("<I", zlib.crc32(fields))
+    return fields + struct.pack("<I", crc32(fields))
 
 
 def get_frame_size(payload_length: int) -> int:
@@ -50,15 +51,14 @@ def encode_frame(offset: int, payload: bytes) -> bytes:
     """Return the frame that stores `payload` at `offset`."""
     if len(payload) > MAX_PAYLOAD_BYTES:
         raise StorageError(f"payload of {len(payload)} bytes exceeds {MAX_PAYLOAD_BYTES} bytes")
-    padding = bytes(-len(payload) % _WORD_BYTES)
-    payload_checksum = zlib.crc32(padding, zlib.crc32(payload))
-    header = _encode_header(offset, len(payload), payload_checksum)
-    return apply_mask(b"".join((header, payload, padding)), _MASK)
+    padded_payload = payload + b"\0" * (-len(payload) % _WORD_BYTES)
+    header = _encode_header(offset, len(payload), crc32(padded_payload))
+    return apply_mask(header + padded_payload, _MASK)
 
 
 def _encode_header(offset: int, payload_length: int, payload_checksum: int) -> bytes:
-    fields = struct.pack("<III", _MARKER, payload_length, payload_checksum)
-    return fields + struct.pack("<I", zlib.crc32(fields + struct.pack("<Q", offset)))
+    header_checksum = crc32(_pack_checked_fields(_MARKER, payload_length, payload_checksum, offset))
+    return _pack_header(_MARKER, payload_length, payload_checksum, header_checksum)
 
 
 def _has_zero_word(data: bytes) -> bool:
@@ -128,7 +128,7 @@ class FrameReader:
             payload_length, payload_checksum = header
             frame = self._read_exactly(offset, get_frame_size(payload_length))
             padded_payload = apply_mask(frame, _MASK)[FRAME_HEADER_BYTES:]
-            if zlib.crc32(padded_payload) == payload_checksum:
+            if crc32(padded_payload) == payload_checksum:
                 return padded_payload[:payload_length]
         if _has_zero_word(frame) and self.find_frame(offset + len(frame)) is None:
             return None
