@@ -124,3 +124,70 @@ def test_the_rings_return_after_every_member_was_isolated():
     network.sides[:] = 0
     network.run_ticks(100)
     assert network.get_edges() == original_edges
+
+
+class SingleOverlay:
+    """One overlay. Its dials succeed after the slot's delay, or fail at once if it is absent."""
+
+    def __init__(self, own_slot):
+        self.overlay = Overlay(own_slot)
+        self.overlay.set_roster("alliance", 3, {slot: f"member-{slot}" for slot in range(200)})
+        self.absent_slots, self.delay_ticks = set(), {}
+        self._tick, self._completion_ticks = 0, {}
+
+    def run_ticks(self, count):
+        """Return the slots that were dialed."""
+        overlay, dial_slots = self.overlay, []
+        for tick in range(self._tick + 1, self._tick + count + 1):
+            for slot in self.absent_slots & set(overlay.links):
+                overlay.close_link(slot, tick)
+            for slot in overlay.advance_tick(tick).dial_slots:
+                dial_slots.append(slot)
+                if slot in self.absent_slots:
+                    overlay.close_link(slot, tick)
+                else:
+                    self._completion_ticks[slot] = tick + self.delay_ticks.get(slot, 0)
+            for slot, completion_tick in self._completion_ticks.items():
+                if completion_tick == tick:
+                    overlay.open_link(slot, tick, Link(tick, b"", 0))
+            frame = encode_frame(Frame(True, False, 6, tick, 0, 0, b"", b"", b""))
+            for link in overlay.links.values():
+                if link.accept_frame(frame, tick, 0) & ROLE_CHANGED:
+                    overlay.is_settled = False
+        self._tick += count
+        return dial_slots
+
+
+@pytest.mark.parametrize("own_slot", range(5))
+@pytest.mark.parametrize("history", ["refused_dials", "closed_guest_links"])
+def test_old_failures_do_not_change_the_dials_that_replace_a_neighbor(own_slot, history):
+    control, subject = SingleOverlay(own_slot), SingleOverlay(own_slot)
+    other_slots = set(range(200)) - {own_slot}
+    if history == "refused_dials":
+        subject.absent_slots = other_slots
+        subject.run_ticks(10)
+        subject.absent_slots = set()
+    else:
+        subject.run_ticks(10)
+        for slot in other_slots - set(subject.overlay.links):
+            subject.overlay.open_link(slot, 10, Link(10, b"", 0))
+            subject.overlay.close_link(slot, 10)
+    for member in (control, subject):
+        member.run_ticks(100)
+        member.absent_slots = {member.overlay.neighbor_slots[0]}
+    assert subject.run_ticks(20) == control.run_ticks(20)
+
+
+@pytest.mark.parametrize("fast_count", [1, 2, 3])
+def test_dials_that_complete_in_different_ticks_cause_no_further_dials(fast_count):
+    neighbor_slots = SingleOverlay(0).run_ticks(10)
+    member = SingleOverlay(0)
+    member.delay_ticks = dict.fromkeys(neighbor_slots[fast_count:], 3)
+    assert member.run_ticks(20) == neighbor_slots
+
+
+def test_an_absent_neighbor_is_redialed_once_per_interval():
+    member = SingleOverlay(0)
+    member.absent_slots = {member.run_ticks(10)[0]}
+    member.run_ticks(10)
+    assert member.run_ticks(100) == [*member.absent_slots] * 20

@@ -64,6 +64,8 @@ class Overlay:
         self._dialing_slots: set[int] = set()
         self._attempt_ticks: dict[int, int] = {}  # when a dial or a link last started
         self._failure_ticks: dict[int, int] = {}  # when a needed dial or link last ended
+        self._skipped_slots: set[int] = set()  # by this tick's search, because of a failure
+        self._is_search_pending = False  # whether this tick's search waits for a first dial
         self._new_dials: list[int] = []
         self._redials: dict[int, float] = {}  # due this tick, with elapsed time over interval
         self._dial_limit: float = MAX_DIAL_COUNT
@@ -147,13 +149,21 @@ class Overlay:
         return OverlayChanges(self._new_dials, close_slots)
 
     def _select_neighbors(self, tick: int) -> None:
-        found_slots = (self._find_nearest(iter(slots), tick) for slots in self._candidate_lists)
+        self._skipped_slots, self._is_search_pending = set(), False
+        found_slots = [self._find_nearest(iter(slots), tick) for slots in self._candidate_lists]
         selected = self.selected_slots = {slot for slot in found_slots if slot is not None}
         is_small_roster = len(self._permitted_slots) < SMALL_ROSTER_SIZE
+        # A pending search may yet supply the missing neighbors, so no further member is dialed.
+        usable_slots = self.links if self._is_search_pending else self._permitted_slots
         for slots in self._candidate_lists[:2] * (MIN_DEGREE // 2):
             if 0 < len(selected) < MIN_DEGREE:
-                slot = self._find_nearest((slot for slot in slots if slot not in selected), tick)
+                unselected = (slot for slot in slots if slot not in selected)
+                slot = self._find_nearest(filter(usable_slots.__contains__, unselected), tick)
                 selected.update(() if slot is None else (slot,))
+        if None not in found_slots:
+            # No redial updates the failure of a member beyond the neighbors. A later search would
+            # skip that member on stale evidence, and open up to MAX_SEARCH_WIDTH links past it.
+            self._failure_ticks = {slot: self._failure_ticks[slot] for slot in self._skipped_slots}
         self.neighbor_slots, self.guest_slots = sorted(selected), []
         for slot, link in self.links.items():
             if slot in selected or not link.is_selected_by_peer:
@@ -184,6 +194,7 @@ class Overlay:
             self.is_settled = False
             is_connecting = link is not None or slot in self._dialing_slots
             if slot in self._failure_ticks:
+                self._skipped_slots.add(slot)
                 priority = (tick - self._failure_ticks[slot]) / (REDIAL_TICKS_PER_RANK * (1 + rank))
                 if priority >= 1 and not is_connecting:
                     self._redials[slot] = max(priority, self._redials.get(slot, 0.0))
@@ -193,6 +204,7 @@ class Overlay:
             elif self._is_slow(slot, tick):
                 continue
             pending_count += 1
+            self._is_search_pending = True
             if pending_count >= min(MAX_SEARCH_WIDTH, 1 + (rank - pending_count + 1) // 2):
                 break
         return None
