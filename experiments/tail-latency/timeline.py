@@ -4,10 +4,11 @@ Usage: python timeline.py WINDOW_S BENCH_OPTION...
 
 Columns: p99 of the acknowledgement latency at undisturbed members, of the load generator's send
 lag, and of scoring (ms); busy and stolen cores; page faults, disk writes and disk flushes
-(thousands per second); MB written per second; mean time per disk write (ms).
+(thousands per second); MB written per second; mean time per disk write (ms); link ends opened.
 """
 
 import collections
+import datetime
 import json
 import re
 import subprocess
@@ -20,7 +21,7 @@ import numpy as np
 
 from meshwell.testbed.bench.member_record import load_member_record
 from meshwell.testbed.bench.settings import load_run
-from meshwell.testbed.records import BatchEvent, get_snapshot_path
+from meshwell.testbed.records import LOG_FILE_NAME, BatchEvent, get_snapshot_path
 
 FIGURE_NAMES = """cpu_ms_per_round rounds_on_time ack_p50_ms ack_p99_ms survivor_ack_p99_ms
     score_p99_ms restart_ack_max_s start_s pss_mb violations"""
@@ -43,16 +44,24 @@ def list_latencies(record):
     return np.c_[sent["due_s"], acknowledged["time_s"] - sent["due_s"], sent["time_s"] - sendable_s]
 
 
+def list_link_times(record):
+    """Return the Unix time at which each of the member's links opened."""
+    lines = (record.directory / LOG_FILE_NAME).read_text().splitlines()
+    events = [json.loads(line) for line in lines if '"link_opened"' in line]
+    return [datetime.datetime.fromisoformat(event["time"]).timestamp() for event in events]
+
+
 def format_p99(times_s, values_s, start_s, end_s):
     selected = values_s[(times_s >= start_s) & (times_s < end_s)]
     return f"{1e3 * np.quantile(selected, 0.99):.0f}" if len(selected) else "-"
 
 
 def print_windows(run, records, samples, window_s):
+    link_times_s = np.concatenate([list_link_times(record) for record in records])
     records = [record for record in records if not record.is_disturbed]
     batches = np.concatenate([list_latencies(record) for record in records])
     scores = np.concatenate([record.scores for record in records])
-    print("t ack lag score|busy steal faults|writes flushes MB ms")
+    print("t ack lag score|busy steal faults|writes flushes MB ms|links")
     for offset_s in np.arange(0, run.settings.round_count / 5, window_s):
         window = run.genesis_time_s + offset_s + np.array([0, window_s])
         rates = [np.diff(np.interp(window, samples[:, 0], item))[0] for item in samples.T[1:]]
@@ -63,7 +72,7 @@ def print_windows(run, records, samples, window_s):
             format_p99(batches[:, 0], batches[:, 2], *window),
             format_p99(scores["due_s"], scores["time_s"] - scores["due_s"], *window)
             + f"|{busy:.0f} {steal:.1f} {faults:.0f}|{writes:.0f} {flushes:.0f} {size:.0f}",
-            f"{wait / max(writes, 1e-9) / 1e3:.1f}",
+            f"{wait / max(writes, 1e-9) / 1e3:.1f}|{np.histogram(link_times_s, window)[0][0]}",
         )
 
 
