@@ -8,6 +8,8 @@
 #define CHANNEL_COUNT 3 /* gradient, curvature and count, adjacent for each parameter */
 #define MIN_COUPLING 1e-9f
 #define CHUNK_ROW_COUNT 32
+#define BLOCK_SIZE 32 /* parameters per prefetch */
+#define BLOCK_PAIR_COUNT (CHANNEL_COUNT * BLOCK_SIZE / 2)
 
 /* Positive floats are ordered like their bits, so a limit on the bits also replaces NaN. */
 typedef union {
@@ -148,7 +150,15 @@ static PyObject *mask_and_drain(PyObject *self, PyObject *args) {
     REQUIRE(0 <= start && start < end && CHANNEL_COUNT * (end - start) <= 2 * pair_count);
     REQUIRE(COUNT(min_deviations, double) == field_count);
     REQUIRE(COUNT(max_couplings, double) == field_count);
-    convert_to_normals(random.buf, (double *)random.buf + pair_count, pair_count);
+    /* The transform is bound by arithmetic, so the cold arrays of mask_field load meanwhile. */
+    for (Py_ssize_t pair = 0, next = start; pair < pair_count; pair += BLOCK_PAIR_COUNT, next += BLOCK_SIZE) {
+        prefetch_bytes((double *)residuals.buf + CHANNEL_COUNT * next, CHANNEL_COUNT * BLOCK_SIZE * sizeof(double));
+        prefetch_bytes((float *)couplings.buf + next, BLOCK_SIZE * sizeof(float));
+        for (int channel = 0; channel < CHANNEL_COUNT; channel++)
+            prefetch_bytes((float *)noised.buf + channel * count + next, BLOCK_SIZE * sizeof(float));
+        double *first = (double *)random.buf + pair;
+        convert_to_normals(first, first + pair_count, Py_MIN(BLOCK_PAIR_COUNT, pair_count - pair));
+    }
     for (Py_ssize_t field = 0; field < field_count; field++) {
         Py_ssize_t first = Py_MAX(start, starts[field]), size = Py_MIN(end, starts[field + 1]) - first;
         if (size <= 0) continue;
