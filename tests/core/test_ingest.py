@@ -5,7 +5,7 @@ from msgspec.structs import astuple
 
 from meshwell.core import BatchRequest, Lane, Outcome, producers
 from meshwell.core.ingest import MAX_PENDING_ROW_COUNT
-from meshwell.features import concatenate_batches
+from meshwell.features import EncodedBatch, concatenate_batches
 from meshwell.local_model import LocalModel
 from tests.core.network import create_batch
 
@@ -101,6 +101,21 @@ def test_rows_from_before_genesis_do_not_build_a_backlog(network, admitted_rows)
     network.submit_batch(0, 1, create_batch(1))
     network.run_rounds(20)
     assert admitted_rows == [row.tobytes() for row in create_batch(1).indexes]
+
+
+@pytest.mark.parametrize("row_count", [1, 20])
+@pytest.mark.parametrize("max_row_count", [7, 10_000])
+def test_batch_of_bytes_equals_batch_of_arrays(network, row_count, max_row_count):
+    learner, results, batch = network.learners[0], [], create_batch(0, row_count)
+    byte_batch = EncodedBatch(batch.indexes.tobytes(), batch.labels.tobytes())
+    np.testing.assert_array_equal(byte_batch.indexes, batch.indexes, strict=True)
+    submit_without_writing(learner, 0, byte_batch, results)
+    write = learner.take_write(Lane.BATCH_LOG)
+    while not learner.complete_write(write, None, max_row_count):
+        assert not results
+    submit_without_writing(learner, 0, batch, results)
+    assert [result.outcome for result in results] == [Outcome.ACCEPTED, Outcome.DUPLICATE]
+    assert learner.get_status().transaction_count == row_count
 
 
 @pytest.mark.parametrize("max_row_count", [1, 7, 20, 130, 10_000])

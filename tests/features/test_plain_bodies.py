@@ -130,3 +130,19 @@ def test_csv_chunks_combine_whether_or_not_the_last_is_plain(last_merchant):
         batch = run_to_completion(ENCODER.encode_body(format_csv(rows).encode(), "text/csv"))
     assert_batch_matches(batch, rows)
     assert encode_lines.called == (last_merchant != "Shop")
+
+
+@pytest.mark.parametrize("column", ["mcc", "is_fraud"])
+def test_runs_of_single_digits_agree_for_every_byte_at_every_position(column):
+    columns = {"amount": [1] * 10, "mcc": list(range(10)), "merchant_id": [7] * 10}
+    columns["is_fraud"] = [0, 1] * 5
+    body = json.dumps(columns, separators=(",", ":")).encode()
+    assert ENCODER.encode_plain_body(body, "application/json").row_count == 10
+    start = body.index(b"[", body.index(column.encode())) + 1
+    for position in range(start, start + 19):
+        for byte in range(256):
+            changed = body[:position] + bytes([byte]) + body[position + 1 :]
+            if batch := ENCODER.encode_plain_body(changed, "application/json"):
+                expected = ENCODER.encode_columns(json.loads(changed))
+                assert batch.indexes.tolist() == expected.indexes.tolist()
+                assert batch.labels.tolist() == expected.labels.tolist()

@@ -118,12 +118,30 @@ static inline int has_key_prefix(const Parser *parser, const Key *key, const cha
     return parser->end - cursor >= key->prefix_length && !memcmp(cursor, key->text - 1, key->prefix_length);
 }
 
+/* Parses the leading one-digit values below `limit`, four at a time. Returns their count. */
+INLINE Py_ssize_t parse_single_digits(const Parser *parser, const char *text, int limit,
+                                      uint64_t *restrict codes) {
+    const uint64_t each_value = 0x0001000100010001;
+    Py_ssize_t row = 0, max_row_count = Py_MIN(parser->max_row_count - 1, (parser->end - text) / 2);
+    for (uint64_t word; PY_LITTLE_ENDIAN && row + 4 <= max_row_count; row += 4) {
+        memcpy(&word, text + 2 * row, sizeof word);
+        word ^= each_value * (',' << 8 | '0'); /* A digit and its comma become a 16-bit value. */
+        if ((word | (word + each_value * (16 - limit))) & each_value * 0xFFF0) break;
+        for (int i = 0; i < 4; i++) codes[row + i] = (uint16_t)(word >> 16 * i);
+    }
+    return row;
+}
+
 /* Each loop starts with `cursor` at the opening bracket or at a comma. */
 INLINE const char *parse_array(const Parser *parser, const Column *column, const char *cursor,
                                uint64_t *restrict codes, Py_ssize_t *row_count) {
     const char *end = parser->end;
     Py_ssize_t row = 0, max_row_count = parser->max_row_count;
     int is_category = column && column->kind == CATEGORY;
+    if (column && column->kind != NUMBER) {
+        row = parse_single_digits(parser, cursor + 1, is_category ? 10 : 2, codes);
+        cursor += 2 * row;
+    }
     do {
         /* Most values are small integer codes, which are their own 64-bit codes. */
         for (int length; is_category && row < max_row_count; cursor += length + 1, row++) {
