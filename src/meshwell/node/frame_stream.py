@@ -12,10 +12,9 @@ import struct
 from meshwell.node._system import receive_bytes
 from meshwell.node.counters import TransportCounters
 from meshwell.node.sockets import wait_until_readable, wait_until_writable
-from meshwell.protocol import PeerProtocolError
+from meshwell.protocol import PeerProtocolError, split_frames
 
 LENGTH_PREFIX = struct.Struct("<I")
-LENGTH_PREFIX_BYTES = LENGTH_PREFIX.size
 TLS_RECORD_BYTES = 16384
 MAX_HANDSHAKE_BYTES = 4 * TLS_RECORD_BYTES
 READ_LIMIT_FRAMES = 2  # Bounds the bytes of one read, in units of the largest frame.
@@ -122,29 +121,14 @@ class FrameStream:
 
     def _decrypt_frames(self, max_frame_bytes: int, max_count: int) -> list[bytes]:
         """Return the complete frames. With a `max_count` of -1, return all of them."""
-        parts = [self._plaintext] if self._plaintext else []
+        plaintext = self._plaintext
         try:
             # Each read returns one whole record, so OpenSSL retains no plaintext between calls.
             while self._incoming.pending:
                 if not (record := self.tls.read(TLS_RECORD_BYTES)):
                     raise ConnectionResetError("the peer closed the TLS session")
-                parts.append(record)
+                plaintext += record
         except ssl.SSLWantReadError:
             pass
-        plaintext = b"".join(parts)
-        frames: list[bytes] = []
-        offset = 0
-        while (start := offset + LENGTH_PREFIX_BYTES) <= len(plaintext):
-            if len(frames) == max_count:
-                break
-            (length,) = LENGTH_PREFIX.unpack_from(plaintext, offset)
-            if length > max_frame_bytes:
-                raise PeerProtocolError(
-                    f"frame of {length} bytes exceeds the limit {max_frame_bytes}"
-                )
-            if start + length > len(plaintext):
-                break
-            offset = start + length
-            frames.append(plaintext[start:offset])
-        self._plaintext = plaintext[offset:]
+        frames, self._plaintext = split_frames(plaintext, max_frame_bytes, max_count)
         return frames

@@ -7,6 +7,7 @@ from meshwell.protocol._link import (
     WIRE_VERSION,
     Link,
     pack_release,
+    split_frames,
 )
 from meshwell.protocol.clock import Instant, RoundClock
 from meshwell.protocol.errors import PeerProtocolError
@@ -50,4 +51,5 @@ __all__ = [
     "open_evidence",
     "pack_release",
     "seal_evidence",
+    "split_frames",
 ]

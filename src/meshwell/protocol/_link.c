@@ -245,8 +245,31 @@ static PyObject *unpack_release(PyObject *self, PyObject *args) {
                          header->ages + slot_count, size - sizeof *header - slot_count);
 }
 
+static PyObject *split_frames(PyObject *self, PyObject *args) {
+    const char *data;
+    Py_ssize_t size, max_frame_bytes, max_count;
+    if (!PyArg_ParseTuple(args, "y#nn", &data, &size, &max_frame_bytes, &max_count)) return NULL;
+    PyObject *frames = PyList_New(0);
+    const char *end = data + size;
+    uint32_t length;
+    while (frames && PyList_GET_SIZE(frames) != max_count && end - data >= (Py_ssize_t)sizeof length) {
+        memcpy(&length, data, sizeof length);
+        const char *start = data + sizeof length;
+        if (length > max_frame_bytes) {
+            Py_DECREF(frames);
+            return raise_protocol_error("frame of %u bytes exceeds the limit %zd", length, max_frame_bytes);
+        }
+        if (length > end - start) break;
+        PyObject *frame = PyBytes_FromStringAndSize(start, length);
+        if (!frame || PyList_Append(frames, frame) < 0) Py_CLEAR(frames);
+        Py_XDECREF(frame);
+        data = start + length;
+    }
+    return frames ? Py_BuildValue("Ny#", frames, data, end - data) : NULL;
+}
+
 static PyMethodDef functions[] = {METHOD(pack_frame), METHOD(unpack_frame), METHOD(pack_release),
-                                  METHOD(unpack_release), {0}};
+                                  METHOD(unpack_release), METHOD(split_frames), {0}};
 
 PyMODINIT_FUNC PyInit__link(void) {
     static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_link", NULL, -1, functions};

@@ -50,6 +50,12 @@ class Link:
 
     def has_timed_out(self, tick: int, /) -> bool: ...
 
+def split_frames(data: bytes, max_frame_bytes: int, max_count: int, /) -> tuple[list[bytes], bytes]:
+    """Return the complete frames, each of which follows its u32 length, and the rest of `data`.
+
+    A `max_count` of -1 returns all of them. Raises PeerProtocolError for a length above the limit.
+    """
+
 def pack_frame(*fields: Any) -> bytes: ...
 def unpack_frame(data: bytes, /) -> tuple[Any, ...]: ...
 def pack_release(
