@@ -1,0 +1,81 @@
+"""A callback with prefetching behaves like the callback itself, also while it is recorded."""
+
+import sys
+import weakref
+from array import array
+
+import numpy as np
+import pytest
+
+from meshwell.node import _prefetch, prefetch
+
+CALL_COUNT = 4 * prefetch.FIRST_INTERVAL_CALLS + 1  # includes one recording and a later call
+LINE_BYTES = 64
+
+
+class Counter:
+    def __init__(self):
+        self.total, self.step = 0, 0.5
+
+    def add_steps(self, count, *_):
+        self.total += count * self.step
+        return self.total
+
+
+@pytest.fixture
+def prefetched(monkeypatch):
+    """The lines of each prefetch."""
+    calls = []
+    monkeypatch.setattr(prefetch, "prefetch_lines", lambda lines: calls.append(array("Q", lines)))
+    return calls
+
+
+def test_each_call_runs_once_and_later_calls_prefetch_its_objects(prefetched):
+    counter = Counter()
+    add_steps = prefetch.add_prefetching(counter.add_steps)
+    assert [add_steps(2) for _ in range(CALL_COUNT)] == list(range(1, CALL_COUNT + 1))
+    assert sys.getprofile() is None
+    for item in (counter, counter.step, Counter.add_steps, Counter.add_steps.__code__):
+        assert id(item) // LINE_BYTES in prefetched[-1]
+
+
+def test_exception_propagates_and_ends_the_recording():
+    add_steps = prefetch.add_prefetching(Counter().add_steps)
+    for _ in range(CALL_COUNT):
+        with pytest.raises(TypeError):
+            add_steps(None)
+        assert sys.getprofile() is None
+
+
+def test_recording_accepts_any_value_and_keeps_no_reference():
+    add_steps = prefetch.add_prefetching(Counter().add_steps)
+    values = ([], {}, (), "é", 10**99, sys, Counter, type, len, str.join, vars(Counter()))
+    for _ in range(CALL_COUNT):
+        rows = np.zeros(3)
+        reference = weakref.ref(rows)
+        add_steps(1, rows, memoryview(rows), weakref.proxy(Counter()), *values)
+        del rows
+        assert reference() is None
+
+
+def test_line_count_is_bounded(prefetched, monkeypatch):
+    monkeypatch.setattr(prefetch, "MAX_LINE_COUNT", 5)
+    add_steps = prefetch.add_prefetching(Counter().add_steps)
+    for _ in range(CALL_COUNT):
+        add_steps(1)
+    assert len(prefetched[-1]) == 5
+
+
+def test_installed_profiler_is_not_replaced():
+    add_steps, profile = prefetch.add_prefetching(Counter().add_steps), lambda *_: None
+    sys.setprofile(profile)
+    try:
+        for _ in range(CALL_COUNT):
+            add_steps(1)
+        assert sys.getprofile() is profile
+    finally:
+        sys.setprofile(None)
+
+
+def test_unmapped_lines_are_harmless():
+    _prefetch.prefetch_lines(array("Q", [0, 1, 2**40, 2**64 - 1]).tobytes())
