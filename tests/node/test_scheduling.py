@@ -108,7 +108,8 @@ def test_no_write_starts_after_the_thread_has_stopped(lane):
     pending = [Write(lane, [b"record"])]
 
     async def start_late_write():
-        writer = LaneWriter(lane, SimpleNamespace(take_write=lambda _: pending.pop()), None, None)
+        learner = SimpleNamespace(take_write=lambda _: pending.pop())
+        writer = LaneWriter(lane, learner, SimpleNamespace(execute=None), None)
         writer.stop_thread()
         writer.start_write()
 

@@ -56,11 +56,11 @@ class LaneWriter:
         close(self._done_event)
 
     def _execute_writes(self, store: LearnerStore, loop: asyncio.AbstractEventLoop) -> None:
-        execute_write = add_prefetching(LearnerStore.execute)
+        execute_write = add_prefetching(store.execute)
         eventfd_read(self._start_event)
         while (write := self.write) is not None:
             try:
-                execute_write(store, write)
+                execute_write(write)
             except StorageError as error:
                 self._error = error
             except Exception as error:
