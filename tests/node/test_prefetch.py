@@ -9,7 +9,7 @@ import pytest
 
 from meshwell.node import _prefetch, prefetch
 
-CALL_COUNT = 4 * prefetch.FIRST_INTERVAL_CALLS + 1  # includes one recording and a later call
+CALL_COUNT = 2 * prefetch.FIRST_INTERVAL_CALLS + 1  # includes one recording and a later call
 LINE_BYTES = 64
 
 

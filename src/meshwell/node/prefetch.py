@@ -16,9 +16,9 @@ from typing import TypeVar, TypeVarTuple
 
 from meshwell.node._prefetch import add_entries, add_objects, prefetch_lines
 
-# A recording takes a few milliseconds, so the intervals between them grow. They are random, so that
-# learners that start together do not record together.
-FIRST_INTERVAL_CALLS, INTERVAL_GROWTH = 32, 128
+# The first recording waits until a learner has joined. Each takes a few milliseconds, so the
+# intervals grow. They are random, so that learners that start together do not record together.
+FIRST_INTERVAL_CALLS, INTERVAL_GROWTH = 160, 20
 MAX_REFERENT_COUNT = 40  # per local variable
 MAX_LINE_COUNT = 8_192  # half of a 1 MiB L2 cache
 
@@ -39,7 +39,7 @@ def add_prefetching(callback: Callable[[*Arguments], Result]) -> Callable[[*Argu
     def start_interval(*arguments: *Arguments) -> Result:
         nonlocal lines, remaining_calls, interval_calls
         interval_calls = interval_calls * INTERVAL_GROWTH or FIRST_INTERVAL_CALLS
-        remaining_calls = random.randrange(interval_calls, 4 * interval_calls)
+        remaining_calls = random.randrange(interval_calls, 2 * interval_calls)
         # The first call is not typical, and another profiler must stay installed.
         if interval_calls == FIRST_INTERVAL_CALLS or sys.getprofile() is not None:
             return callback(*arguments)
