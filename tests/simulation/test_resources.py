@@ -3,6 +3,7 @@
 import gc
 import os
 import tracemalloc
+from dataclasses import replace
 
 from meshwell.core import learner, producers
 from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT
@@ -39,7 +40,8 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
             for _ in range(10):
                 simulation.run_rounds(PERIOD_ROUNDS)
                 memory_sizes.append(get_product_bytes())
-                reports.append(simulation.get_reports()[0])
+                # A retained status would count as the product's memory.
+                reports.append(replace(simulation.get_reports()[0], status=None))
             assert get_violations(simulation) == []
     finally:
         tracemalloc.stop()
