@@ -20,16 +20,21 @@ from unittest import mock
 import numpy as np
 import psutil
 
+from meshwell.node import prefetch
 from meshwell.testbed.bench import host
 from meshwell.testbed.bench.settings import BenchSettings
 
-DELAY_S, DURATION_S, ROUNDS_PER_S = 18, 16, 5
+DELAY_S, DURATION_S, ROUNDS_PER_S = 50, 16, 5
 ROUND_COUNT = (DELAY_S + DURATION_S + 8) * ROUNDS_PER_S  # The learners must outlive the timing.
 HUGE_PAGE_BYTES, MADV_HUGEPAGE, MADV_COLLAPSE = 2 << 20, 14, 25
 
 
 def keep_defaults():
     pass
+
+
+def enable_prefetching():
+    """`install_variant` makes this variant record early. The others end before they record."""
 
 
 def collapse_heap():
@@ -67,6 +72,10 @@ def measure_variant(name, output_path):
 
 def install_variant(directory, names, member):
     name = names[member.index % len(names)]
+    if name == "enable_prefetching":
+        prefetch.FIRST_INTERVAL_CALLS, prefetch.INTERVAL_GROWTH = 70, 100
+    else:
+        prefetch.FIRST_INTERVAL_CALLS = 10 * ROUND_COUNT
     arguments = name, directory / f"{name}-{member.id}.json"
     threading.Thread(target=measure_variant, args=arguments, daemon=True).start()
 
