@@ -1,7 +1,7 @@
 # CPU per round, and 1,000 learners on one machine
 
 The first part is the first attempt, which ended at 3.2 ms. [The second attempt](#the-second-attempt)
-follows it.
+and [the third](#the-third-attempt) follow it.
 
 ## Problem
 
@@ -136,3 +136,78 @@ removes the confounding of the earlier attempts:
 
 Nor did one pair of TLS memory buffers shared by all links, meant to stay warm from link to link: TLS
 took 0.51 of the mixing loop's time with it and 0.52 without.
+
+## The third attempt
+
+The benchmark was at 2.12 ms, and per-link send times were about to add to it. The aim was 0.25 ms
+less, or 12%. **The gain was 9%: a miss.**
+
+This time every comparison ran near the real density, with 150 to 180 learners on six cores. Other
+work loaded the rest of the machine, so a round took 2.4 to 3.8 ms, and the microseconds below are on
+that scale. A variant's mean has a standard error of 15 to 20. Per-link send times are in neither side.
+
+Two clusters of 84 ran at the same time on those cores, one before the changes and one after:
+
+| Run | Before, ms | After, ms | Gain |
+| --- | --- | --- | --- |
+| `meshwell bench --members 84 --rounds 1500 --seed 11` | 2.66 | 2.43 | 9% |
+| 60 rounds, with the recording of addresses moved before them; three runs | 3.06, 3.52, 3.82 | 2.89, 3.14, 3.36 | 5, 11, 12% |
+
+In the first run, scoring p99 went from 4.9 to 4.7 ms and PSS from 18.8 to 19.8 MB. Acknowledgements
+had a p99 of 1.9 and 1.4 s, probably because the disk was shared.
+
+### Where the time went
+
+Of 3,000 µs, the interpreter's library took 1,080, the kernel about 750, the consensus loops 300 and
+OpenSSL 200. The interpreter's hottest instructions follow a load of a value's reference count, an
+instance's values, a global's entry or a code object. Only 8% of its samples were on a function's first
+instruction. So the misses are mostly for data, and each waits for the previous one.
+
+### Kept
+
+| Change | Own gain, µs | Method |
+| --- | --- | --- |
+| Prefetching each callback's objects (`node/prefetch.py`) | 150 | One cluster |
+| Fewer cold objects: the five changes below, not measured apart | about 130 | Profiles of two clusters |
+| The residuals are prefetched while the normals are computed | 14 | The profile of those loops |
+| Runs of one-digit JSON values are parsed four at a time | 10 | The profile of that loop |
+| A link's stream is split into frames in C | 16: not resolved | One cluster |
+
+- `Learner` had 32 attributes. From 30 on, CPython 3.11 does not specialize access to them, so each
+  was looked up by name. `dis.get_instructions(adaptive=True)` in a running learner showed this.
+- It also showed unspecialized reads of enum members, and stores to the HTTP exchange, a `Struct`.
+- A plain body's batch stays as bytes, so neither ingest callback creates an array.
+- A log frame is encoded with two checksum calls and prepared formats.
+- The maintenance thread waits on a bare lock, for 1.5 s instead of 1. Without the thread a round
+  took 50 µs less, which bounds this gain. A reload is noticed 0.25 s later on average.
+
+### Why prefetching had failed
+
+A prefetched line costs about 25 ns here, against 300 ns in a pointer chase. The gain therefore depends
+on how many of the lines are used, and a generous set costs what it saves:
+
+| Recorded set | Lines per round | Interpreter's gain, µs | Prefetching, µs | One recording of all callbacks |
+| --- | --- | --- | --- | --- |
+| Whole types, all constants and 256 bytes of each table | 7,600 | 260 | 220 | 14 ms |
+| **Only the version fields of plain classes, only functions that ran, no constants** | about 5,000 | 200 to 300 | 100 | 15 ms |
+| Only what executed instructions used, from a trace of opcodes | about 4,000 | 260 | 120 | 100 ms, and 3 MB |
+
+The kept design costs about 1 MB per learner, and a recorded call takes 2 to 10 ms longer. A callback is
+recorded after 160 to 320 calls, and then at intervals that grow twentyfold. An earlier first
+recording could catch a learner that still waits for genesis. All connections share one set, from one
+sampled read, so it usually fits the most frequent request. The gain was measured on Python 3.11 only.
+
+### Tried and dropped
+
+| Variant | Gain, µs |
+| --- | --- |
+| `O_DIRECT` appends with `RWF_DSYNC` | -3 |
+| `RWF_DSYNC` instead of a separate `fdatasync` | -29 |
+| No glibc fastbins | 8 |
+| Filling the heap's free blocks again after startup | -53 |
+| Again, at this density: the heap on huge pages; pinning to a core; one outgoing TLS buffer | 3; -10; -6 |
+| Prefetching one line of each page first; in random order; again after mixing | -15; -19; -20 |
+| Also prefetching constants and imported modules' entries; allocator pools; what native objects point to | -18; -5; -4 |
+
+What remains is about 730 µs in the interpreter, 630 in the kernel, 310 in the consensus loops and 200
+in OpenSSL, of 2,550. No Python function has more than 25 µs of interpreter time.
