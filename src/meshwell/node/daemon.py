@@ -24,6 +24,7 @@ from meshwell.node.peer_network import PeerNetwork
 from meshwell.node.round_driver import RoundDriver, read_clock
 from meshwell.node.routing import Router
 from meshwell.node.sockets import create_listener, is_loopback_listener
+from meshwell.node.start_throttle import throttle_start
 from meshwell.privacy import SystemRandomSource
 from meshwell.storage import LocalFileSystem
 
@@ -35,33 +36,30 @@ GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thr
 def run_learner(config_path: Path) -> None:
     """Run until SIGTERM or SIGINT. Call on the main thread; safe in a forked child."""
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
-    watcher = ConfigWatcher(config_path)
-    config = watcher.config
-    with (
-        contextlib.closing(LearnerStore(LocalFileSystem(), config.data_directory)) as store,
-        create_listener("api_listen_address", config.api_listen_address) as api_listener,
-        create_listener("peer_listen_address", config.peer_listen_address) as peer_listener,
-    ):
-        settings = LearnerSettings.from_config(config)
-        if store.detect_disk_loss(
-            get_start_marker_path(config_path), settings, read_clock().wall_s
-        ):
-            reason = "the data directory is empty or older than when this member last ran"
-            EventLog(config.member_id).write_event("error", "rollback_detected", reason=reason)
-        uvloop.run(_serve(watcher, store, api_listener, peer_listener))
+    with contextlib.ExitStack() as resources:
+        with throttle_start():
+            watcher = ConfigWatcher(config_path)
+            config = watcher.config
+            store = LearnerStore(LocalFileSystem(), config.data_directory)
+            resources.callback(store.close)
+            api_listener = create_listener("api_listen_address", config.api_listen_address)
+            resources.enter_context(api_listener)
+            learner = _recover_learner(config_path, watcher, store)
+        # Last, because a neighbor's dial that waited in the backlog would duplicate our own.
+        with create_listener("peer_listen_address", config.peer_listen_address) as peer_listener:
+
+            async def serve() -> None:
+                await Daemon(learner, store, watcher).serve(api_listener, peer_listener)
+
+            uvloop.run(serve())
 
 
-async def _serve(
-    watcher: ConfigWatcher,
-    store: LearnerStore,
-    api_listener: socket.socket,
-    peer_listener: socket.socket,
-) -> None:
+def _recover_learner(config_path: Path, watcher: ConfigWatcher, store: LearnerStore) -> Learner:
     settings = LearnerSettings.from_config(watcher.config)
-    learner = Learner(
-        settings, watcher.alliance, store.recover(), SystemRandomSource(), read_clock()
-    )
-    await Daemon(learner, store, watcher).serve(api_listener, peer_listener)
+    if store.detect_disk_loss(get_start_marker_path(config_path), settings, read_clock().wall_s):
+        reason = "the data directory is empty or older than when this member last ran"
+        EventLog(settings.member_id).write_event("error", "rollback_detected", reason=reason)
+    return Learner(settings, watcher.alliance, store.recover(), SystemRandomSource(), read_clock())
 
 
 class Daemon:
