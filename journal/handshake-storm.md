@@ -43,3 +43,10 @@ connections and would hold those few slots.
 
 Recovery from total isolation still takes a minute at 50 learners per core. Learners on separate
 hosts are not affected: 48 handshakes take a fraction of a second of one core.
+
+A cold start of 250 learners on 8 cores needs 745 links. Early learners also link to distant members
+while the nearer ones do not listen yet: 1,250 to 1,940 such pairs, and ready after 16 to 18 s. With
+the throttled start and delayed dials of [tail-latency.md](tail-latency.md), one run had 970 such
+pairs and took 11.8 s. A barrier after the forks gave 3,220 handshakes and 17.6 s, and with a grace
+period of 25 rounds 1,930 and 13.8 s. So dials that are only slow cause many of the extra links. The
+grace period stays at 5 rounds, because it also sets how fast a search crosses a silent partition.

@@ -82,6 +82,60 @@ omits P-256, so it was reverted. The group list in `openssl.cnf` is the place fo
 roster of 1,000 is about a fifth of that and no other part stands out, so nothing was changed. A TLS
 context costs 0.9 to 1.3 ms per peer; one context for all would weaken the pinning.
 
+## Fewer handshakes and throttled starts
+
+After the changes above, 400-round runs still gave 147 to 215 ms at the survivors. The wrong guess
+was that the handshakes were necessary and only needed a lower priority. Counting them showed that
+killing 25 of 250 learners opened 270 to 340 links, where about 70 replace the lost ones.
+
+`timeline.py 1 --members 1000 --rounds 400 --seed 7 --faults kill-tenth`, on 32 cores, alternately:
+
+| | `ea6d47a` | With the five changes below |
+| --- | --- | --- |
+| Host's wait for CPU, s | 18, 16, 6 | 6, 24, 9 |
+| Ack p99 at the survivors, ms | 204, 174, 264 | 33, 55, 45 |
+| The same in the second of the first kill | 780, 721, 915 | 12, 15, 14 |
+| The same in the worst second of the last restart | 154, 97, 88 | 67, 102, 90 |
+| Links opened after the first kill | 1,258, 1,174, 1,484 | 314, 316, 318 |
+| Scoring p99, ms | 24, 17, 19 | 7, 13, 8 |
+| Late rounds per 100,000 | 200, 157, 214 | 1, 13, 7 |
+| Start, s | 13.9, 9.9, 15.0 | 10.4, 11.4, 10.0 |
+| Longest time from a restart to an acknowledgement, s | 1.9, 2.2, 1.9 | 2.4, 2.8, 2.8 |
+| Ack p99 including the killed members, ms | 875, 666, 679 | 758, 1,331, 1,036 |
+
+Two of three runs meet 50 ms, and none meets the goal of 20. The gain is at the kills. The last
+restart is no better: about 600 links and the producers' backlogs still saturate the cores for 2 s.
+The first two restarts look better partly because the scenario kills again as soon as the forks end,
+and forks now end sooner while starts take longer, so fewer of those learners get as far as linking.
+
+Each change's own gain comes from 250 learners on 8 cores of a shared machine, with seed 3. One
+cluster ran cycles of killing 25, restarting them after 2 s and waiting 4 s, alternating the variants.
+Most variants had two cycles, so small differences mean nothing. Each row includes those above it.
+
+| Change | Own gain |
+| --- | --- |
+| The overlay forgets failures beyond its neighbors. A cold start had marked many live members as failed, and later searches skipped them and dialed eight at once | First kill: from 338 links to 119, and p99 from 1,006 to 326 ms |
+| Further neighbors for the minimum degree are not dialed while a search is pending | Restart: from 221 to 245 links to 166 to 198 |
+| With three links or more, a dial waits up to three rounds, and ends if the peer dials first | Kill: p99 from 44 and 59 ms to 18 and 21 (measured with 3.5 rounds, before the row above) |
+| A start sleeps in proportion to its wait for a core, during its first 2 s | Restart: p99 from 95 and 87 ms to 36 and 38 |
+| The peer port listens only after recovery, so that no redial waits in the backlog and duplicates a dial | Restart: from 204 and 209 links to 157 to 162, where 139 are needed |
+
+With 64 simulated members, `experiments/partition-recovery/measure.py` gives the same recovery rounds
+before and after the two overlay changes in all six scenarios, and no violation. The simulator does
+not model the dial delay.
+
+Rejected, as p99 over a whole cycle with the first change applied (73 to 134 ms without any of them):
+
+| Option | p99, ms | Reason |
+| --- | --- | --- |
+| Handshakes and starts on threads with nice 19 | 48 to 65 | Slow dials pass the overlay's grace period and cause more: 294 and 336 links. A grace period of 15 rounds removed those links but not the latency |
+| The same with `SCHED_IDLE` (`handshake-thread.patch` has the handshakes) | 24, 53 | On a saturated host the thread could starve while it holds the GIL, and an unprivileged process cannot raise its priority again |
+| Threads with a 100 ms time slice, with or without `SCHED_BATCH` | 75 to 311 | No gain |
+| Sleeps between handshake steps, added to the kept throttle | 44, 44, against 35, 37 | More dials again |
+
+In a profile of the restart, a link cost about 14 ms in `libcrypto` for both ends, including the
+contexts. The 5 ms above holds only with warm caches on an idle machine.
+
 ## The missing snapshots
 
 In 11 of the 12 runs above, the violation count equals the number of members without a snapshot at
