@@ -4,6 +4,7 @@ import time
 
 from meshwell.core import Learner
 from meshwell.features import InvalidInputError
+from meshwell.node import sender
 from meshwell.node.event_log import EventLog
 from meshwell.node.peer_network import PeerNetwork
 from meshwell.privacy import Accountant
@@ -24,12 +25,33 @@ def pad_and_delay_frames_after_ingest(_member):
     _change_sends_after_ingest(change_frames)
 
 
+def remove_link_offsets(_member):
+    sender.SEND_SPAN = 0.0
+
+
+def delay_links_after_ingest(_member):
+    """Links have no secret offsets, and after ingest each send takes 2 ms longer."""
+    gaps_s = []
+
+    def record_gap(frames):
+        gaps_s.append(0.002)
+        return frames
+
+    def compute_offsets_s(count, _mean_span_s):
+        gap_s = gaps_s.pop() if gaps_s else 0.0
+        return [index * gap_s for index in range(count)]
+
+    sender.draw_offsets_s = compute_offsets_s
+    _change_sends_after_ingest(record_gap)
+
+
 def delay_sends_without_jitter(_member):
     """Every send is meant for the middle of the jitter's window, and is 10 ms late.
 
     A further delay follows the send, which the learner must not take for lateness.
     """
     jitter.WINDOW_START, jitter.WINDOW_LENGTH = 0.37, 0.0
+    sender.SEND_SPAN = 0.0
     send_frames = PeerNetwork.send_frames
 
     def send_between_delays(*arguments):

@@ -2,15 +2,18 @@ import numpy as np
 import pytest
 from scipy.stats import mannwhitneyu
 
+from meshwell.node import sender
 from meshwell.testbed.audit import TrafficSettings, audit_traffic
-from meshwell.testbed.audit.traffic import record_traffic
-from meshwell.testbed.audit.windows import compute_auc
+from meshwell.testbed.audit.link_gaps import OBSERVER_COUNT
+from meshwell.testbed.audit.replay import compare_gap_replays
+from meshwell.testbed.audit.traffic import MAX_AUC, record_traffic
+from meshwell.testbed.audit.windows import WindowResult, compute_auc, compute_auc_lower_bound
 from tests.audit import defects
 
 SETTINGS = TrafficSettings(cycle_count=2, phase_s=4.0)
 
 
-def test_one_frame_does_not_reveal_the_load():
+def test_frames_do_not_reveal_the_load_to_one_neighbor_or_several():
     result = audit_traffic(SETTINGS)
     assert result.saturated_rows_per_s > 1_500
     assert not result.is_violation, result
@@ -21,6 +24,31 @@ def test_dependence_on_the_load_is_detected():
     assert result.is_violation, result
     assert result.windows[0].aucs["size"] > 0.8
     assert result.windows[0].aucs["timestamp_age"] > 0.75
+
+
+def test_load_that_only_two_neighbors_see_is_detected():
+    result = audit_traffic(SETTINGS, defects.delay_links_after_ingest)
+    assert result.is_violation, result
+    assert result.windows[0].aucs["link_distance"] > 0.85
+    assert result.windows[0].aucs["delay"] < 0.8
+
+
+def test_a_minute_of_gaps_does_not_reveal_the_scheduling_latency(monkeypatch):
+    """The deviations are those of a real learner: 60 microseconds idle, and 30 saturated."""
+    errors = np.random.default_rng(0).normal(size=(50_000, OBSERVER_COUNT)).cumsum(1)
+    arguments = 60e-6 * errors, 30e-6 * errors, 300
+    assert max(compare_gap_replays(*arguments, 4_000).aucs.values()) < MAX_AUC
+    monkeypatch.setattr(sender, "SEND_SPAN", 0.0)
+    assert compare_gap_replays(*arguments, 200).aucs["loopback_link_distance"] > 0.9
+
+
+@pytest.mark.parametrize(("window_count", "is_violation"), [(10, False), (124, True)])
+def test_the_bound_covers_long_windows_if_there_are_enough(window_count, is_violation):
+    windows = [
+        WindowResult(1, 25 * window_count, {"link_gap": 0.53}),
+        WindowResult(25, window_count, {"link_gap": 0.9}),
+    ]
+    assert (compute_auc_lower_bound(windows, 1e-5) > MAX_AUC) == is_violation
 
 
 def test_the_daemon_cancels_its_lateness():

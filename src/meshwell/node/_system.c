@@ -18,31 +18,6 @@ static PyObject *receive_bytes(PyObject *self, PyObject *args) {
     return PyBytes_FromStringAndSize(buffer, Py_MAX(0, byte_count));
 }
 
-static PyObject *send_messages(PyObject *self, PyObject *args) {
-    PyObject *messages;
-    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &messages)) return NULL;
-    Py_ssize_t count = PyList_GET_SIZE(messages), total_bytes = 0;
-    REQUIRE(count <= 1024);
-    struct { int descriptor; const char *data; Py_ssize_t size, sent_bytes; } items[count + 1];
-    for (Py_ssize_t i = 0; i < count; i++)
-        if (!PyArg_Parse(PyList_GET_ITEM(messages, i), "(iy#)", &items[i].descriptor, &items[i].data,
-                         &items[i].size))
-            return NULL;
-    for (Py_ssize_t i = 0; i < count; i++) {
-        ssize_t result = send(items[i].descriptor, items[i].data, items[i].size, MSG_DONTWAIT | MSG_NOSIGNAL);
-        total_bytes += items[i].sent_bytes = Py_MAX(0, result);
-    }
-    PyObject *remainders = PyList_New(0);
-    for (Py_ssize_t i = 0; remainders && i < count; i++) {
-        if (items[i].sent_bytes == items[i].size) continue;
-        PyObject *remainder = Py_BuildValue("iy#", items[i].descriptor, items[i].data + items[i].sent_bytes,
-                                            items[i].size - items[i].sent_bytes);
-        if (!remainder || PyList_Append(remainders, remainder) < 0) Py_CLEAR(remainders);
-        Py_XDECREF(remainder);
-    }
-    return remainders ? Py_BuildValue("nN", total_bytes, remainders) : NULL;
-}
-
 static PyObject *create_timer(PyObject *self, PyObject *args) {
     int descriptor = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC);
     return descriptor < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(descriptor);
@@ -73,4 +48,4 @@ static PyObject *signal_and_wait(PyObject *self, PyObject *args) {
 }
 
 DEFINE_MODULE(_system, METHOD(signal_and_wait), METHOD(create_timer), METHOD(set_timer),
-              METHOD(receive_bytes), METHOD(send_messages))
+              METHOD(receive_bytes))

@@ -1,13 +1,6 @@
 def receive_bytes(descriptor: int, max_bytes: int, /) -> bytes:
     """Return what has arrived, up to 256 KiB. Raises OSError, also at the end of the stream."""
 
-def send_messages(messages: list[tuple[int, bytes]], /) -> tuple[int, list[tuple[int, bytes]]]:
-    """Send each (descriptor, data) once, back to back, in order.
-
-    Returns the number of bytes sent, and the (descriptor, data) that a socket did not accept,
-    whether it was full or had failed.
-    """
-
 def create_timer() -> int:
     """Return a timerfd on the monotonic clock. `os` has these calls only from Python 3.13."""
 

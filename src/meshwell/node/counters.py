@@ -7,7 +7,7 @@ ON_TIME_LIMIT_S = 0.1
 
 class TransportCounters(msgspec.Struct):
     round_count: int = 0
-    on_time_round_count: int = 0  # Rounds completed within ON_TIME_LIMIT_S of their deadline.
+    on_time_round_count: int = 0  # The last frame left within ON_TIME_LIMIT_S of the deadline.
     skipped_round_count: int = 0
     sent_bytes: int = 0  # TLS bytes on peer sockets, handshakes included.
     received_bytes: int = 0

@@ -8,6 +8,7 @@ from meshwell.config import RosterEntry
 from meshwell.node.counters import TransportCounters
 from meshwell.node.frame_stream import FrameStream
 from meshwell.node.rate_limit import TokenBucket
+from meshwell.node.sender import FrameSender
 from meshwell.protocol import PeerProtocolError
 
 # An honest peer sends one frame per round, and the jitter puts up to two in one read. Further ones
@@ -21,6 +22,7 @@ class Link:
         "_counters",
         "_frame_bucket",
         "_pending_frame",
+        "_sender",
         "is_waiting_for_writable",
         "open_time_s",
         "peer",
@@ -33,11 +35,13 @@ class Link:
         peer: RosterEntry,
         round_interval_s: float,
         counters: TransportCounters,
+        sender: FrameSender,
     ) -> None:
         self.stream = stream
         self.peer = peer
         self.open_time_s = time.monotonic()
         self._counters = counters
+        self._sender = sender
         self._frame_bucket = TokenBucket(1 / round_interval_s, FRAME_BURST_COUNT)
         self._pending_frame: bytes | None = None
         self.is_waiting_for_writable = False
@@ -62,6 +66,7 @@ class Link:
 
     def close(self) -> None:
         self._cancel_writer()
+        self._sender.cancel_send(self.stream.descriptor)
         self.stream.socket.close()
 
     def _resume_sending(self) -> None:

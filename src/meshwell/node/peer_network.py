@@ -8,13 +8,13 @@ import time
 from meshwell.config import Alliance, PeerIdentityError, PeerTls
 from meshwell.core import Instant, Learner
 from meshwell.errors import MeshwellError
-from meshwell.node._system import send_messages
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 from meshwell.node.frame_stream import FrameStream
 from meshwell.node.handshake import authenticate_inbound, authenticate_outbound, encode_hello
 from meshwell.node.link import FREE_FRAMES_PER_READ, Link
 from meshwell.node.rate_limit import TokenBucket
+from meshwell.node.sender import FrameSender
 from meshwell.node.sockets import connect_socket, wait_until_readable
 from meshwell.protocol import PeerProtocolError
 
@@ -45,7 +45,9 @@ class PeerNetwork:
         self._dials: dict[int, asyncio.Task[None]] = {}
         self._inbound_handshakes: list[asyncio.Task[None]] = []  # Oldest first.
         self._ban_end_times_s: dict[int, float] = {}
-        self.send_time_s = 0.0  # When `send_frames` last handed its frames to the kernel.
+        self.sender = FrameSender(
+            alliance.schedule.round_interval_s, counters, self._send_remainders
+        )
 
     def apply_roster(self, alliance: Alliance, tls: PeerTls) -> None:
         """Close the links of members that were removed or blocked, or whose key was revoked."""
@@ -69,7 +71,7 @@ class PeerNetwork:
                 self._drop_link(slot, error)
 
     def send_frames(self, frames: list[tuple[int, bytes]]) -> None:
-        """Encrypt all frames first, so that the gaps between the sends say little of the load."""
+        """Encrypt and schedule a round's frames, once `sender.complete_sends` has returned True."""
         messages = []
         for slot, frame in frames:
             if (link := self._links.get(slot)) is None:
@@ -81,12 +83,7 @@ class PeerNetwork:
                 messages.append((link.stream.descriptor, link.stream.encrypt_frame(frame)))
             except OSError as error:
                 self._drop_link(slot, error)
-        # Read first: a send can yield the processor, which delays this thread but not the frame.
-        self.send_time_s = time.monotonic()
-        sent_bytes, remainders = send_messages(messages)
-        self._counters.sent_bytes += sent_bytes
-        if remainders:
-            self._send_remainders(dict(remainders))
+        self.sender.start_sends(messages)
 
     def start_dial(self, slot: int) -> None:
         if slot not in self._dials:
@@ -99,10 +96,12 @@ class PeerNetwork:
             self._log_closed_link(link, "the link timed out or is no longer needed")
 
     def close_all_links(self) -> None:
+        """Shut down. Frames that are still scheduled are discarded."""
         for task in (*self._dials.values(), *self._inbound_handshakes):
             task.cancel()
         while self._links:
             self._links.popitem()[1].close()
+        self.sender.stop_thread()
 
     async def accept_connections(self, listener: socket.socket) -> None:
         bucket = TokenBucket(ACCEPTS_PER_S, ACCEPT_BURST_COUNT)
@@ -132,7 +131,7 @@ class PeerNetwork:
                     )
                 if stream is not None and (link := self._open_link(stream)):
                     cleanup.pop_all()
-                    self.send_frames([(link.peer.slot, encode_hello(self._alliance))])
+                    self._send_hello(link)
             except (OSError, MeshwellError) as error:
                 self._counters.rejected_connection_count += 1
                 reason = _describe_failure(error)
@@ -169,10 +168,17 @@ class PeerNetwork:
             return None
         if current is not None:
             current.close()
-        link = Link(stream, peer, self._alliance.schedule.round_interval_s, self._counters)
+        round_interval_s = self._alliance.schedule.round_interval_s
+        link = Link(stream, peer, round_interval_s, self._counters, self.sender)
         self._links[peer.slot] = link
         self._log.write_event("info", "link_opened", peer=peer.id)
         return link
+
+    def _send_hello(self, link: Link) -> None:
+        try:
+            link.send_remainder(link.stream.encrypt_frame(encode_hello(self._alliance)))
+        except OSError as error:
+            self._drop_link(link.peer.slot, error)
 
     def _send_remainders(self, data_by_descriptor: dict[int, bytes]) -> None:
         for slot, link in list(self._links.items()):

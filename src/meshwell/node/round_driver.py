@@ -14,6 +14,8 @@ from meshwell.node.event_log import EventLog
 from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
 
+SEND_POLL_INTERVAL_S = 0.002  # while a due round waits for the frames of a late one to leave
+
 
 def read_clock() -> Instant:
     return Instant(time.monotonic(), time.time())
@@ -41,6 +43,9 @@ class RoundDriver:
         self._report_failure = report_failure
         self._loop = asyncio.get_running_loop()
         self._is_running = True
+        # Of the previous round: the time from its deadline to `start_sends`, and its duration.
+        self._previous_times_s: tuple[float, float] | None = None
+        self._late_round_count = 0  # among the rounds whose sends are complete
         # The loop's own timers count whole milliseconds, and cost another loop iteration to free.
         self._timer = create_timer()
         self._loop.add_reader(self._timer, self._handle_timer)
@@ -61,6 +66,9 @@ class RoundDriver:
         learner, now = self._learner, Instant(time.monotonic(), time.time())
         try:
             if now.monotonic_s >= learner.next_deadline_s:
+                if not self._network.sender.complete_sends():
+                    set_timer(self._timer, SEND_POLL_INTERVAL_S)
+                    return
                 self._run_round(now)
             set_timer(self._timer, learner.next_deadline_s - time.monotonic())
         except Exception as error:
@@ -68,25 +76,32 @@ class RoundDriver:
             self._report_failure(error)
 
     def _run_round(self, now: Instant) -> None:
-        learner, counters = self._learner, self._counters
+        learner, counters, sender = self._learner, self._counters, self._network.sender
         deadline_s, previous_round = learner.next_deadline_s, learner.schedule_round
         self._network.deliver_frames(now)
         output = learner.run_round(now)
         self._network.send_frames(output.frames)
-        end_time_s = time.monotonic()
-        lateness_s = end_time_s - deadline_s
-        learner.jitter.record_lateness(self._network.send_time_s - deadline_s)
+        lateness_s = sender.start_time_s - deadline_s
+        learner.jitter.record_lateness(lateness_s)
         self._writer.start_writes()
         learner.admit_rows()
         if output.close_slots or output.dial_slots or output.events:
             self._apply_changes(output)
-        counters.round_count += 1
-        counters.on_time_round_count += lateness_s <= ON_TIME_LIMIT_S
         # A clock correction also moves the schedule, but only lateness skips rounds.
         if (missing_count := learner.schedule_round - previous_round - 1) > 0:
             late_count = math.ceil(lateness_s / self._round_interval_s)
             counters.skipped_round_count += min(missing_count, late_count)
-        self._metrics.observe_round(lateness_s, end_time_s - now.monotonic_s)
+        if self._previous_times_s is not None:
+            start_lateness_s, duration_s = self._previous_times_s
+            end_lateness_s = start_lateness_s + sender.duration_s
+            self._late_round_count += end_lateness_s > ON_TIME_LIMIT_S
+            self._metrics.observe_round(end_lateness_s, duration_s)
+        self._previous_times_s = lateness_s, sender.start_time_s - now.monotonic_s
+        counters.round_count += 1
+        # A counter cannot decrease, so a round whose last send was late withholds an increment.
+        late_count = self._late_round_count + (lateness_s > ON_TIME_LIMIT_S)
+        if counters.on_time_round_count < counters.round_count - late_count:
+            counters.on_time_round_count += 1
 
     def _apply_changes(self, output: RoundOutput) -> None:
         for slot in output.close_slots:

@@ -1,15 +1,15 @@
 """Chooses when in its round a learner sends, so that the times do not reveal its load.
 
 A send is late by an amount that depends on the load. Independent jitter hides that in one frame,
-but a neighbor recovers it from the mean and the extremes of many. Three measures prevent that:
+but a neighbor recovers it from the mean and the extremes of many. Two measures prevent that:
 
 - Each deadline is advanced by the integrated error of the earlier sends. The errors of consecutive
   frames then sum to nearly zero, whatever the load.
 - The jitter's density falls gradually at both ends, and the ends drift secretly at many time
   scales. That hides the variance of the lateness, and any delay that the learner cannot measure.
-- The links are served in a random direction, so that the mean gap between two links is zero.
 
-journal/send-timing.md has the gain of each.
+journal/send-timing.md has the gain of each. `node/sender.py` then gives each link its own time and
+position, so `is_link_order_reversed` affects only the simulator.
 """
 
 import math

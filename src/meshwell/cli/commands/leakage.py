@@ -61,9 +61,13 @@ def measure_epsilon(epsilon: float, label: int, run_count: int, release_count: i
     help="Rows per request of the saturating load.",
 )
 def measure_traffic(cycle_count: int, batch_row_count: int) -> None:
-    """Try to tell an idle learner from a saturated one by frame sizes, times and headers."""
+    """Try to tell an idle learner from a saturated one by frame sizes, times and headers.
+
+    Six neighbors observe it. The exit status covers one alone, two that subtract their arrival
+    times, and all six together.
+    """
     settings = audit.TrafficSettings(cycle_count, batch_row_count=batch_row_count)
-    _print_result(audit.audit_traffic(settings), "one frame reveals the learner's load")
+    _print_result(audit.audit_traffic(settings), "the frames reveal the learner's load")
 
 
 def _print_result(result: audit.MembershipResult | audit.TrafficResult, violation: str) -> None:

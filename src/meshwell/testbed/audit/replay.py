@@ -13,7 +13,10 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.core import Instant, Learner, RoundOutput
+from meshwell.node import sender
+from meshwell.node._sender import draw_offsets_s
 from meshwell.protocol import SendJitter
+from meshwell.testbed.audit.link_gaps import OBSERVER_COUNT, extract_gap_features
 from meshwell.testbed.audit.windows import Features, WindowResult, compare_windows
 from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.cluster.fork_server import LearnerHook
@@ -32,13 +35,18 @@ class LatenessTrace(NamedTuple):
 
 
 def install_lateness_log(path: Path, next_hook: LearnerHook | None, member: ClusterMember) -> None:
-    """A learner hook that logs each round's wall-clock deadline and measured lateness."""
+    """A learner hook that logs each round's wall-clock deadline, lateness and link offsets."""
     run_round, record_lateness = Learner.run_round, SendJitter.record_lateness
-    log_file, record = path.open("ab", buffering=0), np.zeros(2)
+    log_file, record = path.open("ab", buffering=0), np.zeros(2 + OBSERVER_COUNT)
 
     def store_deadline(learner: Learner, now: Instant) -> RoundOutput:
         record[0] = learner.next_deadline_s + time.time() - time.monotonic()
         return run_round(learner, now)
+
+    def store_offsets(count: int, mean_span_s: float) -> list[float]:
+        offsets_s = draw_offsets_s(count, mean_span_s)
+        record[2 : 2 + count] = sorted(offsets_s)
+        return offsets_s
 
     def log_lateness(jitter: SendJitter, lateness_s: float) -> None:
         record[1] = lateness_s
@@ -46,16 +54,44 @@ def install_lateness_log(path: Path, next_hook: LearnerHook | None, member: Clus
         record_lateness(jitter, lateness_s)
 
     Learner.run_round = store_deadline  # type: ignore[assignment,method-assign]
+    sender.draw_offsets_s = store_offsets  # type: ignore[attr-defined]
     SendJitter.record_lateness = log_lateness  # type: ignore[assignment,method-assign]
     if next_hook is not None:
         next_hook(member)
 
 
-def read_lateness_log(path: Path, arrivals_s: Float64Array) -> LatenessTrace:
-    """Return the lateness of the round that sent each frame of `arrivals_s`."""
-    deadlines_s, measured_s = np.fromfile(path).reshape(-1, 2).T
-    indexes = np.searchsorted(deadlines_s, arrivals_s) - 1
-    return LatenessTrace(measured_s[indexes], arrivals_s - deadlines_s[indexes])
+def read_lateness_log(path: Path, arrivals_s: Float64Array) -> tuple[LatenessTrace, Float64Array]:
+    """Return the first neighbor's trace, and every frame's lateness in the order of sending.
+
+    `arrivals_s` has a row per round and a column per neighbor. Lateness excludes a link's offset.
+    """
+    records = np.fromfile(path).reshape(-1, 2 + OBSERVER_COUNT)
+    records = records[np.searchsorted(records[:, 0], arrivals_s.min(1)) - 1]
+    lateness_s = np.sort(arrivals_s) - records[:, :1] - records[:, 2:]
+    return LatenessTrace(records[:, 1], _order_by_link(lateness_s, arrivals_s)[:, 0]), lateness_s
+
+
+def compare_gap_replays(
+    first_lateness_s: Float64Array,
+    second_lateness_s: Float64Array,
+    frame_count: int,
+    window_count: int,
+) -> WindowResult:
+    """Compare windows of the gaps between links, with new offsets added to each lateness."""
+    rng = np.random.default_rng(0)
+    span_s = sender.compute_send_span_s(STANDARD_SCHEDULE.round_interval_s)
+
+    def replay_windows(lateness_s: Float64Array) -> Features:
+        indexes = rng.integers(len(lateness_s), size=(window_count, 1)) + np.arange(frame_count)
+        lateness_s = np.take(lateness_s, indexes.ravel(), axis=0, mode="wrap")
+        offsets_s = np.empty_like(lateness_s)
+        for row in offsets_s:
+            row[:] = draw_offsets_s(len(row), span_s)
+        return extract_gap_features(offsets_s + _order_by_link(lateness_s, offsets_s), rng)
+
+    conditions = replay_windows(first_lateness_s), replay_windows(second_lateness_s)
+    (result,) = compare_windows(*conditions, (frame_count,))
+    return result
 
 
 def compare_replays(
@@ -79,6 +115,11 @@ def compare_replays(
 
     (result,) = compare_windows(replay_windows(first), replay_windows(second), (frame_count,))
     return result
+
+
+def _order_by_link(values: Float64Array, times_s: Float64Array) -> Float64Array:
+    """Move each row's k-th value to the column that has the row's k-th smallest time."""
+    return np.take_along_axis(values, times_s.argsort().argsort(), axis=1)
 
 
 def _replay_window(

@@ -1,12 +1,13 @@
 """Measures how well neighbors tell an idle learner from a saturated one, without the payloads.
 
 One learner alternates between the two conditions, in the order idle, saturated, saturated, idle,
-so that a drift in the machine's own load affects both alike. Its two neighbors compare their times.
+so that a drift in the machine's own load affects both alike. Its neighbors compare their times.
 """
 
 import itertools
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -19,6 +20,7 @@ import numpy as np
 from meshwell.arrays import Float64Array
 from meshwell.client import Body, encode_body
 from meshwell.protocol import decode_frame
+from meshwell.testbed.audit.link_gaps import OBSERVER_COUNT, extract_gap_features
 from meshwell.testbed.audit.observer import (
     DECLARED_RATES,
     REQUEST_TIMEOUT_S,
@@ -28,6 +30,7 @@ from meshwell.testbed.audit.observer import (
 )
 from meshwell.testbed.audit.replay import (
     LatenessTrace,
+    compare_gap_replays,
     compare_replays,
     install_lateness_log,
     read_lateness_log,
@@ -37,7 +40,7 @@ from meshwell.testbed.audit.windows import (
     Features,
     WindowResult,
     compare_windows,
-    compute_auc_margin,
+    compute_auc_lower_bound,
 )
 from meshwell.testbed.cluster import ClusterMember, ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook
@@ -47,10 +50,6 @@ SATURATION_CYCLE = (False, True, True, False)
 PRODUCER_COUNT = 8  # each with one request in flight at all times
 WINDOW_FRAME_COUNTS = (1, 5, 25, 300)
 REPLAY_FRAME_COUNT, REPLAY_WINDOW_COUNT = 300, 4_000
-# The deviation that is added to each link's arrival times before two links are compared.
-NETWORK_JITTER_S = 1e-4
-# The comparison without it, as by two neighbors on the learner's own machine.
-LOOPBACK_FEATURE = "loopback_link_distance"
 MAX_AUC = 0.55
 FALSE_ALARM_PROBABILITY = 1e-5
 
@@ -63,14 +62,15 @@ class TrafficSettings(msgspec.Struct, frozen=True):
 
 class TrafficResult(msgspec.Struct, frozen=True):
     saturated_rows_per_s: float
-    # Idle, then saturated: the mean, deviation and maximum of the time from deadline to arrival.
+    # Idle, then saturated: the mean, deviation and maximum of the time from deadline to arrival,
+    # without the link's offset.
     lateness_ms: list[list[float]]
     windows: list[WindowResult]
     # Present with at least REPLAY_FRAME_COUNT frames per condition. The control compares the two
     # halves of the idle frames, so it shows what the machine's other work contributes.
     replay: WindowResult | None
     replay_control: WindowResult | None
-    auc_lower_bound: float  # of the best feature of one frame, for a neighbor on a network
+    auc_lower_bound: float  # of the best feature in `windows`, for one neighbor or several
     is_violation: bool
 
 
@@ -78,6 +78,7 @@ class TrafficRecord(NamedTuple):
     saturated_rows_per_s: float
     features: tuple[Features, Features]  # idle, then saturated
     traces: tuple[LatenessTrace, LatenessTrace]
+    link_lateness_s: tuple[Float64Array, Float64Array]  # by round, in the order of sending
 
 
 class _Phase(NamedTuple):
@@ -89,19 +90,15 @@ class _Phase(NamedTuple):
 def audit_traffic(
     settings: TrafficSettings, learner_hook: LearnerHook | None = None
 ) -> TrafficResult:
-    rows_per_s, (idle, saturated), traces = record_traffic(settings, learner_hook)
-    windows = compare_windows(idle, saturated, WINDOW_FRAME_COUNTS)
-    frame_counts = len(idle["delay"]), len(saturated["delay"])
-    margin = compute_auc_margin(*frame_counts, FALSE_ALARM_PROBABILITY / (2 * len(idle)))
-    network_aucs = [auc for name, auc in windows[0].aucs.items() if name != LOOPBACK_FEATURE]
-    auc_lower_bound = max(0.5, max(network_aucs) - margin)
+    rows_per_s, features, traces, link_lateness_s = record_traffic(settings, learner_hook)
+    windows = compare_windows(*features, WINDOW_FRAME_COUNTS)
+    auc_lower_bound = compute_auc_lower_bound(windows, FALSE_ALARM_PROBABILITY)
     replay = control = None
-    if min(frame_counts) >= REPLAY_FRAME_COUNT:
-        counts = REPLAY_FRAME_COUNT, REPLAY_WINDOW_COUNT
-        halves = [LatenessTrace(*half) for half in np.array_split(traces[0], 2, axis=1)]
-        replay, control = (
-            compare_replays(*traces, *counts),
-            compare_replays(halves[0], halves[1], *counts),
+    if windows[0].window_count >= REPLAY_FRAME_COUNT:
+        replay = _replay_conditions(traces, link_lateness_s)
+        control = _replay_conditions(
+            [LatenessTrace(*half) for half in np.array_split(traces[0], 2, axis=1)],
+            np.array_split(link_lateness_s[0], 2),
         )
     return TrafficResult(
         saturated_rows_per_s=rows_per_s,
@@ -125,7 +122,7 @@ def record_traffic(settings: TrafficSettings, learner_hook: LearnerHook | None) 
         0, 0.0, settings.batch_row_count, np.random.default_rng(0)
     )
     body = encode_body({name: columns[name] for name in columns if name != "true_probability"})
-    phases, cluster_settings = [], ClusterSettings((*DECLARED_RATES, DECLARED_RATES[0]))
+    phases, cluster_settings = [], ClusterSettings(DECLARED_RATES[:1] * (1 + OBSERVER_COUNT))
     with NamedTemporaryFile(prefix="meshwell-") as log_file:
         hook = partial(install_lateness_log, Path(log_file.name), learner_hook)
         with ObservedLearner(cluster_settings, hook) as learner:
@@ -136,12 +133,11 @@ def record_traffic(settings: TrafficSettings, learner_hook: LearnerHook | None) 
                     _saturate_learner(learner.member, body, phases[-1].end_s)
                 else:
                     time.sleep(settings.phase_s)
-            observations = learner.take_observations(0), learner.take_observations(1)
+            observations = [learner.take_observations(index) for index in range(OBSERVER_COUNT)]
             row_count = learner.client.get_status()["transaction_count"]
-        features = _extract_features(*observations, learner.cluster.genesis_time_s)
-        arrivals_s = features.pop("arrival_s")
-        trace = read_lateness_log(Path(log_file.name), arrivals_s)
-    idle, saturated = (_select_frames(arrivals_s, phases, flag) for flag in (False, True))
+        features, arrivals_s = _extract_features(observations, learner.cluster.genesis_time_s)
+        trace, link_lateness_s = read_lateness_log(Path(log_file.name), arrivals_s)
+    idle, saturated = (_select_frames(arrivals_s.min(1), phases, flag) for flag in (False, True))
     return TrafficRecord(
         row_count / (len(phases) / 2 * settings.phase_s),
         (
@@ -152,7 +148,17 @@ def record_traffic(settings: TrafficSettings, learner_hook: LearnerHook | None) 
             LatenessTrace(trace.measured_s[idle], trace.observed_s[idle]),
             LatenessTrace(trace.measured_s[saturated], trace.observed_s[saturated]),
         ),
+        (link_lateness_s[idle], link_lateness_s[saturated]),
     )
+
+
+def _replay_conditions(
+    traces: Sequence[LatenessTrace], link_lateness_s: Sequence[Float64Array]
+) -> WindowResult:
+    counts = REPLAY_FRAME_COUNT, REPLAY_WINDOW_COUNT
+    delay_result = compare_replays(traces[0], traces[1], *counts)
+    gap_result = compare_gap_replays(link_lateness_s[0], link_lateness_s[1], *counts)
+    return WindowResult(*counts, delay_result.aucs | gap_result.aucs)
 
 
 def _saturate_learner(member: ClusterMember, body: Body, end_s: float) -> None:
@@ -167,32 +173,31 @@ def _saturate_learner(member: ClusterMember, body: Body, end_s: float) -> None:
 
 
 def _extract_features(
-    observations: list[Observation], other_observations: list[Observation], genesis_time_s: float
-) -> Features:
-    """Return one value per feature for each round that both neighbors saw, but the first."""
-    other_arrivals_s = {decode_frame(data).wall_s: time_s for time_s, data in other_observations}
-    features, rng = defaultdict(list), np.random.default_rng(0)
-    for previous, current in itertools.pairwise(observations):
+    observations: list[list[Observation]], genesis_time_s: float
+) -> tuple[Features, Float64Array]:
+    """Return the features and arrival times of each round that all neighbors saw, but the first."""
+    times_by_round_s = [
+        {decode_frame(data).wall_s: time_s for time_s, data in link} for link in observations
+    ]
+    features, rows = defaultdict(list), []
+    for previous, current in itertools.pairwise(observations[0]):
         previous_frame, frame = decode_frame(previous.data), decode_frame(current.data)
-        if frame.wall_s not in other_arrivals_s:
+        if not all(frame.wall_s in times_s for times_s in times_by_round_s):
             continue
-        link_gap_s = other_arrivals_s[frame.wall_s] - current.arrival_s
-        network_gap_s = link_gap_s + rng.normal(0, NETWORK_JITTER_S * 2**0.5)
+        rows.append([times_s[frame.wall_s] for times_s in times_by_round_s])
         values = {
-            "arrival_s": current.arrival_s,
             "size": len(current.data),
             "delay": (current.arrival_s - genesis_time_s) % STANDARD_SCHEDULE.round_interval_s,
             "interval": current.arrival_s - previous.arrival_s,
             "timestamp_age": current.arrival_s - frame.wall_s,
             "unacknowledged_count": frame.sequence - frame.acknowledged_sequence,
             "evidence_change": frame.evidence != previous_frame.evidence,
-            "link_gap": network_gap_s,
-            "link_distance": abs(network_gap_s),
-            LOOPBACK_FEATURE: abs(link_gap_s),
         }
         for name, value in values.items():
             features[name].append(value)
-    return {name: np.array(values, np.float64) for name, values in features.items()}
+    arrivals_s = np.reshape(rows, (-1, len(observations)))
+    arrays = {name: np.array(values, np.float64) for name, values in features.items()}
+    return arrays | extract_gap_features(arrivals_s, np.random.default_rng(0)), arrivals_s
 
 
 def _select_frames(
