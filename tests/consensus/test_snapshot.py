@@ -13,9 +13,10 @@ def test_native_average_matches_its_twin():
     average, variance = SnapshotAverage(expected), 0.0
     for index in range(200):
         samples = np.float32(index // 100 + rng.normal(0, np.linspace(0, 1, 101), (BLOCK, 101)))
+        increment = rng.standard_normal(101, "f")
         for sample in samples:
-            average.add_sample(sample)
-        mean = samples.mean(0)
+            average.add_sample(sample, increment if index % 2 else None)
+        mean = samples.mean(0) - index % 2 * constants.OWN_INCREMENT_SHARE * increment
         jump_variance = constants.JUMP_VARIANCE + constants.JUMP_PER_NOISE * variance
         rate = constants.SMOOTHING * BLOCK * (1 + (mean - expected) ** 2 / jump_variance)
         expected = expected + rate / (1 + rate) * (mean - expected)
@@ -33,6 +34,18 @@ def test_noise_of_any_size_is_averaged_and_a_larger_jump_is_followed(deviation):
     for _ in range(2 * BLOCK):
         average.add_sample(np.full(500, 20 * deviation, np.float32))
     assert np.all(average.parameters > 12 * deviation)
+
+
+@pytest.mark.parametrize("block_count", [1, 2, 3])
+@pytest.mark.parametrize("deviation", [0.1, 0.3, 1.0])
+def test_noise_burst_is_not_followed_like_a_jump(deviation, block_count):
+    """One draw's noise lasts a block. Among 1,000 members, some have bursts of five deviations."""
+    rng, average = np.random.default_rng(2), SnapshotAverage(np.zeros(500, np.float32))
+    burst = np.full((block_count, 500), 5, np.float32)
+    for sample in np.vstack([rng.standard_normal((200, 500), "f"), burst]).repeat(BLOCK, 0):
+        average.add_sample(deviation * sample)
+    linear_response = 5 * deviation * (1 - (1 + constants.SMOOTHING * BLOCK) ** -block_count)
+    assert average.parameters.mean() < 1.7 * linear_response
 
 
 def test_restart_keeps_the_old_value_until_it_has_a_new_average():

@@ -153,4 +153,4 @@ static PyObject *mix(PyObject *self, PyObject *args) {
 }
 
 DEFINE_MODULE(_loops, METHOD(quantize), METHOD(dequantize), METHOD(mix), METHOD(apply_draw),
-              METHOD(update_average), METHOD(add_arrays))
+              METHOD(add_sample), METHOD(update_average), METHOD(add_arrays))

@@ -30,6 +30,9 @@ def apply_draw(
     curvature_smoothing: float,
     /,
 ) -> None: ...
+def add_sample(
+    totals: Float32Array, consensus: Float32Array, increments: Float32Array, share: float, /
+) -> None: ...
 def update_average(
     average: Float32Array,
     state: Float32Array,

@@ -9,10 +9,14 @@ BLOCK_SAMPLE_COUNT = 5  # samples are averaged in blocks first, which hides thei
 # Per round. It does not decay with the schedule, so that snapshots agree soon after a partition.
 SMOOTHING = 0.027
 # The smoothing doubles at a squared difference of JUMP_VARIANCE + JUMP_PER_NOISE * noise variance.
-# The noise is measured per parameter, because it is larger at and next to a heavy member.
+# The noise is measured per parameter, because it is larger at and next to a heavy member. It
+# comes in bursts of several blocks, which a lower JUMP_PER_NOISE would take for jumps.
 JUMP_VARIANCE = 0.012
-JUMP_PER_NOISE = 7.0
-NOISE_SMOOTHING = 0.04  # per block
+JUMP_PER_NOISE = 40.0
+NOISE_SMOOTHING = 0.1  # per block
+# A learner's own increment moves its state before it has spread to the others. Subtracting this
+# multiple of it brings the sample closer to the network's mean. See journal/snapshot-noise.md.
+OWN_INCREMENT_SHARE = 0.25
 WARM_UP_SAMPLE_COUNT = 2 * BLOCK_SAMPLE_COUNT
 
 
@@ -36,8 +40,14 @@ class SnapshotAverage:
         self._block_total.fill(0)
         self._sample_count = 0
 
-    def add_sample(self, consensus: Float32Array) -> None:
-        _loops.add_arrays(self._block_total, self._block_total, consensus)
+    def add_sample(
+        self, consensus: Float32Array, own_increment: Float32Array | None = None
+    ) -> None:
+        """`own_increment` is that of the own release that was just mixed into `consensus`."""
+        if own_increment is None:
+            self._block_total += consensus
+        else:
+            _loops.add_sample(self._block_total, consensus, own_increment, OWN_INCREMENT_SHARE)
         self._sample_count += 1
         if self._sample_count % BLOCK_SAMPLE_COUNT:
             return

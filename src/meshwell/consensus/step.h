@@ -118,6 +118,20 @@ static PyObject *apply_draw(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+VECTORIZED static void add_differences(float *restrict totals, const float *consensus,
+                                       const float *increments, float share, Py_ssize_t count) {
+    for (Py_ssize_t i = 0; i < count; i++) totals[i] += consensus[i] - share * increments[i];
+}
+
+static PyObject *add_sample(PyObject *self, PyObject *args) {
+    BUFFER(totals); BUFFER(consensus); BUFFER(increments);
+    float share;
+    if (!PyArg_ParseTuple(args, "w*y*y*f", &totals, &consensus, &increments, &share)) return NULL;
+    REQUIRE(consensus.len == totals.len && increments.len == totals.len);
+    add_differences(totals.buf, consensus.buf, increments.buf, share, COUNT(totals, float));
+    Py_RETURN_NONE;
+}
+
 typedef struct {
     float sample_count, min_smoothing, rate, jump_variance, jump_per_noise, noise_smoothing;
 } AverageValues;

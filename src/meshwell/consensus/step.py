@@ -17,7 +17,7 @@ from meshwell.consensus.schedule import (
 # the alliance's noise, per time scale, and ignored below COUNT_THRESHOLD standard errors.
 COUNT_THRESHOLD = 2.5
 STEP_SIGNAL = 1.1  # below it the step is proportional to the signal
-COUPLING_SIGNAL = 5.2  # above it the coupling grows with the signal
+COUPLING_SIGNAL = 10.0  # above it the coupling grows with the signal
 SIGNAL_STEP_EXPONENT = -0.17
 SIGNAL_COUPLING_EXPONENT = 0.72
 SAMPLING_NOISE = 1.6  # the weight of the labels' own variance beside that of the added noise
@@ -26,9 +26,9 @@ LEAD_SMOOTHING_PER_COUPLING = 1.9
 # A parameter that is away from its own slow average is changing, so its step and its coupling grow
 # by up to these multiples. Each is half way there at the given squared distance.
 STEP_BOOST = 1.3
-STEP_BOOST_VARIANCE = 0.0065
+STEP_BOOST_VARIANCE = 0.003
 COUPLING_BOOST = 3.7
-COUPLING_BOOST_VARIANCE = 0.02
+COUPLING_BOOST_VARIANCE = 0.008
 DECAY_PER_NOISE_VARIANCE = 2.5  # weight decay balances the added noise against the prior
 # In logits. No step carries a parameter beyond it. Once a backlog of rows has pushed probabilities
 # to 0 or 1, the curvature vanishes and no longer limits the step. See journal/ingest-bursts.md.

@@ -77,6 +77,7 @@ class SharedModel:
         if self.is_adopting:
             self._adopt_state(releases, neighbor_count, schedule_round)
             return
+        own_increment = None if self._payload is None else self._step_rule.increment
         if self._payload is None:  # nothing was released, so the state stands in for the release
             if not releases:
                 return
@@ -87,7 +88,7 @@ class SharedModel:
             self._consensus, self._release, self._payload, releases, time_scale_rounds
         )
         self._payload = None
-        self.snapshot.add_sample(self._consensus)
+        self.snapshot.add_sample(self._consensus, own_increment)
         if releases:
             self.last_mixed_round = schedule_round
 

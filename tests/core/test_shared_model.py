@@ -1,0 +1,17 @@
+import numpy as np
+
+from meshwell.consensus import NeighborRelease, ScheduleSettings
+from meshwell.core.shared_model import SharedModel
+from tests.core.network import SeededSource
+
+
+def test_snapshot_of_a_listener_ignores_its_last_increment():
+    model = SharedModel(ScheduleSettings(), (1, 16), 1.5, SeededSource(0), None)
+    model.is_adopting = False
+    model._step_rule.increment.fill(1)
+    payload = model.quantizer.encode_parameters(model.schedule.create_prior(), 0)
+    releases = [NeighborRelease(slot, payload, 3, 0.0, 1.0) for slot in range(3)]
+    for schedule_round in range(100):
+        model.merge_releases(releases, len(releases), schedule_round)
+    expected = model.quantizer.decode_parameters(payload)
+    np.testing.assert_allclose(model.snapshot.parameters, expected, atol=0.02)
