@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 import socket
 import time
 
@@ -23,6 +24,9 @@ MAX_INBOUND_HANDSHAKE_COUNT = 128
 ACCEPTS_PER_S = 100  # A handshake costs 1 to 2 ms of CPU.
 ACCEPT_BURST_COUNT = 32
 VIOLATION_BAN_S = 10.0
+# A learner that has this many links delays each dial at random, so that a failure of many members
+# causes no burst of handshakes. The delay leaves a dial two rounds of the overlay's grace period.
+DIAL_DELAY_LINK_COUNT, MAX_DIAL_DELAY_ROUNDS = 3, 3
 
 
 class PeerNetwork:
@@ -140,6 +144,11 @@ class PeerNetwork:
     async def _dial_peer(self, slot: int) -> None:
         with contextlib.ExitStack() as cleanup:
             try:
+                if len(self._links) >= DIAL_DELAY_LINK_COUNT:
+                    max_delay_s = MAX_DIAL_DELAY_ROUNDS * self._alliance.schedule.round_interval_s
+                    await asyncio.sleep(random.uniform(0, max_delay_s))
+                if slot in self._links:  # The peer dialed first.
+                    return
                 self._check_ban(slot)
                 async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                     connection = await connect_socket(*self._tls.get_dial_address(slot))
