@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 from scipy.stats import mannwhitneyu
 
-from meshwell.node import sender
+from meshwell.node.sender import compute_send_span_s
 from meshwell.testbed.audit import TrafficSettings, audit_traffic
 from meshwell.testbed.audit.link_gaps import OBSERVER_COUNT
-from meshwell.testbed.audit.replay import compare_gap_replays
+from meshwell.testbed.audit.replay import GapTrace, compare_gap_replays
 from meshwell.testbed.audit.traffic import MAX_AUC, record_traffic
 from meshwell.testbed.audit.windows import WindowResult, compute_auc, compute_auc_lower_bound
 from tests.audit import defects
@@ -33,13 +33,21 @@ def test_load_that_only_two_neighbors_see_is_detected():
     assert result.windows[0].aucs["delay"] < 0.8
 
 
-def test_a_minute_of_gaps_does_not_reveal_the_scheduling_latency(monkeypatch):
-    """The deviations are those of a real learner: 60 microseconds idle, and 30 saturated."""
-    errors = np.random.default_rng(0).normal(size=(50_000, OBSERVER_COUNT)).cumsum(1)
-    arguments = 60e-6 * errors, 30e-6 * errors, 300
-    assert max(compare_gap_replays(*arguments, 4_000).aucs.values()) < MAX_AUC
-    monkeypatch.setattr(sender, "SEND_SPAN", 0.0)
-    assert compare_gap_replays(*arguments, 200).aucs["loopback_link_distance"] > 0.9
+def test_a_minute_of_gaps_does_not_reveal_the_scheduling_latency():
+    """The mean latencies are those of a real learner: 150 microseconds idle, and 90 saturated."""
+    rng, shape = np.random.default_rng(0), (50_000, OBSERVER_COUNT - 1)
+
+    def create_trace(span_s, latency_s):
+        spans_s = np.full(shape[0], max(0.0, span_s - shape[1] * latency_s))
+        gaps = rng.gamma(3, 1 / 3, shape)
+        return GapTrace(spans_s, spans_s[0] / shape[1] * gaps, rng.gamma(4, gaps * latency_s / 4))
+
+    def compute_aucs(span_s, window_count):
+        traces = create_trace(span_s, 150e-6), create_trace(span_s, 90e-6)
+        return compare_gap_replays(*traces, 300, window_count).aucs
+
+    assert max(compute_aucs(compute_send_span_s(0.2), 4_000).values()) < MAX_AUC
+    assert compute_aucs(0.0005, 200)["loopback_link_distance"] > 0.9
 
 
 @pytest.mark.parametrize(("window_count", "is_violation"), [(10, False), (124, True)])

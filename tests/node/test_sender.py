@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import socket
+import threading
 import time
 from types import SimpleNamespace
 from unittest import mock
@@ -105,30 +106,44 @@ def test_messages_leave_in_the_order_of_their_offsets_while_the_loop_is_blocked(
             remote.setblocking(True)
             assert remote.recv(3, socket.MSG_WAITALL) == b"abc"
             await run_loop_until(sender.complete_sends)
-            assert sender.duration_s > 0.09
+            assert sender.duration_s > 0.1
 
     asyncio.run(send_messages())
     assert counters.sent_bytes == 3
 
 
-def test_a_stall_neither_merges_sends_nor_lengthens_the_mean_gap(create_pair):
-    """The thread starts `stall_s` after the second of 12 sends was due."""
-    (local, remote), gap_s = create_pair(), 0.02
+def test_a_stall_is_reported_and_does_not_merge_the_later_sends(create_pair):
+    (local, remote), gap_s, stall_s, queue = create_pair(), 0.02, 0.3, SendQueue(-1)
     remote.setblocking(True)
+    queue.submit_messages([(local.fileno(), b"x")] * 12, [gap_s * index for index in range(12)])
+    time.sleep(gap_s + stall_s)
+    thread = threading.Thread(target=queue.run_sends)
+    thread.start()
+    remote.recv(12, socket.MSG_WAITALL)
+    queue.stop_sends()
+    thread.join()
+    _, duration_s, latency_s, _ = queue.take_report()
+    assert latency_s > stall_s
+    assert duration_s > 11 * gap_s + latency_s
 
-    async def send_messages(stall_s):
-        queue = SendQueue(-1)
-        queue.submit_messages([(local.fileno(), b"x")] * 12, [gap_s * index for index in range(12)])
-        time.sleep(gap_s + stall_s)
-        thread = asyncio.get_running_loop().run_in_executor(None, queue.run_sends)
-        remote.recv(12, socket.MSG_WAITALL)
-        queue.stop_sends()
-        await thread
-        return queue.take_report()[1] - 11 * gap_s
 
-    errors_s = [asyncio.run(send_messages(0.012)) for _ in range(10)]
-    assert min(map(abs, errors_s)) < 0.006
-    assert asyncio.run(send_messages(0.3)) > 0.3 - 2 * gap_s
+@pytest.mark.parametrize(("stall_s", "expected_s"), [(0.004, 0.004), (60.0, 0.02)])
+def test_later_spans_offset_a_stall_up_to_one_span(stall_s, expected_s):
+    async def run_rounds():
+        with (
+            mock.patch.object(sender_module, "SendQueue") as queue_type,
+            run_sender(0) as sender,
+            mock.patch.object(sender_module, "draw_offsets_s") as draw_offsets,
+        ):
+            for error_s in [stall_s, *[0.0] * 200]:
+                queue_type().take_report.return_value = 0, 0.0, error_s, []
+                sender.start_sends([])
+                sender.complete_sends()
+        return np.array([call.args[1] for call in draw_offsets.call_args_list])
+
+    spans_s = asyncio.run(run_rounds())
+    assert (0.02 - spans_s).sum() == pytest.approx(expected_s)
+    assert spans_s.min() > 0.017
 
 
 def test_a_closed_link_sends_nothing_to_the_next_owner_of_its_descriptor(create_pair):

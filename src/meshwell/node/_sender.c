@@ -8,7 +8,6 @@
 #include <sys/timerfd.h>
 
 enum { MAX_MESSAGE_COUNT = 1024, GAP_SHAPE = 3, TIME_SLICE_NS = 100000 };
-enum { MEDIAN_STEP_NS = 4000, MAX_ERROR_NS = 16000000, GAP_CORRECTION_DIVISOR = 8 };
 
 typedef struct {
     int descriptor; /* -1 once cancelled */
@@ -24,7 +23,7 @@ typedef struct {
     Message *messages;     /* in order of offset_ns */
     int message_count, next_index, has_remainder, is_stopped;
     int64_t start_ns, end_ns, due_ns;
-    int64_t median_latency_ns, error_ns; /* error_ns sums the latency that no gap has offset yet */
+    int64_t total_latency_ns; /* from due_ns to the send, over the submitted messages */
 } SendQueue;
 
 static int64_t read_clock_ns(void) {
@@ -65,26 +64,12 @@ static int send_message(Message *message) {
     return message->sent_bytes < size;
 }
 
-/* The thread's wake-up latency depends on the load, so the gaps offset it. The median is subtracted
- * in full. The rest, mostly rare stalls, changes a gap by a fraction, so that none shrinks to zero. */
-static int64_t correct_gap_ns(SendQueue *self, int64_t gap_ns) {
-    int64_t limit_ns = gap_ns / GAP_CORRECTION_DIVISOR;
-    int64_t correction_ns = Py_MAX(-limit_ns, Py_MIN(self->error_ns, limit_ns));
-    self->error_ns -= correction_ns;
-    return Py_MAX(0, gap_ns - correction_ns - self->median_latency_ns);
-}
-
-static void record_latency(SendQueue *self, int64_t latency_ns) {
-    self->error_ns = Py_MIN(self->error_ns + latency_ns - self->median_latency_ns, MAX_ERROR_NS);
-    self->median_latency_ns += latency_ns > self->median_latency_ns ? MEDIAN_STEP_NS : -MEDIAN_STEP_NS;
-}
-
 /* Returns the next message, and schedules the one after it from `now_ns`. With absolute times, the
  * frames that became due during a stall would leave back to back. */
 static Message *take_next_message(SendQueue *self, int64_t now_ns) {
     Message *message = &self->messages[self->next_index++];
     if (self->next_index < self->message_count) {
-        self->due_ns = now_ns + correct_gap_ns(self, message[1].offset_ns - message->offset_ns);
+        self->due_ns = now_ns + message[1].offset_ns - message->offset_ns;
         arm_timer(self, self->due_ns);
     }
     return message;
@@ -98,7 +83,7 @@ static void complete_send(SendQueue *self, int has_remainder) {
 
 static void handle_timer(SendQueue *self) {
     int64_t now_ns = read_clock_ns();
-    record_latency(self, now_ns - self->due_ns);
+    self->total_latency_ns += now_ns - self->due_ns;
     Message *message = take_next_message(self, now_ns);
     complete_send(self, message->descriptor >= 0 && send_message(message));
 }
@@ -149,6 +134,7 @@ static PyObject *submit_messages(SendQueue *self, PyObject *args) {
     pthread_mutex_lock(&self->mutex);
     self->messages = messages;
     self->message_count = count;
+    self->total_latency_ns = 0;
     self->start_ns = self->end_ns = read_clock_ns();
     if (count) {
         Message *message = take_next_message(self, self->start_ns);
@@ -196,7 +182,8 @@ static PyObject *take_report(SendQueue *self, PyObject *args) {
     }
     free_messages(messages, count);
     if (!remainders) return NULL;
-    return Py_BuildValue("ndN", total_bytes, 1e-9 * (self->end_ns - self->start_ns), remainders);
+    return Py_BuildValue("nddN", total_bytes, 1e-9 * (self->end_ns - self->start_ns),
+                         1e-9 * self->total_latency_ns, remainders);
 }
 
 static PyObject *create_queue(PyTypeObject *type, PyObject *args, PyObject *keywords) {

@@ -22,7 +22,7 @@ class SendQueue:
         """Make one non-blocking send of each (descriptor, data), in the order of `offsets_s`.
 
         This call sends the first. Each other follows its predecessor's actual send by the
-        difference of their offsets.
+        difference of their offsets, plus the thread's wake-up latency.
 
         Raises ValueError unless the report of the previous messages has been taken.
         """
@@ -30,9 +30,10 @@ class SendQueue:
     def cancel_messages(self, descriptor: int, /) -> None:
         """Discard the message and remainder of `descriptor`, which may then be closed."""
 
-    def take_report(self) -> tuple[int, float, list[tuple[int, bytes]]] | None:
+    def take_report(self) -> tuple[int, float, float, list[tuple[int, bytes]]] | None:
         """Return the report of the submitted messages once, after the last send; otherwise None.
 
         It has the number of bytes sent, the seconds from the submission to the end of the last
-        send, and the (descriptor, data) that a full or failed socket did not accept.
+        send, the sum of the latencies in seconds, and the (descriptor, data) that a full or
+        failed socket did not accept.
         """

@@ -16,6 +16,9 @@ from meshwell.node.counters import TransportCounters
 # The mean time from a round's first send to its last, as a fraction of the round, and its limit.
 # The scheduling latency that it masks does not grow with the round interval.
 SEND_SPAN, MAX_SEND_SPAN_S = 0.1, 0.02
+# The thread's wake-up latency depends on the load. Each round's span is shortened by this part of
+# the accumulated latency, so that the mean span does not. Scaling lets no gap shrink to zero.
+SPAN_FEEDBACK_GAIN = 0.125
 
 
 def compute_send_span_s(round_interval_s: float) -> float:
@@ -35,6 +38,7 @@ class FrameSender:
         self.duration_s = 0.0  # of the newest completed sends, until the end of the last
         self._is_sending = False
         self._span_s = compute_send_span_s(round_interval_s)
+        self._span_error_s = 0.0
         self._counters = counters
         self._send_remainders = send_remainders
         self._remainder_event = os.eventfd(0)
@@ -45,14 +49,17 @@ class FrameSender:
 
     def start_sends(self, messages: list[tuple[int, bytes]]) -> None:
         """Schedule each (descriptor, data). `complete_sends` must have returned True."""
-        offsets_s = draw_offsets_s(len(messages), self._span_s)
+        correction_s = SPAN_FEEDBACK_GAIN * self._span_error_s
+        self._span_error_s -= correction_s
+        offsets_s = draw_offsets_s(len(messages), self._span_s - correction_s)
         self.start_time_s, self._is_sending = time.monotonic(), True
         self._queue.submit_messages(messages, offsets_s)
 
     def complete_sends(self) -> bool:
         """Return whether every message has been sent, cancelled or passed to `send_remainders`."""
         if (report := self._queue.take_report()) is not None:
-            sent_bytes, self.duration_s, remainders = report
+            sent_bytes, self.duration_s, latency_s, remainders = report
+            self._span_error_s = min(self._span_error_s + latency_s, self._span_s)
             self._counters.sent_bytes += sent_bytes
             self._is_sending = False
             if remainders:

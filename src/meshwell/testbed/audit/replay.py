@@ -23,6 +23,7 @@ from meshwell.testbed.cluster.fork_server import LearnerHook
 from meshwell.testbed.workload import STANDARD_SCHEDULE
 
 WARM_UP_ROUND_COUNT = 25
+SIMILAR_GAP_COUNT = 64
 
 JitterType = Callable[[float, Callable[[bytearray], None]], SendJitter]
 
@@ -34,10 +35,18 @@ class LatenessTrace(NamedTuple):
     observed_s: Float64Array  # by a neighbor
 
 
+class GapTrace(NamedTuple):
+    """For consecutive rounds, the gaps between one send and the next."""
+
+    mean_spans_s: Float64Array  # after the learner's feedback
+    gaps_s: Float64Array  # as drawn
+    errors_s: Float64Array  # the observed gaps minus the drawn ones
+
+
 def install_lateness_log(path: Path, next_hook: LearnerHook | None, member: ClusterMember) -> None:
     """A learner hook that logs each round's wall-clock deadline, lateness and link offsets."""
     run_round, record_lateness = Learner.run_round, SendJitter.record_lateness
-    log_file, record = path.open("ab", buffering=0), np.zeros(2 + OBSERVER_COUNT)
+    log_file, record = path.open("ab", buffering=0), np.zeros(3 + OBSERVER_COUNT)
 
     def store_deadline(learner: Learner, now: Instant) -> RoundOutput:
         record[0] = learner.next_deadline_s + time.time() - time.monotonic()
@@ -45,7 +54,7 @@ def install_lateness_log(path: Path, next_hook: LearnerHook | None, member: Clus
 
     def store_offsets(count: int, mean_span_s: float) -> list[float]:
         offsets_s = draw_offsets_s(count, mean_span_s)
-        record[2 : 2 + count] = sorted(offsets_s)
+        record[2 : 3 + count] = mean_span_s, *sorted(offsets_s)
         return offsets_s
 
     def log_lateness(jitter: SendJitter, lateness_s: float) -> None:
@@ -60,37 +69,40 @@ def install_lateness_log(path: Path, next_hook: LearnerHook | None, member: Clus
         next_hook(member)
 
 
-def read_lateness_log(path: Path, arrivals_s: Float64Array) -> tuple[LatenessTrace, Float64Array]:
-    """Return the first neighbor's trace, and every frame's lateness in the order of sending.
+def read_lateness_log(path: Path, arrivals_s: Float64Array) -> tuple[LatenessTrace, GapTrace]:
+    """Return the first neighbor's trace, and the trace of all links.
 
     `arrivals_s` has a row per round and a column per neighbor. Lateness excludes a link's offset.
     """
-    records = np.fromfile(path).reshape(-1, 2 + OBSERVER_COUNT)
+    records = np.fromfile(path).reshape(-1, 3 + OBSERVER_COUNT)
     records = records[np.searchsorted(records[:, 0], arrivals_s.min(1)) - 1]
-    lateness_s = np.sort(arrivals_s) - records[:, :1] - records[:, 2:]
-    return LatenessTrace(records[:, 1], _order_by_link(lateness_s, arrivals_s)[:, 0]), lateness_s
+    lateness_s = np.sort(arrivals_s) - records[:, :1] - records[:, 3:]
+    observed_s = _order_by_link(lateness_s, arrivals_s)[:, 0]
+    gap_trace = GapTrace(records[:, 2], np.diff(records[:, 3:]), np.diff(lateness_s))
+    return LatenessTrace(records[:, 1], observed_s), gap_trace
 
 
 def compare_gap_replays(
-    first_lateness_s: Float64Array,
-    second_lateness_s: Float64Array,
-    frame_count: int,
-    window_count: int,
+    first: GapTrace, second: GapTrace, frame_count: int, window_count: int
 ) -> WindowResult:
-    """Compare windows of the gaps between links, with new offsets added to each lateness."""
-    rng = np.random.default_rng(0)
-    span_s = sender.compute_send_span_s(STANDARD_SCHEDULE.round_interval_s)
+    """Compare windows of the gaps between links, with new offsets and measured errors.
 
-    def replay_windows(lateness_s: Float64Array) -> Features:
-        indexes = rng.integers(len(lateness_s), size=(window_count, 1)) + np.arange(frame_count)
-        lateness_s = np.take(lateness_s, indexes.ravel(), axis=0, mode="wrap")
-        offsets_s = np.empty_like(lateness_s)
-        for row in offsets_s:
-            row[:] = draw_offsets_s(len(row), span_s)
+    A thread wakes faster from a short sleep, so each gap gets the error of a similar gap.
+    """
+    rng = np.random.default_rng(0)
+
+    def replay_windows(trace: GapTrace) -> Features:
+        round_count = len(trace.mean_spans_s)
+        start_indexes = rng.integers(round_count, size=(window_count, 1))
+        indexes = (start_indexes + np.arange(frame_count)).ravel() % round_count
+        offsets_s = _draw_link_offsets_s(trace.mean_spans_s[indexes])
+        order, radius = trace.gaps_s.argsort(axis=None), SIMILAR_GAP_COUNT // 2
+        ranks = np.searchsorted(trace.gaps_s.ravel()[order], np.diff(np.sort(offsets_s)))
+        ranks = ranks.clip(radius, len(order) - radius) + rng.integers(-radius, radius, ranks.shape)
+        lateness_s = np.pad(trace.errors_s.ravel()[order][ranks].cumsum(1), ((0, 0), (1, 0)))
         return extract_gap_features(offsets_s + _order_by_link(lateness_s, offsets_s), rng)
 
-    conditions = replay_windows(first_lateness_s), replay_windows(second_lateness_s)
-    (result,) = compare_windows(*conditions, (frame_count,))
+    (result,) = compare_windows(replay_windows(first), replay_windows(second), (frame_count,))
     return result
 
 
@@ -100,6 +112,7 @@ def compare_replays(
     frame_count: int,
     window_count: int,
     jitter_type: JitterType = SendJitter,
+    mean_span_s: float = 0.0,
 ) -> WindowResult:
     """Compare `window_count` independent windows of `frame_count` frames for each trace."""
     rng = np.random.default_rng(0)
@@ -111,10 +124,17 @@ def compare_replays(
                 for _ in range(window_count)
             ]
         )
+        offsets_s = _draw_link_offsets_s(np.full(delays_s.size, mean_span_s))
+        delays_s += offsets_s[:, 0].reshape(delays_s.shape)
         return {"delay": delays_s[:, 1:].ravel(), "interval": np.diff(delays_s).ravel()}
 
     (result,) = compare_windows(replay_windows(first), replay_windows(second), (frame_count,))
     return result
+
+
+def _draw_link_offsets_s(mean_spans_s: Float64Array) -> Float64Array:
+    rows = (draw_offsets_s(OBSERVER_COUNT, span_s) for span_s in mean_spans_s.tolist())
+    return np.fromiter(rows, np.dtype((np.float64, OBSERVER_COUNT)), len(mean_spans_s))
 
 
 def _order_by_link(values: Float64Array, times_s: Float64Array) -> Float64Array:

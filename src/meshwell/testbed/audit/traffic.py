@@ -7,7 +7,6 @@ so that a drift in the machine's own load affects both alike. Its neighbors comp
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -19,6 +18,7 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.client import Body, encode_body
+from meshwell.node.sender import compute_send_span_s
 from meshwell.protocol import decode_frame
 from meshwell.testbed.audit.link_gaps import OBSERVER_COUNT, extract_gap_features
 from meshwell.testbed.audit.observer import (
@@ -29,6 +29,7 @@ from meshwell.testbed.audit.observer import (
     ObservedLearner,
 )
 from meshwell.testbed.audit.replay import (
+    GapTrace,
     LatenessTrace,
     compare_gap_replays,
     compare_replays,
@@ -77,8 +78,8 @@ class TrafficResult(msgspec.Struct, frozen=True):
 class TrafficRecord(NamedTuple):
     saturated_rows_per_s: float
     features: tuple[Features, Features]  # idle, then saturated
-    traces: tuple[LatenessTrace, LatenessTrace]
-    link_lateness_s: tuple[Float64Array, Float64Array]  # by round, in the order of sending
+    traces: list[LatenessTrace]
+    gap_traces: list[GapTrace]
 
 
 class _Phase(NamedTuple):
@@ -90,16 +91,14 @@ class _Phase(NamedTuple):
 def audit_traffic(
     settings: TrafficSettings, learner_hook: LearnerHook | None = None
 ) -> TrafficResult:
-    rows_per_s, features, traces, link_lateness_s = record_traffic(settings, learner_hook)
+    rows_per_s, features, traces, gap_traces = record_traffic(settings, learner_hook)
     windows = compare_windows(*features, WINDOW_FRAME_COUNTS)
     auc_lower_bound = compute_auc_lower_bound(windows, FALSE_ALARM_PROBABILITY)
     replay = control = None
     if windows[0].window_count >= REPLAY_FRAME_COUNT:
-        replay = _replay_conditions(traces, link_lateness_s)
-        control = _replay_conditions(
-            [LatenessTrace(*half) for half in np.array_split(traces[0], 2, axis=1)],
-            np.array_split(link_lateness_s[0], 2),
-        )
+        replay = _replay_conditions(traces, gap_traces)
+        halves = np.array_split(np.arange(len(traces[0].measured_s)), 2)
+        control = _replay_conditions(*_split_traces(traces[0], gap_traces[0], halves))
     return TrafficResult(
         saturated_rows_per_s=rows_per_s,
         lateness_ms=[
@@ -136,7 +135,7 @@ def record_traffic(settings: TrafficSettings, learner_hook: LearnerHook | None) 
             observations = [learner.take_observations(index) for index in range(OBSERVER_COUNT)]
             row_count = learner.client.get_status()["transaction_count"]
         features, arrivals_s = _extract_features(observations, learner.cluster.genesis_time_s)
-        trace, link_lateness_s = read_lateness_log(Path(log_file.name), arrivals_s)
+        trace, gap_trace = read_lateness_log(Path(log_file.name), arrivals_s)
     idle, saturated = (_select_frames(arrivals_s.min(1), phases, flag) for flag in (False, True))
     return TrafficRecord(
         row_count / (len(phases) / 2 * settings.phase_s),
@@ -144,20 +143,24 @@ def record_traffic(settings: TrafficSettings, learner_hook: LearnerHook | None) 
             {name: values[idle] for name, values in features.items()},
             {name: values[saturated] for name, values in features.items()},
         ),
-        (
-            LatenessTrace(trace.measured_s[idle], trace.observed_s[idle]),
-            LatenessTrace(trace.measured_s[saturated], trace.observed_s[saturated]),
-        ),
-        (link_lateness_s[idle], link_lateness_s[saturated]),
+        *_split_traces(trace, gap_trace, [idle, saturated]),
     )
 
 
-def _replay_conditions(
-    traces: Sequence[LatenessTrace], link_lateness_s: Sequence[Float64Array]
-) -> WindowResult:
+def _split_traces(
+    trace: LatenessTrace, gap_trace: GapTrace, selections: list[np.ndarray]
+) -> tuple[list[LatenessTrace], list[GapTrace]]:
+    return (
+        [LatenessTrace(*(values[selection] for values in trace)) for selection in selections],
+        [GapTrace(*(values[selection] for values in gap_trace)) for selection in selections],
+    )
+
+
+def _replay_conditions(traces: list[LatenessTrace], gap_traces: list[GapTrace]) -> WindowResult:
     counts = REPLAY_FRAME_COUNT, REPLAY_WINDOW_COUNT
-    delay_result = compare_replays(traces[0], traces[1], *counts)
-    gap_result = compare_gap_replays(link_lateness_s[0], link_lateness_s[1], *counts)
+    span_s = compute_send_span_s(STANDARD_SCHEDULE.round_interval_s)
+    delay_result = compare_replays(traces[0], traces[1], *counts, mean_span_s=span_s)
+    gap_result = compare_gap_replays(gap_traces[0], gap_traces[1], *counts)
     return WindowResult(*counts, delay_result.aucs | gap_result.aucs)
 
 
