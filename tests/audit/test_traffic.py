@@ -39,7 +39,7 @@ def test_a_minute_of_gaps_does_not_reveal_the_scheduling_latency():
 
     def create_trace(span_s, latency_s):
         spans_s = np.full(shape[0], max(0.0, span_s - shape[1] * latency_s))
-        gaps = rng.gamma(3, 1 / 3, shape)
+        gaps = 0.2 + rng.gamma(2, 0.4, shape)
         return GapTrace(spans_s, spans_s[0] / shape[1] * gaps, rng.gamma(4, gaps * latency_s / 4))
 
     def compute_aucs(span_s, window_count):

@@ -70,7 +70,8 @@ def read_available_bytes(connection):
 def test_offsets_have_gamma_gaps_and_a_uniform_order(count):
     offsets_s = np.array([draw_offsets_s(count, 0.02) for _ in range(20_000)])
     assert not offsets_s.min(1).any()
-    expected = stats.gamma(3, scale=0.02 / 3 / (count - 1))
+    mean_gap_s = 0.02 / (count - 1)
+    expected = stats.gamma(2, loc=0.2 * mean_gap_s, scale=0.4 * mean_gap_s)
     assert stats.kstest(np.diff(np.sort(offsets_s)).ravel(), expected.cdf).pvalue > 1e-7
     first, second = offsets_s.argsort()[:, :2].T
     pair_counts = np.bincount(first * count + second, minlength=count**2)

@@ -7,7 +7,9 @@
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 
-enum { MAX_MESSAGE_COUNT = 1024, GAP_SHAPE = 3, TIME_SLICE_NS = 100000 };
+enum { MAX_MESSAGE_COUNT = 1024, GAP_SHAPE = 2, TIME_SLICE_NS = 100000 };
+/* Of the mean gap. The latency of a wake-up depends most on the load after a very short sleep. */
+#define MIN_GAP 0.2
 
 typedef struct {
     int descriptor; /* -1 once cancelled */
@@ -233,7 +235,8 @@ static PyObject *draw_offsets_s(PyObject *module, PyObject *args) {
     for (int i = 1; i < count; i++) {
         float product = 1;
         for (int j = 0; j < GAP_SHAPE; j++) product *= (words[i].factors[j] + 0.5f) * 0x1p-32f;
-        offset_s -= compute_log2(product) * M_LN2 / GAP_SHAPE * mean_span_s / (count - 1);
+        double gamma_value = -compute_log2(product) * M_LN2 / GAP_SHAPE; /* with mean 1 */
+        offset_s += (MIN_GAP + (1 - MIN_GAP) * gamma_value) * mean_span_s / (count - 1);
         int index = words[i].index % (i + 1); /* the inside-out Fisher-Yates shuffle */
         if (index < i) offsets_s[i] = offsets_s[index];
         offsets_s[index] = offset_s;

@@ -2,8 +2,8 @@ def draw_offsets_s(count: int, mean_span_s: float, /) -> list[float]:
     """Return `count` offsets in random order, from the operating system's generator.
 
     The smallest is 0, and the largest has the mean `mean_span_s`. The gaps between them are
-    independent and gamma-distributed, so that neither the shortest nor the longest gap has a sharp
-    limit against which a neighbor could measure the scheduling latency.
+    independent: a fifth of their mean plus a gamma variable. Its density falls gradually at both
+    ends, so there is no sharp limit against which a neighbor could measure the scheduling latency.
     """
 
 class SendQueue:
