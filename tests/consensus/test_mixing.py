@@ -229,13 +229,20 @@ def test_sides_of_a_partition_agree_again_without_noise(side_count, seed):
 
 
 @pytest.mark.parametrize("absent_round_count", [0, 300, 4_000], ids=["new", "brief", "long"])
-@pytest.mark.parametrize("seed", [0, 7])
-def test_links_of_a_noisy_member_are_not_limited_after_an_absence(absent_round_count, seed):
-    """Its own noise moves the median, which a link cannot follow while it is absent or limited."""
+@pytest.mark.parametrize(("seed", "are_own_limits_wide"), [(0, True), (7, True), (0, False)])
+def test_links_of_a_noisy_member_are_not_limited_after_an_absence(
+    absent_round_count, seed, are_own_limits_wide
+):
+    """Its own noise moves the median, which a link cannot follow while it is absent or limited.
+
+    The product widens a noisy member's own limits. That alone passes, so one case omits it.
+    """
     network = Network(member_count=12, seed=seed)
     network.noise = np.float32([[0.4]] + [[0.1]] * 11)
     rates = network.noise[:, 0].astype(float)
     network.tolerances[:] = [compute_tolerances(rates, np.ones(12), slot) for slot in range(12)]
+    if not are_own_limits_wide:
+        network.tolerances[:] = [4] + [1] * 11
     absent_slots = sorted(network.neighbors[0])[:2]
     if absent_round_count:
         network.run_rounds(1_000)
