@@ -127,6 +127,7 @@ def test_rows_reach_frames_through_the_residuals_only(tmp_path, monkeypatch, row
     # Whether one row per round changes a quantized value depends on the noise.
     assert shared_frames != expected or row_count == 1
     local_frames = record_frames(tmp_path / "local", monkeypatch, batch, is_local_only=True)
+    assert draw_sums[2 * draw_count :] == draw_sums[:draw_count]
     assert len(local_frames) == len(expected)
     assert sum(map(operator.ne, local_frames, expected)) == 0
     monkeypatch.setattr(ResidualMechanism, "add_rows", lambda *_: None)
