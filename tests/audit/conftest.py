@@ -1,9 +1,6 @@
-import os
-
 import pytest
 
 
 @pytest.fixture(autouse=True)
-def export_test_modules(monkeypatch, pytestconfig):
+def export_defects(export_test_modules):
     """Let the cluster's fork server import the hooks in `defects`."""
-    monkeypatch.setenv("PYTHONPATH", str(pytestconfig.rootpath), prepend=os.pathsep)

@@ -3,11 +3,14 @@
 import sys
 import weakref
 from array import array
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from meshwell.node import _prefetch, prefetch
+from tests.node.support import generate_columns, generate_rows, get_status, run_cluster
+from tests.waiting import wait_until
 
 CALL_COUNT = 2 * prefetch.FIRST_INTERVAL_CALLS + 1  # includes one recording and a later call
 LINE_BYTES = 64
@@ -56,6 +59,28 @@ def test_recording_accepts_any_value_and_keeps_no_reference():
         add_steps(1, rows, memoryview(rows), weakref.proxy(Counter()), *values)
         del rows
         assert reference() is None
+
+
+def record_every_call(_member):
+    prefetch.random = SimpleNamespace(randrange=lambda *_: 1)
+
+
+@pytest.mark.usefixtures("export_test_modules")
+def test_learner_works_while_every_call_is_recorded(tmp_path):
+    """Most tests of real learners end before the first recording."""
+    batches = [generate_rows(1), generate_columns(300), generate_rows(10_000)]
+    batches.append([row | {"amount": "12.50 EUR"} for row in generate_rows(50)])
+    with run_cluster(tmp_path, 2, learner_hook=record_every_call) as cluster:
+        member = cluster.members[0]
+        with member.create_client() as client:
+            producer = client.create_producer("recorded")
+            for batch in batches:
+                producer.send(batch)
+                client.score(batch)
+        expected_round = get_status(member)["round"] + 20
+        wait_until(lambda: (get_status(member)["last_release_round"] or 0) > expected_round)
+        assert get_status(member)["transaction_count"] == 10_351
+        assert '"error"' not in member.log_path.read_text()
 
 
 def test_line_count_is_bounded(prefetched, monkeypatch):

@@ -3,6 +3,10 @@
 A learner wakes with cold caches, and the interpreter follows one pointer at a time, so it waits for
 each cache miss in turn. With the addresses known in advance, the misses overlap. A profile function
 records them during one call. journal/cpu-per-round.md has the gain.
+
+A recording keeps every local variable alive until the call ends, and before Python 3.13 it writes
+each back (CPython issue 74929). A callback must therefore release its buffer exports explicitly,
+and must share no `nonlocal` variable with another thread.
 """
 
 import builtins
