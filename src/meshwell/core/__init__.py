@@ -1,6 +1,7 @@
 """The learner's state machine and its recovery. Only `LearnerStore` does I/O."""
 
 from meshwell.core.ingest import (
+    ACCEPTED,
     BatchRequest,
     BatchResult,
     Outcome,
@@ -16,6 +17,7 @@ from meshwell.core.witness import get_witness_path, read_witness
 from meshwell.protocol import Instant
 
 __all__ = [
+    "ACCEPTED",
     "DIGEST_WINDOW",
     "BatchRequest",
     "BatchResult",

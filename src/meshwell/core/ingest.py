@@ -37,7 +37,7 @@ class Outcome(Enum):
     STORAGE_FAILED = "storage_failed"
 
 
-ACCEPTED = Outcome.ACCEPTED
+ACCEPTED = Outcome.ACCEPTED  # Reading a member from its enum costs several cache misses.
 
 
 class BatchRequest(Struct, frozen=True, gc=False):

@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from meshwell.arrays import Float64Array
-from meshwell.core import BatchRequest, BatchResult, Learner, Outcome
+from meshwell.core import ACCEPTED, BatchRequest, BatchResult, Learner, Outcome
 from meshwell.features import (
     MAX_BODY_BYTES,
     FeatureSpec,
@@ -44,7 +44,6 @@ SUBMIT_TIME_PER_ROW_S = 250e-9  # An upper estimate for packing and hashing.
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
 STATUS_PAGE_HEAD_LINES = encode_head_lines(200, "text/html; charset=utf-8", STATUS_PAGE_HEADERS)
 RECEIPT_FORMAT = b'{"next_sequence":%d,"is_duplicate":%b,"is_fenced":%b}'
-ACCEPTED = Outcome.ACCEPTED
 REFUSALS = {
     Outcome.SEQUENCE_GAP: (
         409,

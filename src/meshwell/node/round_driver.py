@@ -92,12 +92,17 @@ class RoundDriver:
         if (missing_count := learner.schedule_round - previous_round - 1) > 0:
             late_count = math.ceil(lateness_s / self._round_interval_s)
             counters.skipped_round_count += min(missing_count, late_count)
+        self._count_round(lateness_s, sender.start_time_s - now.monotonic_s)
+
+    def _count_round(self, lateness_s: float, duration_s: float) -> None:
+        """Count this round, and observe the previous one, whose last frame has now left."""
+        counters = self._counters
         if self._previous_times_s is not None:
-            start_lateness_s, duration_s = self._previous_times_s
-            end_lateness_s = start_lateness_s + sender.duration_s
-            self._late_round_count += end_lateness_s > ON_TIME_LIMIT_S
-            self._metrics.observe_round(end_lateness_s, duration_s)
-        self._previous_times_s = lateness_s, sender.start_time_s - now.monotonic_s
+            previous_lateness_s, previous_duration_s = self._previous_times_s
+            last_send_lateness_s = previous_lateness_s + self._network.sender.duration_s
+            self._late_round_count += last_send_lateness_s > ON_TIME_LIMIT_S
+            self._metrics.observe_round(last_send_lateness_s, previous_duration_s)
+        self._previous_times_s = lateness_s, duration_s
         counters.round_count += 1
         # A counter cannot decrease, so a round whose last send was late withholds an increment.
         late_count = self._late_round_count + (lateness_s > ON_TIME_LIMIT_S)
