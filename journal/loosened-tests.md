@@ -39,3 +39,48 @@ wrong clock on the same member, had no violation.
 With one row per round that depends on the noise, and 2 of 8 rows changed nothing, so it failed when
 the jitter began to draw more random bytes. For that case the control now compares the draws. The
 test's own assertions are unchanged.
+
+## The second review
+
+Another model, which had written none of these changes, reviewed them. Where reading did not settle
+whether a test had lost power, it put the defect back.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The absence test uses the product's tolerances (917274c) | A loosening: it passed with the lock-in put back | It also runs the case of 0.1.0 |
+| `test_link_outside_its_budgets_may_pull_back_but_not_further` | New and sound. Its tolerance of 0.02 is a fifth of the pull that it must tell from zero. | Unchanged |
+| The twin of the native mixing round | Sound. The old tolerances are the same, on 30 samples instead of 12. | Unchanged |
+| The memory test drops the statuses that it kept (50b5879) | Sound. A status that the learner retains still counts. | Unchanged, with the same 10% limit |
+| The learner's arrays moved to mappings, which `tracemalloc` does not see | A loss of coverage with no edit to the test | Their bytes are counted separately, and must not grow at all |
+| The one-row control above | Sound as a control, and 500 and 10,000 rows still compare frames. But frames that can miss a shared row can also miss a leaked local-only row. | Local-only rows must leave the draws unchanged too |
+| The overlap test accepts 0 or 1,000 sent rows (d254502) | Sound; the test was wrong | Unchanged |
+| The invalid-file test expects `device_type`, not `hour` (e3c7276) | Sound. That field now has the size that the test edits. | Unchanged |
+| `delay_sends_without_jitter` also removes the links' offsets | Sound. They are jitter, which that defect is meant to remove. | Unchanged |
+| The snapshot's twin gets an own increment; a stopped lane's test gets a store | Sound, with the same assertions | Unchanged |
+
+### The absence test
+
+It asserts on the noisy member's own links, whose limits the product makes 2.5 times as wide. That
+was one of three fixes for the lock-in, and it hid another. The table has the largest rejected share
+of a new link, whose limit is 0.1.
+
+| Code | Product's tolerances, seeds 0 and 7 | Tolerances of 0.1.0, seed 0 | The same, failures on seeds 0 to 7 |
+| --- | --- | --- | --- |
+| As it is | 0, 0 | 0 | 2 |
+| Offsets from the median, not from the range between zero and it | 0, 0 | 0.41 | 6 |
+
+Seed 7 does fail when the wider limits are removed, so both kinds of case are kept. The restored case
+guards against a regression on its own seed. It does not show that narrow limits never lock in.
+
+### The overlap test
+
+With 40 repeated rows at the end of the second batch, the look-ahead of the first batch may already
+contain a sampled window, and then nothing is sent. That happened on 93 of 150 seeds. The rows' seed
+depends on which tests ran before, so the old assertion of exactly 1,000 was flaky. The present one
+passed on all 150. Sending the overlapping batch gives 2,000, which still fails.
+
+### The memory test
+
+With every `allocate_copy` retained, the mapped bytes grow from 639 to 1,081 kB and the new assertion
+fails. The test also selected product files by `/meshwell/` in their path, which in a checkout of that
+name matches the tests and the libraries too. It now uses the package's directory.

@@ -128,3 +128,21 @@ a packed field. A simulated run had the same trace checksum before and after.
 Left as it is: the API splits a query string and formats a receipt without a library call, to save
 time per request. The blocking and asyncio clients mirror each other. `restore` beside a running
 learner says that the directory is locked, not that the learner must be stopped.
+
+## The third check
+
+At a651337, another model ran `make demo` and the examples of the README and the joining guide in a
+fresh clone. All of them ran. It then followed the changelog to upgrade one of four running 0.1.0
+members. That member sent only the appended rows of a file and passed `audit`. For the next 70 s no
+link closed, and none of the four logged a warning.
+
+| Finding | Fix, in the joining guide |
+| --- | --- |
+| Run in the checkout, its examples left four private keys as untracked files, and nothing stopped the learners | It says where to run them and how to stop |
+| `doctor` prints `epsilon 4.000 of 4` before the first row, which reads like an exhausted budget | Explained |
+| A removed member's dials are logged with OpenSSL's `CALLBACK_FAILED` | Explained. The message is unchanged. |
+
+Reading the new code moved the counting of rounds into its own method, and removed a second definition
+of a constant. Two simulated runs had the same trace checksums before and after.
+`is_link_order_reversed` no longer affects a real learner, but removing it changed one of those
+checksums, so it stays.

@@ -152,3 +152,44 @@ The sanitizers reported nothing in the project's code, at commit d8fdfef:
 
 The later changes were read but not run under the sanitizers: new names, and the clock vote that uses
 a neighbor's schedule round. That vote reads received values and clocks only.
+
+## The sending thread and prefetching
+
+A model that had written none of it read the product's changes from 4997eb4 to 6505faa. It found no
+leak and no wrong result. It found one gap in the tests: most tests of real learners end before the
+first recording of a prefetched callback. One now records every call.
+
+| Change | Why it holds |
+| --- | --- |
+| The snapshot subtracts the own increment | The increment is computed from noised values only. |
+| Larger couplings | The proof holds for any schedule, and the clamp and the charge are unchanged. |
+| Normals in blocks | The blocks cover each pair once, and all are converted before the first use. |
+| Batches as bytes | `add_rows` checks lengths, indexes and labels in either form. Admission still counts rounds. |
+| Per-link send times | The offsets come from `getrandom`. The thread gets finished ciphertext, and the latency feedback moves times only. |
+| Order of TLS records | A round starts after the previous sends and their remainders were handed over. A link that waits for its socket gets no scheduled message, so it never has two writers. |
+| Reused descriptors | `Link.close` cancels the message under the mutex that a send holds, and then closes. |
+| Fork | The thread and its descriptors are created in the child. |
+| Prefetching | Only addresses outlive a recording, and they are only prefetched. |
+| Start throttle, delayed dials | They read the scheduler's statistics and the link count. A dial checks the roster after its delay. |
+
+The request count decides when a request or a write is recorded, and a recording can delay a send.
+That is timing, outside the proof. The intervals grow twentyfold, so each callback is recorded at
+most four times in its first ten million calls.
+
+| Assumption | Source | Result |
+| --- | --- | --- |
+| Python 3.11 keeps an instance's values four words before it | `_PyObject_ValuesPointer` in `pycore_object.h` | Holds. Later versions do not compile that read. |
+| A profile function changes no result | CPython issue 74929 | Not in general: locals are written back, which can undo another thread's store to a closure variable. The callbacks share none, and `prefetch.py` now states the condition. |
+| `sched_setattr` accepts a time slice of 0.1 ms | `__setscheduler_params` in Linux | Holds; it is the minimum. |
+| The service unit permits that call | `systemd-analyze syscall-filter` | `@system-service` includes it, and a refusal is ignored. |
+
+### Other Python versions
+
+On conda-forge's 3.12.15, 3.13.16 and 3.14.8, the tests of prefetching, the sender, the throttle,
+scheduling and the core learner passed. `meshwell bench --members 8 --rounds 500` ran twice on each
+with no violation. One run on 3.14 had an acknowledgement p99 of 8.6 s, on shared cores and a shared
+disk. Its cause was not found. Run again side by side, 3.14 had 335 ms and 3.11 had 341 ms.
+
+Under the sanitizers, built as above at a651337 on 3.11, 217 tests of the changed code passed, among
+them the learner that records every call. The same benchmark had no violation. Nothing was reported.
+ThreadSanitizer was not run.
