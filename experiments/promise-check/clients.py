@@ -12,6 +12,7 @@ import orjson
 from record import CANARY_MERCHANT_ID, ROUND_INTERVAL_S
 
 PROBE_ROW_COUNT = 16
+FIRST_PROBE_MERCHANT_ID = 10**6
 MAX_MERGED_BATCH_COUNT = 40
 DUPLICATE_PERIOD = 16
 MAX_FENCED_BATCH_COUNT = 10
@@ -155,12 +156,13 @@ class Prober:
     """Polls status and snapshot, and tests from outside that its own rows reach the local model.
 
     A probe batch is fraud at a new merchant. Its *contrast* is the local model's logit for that
-    merchant minus the logit for another, less the same difference under the snapshot.
+    merchant minus that for `reference_id`, less the same difference under the snapshot.
     """
 
-    def __init__(self, connection, record, template_row, holdout):
+    def __init__(self, connection, record, template_row, holdout, reference_id):
         self._connection, self._record = connection, record
         self._template_row, self._holdout = template_row, holdout
+        self._reference_id = reference_id
 
     def run_probes(self, duration_s):
         for iteration in range(10**9):
@@ -197,14 +199,16 @@ class Prober:
             self._measure_contrast(sequence, "after")
 
     def _put_probe(self, sequence):
-        row = self._template_row | {"merchant_id": 10**6 + sequence, "is_fraud": 1}
+        merchant_id = FIRST_PROBE_MERCHANT_ID + sequence
+        row = self._template_row | {"merchant_id": merchant_id, "is_fraud": 1}
         columns = {name: np.full(PROBE_ROW_COUNT, value) for name, value in row.items()}
         batch = columns, sequence + 1, PROBE_ROW_COUNT * (sequence + 1)
         arguments = self._connection, self._record, "probe", sequence, *batch, "&local_only=true"
         return put_batch(*arguments)[0]
 
     def _measure_contrast(self, sequence, phase):
-        rows = [self._template_row | {"merchant_id": base + sequence} for base in (10**6, 10**7)]
+        merchant_ids = FIRST_PROBE_MERCHANT_ID + sequence, self._reference_id
+        rows = [self._template_row | {"merchant_id": value} for value in merchant_ids]
         local, snapshot = self._score_rows(rows, "local"), self._score_rows(rows, "snapshot")
         if local and snapshot:
             shared = round(snapshot[0] - snapshot[1], 4)

@@ -20,21 +20,29 @@ from subprocess import PIPE
 
 import clients
 import numpy as np
-from record import UNANNOUNCED_LOSS_METHODS, VERSION_POLICIES, Record, read_events
+from record import (
+    CANARY_MERCHANT_ID,
+    UNANNOUNCED_LOSS_METHODS,
+    VERSION_POLICIES,
+    Record,
+    read_events,
+)
 
 from meshwell.config import get_start_marker_path, load_member_config, update_member_file
 from meshwell.core import get_witness_path
-from meshwell.testbed.workload import StandardWorkload
+from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.testbed.workload import MERCHANT_COUNT, StandardWorkload
 
 HOLDOUT_ROW_COUNT = 1_000
 DRAIN_TIMEOUT_S = 20
+REFERENCE_CANDIDATE_IDS = 10**7 + np.arange(1_000)
 
 
 class ForkServer:
     """A `recorded_learner.py` process of one version, which runs one learner at a time."""
 
-    def __init__(self, arguments, log_path, source_directory):
-        self.environment = dict(os.environ)
+    def __init__(self, arguments, log_path, source_directory, preload_path):
+        self.environment = dict(os.environ, LD_PRELOAD=str(preload_path))
         if source_directory:
             self.environment["PYTHONPATH"] = os.pathsep.join([source_directory, *sys.path])
         command = [sys.executable, Path(__file__).with_name("recorded_learner.py"), *arguments]
@@ -72,11 +80,13 @@ class Member:
         self._is_released_by_start = VERSION_POLICIES[plan["members"][index]["versions"]]
         self._start_count = sum(event["kind"] == "start" for event in read_events(record.directory))
         arguments = run_directory / "plan.json", str(index), self._member_path, record.directory
+        has_slow_links = plan["members"][index]["has_slow_links"]
         self._servers = {
             is_released: ForkServer(
                 arguments,
                 record.directory / "learner.log",
                 plan["released_source"] if is_released else None,
+                run_directory.resolve() / "short_sends.so" if has_slow_links else "",
             )
             for is_released in set(map(self._is_released_by_start, (0, 1)))
         }
@@ -175,12 +185,24 @@ class Member:
         self._record.write_event("command", **fields)
 
 
+def find_reference_id(template_row, max_probe_count):
+    """Return a merchant id whose parameter no workload, canary or probe row activates."""
+    probe_ids = clients.FIRST_PROBE_MERCHANT_ID + np.arange(max_probe_count)
+    used_ids = np.concatenate([np.arange(MERCHANT_COUNT), [CANARY_MERCHANT_ID], probe_ids])
+    merchant_ids = np.concatenate([used_ids, REFERENCE_CANDIDATE_IDS])
+    columns = {name: np.full(len(merchant_ids), value) for name, value in template_row.items()}
+    batch = RowEncoder(DEFAULT_FEATURE_SPEC).encode_columns(columns | {"merchant_id": merchant_ids})
+    used_indexes, candidate_indexes = np.split(batch.indexes, [len(used_ids)])
+    return int(REFERENCE_CANDIDATE_IDS[~np.isin(candidate_indexes, used_indexes).all(axis=1)][0])
+
+
 def create_clients(plan, workload, index, config, record, history):
     """Return the client threads, and the prober."""
     holdout = workload.generate_holdout(0.0, HOLDOUT_ROW_COUNT, np.random.default_rng(0))
     holdout = {name: values.tolist() for name, values in holdout.items()}
     template_row = {name: values[0] for name, values in holdout.items()}
-    prober = clients.Prober(clients.Connection(config), record, template_row, holdout)
+    reference_id = find_reference_id(template_row, int(plan["duration_s"]))
+    prober = clients.Prober(clients.Connection(config), record, template_row, holdout, reference_id)
     jobs = [(prober.run_probes, (plan["duration_s"],))]
     for parity, target in enumerate((clients.run_sequence_producer, clients.run_cursor_producer)):
         stream = clients.Stream(

@@ -182,6 +182,12 @@ class MemberHistory:
         self.received.append(event)
         self.sizes.add(event["size"])
 
+    def _apply_remainders(self, event):
+        self.counts["frames that a socket refused in whole or in part"] += event["count"]
+
+    def _apply_corruption(self, event):
+        self.report("transport: a received TLS stream is corrupt", event)
+
     # P4
 
     def _apply_stream(self, event):

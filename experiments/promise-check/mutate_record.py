@@ -137,6 +137,7 @@ MUTATIONS = {
     "run: the learner exited by itself": set_fields("exit", status=1),
     "run: the log has a stack trace": append_log(b"Traceback"),
     "run: the record is incomplete": remove_events("end"),
+    "transport: a received TLS stream is corrupt": append_event("corruption"),
 }
 
 

@@ -6,6 +6,7 @@ For a mixed alliance, run it with the released version first in PYTHONPATH, and 
 import argparse
 import json
 import random
+import subprocess
 import time
 from pathlib import Path
 
@@ -20,6 +21,7 @@ CRASH = "crash_learner"
 UPGRADE_TIME_S = 141
 # Such a member sends about 6,000 rows at a time, which its learner trains on in several steps.
 LARGE_BATCH_STRIDE, LARGE_MERGED_COUNT = 5, 20
+SLOW_LINK_STRIDE = 7
 
 
 def create_window(start_s, end_s, **fields):
@@ -99,6 +101,7 @@ DEFECT_SCRIPTS = {
     "canary_in_frame": {},
     "reused_rounds": {"actions": [(15, CRASH), (20, CRASH), (25, CRASH)]},
     "no_sync": {},  # Only a power loss shows this defect.
+    "no_remainders": {},  # Its index must select slow links.
 }
 
 
@@ -144,6 +147,7 @@ def create_member_plan(index, name, script, options, fingerprint):
         "versions": versions,
         "has_echoes": script.get("has_echoes", True),
         "min_merged_count": LARGE_MERGED_COUNT if index % LARGE_BATCH_STRIDE == 1 else 1,
+        "has_slow_links": index % SLOW_LINK_STRIDE == 3,
         "defect": name if has_defect else None,
         "actions": sorted(actions, key=lambda action: action[0]),
         "disk_faults": script.get("disk_faults", []),
@@ -184,7 +188,7 @@ def prepare_run():
     parser.add_argument("--listen-host", default="127.0.0.1")
     parser.add_argument("--first-port", type=int, default=9_000)
     parser.add_argument("--seed", type=int, default=11)
-    parser.add_argument("--start-delay", type=float, default=15, help="seconds until genesis")
+    parser.add_argument("--start-delay", type=float, default=30, help="seconds until genesis")
     parser.add_argument("--duration", type=float, default=260, help="seconds of load")
     parser.add_argument("--scripts", choices=["fixed", "random", "defects"], default="fixed")
     parser.add_argument("--released-source", help="the built `src` of the released version")
@@ -213,6 +217,9 @@ def prepare_run():
         "partitions": partitions,
         "members": members,
     }
+    source_path = Path(__file__).with_name("short_sends.c")
+    library_path = options.run_directory / "short_sends.so"
+    subprocess.run(["cc", "-shared", "-fPIC", source_path, "-o", library_path], check=True)
     (options.run_directory / "plan.json").write_text(json.dumps(plan))
 
 

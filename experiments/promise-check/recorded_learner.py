@@ -13,6 +13,7 @@ import errno
 import hashlib
 import json
 import os
+import socket
 import ssl
 import struct
 import sys
@@ -28,12 +29,16 @@ from meshwell.core.producers import ProducerTable
 from meshwell.core.spend import SpendLedger
 from meshwell.local_model import LocalModel
 from meshwell.node import run_learner
+from meshwell.node.frame_stream import FrameStream
+from meshwell.node.peer_network import PeerNetwork
 from meshwell.privacy import ResidualMechanism
 from meshwell.storage import BatchLog
 
 LENGTH_PREFIX_BYTES, FRAME_HEADER_BYTES, RELEASE_HEADER_BYTES = 4, 140, 18
 ECHO_OFFSET = 84
 SAMPLE_PERIOD = 64
+SO_MAX_PACING_RATE = 47  # from asm-generic/socket.h
+SLOW_LINK_WINDOW, SLOW_LINK_BYTES_PER_S = {"start_s": 15, "end_s": 45}, 20_000
 HASH_WEIGHTS = np.random.default_rng(0).integers(1, 2**63, 64, np.uint64)
 
 
@@ -63,6 +68,9 @@ class Recorder:
 
     def install_wrappers(self):
         wrap_function(ssl.SSLObject, "write", self._write_plaintext)
+        wrap_function(ssl.SSLObject, "read", self._read_plaintext)
+        if hasattr(PeerNetwork, "_send_remainders"):  # Version 0.1.0 has no sending thread.
+            wrap_function(PeerNetwork, "_send_remainders", self._send_remainders)
         wrap_function(Learner, "receive_frame", self._receive_frame)
         wrap_function(ResidualMechanism, "add_rows", self._add_rows)
         wrap_function(os, "pwrite", self._write_file)
@@ -70,14 +78,27 @@ class Recorder:
 
     def _write_plaintext(self, original, tls, data):
         frame = data[LENGTH_PREFIX_BYTES:]
-        if any(pattern in frame for pattern in CANARY_PATTERNS):
-            self._record.write_event("canary")
+        if (offset := max(map(frame.find, CANARY_PATTERNS))) >= 0:
+            self._record.write_event("canary", offset=offset)
         release = frame[FRAME_HEADER_BYTES:]
         if release and release != self._last_sent_release:
             fields = describe_release(frame)
             self._last_sent_release = self._uncommitted_releases[fields["round"]] = release
             self._record.write_event("send", **fields)
         return original(tls, data)
+
+    def _read_plaintext(self, original, *arguments):
+        """TLS authenticates the stream, so a lost, repeated or misdirected byte fails a read."""
+        try:
+            return original(*arguments)
+        except ssl.SSLError as error:
+            if error.errno == ssl.SSL_ERROR_SSL and "ALERT" not in str(error.reason):
+                self._record.write_event("corruption", reason=error.reason)
+            raise
+
+    def _send_remainders(self, original, network, data_by_descriptor):
+        self._record.write_event("remainders", count=len(data_by_descriptor))
+        original(network, data_by_descriptor)
 
     def _receive_frame(self, original, learner, slot, frame, now):
         if len(frame) > FRAME_HEADER_BYTES:
@@ -86,7 +107,10 @@ class Recorder:
 
     def _add_rows(self, original, mechanism, consensus, indexes, labels):
         """Sample pairs of adjacent rows by content, so that batch boundaries do not matter."""
-        hashes = indexes.astype(np.uint64) @ HASH_WEIGHTS[: indexes.shape[1]]
+        rows = indexes
+        if isinstance(indexes, bytes):
+            rows = np.frombuffer(indexes, np.uint16).reshape(len(labels), -1)
+        hashes = rows.astype(np.uint64) @ HASH_WEIGHTS[: rows.shape[1]]
         pairs = (hashes[:-1] * np.uint64(0x9E3779B97F4A7C15) + hashes[1:]) >> np.uint64(12)
         self._record.write_event("admit", samples=pairs[pairs % SAMPLE_PERIOD == 0].tolist())
         original(mechanism, consensus, indexes, labels)
@@ -136,6 +160,16 @@ def inject_faults(plan, index, record):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         original(descriptor)
 
+    def limit_send_rate(original, stream, *arguments):
+        """With the kernel's smallest buffer, the socket refuses frames during SLOW_LINK_WINDOW."""
+        rate = SLOW_LINK_BYTES_PER_S if is_active(SLOW_LINK_WINDOW) else -1
+        stream.socket.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, rate)
+        stream.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
+        return original(stream, *arguments)
+
+    if plan["members"][index]["has_slow_links"]:
+        name = "read_frames" if hasattr(FrameStream, "read_frames") else "read_input"  # in 0.1.0
+        wrap_function(FrameStream, name, limit_send_rate)
     wrap_function(Learner, "receive_frame", filter_frame)
     wrap_function(os, "fdatasync", fail_sync)
 
@@ -164,6 +198,7 @@ def inject_defect(name):
         "no_stored_model": (LocalModel, "__init__", lambda call, model, size, _: call(model, size)),
         "bytes_per_link": (ssl.SSLObject, "write", alter_release),
         "canary_in_frame": (ssl.SSLObject, "write", leak_canary),
+        "no_remainders": (PeerNetwork, "_send_remainders", lambda *_: None),
         "reused_rounds": (Learner, "__init__", forget_round),
     }
     wrap_function(*defects[name])
