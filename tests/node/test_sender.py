@@ -214,7 +214,7 @@ def test_a_round_waits_for_earlier_frames_and_is_as_late_as_its_last(create_pair
         with run_sender(1.2 * ON_TIME_LIMIT_S) as sender:
             network = mock.Mock(sender=sender, send_frames=sender.start_sends)
             arguments = network, mock.Mock(), metrics, counters, None, failures.append
-            driver = RoundDriver(learner, 0.2, *arguments)
+            driver = RoundDriver(learner, 0.2, *arguments, lambda _: True)
             await run_loop_until(lambda: failures or counters.round_count > 3)
             driver.stop_rounds()
 

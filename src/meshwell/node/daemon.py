@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import math
 import signal
 import socket
 import sys
 import threading
+import time
+from collections import deque
 from pathlib import Path
 from typing import Any
 
@@ -28,7 +31,8 @@ from meshwell.node.start_throttle import throttle_start
 from meshwell.privacy import SystemRandomSource
 from meshwell.storage import LocalFileSystem
 
-MAINTENANCE_INTERVAL_S = 1.5  # With the reload itself, within the documented 2 s.
+MAINTENANCE_INTERVAL_S = 1.0
+MAX_SETTINGS_AGE_S = 1.8  # at the start of a round, so that its sends are within the documented 2 s
 SHUTDOWN_POLL_INTERVAL_S = 0.005
 GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thread.
 
@@ -72,6 +76,8 @@ class Daemon:
         self._loop = asyncio.get_running_loop()
         self._stop_requested = asyncio.Event()
         self._failure: Exception | None = None
+        self._settings_expiry_s = -math.inf  # The files may have changed during the start.
+        self._reloads: deque[tuple[LearnerSettings, Alliance, PeerTls, Tokens]] = deque()
         self._log = log = EventLog(config.member_id)
         self._counters = counters = TransportCounters()
         metrics = Metrics()
@@ -86,6 +92,7 @@ class Daemon:
             counters,
             log,
             self._report_failure,
+            self._has_current_settings,
         )
         api = MemberApi(
             learner,
@@ -153,23 +160,30 @@ class Daemon:
 
     def _run_maintenance(self, serving_lock: threading.Lock) -> None:
         """Runs on its own thread, because reading a large roster takes longer than a round."""
-        watcher = self._watcher
-        while not serving_lock.acquire(timeout=MAINTENANCE_INTERVAL_S):
+        watcher, timeout_s = self._watcher, 0.0
+        while not serving_lock.acquire(timeout=timeout_s):
+            timeout_s, expiry_s = MAINTENANCE_INTERVAL_S, time.monotonic() + MAX_SETTINGS_AGE_S
             if self._http.find_expired_connections():
                 self._loop.call_soon_threadsafe(self._http.close_expired_connections)
             try:
                 if watcher.poll():
                     settings = LearnerSettings.from_config(watcher.config)
                     loaded = (settings, watcher.alliance, watcher.tls, watcher.config.tokens)
-                    self._loop.call_soon_threadsafe(self._apply_settings, *loaded)
+                    self._reloads.append(loaded)
+                    self._loop.call_soon_threadsafe(self._apply_reload)
+                self._settings_expiry_s = expiry_s
             except (MeshwellError, OSError) as error:
+                timeout_s = 0.0  # A poll that raises an earlier error does not read the files.
                 self._loop.call_soon_threadsafe(self._log_reload_failure, error)
             except Exception as error:
                 self._loop.call_soon_threadsafe(self._report_failure, error)
 
-    def _apply_settings(
-        self, settings: LearnerSettings, alliance: Alliance, tls: PeerTls, tokens: Tokens
-    ) -> None:
+    def _has_current_settings(self, now_s: float) -> bool:
+        """Reads the expiry first, because the maintenance thread writes it last."""
+        return now_s < self._settings_expiry_s and not self._reloads
+
+    def _apply_reload(self) -> None:
+        settings, alliance, tls, tokens = self._reloads.popleft()
         try:
             self._learner.apply_settings(settings, alliance)
         except MeshwellError as error:

@@ -15,7 +15,7 @@ from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
 from meshwell.node.prefetch import add_prefetching
 
-SEND_POLL_INTERVAL_S = 0.002  # while a due round waits for the frames of a late one to leave
+POLL_INTERVAL_S = 0.002  # while a due round waits for a reload, or for earlier frames to leave
 
 
 def read_clock() -> Instant:
@@ -33,6 +33,7 @@ class RoundDriver:
         counters: TransportCounters,
         log: EventLog,
         report_failure: Callable[[Exception], None],
+        has_current_settings: Callable[[float], bool],
     ) -> None:
         self._learner = learner
         self._round_interval_s = round_interval_s
@@ -42,6 +43,7 @@ class RoundDriver:
         self._counters = counters
         self._log = log
         self._report_failure = report_failure
+        self._has_current_settings = has_current_settings
         self._loop = asyncio.get_running_loop()
         self._is_running = True
         # Of the previous round: the time from its deadline to `start_sends`, and its duration.
@@ -67,8 +69,9 @@ class RoundDriver:
         learner, now = self._learner, Instant(time.monotonic(), time.time())
         try:
             if now.monotonic_s >= learner.next_deadline_s:
-                if not self._network.sender.complete_sends():
-                    set_timer(self._timer, SEND_POLL_INTERVAL_S)
+                is_sending = not self._network.sender.complete_sends()
+                if is_sending or not self._has_current_settings(now.monotonic_s):
+                    set_timer(self._timer, POLL_INTERVAL_S)
                     return
                 self._run_round(now)
             set_timer(self._timer, learner.next_deadline_s - time.monotonic())
