@@ -48,9 +48,10 @@ MIN_SPREAD, INITIAL_SPREAD = 0.04, 0.15
 MAX_OFFSET = 12.0  # in logits, whatever the spread and the tolerance
 SHORT_PEAK, LONG_PEAK, MEAN_PEAK = 8.0, 30.0, 6.0  # in spreads
 # An energy's budget is ENERGY_FACTOR * max(median link's energy, energy with all offsets at their
-# level) + ENERGY_ALLOWANCE * (the largest term of the latter). The levels are honest root mean
-# squares in spreads. They matter where few parameters dominate, and on new links.
-SHORT_LEVEL, LONG_LEVEL = 1.2, 2.2
+# level) + ENERGY_ALLOWANCE * (the largest term of the latter). The levels are root mean squares in
+# spreads that honest links rarely exceed. They matter where few parameters dominate, and on new
+# links.
+SHORT_LEVEL, LONG_LEVEL = 0.7, 2.2
 ENERGY_FACTOR, ENERGY_ALLOWANCE = 3.0, 16.0
 SHARE_INTERVAL_COUNT = 4  # the shares are recomputed once in this many intervals
 # A parameter's share is its noised row count times its odds ratio, up to this weight in logits.

@@ -22,7 +22,7 @@ MIN_TIME_SCALE_ROUNDS, MAX_TIME_SCALE_ROUNDS = 3_000, 30_000_000
 UPDATE_INTERVAL_ROUNDS = 100
 
 # Rates, per time scale.
-BASE_COUPLING = 4.0
+BASE_COUPLING = 2.2
 MAX_COUPLING = 300.0
 MAX_LOOP_GAIN = 1100.0  # summed over the fields
 CURVATURE_SMOOTHING = 170.0
@@ -44,7 +44,7 @@ BUDGET_SIZE_OFFSET = 6.8  # added to each size, so that the smallest fields keep
 # A small alliance has little signal, so at the rates above it leaves the prior slowly. Its
 # couplings start larger by this multiple, which fades over MIN_TIME_SCALE_ROUNDS. It applies
 # in full up to the first member count and not at all from the second. See journal/early-boost.md.
-EARLY_COUPLING_BOOST = 3.0
+EARLY_COUPLING_BOOST = 4.0
 SMALL_MEMBER_COUNT, LARGE_MEMBER_COUNT = 32, 512
 
 # Limits of a member's signal-to-noise ratio, so that no declared value dominates the others'.

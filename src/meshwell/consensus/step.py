@@ -17,7 +17,7 @@ from meshwell.consensus.schedule import (
 # the alliance's noise, per time scale, and ignored below COUNT_THRESHOLD standard errors.
 COUNT_THRESHOLD = 2.5
 STEP_SIGNAL = 1.1  # below it the step is proportional to the signal
-COUPLING_SIGNAL = 10.0  # above it the coupling grows with the signal
+COUPLING_SIGNAL = 5.2  # above it the coupling grows with the signal
 SIGNAL_STEP_EXPONENT = -0.17
 SIGNAL_COUPLING_EXPONENT = 0.72
 SAMPLING_NOISE = 1.6  # the weight of the labels' own variance beside that of the added noise
