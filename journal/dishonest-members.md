@@ -190,7 +190,7 @@ Each part's own gain, as the cost without it and with it:
 
 The odds ratio shows no gain there, and the long budget over all blocks was not measured alone.
 
-Tighter variants, none of them in the product:
+Tighter variants than `SHORT_LEVEL=1.2`, which all figures above have:
 
 | Variant | Case | Cost, from | To | Honest pull rejected, from 0.03% |
 | --- | --- | --- | --- | --- |
@@ -200,8 +200,9 @@ Tighter variants, none of them in the product:
 | `SHORT_LEVEL=0.6` | `merchant/120/1.3` | 0.023 | 0.010 | 0.06% |
 | The same and `ENERGY_FACTOR=2` | `merchant/120/1.3` | 0.023 | 0.007 | 0.31% |
 
-`SHORT_LEVEL=0.6` is the next step. It cost 0.0001 with no attacker, but it also lowers the rate at
-which a link may catch up, and partitions were not measured with it.
+The product now has 0.7. By itself that lowered the cost of one `oscillate-merchant` attacker among 32
+members from 0.033 to 0.013 (seed 0, at 6505faa), and left the run without attackers at 0.8615. It also
+lowers the rate at which a link may catch up, so the partitions were measured again.
 
 Wrong guesses:
 

@@ -49,13 +49,14 @@ useful at epsilon 1. Study network, 600 members, seed 3, worst 1% over rounds 1,
 | Those, and `BASE_COUPLING` 3, from 2.2 | 0.9305 | 0.8512 | 0.091 | 0.102 |
 | Those, `BASE_COUPLING` 3.6 and `COUPLING_SIGNAL` 10, from 5.2 | 0.9308 | 0.8495 | 0.083 | 0.089 |
 
-The product has 4 and 10, a little beyond the last row: rare parameters drain faster, and busy ones,
-which cause the disagreement, almost as before. The 1,000-member case above then peaks at 0.108.
+The product has the third row.
 
-`EARLY_COUPLING_BOOST` multiplies the larger base, so it went from 4 to 3. With 32 members, 4 and 2.5
-gave 0.500 and 0.489 in the first 500 rounds (0.495 before), and 0.918 and 0.923 at the end (0.923).
+## A retuning that was reverted
 
-## Cost
+`BASE_COUPLING` 4 with `COUPLING_SIGNAL` 10 and `EARLY_COUPLING_BOOST` 3, a little beyond the last row,
+was committed first (95687fa). It had been judged on one seed and on rounds before the evaluated ones.
+The simulator then gave 0.9364 on seed 0, against 0.9394 before any of this. With 32 members it lost
+0.005, and the lowest true share of `meshwell study robustness` fell from -0.032 to -0.043.
 
-Where there is almost nothing to learn, faster draining adds noise. The lowest true share in
-`meshwell study robustness` fell from -0.032 to -0.043.
+So seed 0 decided the revert, and its figure is not independent of the tuning. On it, the study network
+gives 0.9410 with the new snapshot alone, and 0.9408 with the lower boost variances too.
