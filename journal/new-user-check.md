@@ -138,7 +138,7 @@ link closed, and none of the four logged a warning.
 
 | Finding | Fix, in the joining guide |
 | --- | --- |
-| Run in the checkout, its examples left four private keys as untracked files, and nothing stopped the learners | It says where to run them and how to stop |
+| Run in the checkout, its examples left private keys as untracked files, and nothing stopped the learners | It says where to run them and how to stop |
 | `doctor` prints `epsilon 4.000 of 4` before the first row, which reads like an exhausted budget | Explained |
 | A removed member's dials are logged with OpenSSL's `CALLBACK_FAILED` | Explained. The message is unchanged. |
 
@@ -146,3 +146,10 @@ Reading the new code moved the counting of rounds into its own method, and remov
 of a constant. Two simulated runs had the same trace checksums before and after.
 `is_link_order_reversed` no longer affects a real learner, but removing it changed one of those
 checksums, so it stays.
+
+`benchmarks/throughput.py` ran twice, with three passes each. Other jobs used its own two cores at the
+start of the first run, so docs/throughput.md has the second. For 300-row JSON rows the medians were
+688,000 and 876,000 rows/s, against 763,000 in the previous edition. River, which did not change, went
+from 125,000 to 217,000, so these runs show no gain of the product. With an empty log, the API
+answered after 132 ms instead of 51. The start throttle on a shared core is the likely cause; it was
+not isolated.

@@ -156,8 +156,12 @@ a neighbor's schedule round. That vote reads received values and clocks only.
 ## The sending thread and prefetching
 
 A model that had written none of it read the product's changes from 4997eb4 to 6505faa. It found no
-leak and no wrong result. It found one gap in the tests: most tests of real learners end before the
+leak, and one gap in the tests: most tests of real learners end before the
 first recording of a prefetched callback. One now records every call.
+
+The reading missed that a cap lowered during a slow start or a pause took longer than the documented
+2 s to apply; the promise check found that. Its fix, 2d36275, was read too. It polls again at once
+after an error, which cannot loop, because the watcher raises each error once.
 
 | Change | Why it holds |
 | --- | --- |
