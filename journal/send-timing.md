@@ -1,5 +1,7 @@
 # Send times
 
+The first part hides the load from one neighbor. [The second](#a-send-time-per-link) is about several.
+
 ## Problem
 
 With a uniform jitter of 140 ms, one frame told an idle learner from a saturated one with an AUC of
@@ -48,22 +50,77 @@ the previous round's frames first, which costs a round of delay (-0.007 gain sha
   send, so it measured 0.75 ms too much and cancelled that too. The replay of a real learner gave
   0.58, and 0.513 once the clock was read before the system calls (one core, 400 frames per condition).
 - The audit had one neighbor. With two, the gap between their frames had an AUC of 0.82 for **one**
-  frame: it was the time to encrypt a frame, with cold or warm caches. All frames are now encrypted
-  first and sent back to back, in a random direction. What is left is the `send` call itself.
+  frame: it was the time to encrypt a frame, with cold or warm caches. All frames were then encrypted
+  first and sent back to back, in a random direction. What was left was the `send` call itself.
 - The observers woke on the learner's core and delayed its second send by 0.5 ms. They now run under
   `SCHED_BATCH`, and take the kernel's timestamps.
 - The earlier 0.91 to 0.98 came from ten windows per condition, where chance alone reaches 0.83. No
   run of minutes can show 0.55 directly, which is why the audit also replays the measured lateness.
 - The wall clock in a frame is the round's nominal start, so its age equals the delay. It adds nothing.
 
+## A send time per link
+
+The gap between two back-to-back sends was expected to vanish under 0.1 ms of network noise, and did
+not: a minute gave an AUC of 1.0 on one core. About a tenth of a saturated learner's gaps were 0.8 ms
+or more, against 0.1 ms at most when idle.
+
+### CPU
+
+`experiments/ingest-path-cpu/compare_trees.py` ran three clusters of 56 at once on six cores of a busy
+machine, three times:
+
+| Sends | CPU per round, ms | Added | Context switches |
+| --- | --- | --- | --- |
+| Back to back | 3.08, 3.10, 2.98 | | 7 |
+| **The first on the event loop, the others on a native thread** | 3.49, 3.53, 3.37 | 0.39 to 0.43 | 12 |
+| An event loop timer per link (`loop-timer.patch`) | 3.58, 3.80, 3.48 | 0.49 to 0.70 | 11 |
+
+The guess was 30 microseconds per wake-up; it is 40 to 80, depending on the machine's load. Of the
+thread's samples, 87% are in the kernel, 27% in `finish_task_switch` alone, and the rest is spread over
+a cold TCP stack. The first prototype added 0.21 to 0.34 ms to 2.4 to 2.8 ms. With all of its offsets
+at zero, which is one wake-up, it added 0.02: the cost is the separate times, not the thread. A window
+of 6 ms instead of 24 saved nothing reliably.
+
+The loop's timer also fails at the task. A saturated loop fired it a median of 1.1 ms late, and over
+38 ms late in a tenth of the cases. The thread's median was 0.1 ms.
+
+### The distribution
+
+The figures are AUCs of a replayed minute for two neighbors, from short runs on a busy machine. They
+guided the design; [the audit](../docs/privacy-audit.md#two-neighbors) has the result.
+
+| Design | Finding |
+| --- | --- |
+| Independent uniform offsets in 24 ms (simulated) | 0.82 to 0.92 on loopback. Two offsets nearly coincide about once a minute, and that gap is the duration of a send |
+| One stratum of the window per link (`absolute-strata.patch`) | 0.58 to 0.85. Frames that become due during a stall leave back to back, and a stall extends past the window's end |
+| Gamma gaps, each from the previous actual send | 0.56 to 0.60. The latency now adds to each gap: 150 microseconds idle, 90 saturated. The first send needs no wake-up |
+| The same, minus a running median of the latency | Leaks in the shortest gap of a round: its first percentile was 0.14 to 0.18 ms idle and 0.24 to 0.33 saturated |
+| The same, scaled by feedback instead | 0.56 to 0.57 over pooled runs, still in the shortest gap |
+| **The same, with a minimum of a fifth of the mean gap** | 0.53, replaying the same runs. Gaps half as long again gave 0.54 to 0.55 without the minimum |
+
+The wrong assumption was that the latency does not depend on the sleep. On an idle core the median
+error of a gap is 10 microseconds after 0.4 ms, and 180 after 5 ms. On a saturated core the mean goes
+the other way, from 270 to 100. The replay made the same assumption at first, and now gives each gap
+the error of a similar one.
+
+The thread asks for a time slice of 0.1 ms, so that it preempts the event loop on waking. That by itself
+cut the deviation of a saturated learner's gap error from 0.62 to 0.25 ms, and from 1.19 to 0.38 ms with
+batches of 50,000 rows. The replay of that version fell from 0.68 to 0.53, and from 0.82 to 0.61. No CPU
+cost was resolved. Kernels before 6.12 ignore the request.
+
+A frame leaves 10 ms later on average. A release is mixed in the neighbor's next round anyway, so this
+shortens the time for transit. Its effect on gain share was not measured, and the simulator omits it.
+
+The audit now has six observers, because two links would share the 20 ms as a single gap.
+
 ## What stays open
 
-- The gap between two links. It was expected to vanish under 0.1 ms of network noise, and did not: a
-  minute still gives an AUC of 1.0 on one core. There, about a tenth of a saturated learner's gaps
-  were 0.8 ms or more, against 0.1 ms at most when idle, presumably through preemption between two
-  sends. With four cores the AUC of 5 s fell from 0.9 to 0.7. Padding the gap means spinning, an
-  estimated 0.7 ms of CPU per round, and would not stop preemption. An independent send time per link
-  would close it, for one wake-up per link.
+- Long stalls. In the final runs on one core the machine was overloaded, frames were up to 30 to 205 ms
+  late, and the replayed minute gave 0.56 to 0.67 for two neighbors. The idle halves differed as much,
+  so the replay cannot resolve 0.55 there. Part of it is probably real: with batches of 300 rows the idle
+  learner's lateness had the larger deviation in every run (1.6 to 2.2 ms against 0.8 to 1.0), and six
+  neighbors reached 0.85 to 0.95 without a replay. A busy host may be slow to resume an idle virtual
+  core. No full run was made on a quiet machine.
 - Active probes. A handshake is answered at once. A neighbor can also time its frames so that the
   acknowledgement shows when the sockets were read, and the time from there to the send is the round's
   CPU time. Neither was measured. Closing them needs the peer sockets in a process of their own.
