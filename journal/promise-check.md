@@ -17,7 +17,9 @@ full load, and checks the record. The code is in `experiments/promise-check/`.
 | A row enters the residuals at most once, after it is durable; replay does not enter | `each_row_enters_the_residuals_once`, `nothing_is_answered_or_applied_before_it_is_durable`, `replay_into_the_residual` | Traced rows |
 | Rows resent after a wipe or restore train the local model only; fences are durable | `tests/core/test_rollback.py`, `resent_rows_are_local_only_even_if_the_learner_lifts_its_fence` | Traced rows |
 | The witness reveals a rollback without any neighbor, and a power loss is not taken for one | `witness_reveals_a_rollback_that_every_neighbor_conceals`, `witness_after_a_power_loss_fences_nobody` | Traced rows with echoes withheld; logs after power losses |
-| No size, count or send time depends on rows; idle learners send like busy ones | `every_neighbor_gets_the_same_release_of_the_same_size`, `one_frame_does_not_reveal_the_load`, `frames_do_not_reveal_the_jitter`, `a_minute_of_send_times_does_not_reveal_the_lateness` | Sizes |
+| No size, count or send time depends on rows; idle learners send like busy ones | `every_neighbor_gets_the_same_release_of_the_same_size`, `frames_do_not_reveal_the_load_to_one_neighbor_or_several`, `frames_do_not_reveal_the_jitter`, `a_minute_of_send_times_does_not_reveal_the_lateness` | Sizes |
+| Links are served in a random order, with random gaps that offset stalls | `offsets_have_gamma_gaps_and_a_uniform_order`, `a_stall_is_reported_and_does_not_merge_the_later_sends`, `later_spans_offset_a_stall_up_to_one_span` | |
+| Closing a link cancels its frame; a partly sent frame is completed; a round waits for the previous one's last send | `a_closed_link_sends_nothing_to_the_next_owner_of_its_descriptor`, `unsent_bytes_return_to_the_event_loop_unless_cancelled`, `a_round_waits_for_earlier_frames_and_is_as_late_as_its_last` | TLS errors under short sends |
 | Spend never waits for ingest; overload refuses input before it delays a round | `stalled_batch_log_refuses_input_and_does_not_delay_releases`, `large_batches_delay_neither_rounds_nor_scoring`, `excess_is_refused_with_retry_after_and_rounds_stay_on_time` | |
 | Noise is keyed by the operating system, never by the round; outputs are on a grid | `copied_source_does_not_repeat_the_stream`, `outputs_are_multiples_of_a_sixteenth_of_the_deviation`, **`noise_is_not_a_function_of_the_keys_the_disk_or_the_round`** | |
 | **P2.** Spend is synced before sending | `nothing_leaves_past_the_durable_reservation`, `send_before_sync`, `confirmed_records_survive_any_sequence_of_faults` | Sends against syncs, and against the disk after each crash |
@@ -36,11 +38,12 @@ full load, and checks the record. The code is in `experiments/promise-check/`.
 | Isolated and exhausted learners keep learning locally; an isolated one freezes its snapshot | **`learner_that_does_not_release_still_trains_its_local_model`**, `isolated_learner_publishes_a_frozen_model` | |
 | A clock step, a wrong clock at boot or one lying peer does no lasting harm | `tests/protocol/test_clock.py`, `named_fault_breaks_no_promise`, **`corrected_neighbors_do_not_outvote_a_correct_clock`**, **`repairing_the_clocks_one_by_one_repairs_every_schedule`** | Stepped clocks |
 | The overlay heals without coordination; a cold start cannot deadlock | `each_side_of_a_partition_reconnects_and_the_rings_return`, `simultaneous_start_forms_one_network` | Final states |
+| A start yields its core for at most 2 s | `a_saturated_host_delays_a_start_by_the_limit` | |
 | An ordinary crash fences nobody | `ordinary_restarts_are_not_taken_for_a_rollback`, **`crash_before_the_first_round_is_not_taken_for_a_wipe`** | Logs |
 | A slow link delays nothing; every frame is bounded and validated | `tests/protocol/test_link.py`, `tests/node/test_peer_guards.py`, `mutated_frames_break_no_promise_of_the_receivers` | |
 | A dishonest member's effect is bounded | `attack_has_bounded_effect_and_breaks_no_promise`, `total_pull_has_a_fixed_bound_whatever_the_noise_or_reconnects`, `logit_flow_of_common_rows_is_bounded_at_any_period` | |
 | Mutual TLS 1.3 pinned to the roster; slots are permanent | `tests/config/test_tls.py`, `slots_are_permanent_and_never_reused` | |
-| A new roster, cap or block applies within 2 s, and versions may overlap | `join_rotate_and_revoke_without_restarts`, `block_move_leave_and_return` | Sends and receipts after 2 s |
+| A new roster, cap or block applies within 2 s, and versions may overlap | `join_rotate_and_revoke_without_restarts`, `block_move_leave_and_return`, **`tests/node/test_reload_deadline.py`** | Sends and receipts after 2 s |
 | Two members map a value to the same parameter | `encoding_version_1_does_not_change`, `spellings_of_one_value_share_their_indexes` | |
 | One token per scope; stated limits; no row value in a log; private files | `tests/node/test_api.py`, `secrets_are_private_under_any_umask` | Canaries in logs |
 | `ingest` counts each row once; a `Scorer` equals the learner and outlives it | `tests/client/test_ingest_file.py`, `scorer_agrees_with_the_learner_and_outlives_it` | |
@@ -63,7 +66,8 @@ copied after each process ends, and parsed by a separate reader. Three clients u
   checks by scoring that the local model still shows it after a restart.
 
 Batches are JSON columns, JSON rows, CSV or chunked, and some are sent twice in different encodings.
-One member in five sends 6,000 rows at a time.
+One member in five sends 6,000 rows at a time. In the runs with per-link send times, one in seven has
+slow links: a quarter of its `send` calls accept only a prefix, and for 30 s each link carries 20 kB/s.
 
 `prepare.py` lists 22 fault scripts: crash loops, pauses, wipes with and without the start marker,
 restores, unannounced rollbacks, failing syncs, and caps reached, lowered or raised around a crash.
@@ -120,12 +124,25 @@ every clock. `clock_votes.py` boots a share of 1,000 members with one wrong cloc
 does not make a widely shared wrong clock harmless. The repeat had other rings, so only the new test
 is known to contain the original case.
 
+## Findings with per-link send times
+
+| # | Fault | What happened at a651337 (11: at 2d36275) | Fix |
+| --- | --- | --- | --- |
+| 10 | A cap lowered during a start, or just before a pause | P2: three members sent 1 to 3 releases after the documented 2 s, the last at 4.8 s. A throttled start reads the file up to 2 s before it serves, and the first poll came 1.5 s after that. After a pause, the round preceded the poll. | A round waits while its settings are older than 1.8 s. Polls start at once, repeat at once after a refused change, and are 1 s apart again. |
+| 11 | Two of six hosts boot with wrong clocks | Four members ended on a wrong schedule. For each, four of its seven votes were for one wrong clock. No check of P1 to P5 failed. | None: this is the documented median, and the limit that fix 7 left |
+
+Reading the code for 10 showed two more cases: a slow reload, and refused keys, each of which used up
+one poll. All four tests failed before the fix. Only restoring the 1 s interval would have fixed none.
+The cost is that a reload of more than 0.8 s can delay rounds. A round that has begun when its process
+is paused still sends afterwards.
+
 ## The checker can fail
 
 `--scripts defects` gives each learner one defect: no batch log, no fence, no witness, no sync, no reservation,
-an ignored cap, a local model that is not loaded, other bytes per link, a canary in a frame, or reused
-rounds. Each was reported under its promise; the missing sync needs a power loss.
-`mutate_record.py` damages a passing record once for each of the 37 checks, and each one failed.
+an ignored cap, a local model that is not loaded, other bytes per link, a canary in a frame, reused
+rounds, or a partly sent frame that is not completed. Each was reported under its promise; the missing sync needs a power loss.
+`mutate_record.py` damages a passing record once for each of the 37 older checks, and each one failed.
+The check of TLS streams is newer, and its defect run is its control.
 
 Before 0.1.0, the checker was itself wrong four times, and each correction was run against the earlier records or
 the defects:
@@ -140,7 +157,32 @@ the defects:
 
 ## Outcome
 
-After the last change to the learner, 8c05990, one run each. The single machine had 3 cores and kept
+One run each. The single machine had 4 overloaded cores and kept its data in memory. The 6 machines
+had 2 cores each, and the sites and faults of the 9 above. 46e9d74 differs from 2d36275 in constants only.
+
+| | One machine | Mixed versions | Random mix | 6 machines | 6 machines, mixed |
+| --- | --- | --- | --- | --- | --- |
+| Commit | 46e9d74 | 46e9d74 | 46e9d74 | 2d36275 | 46e9d74 |
+| Members; seconds; seed | 66; 260; 41 | 66; 260; 42 | 66; 260; 43 | 66; 310; 51 | 48; 310; 52 |
+| Starts; disk losses; learners hit by a power loss | 186; 42; 0 | 252; 42; 0 | 298; 66; 0 | 318; 42; 132 | 283; 30; 96 |
+| Rows ingested, millions | 25.8 | 25.8 | 25.6 | 30.8 | 22.4 |
+| Releases sent | 63,496 | 57,260 | 57,654 | 76,348 | 56,872 |
+| Frames that a socket refused in whole or in part | 19,425 | 7,923 | 19,240 | 28,266 | 9,471 |
+| Probes across a restart | 41 | 88 | 64 | 189 | 189 |
+| Disagreement | 0.027 | 0.032 | 0.053 | 0.030 | 0.025 |
+| **Reports** | **0** | **2** | **5** | **4** | **0** |
+| Reports before fix 10 | 0 | 1 | 6 | 3 | Invalid |
+
+- The mixed run's are finding 9, in 0.1.0 processes. The four on 6 machines are finding 11.
+- Two of the five are finding 8. The two joining members had heard only each other, and both lost both
+  directories within 0.5 s. Rows entered their residuals twice. The other three are one learner whose
+  restore took 18 s, so that it started while its syncs failed. It refused, and nothing restarted it.
+  At 2d36275, the same seed gave two reports, both finding 8.
+- Both runs on 6 machines before fix 10 had setup errors. The first began after genesis, so three
+  learners started while their syncs failed. In the second, the recorder wrapped a method that 0.1.0 lacks.
+## Outcome before per-link send times
+
+At 8c05990, one run each. The single machine had 3 cores and kept
 its data in memory, so only the last two columns test syncs. A report is one member and one check.
 
 | | One machine | Mixed versions | Random mix | Random mix, less load | 9 machines | 9 machines, mixed |
@@ -162,8 +204,9 @@ No check was changed for these reports:
   refused to start while its syncs failed, with an error that names the file.
 - The two single reports are probes whose contrast fell after a crash. In both, the workload had a fraud
   row at the probe's reference merchant between the two measurements, and the probes before and after
-  had none: `probe_collisions.py 88 31 42 15 25 43` and `30 23 4 16 85 102`. The counts and sequences
-  were right. A reference merchant that no row can reach would remove this false alarm.
+  had none: `probe_collisions.py 88 31 42 15 25 43` and `30 23 4 16 85 102`, at 4997eb4. The counts and
+  sequences were right. The reference merchant now has a parameter that no row activates. The defect
+  that skips loading the local model is still reported.
 
 Of the four runs with 1,000 learners in [testbed.md](../docs/testbed.md#several-hosts), three went
 wrong in their setup. A fault script was replaced before it healed a partition (D). That partition
