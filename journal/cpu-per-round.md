@@ -211,3 +211,24 @@ sampled read, so it usually fits the most frequent request. The gain was measure
 
 What remains is about 730 µs in the interpreter, 630 in the kernel, 310 in the consensus loops and 200
 in OpenSSL, of 2,550. No Python function has more than 25 µs of interpreter time.
+
+## At full size
+
+`meshwell bench --members 1000`, three runs each on a quiet machine. The rows are from different days
+and machines, on which `baseline` took 4.31 (300 rounds) and 4.48 ms (150 rounds).
+
+| Commit | CPU per round, ms | Ack p99, ms | PSS, MB | Gain share | Violations |
+| --- | --- | --- | --- | --- | --- |
+| e01ba5b, after the second attempt | 2.10 to 2.13 | 7.3 to 7.8 | 20.8 to 21.6 | 0.9416 to 0.9431 | [One](snapshot-noise.md) |
+| 6505faa, after the third, with per-link send times | 2.39 to 2.46 | 8.2 to 13.3 | 22.4 to 22.6 | 0.9386 to 0.9402 | 0 |
+
+A gain of 9% and a cost of 13% predict 2.2 ms. So at full size the gain is smaller or the cost larger than
+on six cores; they were not separated. The send times stay, because a leak comes before CPU time.
+6505faa also has the coupling that was [reverted](snapshot-noise.md#a-retuning-that-was-reverted).
+
+The added CPU time probably also undid part of the gain under `kill-tenth`: the survivors' p99 was 33 to
+55 ms before both changes, and 85 to 119 ms at c1138c7.
+
+Runs of the fault scenarios beside long simulations were discarded twice. Even `none` had an
+acknowledgement p99 of 9 s there. The 13 runs of the second set had no violation. One default run on 13
+shared cores was stopped, because its learners became ready 34 s after the load was due.
