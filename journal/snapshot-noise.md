@@ -60,3 +60,6 @@ The simulator then gave 0.9364 on seed 0, against 0.9394 before any of this. Wit
 
 So seed 0 decided the revert, and its figure is not independent of the tuning. On it, the study network
 gives 0.9410 with the new snapshot alone, and 0.9408 with the lower boost variances too.
+
+On real processes, seed 2 then gave 0.8934 in one run, against 0.898 for release 0.1.0 and 0.9009 in the
+simulator before this change. Noise, the snapshot and the per-link send delays were not separated.
