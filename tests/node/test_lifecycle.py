@@ -146,7 +146,13 @@ def test_rounds_missed_in_a_pause_are_counted_as_skipped(tmp_path):
         cluster.pause([0])
         time.sleep(2)
         cluster.resume([0])
-        after = get_status(cluster.members[0])
+
+        # The round after a pause waits for a read of the settings, and a request does not.
+        def get_status_after_next_round():
+            status = get_status(cluster.members[0])
+            return status["schedule_round"] >= before["schedule_round"] + 8 and status
+
+        after = wait_until(get_status_after_next_round, timeout_s=1)
     counts = {name: value - before["transport"][name] for name, value in after["transport"].items()}
     elapsed_count = after["schedule_round"] - before["schedule_round"]
     assert counts["skipped_round_count"] >= 8
