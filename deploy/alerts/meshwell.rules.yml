@@ -55,6 +55,13 @@ groups:
         annotations:
           summary: Over 5% of rounds are late or skipped. The learner lacks CPU time.
 
+      - alert: MeshwellRoundsStopped
+        expr: rate(meshwell_rounds_total[5m]) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No round runs, because a read of the settings is blocked. Check their file system.
+
       - alert: MeshwellBatchesRefused
         expr: sum without (status) (rate(meshwell_requests_total{route="put_batch",status!="200"}[5m]))
           / sum without (status) (rate(meshwell_requests_total{route="put_batch"}[5m])) > 0.1

@@ -61,7 +61,7 @@ def record_series(scenario):
     for minute in range(END_MINUTE + 1):
         is_active = ONSET_MINUTE <= minute < ONSET_MINUTE + scenario.get("minutes", END_MINUTE)
         changes = scenario if is_active else {}
-        counters.round_count += 300
+        counters.round_count += changes.get("rounds", 300)
         counters.on_time_round_count += changes.get("on_time_rounds", 299)
         counters.reload_failure_count += changes.get("reload_failures", 0)
         transaction_count += changes.get("transactions", 120)
@@ -104,6 +104,7 @@ FAULTS = [
     ("MeshwellLearnerIsolated", {"status": ISOLATION}),
     ("MeshwellAlliancePartitioned", {"status": {"reachable_member_count": 100}}),
     ("MeshwellRoundsLate", {"on_time_rounds": 250}),
+    ("MeshwellRoundsStopped", {"rounds": 0, "on_time_rounds": 0}),
     ("MeshwellBatchesRefused", {"status_codes": [200, 400]}),
     ("MeshwellProducersFenced", {"status": {"fenced_producers": ["p"]}}),
     ("MeshwellNeighborLimited", {"status": LIMITED_NEIGHBOR}),
