@@ -102,12 +102,54 @@ Parsing alone, 300 rows, from `experiments/feature-encoding/csv_parsers.py`:
 ## Ambiguous numbers
 
 `1,234` is 1234 or 1.234, and a wrong guess moves an amount by about twelve buckets with no error. The
-first cells that fit only one convention fix it for the input; until then the value is refused. A
+first two rows that fit only one convention fix it for the input; until then the value is refused. A
 semicolon separator removes the presumption that `1.234` is a fraction.
 
 Samples saved again in over 100 ways, as spreadsheets and people do, exposed silent differences,
 now fixed: a trailing period and NUL padding made new categories, and inference took dates with month
 names or serial numbers as features.
+
+## No row decides how another is read
+
+Release 0.1.0 took the decimal mark from a majority vote over the first 200 cells with a point or
+comma. If no other cell showed the mark, one `2,50` turned every `1.234` into 1234, so two inputs that
+differ in one row gave streams that differ in many. The privacy proof assumes one.
+
+| Option | Result |
+| --- | --- |
+| State the leak in the docs | Done first; it left the default unsafe. |
+| Read each cell alone, with `1.234` decided by the separator | Least code, not built: semicolon files exist with both marks, so one kind would be silently wrong. |
+| Read each cell alone, and refuse `1.234` and `1,234` | Not built: it refuses every export with grouped integers or three decimals. |
+| One row fixes the mark, and any contradiction refuses the input | Not built: one `2,50` still overrides the default of a comma-separated file, and one typo defeats `--rejects`. |
+| A vote with a margin of 10 | Not built: after 9 points, a run of commas wins, and after 10 it does not. |
+| The first two rows that show a mark must agree; one alone may change no other row | Chosen. Between any two readings of a row lies an input that is refused. |
+
+The vote remains only in `meshwell data infer`, whose result is not private. Chunks of a file now
+count rows instead of lines, because one row with line breaks could push both deciding rows out of
+the first chunk.
+
+**The row width had the same defect.** A first row with a trailing separator made all other rows
+malformed, and `--rejects` dropped them. It now follows the same rule of two rows. A first draft let
+any row fill the header's unnamed last columns, which would have accepted a file with trailing
+separators and an unquoted decimal comma in every row. The separator comes from the header, the
+encoding is stated, dates are not parsed, and a JSON Lines key that one row adds is missing in the
+others either way, so those needed no change.
+
+`tests/features/test_neighboring_files.py` removes each row of 200 seeded inputs in turn. It fails on
+the previous code for CSV bodies and files.
+
+Encoding times for 300 rows of five columns, warm, in microseconds. The versions ran alternately
+three times; each cell has the range of the three medians.
+
+| CSV body | Before | After |
+| --- | --- | --- |
+| Plain | 39 to 40 | 40 to 41 |
+| Semicolons, decimal commas | 213 to 216 | 163 to 168 |
+| Semicolons, only integers | 124 to 125 | 126 to 131 |
+| The same, with text such as `shop12.com` in every row | 136 to 138 | 1,171 to 1,199 |
+
+In the last body no row fixes the mark, so Python inspects every row, in steps. It took 5,700 us
+before categories with a letter were skipped.
 
 ## Left as it is
 

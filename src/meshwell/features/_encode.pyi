@@ -63,7 +63,7 @@ def split_lines(
 ) -> bool:
     """Return whether `text` is regular lines that fill `spans[column, line] = (offset, length)`.
 
-    `marks[column]` gets bit 1 if a cell has a point, and bit 2 if a cell has a comma.
+    `marks[column]` becomes 1 if a cell has a point, a comma or a character outside ASCII.
     """
 
 def compute_text_code(text: str, /) -> int: ...

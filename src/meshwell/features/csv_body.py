@@ -3,9 +3,9 @@
 import functools
 import io
 from array import array
-from collections.abc import Generator
+from collections.abc import Generator, Sequence
 
-from meshwell.features.csv_table import MAX_HEADER_LENGTH, CsvTable, find_column_positions
+from meshwell.features.csv_table import MAX_HEADER_LENGTH, CsvChunk, CsvTable, find_column_positions
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
 from meshwell.features.limits import MAX_ROW_COUNT, check_row_count
 from meshwell.features.steps import StepEncoder
@@ -102,22 +102,27 @@ def _encode_plain_chunks(
 def _encode_lines(
     steps: StepEncoder, table: CsvTable, positions: dict[str, int], lines: list[str]
 ) -> Generator[None, None, None]:
-    encoder = steps.encoder
-    numeric_positions = [positions[name] for name in encoder.numeric_columns if name in positions]
+    encoder, detector = steps.encoder, table.decimal_detector
+    line_numbers: Sequence[int] = range(table.line_count + 1, table.line_count + 1 + len(lines))
     sources: dict[str, object]
-    if cells := table.split_lines(lines, numeric_positions):
+    if cells := table.split_lines(lines):
         row_count, cell_text, row_positions = len(lines), cells.text, None
         sources = {name: cells.spans[position] for name, position in positions.items()}
+        names = [name for name, position in positions.items() if cells.marks[position]]
+        rows = cells.decode_rows([positions[name] for name in names])
     else:
-        chunk = table.parse_lines(lines)
+        chunk = CsvChunk()
+        table.parse_lines(lines, chunk)
         for index, defect in chunk.malformed_rows.items():
             raise InvalidInputError(
                 f"row {steps.row_count + index + 1} (line {chunk.line_numbers[index]}): {defect}"
             )
-        table.update_decimal_mark(row[i] for i in numeric_positions for row in chunk.rows)
+        names, line_numbers = list(positions), chunk.line_numbers
+        rows = ([row[position] for position in positions.values()] for row in chunk.rows)
         row_count, cell_text = len(chunk.rows), b""
         row_positions = tuple(positions.get(name, -1) for name in encoder.column_names)
         sources = dict.fromkeys(positions, chunk.rows)
+    yield from detector.scan_chunk(rows, line_numbers, names, encoder.numeric_columns)
     missing_values = [None] * row_count
     ordered_sources = [sources.get(name, missing_values) for name in encoder.column_names]
-    return steps.add_rows(ordered_sources, row_positions, table.decimal_mark, cell_text)
+    yield from steps.add_rows(ordered_sources, row_positions, detector.mark, cell_text)

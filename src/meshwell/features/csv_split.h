@@ -3,7 +3,7 @@
 #pragma once
 #include "native.h"
 
-enum { HAS_POINT = 1, HAS_COMMA = 2, ENDS_QUOTED_CELL = 4, ENDS_CELL = 8 };
+enum { MAY_BE_MARK = 1, ENDS_QUOTED_CELL = 2, ENDS_CELL = 4 };
 enum { MAX_LINE_LENGTH = 65536 };
 
 /* Return the start of the next line, or NULL unless this one has `width` cells, over
@@ -20,7 +20,7 @@ static const uint8_t *split_line(const uint8_t *text, const uint8_t *line, const
         const uint8_t *cell = cursor += is_quoted;
         uint8_t seen_classes = 0, end_class = is_quoted ? ENDS_QUOTED_CELL : ENDS_CELL;
         while (!(classes[*cursor] & end_class)) seen_classes |= classes[*cursor++];
-        marks[column] |= seen_classes & (HAS_POINT | HAS_COMMA);
+        marks[column] |= seen_classes & MAY_BE_MARK;
         number_count += (uint8_t)(*cell - '0') < 10;
         span[0] = cell - text;
         span[1] = cursor - cell;
@@ -40,7 +40,8 @@ static PyObject *split_lines(PyObject *self, PyObject *args) {
         return NULL;
     REQUIRE(marks.len > 0 && 0 < delimiter && delimiter < 128 && Py_SIZE(bytes) < UINT32_MAX);
     Py_ssize_t line_count = COUNT(spans, uint32_t) / 2 / marks.len;
-    uint8_t classes[256] = {['.'] = HAS_POINT, [','] = HAS_COMMA};
+    uint8_t classes[256] = {['.'] = MAY_BE_MARK, [','] = MAY_BE_MARK};
+    memset(classes + 128, MAY_BE_MARK, 128); /* NFKC maps other characters to a point or comma. */
     classes['\0'] = classes['\r'] = classes['\n'] = classes['"'] = ENDS_CELL | ENDS_QUOTED_CELL;
     classes[delimiter] |= ENDS_CELL;
     const uint8_t *text = (const uint8_t *)PyBytes_AS_STRING(bytes), *line = text;

@@ -3,16 +3,16 @@
 import _csv
 import csv
 import functools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, islice
-from operator import or_
 from typing import NamedTuple, TextIO
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.features import _encode
+from meshwell.features.decimal_detector import DecimalMarkDetector
 from meshwell.features.errors import (
     HeaderNotFoundError,
     InputTooLargeError,
@@ -20,15 +20,13 @@ from meshwell.features.errors import (
     format_value,
 )
 from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_ROW_BYTES
-from meshwell.features.spelling import DecimalMark, detect_decimal_mark, normalize_column_name
+from meshwell.features.spelling import DecimalMark, normalize_column_name
 
 DELIMITERS = ",;\t|"
 MAX_TITLE_LINE_COUNT = 30
 MAX_HEADER_LENGTH = 65_536
 MIN_TABLE_WIDTH = 3  # A title often has one comma.
 READ_BLOCK_LENGTH = 16_384
-DECIMAL_SAMPLE_CELL_COUNT = 200
-_HAS_POINT = 1
 
 
 @dataclass(slots=True)
@@ -41,10 +39,19 @@ class CsvChunk:
 
 
 class CellSpans(NamedTuple):
-    """`spans[column, row]` is the offset and length of a cell in `text`."""
+    """`spans[column, row]` is the offset and length of a cell in `text`.
+
+    `marks[column]` is 0 if the column is ASCII without a point or comma.
+    """
 
     text: bytes
     spans: NDArray[np.uint32]
+    marks: bytearray
+
+    def decode_rows(self, positions: list[int]) -> Iterator[list[str]]:
+        """Yield the cells at `positions` of each row, or nothing if `positions` is empty."""
+        for row in self.spans.take(positions, axis=0).swapaxes(0, 1) if positions else ():
+            yield [self.text[offset : offset + length].decode() for offset, length in row.tolist()]
 
 
 @functools.lru_cache(maxsize=8)
@@ -149,15 +156,18 @@ class CsvTable:
             raise InvalidInputError(f"malformed CSV header: {error}") from None
         if len(header) > MAX_COLUMN_COUNT:
             raise InputTooLargeError(f"more than {MAX_COLUMN_COUNT} columns")
+        self._header_width = len(header)  # Includes trailing columns without a name.
         while not header[-1].strip():
             header.pop()
         self.header = tuple(name.strip() for name in header)
         self.line_count = title_line_count + reader.line_num
         self._row_width = 0
+        self._is_row_width_fixed = False
         # A row with more cells that start with a digit is neither blank nor a repeated header.
         self._header_number_count = sum(name[:1].isdigit() for name in self.header)
-        self.decimal_mark = decimal_mark or (
-            DecimalMark.UNKNOWN if self.delimiter == ";" else DecimalMark.ASSUMED_POINT
+        default_mark = DecimalMark.UNKNOWN if self.delimiter == ";" else DecimalMark.ASSUMED_POINT
+        self.decimal_detector = DecimalMarkDetector(
+            decimal_mark or default_mark, is_fixed=decimal_mark is not None
         )
 
     def _create_reader(self, lines: list[str]) -> "_csv.Reader":
@@ -169,7 +179,7 @@ class CsvTable:
         """Return the next lines, to be passed to `split_lines` or `parse_lines`."""
         return list(islice(self._lines, max_line_count))
 
-    def split_lines(self, lines: list[str], numeric_positions: Sequence[int]) -> CellSpans | None:
+    def split_lines(self, lines: list[str]) -> CellSpans | None:
         """Locate the cells if every line is a regular row. Otherwise call `parse_lines`."""
         row_width = self._row_width or len(self.header)
         text = "".join(lines).encode()
@@ -177,34 +187,34 @@ class CsvTable:
         spans, marks = np.empty((row_width, len(lines), 2), np.uint32), bytearray(row_width)
         if not _encode.split_lines(text, self.delimiter, self._header_number_count, spans, marks):
             return None
-        if self.decimal_mark not in (DecimalMark.POINT, DecimalMark.COMMA):
-            found_marks = functools.reduce(or_, (marks[i] for i in numeric_positions), 0)
-            if found_marks == _HAS_POINT and self.decimal_mark is DecimalMark.ASSUMED_POINT:
-                self.decimal_mark = DecimalMark.POINT
-            elif found_marks:
-                self._detect_decimal_mark(
-                    text[offset : offset + length].decode()
-                    for position in numeric_positions
-                    for offset, length in spans[position].tolist()
-                )
+        if (
+            len(self.header) < row_width != self._header_width
+            and spans[len(self.header) :, :, 1].any()
+        ):
+            return None
+        self._is_row_width_fixed = self._row_width > 0 or len(lines) > 1
         self._row_width = row_width
         self.line_count += len(lines)
-        return CellSpans(text, spans)
+        return CellSpans(text, spans, marks)
 
-    def parse_lines(self, lines: list[str]) -> CsvChunk:
-        """Parse the records that start in `lines`, reading on if the last one continues."""
-        chunk, reader = CsvChunk(), self._create_reader(lines)
+    def parse_lines(self, lines: list[str], chunk: CsvChunk) -> None:
+        """Add the records that start in `lines` to `chunk`, reading on if the last continues."""
+        reader = self._create_reader(lines)
         suspect_first_cells = {"", self.header[0], f"\ufeff{self.header[0]}"}
         first_line_number, parsed_line_count = self.line_count + 1, 0
         try:
             while parsed_line_count < len(lines):
                 cells = next(reader)
-                is_regular = 0 < len(cells) == self._row_width and (
-                    cells[0].strip() not in suspect_first_cells
+                is_regular = (
+                    self._is_row_width_fixed
+                    and len(cells) == self._row_width
+                    and cells[0].strip() not in suspect_first_cells
+                    and (len(cells) == self._header_width or not any(cells[len(self.header) :]))
                 )
-                if is_regular or self._inspect_record(cells, chunk):
+                line_number = first_line_number + parsed_line_count
+                if is_regular or self._inspect_record(cells, line_number, chunk):
                     chunk.rows.append(cells)
-                    chunk.line_numbers.append(first_line_number + parsed_line_count)
+                    chunk.line_numbers.append(line_number)
                 parsed_line_count = reader.line_num
         except csv.Error as error:
             raise InvalidInputError(
@@ -212,9 +222,8 @@ class CsvTable:
                 "check the quotation marks"
             ) from None
         self.line_count += parsed_line_count
-        return chunk
 
-    def _inspect_record(self, cells: list[str], chunk: CsvChunk) -> bool:
+    def _inspect_record(self, cells: list[str], line_number: int, chunk: CsvChunk) -> bool:
         """Return whether `cells` is a data row, and record it if it is malformed."""
         column_count = len(self.header)
         stripped_cells = [cell.strip("\ufeff\x1a").strip() for cell in cells[:MAX_COLUMN_COUNT]]
@@ -222,28 +231,22 @@ class CsvTable:
             return False
         # Trailing delimiters count only if every row has them. In one row alone they can be the
         # last, empty cell after an unquoted delimiter has shifted the others.
-        if not self._row_width and len(cells) >= column_count:
-            has_extra_values = any(stripped_cells[column_count:])
-            self._row_width = 0 if has_extra_values else len(cells)
-        if len(cells) != self._row_width:
-            chunk.malformed_rows[len(chunk.rows)] = (
-                f"{len(cells)} cells, expected {self._row_width or column_count}: "
-                f"{format_value(self.delimiter.join(cells))}"
+        # The first two rows that fit the header must agree, or one could invalidate all others.
+        fits_header = len(cells) == self._header_width or (
+            len(cells) >= column_count and not any(stripped_cells[column_count:])
+        )
+        if fits_header and self._row_width in (0, len(cells)):
+            self._is_row_width_fixed = self._row_width > 0
+            self._row_width = len(cells)
+            return True
+        expected_width = column_count if self._row_width in (0, len(cells)) else self._row_width
+        defect = (
+            f"{len(cells)} cells, expected {expected_width}: "
+            f"{format_value(self.delimiter.join(cells))}"
+        )
+        if fits_header and not self._is_row_width_fixed:
+            raise InvalidInputError(
+                f"line {line_number}: {defect}; give the first rows the same trailing delimiters"
             )
+        chunk.malformed_rows[len(chunk.rows)] = defect
         return True
-
-    def update_decimal_mark(self, numeric_cells: Iterable[str]) -> None:
-        """Set `decimal_mark` from the first numeric cells that show it. It then stays fixed."""
-        if self.decimal_mark in (DecimalMark.POINT, DecimalMark.COMMA):
-            return
-        cells = list(numeric_cells)
-        text = "".join(cells)
-        if "," in text or self.decimal_mark is DecimalMark.UNKNOWN:
-            self._detect_decimal_mark(cells)
-        elif "." in text:
-            self.decimal_mark = DecimalMark.POINT
-
-    def _detect_decimal_mark(self, numeric_cells: Iterable[str]) -> None:
-        marked_cells = (cell for cell in numeric_cells if "," in cell or "." in cell)
-        sample = islice(marked_cells, DECIMAL_SAMPLE_CELL_COUNT)
-        self.decimal_mark = detect_decimal_mark(sample, self.decimal_mark)

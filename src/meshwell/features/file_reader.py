@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import chain, compress
+from itertools import compress
 from operator import itemgetter
 from pathlib import Path
 from typing import Any
@@ -42,7 +42,6 @@ class FileReader:
 
     def __init__(self, table: Table, spec: FeatureSpec, options: ReadOptions) -> None:
         self.table = table
-        self.decimal_mark = DecimalMark.ASSUMED_POINT
         # The index in the latest chunk's header of each column that the file has.
         self.positions: dict[str, int] = {}
         self._encoder = ValueEncoder(spec, with_labels=True)
@@ -60,7 +59,7 @@ class FileReader:
         head_row_count = len(head.rows)
         is_exhausted = head_row_count <= row_count
         self._unread_head = None if is_exhausted else head.slice_rows(row_count, head_row_count)
-        return self._encode_chunk(head.slice_rows(0, row_count))
+        return self._encode_chunk(head.slice_rows(0, row_count), is_scanned=True)
 
     def _locate_columns(self, source: TableChunk) -> None:
         self.positions = self._options.find_positions(source.header, self._encoder.column_names)
@@ -92,12 +91,15 @@ class FileReader:
             for name in self._encoder.column_names
         }
 
-    def _encode_chunk(self, source: TableChunk) -> FileChunk:
+    def _encode_chunk(self, source: TableChunk, is_scanned: bool = False) -> FileChunk:
         encoder, columns = self._encoder, self._select_columns(source)
-        numeric_cells = chain.from_iterable(columns[name] for name in encoder.numeric_columns)
-        self.decimal_mark = self.table.find_decimal_mark(numeric_cells)
         sources, rejected_rows = list(columns.values()), dict(source.malformed_rows)
-        normalize_or_raise = encoder.create_normalizer(0, self.decimal_mark)
+        detector = self.table.decimal_detector
+        if not is_scanned:
+            rows, names = zip(*sources, strict=True), encoder.column_names
+            for _ in detector.scan_chunk(rows, source.line_numbers, names, encoder.numeric_columns):
+                pass
+        normalize_or_raise = encoder.create_normalizer(0, detector.mark)
 
         def normalize_value(row_index: int, column_index: int, value: object) -> CanonicalValue:
             try:
@@ -110,8 +112,8 @@ class FileReader:
             return canonical_value
 
         # JSON has no decimal commas, so they must reach the callback and be rewritten.
-        is_comma = self.decimal_mark is DecimalMark.COMMA
-        native_mark = DecimalMark.UNKNOWN if is_comma else self.decimal_mark
+        is_comma = detector.mark is DecimalMark.COMMA
+        native_mark = DecimalMark.UNKNOWN if is_comma else detector.mark
         batch = encoder.encode_values(sources, len(source.rows), normalize_value, None, native_mark)
         if rejected_rows:
             is_valid = np.ones(batch.row_count, bool)

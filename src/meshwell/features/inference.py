@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
-from itertools import pairwise
+from itertools import islice, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -100,10 +100,20 @@ def _read_sample(
             raise InvalidInputError("the file has no rows")
         rows = [row for index, row in enumerate(chunk.rows) if index not in chunk.malformed_rows]
         columns = list(zip(*rows, strict=False))
-        numeric_cells = (
-            cell for cells in columns if _has_formatted_numbers(cells) for cell in cells
-        )
-        return chunk.header, columns, table.find_decimal_mark(numeric_cells)
+        detector = table.decimal_detector
+        decimal_mark = detector.mark if detector.is_fixed else _find_majority_mark(columns)
+        return chunk.header, columns, decimal_mark
+
+
+def _find_majority_mark(columns: list[tuple[str, ...]]) -> DecimalMark:
+    """Return the mark under which more cells are numbers. The numeric columns are not yet known."""
+    sample: Counter[str] = Counter()
+    for cells in filter(_has_formatted_numbers, columns):
+        sample.update(islice((cell for cell in cells if "," in cell or "." in cell), 200))
+    return max(
+        (DecimalMark.POINT, DecimalMark.COMMA),
+        key=lambda mark: _normalize_counts(sample, spelling.normalize_number, mark).total(),
+    )
 
 
 def _has_formatted_numbers(values: Sequence[Any]) -> bool:

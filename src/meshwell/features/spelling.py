@@ -17,7 +17,10 @@ import numpy as np
 CanonicalValue = int | float | str | None
 
 MAX_TEXT_LENGTH = 1_024
-DECISIVE_CELL_COUNT = 10
+AMBIGUITY_ADVICE = (
+    "remove thousands separators, send JSON numbers, "
+    "or state the decimal mark of a file with --decimal-mark"
+)
 
 # "NA" and "none" are real categories (Namibia, no device), so they are missing only as numbers.
 _MISSING_CATEGORIES = {"", "null", "n/a", "#n/a", "\\n"}
@@ -104,8 +107,7 @@ def _parse_number(text: str, decimal_mark: DecimalMark) -> Decimal | None:
     with_comma = _match_number(text, _COMMA_PATTERN)
     if with_point is not None and with_comma is not None and with_point != with_comma:
         raise ValueError(
-            f"ambiguous number, either {with_point} or {with_comma}; "
-            "remove thousands separators, or state the decimal mark of a file with --decimal-mark"
+            f"ambiguous number, either {with_point} or {with_comma}; {AMBIGUITY_ADVICE}"
         )
     if with_point is None and decimal_mark is DecimalMark.UNKNOWN:
         return with_comma
@@ -120,18 +122,16 @@ def _remove_number_formatting(text: str) -> str:
     return f"-{match[1] or match[2]}" if match else text
 
 
-def detect_decimal_mark(numeric_cells: Iterable[str], default: DecimalMark) -> DecimalMark:
-    """Return the mark under which more of the cells are numbers, or `default` on a tie."""
-    balance = 0
+def detect_decimal_mark(numeric_cells: Iterable[str]) -> DecimalMark | None:
+    """Return the mark that the cells of one row require, or None if that is neither or both."""
+    marks = set()
     for cell in numeric_cells:
-        if abs(balance) == DECISIVE_CELL_COUNT:
-            break
         if len(cell) <= MAX_TEXT_LENGTH:
             text = _remove_number_formatting(normalize_text(cell))
-            balance += bool(_POINT_PATTERN.fullmatch(text)) - bool(_COMMA_PATTERN.fullmatch(text))
-    if balance == 0:
-        return default
-    return DecimalMark.POINT if balance > 0 else DecimalMark.COMMA
+            is_valid_with_point = bool(_POINT_PATTERN.fullmatch(text))
+            if is_valid_with_point != bool(_COMMA_PATTERN.fullmatch(text)):
+                marks.add(DecimalMark.POINT if is_valid_with_point else DecimalMark.COMMA)
+    return marks.pop() if len(marks) == 1 else None
 
 
 def _normalize_scalar(value: object) -> CanonicalValue:

@@ -11,7 +11,8 @@ from itertools import chain, islice
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, TextIO
 
-from meshwell.features.csv_table import CsvTable, find_column_positions, read_line_blocks
+from meshwell.features.csv_table import CsvChunk, CsvTable, find_column_positions, read_line_blocks
+from meshwell.features.decimal_detector import DecimalMarkDetector
 from meshwell.features.errors import InputTooLargeError, InvalidInputError, format_value
 from meshwell.features.json_text import decode_json, find_chunk_end
 from meshwell.features.limits import MAX_COLUMN_COUNT
@@ -91,14 +92,13 @@ class Table(ABC):
     def __init__(self, stream: BinaryIO, options: ReadOptions) -> None:
         self._stream = stream
         self._options = options
+        self.decimal_detector = DecimalMarkDetector(
+            options.decimal_mark or DecimalMark.ASSUMED_POINT, is_fixed=True
+        )
 
     @abstractmethod
     def read_chunk(self, row_count: int) -> TableChunk | None:
         """Return the next 1 to `row_count` rows, or None at the end of the file."""
-
-    def find_decimal_mark(self, numeric_cells: Iterable[str]) -> DecimalMark:
-        """Return the decimal mark, given the latest chunk's cells in numeric columns."""
-        return self._options.decimal_mark or DecimalMark.ASSUMED_POINT
 
     def get_progress(self) -> float | None:
         """Return the fraction that has been read, or None for a pipe."""
@@ -119,19 +119,17 @@ class _CsvFile(Table):
         super().__init__(stream, options)
         self._text = self._open_text()
         self._table = CsvTable(self._text, names, options.decimal_mark)
-        self.delimiter = self._table.delimiter
+        self.delimiter, self.decimal_detector = self._table.delimiter, self._table.decimal_detector
 
     def read_chunk(self, row_count: int) -> TableChunk | None:
-        while lines := self._table.read_lines(row_count):
-            chunk = self._table.parse_lines(lines)
-            if chunk.rows:
-                header, rows = self._table.header, chunk.rows
-                return TableChunk(header, rows, rows, chunk.line_numbers, chunk.malformed_rows)
-        return None
-
-    def find_decimal_mark(self, numeric_cells: Iterable[str]) -> DecimalMark:
-        self._table.update_decimal_mark(numeric_cells)
-        return self._table.decimal_mark
+        # Counts rows, not lines, so that an added row moves only one other to the next chunk.
+        chunk = CsvChunk()
+        while lines := self._table.read_lines(row_count - len(chunk.rows)):
+            self._table.parse_lines(lines, chunk)
+        if not chunk.rows:
+            return None
+        header, rows = self._table.header, chunk.rows
+        return TableChunk(header, rows, rows, chunk.line_numbers, chunk.malformed_rows)
 
 
 class _JsonLinesFile(Table):

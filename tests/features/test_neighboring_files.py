@@ -1,0 +1,175 @@
+"""Removing one row from an input changes how no other row is read, unless the input is refused."""
+
+import csv
+import io
+import json
+import random
+from contextlib import suppress
+
+import pytest
+
+from meshwell.features import (
+    DecimalMark,
+    InvalidInputError,
+    ReadOptions,
+    csv_body,
+    encode_file,
+    file_reader,
+    open_file_reader,
+)
+from tests.features.samples import (
+    ENCODER,
+    ROW,
+    SPEC,
+    assert_batch_matches,
+    encode_body,
+    format_csv,
+    format_json_lines,
+)
+
+INPUT_COUNT = 200
+HEAD_ROW_COUNT = 4
+AMBIGUOUS_NUMBERS = ["1.234", "1,234", "1\uff0e234"]
+SPELLINGS = {
+    "amount": [*AMBIGUOUS_NUMBERS, "2,50", "2,50", "2.50", "1.234,5 €", "$1,234.5", "ten"],
+    "mcc": ["5411"] * 10 + [*AMBIGUOUS_NUMBERS, "2,5", "2.5", "1.234.567"],
+    "merchant_id": ["shop", "shop", "a\nb\nc"],
+    "is_fraud": ["0", "1"] * 4 + ["1,0", "1.000"],
+}
+
+
+def generate_mixed_rows(rng):
+    """Return rows that draw on a few spellings per column, so that many inputs are accepted."""
+    spellings = {name: rng.sample(values, 2) for name, values in SPELLINGS.items()}
+    spellings["amount"].append("7")
+    return [
+        {name: rng.choice(values) for name, values in spellings.items()}
+        for _ in range(rng.randint(2, 9))
+    ]
+
+
+def generate_csv(rng):
+    """Return the header and the text of each row."""
+    delimiter = rng.choice(",;\t")
+    trailing_cell_counts = rng.choice([[0], [0], [0], [1], [0, 0, 1]])
+
+    def format_record(cells, trailing_cell):
+        output = io.StringIO()
+        trailing_cells = [trailing_cell] * rng.choice(trailing_cell_counts)
+        csv.writer(output, delimiter=delimiter).writerow([*cells, *trailing_cells])
+        return output.getvalue()
+
+    return format_record(SPELLINGS, ""), [
+        format_record(row.values(), rng.choice(["", "", "note"]))
+        for row in generate_mixed_rows(rng)
+    ]
+
+
+def generate_json_lines(rng):
+    rows = [
+        {name: value for name, value in (row | {"device": 3}).items() if rng.random() < 0.8}
+        for row in generate_mixed_rows(rng)
+    ]
+    return "", [format_json_lines([row]) for row in rows]
+
+
+def list_encoded_rows(batch):
+    return list(zip(batch.indexes.tolist(), batch.labels.tolist(), strict=True))
+
+
+def read_body(text, path):
+    with suppress(InvalidInputError):
+        return list_encoded_rows(encode_body(text, "text/csv"))
+    return []
+
+
+def read_file(text, path):
+    """Return each row before any refusal as `meshwell ingest` sends it, or None if rejected."""
+    path.write_bytes(text.encode())
+    results = []
+    with suppress(InvalidInputError), open_file_reader(path, SPEC, ReadOptions()) as reader:
+        for chunk in reader.read_chunks(3):
+            encoded_rows = list_encoded_rows(encode_body(json.dumps(chunk.columns)))
+            for row_index in chunk.rejected_rows:
+                encoded_rows.insert(row_index, None)
+            results += encoded_rows
+    return results
+
+
+@pytest.mark.parametrize(
+    ("generate_input", "read_input"),
+    [(generate_csv, read_body), (generate_csv, read_file), (generate_json_lines, read_file)],
+)
+def test_one_row_does_not_change_how_others_are_read(
+    generate_input, read_input, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(file_reader, "HEAD_ROW_COUNT", HEAD_ROW_COUNT)
+    monkeypatch.setattr(csv_body, "CHUNK_LINE_COUNT", HEAD_ROW_COUNT)
+    path, compared_row_count = tmp_path / "input", 0
+    for seed in range(INPUT_COUNT):
+        header, records = generate_input(random.Random(seed))
+        results = read_input(header + "".join(records), path)
+        for index in range(len(records)):
+            actual = read_input(header + "".join(records[:index] + records[index + 1 :]), path)
+            expected = results[:index] + results[index + 1 :]
+            row_count = min(len(actual), len(expected))
+            assert actual[:row_count] == expected[:row_count], (seed, index, header, records)
+            compared_row_count += row_count
+    assert compared_row_count > 3 * INPUT_COUNT
+
+
+@pytest.mark.parametrize(
+    ("amounts", "message"),
+    [
+        (["1.234", "2,50"], "line 2, column 'amount', value '1.234': ambiguous"),
+        (["2,50", "1.234"], "line 3, column 'amount', value '1.234': ambiguous"),
+        (["1.234", *["7"] * 2_000, "2,50", "2,50"], "line 2, column 'amount'.*ambiguous"),
+        (["2,50", "7", "2.50"], "line 4 has a decimal point, but line 2 has a decimal comma"),
+    ],
+)
+def test_refusal_names_the_cause_and_the_option(amounts, message, tmp_path):
+    path, text = tmp_path / "input", format_csv([{**ROW, "amount": x} for x in amounts])
+    path.write_text(text)
+
+    def count_rows(options):
+        with open_file_reader(path, SPEC, options) as reader:
+            return sum(len(chunk.source.rows) for chunk in reader.read_chunks())
+
+    with pytest.raises(InvalidInputError, match=f"{message}.*--decimal-mark"):
+        encode_body(text, "text/csv")
+    with pytest.raises(InvalidInputError, match=f"{message}.*--decimal-mark"):
+        count_rows(ReadOptions())
+    assert count_rows(ReadOptions(decimal_mark=DecimalMark.COMMA)) == len(amounts)
+
+
+@pytest.mark.parametrize("delimiter", ",;\t|")
+@pytest.mark.parametrize("marks", [",.", ".,"])
+@pytest.mark.parametrize("amounts", [[2.5], [1.234, 1_234, 2.5, 7, 1_234.5, 1.234]])
+def test_consistent_input_resolves_its_ambiguous_numbers(delimiter, marks, amounts, tmp_path):
+    rows, mark_table = [{**ROW, "amount": x} for x in amounts], str.maketrans(",.", marks)
+    formatted_rows = [
+        row | {name: f"{row[name]:,}".translate(mark_table) for name in ("amount", "mcc")}
+        for row in rows
+    ]
+    path, text = tmp_path / "input", format_csv(formatted_rows, delimiter=delimiter)
+    path.write_text(text)
+    assert_batch_matches(encode_body(text, "text/csv"), rows)
+    assert_batch_matches(encode_file(path, SPEC, ReadOptions()), rows)
+
+
+@pytest.mark.parametrize("line", ['"2,50",1,a,0\n', "2,50,1,0,\n"])
+def test_deviating_row_after_two_consistent_rows_is_rejected_alone(line, tmp_path):
+    results = read_file(format_csv([ROW, ROW]) + line + "1.5,1,a,0\n", tmp_path / "input")
+    assert [result is None for result in results] == [False, False, True, False]
+
+
+@pytest.mark.parametrize("trailing_delimiters", ["", ",", ",,"])
+def test_rows_that_are_all_shifted_do_not_set_the_width(trailing_delimiters, tmp_path):
+    lines = [",".join(ROW), *["2,50,1,0,1"] * 3]
+    text = "".join(f"{line}{trailing_delimiters}\n" for line in lines)
+    assert read_file(text, tmp_path / "input") == [None] * 3
+
+
+def test_search_for_the_decimal_mark_yields():
+    body = format_csv([{**ROW, "amount": "1.234"}] * 300, delimiter="\t").encode()
+    assert len(list(ENCODER.encode_body(body, "text/csv"))) >= 5
