@@ -24,7 +24,7 @@
 #define REQUIRE(condition) \
     if (!(condition)) return PyErr_Format(PyExc_ValueError, "%s requires %s", __func__, #condition)
 
-#define METHOD(name) {#name, name, METH_VARARGS, NULL}
+#define METHOD(name) {#name, (PyCFunction)name, METH_VARARGS, NULL}
 
 #define DEFINE_MODULE(name, ...)                                                          \
     static PyMethodDef methods[] = {__VA_ARGS__, {NULL, NULL, 0, NULL}};                  \

@@ -209,15 +209,13 @@ static void free_queue(SendQueue *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
-#define QUEUE_METHOD(name) {#name, (PyCFunction)name, METH_VARARGS, NULL}
-
 static PyTypeObject queue_type = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "meshwell.node._sender.SendQueue",
     .tp_basicsize = sizeof(SendQueue),
     .tp_new = create_queue,
     .tp_dealloc = (destructor)free_queue,
-    .tp_methods = (PyMethodDef[]){QUEUE_METHOD(run_sends), QUEUE_METHOD(stop_sends), QUEUE_METHOD(submit_messages),
-                                  QUEUE_METHOD(cancel_messages), QUEUE_METHOD(take_report), {NULL}},
+    .tp_methods = (PyMethodDef[]){METHOD(run_sends), METHOD(stop_sends), METHOD(submit_messages),
+                                  METHOD(cancel_messages), METHOD(take_report), {NULL}},
 };
 
 static PyObject *draw_offsets_s(PyObject *module, PyObject *args) {
