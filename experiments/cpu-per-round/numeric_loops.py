@@ -76,7 +76,7 @@ def run_learners(learner_count):
         local_model.learn_rows(model.snapshot.parameters, batch.indexes, batch.labels)
         local_model.advance_round(values.time_scale_rounds)
         model.merge_releases(releases, LINK_COUNT, 0)
-        payloads.append(model.create_payload(values, scale, math.inf))
+        payloads.append(model.create_payload(values, lambda scale=scale: scale, math.inf))
         model.add_rows(batch)
 
 

@@ -3,7 +3,6 @@
 import contextlib
 import math
 import mmap
-import statistics
 import sys
 import threading
 from typing import TypeVar
@@ -56,4 +55,5 @@ def _map_huge_pages(page_count: int) -> ByteArray:
 
 def compute_median(values: Float64Array) -> float:
     """np.median would import numpy.ma, which adds 3 MB to every learner."""
-    return float(statistics.median(values.tolist()))
+    ordered, middle = np.sort(values), len(values) // 2
+    return (ordered.item(~middle) + ordered.item(middle)) / 2

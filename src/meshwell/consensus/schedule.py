@@ -153,9 +153,8 @@ def compute_relative_signals(rates: Float64Array, noise_multipliers: Float64Arra
     is_active = rates > 0 if rates.any() else slice(None)
     signals = np.minimum(signals, MAX_RATIO_TO_MEDIAN * compute_median(signals[is_active]))
     for _ in range(RATIO_LIMIT_ITERATION_COUNT):  # each clip lowers the root mean square
-        signals = np.clip(
-            signals / np.sqrt(np.mean(signals**2)), MIN_RATIO_TO_RMS, MAX_RATIO_TO_RMS
-        )
+        rms = math.sqrt(np.add.reduce(signals * signals) / len(signals))
+        signals = np.minimum(np.maximum(signals / rms, MIN_RATIO_TO_RMS), MAX_RATIO_TO_RMS)
     return signals
 
 

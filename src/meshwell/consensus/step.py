@@ -130,4 +130,7 @@ class StepRule:
             "increment_share": 1 / DRAW_INTERVAL_ROUNDS,
             "max_state": MAX_STATE,
         }
-        return np.stack(np.broadcast_arrays(*columns.values()), axis=1, dtype=np.float32)
+        table = np.empty((len(amplitudes), len(columns)), np.float32)
+        for index, column in enumerate(columns.values()):
+            table[:, index] = column
+        return table

@@ -298,7 +298,7 @@ class Learner:
             return b""
         self._admission.close_group(self._ledger.draft.epoch + 1)
         payload = self._shared.create_payload(
-            values, self._peers.get_member_scale(), self._ledger.durable.mu_squared
+            values, self._peers.get_member_scale, self._ledger.durable.mu_squared
         )
         ages = self._peers.reachability.ages
         release = pack_release(self._round, self.schedule_round, ages, payload)

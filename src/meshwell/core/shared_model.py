@@ -1,6 +1,6 @@
 """The shared model: rejoining, mixing, the noised step and the snapshot."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -93,16 +93,22 @@ class SharedModel:
             self.last_mixed_round = schedule_round
 
     def create_payload(
-        self, values: FieldSchedule, scale: MemberScale, reserved_mu_squared: float
+        self,
+        values: FieldSchedule,
+        get_scale: Callable[[], MemberScale],
+        reserved_mu_squared: float,
     ) -> bytes:
-        """Run the sending half of a round. Between draws, a release depends on no new data."""
+        """Run the sending half of a round. Between draws, a release depends on no new data.
+
+        Only a draw calls `get_scale`, which is expensive while members fail or rejoin.
+        """
         rule = self._step_rule
         self._draw_phase = (self._draw_phase + 1) % DRAW_INTERVAL_ROUNDS
         if self._draw_phase == 0:
             noised = self.mechanism.draw_noised_residuals(
                 rule.couplings, values.max_couplings, reserved_mu_squared
             )
-            rule.apply_draw(noised, self._consensus, self.snapshot.parameters, values, scale)
+            rule.apply_draw(noised, self._consensus, self.snapshot.parameters, values, get_scale())
         rule.add_increment(self._release, self._consensus)
         self._payload = self._encode_release()
         return self._payload

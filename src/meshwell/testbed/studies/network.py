@@ -7,6 +7,7 @@ import mmap
 import multiprocessing
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cache, partial
 from multiprocessing.connection import wait
 from multiprocessing.synchronize import Barrier
 from typing import Any
@@ -78,7 +79,10 @@ class Shard:
         rates, multipliers = case.compute_roster()
         self._neighbors = create_rings(len(rates), case.workload.seed)
         self._tolerances = {i: compute_tolerances(rates, multipliers, i) for i in indexes}
-        self._scales = {i: compute_member_scale(rates, multipliers, i, len(rates)) for i in indexes}
+        self._scale_getters = {
+            i: cache(partial(compute_member_scale, rates, multipliers, i, len(rates)))
+            for i in indexes
+        }
         self._pending_batches: dict[int, list[EncodedBatch]] = {i: [] for i in indexes}
         self.models = {}
         for index in indexes:
@@ -110,7 +114,7 @@ class Shard:
                 model.mechanism.accountant,
             )
             payload = model.create_payload(
-                values, self._scales[index], accountant.mu_squared_limit * (1 + 1e-9)
+                values, self._scale_getters[index], accountant.mu_squared_limit * (1 + 1e-9)
             )
             self._payloads[round_index % 2, index] = np.frombuffer(payload, np.uint8)
 
