@@ -20,11 +20,11 @@ from unittest import mock
 import numpy as np
 import psutil
 
-from meshwell.node import prefetch
+from meshwell.node import prefetch, sender
 from meshwell.testbed.bench import host
 from meshwell.testbed.bench.settings import BenchSettings
 
-DELAY_S, DURATION_S, ROUNDS_PER_S = 50, 16, 5
+DELAY_S, DURATION_S, ROUNDS_PER_S = 65, 16, 5
 ROUND_COUNT = (DELAY_S + DURATION_S + 8) * ROUNDS_PER_S  # The learners must outlive the timing.
 HUGE_PAGE_BYTES, MADV_HUGEPAGE, MADV_COLLAPSE = 2 << 20, 14, 25
 
@@ -35,6 +35,10 @@ def keep_defaults():
 
 def enable_prefetching():
     """`install_variant` makes this variant record early. The others end before they record."""
+
+
+def send_back_to_back():
+    sender.draw_offsets_s = lambda count, _: [0.0] * count
 
 
 def collapse_heap():

@@ -1,6 +1,14 @@
+import math
+from unittest import mock
+
 import numpy as np
 
-from meshwell.consensus import NeighborRelease, ScheduleSettings
+from meshwell.consensus import (
+    DRAW_INTERVAL_ROUNDS,
+    NeighborRelease,
+    ScheduleSettings,
+    compute_member_scale,
+)
 from meshwell.core.shared_model import SharedModel
 from tests.core.network import SeededSource
 
@@ -15,3 +23,11 @@ def test_snapshot_of_a_listener_ignores_its_last_increment():
         model.merge_releases(releases, len(releases), schedule_round)
     expected = model.quantizer.decode_parameters(payload)
     np.testing.assert_allclose(model.snapshot.parameters, expected, atol=0.02)
+
+
+def test_member_scale_is_computed_once_per_draw():
+    model = SharedModel(ScheduleSettings(), (1, 16), 1.5, SeededSource(0), None)
+    get_scale = mock.Mock(return_value=compute_member_scale(np.ones(4), np.ones(4), 0, 4))
+    for _ in range(3 * DRAW_INTERVAL_ROUNDS):
+        model.create_payload(model.schedule.get_values(0), get_scale, math.inf)
+    assert get_scale.call_count == 3

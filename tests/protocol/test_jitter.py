@@ -72,7 +72,6 @@ def test_the_sends_of_many_learners_are_spread_over_the_round():
     offsets_s = [jitter.draw_offset_s() for _ in range(20) for jitter in jitters]
     counts, _ = np.histogram(offsets_s, 20, (0, ROUND_INTERVAL_S))
     assert counts.max() < 0.1 * len(offsets_s)
-    assert 400 < sum(jitter.is_link_order_reversed for jitter in jitters) < 600
 
 
 def test_the_ends_of_the_window_drift_between_minutes():

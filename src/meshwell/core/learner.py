@@ -2,8 +2,8 @@
 
 It does no I/O and reads no clock. One thread drives it:
 
-1. At `next_deadline_s`, deliver the frames that have arrived, call `run_round`, send its frames
-   in order, report how late that was to `jitter`, make its dials and call `admit_rows`. Each dial
+1. At `next_deadline_s`, deliver the frames that have arrived, call `run_round`, send its frames,
+   report how late that was to `jitter`, make its dials and call `admit_rows`. Each dial
    ends in `open_link` or `close_link`.
 2. After any call, poll `take_write` on both lanes. Execute each write with `LearnerStore`, on any
    thread, and report it to `complete_write`. A batch, fence or completion affects only its lane.
@@ -185,8 +185,6 @@ class Learner:
             self._schedule_checkpoint()
         frames = peers.create_frames(release, is_contributor, self._seal_evidence(), vote_s)
         self.next_deadline_s = next_start_s + self.jitter.draw_offset_s()
-        if self.jitter.is_link_order_reversed:
-            frames.reverse()
         events, self._events = self._events, []
         return RoundOutput(frames, changes.dial_slots, changes.close_slots, events)
 

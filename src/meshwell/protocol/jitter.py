@@ -8,8 +8,7 @@ but a neighbor recovers it from the mean and the extremes of many. Two measures 
 - The jitter's density falls gradually at both ends, and the ends drift secretly at many time
   scales. That hides the variance of the lateness, and any delay that the learner cannot measure.
 
-journal/send-timing.md has the gain of each. `node/sender.py` then gives each link its own time and
-position, so `is_link_order_reversed` affects only the simulator.
+journal/send-timing.md has the gain of each. `node/sender.py` then gives each link its own time.
 """
 
 import math
@@ -35,7 +34,6 @@ class SendJitter:
     """`fill_bytes` must overwrite its argument with bytes that no neighbor can predict."""
 
     def __init__(self, round_interval_s: float, fill_bytes: Callable[[bytearray], None]) -> None:
-        self.is_link_order_reversed = False
         self._round_interval_s = round_interval_s
         self._fill_bytes = fill_bytes
         self._buffer = bytearray(_ROUND_WORDS.size)
@@ -55,7 +53,6 @@ class SendJitter:
             components = self._components[flags >> 1 & 1]
             components[index] = flags >> 8
             self._margins[flags >> 1 & 1] = _compute_margin(components)
-        self.is_link_order_reversed = bool(flags & 1)
         start_margin, end_margin = self._margins
         flat_length = 1 - start_margin - end_margin - TAPER_LENGTH
         spread = flat_length * position + TAPER_LENGTH * (first_taper + second_taper) / 2
