@@ -84,3 +84,53 @@ passed on all 150. Sending the overlapping batch gives 2,000, which still fails.
 With every `allocate_copy` retained, the mapped bytes grow from 639 to 1,081 kB and the new assertion
 fails. The test also selected product files by `/meshwell/` in their path, which in a checkout of that
 name matches the tests and the libraries too. It now uses the package's directory.
+
+## The third review
+
+`test_rounds_missed_in_a_pause_are_counted_as_skipped` failed with no skipped round, and was changed
+to wait up to 1 s for the round after the pause (26fbe89). A model that had not written the change
+reviewed it.
+
+The test was wrong. That round must wait for a read of the settings, so that a cap lowered during the
+pause applies to it. A status from before it is consistent, and no document promises an order. But
+the replacement was looser: it accepted any delay of that round under 1 s.
+
+| Defect put back | 26fbe89 | Now |
+| --- | --- | --- |
+| Skipped rounds are not counted, or one too few | Fails | Fails |
+| Every round counts as on time, or its own lateness is ignored | Fails | Fails |
+| Expired settings are read 0.7 s late | **Passes**, and fails at 1.3 s | Fails |
+| A postponed round is retried after 0.5 s instead of 2 ms | **Passes** | `test_round_driver.py` fails |
+
+The round must now also follow within 100 ms in one of up to three pauses, and the counts must be
+right in each. In 60 pauses on two saturated cores it followed within 37 ms, with a median of 8.
+Whether a real round is postponed is a race, so `test_round_driver.py` checks the retry and the exact
+counts on a manual clock.
+
+### Other tests that could fail by chance
+
+The same model read the tests that use processes, threads, wall time or the system's noise.
+
+| Test | Race | Change |
+| --- | --- | --- |
+| `test_learner_at_its_cap_sends_no_more_parameters` | It set the cap 5% above the spend, and a renewal adds 6 to 8% every 2 s. A renewal before the reload put the spend above the cap: 1 of 2 runs failed with the test delayed by 1.6 s, as by a neighbor's slow start. | It sets the cap just after a renewal. It fails if a reservation ignores the cap. |
+| `test_refused_changes_delay_neither_rounds_nor_a_later_change` | A poll between the truncation of the file and the write counts an eighth failure. This was seen only with a sleep between the two. | The write is atomic. It fails if a failure is counted twice. |
+
+These were not changed:
+
+- `test_kill_under_load_loses_nothing_acknowledged` allows 2 s from a restart to an acknowledgement,
+  and at this review the start throttle could sleep for all of that. Beside two to four busy loops on
+  two cores, 14 of 104 restarts took over 1 s and the longest took 1.8 s. With a throttle of 1 s the
+  longest of 36 took 1.25 s, and with none 0.36 s. That is the learner's delay, not the test's race.
+- The benchmark tests with faults need a snapshot from each restarted learner by 20 s. The last came
+  at 17.4 to 18.0 s in eight runs, and the throttle uses the same margin.
+- `expect_rounds_on_time` allows a fifth of as few as five rounds to be late, so a stall of the
+  machine for about two rounds fails it. A longer window would be a looser limit.
+
+The audits' controls have room. On loaded cores:
+
+| Control | Runs | Measured | Needed |
+| --- | --- | --- | --- |
+| Share of right guesses, legitimate canaries | 4 | 0.585 to 0.591 | 0.522, at a standard error of 0.0045 |
+| Bound on `mu` with a quarter of the noise | 4 | 2.29 to 2.36 | 0.67 |
+| Bound on the AUC with a load-dependent defect | 6 | 0.65 to 0.68 | 0.55 |

@@ -15,6 +15,7 @@ from meshwell.client import ClientError
 from meshwell.config import update_member_file
 from meshwell.consensus import ScheduleSettings
 from meshwell.core import LearnerStore
+from meshwell.node.counters import ON_TIME_LIMIT_S
 from meshwell.storage import LocalFileSystem
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import (
@@ -115,6 +116,9 @@ def test_learner_at_its_cap_sends_no_more_parameters(tmp_path, age_s):
         member = cluster.members[0]
         wait_until(lambda: get_status(member)["release_count"] > 0)
         if age_s:  # The spend grows slowly enough for a cap above the first reservation.
+            # A renewal, every 2 s, adds more than 5%. The next one must follow the reload.
+            previous_spend = get_status(member)["epsilon_spent"]
+            wait_until(lambda: get_status(member)["epsilon_spent"] > previous_spend)
             cap = get_status(member)["epsilon_spent"] * 1.05
             update_member_file(member.config, {"epsilon_cap": cap})
         else:  # The first reservation is the limit, so only less noise can reach the cap.
@@ -140,24 +144,32 @@ def test_learner_at_its_cap_sends_no_more_parameters(tmp_path, age_s):
             cluster.wait_until_ready([0])
 
 
-def test_rounds_missed_in_a_pause_are_counted_as_skipped(tmp_path):
-    with run_cluster(tmp_path, 2) as cluster:
-        before = get_status(cluster.members[0])
-        cluster.pause([0])
-        time.sleep(2)
-        cluster.resume([0])
+def check_pause_counts(cluster):
+    """Return the time from the end of a pause until the status includes the next round."""
+    before = get_status(cluster.members[0])
+    cluster.pause([0])
+    time.sleep(2)
+    cluster.resume([0])
+    resume_time_s = time.monotonic()
 
-        # The round after a pause waits for a read of the settings, and a request does not.
-        def get_status_after_next_round():
-            status = get_status(cluster.members[0])
-            return status["schedule_round"] >= before["schedule_round"] + 8 and status
+    # The round after a pause waits for a read of the settings, and a request does not.
+    def get_status_after_next_round():
+        status = get_status(cluster.members[0])
+        return status["schedule_round"] >= before["schedule_round"] + 8 and status
 
-        after = wait_until(get_status_after_next_round, timeout_s=1)
+    after = wait_until(get_status_after_next_round, timeout_s=1)
     counts = {name: value - before["transport"][name] for name, value in after["transport"].items()}
     elapsed_count = after["schedule_round"] - before["schedule_round"]
     assert counts["skipped_round_count"] >= 8
     assert counts["round_count"] + counts["skipped_round_count"] == elapsed_count
     assert counts["on_time_round_count"] < counts["round_count"]
+    return time.monotonic() - resume_time_s
+
+
+def test_rounds_missed_in_a_pause_are_counted_as_skipped(tmp_path):
+    with run_cluster(tmp_path, 2) as cluster:
+        # A delay in the learner follows every pause, and a delay in the scheduler does not.
+        assert any(check_pause_counts(cluster) < ON_TIME_LIMIT_S for _ in range(3))
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from meshwell.config import ConfigWatcher, update_member_file
+from meshwell.config.files import SECRET_MODE, write_file
 from meshwell.core import Learner, LearnerStore
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import get_status, read_events, run_cluster
@@ -101,6 +102,7 @@ def test_refused_changes_delay_neither_rounds_nor_a_later_change(tmp_path):
         wait_until(lambda: read_events(member, "reload_failed"))
         check_later_rounds(member, lower_cap(member))
 
-        member.config.write_text("not TOML")
+        # Atomic, because a poll that read the truncated file would count another failure.
+        write_file(member.config, b"not TOML", SECRET_MODE)
         check_later_rounds(member, time.monotonic() + DELAY_S)
         assert get_status(member)["transport"]["reload_failure_count"] == 7

@@ -1,0 +1,86 @@
+"""Postponed, late and skipped rounds, on a manual clock."""
+
+import asyncio
+import math
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from meshwell.core import RoundOutput
+from meshwell.node import round_driver
+from meshwell.node.counters import TransportCounters
+
+ROUND_INTERVAL_S = 0.2
+DEADLINE_OFFSET_S = 0.05
+MAX_RETRY_DELAY_S = 0.005
+
+
+class ManualDriver:
+    """A driver whose learner has run round 0."""
+
+    def __init__(self, monkeypatch):
+        self.time_s = self.timer_expiry_s = 0.0
+        self.has_current_settings = self.are_sends_complete = True
+        self.counters = TransportCounters()
+        self.learner = mock.Mock(run_round=self._run_round)
+        self._run_round(None)
+        sender = SimpleNamespace(complete_sends=lambda: self.are_sends_complete, duration_s=0.0)
+        network, loop = mock.Mock(sender=sender), mock.Mock()
+        network.send_frames = lambda _: setattr(sender, "start_time_s", self.time_s)
+        clock = SimpleNamespace(monotonic=lambda: self.time_s, time=lambda: self.time_s)
+        monkeypatch.setattr(round_driver, "time", clock)
+        monkeypatch.setattr(round_driver, "create_timer", lambda: -1)
+        monkeypatch.setattr(round_driver, "set_timer", self._set_timer)
+        monkeypatch.setattr(asyncio, "get_running_loop", lambda: loop)
+        round_driver.RoundDriver(
+            self.learner,
+            ROUND_INTERVAL_S,
+            network,
+            writer=mock.Mock(),
+            metrics=mock.Mock(),
+            counters=self.counters,
+            log=None,
+            report_failure=lambda error: pytest.fail(repr(error)),
+            has_current_settings=lambda _: self.has_current_settings,
+        )
+        _, self._handle_timer = loop.add_reader.call_args.args
+
+    def advance_clock(self, duration_s):
+        self.time_s += duration_s
+        if self.time_s >= self.timer_expiry_s:
+            self.timer_expiry_s = math.inf
+            self._handle_timer()
+
+    def _set_timer(self, _, delay_s):
+        self.timer_expiry_s = self.time_s + delay_s
+
+    def _run_round(self, _):
+        schedule_round = self.learner.schedule_round = int(self.time_s / ROUND_INTERVAL_S)
+        self.learner.next_deadline_s = (schedule_round + 1) * ROUND_INTERVAL_S + DEADLINE_OFFSET_S
+        return RoundOutput([], [], [], [])
+
+
+@pytest.mark.parametrize(
+    ("lateness_s", "on_time_count", "skipped_count"),
+    [(0.001, 1, 0), (0.099, 1, 0), (0.101, 0, 0), (0.16, 0, 1), (0.3, 0, 1), (2.0, 0, 10)],
+)
+def test_a_round_counts_its_own_lateness_and_the_rounds_that_it_skips(
+    monkeypatch, lateness_s, on_time_count, skipped_count
+):
+    driver = ManualDriver(monkeypatch)
+    driver.advance_clock(driver.learner.next_deadline_s + lateness_s)
+    assert driver.counters == TransportCounters(1, on_time_count, skipped_count)
+    driver.advance_clock(driver.learner.next_deadline_s + 0.001 - driver.time_s)
+    assert driver.counters == TransportCounters(2, on_time_count + 1, skipped_count)
+
+
+@pytest.mark.parametrize("condition_name", ["has_current_settings", "are_sends_complete"])
+def test_a_postponed_round_runs_as_soon_as_its_condition_holds(monkeypatch, condition_name):
+    driver = ManualDriver(monkeypatch)
+    setattr(driver, condition_name, False)
+    driver.advance_clock(driver.learner.next_deadline_s + 2.0)
+    assert driver.counters == TransportCounters()
+    setattr(driver, condition_name, True)
+    driver.advance_clock(MAX_RETRY_DELAY_S)
+    assert driver.counters == TransportCounters(round_count=1, skipped_round_count=10)
