@@ -5,7 +5,7 @@ import os
 import numpy as np
 import psutil
 
-from meshwell.arrays import HUGE_PAGE_BYTES, allocate_array
+from meshwell.arrays import HUGE_PAGE_BYTES, allocate_array, compute_median
 
 
 def test_arrays_of_any_size_are_zero_aligned_and_disjoint():
@@ -34,3 +34,10 @@ def test_memory_is_freed_with_its_arrays():
     for _ in range(200):
         allocate_array((1 << 20,), np.uint8).fill(1)
     assert psutil.Process().memory_info().rss - initial_bytes < 50 << 20
+
+
+def test_median_equals_that_of_numpy():
+    rng = np.random.default_rng(0)
+    for count in range(1, 40):
+        values = rng.normal(size=count).round(1)
+        assert compute_median(values) == np.median(values)

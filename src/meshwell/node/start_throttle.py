@@ -15,7 +15,7 @@ SCHEDULER_STATISTICS_PATH = Path("/proc/thread-self/schedstat")
 CHECK_INTERVAL_CPU_S = 0.002
 MAX_SLEEP_PER_WAIT = 40  # Each sleep is random, so that concurrent starts do not wake together.
 MAX_SLEEP_S = 0.6
-MAX_THROTTLE_S = 2.0
+MAX_THROTTLE_S = 1.0  # Half of the 2 s within which a restarted learner must acknowledge.
 
 
 def read_run_queue_wait_s() -> float:
