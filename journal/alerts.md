@@ -12,6 +12,9 @@ rejected for the same reason, on paper:
 | Log loss above a threshold | A rise in the fraud rate | The snapshot's loss against the local model's |
 | Any member unreachable | In a large alliance some member is always down | At most half reachable, for 15 minutes |
 
+Once a round waited for fresh settings, a blocked read of the member file could stop all rounds while
+the API still answered. `MeshwellRoundsStopped` was added for that.
+
 The thresholds are judgments and have not been tried in production.
 
 ## Testing

@@ -226,6 +226,22 @@ A gain of 9% and a cost of 13% predict 2.2 ms. So at full size the gain is small
 on six cores; they were not separated. The send times stay, because a leak comes before CPU time.
 6505faa also has the coupling that was [reverted](snapshot-noise.md#a-retuning-that-was-reverted).
 
+`compare_variants.py 1000` later ran six variants side by side in one cluster, once, on a shared machine:
+
+| Variant | CPU per round, ms |
+| --- | --- |
+| No prefetching | 2.63 |
+| **As shipped** | 2.46 |
+| All send offsets zero, still through the thread | 2.52 |
+| The heap on huge pages | 2.61 |
+| Pinned to a core | 2.68 |
+| `SCHED_BATCH` | 2.60 |
+
+Prefetching keeps its gain at full size, and nothing else helped. The profile is flat: about 770 µs in
+the interpreter, 250 in mixing, 180 in TLS and 300 to 380 on the sending thread. The load generator takes
+another 830 µs per batch from the same cores. A wider window for the sends was rejected: it would help
+only a machine with many learners.
+
 The added CPU time probably also undid part of the gain under `kill-tenth`: the survivors' p99 was 33 to
 55 ms before both changes, and 85 to 119 ms at c1138c7.
 

@@ -136,6 +136,24 @@ Rejected, as p99 over a whole cycle with the first change applied (73 to 134 ms 
 In a profile of the restart, a link cost about 14 ms in `libcrypto` for both ends, including the
 contexts. The 5 ms above holds only with warm caches on an idle machine.
 
+## Work that every survivor repeated
+
+A profile of the restarts showed a cost outside the handshakes. While members fail or rejoin, the
+reachable set changes in every round at every learner, and each then recomputed its member scale: a
+median of 1,000 values, in Python. The scale is now computed only for a draw, with a cheaper median.
+The simulator's output is unchanged, bit for bit.
+
+| Ack p99 at the survivors, ms | `25ddc51` | `b163609` |
+| --- | --- | --- |
+| A shared machine, not alternately | 256, 602 | 142 |
+| Alternately, on a contended host | 41,272, 1,778, 6,797 | 67, 5,433, 7,059 |
+| That host's wait for CPU, s | 448, 164, 213 | 81, 110, 95 |
+
+Neither resolves the change's own gain. On the contended host the disk was behind before any fault.
+
+The start throttle was also cut from 2 s to 1 s. At 2 s it could by itself use all the time in which a
+restarted learner must acknowledge.
+
 ## The missing snapshots
 
 In 11 of the 12 runs above, the violation count equals the number of members without a snapshot at
