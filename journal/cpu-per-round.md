@@ -230,14 +230,15 @@ on six cores; they were not separated. The send times stay, because a leak comes
 
 | Variant | CPU per round, ms |
 | --- | --- |
-| No prefetching | 2.63 |
-| **As shipped** | 2.46 |
-| All send offsets zero, still through the thread | 2.52 |
-| The heap on huge pages | 2.61 |
-| Pinned to a core | 2.68 |
-| `SCHED_BATCH` | 2.60 |
+| Control: no prefetching | 2.63 |
+| **Prefetching, as shipped** | 2.46 |
+| The control with all send offsets zero, still through the thread | 2.52 |
+| The control with its heap on huge pages | 2.61 |
+| The control, pinned to a core | 2.68 |
+| The control under `SCHED_BATCH` | 2.60 |
 
-Prefetching keeps its gain at full size, and nothing else helped. The profile is flat: about 770 µs in
+Prefetching keeps its gain at full size. Zero offsets save only 0.11 ms here, and would leak.
+The profile is flat: about 770 µs in
 the interpreter, 250 in mixing, 180 in TLS and 300 to 380 on the sending thread. The load generator takes
 another 830 µs per batch from the same cores. A wider window for the sends was rejected: it would help
 only a machine with many learners.
