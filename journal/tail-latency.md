@@ -154,6 +154,10 @@ Neither resolves the change's own gain. On the contended host the disk was behin
 The start throttle was also cut from 2 s to 1 s. At 2 s it could by itself use all the time in which a
 restarted learner must acknowledge.
 
+With both changes (f343685), a quiet host gave 54, 43 and 37 ms, alternately with 0.1.0 at 4,702, 985 and
+934. On another day, c1138c7 had given 85 to 119 ms beside 1,311 to 2,670. Release 0.1.0 was also faster
+this time, so part of the difference is the host.
+
 ## The missing snapshots
 
 In 11 of the 12 runs above, the violation count equals the number of members without a snapshot at
