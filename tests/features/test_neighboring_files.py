@@ -5,6 +5,7 @@ import io
 import json
 import random
 from contextlib import suppress
+from itertools import combinations, product
 
 import pytest
 
@@ -25,6 +26,7 @@ from tests.features.samples import (
     encode_body,
     format_csv,
     format_json_lines,
+    generate_rows,
 )
 
 INPUT_COUNT = 200
@@ -173,3 +175,58 @@ def test_rows_that_are_all_shifted_do_not_set_the_width(trailing_delimiters, tmp
 def test_search_for_the_decimal_mark_yields():
     body = format_csv([{**ROW, "amount": "1.234"}] * 300, delimiter="\t").encode()
     assert len(list(ENCODER.encode_body(body, "text/csv"))) >= 5
+
+
+def assert_refused(text, message, path):
+    """A refusal, unlike a rejected row, also stops `meshwell ingest --rejects`."""
+    path.write_bytes(text.encode())
+    with pytest.raises(InvalidInputError, match=message):
+        encode_body(text, "text/csv")
+    with (
+        pytest.raises(InvalidInputError, match=message),
+        open_file_reader(path, SPEC, ReadOptions()) as reader,
+    ):
+        list(reader.read_chunks())
+
+
+@pytest.mark.parametrize("delimiter", ",;\t|")
+@pytest.mark.parametrize("line_ending", ["\n", "\r", "\r\n\r\n"])
+def test_stray_quotation_marks_do_not_join_rows(delimiter, line_ending, tmp_path, monkeypatch):
+    monkeypatch.setattr(file_reader, "HEAD_ROW_COUNT", 2)
+    monkeypatch.setattr(csv_body, "CHUNK_LINE_COUNT", 2)
+    header, row = ["note", *ROW, "memo"], ["a", *map(str, ROW.values()), "b"]
+    positions = [(0, 5), *product(range(1, 5), [0, 3, 5])]
+    for (first_line, first_column), (last_line, last_column) in combinations(positions, 2):
+        # A header that closes in another column gets wider, so every row is invalid.
+        if first_line == last_line or (first_line == 0 and first_column != last_column):
+            continue
+        lines = [list(cells) for cells in (header, row, row, row, row)]
+        lines[first_line][first_column] = '"rush'
+        lines[last_line][last_column] = 'pizza 12"'
+        text = "".join(delimiter.join(cells) + line_ending for cells in lines)
+        assert_refused(text, r"line \d+: .*quotation marks", tmp_path / "input")
+
+
+@pytest.mark.parametrize("column_index", range(len(ROW) + 1))
+def test_quoted_line_breaks_are_accepted_in_any_column(column_index, tmp_path):
+    items = list(ROW.items())
+    items.insert(column_index, ("address", "1 Main St, 2\r\nA, B, C, D, E\nBend, OR"))
+    path, text = tmp_path / "input", format_csv([dict(items)] * 3)
+    path.write_bytes(text.encode())
+    assert_batch_matches(encode_body(text, "text/csv"), [ROW] * 3)
+    assert_batch_matches(encode_file(path, SPEC, ReadOptions()), [ROW] * 3)
+
+
+@pytest.mark.parametrize("name", ["Billing\naddress", "\n"])
+def test_quoted_line_break_is_accepted_in_the_header(name):
+    assert_batch_matches(encode_body(format_csv([ROW | {name: ""}]), "text/csv"), [ROW])
+
+
+@pytest.mark.parametrize("delimiter", ",;\t|")
+@pytest.mark.parametrize("title", ["", "March 2026\n"])
+@pytest.mark.parametrize("header_index", [1, 2, 29])
+def test_rows_above_the_header_are_not_skipped_as_titles(delimiter, title, header_index, tmp_path):
+    header, *lines = format_csv(generate_rows(29), delimiter=delimiter).splitlines(keepends=True)
+    lines.insert(header_index, header)
+    message = f"line {1 + bool(title)}: a data row precedes the header"
+    assert_refused(title + "".join(lines), message, tmp_path / "input")

@@ -3,6 +3,7 @@
 import _csv
 import csv
 import functools
+import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, islice
@@ -80,13 +81,17 @@ class _LineSplit(NamedTuple):
         return self.match_count, self.non_empty_count > 1
 
 
+def _parse_line(line: str, delimiter: str) -> list[str]:
+    return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+
+
 @functools.lru_cache(maxsize=8)
 def _split_line(line: str, names: tuple[str, ...]) -> tuple[_LineSplit, ...]:
     """Split `line` by each delimiter, and count the `names` among its cells."""
     keys = set(map(normalize_column_name, names))
     splits = []
     for delimiter in DELIMITERS:
-        cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+        cells = _parse_line(line, delimiter)
         texts = {number: cell for number, cell in enumerate(cells[:MAX_COLUMN_COUNT], 1) if cell}
         match_count = len(keys.intersection(map(normalize_column_name, texts.values())))
         splits.append(_LineSplit(match_count, len(texts), max(texts, default=0), delimiter))
@@ -157,18 +162,46 @@ class CsvTable:
         if len(header) > MAX_COLUMN_COUNT:
             raise InputTooLargeError(f"more than {MAX_COLUMN_COUNT} columns")
         self._header_width = len(header)  # Includes trailing columns without a name.
-        while not header[-1].strip():
-            header.pop()
         self.header = tuple(name.strip() for name in header)
+        while not self.header[-1]:
+            self.header = self.header[:-1]
         self.line_count = title_line_count + reader.line_num
         self._row_width = 0
         self._is_row_width_fixed = False
         # A row with more cells that start with a digit is neither blank nor a repeated header.
         self._header_number_count = sum(name[:1].isdigit() for name in self.header)
+        self._check_title_lines(head_lines[:title_line_count])
+        if reader.line_num > 1:
+            self._check_multiline_record(header, title_line_count + 1)
         default_mark = DecimalMark.UNKNOWN if self.delimiter == ";" else DecimalMark.ASSUMED_POINT
         self.decimal_detector = DecimalMarkDetector(
             decimal_mark or default_mark, is_fixed=decimal_mark is not None
         )
+
+    def _check_title_lines(self, lines: list[str]) -> None:
+        """Refuse a data row above the header, as after sorting a sheet with its header."""
+        for line_number, line in enumerate(lines, 1):
+            cells = _parse_line(line[:MAX_HEADER_LENGTH], self.delimiter)
+            if (
+                len(cells) >= len(self.header)
+                and 2 * sum(map(bool, cells)) > len(self.header)
+                and sum(cell[:1].isdigit() for cell in cells) > self._header_number_count
+            ):
+                raise InvalidInputError(
+                    f"line {line_number}: a data row precedes the header in line "
+                    f"{len(lines) + 1}: {format_value(line.strip())}; move the header to the "
+                    "first line, and delete any titles"
+                )
+
+    def _check_multiline_record(self, cells: list[str], line_number: int) -> None:
+        """Refuse the valid CSV in which two stray quotation marks enclose the rows between them."""
+        first_line, *_, last_line = re.split("[\r\n]", self.delimiter.join(cells))
+        delimiter_count = min(first_line.count(self.delimiter), last_line.count(self.delimiter))
+        if delimiter_count + 1 >= len(self.header):
+            raise InvalidInputError(
+                f"line {line_number}: a quoted cell joins lines that each have the delimiters of "
+                "a whole row; check the quotation marks, or remove the cell's line breaks"
+            )
 
     def _create_reader(self, lines: list[str]) -> "_csv.Reader":
         return csv.reader(
@@ -212,6 +245,8 @@ class CsvTable:
                     and (len(cells) == self._header_width or not any(cells[len(self.header) :]))
                 )
                 line_number = first_line_number + parsed_line_count
+                if reader.line_num > parsed_line_count + 1:
+                    self._check_multiline_record(cells, line_number)
                 if is_regular or self._inspect_record(cells, line_number, chunk):
                     chunk.rows.append(cells)
                     chunk.line_numbers.append(line_number)
