@@ -151,8 +151,25 @@ three times; each cell has the range of the three medians.
 In the last body no row fixes the mark, so Python inspects every row, in steps. It took 5,700 us
 before categories with a letter were skipped.
 
+## Rows that were lost without an error
+
+An independent check saved samples of 1, 2, 12 and 4,500 rows in 33 ways each, and sent them to a running
+learner through the API and `meshwell ingest`. Of those 132 inputs, 14 were acknowledged with fewer rows
+than they had. Both causes now refuse the input, and the other 118 results did not change.
+
+| Cause | Rule | Not chosen |
+| --- | --- | --- |
+| Two stray quotation marks in one column, such as ditto marks, or `"rush` and a later `12"`, are valid CSV. The rows between them became one cell, so one row could also remove many others. | A record whose first and last lines both have the delimiters of a whole row | Refusing every line break blocks addresses and notes. Rejecting only that record lets `--rejects` drop the rows inside it. |
+| Up to 30 rows above the header were skipped as titles, as after sorting a small sheet with its header. | A title line of the header's width, over half filled, with more numbers than the header | Width alone refuses the titles that spreadsheets pad with delimiters, and a second header of descriptions. |
+
+Both rules are heuristics, and can refuse a valid input: a line of totals above the header, or a
+multi-line note with many commas in a narrow file. The error names the line.
+
 ## Left as it is
 
+- A row that an unquoted delimiter has shifted is accepted if its last column is empty and all rows are
+  like it. Its bytes are those of a valid row with a trailing delimiter.
+- A header name with a line break can hide the columns before it, which are then reported as absent.
 - A currency code, an accounting negative or text outside ASCII costs several microseconds in Python.
 - A CSV body with semicolons or decimal commas takes the general path.
 - The default specification has no spare parameter for a missing number, so one shares the first

@@ -145,7 +145,7 @@ link closed, and none of the four logged a warning.
 Reading the new code moved the counting of rounds into its own method, and removed a second definition
 of a constant. Two simulated runs had the same trace checksums before and after.
 `is_link_order_reversed` no longer affects a real learner, but removing it changed one of those
-checksums, so it stays.
+checksums, so it stayed until 44844af.
 
 `benchmarks/throughput.py` ran twice, with three passes each. Other jobs used its own two cores at the
 start of the first run, so docs/throughput.md has the second. For 300-row JSON rows the medians were
@@ -153,3 +153,17 @@ start of the first run, so docs/throughput.md has the second. For 300-row JSON r
 from 125,000 to 217,000, so these runs show no gain of the product. With an empty log, the API
 answered after 132 ms instead of 51. The start throttle on a shared core is the likely cause; it was
 not isolated.
+
+## The fourth check
+
+At f343685, another model ran `make demo` and the examples of the README and the joining guide in a
+fresh clone, on 8 cores that also ran its other checks. All of them ran as written and left no untracked
+file. The demo took 122 s with 29 learners, and every row count was right. The only warnings in the
+joining guide's logs were the documented `CALLBACK_FAILED`. `make test` was not run.
+
+Rewritten CSV files showed two ways to [lose rows without an
+error](feature-encoding.md#rows-that-were-lost-without-an-error), both now fixed.
+
+The native `add_sample` and `add_arrays` were suspected duplicates, but share only the shape of their
+argument parsing. One accumulates `totals += consensus - share * increments`, and the other assigns
+`sums = first + second`. A merged loop would need a mode flag or an extra operand, so both stay.

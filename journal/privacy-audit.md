@@ -103,7 +103,7 @@ leak, two regressions, and one gap that the first reading had missed.
 | --- | --- | --- | --- |
 | 8 | A dialer offered only P-256. TLS 1.3 requires that a peer implements it, but a host's policy may disable it, and two such hosts never linked. The setting also overrode the operator's policy. | The handshake failed against a listener restricted to P-384 or P-521. | Reverted, with a test for each group. The faster handshake of [tail-latency.md](tail-latency.md) is lost where the host prefers P-384. |
 | 9 | A batch that finished encoding while the event loop shut down signalled a closed eventfd. Its producer would get a 500, which it does not retry. | `OSError` from a write started after `stop_thread`. | A stopped lane starts no write. Tested on both lanes. |
-| 10 | One CSV row can decide the decimal mark, and so change the encoding of the others. Release 0.1.0 does the same. | A row with `2,50` moved five rows with `1.234` to another amount bucket. | First only stated in the docs. Now [two rows must agree](feature-encoding.md#no-row-decides-how-another-is-read). The row width had the same defect. |
+| 10 | One CSV row can decide the decimal mark, and so change the encoding of the others. Release 0.1.0 does the same. | A row with `2,50` moved five rows with `1.234` to another amount bucket. | First only stated in the docs. Now [two rows must agree](feature-encoding.md#no-row-decides-how-another-is-read). The row width had the same defect, and two [stray quotation marks](feature-encoding.md#rows-that-were-lost-without-an-error) removed the rows between them. |
 | 11 | Training in steps moves a batch's entry into its admission group from when it is durable to when it is acknowledged. | Read. | The threat model now says so. |
 
 A wrong guess: that vectorizing `add_rows` made a row's float32 logit depend on its position, so that

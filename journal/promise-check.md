@@ -13,6 +13,8 @@ full load, and checks the record. The code is in `experiments/promise-check/`.
 | **P1.** No raw row and no un-noised parameter leaves | `rows_reach_frames_through_the_residuals_only`, `canaries_are_found_only_in_a_leaking_learner`, `measured_epsilon_is_below_the_recorded_one` | Canaries in frames and logs |
 | The local model feeds nothing shared, and no interface returns it | `rows_reach_frames_through_the_residuals_only`, `explanation_is_offered_for_the_snapshot_only` | |
 | One row changes the draws by at most the charge | `row_has_norm_one_at_any_consensus_state`, `one_row_changes_the_draws_by_at_most_the_charge`, `an_added_row_moves_no_other_row`, `a_row_adds_the_same_vector_at_any_position_in_its_batch` | |
+| No row of a file or body decides how another is read | `one_row_does_not_change_how_others_are_read`, `refusal_names_the_cause_and_the_option` | |
+| Stray quotation marks, or rows above the header, refuse a CSV input | **`stray_quotation_marks_do_not_join_rows`**, **`rows_above_the_header_are_not_skipped_as_titles`** | |
 | The client's batch sizes are secret, and repeat in a resend | `batch_boundaries_do_not_reveal_an_added_row`, `sizes_repeat_only_for_the_same_token_producer_and_sequence` | |
 | A row enters the residuals at most once, after it is durable; replay does not enter | `each_row_enters_the_residuals_once`, `nothing_is_answered_or_applied_before_it_is_durable`, `replay_into_the_residual` | Traced rows |
 | Rows resent after a wipe or restore train the local model only; fences are durable | `tests/core/test_rollback.py`, `resent_rows_are_local_only_even_if_the_learner_lifts_its_fence` | Traced rows |
@@ -38,7 +40,8 @@ full load, and checks the record. The code is in `experiments/promise-check/`.
 | Isolated and exhausted learners keep learning locally; an isolated one freezes its snapshot | **`learner_that_does_not_release_still_trains_its_local_model`**, `isolated_learner_publishes_a_frozen_model` | |
 | A clock step, a wrong clock at boot or one lying peer does no lasting harm | `tests/protocol/test_clock.py`, `named_fault_breaks_no_promise`, **`corrected_neighbors_do_not_outvote_a_correct_clock`**, **`repairing_the_clocks_one_by_one_repairs_every_schedule`** | Stepped clocks |
 | The overlay heals without coordination; a cold start cannot deadlock | `each_side_of_a_partition_reconnects_and_the_rings_return`, `simultaneous_start_forms_one_network` | Final states |
-| A start yields its core for at most 2 s | `a_saturated_host_delays_a_start_by_the_limit` | |
+| A postponed round runs once its settings are current; rounds missed in a pause count as skipped | `a_postponed_round_runs_as_soon_as_its_condition_holds`, `rounds_missed_in_a_pause_are_counted_as_skipped` | |
+| A start yields its core for at most 1 s | `a_saturated_host_delays_a_start_by_the_limit` | |
 | An ordinary crash fences nobody | `ordinary_restarts_are_not_taken_for_a_rollback`, **`crash_before_the_first_round_is_not_taken_for_a_wipe`** | Logs |
 | A slow link delays nothing; every frame is bounded and validated | `tests/protocol/test_link.py`, `tests/node/test_peer_guards.py`, `mutated_frames_break_no_promise_of_the_receivers` | |
 | A dishonest member's effect is bounded | `attack_has_bounded_effect_and_breaks_no_promise`, `total_pull_has_a_fixed_bound_whatever_the_noise_or_reconnects`, `logit_flow_of_common_rows_is_bounded_at_any_period` | |
@@ -49,7 +52,7 @@ full load, and checks the record. The code is in `experiments/promise-check/`.
 | `ingest` counts each row once; a `Scorer` equals the learner and outlives it | `tests/client/test_ingest_file.py`, `scorer_agrees_with_the_learner_and_outlives_it` | |
 | Members upgrade from 0.1.0 one at a time, and its files open unchanged | `learner_continues_from_the_data_directory`, `backup_restores_after_the_loss_of_the_data_directory` | Mixed alliances |
 | An unknown format version is refused and changes nothing | `unknown_version_is_refused_and_changes_no_log` | |
-| Each alert fires on its fault only; the documented commands run | `fault_fires_its_alert_and_no_other`, `examples_run` | |
+| Each alert, including that for stopped rounds, fires on its fault only; the documented commands run | `fault_fires_its_alert_and_no_other`, `examples_run` | |
 
 The tests in bold were added by this check.
 
@@ -157,6 +160,36 @@ the defects:
 
 ## Outcome
 
+At 51ab5ef, after the last fix, one run each with unchanged checks. The machine had 8 cores for them and
+kept its data in memory, so these runs do not test syncs or power losses.
+
+| | One machine | Mixed versions | Random mix |
+| --- | --- | --- | --- |
+| Members; seconds; seed | 66; 260; 61 | 66; 260; 62 | 66; 260; 63 |
+| Starts; disk losses | 186; 42 | 252 (110 of 0.1.0); 42 | 300; 66 |
+| Rows ingested, millions | 25.8 | 25.8 | 25.8 |
+| Releases sent | 70,237 | 69,856 | 71,449 |
+| Frames that a socket refused in whole or in part | 25,171 | 11,102 | 22,179 |
+| Probes across a restart | 66 | 126 | 123 |
+| Disagreement | 0.030 | 0.042 | 0.036 |
+| **Reports** | **0** | **0** | **4** |
+
+All four are finding 8 at one joining member, which until then only the other joining member had heard.
+The partition separated the two at 95 s, and it lost both directories at 103 s. At 112 s it rejoined through
+members that had just admitted it, and so had no evidence.
+
+| Report | What happened |
+| --- | --- |
+| P3, twice | It continued at round 562 after 681, and peers received two releases of 67 rounds. |
+| P5 | Its snapshot round fell from 714 to 572. |
+| P2 | Its spend started again, 5e-7 below the lost one at its first release. |
+
+When the partition healed, its new ledger was already past round 681, so it never detected the loss. No
+traced row was released twice, but only by chance: the resend went to a process that crashed before it
+rejoined. Unlike the first cases of finding 8, this one needs no overload.
+
+## Outcome on several machines, with per-link send times
+
 One run each. The single machine had 4 overloaded cores and kept its data in memory. The 6 machines
 had 2 cores each, and the sites and faults of the 9 above. 46e9d74 differs from 2d36275 in constants only.
 
@@ -180,6 +213,7 @@ had 2 cores each, and the sites and faults of the 9 above. 46e9d74 differs from 
   At 2d36275, the same seed gave two reports, both finding 8.
 - Both runs on 6 machines before fix 10 had setup errors. The first began after genesis, so three
   learners started while their syncs failed. In the second, the recorder wrapped a method that 0.1.0 lacks.
+
 ## Outcome before per-link send times
 
 At 8c05990, one run each. The single machine had 3 cores and kept
