@@ -215,12 +215,13 @@ in OpenSSL, of 2,550. No Python function has more than 25 µs of interpreter tim
 ## At full size
 
 `meshwell bench --members 1000`, three runs each on a quiet machine. The rows are from different days
-and machines, on which `baseline` took 4.31 (300 rounds) and 4.48 ms (150 rounds).
+and machines, on which `baseline` took 4.31 (300 rounds), 4.48 and 4.27 ms (150 rounds).
 
 | Commit | CPU per round, ms | Ack p99, ms | PSS, MB | Gain share | Violations |
 | --- | --- | --- | --- | --- | --- |
 | e01ba5b, after the second attempt | 2.10 to 2.13 | 7.3 to 7.8 | 20.8 to 21.6 | 0.9416 to 0.9431 | [One](snapshot-noise.md) |
 | 6505faa, after the third, with per-link send times | 2.39 to 2.46 | 8.2 to 13.3 | 22.4 to 22.6 | 0.9386 to 0.9402 | 0 |
+| f343685, with the member scale computed per draw | 2.30 to 2.42 | 7.3 to 11.4 | 22.3 to 22.7 | 0.9406 to 0.9439 | 0 |
 
 A gain of 9% and a cost of 13% predict 2.2 ms. So at full size the gain is smaller or the cost larger than
 on six cores; they were not separated. The send times stay, because a leak comes before CPU time.

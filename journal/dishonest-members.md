@@ -227,3 +227,9 @@ estimates the reachable share without trusting anyone.
 The flows take 86 kB per link. Sorting rows through memory was 30% of the first version, so the median
 is a sorting network in registers. The native loop keeps the accounts, so a round makes one Python
 call. [numeric-loops.md](numeric-loops.md) has the timings.
+
+## The table on the final code
+
+All 26 cases at 600 members and 13 at 32 ran again, at f343685 and 51ab5ef. The controls repeated to four
+digits. Costs moved by up to 0.0002 at 600 members and 0.001 at 32, and the reported links of six
+`adaptive-one` attackers fell from 7 to 3. The cause was not traced; the limits had not changed.

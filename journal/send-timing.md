@@ -115,12 +115,13 @@ The audit now has six observers, because two links would share the 20 ms as a si
 
 ## What stays open
 
-- Long stalls. In the final runs on one core the machine was overloaded, frames were up to 30 to 205 ms
+- Long stalls. In the first full runs on one core the machine was overloaded, frames were up to 30 to 205 ms
   late, and the replayed minute gave 0.56 to 0.67 for two neighbors. The idle halves differed as much,
   so the replay cannot resolve 0.55 there. Part of it is probably real: with batches of 300 rows the idle
   learner's lateness had the larger deviation in every run (1.6 to 2.2 ms against 0.8 to 1.0), and six
   neighbors reached 0.85 to 0.95 without a replay. A busy host may be slow to resume an idle virtual
-  core. No full run was made on a quiet machine.
+  core. At a load average of 15 to 30 instead of 130, the same design gave 0.52 to 0.55 for two neighbors
+  and 0.56 to 0.61 for six.
 - Active probes. A handshake is answered at once. A neighbor can also time its frames so that the
   acknowledgement shows when the sockets were read, and the time from there to the send is the round's
   CPU time. Neither was measured. Closing them needs the peer sockets in a process of their own.
