@@ -43,3 +43,10 @@ ingest, as designed. Read `ack_p50_ms` before any accuracy figure.
 On such a machine, short test runs also reported "no snapshot" as a violation, because the recorder
 gave up 5 s after an evaluated round. Waiting 60 s instead was tried and reverted: a late snapshot
 was then scored as if it had been on time, which flatters the run.
+
+## The scenarios on a quiet host
+
+An earlier table of all 15 scenarios mostly showed a contended host: `none` had an acknowledgement p99 of
+15, 1,770 and 11,066 ms. At 8667d2a it had 13, 9 and 8 ms, alternately with 0.1.0 at 22,119, 150 and 109.
+The host withheld 539 s of CPU time in that first run of 0.1.0, and 3 to 36 s in the other five. These runs
+started the scenarios 3 s apart. None of the 90 had a violation.
