@@ -131,17 +131,9 @@ def test_one_row_does_not_change_how_others_are_read(
 )
 def test_refusal_names_the_cause_and_the_option(amounts, message, tmp_path):
     path, text = tmp_path / "input", format_csv([{**ROW, "amount": x} for x in amounts])
-    path.write_text(text)
-
-    def count_rows(options):
-        with open_file_reader(path, SPEC, options) as reader:
-            return sum(len(chunk.source.rows) for chunk in reader.read_chunks())
-
-    with pytest.raises(InvalidInputError, match=f"{message}.*--decimal-mark"):
-        encode_body(text, "text/csv")
-    with pytest.raises(InvalidInputError, match=f"{message}.*--decimal-mark"):
-        count_rows(ReadOptions())
-    assert count_rows(ReadOptions(decimal_mark=DecimalMark.COMMA)) == len(amounts)
+    assert_refused(text, f"{message}.*--decimal-mark", path)
+    with open_file_reader(path, SPEC, ReadOptions(decimal_mark=DecimalMark.COMMA)) as reader:
+        assert sum(len(chunk.source.rows) for chunk in reader.read_chunks()) == len(amounts)
 
 
 @pytest.mark.parametrize("delimiter", ",;\t|")

@@ -81,6 +81,11 @@ class _LineSplit(NamedTuple):
         return self.match_count, self.non_empty_count > 1
 
 
+def _count_numeric_cells(cells: Sequence[str]) -> int:
+    """Count the cells that start with a digit."""
+    return sum(cell[:1].isdigit() for cell in cells)
+
+
 def _parse_line(line: str, delimiter: str) -> list[str]:
     return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
 
@@ -169,7 +174,7 @@ class CsvTable:
         self._row_width = 0
         self._is_row_width_fixed = False
         # A row with more cells that start with a digit is neither blank nor a repeated header.
-        self._header_number_count = sum(name[:1].isdigit() for name in self.header)
+        self._header_number_count = _count_numeric_cells(self.header)
         self._check_title_lines(head_lines[:title_line_count])
         if reader.line_num > 1:
             self._check_multiline_record(header, title_line_count + 1)
@@ -185,7 +190,7 @@ class CsvTable:
             if (
                 len(cells) >= len(self.header)
                 and 2 * sum(map(bool, cells)) > len(self.header)
-                and sum(cell[:1].isdigit() for cell in cells) > self._header_number_count
+                and _count_numeric_cells(cells) > self._header_number_count
             ):
                 raise InvalidInputError(
                     f"line {line_number}: a data row precedes the header in line "
