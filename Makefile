@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-NATIVE_SOURCES := $(wildcard src/meshwell/*/_*.c src/meshwell/*/*.h) src/meshwell/native.h
+NATIVE_SOURCES := $(wildcard src/meshwell/*/_*.c src/meshwell/*/*.h)
 
 .PHONY: install demo test lint
 

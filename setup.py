@@ -6,19 +6,19 @@ from setuptools import Extension, setup
 
 # -ffast-math lets the compiler vectorize reductions and call the vector math library. It is not
 # passed to the linker, where it would change the floating-point mode of the whole process.
-# `features` and `protocol` check untrusted numbers, so they need exact NaN and infinity semantics.
-STRICT_FLOAT_PACKAGES = {"features", "protocol"}
+# A module on which privacy depends, or that reads untrusted numbers, must not be listed.
+FAST_MATH_MODULES = {"_evaluation", "_local_model", "_loops", "_mechanism", "_workload"}
 
 
 def create_extension(source: Path) -> Extension:
-    float_flags = [] if source.parent.name in STRICT_FLOAT_PACKAGES else ["-ffast-math"]
+    float_flag = "-ffast-math" if source.stem in FAST_MATH_MODULES else "-fno-math-errno"
     return Extension(
         ".".join(source.with_suffix("").parts[1:]),
         [str(source)],
-        include_dirs=["src/meshwell"],
-        depends=["src/meshwell/native.h", *map(str, source.parent.glob("*.h"))],
+        include_dirs=["src/meshwell/native"],
+        depends=["src/meshwell/native/native.h", *map(str, source.parent.glob("*.h"))],
         libraries=["m"],
-        extra_compile_args=["-O3", "-Wall", *float_flags],
+        extra_compile_args=["-O3", "-Wall", float_flag],
     )
 
 

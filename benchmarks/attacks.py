@@ -11,7 +11,7 @@ from unittest import mock
 
 import click
 
-from meshwell.consensus import defense
+from meshwell.learning import defense
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.evaluation import create_evaluator, get_evaluation_rounds

@@ -7,7 +7,7 @@ from unittest import mock
 
 import click
 
-from meshwell.consensus import ScheduleSettings, quantization
+from meshwell.learning import ScheduleSettings, quantization
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.studies import NetworkCase, run_network
 from meshwell.testbed.studies.measures import compute_true_shares

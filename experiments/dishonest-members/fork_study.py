@@ -10,8 +10,8 @@ import multiprocessing
 
 import click
 import numpy as np
-
 from meshwell.consensus import Quantizer, defense
+
 from meshwell.features import DEFAULT_FEATURE_SPEC
 from meshwell.testbed.attacks import TRACKING_GAIN, compute_split_directions
 from meshwell.testbed.cores import count_usable_cores

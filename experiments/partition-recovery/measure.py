@@ -6,8 +6,8 @@ Prints one row per scenario, with the figures that `meshwell simulate` gives for
 from dataclasses import replace
 
 import click
-
 from meshwell.consensus import ScheduleSettings
+
 from meshwell.testbed.evaluation import create_evaluator
 from meshwell.testbed.simulation import (
     SCENARIOS,

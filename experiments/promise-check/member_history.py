@@ -4,8 +4,8 @@ import math
 from collections import Counter, defaultdict
 
 import numpy as np
-
 from meshwell.consensus import DRAW_INTERVAL_ROUNDS, Schedule
+
 from meshwell.testbed.workload import STANDARD_SCHEDULE
 
 INITIAL_CAP, DELTA = 4.0, 1e-9

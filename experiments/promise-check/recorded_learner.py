@@ -21,13 +21,13 @@ from pathlib import Path
 
 import ledger_file
 import numpy as np
+from meshwell.local_model import LocalModel
 from record import CANARY_PATTERNS, Record
 
 import meshwell
 from meshwell.core import Learner, store
 from meshwell.core.producers import ProducerTable
 from meshwell.core.spend import SpendLedger
-from meshwell.local_model import LocalModel
 from meshwell.node import run_learner
 from meshwell.node.frame_stream import FrameStream
 from meshwell.node.peer_network import PeerNetwork

@@ -1,9 +1,9 @@
 """The AUC that the traffic audit's best statistic reaches by chance, with no lateness at all."""
 
 import numpy as np
+from meshwell.protocol import SendJitter
 
 from meshwell.privacy import SystemRandomSource
-from meshwell.protocol import SendJitter
 from meshwell.testbed.audit.traffic import WINDOW_FRAME_COUNTS
 from meshwell.testbed.audit.windows import compare_windows
 

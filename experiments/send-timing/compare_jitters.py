@@ -6,8 +6,8 @@ The lateness is drawn from gamma distributions with the means and deviations of 
 from unittest.mock import patch
 
 import numpy as np
-
 from meshwell.protocol import jitter
+
 from meshwell.testbed.audit.replay import LatenessTrace, compare_replays
 
 FRAME_COUNT, WINDOW_COUNT = 300, 3_000

@@ -4,11 +4,11 @@ import time
 
 from meshwell.core import Learner
 from meshwell.features import InvalidInputError
+from meshwell.gossip import jitter
 from meshwell.node import sender
 from meshwell.node.event_log import EventLog
 from meshwell.node.peer_network import PeerNetwork
 from meshwell.privacy import Accountant
-from meshwell.protocol import jitter
 
 
 def scale_noise(factor, _member):

@@ -7,8 +7,8 @@ import pytest
 
 from meshwell.core import Instant, Lane, LearnerState, Outcome, admission
 from meshwell.features import EncodedBatch, concatenate_batches
+from meshwell.gossip import RoundClock, decode_frame
 from meshwell.privacy import ResidualMechanism
-from meshwell.protocol import RoundClock, decode_frame
 from tests.core.network import ROUND_INTERVAL_S, Network, create_batch
 
 ADDED_ROW = create_batch(999, 1)

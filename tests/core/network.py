@@ -5,11 +5,11 @@ import shutil
 import numpy as np
 
 from meshwell.config import Alliance, RosterEntry
-from meshwell.consensus import ScheduleSettings
 from meshwell.core import BatchRequest, Instant, Lane, Learner, LearnerSettings, LearnerStore
 from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch
+from meshwell.gossip import decode_frame
+from meshwell.learning import ScheduleSettings
 from meshwell.privacy import calibrate_noise_multiplier
-from meshwell.protocol import decode_frame
 from meshwell.storage import LocalFileSystem, StorageError
 
 GENESIS_TIME_S = 1.8e9

@@ -6,7 +6,7 @@ from msgspec.structs import astuple
 from meshwell.core import BatchRequest, Lane, Outcome, producers
 from meshwell.core.ingest import MAX_PENDING_ROW_COUNT
 from meshwell.features import EncodedBatch, concatenate_batches
-from meshwell.local_model import LocalModel
+from meshwell.learning.local_model import LocalModel
 from tests.core.network import create_batch
 
 

@@ -7,8 +7,8 @@ import pytest
 
 from meshwell.core import Lane, LearnerState
 from meshwell.errors import MeshwellError
+from meshwell.gossip import decode_release
 from meshwell.privacy import ResidualMechanism, SystemRandomSource
-from meshwell.protocol import decode_release
 from tests.core.network import Network, create_batch
 
 

@@ -7,7 +7,7 @@ import pytest
 from meshwell.core import BatchResult, Lane, LearnerState, Outcome, get_witness_path
 from meshwell.core.spend import SpendLedger
 from meshwell.features import EncodedBatch
-from meshwell.protocol import decode_release
+from meshwell.gossip import decode_release
 from tests.core.network import Network, create_batch
 
 

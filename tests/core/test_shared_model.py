@@ -3,13 +3,13 @@ from unittest import mock
 
 import numpy as np
 
-from meshwell.consensus import (
+from meshwell.core.shared_model import SharedModel
+from meshwell.learning import (
     DRAW_INTERVAL_ROUNDS,
     NeighborRelease,
     ScheduleSettings,
     compute_member_scale,
 )
-from meshwell.core.shared_model import SharedModel
 from tests.core.network import SeededSource
 
 

@@ -5,10 +5,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from meshwell.gossip.overlay import CONNECT_GRACE_TICKS
 from meshwell.node import peer_network
 from meshwell.node.counters import TransportCounters
 from meshwell.node.peer_network import DIAL_DELAY_LINK_COUNT, PeerNetwork
-from meshwell.protocol.overlay import CONNECT_GRACE_TICKS
 
 ROUND_INTERVAL_S = 0.2
 DIAL_SLOTS = range(100, 300)

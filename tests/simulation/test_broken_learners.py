@@ -3,14 +3,14 @@
 import msgspec
 import pytest
 
-from meshwell.consensus import Mixer
 from meshwell.core import Learner, spend
 from meshwell.core.producers import ProducerTable
 from meshwell.core.records import BatchRecord
 from meshwell.core.witness import WitnessWriter
-from meshwell.local_model import LocalModel
+from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
+from meshwell.learning import Mixer
+from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import Accountant
-from meshwell.protocol import decode_frame, decode_release, encode_frame, encode_release
 from meshwell.storage import BatchLog
 from meshwell.testbed.simulation import SimulationSettings, run_simulation
 from meshwell.testbed.simulation.faults import (

@@ -8,8 +8,8 @@ import pytest
 from click.testing import CliRunner
 
 from meshwell.cli import root_command
-from meshwell.consensus import ScheduleSettings
 from meshwell.core import Learner
+from meshwell.learning import ScheduleSettings
 from meshwell.testbed.evaluation import Accuracy
 from meshwell.testbed.simulation import SCENARIOS, SimulationSettings, plan_run, run_simulation
 from meshwell.testbed.simulation.faults import create_partition

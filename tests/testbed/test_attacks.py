@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from meshwell.consensus import defense
+from meshwell.learning import defense
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
 from meshwell.testbed.simulation import Simulation, SimulationSettings
 from meshwell.testbed.simulation.settings import SimulationError

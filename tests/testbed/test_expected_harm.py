@@ -7,8 +7,8 @@ its seed. The mean over a snapshot and its mirror image about the prior is the e
 import numpy as np
 import pytest
 
-from meshwell.consensus import Schedule, ScheduleSettings
 from meshwell.features import DEFAULT_FEATURE_SPEC
+from meshwell.learning import Schedule, ScheduleSettings
 from meshwell.testbed.studies import NetworkCase, run_network
 from meshwell.testbed.studies.measures import compute_true_shares
 from meshwell.testbed.workload import StandardWorkload

@@ -13,8 +13,8 @@ from meshwell.config.validation import (
     check_range,
     create_setting_error,
 )
-from meshwell.consensus import ScheduleSettings
 from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec
+from meshwell.learning import ScheduleSettings
 
 ALLIANCE_FORMAT = "meshwell-alliance/1"
 DEFAULT_RING_COUNT = 3

@@ -8,8 +8,8 @@ from meshwell.config.alliance import DEFAULT_RING_COUNT, Alliance, FormerMember,
 from meshwell.config.card import MemberCard
 from meshwell.config.succession import check_key_continuity, check_succession, verify_alliance
 from meshwell.config.validation import ConfigError
-from meshwell.consensus import ScheduleSettings
 from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec
+from meshwell.learning import ScheduleSettings
 
 
 def build_alliance(

@@ -14,7 +14,7 @@ from meshwell.core.settings import LearnerSettings
 from meshwell.core.status import Event, LearnerState, LearnerStatus, NeighborStatus
 from meshwell.core.store import Lane, LearnerStore, StoredState, Write, read_start_marker
 from meshwell.core.witness import get_witness_path, read_witness
-from meshwell.protocol import Instant
+from meshwell.gossip import Instant
 
 __all__ = [
     "ACCEPTED",

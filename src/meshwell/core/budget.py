@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from meshwell.consensus import DRAW_INTERVAL_ROUNDS, Schedule, ScheduleSettings
 from meshwell.features import FeatureSpec
+from meshwell.learning import DRAW_INTERVAL_ROUNDS, Schedule, ScheduleSettings
 from meshwell.privacy import Accountant, compute_epsilon, compute_mu_limit
 
 FORECAST_ROUND_COUNTS = (5, 50, 300, 1_500, 18_000)

@@ -18,7 +18,7 @@ from meshwell.core.admission import AdmissionQueue
 from meshwell.core.producers import DIGEST_BYTES, ProducerTable
 from meshwell.core.records import BatchRecord, FenceRecord, LogRecord, encode_record
 from meshwell.features import EncodedBatch
-from meshwell.local_model import LocalModel
+from meshwell.learning.local_model import LocalModel
 
 MAX_PRODUCER_COUNT = 100_000
 MAX_PENDING_ROW_COUNT = 200_000

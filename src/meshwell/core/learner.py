@@ -20,7 +20,6 @@ import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IndexArray, allocate_copy
 from meshwell.config import Alliance
-from meshwell.consensus import FieldSchedule, NeighborRelease
 from meshwell.core.admission import AdmissionQueue
 from meshwell.core.batch_log_lane import BatchLogLane
 from meshwell.core.ingest import BatchRequest, Ingest, ProducerStatus, ResultCallback
@@ -34,8 +33,7 @@ from meshwell.core.status import Event, LearnerState, LearnerStatus
 from meshwell.core.store import LEDGER_LANE, Lane, StoredState, Write
 from meshwell.errors import MeshwellError
 from meshwell.features import compute_probabilities
-from meshwell.privacy import RandomSource, draw_integer
-from meshwell.protocol import (
+from meshwell.gossip import (
     NO_EVIDENCE,
     Evidence,
     Instant,
@@ -46,6 +44,8 @@ from meshwell.protocol import (
     pack_release,
     seal_evidence,
 )
+from meshwell.learning import FieldSchedule, NeighborRelease
+from meshwell.privacy import RandomSource, draw_integer
 from meshwell.storage import StorageError
 
 JOIN_TIMEOUT_TICKS = 15  # without any neighbor, before the checkpoint or the prior is published

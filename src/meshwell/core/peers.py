@@ -6,15 +6,8 @@ from collections.abc import Collection
 import numpy as np
 
 from meshwell.config import Alliance
-from meshwell.consensus import (
-    MemberScale,
-    Mixer,
-    NeighborRelease,
-    compute_member_scale,
-    compute_tolerances,
-)
 from meshwell.core.status import NeighborStatus
-from meshwell.protocol import (
+from meshwell.gossip import (
     ECHO_CHANGED,
     EVIDENCE_CHANGED,
     MAX_DEGREE,
@@ -25,6 +18,13 @@ from meshwell.protocol import (
     Link,
     Overlay,
     Reachability,
+)
+from meshwell.learning import (
+    MemberScale,
+    Mixer,
+    NeighborRelease,
+    compute_member_scale,
+    compute_tolerances,
 )
 
 # A member with fewer links sends more of its noise over each. Rings repeat neighbors only in a

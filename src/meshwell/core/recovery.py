@@ -6,7 +6,7 @@ from meshwell.arrays import Float32Array
 from meshwell.core.producers import ProducerTable
 from meshwell.core.records import Checkpoint, FenceRecord, Identity, ProducersState, RecordError
 from meshwell.core.store import StoredState
-from meshwell.local_model import LocalModel
+from meshwell.learning.local_model import LocalModel
 
 
 def check_identity(checkpoint: Checkpoint | None, identity: Identity) -> None:

@@ -5,7 +5,9 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from meshwell.arrays import allocate_copy
-from meshwell.consensus import (
+from meshwell.core.records import Checkpoint
+from meshwell.features import EncodedBatch
+from meshwell.learning import (
     DRAW_INTERVAL_ROUNDS,
     FieldSchedule,
     MemberScale,
@@ -17,8 +19,6 @@ from meshwell.consensus import (
     SnapshotAverage,
     StepRule,
 )
-from meshwell.core.records import Checkpoint
-from meshwell.features import EncodedBatch
 from meshwell.privacy import CURVATURE_GAIN, RandomSource, ResidualMechanism, draw_integer
 
 ADOPTION_QUORUM = 3

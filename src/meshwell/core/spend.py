@@ -13,10 +13,10 @@ import math
 from msgspec.structs import replace
 
 from meshwell.arrays import Float64Array
-from meshwell.consensus import DRAW_INTERVAL_ROUNDS
 from meshwell.core.records import RESERVATION_FACTOR, LedgerRecord, charge_rollback
+from meshwell.gossip import Evidence
+from meshwell.learning import DRAW_INTERVAL_ROUNDS
 from meshwell.privacy import Accountant, compute_epsilon, compute_mu_limit
-from meshwell.protocol import Evidence
 
 RESERVED_ROUND_COUNT = 50
 RESERVED_DRAW_COUNT = RESERVED_ROUND_COUNT // DRAW_INTERVAL_ROUNDS + 1

@@ -9,10 +9,10 @@ import socket
 import ssl
 import struct
 
+from meshwell.gossip import PeerProtocolError, split_frames
 from meshwell.node._system import receive_bytes
 from meshwell.node.counters import TransportCounters
 from meshwell.node.sockets import wait_until_readable, wait_until_writable
-from meshwell.protocol import PeerProtocolError, split_frames
 
 LENGTH_PREFIX = struct.Struct("<I")
 TLS_RECORD_BYTES = 16384

@@ -18,9 +18,9 @@ from meshwell.config import (
     RosterEntry,
     encode_probe_reply,
 )
+from meshwell.gossip import PeerProtocolError
 from meshwell.node.counters import TransportCounters
 from meshwell.node.frame_stream import FrameStream
-from meshwell.protocol import PeerProtocolError
 
 HELLO_PREFIX = b"meshwell-link/1 "
 MAX_HELLO_BYTES = 256

@@ -5,11 +5,11 @@ import contextlib
 import time
 
 from meshwell.config import RosterEntry
+from meshwell.gossip import PeerProtocolError
 from meshwell.node.counters import TransportCounters
 from meshwell.node.frame_stream import FrameStream
 from meshwell.node.rate_limit import TokenBucket
 from meshwell.node.sender import FrameSender
-from meshwell.protocol import PeerProtocolError
 
 # An honest peer sends one frame per round, and the jitter puts up to two in one read. Further ones
 # are a backlog, which is limited to one per round in the long run.

@@ -9,6 +9,7 @@ import time
 from meshwell.config import Alliance, PeerIdentityError, PeerTls
 from meshwell.core import Instant, Learner
 from meshwell.errors import MeshwellError
+from meshwell.gossip import PeerProtocolError
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 from meshwell.node.frame_stream import FrameStream
@@ -17,7 +18,6 @@ from meshwell.node.link import FREE_FRAMES_PER_READ, Link
 from meshwell.node.rate_limit import TokenBucket
 from meshwell.node.sender import FrameSender
 from meshwell.node.sockets import connect_socket, wait_until_readable
-from meshwell.protocol import PeerProtocolError
 
 HANDSHAKE_TIMEOUT_S = 5.0
 MAX_INBOUND_HANDSHAKE_COUNT = 128

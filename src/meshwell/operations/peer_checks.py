@@ -11,9 +11,9 @@ import msgspec
 
 from meshwell.config import Alliance, MemberConfig, PeerIdentityError, PeerTls, RosterEntry
 from meshwell.config.tls import ProbeReply
+from meshwell.gossip import Overlay
+from meshwell.gossip.clock import TOLERANCE_S
 from meshwell.operations.findings import Finding, Severity
-from meshwell.protocol import Overlay
-from meshwell.protocol.clock import TOLERANCE_S
 
 PROBE_TIMEOUT_S = 5.0
 PROBE_THREAD_COUNT = 16

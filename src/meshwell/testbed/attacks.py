@@ -12,11 +12,8 @@ import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
 from meshwell.config import Alliance
-from meshwell.consensus import Quantizer
-from meshwell.consensus.defense import SHORT_RETENTION_PER_ROUND
-from meshwell.consensus.quantization import BLOCK_SIZE
 from meshwell.features import FeatureSpec, RowEncoder
-from meshwell.protocol import (
+from meshwell.gossip import (
     Frame,
     Release,
     decode_frame,
@@ -24,6 +21,9 @@ from meshwell.protocol import (
     encode_frame,
     encode_release,
 )
+from meshwell.learning import Quantizer
+from meshwell.learning.defense import SHORT_RETENTION_PER_ROUND
+from meshwell.learning.quantization import BLOCK_SIZE
 from meshwell.testbed.evaluation import Holdout, encode_holdout
 from meshwell.testbed.simulation.adversary import Adversary, Frames
 from meshwell.testbed.simulation.settings import SimulationError

@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import Float32Array, Float64Array
-from meshwell.consensus import Schedule, ScheduleSettings
 from meshwell.features import EncodedBatch, compute_probabilities
+from meshwell.learning import Schedule, ScheduleSettings
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 from meshwell.testbed.evaluation.measures import compute_logits, create_thread_pool
 

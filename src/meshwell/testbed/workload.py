@@ -18,8 +18,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import Float64Array
-from meshwell.consensus import ScheduleSettings
 from meshwell.features import EncodedBatch, RowEncoder
+from meshwell.learning import ScheduleSettings
 from meshwell.testbed import _workload
 
 Columns = dict[str, NDArray[Any]]

@@ -28,8 +28,8 @@ from meshwell.config.application import (
 from meshwell.config.description import describe_changes
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.validation import convert_document
-from meshwell.consensus import ScheduleSettings
 from meshwell.features import load_feature_spec
+from meshwell.learning import ScheduleSettings
 
 DEFAULTS = ScheduleSettings()
 accept_new_key_option = click.option(

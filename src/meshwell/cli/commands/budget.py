@@ -11,9 +11,9 @@ import msgspec
 from meshwell.cli.finite_range import FiniteRange
 from meshwell.cli.options import FILE_PATH, json_option
 from meshwell.config import DEFAULT_EPSILON_CAP, load_alliance, load_member_config
-from meshwell.consensus import ScheduleSettings
 from meshwell.core.budget import BudgetForecast, forecast_budget
 from meshwell.features import DEFAULT_FEATURE_SPEC
+from meshwell.learning import ScheduleSettings
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 
 

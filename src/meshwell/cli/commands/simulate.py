@@ -13,7 +13,7 @@ import msgspec
 
 from meshwell.cli.finite_range import FiniteRange
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.consensus import ScheduleSettings
+from meshwell.learning import ScheduleSettings
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.simulation import (

@@ -20,10 +20,10 @@ from numpy.typing import NDArray
 
 from meshwell.arrays import BoolArray, Float32Array
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.consensus import Quantizer, ScheduleSettings
 from meshwell.features import FeatureSpec, Field, RowEncoder
+from meshwell.gossip import Frame, decode_frame, decode_release
+from meshwell.learning import Quantizer, ScheduleSettings
 from meshwell.privacy import compute_epsilon, compute_mu_limit
-from meshwell.protocol import Frame, decode_frame, decode_release
 from meshwell.testbed.audit.observer import DECLARED_RATES, AuditError, ObservedLearner
 from meshwell.testbed.cluster import ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook

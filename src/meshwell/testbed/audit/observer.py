@@ -15,11 +15,11 @@ from typing import NamedTuple, Self
 
 from meshwell.config import ConfigWatcher
 from meshwell.errors import MeshwellError
+from meshwell.gossip import Frame, decode_frame, encode_frame
 from meshwell.node.counters import TransportCounters
 from meshwell.node.frame_stream import FrameStream
 from meshwell.node.handshake import authenticate_outbound
 from meshwell.node.sockets import connect_socket, wait_until_readable
-from meshwell.protocol import Frame, decode_frame, encode_frame
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook
 from meshwell.testbed.worker_process import WorkerProcess, run_event_loop

@@ -13,9 +13,9 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.core import Instant, Learner, RoundOutput
+from meshwell.gossip import SendJitter
 from meshwell.node import sender
 from meshwell.node._sender import draw_offsets_s
-from meshwell.protocol import SendJitter
 from meshwell.testbed.audit.link_gaps import OBSERVER_COUNT, extract_gap_features
 from meshwell.testbed.audit.windows import Features, WindowResult, compare_windows
 from meshwell.testbed.cluster import ClusterMember

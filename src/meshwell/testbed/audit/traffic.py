@@ -18,8 +18,8 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.client import Body, encode_body
+from meshwell.gossip import decode_frame
 from meshwell.node.sender import compute_send_span_s
-from meshwell.protocol import decode_frame
 from meshwell.testbed.audit.link_gaps import OBSERVER_COUNT, extract_gap_features
 from meshwell.testbed.audit.observer import (
     DECLARED_RATES,

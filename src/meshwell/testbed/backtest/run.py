@@ -12,9 +12,9 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.consensus import ScheduleSettings
 from meshwell.errors import MeshwellError
 from meshwell.features import MAX_ROW_COUNT, EncodedBatch, FeatureSpec
+from meshwell.learning import ScheduleSettings
 from meshwell.testbed.backtest.split import SplitFile
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.evaluation import (

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from meshwell.core import Instant, Learner
-from meshwell.protocol import decode_frame, decode_release
+from meshwell.gossip import decode_frame, decode_release
 from meshwell.testbed._search import contains_any
 from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.records import CANARY_PATTERNS, RELEASES, TableWriter

@@ -18,8 +18,8 @@ from meshwell.config import (
     save_alliance,
 )
 from meshwell.config.files import SECRET_MODE, read_json_file, write_json_file
-from meshwell.consensus import ScheduleSettings
 from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec
+from meshwell.learning import ScheduleSettings
 from meshwell.testbed.cluster.errors import ClusterError
 from meshwell.testbed.cluster.ports import LOOPBACK_HOST, PortReservation
 from meshwell.testbed.workload import STANDARD_SCHEDULE

@@ -11,8 +11,8 @@ from typing import TypeVar
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.config import Alliance
 from meshwell.core import LearnerSettings, LearnerStatus, Snapshot, get_witness_path
+from meshwell.gossip import PeerProtocolError
 from meshwell.privacy import DEFAULT_DELTA
-from meshwell.protocol import PeerProtocolError
 from meshwell.storage import CorruptionError, StorageError
 from meshwell.testbed.simulation import faults
 from meshwell.testbed.simulation.adversary import Adversary

@@ -9,7 +9,7 @@ from contextvars import ContextVar
 from typing import Any
 from unittest.mock import patch
 
-from meshwell.local_model import LocalModel
+from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import Accountant, ResidualMechanism
 from meshwell.testbed.simulation.checkers import Checkers
 

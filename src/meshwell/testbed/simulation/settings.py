@@ -4,9 +4,9 @@ import random
 from dataclasses import dataclass
 
 from meshwell.config import DEFAULT_EPSILON_CAP, Alliance, RosterEntry
-from meshwell.consensus import ScheduleSettings
 from meshwell.errors import MeshwellError
 from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, Field
+from meshwell.learning import ScheduleSettings
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 from meshwell.testbed.bounds import RECOVERY_ROUNDS
 from meshwell.testbed.simulation.faults import Fault

@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
-from meshwell.consensus import ScheduleSettings
+from meshwell.learning import ScheduleSettings
 from meshwell.testbed.evaluation import evaluate_models, get_evaluation_rounds
 from meshwell.testbed.report import Table
 from meshwell.testbed.studies.measures import (

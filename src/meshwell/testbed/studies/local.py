@@ -5,9 +5,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
-from meshwell.consensus import Schedule
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
-from meshwell.local_model import LocalModel
+from meshwell.learning import Schedule
+from meshwell.learning.local_model import LocalModel
 from meshwell.testbed.evaluation import (
     compute_log_loss,
     evaluate_models,

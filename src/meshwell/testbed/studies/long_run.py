@@ -6,8 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshwell.arrays import Float64Array
-from meshwell.consensus import DRAW_INTERVAL_ROUNDS, Schedule, ScheduleSettings
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.learning import DRAW_INTERVAL_ROUNDS, Schedule, ScheduleSettings
 from meshwell.privacy import DEFAULT_DELTA, Accountant, compute_epsilon
 from meshwell.testbed.evaluation import Holdout, evaluate_models
 from meshwell.testbed.report import Table

@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.consensus import ScheduleSettings
+from meshwell.learning import ScheduleSettings
 from meshwell.testbed.report import Table
 from meshwell.testbed.studies.measures import compute_true_shares
 from meshwell.testbed.studies.network import NetworkCase, run_network

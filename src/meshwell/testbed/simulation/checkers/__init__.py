@@ -7,7 +7,7 @@ import zlib
 
 from meshwell.core import BatchResult, Learner, Outcome, Snapshot
 from meshwell.features import EncodedBatch
-from meshwell.protocol import decode_frame, decode_release
+from meshwell.gossip import decode_frame, decode_release
 from meshwell.testbed.simulation.checkers.evidence import EvidenceTracker
 from meshwell.testbed.simulation.checkers.ingest import IngestChecker
 from meshwell.testbed.simulation.checkers.leaks import CANARY, LeakChecker

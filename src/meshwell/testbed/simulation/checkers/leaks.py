@@ -7,8 +7,8 @@ from typing import Any
 import numpy as np
 
 from meshwell.arrays import ByteArray
-from meshwell.consensus import DRAW_INTERVAL_ROUNDS
 from meshwell.features import EncodedBatch
+from meshwell.learning import DRAW_INTERVAL_ROUNDS
 from meshwell.testbed.simulation.checkers.violations import ViolationLog
 
 # Part of every producer id, cursor and evidence key.

@@ -1,0 +1,219 @@
+"""Neighbor selection and repair.
+
+Each ring orders the members by a hash. In both directions of each ring a learner selects the
+nearest contributor that it hears, and keeps dialing the nearer ones. Every side of a partition
+therefore forms rings of its own, and the original rings return without coordination.
+
+A link that only the peer has selected is a guest link: it gets our releases, but its own are not
+mixed. A member cannot gain influence by opening more links.
+"""
+
+import hashlib
+import heapq
+import itertools
+from array import array
+from collections.abc import Iterator, Mapping, Sequence
+from functools import lru_cache
+
+import msgspec
+
+from meshwell.gossip._link import Link
+
+MIN_DEGREE, MAX_DEGREE = 4, 8
+MAX_GUEST_COUNT = 8
+MAX_LINK_COUNT = 96  # beyond this, only links that we dialed are accepted
+# Dials in flight. On an overloaded host, handshakes that time out use the CPU time that would let
+# others complete, so each timeout lowers the limit. It rises slowly, or at once after a fast dial.
+MIN_DIAL_COUNT, MAX_DIAL_COUNT = 4, 48
+DIAL_LIMIT_DECREASE, DIAL_LIMIT_INCREASE_PER_TICK = 0.5, 0.05
+MAX_SEARCH_WIDTH = 8  # first dials in flight in one direction of one ring
+MAX_REDIALS_PER_TICK = 2
+CONNECT_GRACE_TICKS = 5  # a dial that takes longer no longer holds up the search
+REDIAL_TICKS_PER_RANK = 5
+UNSELECTED_TIMEOUT_TICKS = 10
+# In a small roster the rings often repeat a neighbor. A learner left with fewer than MIN_DEGREE
+# selects further members on the first ring, and those within this rank mix with it in return.
+SMALL_ROSTER_SIZE, MAX_RECIPROCAL_RANK = 64, 4
+
+
+class OverlayChanges(msgspec.Struct, frozen=True):
+    dial_slots: Sequence[int]
+    close_slots: Sequence[int]
+
+
+NO_CHANGES = OverlayChanges((), ())
+
+
+@lru_cache(maxsize=8)
+def _order_ring(alliance_id: str, ring: int, members: tuple[tuple[int, str], ...]) -> Sequence[int]:
+    def hash_member(member: tuple[int, str]) -> bytes:
+        return hashlib.sha256(f"{alliance_id}\0{ring}\0{member[1]}".encode()).digest()
+
+    return array("H", (slot for slot, _ in sorted(members, key=hash_member)))
+
+
+class Overlay:
+    def __init__(self, own_slot: int) -> None:
+        self._own_slot = own_slot
+        self.links: dict[int, Link] = {}
+        self.selected_slots: set[int] = set()
+        self.neighbor_slots: list[int] = []  # the links that are mixed
+        self.guest_slots: list[int] = []
+        self._candidate_lists: list[Sequence[int]] = []  # per ring and direction, nearest first
+        self._permitted_slots: frozenset[int] = frozenset()
+        self._dialing_slots: set[int] = set()
+        self._attempt_ticks: dict[int, int] = {}  # when a dial or a link last started
+        self._failure_ticks: dict[int, int] = {}  # when a needed dial or link last ended
+        self._skipped_slots: set[int] = set()  # by this tick's search, because of a failure
+        self._is_search_pending = False  # whether this tick's search waits for a first dial
+        self._new_dials: list[int] = []
+        self._redials: dict[int, float] = {}  # due this tick, with elapsed time over interval
+        self._dial_limit: float = MAX_DIAL_COUNT
+        # Whether the selection depends on no timer, so that it stands until a link changes.
+        self.is_settled = False
+
+    def set_roster(self, alliance_id: str, ring_count: int, member_ids: Mapping[int, str]) -> None:
+        """Set the members that may be linked, by slot, including this learner."""
+        self.is_settled = False
+        self._permitted_slots = frozenset(member_ids) - {self._own_slot}
+        self._candidate_lists = []
+        for ring in range(ring_count):
+            order = _order_ring(alliance_id, ring, tuple(member_ids.items()))
+            index = order.index(self._own_slot)
+            successors = array("H", itertools.chain(order[index + 1 :], order[:index]))
+            self._candidate_lists += [successors, successors[::-1]]
+
+    def open_link(self, slot: int, tick: int, link: Link) -> bool:
+        """Start a link, replacing any earlier one. Return False if it is refused."""
+        self.is_settled = False
+        if slot in self._dialing_slots and not self._is_slow(slot, tick):
+            self._dial_limit = MAX_DIAL_COUNT
+        is_expected = slot in self._dialing_slots or slot in self.links
+        self._dialing_slots.discard(slot)
+        if slot not in self._permitted_slots or (
+            len(self.links) >= MAX_LINK_COUNT and not is_expected
+        ):
+            return False
+        self.links[slot] = link
+        self._attempt_ticks[slot] = tick
+        return True
+
+    def close_link(self, slot: int, tick: int) -> None:
+        self.is_settled = False
+        if slot in self._dialing_slots and self._is_slow(slot, tick):
+            self._dial_limit = max(MIN_DIAL_COUNT, self._dial_limit - DIAL_LIMIT_DECREASE)
+        self._dialing_slots.discard(slot)
+        self.links.pop(slot, None)
+        self._failure_ticks[slot] = tick
+
+    def advance_tick(self, tick: int) -> OverlayChanges:
+        """Drop dead links, select the neighbors, and return the connections to change.
+
+        The caller clears `is_settled` when a link reports ROLE_CHANGED.
+        """
+        if self.is_settled:
+            for link in self.links.values():
+                if link.has_timed_out(tick):
+                    break
+                link.last_selected_tick = tick
+            else:
+                return NO_CHANGES
+        return self._update_links(tick)
+
+    def _update_links(self, tick: int) -> OverlayChanges:
+        close_slots = [
+            slot
+            for slot, link in self.links.items()
+            if link.has_timed_out(tick) or slot not in self._permitted_slots
+        ]
+        for slot in close_slots:
+            self.close_link(slot, tick)
+        self._new_dials, self._redials = [], {}
+        self.is_settled = not self._dialing_slots and self._dial_limit == MAX_DIAL_COUNT
+        self._select_neighbors(tick)
+        self._dial_limit = min(MAX_DIAL_COUNT, self._dial_limit + DIAL_LIMIT_INCREASE_PER_TICK)
+        for slot in heapq.nlargest(MAX_REDIALS_PER_TICK, self._redials, self._redials.__getitem__):
+            self._start_dial(slot, tick)
+        for slot, link in list(self.links.items()):
+            link.is_selected = slot in self.selected_slots
+            link.is_recipient = slot in self.neighbor_slots or slot in self.guest_slots
+            if link.is_recipient:
+                link.last_selected_tick = tick
+                continue
+            self.is_settled = False
+            if tick - link.last_selected_tick > UNSELECTED_TIMEOUT_TICKS:
+                self.close_link(slot, tick)
+                close_slots.append(slot)
+                if link.is_contributor:
+                    del self._failure_ticks[slot]
+        return OverlayChanges(self._new_dials, close_slots)
+
+    def _select_neighbors(self, tick: int) -> None:
+        self._skipped_slots, self._is_search_pending = set(), False
+        found_slots = [self._find_nearest(iter(slots), tick) for slots in self._candidate_lists]
+        selected = self.selected_slots = {slot for slot in found_slots if slot is not None}
+        is_small_roster = len(self._permitted_slots) < SMALL_ROSTER_SIZE
+        # A pending search may yet supply the missing neighbors, so no further member is dialed.
+        usable_slots = self.links if self._is_search_pending else self._permitted_slots
+        for slots in self._candidate_lists[:2] * (MIN_DEGREE // 2):
+            if 0 < len(selected) < MIN_DEGREE:
+                unselected = (slot for slot in slots if slot not in selected)
+                slot = self._find_nearest(filter(usable_slots.__contains__, unselected), tick)
+                selected.update(() if slot is None else (slot,))
+        if None not in found_slots:
+            # No redial updates the failure of a member beyond the neighbors. A later search would
+            # skip that member on stale evidence, and open up to MAX_SEARCH_WIDTH links past it.
+            self._failure_ticks = {slot: self._failure_ticks[slot] for slot in self._skipped_slots}
+        self.neighbor_slots, self.guest_slots = sorted(selected), []
+        for slot, link in self.links.items():
+            if slot in selected or not link.is_selected_by_peer:
+                continue
+            if (
+                is_small_roster
+                and link.is_contributor
+                and len(self.neighbor_slots) < MAX_DEGREE
+                and any(slot in slots[:MAX_RECIPROCAL_RANK] for slots in self._candidate_lists[:2])
+            ):
+                self.neighbor_slots.append(slot)
+            elif len(self.guest_slots) < MAX_GUEST_COUNT:
+                self.guest_slots.append(slot)
+
+    def _find_nearest(self, candidates: Iterator[int], tick: int) -> int | None:
+        """Return the first candidate that is a linked contributor, dialing those before it.
+
+        The number of concurrent first dials grows with the number of failures, so the search
+        crosses a long run of absent members in few rounds.
+        """
+        pending_count = 0
+        for rank, slot in enumerate(candidates):
+            link = self.links.get(slot)
+            if link is not None and link.has_frame:
+                if link.is_contributor:
+                    return slot
+                continue
+            self.is_settled = False
+            is_connecting = link is not None or slot in self._dialing_slots
+            if slot in self._failure_ticks:
+                self._skipped_slots.add(slot)
+                priority = (tick - self._failure_ticks[slot]) / (REDIAL_TICKS_PER_RANK * (1 + rank))
+                if priority >= 1 and not is_connecting:
+                    self._redials[slot] = max(priority, self._redials.get(slot, 0.0))
+                continue
+            if not is_connecting:
+                self._start_dial(slot, tick)
+            elif self._is_slow(slot, tick):
+                continue
+            pending_count += 1
+            self._is_search_pending = True
+            if pending_count >= min(MAX_SEARCH_WIDTH, 1 + (rank - pending_count + 1) // 2):
+                break
+        return None
+
+    def _is_slow(self, slot: int, tick: int) -> bool:
+        return tick - self._attempt_ticks[slot] >= CONNECT_GRACE_TICKS
+
+    def _start_dial(self, slot: int, tick: int) -> None:
+        if len(self._dialing_slots) < int(self._dial_limit):
+            self._dialing_slots.add(slot)
+            self._attempt_ticks[slot] = tick
+            self._new_dials.append(slot)

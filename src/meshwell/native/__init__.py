@@ -1,0 +1,1 @@
+"""Stateless numeric kernels. Each has a NumPy twin in the tests."""
