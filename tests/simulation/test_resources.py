@@ -1,13 +1,9 @@
 """Nothing but the ledger grows with the length of a run."""
 
 import gc
-import mmap
 import os
 import tracemalloc
-import weakref
 from dataclasses import replace
-
-import pytest
 
 from meshwell import arrays
 from meshwell.core import learner, producers
@@ -20,40 +16,17 @@ PERIOD_ROUNDS = 150
 
 
 def get_product_bytes():
-    """Return the live memory that the product allocated, without the test bed and the arenas."""
+    """Return the live memory that the product allocated, without the test bed."""
     gc.collect()
     return sum(
         statistic.size
         for statistic in tracemalloc.take_snapshot().statistics("filename")
         if (name := statistic.traceback[0].filename).startswith(os.path.dirname(arrays.__file__))
         and "testbed" not in name
-        and name != arrays.__file__
     )
 
 
-class ExhaustedArena:
-    """Makes `allocate_array` give each array its own mapping."""
-
-    unused = property(lambda _: None, lambda *_: None)
-
-
-@pytest.fixture
-def live_mappings(monkeypatch):
-    """The mappings of `allocate_array` that are still in use. tracemalloc does not see them."""
-    mappings, map_huge_pages = weakref.WeakValueDictionary(), arrays._map_huge_pages
-
-    def record_mapping(page_count):
-        memory = map_huge_pages(page_count)
-        mappings[id(memory.base)] = memory.base
-        return memory
-
-    monkeypatch.setattr(arrays, "_map_huge_pages", record_mapping)
-    monkeypatch.setattr(arrays, "_arena", ExhaustedArena())
-    monkeypatch.setattr(arrays, "HUGE_PAGE_BYTES", mmap.PAGESIZE)
-    return mappings
-
-
-def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch, live_mappings):
+def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     """The limits are scaled down, so that one period reaches each of them."""
     monkeypatch.setattr(learner, "CHECKPOINT_INTERVAL_TICKS", 50)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
@@ -61,14 +34,13 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch, live_map
         Crash(members=[0], start_round=PERIOD_ROUNDS * period - 40, duration_rounds=1)
         for period in range(1, 11)
     ]
-    memory_sizes, mapped_sizes, reports = [], [], []
+    memory_sizes, reports = [], []
     tracemalloc.start()
     try:
         with start_simulation(3, crashes) as simulation:
             for _ in range(10):
                 simulation.run_rounds(PERIOD_ROUNDS)
                 memory_sizes.append(get_product_bytes())
-                mapped_sizes.append(sum(memory.nbytes for memory in live_mappings.values()))
                 # A retained status would count as the product's memory.
                 reports.append(replace(simulation.get_reports()[0], status=None))
             assert get_violations(simulation) == []
@@ -80,5 +52,4 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch, live_map
         assert log_bytes < 1.1 * BATCH_LOG_FORMAT.growth_bytes
         assert report.recovery_read_bytes < 2 * BATCH_LOG_FORMAT.growth_bytes
         assert report.open_file_count == reports[0].open_file_count
-    assert 0 < max(mapped_sizes[1:]) <= mapped_sizes[0]
     assert max(memory_sizes[1:]) < 1.1 * memory_sizes[0]

@@ -80,7 +80,8 @@ class LinkAccounts(dict[int, memoryview]):
 
     def __missing__(self, slot: int) -> memoryview:
         if len(self) < MAX_ACCOUNT_COUNT:
-            account = allocate_array((self._account_bytes,), np.uint8).data
+            memory = np.zeros(self._account_bytes + 64, np.uint8)  # `Account` is 64-byte aligned
+            account = memory[-memory.ctypes.data % 64 :][: self._account_bytes].data
         else:  # reuse the least recently mixed
             account = self.pop(min(self, key=lambda key: ACCOUNT_HEADER.unpack_from(self[key])[0]))
             account[:] = bytes(len(account))

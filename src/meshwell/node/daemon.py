@@ -27,7 +27,6 @@ from meshwell.node.peer_network import PeerNetwork
 from meshwell.node.round_driver import RoundDriver, read_clock
 from meshwell.node.routing import Router
 from meshwell.node.sockets import create_listener, is_loopback_listener
-from meshwell.node.start_throttle import throttle_start
 from meshwell.privacy import SystemRandomSource
 from meshwell.storage import LocalFileSystem
 
@@ -41,14 +40,13 @@ def run_learner(config_path: Path) -> None:
     """Run until SIGTERM or SIGINT. Call on the main thread; safe in a forked child."""
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     with contextlib.ExitStack() as resources:
-        with throttle_start():
-            watcher = ConfigWatcher(config_path)
-            config = watcher.config
-            store = LearnerStore(LocalFileSystem(), config.data_directory)
-            resources.callback(store.close)
-            api_listener = create_listener("api_listen_address", config.api_listen_address)
-            resources.enter_context(api_listener)
-            learner = _recover_learner(config_path, watcher, store)
+        watcher = ConfigWatcher(config_path)
+        config = watcher.config
+        store = LearnerStore(LocalFileSystem(), config.data_directory)
+        resources.callback(store.close)
+        api_listener = create_listener("api_listen_address", config.api_listen_address)
+        resources.enter_context(api_listener)
+        learner = _recover_learner(config_path, watcher, store)
         # Last, because a neighbor's dial that waited in the backlog would duplicate our own.
         with create_listener("peer_listen_address", config.peer_listen_address) as peer_listener:
 

@@ -7,7 +7,6 @@ from os import close, eventfd, eventfd_read, eventfd_write
 
 from meshwell.core import Lane, Learner, LearnerStore, Write
 from meshwell.node._system import signal_and_wait
-from meshwell.node.prefetch import add_prefetching
 from meshwell.storage import StorageError
 
 TRAINED_ROWS_PER_STEP = 4_000  # About a millisecond of work.
@@ -33,7 +32,7 @@ class LaneWriter:
         self._report_failure = report_failure
         self._start_event, self._done_event = eventfd(0), eventfd(0)
         loop = asyncio.get_running_loop()
-        loop.add_reader(self._done_event, add_prefetching(self._complete_write))
+        loop.add_reader(self._done_event, self._complete_write)
         self._thread = threading.Thread(
             target=self._execute_writes, args=(store, loop), name=lane.value
         )
@@ -56,11 +55,10 @@ class LaneWriter:
         close(self._done_event)
 
     def _execute_writes(self, store: LearnerStore, loop: asyncio.AbstractEventLoop) -> None:
-        execute_write = add_prefetching(store.execute)
         eventfd_read(self._start_event)
         while (write := self.write) is not None:
             try:
-                execute_write(write)
+                store.execute(write)
             except StorageError as error:
                 self._error = error
             except Exception as error:

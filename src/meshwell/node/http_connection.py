@@ -19,7 +19,6 @@ from msgspec import Struct
 
 from meshwell.features import MAX_BODY_BYTES
 from meshwell.node.http_messages import HttpError, Request, RequestRouter, Response
-from meshwell.node.prefetch import add_prefetching
 
 MAX_HEAD_BYTES = 16 * 1024
 MAX_CHUNK_COUNT = 65_536
@@ -131,7 +130,6 @@ class HttpConnection(asyncio.Protocol):
         self._is_writing_paused = False
         asyncio.get_running_loop().call_soon(self._start_next_request)
 
-    @add_prefetching
     def data_received(self, data: bytes) -> None:
         if not self._is_parsing:
             return

@@ -13,7 +13,6 @@ from meshwell.node.disk_writer import DiskWriter
 from meshwell.node.event_log import EventLog
 from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
-from meshwell.node.prefetch import add_prefetching
 
 POLL_INTERVAL_S = 0.002  # while a due round waits for a reload, or for earlier frames to leave
 
@@ -51,7 +50,7 @@ class RoundDriver:
         self._late_round_count = 0  # among the rounds whose sends are complete
         # The loop's own timers count whole milliseconds, and cost another loop iteration to free.
         self._timer = create_timer()
-        self._loop.add_reader(self._timer, add_prefetching(self._handle_timer))
+        self._loop.add_reader(self._timer, self._handle_timer)
         set_timer(self._timer, 0)
 
     def run_due_round(self) -> None:

@@ -17,8 +17,6 @@ from meshwell.privacy import SystemRandomSource
 from meshwell.testbed.cluster.manifest import ClusterMember
 
 PR_SET_PDEATHSIG = 1
-FILLER_SIZES = (*range(1, 480, 16), 600, 2_000)  # Python's small size classes, then malloc.
-FILLERS_PER_SIZE = 1_500
 
 LearnerHook = Callable[[ClusterMember], None]
 
@@ -29,7 +27,6 @@ def serve_forks(connection: Connection, learner_hook: LearnerHook | None) -> Non
     ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)  # Builds OpenSSL's algorithm tables once for all.
     SystemRandomSource().fill_bytes(bytearray(1_024))  # The same for `cryptography`'s OpenSSL.
     gc.collect()
-    _fillers = _fill_heap_gaps()
     gc.freeze()  # A child's collector then leaves the shared pages unwritten.
     while True:
         pids = []
@@ -39,15 +36,6 @@ def serve_forks(connection: Connection, learner_hook: LearnerHook | None) -> Non
                 connection.close()
                 _run_child(member, learner_hook)
         connection.send(pids)
-
-
-def _fill_heap_gaps() -> list[bytes]:
-    """Occupy the free blocks that the imports left, so that a child allocates on new pages.
-
-    Each free block that a child reused would cost it a copy of a whole shared page, and spread its
-    working set over more pages. See journal/cpu-per-round.md.
-    """
-    return [bytes(size) for size in FILLER_SIZES for _ in range(FILLERS_PER_SIZE)]
 
 
 def _run_child(member: ClusterMember, learner_hook: LearnerHook | None) -> NoReturn:
