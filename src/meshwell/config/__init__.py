@@ -13,6 +13,7 @@ from meshwell.config.creation import DEFAULT_EPSILON_CAP, create_member, get_car
 from meshwell.config.member import (
     MEMBER_FILE_NAME,
     MemberConfig,
+    ShareDelays,
     Tokens,
     get_start_marker_path,
     load_member_alliance,
@@ -37,6 +38,7 @@ __all__ = [
     "PeerIdentityError",
     "PeerTls",
     "RosterEntry",
+    "ShareDelays",
     "Tokens",
     "build_alliance",
     "build_next_version",

@@ -1,25 +1,31 @@
 """Creates a new member's directory: key, tokens, member file and signed card."""
 
 import secrets
+import socket
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
 import tomlkit
 
+from meshwell.config.api_certificate import generate_api_certificate
 from meshwell.config.card import MemberCard, save_card, sign_card
 from meshwell.config.files import SECRET_MODE, write_file
 from meshwell.config.keys import generate_key_files, get_key_paths
 from meshwell.config.member import (
     DEFAULT_API_LISTEN_ADDRESS,
     DEFAULT_PEER_LISTEN_ADDRESS,
+    DEFAULT_SHARE_DELAYS,
     EVIDENCE_KEY_BYTES,
     MEMBER_FILE_NAME,
     MEMBER_FORMAT,
+    ShareDelays,
     check_listen_addresses,
     check_privacy_settings,
     save_member_file,
 )
-from meshwell.config.validation import ConfigError
+from meshwell.config.validation import ConfigError, is_loopback_host, parse_address
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 
 DEFAULT_EPSILON_CAP = 4.0
@@ -38,7 +44,7 @@ delta = {delta}
 # Local addresses. The address to which other members connect is in the card.
 peer_listen_address = {peer_listen_address}
 api_listen_address = {api_listen_address}
-
+{optional_lines}
 alliance_path = {alliance_path}
 # Raised by `meshwell alliance apply`, so that an older file is refused.
 minimum_alliance_version = 1
@@ -50,6 +56,9 @@ evidence_key_path = {evidence_key_path}
 # Edited by `meshwell block` and `meshwell unblock`.
 blocked_members = []
 
+# A row is shared this many seconds after its time. One that arrives later stays local.
+[share_delay_s]
+{share_delays}
 # Member id = the address to dial instead of the one in its card, such as a tunnel.
 [peer_address_overrides]
 
@@ -82,8 +91,14 @@ def create_member(
     noise_multiplier: float | None = None,
     alliance_path: Path | None = None,
     data_directory: Path | None = None,
+    share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS,
+    api_hosts: Sequence[str] = (),
+    is_test_member: bool = False,
 ) -> MemberCard:
-    """Write a member's files into `directory` and return its card. Never replaces a member."""
+    """Write a member's files into `directory` and return its card. Never replaces a member.
+
+    The API gets a TLS certificate if it listens off loopback or `api_hosts` is not empty.
+    """
     card = MemberCard(
         id=member_id,
         address=advertised_address,
@@ -92,6 +107,8 @@ def create_member(
         issue_time_s=int(time.time()),
     )
     check_listen_addresses(peer_listen_address, api_listen_address)
+    for host in api_hosts:
+        parse_address(f"[{host}]:443" if ":" in host else f"{host}:443", "api_host")
     config_path = directory / MEMBER_FILE_NAME
     if config_path.exists():
         raise ConfigError(f"{config_path} already exists; a new member needs another directory")
@@ -115,11 +132,18 @@ def create_member(
         "certificate_path": certificate_path.name,
         "evidence_key_path": evidence_key_path.name,
     }
+    optional_values: dict[str, object] = {"is_test_member": True} if is_test_member else {}
+    api_host = parse_address(api_listen_address)[0]
+    if api_hosts or not is_loopback_host(api_host):
+        own_hosts = (api_host, parse_address(advertised_address)[0], socket.gethostname())
+        optional_values |= generate_api_certificate(directory, (*api_hosts, *own_hosts))
     tokens = {scope: secrets.token_hex(24) for scope in ("ingest", "score", "monitor")}
     comment_marker = "# " if noise_multiplier is None else ""
     text = MEMBER_FILE_TEMPLATE.format(
         **{key: tomlkit.item(value).as_string() for key, value in values.items()},
         noise_multiplier_line=f"{comment_marker}noise_multiplier = {card.noise_multiplier}",
+        optional_lines=tomlkit.dumps(optional_values),
+        share_delays=tomlkit.dumps(msgspec.structs.asdict(share_delay_s)),
         tokens=tomlkit.dumps(tokens),
     )
     save_member_file(config_path, text)  # Last, so that an interrupted call can be repeated.

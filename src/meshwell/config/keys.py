@@ -8,6 +8,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
 from meshwell.config.files import PUBLIC_MODE, SECRET_MODE, read_file, write_file
 from meshwell.config.validation import ConfigError
@@ -60,12 +61,16 @@ def generate_key_files(directory: Path) -> Ed25519PrivateKey:
     private_key = Ed25519PrivateKey.generate()
     certificate_pem = create_certificate(private_key)
     key_path, certificate_path = get_key_paths(directory, certificate_pem)
+    save_private_key(private_key, key_path)
+    write_file(certificate_path, certificate_pem.encode(), PUBLIC_MODE)
+    return private_key
+
+
+def save_private_key(private_key: PrivateKeyTypes, path: Path) -> None:
     key_pem = private_key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
-    write_file(key_path, key_pem, SECRET_MODE)
-    write_file(certificate_path, certificate_pem.encode(), PUBLIC_MODE)
-    return private_key
+    write_file(path, key_pem, SECRET_MODE)
 
 
 def load_private_key(path: Path) -> Ed25519PrivateKey:

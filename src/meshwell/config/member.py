@@ -28,6 +28,25 @@ DEFAULT_PEER_LISTEN_ADDRESS = "0.0.0.0:7400"
 DEFAULT_API_LISTEN_ADDRESS = "127.0.0.1:7401"
 EVIDENCE_KEY_BYTES = 32
 TOKEN_PATTERN = re.compile(r"[A-Za-z0-9._~+/=-]{16,256}")
+DAY_S = 86_400
+MAX_SHARE_DELAY_S = 180 * DAY_S
+# The age of the oldest row that a feed delivers. A nightly export may skip a three-day weekend.
+FEED_SHARE_DELAYS_S = {"live": 60, "hourly": 3 * 3_600, "nightly": 5 * DAY_S, "weekly": 10 * DAY_S}
+
+
+class ShareDelays(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Per kind of row, the seconds from a row's time to the one instant at which it is shared."""
+
+    labelled: float = FEED_SHARE_DELAYS_S["live"]
+    transactions: float = FEED_SHARE_DELAYS_S["live"]
+    fraud_reports: float = FEED_SHARE_DELAYS_S["nightly"]
+
+    def __post_init__(self) -> None:
+        for kind, delay_s in msgspec.structs.asdict(self).items():
+            check_range(kind, delay_s, 0, MAX_SHARE_DELAY_S)
+
+
+DEFAULT_SHARE_DELAYS = ShareDelays()
 
 
 class Tokens(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -55,8 +74,13 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     epsilon_cap: float
     delta: float = DEFAULT_DELTA
     noise_multiplier: float | None = None  # None: the learner calibrates it from epsilon_cap.
+    share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS
+    # For synthetic data only: shares rows without a time, again each time that they are submitted.
+    is_test_member: bool = False
     peer_listen_address: str = DEFAULT_PEER_LISTEN_ADDRESS
     api_listen_address: str = DEFAULT_API_LISTEN_ADDRESS
+    api_certificate_path: Path | None = None  # None: the API uses plain HTTP.
+    api_key_path: Path | None = None
     alliance_path: Path
     minimum_alliance_version: int = 1
     data_directory: Path
@@ -73,6 +97,8 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         check_member_id("member_id", self.member_id)
         check_privacy_settings(self.epsilon_cap, self.delta, self.noise_multiplier)
         check_listen_addresses(self.peer_listen_address, self.api_listen_address)
+        if (self.api_certificate_path is None) != (self.api_key_path is None):
+            raise ConfigError("api_certificate_path and api_key_path: set both or neither")
         check_range("minimum_alliance_version", self.minimum_alliance_version, 1, 1e9)
         for member_id in self.blocked_members:
             check_member_id("blocked_members", member_id)
@@ -89,7 +115,8 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         """The base URL of the member API, for clients on the learner's machine."""
         host, port = parse_address(self.api_listen_address)
         host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
-        return f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
+        scheme = "http" if self.api_certificate_path is None else "https"
+        return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
 
     def read_evidence_key(self) -> bytes:
         """Return the secret that authenticates this member's own past round numbers."""

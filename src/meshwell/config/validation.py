@@ -1,5 +1,6 @@
 """Checks of single settings, and one-line errors that name the file, the key and the value."""
 
+import ipaddress
 import json
 import math
 import re
@@ -57,6 +58,13 @@ def parse_address(address: str, key: str = "address") -> tuple[str, int]:
             key, address, "expected host:port or [ipv6]:port, with a port from 1 to 65535"
         )
     return match[1] or match[2], int(match[3])
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
 
 
 def convert_document(document: Any, struct_type: type[StructType], path: Path) -> StructType:

@@ -17,6 +17,9 @@ RESTART_ONLY_KEYS = (
     "evidence_key_path",
     "peer_listen_address",
     "api_listen_address",
+    "api_certificate_path",
+    "api_key_path",
+    "is_test_member",
 )
 
 

@@ -1,5 +1,6 @@
 """`meshwell init`: create a member."""
 
+import sys
 from pathlib import Path
 
 import click
@@ -8,13 +9,16 @@ from meshwell.cli.options import DIRECTORY_PATH
 from meshwell.config import (
     DEFAULT_EPSILON_CAP,
     MEMBER_FILE_NAME,
+    ShareDelays,
     create_member,
     get_card_path,
     parse_address,
 )
 from meshwell.config.keys import compute_key_id
-from meshwell.config.member import DEFAULT_API_LISTEN_ADDRESS
+from meshwell.config.member import DEFAULT_API_LISTEN_ADDRESS, FEED_SHARE_DELAYS_S
 from meshwell.privacy import DEFAULT_DELTA
+
+FEED_CHOICE = click.Choice(list(FEED_SHARE_DELAYS_S), case_sensitive=False)
 
 
 @click.command()
@@ -32,6 +36,16 @@ from meshwell.privacy import DEFAULT_DELTA
     help="Your typical transactions per second. It is public; an estimate is enough.",
 )
 @click.option(
+    "--feed",
+    type=FEED_CHOICE,
+    help="How often transactions arrive; sets share_delay_s.  [default: ask; in a script, live]",
+)
+@click.option(
+    "--report-feed",
+    type=FEED_CHOICE,
+    help="How often fraud reports arrive.  [default: ask; in a script, nightly]",
+)
+@click.option(
     "--directory",
     type=DIRECTORY_PATH,
     default=".",
@@ -46,7 +60,14 @@ from meshwell.privacy import DEFAULT_DELTA
     "--api-listen",
     metavar="HOST:PORT",
     default=DEFAULT_API_LISTEN_ADDRESS,
-    help="The local address of your HTTP API.",
+    help="The local address of your HTTP API. Off loopback, it gets a self-signed TLS certificate.",
+)
+@click.option(
+    "--api-host",
+    "api_hosts",
+    multiple=True,
+    metavar="HOST",
+    help="A further name or IP address for that certificate. Repeatable.",
 )
 @click.option(
     "--data-directory",
@@ -59,9 +80,12 @@ def command(
     member_id: str,
     address: str,
     declared_rate: float,
+    feed: str | None,
+    report_feed: str | None,
     directory: Path,
     listen: str | None,
     api_listen: str,
+    api_hosts: tuple[str, ...],
     data_directory: Path | None,
     epsilon: float,
     delta: float,
@@ -76,6 +100,8 @@ def command(
     """
     host, port = parse_address(address)
     all_interfaces = "[::]" if ":" in host else "0.0.0.0"
+    delay_s = _select_share_delay(feed, "transactions", "live")
+    report_delay_s = _select_share_delay(report_feed, "fraud reports", "nightly")
     card = create_member(
         directory,
         member_id,
@@ -86,8 +112,17 @@ def command(
         epsilon_cap=epsilon,
         delta=delta,
         data_directory=data_directory,
+        share_delay_s=ShareDelays(delay_s, delay_s, report_delay_s),
+        api_hosts=api_hosts,
     )
     click.echo(f"Member file (private): {directory / MEMBER_FILE_NAME}")
     click.echo(f"Card (public):         {get_card_path(directory, member_id)}")
     click.echo(f"Key id:                {compute_key_id(card.certificates[0])}")
     click.echo("Next: exchange cards with the other members and run `meshwell alliance build`.")
+
+
+def _select_share_delay(feed: str | None, row_description: str, default_feed: str) -> float:
+    if feed is None and sys.stdin.isatty() and sys.stdout.isatty():
+        question = f"How often will the learner receive {row_description}?"
+        feed = click.prompt(question, default=default_feed, type=FEED_CHOICE)
+    return FEED_SHARE_DELAYS_S[feed or default_feed]

@@ -11,6 +11,7 @@ from meshwell.config import (
     DEFAULT_EPSILON_CAP,
     MEMBER_FILE_NAME,
     MemberCard,
+    ShareDelays,
     Tokens,
     build_alliance,
     create_member,
@@ -50,6 +51,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     genesis_delay_s: float = 0.0
     has_proxies: bool = False
     placement: Placement | None = None
+    share_delay_s: float = 5.0  # for every kind of row
 
 
 class MemberPorts(msgspec.Struct, frozen=True):
@@ -188,6 +190,8 @@ def _create_member(
         noise_multiplier=settings.noise_multiplier,
         alliance_path=directory / ALLIANCE_FILE_NAME,
         data_directory=data_directory,
+        share_delay_s=ShareDelays(*[settings.share_delay_s] * 3),
+        is_test_member=True,
     )
     config = load_member_config(member_directory / MEMBER_FILE_NAME)
     member = ClusterMember(
