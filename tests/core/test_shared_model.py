@@ -3,7 +3,7 @@ from unittest import mock
 
 import numpy as np
 
-from meshwell.core.shared_model import SharedModel
+from meshwell.core.shared_model import ConsensusModel
 from meshwell.learning import (
     DRAW_INTERVAL_ROUNDS,
     NeighborRelease,
@@ -14,7 +14,7 @@ from tests.core.network import SeededSource
 
 
 def test_snapshot_of_a_listener_ignores_its_last_increment():
-    model = SharedModel(ScheduleSettings(), (1, 16), 1.5, SeededSource(0), None)
+    model = ConsensusModel(ScheduleSettings(), (1, 16), 1.5, SeededSource(0), None)
     model.is_adopting = False
     model._step_rule.increment.fill(1)
     payload = model.quantizer.encode_parameters(model.schedule.create_prior(), 0)
@@ -26,7 +26,7 @@ def test_snapshot_of_a_listener_ignores_its_last_increment():
 
 
 def test_member_scale_is_computed_once_per_draw():
-    model = SharedModel(ScheduleSettings(), (1, 16), 1.5, SeededSource(0), None)
+    model = ConsensusModel(ScheduleSettings(), (1, 16), 1.5, SeededSource(0), None)
     get_scale = mock.Mock(return_value=compute_member_scale(np.ones(4), np.ones(4), 0, 4))
     for _ in range(3 * DRAW_INTERVAL_ROUNDS):
         model.create_payload(model.schedule.get_values(0), get_scale, math.inf)

@@ -103,7 +103,8 @@ def test_replay_into_the_residual(find_violations):
         initialize(learner, settings, alliance, stored._replace(log_records=records), *arguments)
         for record in records:
             if isinstance(record, BatchRecord):
-                learner._shared.add_rows(record.decode_batch(len(alliance.features.field_sizes)))
+                batch = record.decode_batch(len(alliance.features.field_sizes))
+                learner._shared.add_rows(batch.indexes, batch.labels)
 
     violations = find_violations(Learner, "__init__", replay_everywhere, POWER_LOSS)
     expect_violation(violations, "P1", "entered the residuals without a submission")

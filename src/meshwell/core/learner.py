@@ -39,12 +39,9 @@ from meshwell.gossip import (
     Instant,
     RoundClock,
     SendJitter,
-    compute_max_frame_bytes,
     open_evidence,
-    pack_release,
     seal_evidence,
 )
-from meshwell.learning import FieldSchedule, NeighborRelease
 from meshwell.privacy import RandomSource, draw_integer
 from meshwell.storage import StorageError
 
@@ -84,9 +81,10 @@ class Learner:
             alliance.features.field_sizes,
             noise_multiplier,
             random_source,
-            stored.checkpoint,
+            np.frombuffer(stored.checkpoint.snapshot, "<f4") if stored.checkpoint else None,
+            stored.checkpoint.shared_model if stored.checkpoint else b"",
         )
-        self._published = allocate_copy(self._shared.snapshot.parameters)
+        self._published = allocate_copy(self._shared.parameters)
         self.published_round: int | None = None
         self._published_update_count = 0
         field_count = len(alliance.features.field_sizes)
@@ -100,13 +98,12 @@ class Learner:
         self._batch_log = BatchLogLane(
             self._ingest, partial(Learner._encode_checkpoint, learner), CHECKPOINT_LOG_BYTES
         )
-        accountant = self._shared.mechanism.accountant
+        accountant = self._shared.accountant
         self._ledger = SpendLedger(stored.ledger_record, accountant, noise_multiplier)
-        payload_bytes = self._shared.quantizer.payload_bytes
         peer_evidence = stored.checkpoint.peer_evidence if stored.checkpoint else {}
         own_slot = alliance.get_member(settings.member_id).slot
-        self._peers = Peers(own_slot, payload_bytes, peer_evidence)
-        self.max_frame_bytes = compute_max_frame_bytes(payload_bytes)
+        self._peers = Peers(own_slot, self._shared, peer_evidence)
+        self.max_frame_bytes = self._peers.max_frame_bytes
         self._clock = RoundClock(alliance.genesis_time_s, alliance.schedule.round_interval_s, now)
         self.jitter = SendJitter(alliance.schedule.round_interval_s, random_source.fill_bytes)
         self._round = stored.ledger_record.reserved_round
@@ -114,7 +111,6 @@ class Learner:
         self._state, self._is_joining = LearnerState.JOINING, True
         self._incarnation = draw_integer(random_source, 8)
         self._events: list[Event] = []
-        self._mixed_releases: list[NeighborRelease] = []
         self._evidence_cache: tuple[LedgerRecord, bytes] | None = None
         self._release_count = 0
         self._schedule_checkpoint()  # stores the identity, and bounds replay in a restart loop
@@ -159,16 +155,16 @@ class Learner:
             clock.apply_votes(now, peers.get_clock_votes(), self.published_round is None)
         self.schedule_round, vote_s, next_start_s = clock.locate_round(now)
         self._round += 1
-        self._mixed_releases = peers.collect_releases(self.schedule_round)
-        if neighbor_count := len(peers.overlay.neighbor_slots):
-            shared.merge_releases(self._mixed_releases, neighbor_count, self.schedule_round)
-        else:
-            shared.hold_state()
+        peers.advance_reachability(self.schedule_round)
+        neighbor_count = len(peers.overlay.neighbor_slots)
         values = shared.schedule.get_values(self.schedule_round)
+        is_active = self._update_state(neighbor_count)
+        is_releasing = is_active and ledger.authorize_release(self._round, values.max_couplings)
+        payload = shared.run_round(self.schedule_round, peers.overlay.neighbor_slots, is_releasing)
         release, is_contributor = b"", True
-        if self._update_state(neighbor_count):
-            release = self._create_release(values)
-        elif self._state is not LearnerState.JOINING:
+        if is_releasing:
+            release = self._create_release(payload)
+        elif not is_active and self._state is not LearnerState.JOINING:
             is_contributor = self._state not in (
                 LearnerState.EXHAUSTED,
                 LearnerState.STORAGE_FAILED,
@@ -191,7 +187,7 @@ class Learner:
     def admit_rows(self) -> None:
         """Add the rows that are due to the residuals: after the send, so as not to delay it."""
         for batch in self._admission.take_admitted(self._ledger.durable.epoch):
-            self._shared.add_rows(batch)
+            self._shared.add_rows(batch.indexes, batch.labels)
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
         """Call `on_done` exactly once, either now or from `complete_write`."""
@@ -253,7 +249,7 @@ class Learner:
             epsilon_cap=ledger.draft.epsilon_cap,
             delta=ledger.draft.delta,
             noise_multiplier=ledger.draft.noise_multiplier,
-            neighbors=peers.list_neighbors(self._mixed_releases, self._shared.mixer),
+            neighbors=peers.list_neighbors(),
             reachable_member_count=max(1, peers.count_reachable()),
             member_count=len(peers.member_ids),
             alliance_version=peers.alliance_version,
@@ -270,7 +266,7 @@ class Learner:
     def _update_state(self, neighbor_count: int) -> bool:
         """Return whether the learner is active."""
         is_searching = self.published_round is None and self._peers.tick <= JOIN_TIMEOUT_TICKS
-        is_joining = self._shared.is_adopting if neighbor_count else is_searching
+        is_joining = self._shared.is_joining if neighbor_count else is_searching
         if not is_joining:  # by now the neighbors have corrected a wrong clock
             self._round = max(self._round, self.schedule_round)
         if self._ledger.is_exhausted:
@@ -290,27 +286,18 @@ class Learner:
             self._state = state
         return state is ACTIVE
 
-    def _create_release(self, values: FieldSchedule) -> bytes:
-        """Return this round's release, or nothing if its spend is not durably reserved."""
-        if not self._ledger.authorize_release(self._round, values.max_couplings):
-            return b""
+    def _create_release(self, payload: bytes) -> bytes:
         self._admission.close_group(self._ledger.draft.epoch + 1)
-        payload = self._shared.create_payload(
-            values, self._peers.get_member_scale, self._ledger.durable.mu_squared
-        )
-        ages = self._peers.reachability.ages
-        release = pack_release(self._round, self.schedule_round, ages, payload)
+        release = self._peers.encode_release(self._round, self.schedule_round, payload)
         self._ledger.commit_release(self._round, release)
         self._release_count += 1
         return release
 
     def _publish_snapshot(self) -> None:
-        snapshot = self._shared.snapshot
-        is_catching_up = self._is_joining or (snapshot.is_warming_up and bool(self._mixed_releases))
-        if not is_catching_up and self._ledger.is_round_reserved(self._round):
-            if self._published_update_count != snapshot.update_count:
-                self._published[:] = snapshot.parameters
-                self._published_update_count = snapshot.update_count
+        if not self._is_joining and self._ledger.is_round_reserved(self._round):
+            if self._published_update_count != self._shared.update_count:
+                self._published[:] = self._shared.parameters
+                self._published_update_count = self._shared.update_count
             self.published_round = self._round
 
     def _record_rollback(self, evidence: Evidence, slot: int) -> None:
@@ -318,7 +305,7 @@ class Learner:
         self._round = max(self._round, self._ledger.record_rollback(evidence, rollback_id))
         self._ingest.record_rollback(rollback_id)
         self._admission.discard_rows()
-        self._shared.mechanism.discard_rows()
+        self._shared.discard_rows()
         self._add_event(
             "error",
             "rollback_detected",
@@ -344,7 +331,8 @@ class Learner:
         """
         self._batch_log.request_checkpoint()
         snapshot = self._published.astype("<f4", copy=False).tobytes()
-        self._visible_state = snapshot, self._shared.last_mixed_round, dict(self._peers.evidence)
+        shared_model = self._shared.encode_checkpoint()
+        self._visible_state = snapshot, None, dict(self._peers.evidence), shared_model
 
     def _encode_checkpoint(self) -> bytes:
         table, local_model = self._ingest.table.state, self._local_model.encode_state()

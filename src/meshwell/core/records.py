@@ -101,6 +101,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     snapshot: bytes  # little-endian float32
     last_mixed_round: int | None  # the schedule round at which the snapshot last heard a neighbor
     peer_evidence: dict[int, bytes]
+    shared_model: bytes = b""  # from `SharedModel.encode_checkpoint`
 
 
 LogRecord = BatchRecord | FenceRecord

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable, Sequence
 
+import msgspec
 import numpy as np
 
-from meshwell.arrays import allocate_copy
-from meshwell.core.records import Checkpoint
+from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, allocate_copy
 from meshwell.features import EncodedBatch
 from meshwell.learning import (
     DRAW_INTERVAL_ROUNDS,
@@ -18,6 +18,8 @@ from meshwell.learning import (
     ScheduleSettings,
     SnapshotAverage,
     StepRule,
+    compute_member_scale,
+    compute_tolerances,
 )
 from meshwell.privacy import CURVATURE_GAIN, RandomSource, ResidualMechanism, draw_integer
 
@@ -29,14 +31,14 @@ MAX_ISOLATED_TICKS = 25  # after this the consensus state counts as old
 MAX_SNAPSHOT_AGE_ROUNDS = 1_500  # an older snapshot is replaced on adoption, not averaged away
 
 
-class SharedModel:
+class ConsensusModel:
     def __init__(
         self,
         settings: ScheduleSettings,
         field_sizes: Sequence[int],
         noise_multiplier: float,
         random_source: RandomSource,
-        checkpoint: Checkpoint | None,
+        snapshot: Float32Array | None,
     ) -> None:
         self.schedule = Schedule(settings, field_sizes)
         self.quantizer = Quantizer(field_sizes)
@@ -50,9 +52,8 @@ class SharedModel:
         self._random_source = random_source
         self._consensus = allocate_copy(self.schedule.create_prior())
         self.last_mixed_round: int | None = None
-        if checkpoint is not None:
-            self._consensus[:] = np.frombuffer(checkpoint.snapshot, "<f4")
-            self.last_mixed_round = checkpoint.last_mixed_round
+        if snapshot is not None:
+            self._consensus[:] = snapshot
         self.snapshot = SnapshotAverage(self._consensus)
         self._release = allocate_copy(self._consensus)
         self._payload: bytes | None = None  # the encoding of `_release`, until it is mixed
@@ -138,3 +139,102 @@ class SharedModel:
             self.last_mixed_round = schedule_round
             if is_snapshot_stale:
                 self.snapshot.restart()
+
+
+class SharedModel:
+    """The learner's interface to the update rule. Payloads and states are opaque to the learner."""
+
+    needs_state = False  # while true, the neighbors are asked for their `encode_state`
+    max_state_bytes = 0
+
+    def __init__(
+        self,
+        settings: ScheduleSettings,
+        field_sizes: Sequence[int],
+        noise_multiplier: float,
+        random_source: RandomSource,
+        snapshot: Float32Array | None,
+        checkpoint: bytes,
+    ) -> None:
+        """`checkpoint` is from `encode_checkpoint`, or empty if only `snapshot` was stored."""
+        model = ConsensusModel(settings, field_sizes, noise_multiplier, random_source, snapshot)
+        if checkpoint:
+            model.last_mixed_round = msgspec.msgpack.decode(checkpoint)
+        self._model = model
+        self.schedule, self.accountant = model.schedule, model.mechanism.accountant
+        self.parameters = model.snapshot.parameters
+        self.max_payload_bytes = model.quantizer.payload_bytes
+        self._tick = 0
+        self._payloads: dict[int, list[tuple[int, int, bytes]]] = {}  # tick, round and payload
+        self._releases: dict[int, NeighborRelease] = {}
+
+    @property
+    def is_joining(self) -> bool:
+        model = self._model
+        return model.is_adopting or (model.snapshot.is_warming_up and bool(self._releases))
+
+    @property
+    def update_count(self) -> int:
+        return self._model.snapshot.update_count
+
+    def set_roster(
+        self, declared_rates: Float64Array, noise_multipliers: Float64Array, own_slot: int
+    ) -> None:
+        """Both arrays are indexed by slot, and are 0 for a former member."""
+        slots = np.flatnonzero(noise_multipliers)
+        roster = declared_rates[slots], noise_multipliers[slots], slots.tolist().index(own_slot)
+        self._scale = compute_member_scale(*roster, len(slots))
+        self._tolerances = np.ones(len(declared_rates))
+        self._tolerances[slots] = compute_tolerances(*roster)
+
+    def add_rows(self, indexes: IndexArray, labels: ByteArray) -> None:
+        if labels.max(initial=0) > 1:
+            indexes, labels = indexes[labels <= 1], labels[labels <= 1]
+        self._model.add_rows(EncodedBatch(indexes, labels))
+
+    def discard_rows(self) -> None:
+        self._model.mechanism.discard_rows()
+
+    def receive_payload(self, slot: int, payload: bytes, schedule_round: int) -> None:
+        """Take what `run_round(schedule_round)` returned at `slot`. Raises ValueError."""
+        if len(payload) != self.max_payload_bytes:
+            raise ValueError(f"payload has {len(payload)} bytes, not {self.max_payload_bytes}")
+        previous = self._payloads.get(slot, [])[:1]
+        self._payloads[slot] = [(self._tick, schedule_round, payload), *previous]
+
+    def encode_state(self) -> bytes:
+        return b""
+
+    def receive_state(self, slot: int, data: bytes) -> None:
+        raise ValueError(f"slot {slot} sent an unrequested state of {len(data)} bytes")
+
+    def run_round(
+        self, schedule_round: int, neighbor_slots: Sequence[int], is_releasing: bool
+    ) -> bytes:
+        """Return the payload for every neighbor, which is empty unless `is_releasing`."""
+        model, self._releases = self._model, {}
+        self._tick += 1
+        for slot in neighbor_slots:
+            for tick, sender_round, payload in self._payloads.get(slot, ()):
+                age_ticks = self._tick - tick
+                if age_ticks <= 3 and (age_ticks, sender_round) != (1, schedule_round):
+                    self._releases[slot] = NeighborRelease(
+                        slot, payload, len(neighbor_slots), 0.0, self._tolerances.item(slot)
+                    )
+                    break
+        if not neighbor_slots:
+            model.hold_state()
+            return b""
+        model.merge_releases(list(self._releases.values()), len(neighbor_slots), schedule_round)
+        if not is_releasing:
+            return b""
+        values = self.schedule.get_values(schedule_round)
+        mu_squared_limit = self.accountant.mu_squared_limit * (1 + 1e-9)
+        return model.create_payload(values, lambda: self._scale, mu_squared_limit)
+
+    def get_neighbor_status(self, slot: int) -> tuple[bool, bool, float]:
+        """Return `is_mixed`, `is_limited` and `limited_share` of `NeighborStatus`."""
+        return slot in self._releases, *self._model.mixer.limiter.get_status(slot)
+
+    def encode_checkpoint(self) -> bytes:
+        return msgspec.msgpack.encode(self._model.last_mixed_round)

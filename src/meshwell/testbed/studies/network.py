@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from meshwell.arrays import ByteArray, Float32Array, Float64Array
 from meshwell.config.alliance import DEFAULT_RING_COUNT
-from meshwell.core.shared_model import SharedModel
+from meshwell.core.shared_model import ConsensusModel
 from meshwell.core.spend import RENEWAL_INTERVAL_ROUNDS
 from meshwell.errors import MeshwellError
 from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder, concatenate_batches
@@ -87,7 +87,7 @@ class Shard:
         self.models = {}
         for index in indexes:
             source = SeededRandomSource(case.workload.seed << 16 | index, lambda _: None)
-            self.models[index] = SharedModel(
+            self.models[index] = ConsensusModel(
                 case.schedule, DEFAULT_FEATURE_SPEC.field_sizes, multipliers[index], source, None
             )
             self.models[index].is_adopting = False
