@@ -80,7 +80,7 @@ def test_absent_column_is_named(body_format, row_count, column):
 @all_formats
 def test_scoring_ignores_labels_and_unused_columns(body_format):
     body = create_body([{**ROW, "is_fraud": "?", "note": {"a": [float("inf")]}}], body_format)
-    batch = encode_body(*body, with_labels=False)
+    batch = encode_body(*body, kind=None)
     assert batch.indexes.tolist() == ENCODER.encode_rows([ROW]).indexes.tolist()
 
 

@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from meshwell.features import InvalidInputError, RowEncoder, csv_body, run_to_completion
+from meshwell.features import InvalidInputError, RowEncoder, RowKind, csv_body, run_to_completion
 from meshwell.features.values import ValueEncoder
 from tests.features.samples import ENCODER, SPEC, assert_batch_matches, format_csv, generate_rows
 
@@ -111,7 +111,9 @@ def test_plain_bodies_agree_with_the_general_encoder(create_body, content_type, 
     with patch.object(ValueEncoder, "encode_plain_body", return_value=None):
         for body, batch in plain_batches.items():
             try:
-                steps = general_encoder.encode_body(body, content_type, with_labels=with_labels)
+                steps = general_encoder.encode_body(
+                    body, content_type, RowKind.LABELLED if with_labels else None
+                )
                 expected = run_to_completion(steps)
             except InvalidInputError as error:
                 pytest.fail(f"{body!r} was accepted, but is invalid: {error}")

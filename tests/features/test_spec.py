@@ -47,7 +47,7 @@ CODE_LISTS = [
 def encode_default_field(name, values):
     spec = DEFAULT_FEATURE_SPEC
     columns = {column: [None] * len(values) for column in spec.column_names} | {name: values}
-    indexes = RowEncoder(spec).encode_columns(columns, with_labels=False).indexes
+    indexes = RowEncoder(spec).encode_columns(columns, kind=None).indexes
     return indexes[:, spec.field_names.index(name)].tolist()
 
 

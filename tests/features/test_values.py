@@ -86,7 +86,7 @@ def test_formatted_numbers_in_cells_match_the_twin(text, decimal_mark):
 def test_buckets_match_the_twin_at_and_between_edges(edge_count):
     spec = FeatureSpec("is_fraud", (Field(("amount",), edges=tuple(range(edge_count))),))
     rows = [{"amount": value / 2} for value in range(-2, 2 * edge_count + 2)]
-    batch = RowEncoder(spec).encode_rows(rows, with_labels=False)
+    batch = RowEncoder(spec).encode_rows(rows, kind=None)
     assert batch.indexes.tolist() == [twin.encode_row(spec, row) for row in rows]
 
 
@@ -96,7 +96,7 @@ def test_arrays_match_the_twin(dtype):
     columns = {name: rng.integers(0, 120, 3_000).astype(dtype)[::2] for name in SPEC.column_names}
     if dtype == "?":  # A numeric column refuses booleans.
         columns["amount"] = columns["amount"].astype(int)
-    batch = ENCODER.encode_columns(columns, with_labels=False)
+    batch = ENCODER.encode_columns(columns, kind=None)
     rows = [
         dict(zip(columns, values, strict=True)) for values in zip(*columns.values(), strict=True)
     ]
@@ -109,7 +109,7 @@ def test_encoding_version_1_does_not_change():
     spec = load_feature_spec(Path(__file__).with_name("default-0.1.0.toml"))
     row = dict.fromkeys(spec.column_names, 7)
     row |= {"amount": 42.5, "mcc": 5411, "merchant_id": "Café Noir", "device_type": None}
-    batch = RowEncoder(spec).encode_rows([row], with_labels=False)
+    batch = RowEncoder(spec).encode_rows([row], kind=None)
     assert batch.indexes.tolist() == [
         [0, 8, 20, 29, 46, 56, 80, 92, 104, 112, 128, 136, 200, 641, 1293, 4293, 11957]
     ]

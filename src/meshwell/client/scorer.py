@@ -59,8 +59,8 @@ class _Model:
 
     def encode_batch(self, batch: Sequence[Row] | Mapping[str, Any]) -> IndexArray:
         if isinstance(batch, Mapping):
-            return self.encoder.encode_columns(batch, with_labels=False).indexes
-        return self.encoder.encode_rows(batch, with_labels=False).indexes
+            return self.encoder.encode_columns(batch, kind=None).indexes
+        return self.encoder.encode_rows(batch, kind=None).indexes
 
 
 class Scorer:

@@ -1,5 +1,15 @@
 """Rows to parameter indexes."""
 
+from meshwell.features.batch import (
+    EVENT_TIME_COLUMN,
+    ID_COLUMN,
+    REPORT_TIME_COLUMN,
+    RETRACTION_COLUMN,
+    EncodedBatch,
+    LabelCode,
+    RowKind,
+    concatenate_batches,
+)
 from meshwell.features.columns import Columns
 from meshwell.features.encoder import RowEncoder, run_to_completion
 from meshwell.features.errors import (
@@ -22,12 +32,15 @@ from meshwell.features.spec import (
 )
 from meshwell.features.spelling import DecimalMark
 from meshwell.features.tables import ReadOptions
-from meshwell.features.values import EncodedBatch, concatenate_batches
 
 __all__ = [
     "DEFAULT_FEATURE_SPEC",
+    "EVENT_TIME_COLUMN",
+    "ID_COLUMN",
     "MAX_BODY_BYTES",
     "MAX_ROW_COUNT",
+    "REPORT_TIME_COLUMN",
+    "RETRACTION_COLUMN",
     "Columns",
     "Contribution",
     "DecimalMark",
@@ -40,8 +53,10 @@ __all__ = [
     "InputTooLargeError",
     "InvalidInputError",
     "InvalidValueError",
+    "LabelCode",
     "ReadOptions",
     "RowEncoder",
+    "RowKind",
     "UnsupportedMediaTypeError",
     "compute_probabilities",
     "concatenate_batches",

@@ -4,6 +4,7 @@ import re
 from collections.abc import Generator, Mapping, Sequence
 from typing import Any
 
+from meshwell.features.batch import RowKind
 from meshwell.features.columns import Columns, select_columns, select_rows
 from meshwell.features.csv_body import encode_csv_body, encode_plain_csv
 from meshwell.features.errors import InputTooLargeError, UnsupportedMediaTypeError, format_value
@@ -38,27 +39,30 @@ class RowEncoder:
             flag: JsonBodyEncoder(encoder) for flag, encoder in self._encoders.items()
         }
 
-    def encode_columns(self, columns: Columns, *, with_labels: bool = True) -> EncodedBatch:
+    def encode_columns(
+        self, columns: Columns, kind: RowKind | None = RowKind.LABELLED
+    ) -> EncodedBatch:
         """Encode a mapping from column name to values."""
-        encoder = self._encoders[with_labels]
+        encoder = self._encoders[kind is RowKind.LABELLED]
         sources = select_columns(encoder, columns)
         return encoder.encode_values(sources, len(sources[0]), encoder.create_normalizer())
 
     def encode_rows(
-        self, rows: Sequence[Mapping[str, Any]], *, with_labels: bool = True
+        self, rows: Sequence[Mapping[str, Any]], kind: RowKind | None = RowKind.LABELLED
     ) -> EncodedBatch:
         """Encode mappings from column name to value. A column absent from some rows is missing."""
-        encoder = self._encoders[with_labels]
+        encoder = self._encoders[kind is RowKind.LABELLED]
         return encoder.encode_rows(select_rows(encoder, rows))
 
     def encode_body(
-        self, body: bytes, content_type: str, *, with_labels: bool = True
+        self, body: bytes, content_type: str, kind: RowKind | None = RowKind.LABELLED
     ) -> Generator[None, None, EncodedBatch]:
         """Encode a JSON array of rows, a JSON object of columns, or CSV.
 
         The generator yields after about each millisecond of work, so that an event loop can serve
         other requests, and returns the batch. A typical 300-row body never yields.
         """
+        with_labels = kind is RowKind.LABELLED
         if len(body) > MAX_BODY_BYTES:
             raise InputTooLargeError(f"the body is larger than {MAX_BODY_BYTES} bytes")
         if batch := self.encode_plain_body(body, content_type, with_labels):

@@ -62,7 +62,7 @@ def profile_file(reader: FileReader, spec: FeatureSpec) -> FileProfile:
         name: set() for name in spec.column_names if name not in numeric_columns
     }
     missing_row = dict.fromkeys(spec.column_names)
-    missing_indexes = RowEncoder(spec).encode_rows([missing_row], with_labels=False).indexes[0]
+    missing_indexes = RowEncoder(spec).encode_rows([missing_row], kind=None).indexes[0]
     for chunk in reader.read_chunks():
         _find_missing_collisions(columns, spec, missing_indexes, chunk)
         for name, values in spellings.items():

@@ -7,8 +7,9 @@ import msgspec
 import numpy as np
 from numpy import frombuffer
 
-from meshwell.arrays import ByteArray, IndexArray
 from meshwell.features import _encode, spelling
+from meshwell.features.batch import EncodedBatch as EncodedBatch
+from meshwell.features.batch import concatenate_batches as concatenate_batches
 from meshwell.features.errors import InvalidInputError, InvalidValueError
 from meshwell.features.limits import MAX_ROW_COUNT
 from meshwell.features.spec import FeatureSpec
@@ -26,43 +27,6 @@ _MARK_CHARACTERS = {
 Row = tuple[object, ...]
 # (row_index, column_index, value) -> canonical value
 Normalizer = Callable[[int, int, object], CanonicalValue]
-
-
-class EncodedBatch(msgspec.Struct, frozen=True, gc=False):
-    """The active parameter of each field in each row. `labels` is empty for unlabelled rows.
-
-    A batch with labels may hold the bytes of both arrays. The native loops take either form, so
-    that ingest does not pay for NumPy's cache misses.
-    """
-
-    index_buffer: IndexArray | bytes
-    label_buffer: ByteArray | bytes
-
-    @property
-    def indexes(self) -> IndexArray:
-        if isinstance(self.index_buffer, bytes):
-            return frombuffer(self.index_buffer, np.uint16).reshape(self.row_count, -1)
-        return self.index_buffer
-
-    @property
-    def labels(self) -> ByteArray:
-        if isinstance(self.label_buffer, bytes):
-            return frombuffer(self.label_buffer, np.uint8)
-        return self.label_buffer
-
-    @property
-    def row_count(self) -> int:
-        return len(self.label_buffer) or len(self.index_buffer)
-
-
-def concatenate_batches(batches: Sequence[EncodedBatch]) -> EncodedBatch:
-    """Join one or more batches in order."""
-    if len(batches) == 1:
-        return batches[0]
-    return EncodedBatch(
-        np.concatenate([batch.indexes for batch in batches]),
-        np.concatenate([batch.labels for batch in batches]),
-    )
 
 
 class ValueEncoder:
@@ -136,7 +100,7 @@ class ValueEncoder:
         if result is None:
             return None
         indexes, labels = result
-        return EncodedBatch(indexes if labels else frombuffer(indexes, self._row_type), labels)
+        return EncodedBatch(frombuffer(indexes, self._row_type), frombuffer(labels, np.uint8))
 
     def create_normalizer(
         self, first_row_index: int = 0, decimal_mark: DecimalMark = DecimalMark.ASSUMED_POINT

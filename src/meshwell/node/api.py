@@ -159,9 +159,7 @@ class MemberApi:
         explain = request.query.get("explain")
         if explain is not None and not use_snapshot:
             raise HttpError(400, "invalid_request", "explain requires model=snapshot")
-        batch = yield from self._encoder.encode_body(
-            request.body, request.content_type, with_labels=False
-        )
+        batch = yield from self._encoder.encode_body(request.body, request.content_type, kind=None)
         result: dict[str, object] = {"round": _require_ready(self._learner.published_round)}
         probabilities = self._learner.score(batch.indexes, use_snapshot)
         if explain is not None:

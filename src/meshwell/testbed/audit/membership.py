@@ -142,7 +142,7 @@ def _create_canaries() -> tuple[dict[str, NDArray[np.int64]], NDArray[np.uint16]
     """Return feature columns in which no two rows share a parameter, and those parameters."""
     codes = np.arange(32 * CANARY_COUNT)
     candidates = dict.fromkeys(FEATURE_SPEC.column_names, codes)
-    indexes = RowEncoder(FEATURE_SPEC).encode_columns(candidates, with_labels=False).indexes
+    indexes = RowEncoder(FEATURE_SPEC).encode_columns(candidates, kind=None).indexes
     fields = [np.unique(field, return_index=True) for field in indexes.T[1:]]
     columns = {name: codes[rows] for name, (_, rows) in zip(candidates, fields, strict=True)}
     return columns, np.stack([parameters for parameters, _ in fields], axis=1)

@@ -1,0 +1,97 @@
+"""Encoded rows, and the kinds of row that a member submits."""
+
+import enum
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshwell.arrays import ByteArray, Float64Array, IndexArray
+
+ID_COLUMN = "transaction_id"
+EVENT_TIME_COLUMN = "event_time"
+REPORT_TIME_COLUMN = "reported_at"
+RETRACTION_COLUMN = "is_retracted"
+
+
+class RowKind(enum.StrEnum):
+    """What the rows of a batch are."""
+
+    LABELLED = "labelled"
+    TRANSACTIONS = "transactions"
+    FRAUD_REPORTS = "fraud_reports"
+
+
+class LabelCode(enum.IntEnum):
+    """The values of `EncodedBatch.labels`."""
+
+    LEGITIMATE = 0
+    FRAUD = 1
+    TRANSACTION = 2
+    FRAUD_REPORT = 3
+    RETRACTION = 4
+
+
+class EncodedBatch:
+    """Rows as arrays with one entry per row.
+
+    indexes: The active parameter of each field.
+    labels: A `LabelCode`. The array is empty if the rows were encoded for scoring.
+    id_hashes: A fixed hash of the canonical `transaction_id`, or 0 if the row has none.
+    event_times: `event_time` in Unix seconds, or NaN. For a fraud report, `reported_at`.
+    transaction_times: `event_time` for every kind of row. Defaults to `event_times`.
+    """
+
+    __slots__ = ("event_times", "id_hashes", "indexes", "labels", "transaction_times")
+
+    def __init__(
+        self,
+        indexes: IndexArray,
+        labels: ByteArray,
+        id_hashes: NDArray[np.uint64] | None = None,
+        event_times: Float64Array | None = None,
+        transaction_times: Float64Array | None = None,
+    ) -> None:
+        self.indexes = indexes
+        self.labels = labels
+        self.id_hashes = np.zeros(len(indexes), np.uint64) if id_hashes is None else id_hashes
+        self.event_times = np.full(len(indexes), np.nan) if event_times is None else event_times
+        self.transaction_times = (
+            self.event_times if transaction_times is None else transaction_times
+        )
+
+    @property
+    def row_count(self) -> int:
+        return len(self.indexes)
+
+    @property
+    def index_buffer(self) -> IndexArray:
+        return self.indexes
+
+    @property
+    def label_buffer(self) -> ByteArray:
+        return self.labels
+
+    def select_rows(self, rows: slice | NDArray[Any]) -> "EncodedBatch":
+        """Return the rows that a slice, a mask or an index array selects."""
+        return EncodedBatch(
+            self.indexes[rows],
+            self.labels[rows] if len(self.labels) else self.labels,
+            self.id_hashes[rows],
+            self.event_times[rows],
+            self.transaction_times[rows],
+        )
+
+
+def concatenate_batches(batches: Sequence[EncodedBatch]) -> EncodedBatch:
+    """Join one or more batches in order."""
+    if len(batches) == 1:
+        return batches[0]
+    return EncodedBatch(
+        np.concatenate([batch.indexes for batch in batches]),
+        np.concatenate([batch.labels for batch in batches]),
+        np.concatenate([batch.id_hashes for batch in batches]),
+        np.concatenate([batch.event_times for batch in batches]),
+        np.concatenate([batch.transaction_times for batch in batches]),
+    )
