@@ -11,7 +11,14 @@ from meshwell.core.learner import Learner, RoundOutput, Snapshot
 from meshwell.core.producers import DIGEST_WINDOW
 from meshwell.core.records import LedgerRecord, decode_ledger_record
 from meshwell.core.settings import LearnerSettings
-from meshwell.core.status import Event, LearnerState, LearnerStatus, NeighborStatus
+from meshwell.core.status import (
+    Event,
+    LearnerState,
+    LearnerStatus,
+    NeighborStatus,
+    PauseReason,
+    RowCounts,
+)
 from meshwell.core.store import Lane, LearnerStore, StoredState, Write, read_start_marker
 from meshwell.core.witness import get_witness_path, read_witness
 from meshwell.gossip import Instant
@@ -32,8 +39,10 @@ __all__ = [
     "LedgerRecord",
     "NeighborStatus",
     "Outcome",
+    "PauseReason",
     "ProducerStatus",
     "RoundOutput",
+    "RowCounts",
     "Snapshot",
     "StoredState",
     "Write",

@@ -52,6 +52,11 @@ class BatchResult(Struct, frozen=True, gc=False):
     outcome: Outcome
     next_sequence: int
     is_fenced: bool  # whether the producer's next batch will train the local model only
+    # As in `RowCounts`. They sum to the batch's row count if it is acknowledged.
+    scheduled_row_count: int = 0
+    late_row_count: int = 0
+    fenced_row_count: int = 0
+    duplicate_row_count: int = 0
 
 
 class ProducerStatus(NamedTuple):

@@ -15,6 +15,25 @@ class LearnerState(StrEnum):
     STORAGE_FAILED = "storage_failed"  # cannot write its ledger, so it cannot release or publish
 
 
+class PauseReason(StrEnum):
+    NOT_ACTIVE = "not_active"  # `state` has the cause
+    SETTINGS_UNREADABLE = "settings_unreadable"
+    LEDGER_BEHIND = "ledger_behind"  # ledger writes are too slow to reserve the present time
+    CLOCK_DISAGREES = "clock_disagrees"  # with the median of the neighbors' clocks
+    CLOCK_BEHIND_LEDGER = "clock_behind_ledger"  # an earlier process reserved the present time
+
+
+class RowCounts(msgspec.Struct):
+    """Rows of one kind since the process started. Each accepted row is in one of the first four."""
+
+    scheduled: int = 0  # put in the buffer, to be shared when the watermark passes
+    late: int = 0  # arrived behind the watermark
+    fenced: int = 0  # no id or time, history from before the first start, or sent as local only
+    duplicate: int = 0  # its id is already known; trains no model
+    shared: int = 0  # entered the mechanism
+    skipped: int = 0  # scheduled, but fell due while sharing was paused
+
+
 class Event(NamedTuple):
     """A log entry. Its fields never depend on rows."""
 
@@ -59,3 +78,17 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     fenced_producers: list[str]
     is_ledger_failing: bool
     is_batch_log_failing: bool
+    # Mean log loss, on the rows of `local_loss`, of training alone and of the base rate.
+    alone_loss: float | None = None
+    base_rate_loss: float | None = None
+    # Totals of `row_counts` over the kinds.
+    scheduled_row_count: int = 0
+    late_row_count: int = 0
+    fenced_row_count: int = 0
+    duplicate_row_count: int = 0
+    shared_row_count: int = 0
+    skipped_row_count: int = 0
+    waiting_row_count: int = 0  # in the buffer now, including those of earlier processes
+    row_counts: dict[str, RowCounts] = {}  # by kind
+    share_delay_s: dict[str, float] = {}  # by kind
+    pause_reason: PauseReason | None = None  # why rows that fall due now are not shared
