@@ -53,12 +53,3 @@ def test_late_rounds_are_skipped(time_s, schedule_round, next_start_s):
     expected = schedule_round, GENESIS_S + next_start_s - 0.2, next_start_s
     times = clock.locate_round(Instant(time_s, GENESIS_S + time_s))
     assert times == pytest.approx(expected, abs=1e-6)
-
-
-def test_votes_are_due_every_round_only_while_the_clocks_disagree():
-    now = Instant(0, GENESIS_S)
-    clock = RoundClock(GENESIS_S, 0.2, now)
-    clock.apply_votes(now, [(GENESIS_S, None)] * 6, False)
-    assert clock.rounds_until_vote > 1
-    clock.apply_votes(now, [(GENESIS_S + 60, None)] * 6, False)
-    assert clock.rounds_until_vote == 1

@@ -6,7 +6,7 @@ whose corrected time agrees with the learner's wall clock votes for that clock, 
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import msgspec
 
@@ -15,7 +15,6 @@ import msgspec
 TOLERANCE_S, TOLERANCE_ROUNDS = 2.0, 3
 # Frames read after a pause carry old times. A correction waits until fresh ones confirm it.
 CONFIRMATION_ROUND_COUNT = 5
-VOTE_INTERVAL_ROUNDS = 5  # while the clocks agree
 MAX_SCHEDULE_TIME_S = 1e11
 
 
@@ -31,6 +30,10 @@ class RoundClock:
         self._tolerance_s = max(TOLERANCE_S, TOLERANCE_ROUNDS * round_interval_s)
         self._set_wall_offset(now.wall_s - now.monotonic_s)
         self._disagreement_count = 0
+        # The neighbors' median wall clock minus our monotonic clock. None without a neighbor.
+        self.neighbor_offset_s: float | None = None
+        self.jump_count = 0  # of the monotonic clock, against the own or the neighbors' wall clock
+        self._previous_offsets_s = {"own": self._wall_offset_s}
         self.rounds_until_vote = 0  # At 0 or below, `apply_votes` is due.
 
     def locate_round(self, now: Instant) -> tuple[int, float, float]:
@@ -51,8 +54,17 @@ class RoundClock:
         """Return how far the wall clock is ahead of the corrected time."""
         return now.wall_s - now.monotonic_s - self._wall_offset_s
 
+    def get_agreed_wall_s(self, now: Instant) -> float | None:
+        """Return the earlier of the own and the neighbors' wall clock, or None if they disagree."""
+        if self.neighbor_offset_s is None:
+            return None
+        neighbor_wall_s = now.monotonic_s + self.neighbor_offset_s
+        if abs(neighbor_wall_s - now.wall_s) > self._tolerance_s:
+            return None
+        return min(now.wall_s, neighbor_wall_s)
+
     def apply_votes(
-        self, now: Instant, neighbor_times: Iterable[tuple[float, int | None]], is_joining: bool
+        self, now: Instant, neighbor_times: Sequence[tuple[float, int | None]], is_joining: bool
     ) -> None:
         """Correct the clock by the median vote.
 
@@ -60,6 +72,12 @@ class RoundClock:
         round of its newest release.
         """
         own_offset_s, own_time_s = now.wall_s - now.monotonic_s, now.wall_s - self._genesis_time_s
+        self._detect_jump("own", own_offset_s)
+        self.neighbor_offset_s = None
+        if neighbor_times:
+            offsets_s = [wall_offset_s for wall_offset_s, _ in neighbor_times]
+            self.neighbor_offset_s = _find_nearest_median(offsets_s, own_offset_s)
+            self._detect_jump("neighbors", self.neighbor_offset_s)
         votes = [own_offset_s]
         for wall_offset_s, schedule_round in neighbor_times:
             is_confirming = (
@@ -67,10 +85,7 @@ class RoundClock:
                 and abs(schedule_round * self._round_interval_s - own_time_s) <= self._tolerance_s
             )
             votes.append(own_offset_s if is_confirming else wall_offset_s)
-        votes.sort()
-        # With an even count, any value between the two middle votes is a median.
-        low_s, high_s = votes[(len(votes) - 1) // 2], votes[len(votes) // 2]
-        median_s = min(high_s, max(low_s, self._wall_offset_s))
+        median_s = _find_nearest_median(votes, self._wall_offset_s)
         if abs(own_offset_s - median_s) <= self._tolerance_s:
             median_s = own_offset_s
         if abs(median_s - self._wall_offset_s) <= self._tolerance_s:
@@ -82,10 +97,19 @@ class RoundClock:
             if is_joining or self._disagreement_count >= CONFIRMATION_ROUND_COUNT:
                 self._set_wall_offset(median_s)
                 self._disagreement_count = 0
-        is_urgent = is_joining or self._disagreement_count
-        self.rounds_until_vote = 1 if is_urgent else VOTE_INTERVAL_ROUNDS
+
+    def _detect_jump(self, source: str, offset_s: float) -> None:
+        previous_offset_s = self._previous_offsets_s.get(source, offset_s)
+        self.jump_count += abs(offset_s - previous_offset_s) > self._tolerance_s
+        self._previous_offsets_s[source] = offset_s
 
     def _set_wall_offset(self, wall_offset_s: float) -> None:
         self._wall_offset_s = wall_offset_s
         offset_s = wall_offset_s - self._genesis_time_s
         self._schedule_offset_s = min(MAX_SCHEDULE_TIME_S, max(-MAX_SCHEDULE_TIME_S, offset_s))
+
+
+def _find_nearest_median(values: list[float], reference: float) -> float:
+    """With an even count, any value between the middle two is a median."""
+    values = sorted(values)
+    return min(values[len(values) // 2], max(values[(len(values) - 1) // 2], reference))
