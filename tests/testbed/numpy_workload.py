@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from meshwell.testbed.workload import (
+from meshwell.testbed.workload.standard import (
     CODED_COLUMNS,
     MERCHANT_COUNT,
     NUMERIC_COLUMNS,

@@ -1,4 +1,5 @@
 import pickle
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -6,7 +7,14 @@ from scipy import stats
 
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
 from meshwell.testbed import _workload
-from meshwell.testbed.workload import CreditUnionWorkload, StandardWorkload, get_campaign_merchants
+from meshwell.testbed.workload import (
+    CreditUnionWorkload,
+    FamilyWorkload,
+    StandardWorkload,
+    create_workload,
+    get_campaign_merchants,
+)
+from meshwell.testbed.workload.family import draw_parameters
 from tests.testbed import numpy_workload
 
 
@@ -44,7 +52,9 @@ def test_draws_are_uncorrelated_across_columns_rows_members_and_rounds():
     assert np.abs(correlations).max() < 5 / np.sqrt(30_000)
 
 
-def test_stream_is_a_function_of_seed_member_and_round(workload):
+@pytest.mark.parametrize("workload_name", ["standard", "uneven", "family"])
+def test_stream_is_a_function_of_seed_member_and_round(workload_name):
+    workload = create_workload(workload_name, 60, 11)
     rows = workload.generate_round(123)
     assert np.array_equal(np.diff(rows.member_offsets), workload.count_rows(123))
     assert "true_probability" not in rows.columns
@@ -81,6 +91,34 @@ def test_credit_unions_are_small_uneven_and_sometimes_idle():
     rows = workload.generate_holdout(86_400.0, 5_000, np.random.default_rng(0))
     expected = numpy_workload.compute_true_probabilities(workload, rows, 600)
     assert np.median(np.abs(np.log(rows["true_probability"] / expected))) < 0.01
+
+
+def test_uneven_workload_changes_only_the_rates():
+    uneven, standard = create_workload("uneven", None, 11), create_workload("standard", None, 11)
+    assert (uneven.member_count, uneven.bias) == (600, standard.bias)
+    assert uneven.rates.mean() == pytest.approx(15)
+    assert np.log(uneven.declared_rates).std() == pytest.approx(1.8, abs=0.25)
+
+
+def test_family_volume_and_hour_follow_the_day():
+    parameters = replace(draw_parameters(100), day_s=240.0, daily_amplitude=0.8, idle_share=0.0)
+    workload, rng = FamilyWorkload(8, 100, parameters), np.random.default_rng(0)
+    rates = {
+        workload.generate_batch(3, time_s, 1, rng)["hour"][0]: workload.get_rate(3, time_s)
+        for time_s in range(0, 240, 10)
+    }
+    assert sorted(rates) == list(range(24))
+    assert np.mean(list(rates.values())) == pytest.approx(workload.rates[3])
+    assert rates[15] > 7 * rates[3]
+
+
+@pytest.mark.parametrize("seed", range(100, 104))
+def test_family_labels_follow_the_drawn_fraud_rate(seed):
+    workload = create_workload("family", None, seed)
+    rows = workload.generate_holdout(0.0, 1_000_000, np.random.default_rng(0))
+    assert rows["is_fraud"].mean() == pytest.approx(draw_parameters(seed).fraud_rate, rel=0.25)
+    assert workload.declared_base_rate != workload.fraud_rate
+    assert (workload.declared_rates > 0).all()
 
 
 def test_encoding_a_group_of_members_equals_encoding_each(workload):

@@ -12,13 +12,12 @@
 #define MERCHANT_COUNT 50000
 #define REGION_COUNT 50
 #define CARDS_PER_MEMBER 2000000
-#define HOME_REGION_SHARE 0.3
 #define DRAWS_PER_ROW 32
 #define GOLDEN_GAMMA 0x9E3779B97F4A7C15ULL
 
 /* The orders of these enumerations are those of the tuples in workload.py. */
 enum { ENTRY_MODE = 1, MERCHANT = CODED_COUNT, MCC, COUNTRY, REGION, CARD, INTEGER_COUNT };
-enum { PROBABILITY = NUMERIC_COUNT, FLOAT_COUNT };
+enum { PROBABILITY = NUMERIC_COUNT, LABEL_UNIFORM, FLOAT_COUNT };
 enum {
     COUNTRY_TABLE = CODED_COUNT + NUMERIC_COUNT,
     REGION_TABLE, MCC_TABLE, MCC_ENTRY_MODE_TABLE, MCC_AMOUNT_TABLE, MERCHANT_TABLE, TABLE_COUNT
@@ -29,7 +28,7 @@ typedef struct {
     const int64_t *table_sizes;
     const int64_t *merchant_mcc, *merchant_country;
     const double (*log_normals)[2]; /* mean and standard deviation of each numeric column's log */
-    double bias;
+    double bias, home_region_share;
 } Distribution;
 
 typedef struct {
@@ -38,7 +37,6 @@ typedef struct {
     int64_t integers[INTEGER_COUNT][BLOCK];
     double floats[FLOAT_COUNT][BLOCK];
     double logits[BLOCK];
-    int8_t labels[BLOCK];
 } Block;
 
 #define FOR_ROWS _Pragma("GCC unroll 1") for (int i = 0; i < BLOCK; i++)
@@ -80,7 +78,7 @@ INLINE void draw_codes(const Distribution *distribution, Block *block) {
     draw_uniforms(block, uniforms);
     FOR_ROWS {
         uint32_t merchant = codes[MERCHANT][i], home = (uint32_t)block->members[i] % REGION_COUNT;
-        uint32_t region = uniforms[i] < HOME_REGION_SHARE ? home : merchant % REGION_COUNT;
+        uint32_t region = uniforms[i] < distribution->home_region_share ? home : merchant % REGION_COUNT;
         codes[MERCHANT][i] = merchant - merchant % REGION_COUNT + region;
         codes[REGION][i] = region;
     }
@@ -121,22 +119,20 @@ INLINE void draw_numbers(const Distribution *distribution, Block *block) {
 }
 
 VECTORIZED static void fill_block(const Distribution *distribution, Block *block) {
-    double uniforms[BLOCK];
     draw_codes(distribution, block);
     draw_numbers(distribution, block);
-    draw_uniforms(block, uniforms);
+    draw_uniforms(block, block->floats[LABEL_UNIFORM]);
     FOR_ROWS block->floats[PROBABILITY][i] = 1 / (1 + exp(-block->logits[i]));
-    FOR_ROWS block->labels[i] = uniforms[i] < block->floats[PROBABILITY][i];
 }
 
 static PyObject *generate_rows(PyObject *self, PyObject *args) {
     BUFFER(weights); BUFFER(sizes); BUFFER(mcc); BUFFER(country); BUFFER(log_normals);
-    BUFFER(members); BUFFER(counts); BUFFER(integers); BUFFER(floats); BUFFER(labels);
+    BUFFER(members); BUFFER(counts); BUFFER(integers); BUFFER(floats);
     Distribution distribution;
     unsigned long long key;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*dKy*y*w*w*w*", &weights, &sizes, &mcc, &country,
-                          &log_normals, &distribution.bias, &key, &members, &counts, &integers, &floats,
-                          &labels))
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*ddKy*y*w*w*", &weights, &sizes, &mcc, &country,
+                          &log_normals, &distribution.bias, &distribution.home_region_share, &key,
+                          &members, &counts, &integers, &floats))
         return NULL;
     REQUIRE(COUNT(sizes, int64_t) == TABLE_COUNT && members.len == counts.len);
     REQUIRE(COUNT(mcc, int64_t) == MERCHANT_COUNT && country.len == mcc.len);
@@ -153,7 +149,7 @@ static PyObject *generate_rows(PyObject *self, PyObject *args) {
         REQUIRE(segment_counts[i] >= 0);
         row_count += segment_counts[i];
     }
-    REQUIRE(COUNT(weights, double) == weight_count && labels.len == row_count);
+    REQUIRE(COUNT(weights, double) == weight_count);
     REQUIRE(COUNT(integers, int64_t) == INTEGER_COUNT * row_count);
     REQUIRE(COUNT(floats, double) == FLOAT_COUNT * row_count);
 
@@ -176,7 +172,6 @@ static PyObject *generate_rows(PyObject *self, PyObject *args) {
             memcpy((int64_t *)integers.buf + c * row_count + start, block.integers[c], 8 * size);
         for (int c = 0; c < FLOAT_COUNT; c++)
             memcpy((double *)floats.buf + c * row_count + start, block.floats[c], 8 * size);
-        memcpy((int8_t *)labels.buf + start, block.labels, size);
     }
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;

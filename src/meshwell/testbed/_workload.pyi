@@ -10,12 +10,12 @@ def generate_rows(
     merchant_country: NDArray[np.int64],
     log_normals: Float64Array,
     bias: float,
+    home_region_share: float,
     key: int,
     member_indexes: NDArray[np.int64],
     row_counts: NDArray[np.int64],
     integers: NDArray[np.int64],
     floats: Float64Array,
-    labels: NDArray[np.int8],
     /,
 ) -> None: ...
 def fill_random_bytes(

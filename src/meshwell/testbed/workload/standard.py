@@ -30,6 +30,7 @@ LABEL_COLUMN = "is_fraud"
 
 MERCHANT_COUNT = 50_000
 REGION_COUNT = 50
+HOME_REGION_SHARE = 0.3
 CAMPAIGN_LOGIT = 3.0
 CAMPAIGN_INTERVAL_S = 15.0
 DRIFT_KNOT_INTERVAL_S = 1_800.0
@@ -65,7 +66,7 @@ _INTEGER_COLUMNS = (
     *CODED_COLUMNS,
     *("merchant_id", "mcc", "merchant_country", "merchant_region", "card_id"),
 )
-_FLOAT_COLUMNS = (*NUMERIC_COLUMNS, "true_probability")
+_FLOAT_COLUMNS = (*NUMERIC_COLUMNS, "true_probability", "label_uniform")
 _TABLE_SIZES = np.array([size for size, _ in WEIGHT_TABLES.values()])
 _LOG_NORMALS = np.array([spec[:2] for spec in NUMERIC_COLUMNS.values()])
 
@@ -138,7 +139,8 @@ def _draw_campaign(seed: int, index: int) -> tuple[float, int]:
 def _draw_round(workload: "StandardWorkload", round_number: int) -> tuple[int, Int64Array]:
     """Return the round's generator key and every member's row count."""
     rng = np.random.default_rng([workload.seed, 7, round_number])
-    key, row_counts = _draw_key(rng), rng.poisson(workload.rates * workload.round_interval_s)
+    rates = workload.get_rates(round_number * workload.round_interval_s)
+    key, row_counts = _draw_key(rng), rng.poisson(rates * workload.round_interval_s)
     row_counts.flags.writeable = False
     return key, row_counts
 
@@ -148,10 +150,11 @@ def _draw_key(rng: np.random.Generator) -> int:
 
 
 class StandardWorkload:
-    """The benchmark's workload. `rates` holds each member's transactions per second."""
+    """The benchmark's workload. `rates` holds each member's mean transactions per second."""
 
     # Seconds of drift and campaign time that pass per second.
     drift_speed = 1.0
+    home_region_share = HOME_REGION_SHARE
 
     def __init__(
         self,
@@ -171,6 +174,9 @@ class StandardWorkload:
         self.merchant_mcc = sample_zipf(200, MERCHANT_COUNT, rng)
         self.merchant_country = sample_zipf(60, MERCHANT_COUNT, rng, power=4.0)
         self.rates = self._draw_rates(mean_rate, rng)
+        # What the roster states, which need not be true.
+        self.declared_rates = self.rates
+        self.declared_base_rate = fraud_rate
         self.bias = 0.0
         calibration_rng = np.random.default_rng([seed, 3])
         # Six iterations suffice at a fraud rate of 0.3%; high rates saturate and need more.
@@ -178,9 +184,12 @@ class StandardWorkload:
             holdout = self.generate_holdout(0.0, 200_000, calibration_rng)
             self.bias += float(np.log(fraud_rate / holdout["true_probability"].mean()))
 
+    def get_rates(self, time_s: float) -> Float64Array:
+        """Return every member's transactions per second at `time_s`."""
+        return self.rates
+
     def get_rate(self, member_index: int, time_s: float) -> float:
-        """Return the member's transactions per second."""
-        return float(self.rates[member_index])
+        return float(self.get_rates(time_s)[member_index])
 
     def generate_batch(
         self, member_index: int, time_s: float, row_count: int, rng: np.random.Generator
@@ -191,7 +200,8 @@ class StandardWorkload:
 
     def generate_holdout(self, time_s: float, row_count: int, rng: np.random.Generator) -> Columns:
         """Generate rows from all members in proportion to their rates, grouped by member."""
-        row_counts = rng.multinomial(row_count, self.rates / self.rates.sum())
+        rates = self.get_rates(time_s)
+        row_counts = rng.multinomial(row_count, rates / rates.sum())
         return self._generate_rows(np.arange(self.member_count), row_counts, time_s, _draw_key(rng))
 
     def count_rows(self, round_number: int) -> Int64Array:
@@ -237,6 +247,14 @@ class StandardWorkload:
         rates = rng.lognormal(0.0, 0.4, self.member_count)
         return mean_rate * rates / float(rates.mean())
 
+    def _get_weights(self, second: int) -> Float64Array:
+        return compute_true_weights(self.seed, second, self.has_drift)
+
+    def _adjust_rows(
+        self, columns: Columns, members: Int64Array, row_counts: Int64Array, time_s: float
+    ) -> None:
+        """Let a subclass change `columns` before the labels are drawn from `true_probability`."""
+
     def _generate_rows(
         self, members: Int64Array, row_counts: Int64Array, time_s: float, key: int
     ) -> Columns:
@@ -244,27 +262,37 @@ class StandardWorkload:
         row_count = int(row_counts.sum())
         integers = np.empty((len(_INTEGER_COLUMNS), row_count), np.int64)
         floats = np.empty((len(_FLOAT_COLUMNS), row_count))
-        labels = np.empty(row_count, np.int8)
         _workload.generate_rows(
-            compute_true_weights(self.seed, second, self.has_drift),
+            self._get_weights(second),
             _TABLE_SIZES,
             self.merchant_mcc,
             self.merchant_country,
             _LOG_NORMALS,
             self.bias,
+            self.home_region_share,
             key,
             members,
             row_counts,
             integers,
             floats,
-            labels,
         )
         floats[: len(NUMERIC_COLUMNS)] /= 100
         columns: Columns = dict(zip(_INTEGER_COLUMNS, integers, strict=True))
         columns.update(zip(_FLOAT_COLUMNS, floats, strict=True))
         columns["account_age_days"] = columns["account_age_days"].astype(np.int64)
-        columns[LABEL_COLUMN] = labels
+        self._adjust_rows(columns, members, row_counts, time_s)
+        is_fraud = columns.pop("label_uniform") < columns["true_probability"]
+        columns[LABEL_COLUMN] = is_fraud.view(np.int8)
         return columns
+
+
+class UnevenWorkload(StandardWorkload):
+    """The standard rows at a mean of 15 transactions per second, with a heavy tail."""
+
+    def __init__(self, member_count: int = 600, seed: int = 0) -> None:
+        super().__init__(member_count, seed)
+        rates = np.random.default_rng([seed, 9]).lognormal(0, 1.8, member_count)
+        self.rates = self.declared_rates = 15 * rates / rates.mean()
 
 
 class CreditUnionWorkload(StandardWorkload):

@@ -1,0 +1,48 @@
+"""Synthetic transaction streams of whole alliances."""
+
+from collections.abc import Callable
+
+from meshwell.testbed.workload.family import FamilyWorkload
+from meshwell.testbed.workload.standard import (
+    LABEL_COLUMN,
+    REGION_COUNT,
+    STANDARD_SCHEDULE,
+    Columns,
+    CreditUnionWorkload,
+    Int64Array,
+    RoundRows,
+    RowSource,
+    StandardWorkload,
+    UnevenWorkload,
+    get_campaign_merchants,
+)
+
+__all__ = [
+    "LABEL_COLUMN",
+    "REGION_COUNT",
+    "STANDARD_SCHEDULE",
+    "WORKLOAD_NAMES",
+    "Columns",
+    "CreditUnionWorkload",
+    "FamilyWorkload",
+    "Int64Array",
+    "RoundRows",
+    "RowSource",
+    "StandardWorkload",
+    "create_workload",
+    "get_campaign_merchants",
+]
+
+_WORKLOADS: dict[str, Callable[..., StandardWorkload]] = {
+    "standard": StandardWorkload,
+    "uneven": UnevenWorkload,
+    "family": FamilyWorkload,
+}
+WORKLOAD_NAMES = tuple(_WORKLOADS)
+
+
+def create_workload(name: str, member_count: int | None, seed: int) -> StandardWorkload:
+    """Without a `member_count`, `family` draws one from `seed` and the others have 600."""
+    if member_count is None:
+        return _WORKLOADS[name](seed=seed)
+    return _WORKLOADS[name](member_count, seed)
