@@ -1,5 +1,6 @@
 """`meshwell data`."""
 
+import time
 from pathlib import Path
 
 import click
@@ -8,7 +9,8 @@ from click.core import ParameterSource
 from rich.console import Console
 from rich.table import Table
 
-from meshwell.cli.options import FILE_PATH, config_option, json_option
+from meshwell.cli.finite_range import FiniteRange
+from meshwell.cli.options import DIRECTORY_PATH, FILE_PATH, config_option, json_option
 from meshwell.cli.read_options import (
     add_read_options,
     exclude_option,
@@ -18,6 +20,7 @@ from meshwell.cli.read_options import (
 from meshwell.config import load_alliance, load_member_config
 from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
+    ID_COLUMN,
     FeatureSpec,
     InvalidInputError,
     ReadOptions,
@@ -28,11 +31,12 @@ from meshwell.features import (
 )
 from meshwell.features.errors import format_value
 from meshwell.features.file_profile import FileProfile, profile_file
+from meshwell.testbed.sample_files import DAY_S, generate_sample_files, write_sample_files
 
 
 @click.group()
 def command() -> None:
-    """Inspect a file of transactions. Nothing is sent."""
+    """Inspect a file of transactions, or write sample files. Nothing is sent."""
 
 
 @command.command("check")
@@ -91,6 +95,39 @@ def infer_features(
     """
     spec = infer_feature_spec(input_path, label_column, read_options, excluded_columns)
     click.echo(format_feature_spec(spec), nl=False)
+
+
+@command.command("sample")
+@click.argument("directory", type=DIRECTORY_PATH, default="sample")
+@click.option(
+    "--rows", "row_count", type=click.IntRange(1, 5_000_000), default=20_000, help="Transactions."
+)
+@click.option(
+    "--days",
+    "day_count",
+    type=FiniteRange(0, 3_650, min_open=True),
+    default=30.0,
+    help="The period that they cover.",
+)
+@click.option(
+    "--start-now",
+    is_flag=True,
+    help="Start the period now instead of ending it now, so that a test cluster shares the rows.",
+)
+@click.option("--seed", type=click.IntRange(0), default=0, help="Selects the rows.")
+def write_samples(
+    directory: Path, row_count: int, day_count: float, start_now: bool, seed: int
+) -> None:
+    """Write synthetic transactions.csv, fraud_reports.csv and labelled.csv to DIRECTORY.
+
+    The last one is the first with a label column. Do not ingest them into a real alliance.
+    """
+    duration_s = day_count * DAY_S
+    start_s = int(time.time() - (0 if start_now else duration_s))
+    files = generate_sample_files(row_count, start_s, duration_s, seed)
+    write_sample_files(directory, files)
+    for name, columns in files.items():
+        click.echo(f"Wrote {len(columns[ID_COLUMN])} rows to {directory / name}.")
 
 
 def _load_spec(config_path: Path, features_path: Path | None) -> tuple[FeatureSpec, str]:
