@@ -29,6 +29,9 @@ class StreamLosses(NamedTuple):
 
     local: float
     snapshot: float
+    alone: float
+    base_rate: float
+    fraud_count: float  # among those rows
 
 
 class LocalModel:
@@ -43,20 +46,23 @@ class LocalModel:
         else:
             self._state[:] = np.frombuffer(state, "<f4").reshape(self._state.shape)
         self._round_count = 0
-        self._row_weight = self._local_loss = self._snapshot_loss = 0.0
+        self._sums = np.zeros(5)
 
     def encode_state(self) -> bytes:
         """Return the state for the member's own checkpoint."""
         return self._state.astype("<f4", copy=False).tobytes()
 
     def learn_rows(
-        self, snapshot: Float32Array, indexes: IndexArray | bytes, labels: ByteArray | bytes
+        self,
+        snapshot: Float32Array,
+        indexes: IndexArray,
+        labels: ByteArray,
+        transaction_times: Float64Array | None = None,
     ) -> None:
-        local_loss, snapshot_loss = _local_model.learn_rows(self._state, snapshot, indexes, labels)
-        retention = max(0.0, 1 - len(labels) / LOSS_WINDOW_ROWS)
-        self._row_weight = retention * self._row_weight + len(labels)
-        self._local_loss = retention * self._local_loss + local_loss
-        self._snapshot_loss = retention * self._snapshot_loss + snapshot_loss
+        labels = labels & np.uint8(1)
+        losses = _local_model.learn_rows(self._state, snapshot, indexes, labels)
+        self._sums *= max(0.0, 1 - len(labels) / LOSS_WINDOW_ROWS)
+        self._sums += np.array([*losses, np.count_nonzero(labels), len(labels)])
 
     def advance_round(self, time_scale_rounds: int) -> None:
         self._round_count += 1
@@ -75,8 +81,10 @@ class LocalModel:
         return logits
 
     def get_losses(self) -> StreamLosses | None:
-        if self._row_weight == 0:
+        local, snapshot, alone, fraud_count, row_count = self._sums.tolist()
+        if row_count == 0:
             return None
-        return StreamLosses(
-            self._local_loss / self._row_weight, self._snapshot_loss / self._row_weight
-        )
+        rate = (fraud_count + 0.5) / (row_count + 1)
+        base = -fraud_count * np.log(rate) - (row_count - fraud_count) * np.log1p(-rate)
+        local, snapshot, alone, base = np.divide((local, snapshot, alone, base), row_count).tolist()
+        return StreamLosses(local, snapshot, alone, base, fraud_count)

@@ -89,7 +89,7 @@ INLINE Lanes learn_row(Estimate *parameters, Lanes *weights, Prediction predicti
 VECTORIZED static void learn_chunk(Estimate *parameters, Estimate *weights, const float *snapshot,
                                    const uint16_t *indexes, const uint8_t *labels,
                                    Py_ssize_t remaining_count, Py_ssize_t field_count, double *losses) {
-    double local_product = 1, snapshot_product = 1;
+    double local_product = 1, snapshot_product = 1, alone_product = 1;
     Lanes lanes = weights->lanes;
     for (int row = 0; row < Py_MIN(CHUNK_ROW_COUNT, remaining_count); row++, indexes += field_count) {
         if (row + PREFETCH_ROW_COUNT < remaining_count)
@@ -99,10 +99,12 @@ VECTORIZED static void learn_chunk(Estimate *parameters, Estimate *weights, cons
         Lanes odds = learn_row(parameters, &lanes, prediction, labels[row], indexes, field_count);
         local_product *= 1.0 + odds[LOCAL];
         snapshot_product *= 1.0 + odds[SNAPSHOT];
+        alone_product *= 1.0 + odds[STANDALONE];
     }
     weights->lanes = lanes;
     losses[0] += log(local_product);
     losses[1] += log(snapshot_product);
+    losses[2] += log(alone_product);
 }
 
 static PyObject *learn_rows(PyObject *self, PyObject *args) {
@@ -112,12 +114,12 @@ static PyObject *learn_rows(PyObject *self, PyObject *args) {
     Py_ssize_t field_count = labels.len ? COUNT(indexes, uint16_t) / labels.len : 0;
     REQUIRE(count > 0 && COUNT(state, Estimate) == count + 1);
     REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), count));
-    double losses[2] = {0};
+    double losses[3] = {0};
     for (Py_ssize_t row = 0; row < labels.len; row += CHUNK_ROW_COUNT)
         learn_chunk(state.buf, (Estimate *)state.buf + count, snapshot.buf,
                     (uint16_t *)indexes.buf + row * field_count, (uint8_t *)labels.buf + row,
                     labels.len - row, field_count, losses);
-    return Py_BuildValue("dd", losses[0], losses[1]);
+    return Py_BuildValue("ddd", losses[0], losses[1], losses[2]);
 }
 
 static PyObject *compute_logits(PyObject *self, PyObject *args) {

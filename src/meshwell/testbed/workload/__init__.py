@@ -36,13 +36,19 @@ __all__ = [
 _WORKLOADS: dict[str, Callable[..., StandardWorkload]] = {
     "standard": StandardWorkload,
     "uneven": UnevenWorkload,
+    "credit-union": CreditUnionWorkload,
     "family": FamilyWorkload,
 }
 WORKLOAD_NAMES = tuple(_WORKLOADS)
 
 
-def create_workload(name: str, member_count: int | None, seed: int) -> StandardWorkload:
+def create_workload(
+    name: str,
+    member_count: int | None,
+    seed: int,
+    round_interval_s: float = STANDARD_SCHEDULE.round_interval_s,
+) -> StandardWorkload:
     """Without a `member_count`, `family` draws one from `seed` and the others have 600."""
     if member_count is None:
-        return _WORKLOADS[name](seed=seed)
-    return _WORKLOADS[name](member_count, seed)
+        return _WORKLOADS[name](seed=seed, round_interval_s=round_interval_s)
+    return _WORKLOADS[name](member_count, seed, round_interval_s=round_interval_s)

@@ -11,6 +11,7 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.testbed.workload.standard import (
+    STANDARD_SCHEDULE,
     WEIGHT_TABLES,
     Columns,
     Int64Array,
@@ -124,6 +125,7 @@ class FamilyWorkload(StandardWorkload):
         member_count: int | None = None,
         seed: int = 0,
         parameters: FamilyParameters | None = None,
+        round_interval_s: float = STANDARD_SCHEDULE.round_interval_s,
     ) -> None:
         self.parameters = parameters = parameters or draw_parameters(seed)
         member_count = member_count or parameters.member_count
@@ -136,7 +138,9 @@ class FamilyWorkload(StandardWorkload):
         self._merchant_entry_logits = rng.normal(0, deviation, (WEIGHT_TABLES["merchant_id"][0], 6))
         self._member_logits = rng.normal(0, deviation, member_count)
         self._member_product_logits = rng.normal(0, deviation, (member_count, 8))
-        super().__init__(member_count, seed, parameters.mean_rate, parameters.fraud_rate)
+        super().__init__(
+            member_count, seed, parameters.mean_rate, parameters.fraud_rate, True, round_interval_s
+        )
         # An idle member declares a typical rate.
         rates = np.where(self.rates > 0, self.rates, np.median(self.rates[self.rates > 0]))
         errors = rng.lognormal(0, parameters.declared_rate_deviation, member_count)

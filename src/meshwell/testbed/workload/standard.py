@@ -289,8 +289,13 @@ class StandardWorkload:
 class UnevenWorkload(StandardWorkload):
     """The standard rows at a mean of 15 transactions per second, with a heavy tail."""
 
-    def __init__(self, member_count: int = 600, seed: int = 0) -> None:
-        super().__init__(member_count, seed)
+    def __init__(
+        self,
+        member_count: int = 600,
+        seed: int = 0,
+        round_interval_s: float = STANDARD_SCHEDULE.round_interval_s,
+    ) -> None:
+        super().__init__(member_count, seed, round_interval_s=round_interval_s)
         rates = np.random.default_rng([seed, 9]).lognormal(0, 1.8, member_count)
         self.rates = self.declared_rates = 15 * rates / rates.mean()
 
