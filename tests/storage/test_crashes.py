@@ -9,7 +9,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshwell.storage import BatchLog, CorruptionError, Ledger, StorageError, read_ledger
-from meshwell.storage.frames import encode_file_header, encode_frame
+from meshwell.storage.frames import (
+    FILE_HEADER_BYTES,
+    encode_confirmed_offset,
+    encode_file_header,
+    encode_frame,
+)
 from meshwell.testbed.simulation.disk import SimulatedCrash, SimulatedDisk
 
 DIRECTORY = Path("/data")
@@ -96,7 +101,7 @@ def test_fuzzed_files_are_read_or_refused_with_bounded_reads(payloads, mutations
     """The frames have valid checksums over arbitrary payloads, so inner decoders are reached."""
     frames = bytearray()
     for payload in payloads:
-        frames += encode_frame(16 + len(frames), payload)
+        frames += encode_frame(FILE_HEADER_BYTES + len(frames), payload)
     for offset, data in mutations:
         frames[offset : offset + len(data)] = data
     for file_name, magic, open_log in [
@@ -104,7 +109,8 @@ def test_fuzzed_files_are_read_or_refused_with_bounded_reads(payloads, mutations
         ("ledger.log", b"MWLEDGER", lambda disk: list(read_ledger(disk, DIRECTORY))),
         ("batches.log", b"MWBATCHS", lambda disk: list(BatchLog(disk, DIRECTORY).recover()[1])),
     ]:
-        content = encode_file_header(magic) + frames + bytes(padding_bytes)
+        header = encode_file_header(magic) + encode_confirmed_offset(FILE_HEADER_BYTES)
+        content = header + frames + bytes(padding_bytes)
         disk = SimulatedDisk(random.Random(0), {DIRECTORY / file_name: content})
         with suppress(CorruptionError):
             open_log(disk)

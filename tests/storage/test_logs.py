@@ -1,5 +1,7 @@
 """Both logs on the real file system. Crashes and failing disks are in test_crashes.py."""
 
+import errno
+import os
 import random
 import stat
 import threading
@@ -81,6 +83,45 @@ def test_every_flipped_bit_is_corruption(tmp_path, file_name, recover_log):
 
 
 @for_each_log
+@pytest.mark.parametrize("zeroed_bytes", [8, 16, 512])
+def test_every_zeroed_range_is_corruption(tmp_path, file_name, recover_log, zeroed_bytes):
+    write_logs(tmp_path)
+    path = tmp_path / file_name
+    content = path.read_bytes().rstrip(b"\0")
+    for offset in range(0, len(content), 4):
+        damaged = content[:offset] + bytes(zeroed_bytes) + content[offset + zeroed_bytes :]
+        path.write_bytes(damaged + bytes(32))
+        with pytest.raises(CorruptionError, match=file_name):
+            recover_log(tmp_path)
+        assert path.read_bytes().startswith(damaged)
+
+
+@pytest.mark.parametrize("written_bytes", [0, 8, 16, 512])
+def test_torn_write_is_discarded_and_reported(tmp_path, written_bytes):
+    write_logs(tmp_path)
+    path = tmp_path / "batches.log"
+    content = path.read_bytes().rstrip(b"\0")
+    torn_frame = encode_frame(len(content), bytes(1_000))[:written_bytes]
+    path.write_bytes(content + torn_frame + bytes(2_000))
+    with closing(BatchLog(FILE_SYSTEM, tmp_path)) as log:
+        assert list(log.recover()[1]) == RECORDS
+        assert log.has_discarded_torn_write == (written_bytes > 0)
+
+
+@for_each_log
+def test_io_error_is_not_an_absent_log(tmp_path, file_name, recover_log, monkeypatch):
+    def fail_with_io_error(*arguments, **options):
+        raise OSError(errno.EIO, "Input/output error")
+
+    write_logs(tmp_path)
+    expected = recover_log(tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="Input/output"):
+        patch.setattr(os, "stat", fail_with_io_error)
+        recover_log(tmp_path)
+    assert recover_log(tmp_path) == expected
+
+
+@for_each_log
 def test_every_truncation_is_corruption(tmp_path, file_name, recover_log):
     write_logs(tmp_path)
     path = tmp_path / file_name
@@ -111,9 +152,9 @@ def test_garbage_after_the_end_is_discarded(tmp_path, file_name, recover_log):
 def test_zeroed_frame_before_the_last_is_corruption(tmp_path):
     write_logs(tmp_path)
     with (tmp_path / "ledger.log").open("r+b") as file:
-        file.seek(32)
+        file.seek(40)
         file.write(bytes(64))
-    with pytest.raises(CorruptionError, match="offset 32"):
+    with pytest.raises(CorruptionError, match="offset 40"):
         recover_ledger(tmp_path)
 
 
@@ -141,8 +182,8 @@ def test_salvage_loses_at_most_the_record_with_the_damaged_byte(tmp_path):
 
 
 def test_unknown_format_version_is_named(tmp_path):
-    (tmp_path / "ledger.log").write_bytes(encode_file_header(b"MWLEDGER", 2))
-    with pytest.raises(StorageError, match="format version 2, expected 1"):
+    (tmp_path / "ledger.log").write_bytes(encode_file_header(b"MWLEDGER", 3))
+    with pytest.raises(StorageError, match="format version 3, expected 1 to 2"):
         recover_ledger(tmp_path)
 
 

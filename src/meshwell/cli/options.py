@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from meshwell.config import MEMBER_FILE_NAME
+from meshwell.paths import is_directory, is_present
 
 FILE_PATH = click.Path(dir_okay=False, path_type=Path)
 DIRECTORY_PATH = click.Path(file_okay=False, path_type=Path)
@@ -16,7 +17,7 @@ def check_output_path(
 ) -> Path | None:
     """An option callback that refuses an unwritable file before a long run instead of after it."""
     if path and not (
-        path.parent.is_dir() and os.access(path if path.exists() else path.parent, os.W_OK)
+        is_directory(path.parent) and os.access(path if is_present(path) else path.parent, os.W_OK)
     ):
         raise click.BadParameter(f"cannot write to {path}.")
     return path

@@ -9,6 +9,7 @@ import msgspec
 
 from meshwell.core import LedgerRecord, decode_ledger_record
 from meshwell.errors import MeshwellError
+from meshwell.paths import is_present
 from meshwell.privacy import compute_epsilon, compute_mu_limit
 from meshwell.storage import LEDGER_FORMAT, LocalFileSystem, read_ledger
 
@@ -51,7 +52,7 @@ class AuditResult(msgspec.Struct, kw_only=True):
 
 def audit_ledger(directory: Path, expected_anchor: str | None = None) -> AuditResult:
     """Read-only, streaming, and safe beside a running learner."""
-    if not (directory / LEDGER_FORMAT.file_name).exists():
+    if not is_present(directory / LEDGER_FORMAT.file_name):
         raise AuditError(
             f"{directory} contains no {LEDGER_FORMAT.file_name}; expected the data directory of a "
             "learner that has run, or the `logs` directory of a backup"

@@ -29,6 +29,7 @@ from meshwell.config.files import (
 )
 from meshwell.config.keys import get_key_paths
 from meshwell.errors import MeshwellError
+from meshwell.paths import is_present
 from meshwell.storage import (
     BATCH_LOG_FORMAT,
     LEDGER_FORMAT,
@@ -61,9 +62,9 @@ def create_backup(config_path: Path, backup_directory: Path) -> Manifest:
     """Create `backup_directory` atomically. The learner may be running."""
     config = load_member_config(config_path)
     alliance = load_member_alliance(config)
-    if backup_directory.exists():
+    if is_present(backup_directory):
         raise BackupError(f"{backup_directory} already exists; each backup needs a new directory")
-    if not any((config.data_directory / name).exists() for name in LOG_FILE_NAMES):
+    if not any(is_present(config.data_directory / name) for name in LOG_FILE_NAMES):
         raise BackupError(f"{config.data_directory} contains no logs: the learner has never run")
     file_system = LocalFileSystem()
     parent = backup_directory.absolute().parent
@@ -83,7 +84,7 @@ def create_backup(config_path: Path, backup_directory: Path) -> Manifest:
             write_file(member_directory / path.name, read_file(path), SECRET_MODE)
         # A learner started from these files without a restore then knows that its logs are lost.
         marker_path = get_start_marker_path(config_path)
-        marker = marker_path.read_bytes() if marker_path.exists() else b""
+        marker = marker_path.read_bytes() if is_present(marker_path) else b""
         write_file(member_directory / marker_path.name, marker, SECRET_MODE)
         manifest = Manifest(
             member_id=config.member_id,
@@ -116,10 +117,10 @@ def _list_member_files(config_path: Path, config: MemberConfig) -> set[Path]:
         config.evidence_key_path,
     }
     card_path = get_card_path(config_path.parent, config.member_id)
-    if card_path.exists():
+    if is_present(card_path):
         paths.add(card_path)
         for certificate in load_card(card_path).certificates:  # Two during a key rotation.
-            paths.update(filter(Path.exists, get_key_paths(config_path.parent, certificate)))
+            paths.update(filter(is_present, get_key_paths(config_path.parent, certificate)))
     paths = {path.absolute() for path in paths}
     if len({path.name for path in paths}) < len(paths):
         raise BackupError(f"{config_path}: two of the files that it names have the same base name")

@@ -19,6 +19,7 @@ from meshwell.errors import MeshwellError
 from meshwell.node.sockets import create_listener
 from meshwell.operations.findings import Finding, Severity
 from meshwell.operations.peer_checks import check_peers, select_neighbors
+from meshwell.paths import is_present
 from meshwell.privacy import calibrate_noise_multiplier
 
 OK, WARNING, FAILURE = Severity.OK, Severity.WARNING, Severity.FAILURE
@@ -62,7 +63,7 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
 
 def _check_secret_modes(config_path: Path, config: MemberConfig) -> Iterator[Finding]:
     for path in (config_path, config.key_path, config.evidence_key_path, config.data_directory):
-        if path.exists() and path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
+        if is_present(path) and path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
             message = f"other users have access to {path}; run `chmod go= {path}`"
             yield Finding(FAILURE, "permissions", message)
 
@@ -84,7 +85,7 @@ def _check_alliance(
         yield Finding(WARNING, "configuration", message)
     entry = alliance.get_member(config.member_id)
     card_path = get_card_path(config_path.parent, config.member_id)
-    if card_path.exists() and load_card(card_path) != entry.get_card():
+    if is_present(card_path) and load_card(card_path) != entry.get_card():
         message = f"{card_path} is not the card in the alliance file; build a version with it"
         yield Finding(WARNING, "card", message)
     multiplier = select_noise_multiplier(config.epsilon_cap, config.delta, config.noise_multiplier)
@@ -103,7 +104,7 @@ def _check_alliance(
 
 
 def _check_disk(data_directory: Path) -> Iterator[Finding]:
-    directory = next(path for path in (data_directory, *data_directory.parents) if path.exists())
+    directory = next(path for path in (data_directory, *data_directory.parents) if is_present(path))
     try:
         sync_time_s = _measure_sync_time(directory)
     except OSError as error:

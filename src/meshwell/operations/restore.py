@@ -34,6 +34,7 @@ from meshwell.operations.backup import (
     Manifest,
     verify_backup,
 )
+from meshwell.paths import is_present
 from meshwell.storage import (
     LEDGER_FORMAT,
     CorruptionError,
@@ -91,7 +92,7 @@ def _check_target(config_path: Path, config: MemberConfig, manifest: Manifest) -
             f"the backup is of member {manifest.member_id!r} in alliance {manifest.alliance_id!r}, "
             f"but {config_path} is of {config.member_id!r} in {alliance_id!r}"
         )
-    owned_path = config.data_directory if config.data_directory.exists() else config_path
+    owned_path = config.data_directory if is_present(config.data_directory) else config_path
     if os.geteuid() == 0 and (owner_id := owned_path.stat().st_uid) != 0:
         raise BackupError(
             f"{owned_path} belongs to user {owner_id}, who could not read logs written by root; "
@@ -118,7 +119,7 @@ def _read_newest_records(directory: Path) -> list[LedgerRecord]:
 
 def _preserve_logs(data_directory: Path) -> Path | None:
     """Hard-link the current logs into a new subdirectory. The copies replace them by rename."""
-    names = [name for name in LOG_FILE_NAMES if (data_directory / name).exists()]
+    names = [name for name in LOG_FILE_NAMES if is_present(data_directory / name)]
     if not names:
         return None
     prefix = time.strftime("replaced-%Y%m%dT%H%M%SZ-", time.gmtime())

@@ -22,6 +22,10 @@ class BatchLog:
     def __init__(self, file_system: FileSystem, directory: Path) -> None:
         self._log = LogFile(file_system, directory, BATCH_LOG_FORMAT)
 
+    @property
+    def has_discarded_torn_write(self) -> bool:
+        return self._log.has_discarded_torn_write
+
     def recover(self) -> tuple[bytes | None, Iterator[bytes]]:
         """Return the newest checkpoint and the records after it. Call once, before any write."""
         first_payload, *groups = self._log.open()

@@ -5,6 +5,7 @@ import os
 from pathlib import Path
 from typing import Literal, Protocol
 
+from meshwell.paths import is_present
 from meshwell.storage.errors import StorageError, convert_os_errors
 
 OpenMode = Literal["read", "update", "create"]
@@ -41,6 +42,9 @@ class FileSystem(Protocol):
     def open_file(self, path: Path, mode: OpenMode) -> File: ...
 
     def has_file(self, path: Path) -> bool: ...
+
+    def list_files(self, directory: Path) -> list[Path]:
+        """Return the path of each entry of `directory`, in sorted order."""
 
     def replace_file(self, source: Path, destination: Path) -> None: ...
 
@@ -91,7 +95,10 @@ class LocalFileSystem:
         return _LocalFile(os.open(path, _OPEN_FLAGS[mode], 0o600))
 
     def has_file(self, path: Path) -> bool:
-        return path.exists()
+        return is_present(path)
+
+    def list_files(self, directory: Path) -> list[Path]:
+        return sorted(directory.iterdir())
 
     def replace_file(self, source: Path, destination: Path) -> None:
         source.replace(destination)
@@ -107,7 +114,9 @@ class LocalFileSystem:
             os.close(descriptor)
 
     def create_directory(self, directory: Path) -> None:
-        absent_directories = [path for path in (directory, *directory.parents) if not path.exists()]
+        absent_directories = [
+            path for path in (directory, *directory.parents) if not is_present(path)
+        ]
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         directory.chmod(0o700)
         for path in absent_directories:

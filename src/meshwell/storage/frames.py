@@ -1,46 +1,59 @@
-"""The on-disk format of both logs, and the rule that tells a torn write from corruption.
+"""The on-disk format of every log, and the rule that tells a torn write from corruption.
 
-A log file is a 16-byte file header, one or more frames, then at least 16 zero bytes. A frame is
+A log file is a file header, one or more frames, then at least 16 zero bytes, all little-endian:
 
-    marker u32 | payload length u32 | payload CRC u32 | header CRC u32 | payload | padding to 8
+    file header: magic 8 bytes | version u32 | CRC u32 | confirmed offset / 8 u40 | CRC u24
+    frame: marker u32 | payload length u32 | payload CRC u32 | header CRC u32 | payload | padding
 
-in little-endian order. The header CRC also covers the frame's offset. Every 8-byte word of a frame
-is XORed with `_MASK`, so that no word of a complete frame is zero.
+Version 1 has no confirmed offset. A frame's header CRC also covers its offset. A frame is padded
+to 8-byte words, and each is XORed with `_MASK`, so that no word of a complete frame is zero.
 
-Frames are written one at a time, over zeros that are already durable. A power loss can therefore
-leave only one incomplete frame: the last, with at least one zero word. Any other invalid frame is
-corruption. That includes a flipped bit in the last frame, and a truncated file.
+Frames are written one at a time, over zeros that are already durable, and the confirmed offset
+moves past a frame after its sync. A power loss can therefore leave only one incomplete frame: the
+last, at or after the confirmed offset, with at least one zero word. Any other invalid frame is
+corruption. The confirmed offset needs no sync of its own, because an older value is also true.
 """
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 from zlib import crc32
 
 import numpy as np
+from numpy.typing import NDArray
 
-from meshwell.storage._mask import apply_mask
 from meshwell.storage.errors import CorruptionError, StorageError
 from meshwell.storage.file_system import ReadableFile
 
-FORMAT_VERSION = 1
-FILE_HEADER_BYTES = 16
+FORMAT_VERSION = 2
+CONFIRMED_FIELD_OFFSET = 16
+FILE_HEADER_BYTES = 24
 FRAME_HEADER_BYTES = 16
 MAX_PAYLOAD_BYTES = 1 << 30
 
 _WORD_BYTES = 8
-_MASK = struct.pack("<Q", 0x9E3779B97F4A7C15)
+_MASK = np.array(0x9E3779B97F4A7C15, "<u8")
 _MARKER = 0x4D415246
 _SEARCH_BLOCK_BYTES = 1 << 20
 _READ_ATTEMPT_COUNT = 3
 _pack_header, _pack_checked_fields = struct.Struct("<IIII").pack, struct.Struct("<IIIQ").pack
 
+Result = TypeVar("Result")
+
 
 def encode_file_header(magic: bytes, version: int = FORMAT_VERSION) -> bytes:
-    """Return the header for a log whose type is identified by the 8 bytes of `magic`."""
+    """Return the header up to the confirmed offset. The 8 bytes of `magic` identify the log."""
     fields = struct.pack("<8sI", magic, version)
     return fields + struct.pack("<I", crc32(fields))
+
+
+def encode_confirmed_offset(offset: int) -> bytes:
+    """Return one aligned word, which a power loss cannot tear."""
+    field = (offset // _WORD_BYTES).to_bytes(5, "little")
+    return field + crc32(field).to_bytes(4, "little")[:3]
 
 
 def get_frame_size(payload_length: int) -> int:
@@ -53,7 +66,7 @@ def encode_frame(offset: int, payload: bytes) -> bytes:
         raise StorageError(f"payload of {len(payload)} bytes exceeds {MAX_PAYLOAD_BYTES} bytes")
     padded_payload = payload + b"\0" * (-len(payload) % _WORD_BYTES)
     header = _encode_header(offset, len(payload), crc32(padded_payload))
-    return apply_mask(header + padded_payload, _MASK)
+    return _apply_mask(header + padded_payload)
 
 
 def _encode_header(offset: int, payload_length: int, payload_checksum: int) -> bytes:
@@ -61,8 +74,21 @@ def _encode_header(offset: int, payload_length: int, payload_checksum: int) -> b
     return _pack_header(_MARKER, payload_length, payload_checksum, header_checksum)
 
 
+def _apply_mask(data: bytes) -> bytes:
+    words: NDArray[np.uint64] = np.frombuffer(data, _MASK.dtype) ^ _MASK
+    return words.tobytes()
+
+
 def _has_zero_word(data: bytes) -> bool:
     return not np.frombuffer(data, "<u8").all()
+
+
+def _read_with_retry(read_value: Callable[[], Result]) -> Result:
+    """A concurrent write can look like corruption. Real corruption fails every attempt."""
+    for _ in range(_READ_ATTEMPT_COUNT - 1):
+        with suppress(CorruptionError):
+            return read_value()
+    return read_value()
 
 
 class FrameReader:
@@ -71,26 +97,35 @@ class FrameReader:
     def __init__(self, file: ReadableFile, path: Path) -> None:
         self._file = file
         self._path = path
+        self.version = FORMAT_VERSION
+        self._first_offset = self._confirmed_offset = FILE_HEADER_BYTES
 
-    def check_file_header(self, magic: bytes) -> None:
-        path, header = self._path, self._file.read(0, FILE_HEADER_BYTES)
-        version = int.from_bytes(header[8:12], "little")
-        if header != encode_file_header(magic, version):
-            raise CorruptionError(path, "invalid file header")
-        if version != FORMAT_VERSION:
-            raise StorageError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+    def read_file_header(self, magic: bytes) -> None:
+        header = self._file.read(0, CONFIRMED_FIELD_OFFSET)
+        self.version = int.from_bytes(header[8:12], "little")
+        if header != encode_file_header(magic, self.version):
+            raise CorruptionError(self._path, "invalid file header")
+        if self.version == 1:
+            self._first_offset = CONFIRMED_FIELD_OFFSET
+        elif self.version == FORMAT_VERSION:
+            self._confirmed_offset = _read_with_retry(self._read_confirmed_offset)
+        else:
+            raise StorageError(
+                f"{self._path} has format version {self.version}, expected 1 to {FORMAT_VERSION}"
+            )
 
-    def read_frames(self, offset: int = FILE_HEADER_BYTES) -> Iterator[tuple[int, bytes]]:
-        """Yield (offset, payload) from the frame at `offset` to the last complete frame."""
-        while (payload := self._read_frame_with_retry(offset)) is not None:
+    def read_frames(self, start_offset: int = 0) -> Iterator[tuple[int, bytes]]:
+        """Yield (offset, payload) from the frame at `start_offset` to the last complete frame."""
+        offset = max(start_offset, self._first_offset)
+        while (payload := _read_with_retry(partial(self._read_frame, offset))) is not None:
             yield offset, payload
             offset += get_frame_size(len(payload))
-        if offset == FILE_HEADER_BYTES:
+        if offset == self._first_offset:
             raise CorruptionError(self._path, "the first frame is incomplete")
 
     def salvage_payloads(self) -> Iterator[bytes]:
         """Yield the payload of every frame with valid checksums, and skip everything else."""
-        offset = self.find_frame(FILE_HEADER_BYTES)
+        offset = self.find_frame(0)
         while offset is not None:
             with suppress(CorruptionError):
                 while (payload := self._read_frame(offset)) is not None:
@@ -101,7 +136,7 @@ class FrameReader:
     def find_frame(self, start_offset: int) -> int | None:
         """Return the offset of the first valid frame header at or after `start_offset`."""
         start_offset += -start_offset % _WORD_BYTES
-        masked_marker = _MARKER ^ int.from_bytes(_MASK[:4], "little")
+        masked_marker = _MARKER ^ int(_MASK) % 2**32
         for block_offset in range(start_offset, self._file.get_size(), _SEARCH_BLOCK_BYTES):
             block = self._file.read(block_offset, _SEARCH_BLOCK_BYTES)
             markers = np.frombuffer(block, "<u4", len(block) // 4)[::2]
@@ -111,15 +146,12 @@ class FrameReader:
                     return offset
         return None
 
-    def _read_frame_with_retry(self, offset: int) -> bytes | None:
-        # A concurrent writer can complete this frame and start the next between two reads, which
-        # looks like corruption. Real corruption is still there on the next attempt.
-        for _ in range(_READ_ATTEMPT_COUNT - 1):
-            try:
-                return self._read_frame(offset)
-            except CorruptionError:
-                continue
-        return self._read_frame(offset)
+    def _read_confirmed_offset(self) -> int:
+        field = self._read_exactly(CONFIRMED_FIELD_OFFSET, _WORD_BYTES)
+        offset = int.from_bytes(field[:5], "little") * _WORD_BYTES
+        if field != encode_confirmed_offset(offset):
+            raise CorruptionError(self._path, "invalid confirmed offset in the file header")
+        return offset
 
     def _read_frame(self, offset: int) -> bytes | None:
         """Return the payload at `offset`, or None at the end of the log or at a torn tail."""
@@ -127,10 +159,11 @@ class FrameReader:
         if header := self._decode_header(offset, frame):
             payload_length, payload_checksum = header
             frame = self._read_exactly(offset, get_frame_size(payload_length))
-            padded_payload = apply_mask(frame, _MASK)[FRAME_HEADER_BYTES:]
+            padded_payload = _apply_mask(frame)[FRAME_HEADER_BYTES:]
             if crc32(padded_payload) == payload_checksum:
                 return padded_payload[:payload_length]
-        if _has_zero_word(frame) and self.find_frame(offset + len(frame)) is None:
+        may_be_torn = offset >= self._confirmed_offset and _has_zero_word(frame)
+        if may_be_torn and self.find_frame(offset + len(frame)) is None:
             return None
         raise CorruptionError(self._path, f"checksum mismatch in the frame at offset {offset}")
 
@@ -145,7 +178,7 @@ class FrameReader:
         """Return (payload length, payload checksum), or None if the header is invalid."""
         if len(masked_header) != FRAME_HEADER_BYTES:
             return None
-        header = apply_mask(masked_header, _MASK)
+        header = _apply_mask(masked_header)
         payload_length, payload_checksum = struct.unpack_from("<II", header, 4)
         is_valid = header == _encode_header(offset, payload_length, payload_checksum)
         if not is_valid or payload_length > MAX_PAYLOAD_BYTES:

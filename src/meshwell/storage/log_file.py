@@ -13,9 +13,12 @@ from meshwell.storage.errors import (
 )
 from meshwell.storage.file_system import File, FileSystem
 from meshwell.storage.frames import (
+    CONFIRMED_FIELD_OFFSET,
     FILE_HEADER_BYTES,
+    FORMAT_VERSION,
     FRAME_HEADER_BYTES,
     FrameReader,
+    encode_confirmed_offset,
     encode_file_header,
     encode_frame,
 )
@@ -40,6 +43,7 @@ class LogFile:
 
     def __init__(self, file_system: FileSystem, directory: Path, log_format: LogFormat) -> None:
         self.path = directory / log_format.file_name
+        self.has_discarded_torn_write = False
         self._file_system = file_system
         self._format = log_format
         self._marker_path = directory / f".{log_format.file_name}.created"
@@ -63,6 +67,7 @@ class LogFile:
                     raise CorruptionError(self.path, "the file is missing")
                 self.replace([b""])
                 self.close()
+            self._upgrade_format()
             self._file = self._file_system.open_file(self.path, "update")
             try:
                 payloads = self._recover_frames(self._file, tail_bytes)
@@ -83,7 +88,7 @@ class LogFile:
             with closing(self._file_system.open_file(self.path, "read")) as file:
                 reader = FrameReader(file, self.path)
                 if is_header_checked:
-                    reader.check_file_header(self._format.magic)
+                    reader.read_file_header(self._format.magic)
                 yield reader
 
     def append(self, payload: bytes) -> None:
@@ -103,6 +108,7 @@ class LogFile:
             self._has_failed_frame = True
             file.write(self._end_offset, frame)
             file.sync()
+            file.write(CONFIRMED_FIELD_OFFSET, encode_confirmed_offset(frame_end_offset))
         except OSError as error:
             raise create_storage_error("append to", self.path, error) from error
         self._has_failed_frame = False
@@ -116,7 +122,6 @@ class LogFile:
         with convert_os_errors("replace", self.path):
             file = self._file_system.open_file(self._temporary_path, "create")
             try:
-                file.write(0, encode_file_header(self._format.magic))
                 end_offset = FILE_HEADER_BYTES
                 for payload in payloads:
                     frame = encode_frame(end_offset, payload)
@@ -126,6 +131,8 @@ class LogFile:
                 if is_preallocated:
                     file_size = self._compute_grown_size(end_offset)
                 file.write(end_offset, bytes(file_size - end_offset))
+                header = encode_file_header(self._format.magic)
+                file.write(0, header + encode_confirmed_offset(end_offset))
                 file.sync()
                 self._file_system.replace_file(self._temporary_path, self.path)
             except (OSError, StorageError):
@@ -154,9 +161,14 @@ class LogFile:
             with convert_os_errors("close", self.path):
                 file.close()
 
+    def _upgrade_format(self) -> None:
+        with self.open_reader() as reader, closing(self):
+            if reader.version < FORMAT_VERSION:
+                self.replace(payload for _, payload in reader.read_frames())
+
     def _recover_frames(self, file: File, tail_bytes: int | None) -> list[bytes]:
         reader = FrameReader(file, self.path)
-        reader.check_file_header(self._format.magic)
+        reader.read_file_header(self._format.magic)
         file_size = file.get_size()
         start_offset: int | None = FILE_HEADER_BYTES
         if tail_bytes is not None and file_size - tail_bytes > FILE_HEADER_BYTES:
@@ -170,7 +182,10 @@ class LogFile:
         last_frame = encode_frame(last_offset, last_payload)
         self._end_offset = last_offset + len(last_frame)
         file.write(last_offset, last_frame)
+        tail = file.read(self._end_offset, file_size - self._end_offset)
+        self.has_discarded_torn_write = tail != bytes(len(tail))
         self._write_zeros(file, file_size)
+        file.write(CONFIRMED_FIELD_OFFSET, encode_confirmed_offset(self._end_offset))
         return [payload for _, payload in frames]
 
     def _compute_grown_size(self, end_offset: int) -> int:

@@ -30,6 +30,7 @@ from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.validation import convert_document
 from meshwell.features import load_feature_spec
 from meshwell.learning import ScheduleSettings
+from meshwell.paths import is_present
 
 DEFAULTS = ScheduleSettings()
 accept_new_key_option = click.option(
@@ -204,7 +205,7 @@ def resolve_founding_options(
 
 def save_output(alliance: Alliance, output: Path) -> None:
     """Refuse to overwrite: `output` may be the file that a learner runs, or a card."""
-    if output.exists():
+    if is_present(output):
         raise ConfigError(f"{output} already exists; choose another --output")
     save_alliance(alliance, output)
 

@@ -14,6 +14,7 @@ from meshwell.config import DEFAULT_EPSILON_CAP, load_alliance, load_member_conf
 from meshwell.core.budget import BudgetForecast, forecast_budget
 from meshwell.features import DEFAULT_FEATURE_SPEC
 from meshwell.learning import ScheduleSettings
+from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 
 
@@ -57,7 +58,7 @@ def command(
         config = load_member_config(config_path)
         epsilon, delta = epsilon or config.epsilon_cap, delta or config.delta
         noise_multiplier = noise_multiplier or config.noise_multiplier
-        if config.alliance_path.exists():
+        if is_present(config.alliance_path):
             alliance = load_alliance(config.alliance_path)
             features, schedule = alliance.features, alliance.schedule
     epsilon, delta = epsilon or DEFAULT_EPSILON_CAP, delta or DEFAULT_DELTA

@@ -132,6 +132,9 @@ class SimulatedDisk:
     def has_file(self, path: Path) -> bool:
         return path in self._entries
 
+    def list_files(self, directory: Path) -> list[Path]:
+        return sorted(path for path in self._entries if path.parent == directory)
+
     def replace_file(self, source: Path, destination: Path) -> None:
         self.on_operation("rename")
         self._entries[destination] = self._entries.pop(source)
