@@ -1,5 +1,6 @@
 import itertools
 import json
+import resource
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from meshwell.config import (
     ConfigError,
     ConfigWatcher,
+    PeerIdentityError,
     build_alliance,
     build_next_version,
     load_alliance,
@@ -16,7 +18,7 @@ from meshwell.config import (
     update_member_file,
 )
 from meshwell.config.application import install_alliance, load_verified_alliance
-from meshwell.config.card import sign_card
+from meshwell.config.card_signing import sign_card
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation, update_card
 from meshwell.config.keys import generate_key_files
 from meshwell.config.succession import check_key_continuity, check_succession
@@ -201,3 +203,41 @@ def test_refused_change_does_not_delay_a_lower_cap(tmp_path, alliance, change, e
     with pytest.raises(ConfigError, match=expected_message):
         watcher.poll()
     assert not watcher.poll()
+
+
+@pytest.mark.parametrize("pattern", ["member.toml", "alliance.json", "key-*", "certificate-*"])
+def test_change_applies_after_a_file_was_briefly_absent(tmp_path, alliance, pattern):
+    config_path = get_config_path(tmp_path, "alder")
+    watcher = ConfigWatcher(config_path)
+    update_member_file(config_path, {"epsilon_cap": 1.0, "blocked_members": ["birch"]})
+    (path,) = config_path.parent.glob(pattern)
+    path.rename(tmp_path / "moved")
+    with pytest.raises(ConfigError, match=path.name):
+        while watcher.poll():
+            assert watcher.config.epsilon_cap == 1.0
+    assert not watcher.poll()
+    assert not watcher.is_current and path.name in watcher.error
+    (tmp_path / "moved").rename(path)
+    check_restrictions_apply(watcher)
+
+
+def test_change_applies_after_no_descriptor_was_free(tmp_path, alliance):
+    config_path = get_config_path(tmp_path, "alder")
+    watcher = ConfigWatcher(config_path)
+    update_member_file(config_path, {"epsilon_cap": 1.0, "blocked_members": ["birch"]})
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with pytest.raises(ConfigError, match="Too many open files"):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            watcher.poll()
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert not watcher.is_current
+    check_restrictions_apply(watcher)
+
+
+def check_restrictions_apply(watcher):
+    assert watcher.poll()
+    assert (watcher.is_current, watcher.error, watcher.config.epsilon_cap) == (True, None, 1.0)
+    with pytest.raises(PeerIdentityError, match="blocked"):
+        watcher.tls.get_client_context(watcher.alliance.get_member("birch").slot)

@@ -1,5 +1,7 @@
 import os
 import stat
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -145,3 +147,11 @@ def test_concurrent_updates_lose_no_change(config_path):
             executor.submit(set_member_blocked, config_path, member_id, True)
     config = load_member_config(config_path)
     assert (config.epsilon_cap, list(config.blocked_members)) == (1.0, member_ids)
+
+
+def test_learner_imports_no_signing_or_editing_library():
+    code = "import sys, meshwell.cli.commands.run, meshwell.node.daemon; print(*sys.modules)"
+    module_names = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert {"meshwell.config", "cryptography.x509", "tomlkit"} & set(module_names) == {
+        "meshwell.config"
+    }

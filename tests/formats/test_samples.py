@@ -12,11 +12,11 @@ import pytest
 import meshwell
 from meshwell.client import Scorer
 from meshwell.config import load_member_config, update_member_file
-from meshwell.config.card import load_card
+from meshwell.config.card_signing import load_card
 from meshwell.errors import MeshwellError
 from meshwell.features import load_feature_spec
 from meshwell.storage import BatchLog, Ledger, LocalFileSystem
-from meshwell.storage.frames import FILE_HEADER_BYTES, encode_file_header
+from meshwell.storage.frames import CONFIRMED_FIELD_OFFSET, encode_file_header
 from tests.cli.members import MemberGroup, wait_until
 from tests.formats.generate import (
     CHECKPOINT_BATCHES,
@@ -119,7 +119,7 @@ def replace_version(path):
 
 def replace_log_version(path):
     content = path.read_bytes()
-    path.write_bytes(encode_file_header(content[:8], 99) + content[FILE_HEADER_BYTES:])
+    path.write_bytes(encode_file_header(content[:8], 99) + content[CONFIRMED_FIELD_OFFSET:])
 
 
 def append_ledger_record(path):
@@ -163,6 +163,7 @@ def replace_database_version(path):
     ],
 )
 def test_unknown_version_is_refused_and_changes_no_log(member, name, set_version, arguments):
+    Ledger(LocalFileSystem(), member.config.data_directory).close()  # Upgrades the container.
     set_version(member.directory / name)
     contents = {path: path.read_bytes() for path in member.config.data_directory.iterdir()}
     error_output = member.run(*arguments.split(), expected_status=1).stderr

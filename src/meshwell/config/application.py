@@ -4,10 +4,12 @@ from collections.abc import Collection
 from pathlib import Path
 
 from meshwell.config.alliance import Alliance, load_alliance, save_alliance
-from meshwell.config.member import MemberConfig, load_member_config, update_member_file
+from meshwell.config.member import MemberConfig, load_member_config
+from meshwell.config.member_edits import update_member_file
 from meshwell.config.succession import check_key_continuity, check_succession, verify_alliance
 from meshwell.config.tls import get_own_entry
 from meshwell.config.validation import ConfigError
+from meshwell.paths import is_present
 
 
 def load_verified_alliance(path: Path) -> Alliance:
@@ -20,7 +22,7 @@ def load_verified_alliance(path: Path) -> Alliance:
 
 
 def load_installed_alliance(config: MemberConfig) -> Alliance | None:
-    return load_alliance(config.alliance_path) if config.alliance_path.exists() else None
+    return load_alliance(config.alliance_path) if is_present(config.alliance_path) else None
 
 
 def check_proposal(

@@ -7,8 +7,9 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from meshwell.config.card import MemberCard, load_card, save_card, sign_card
-from meshwell.config.creation import get_card_path, select_noise_multiplier
+from meshwell.config.card import MemberCard
+from meshwell.config.card_signing import load_card, save_card, sign_card
+from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.keys import (
     create_certificate,
     generate_key_files,
@@ -17,10 +18,11 @@ from meshwell.config.keys import (
 )
 from meshwell.config.member import (
     MemberConfig,
+    get_card_path,
     load_member_alliance,
     load_member_config,
-    update_member_file,
 )
+from meshwell.config.member_edits import update_member_file
 from meshwell.config.validation import ConfigError
 
 

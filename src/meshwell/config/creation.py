@@ -10,11 +10,13 @@ import msgspec
 import tomlkit
 
 from meshwell.config.api_certificate import generate_api_certificate
-from meshwell.config.card import MemberCard, save_card, sign_card
+from meshwell.config.card import MemberCard
+from meshwell.config.card_signing import save_card, sign_card
 from meshwell.config.files import SECRET_MODE, write_file
 from meshwell.config.keys import generate_key_files, get_key_paths
 from meshwell.config.member import (
     DEFAULT_API_LISTEN_ADDRESS,
+    DEFAULT_EPSILON_CAP,
     DEFAULT_PEER_LISTEN_ADDRESS,
     DEFAULT_SHARE_DELAYS,
     EVIDENCE_KEY_BYTES,
@@ -23,12 +25,13 @@ from meshwell.config.member import (
     ShareDelays,
     check_listen_addresses,
     check_privacy_settings,
-    save_member_file,
+    get_card_path,
 )
+from meshwell.config.member_edits import save_member_file
 from meshwell.config.validation import ConfigError, is_loopback_host, parse_address
+from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 
-DEFAULT_EPSILON_CAP = 4.0
 EVIDENCE_KEY_FILE_NAME = "evidence.key"
 MEMBER_FILE_TEMPLATE = """\
 # Private: this file contains the API tokens. Relative paths start at its directory.
@@ -64,10 +67,6 @@ blocked_members = []
 
 [tokens]
 {tokens}"""
-
-
-def get_card_path(directory: Path, member_id: str) -> Path:
-    return directory / f"{member_id}.card.json"
 
 
 def select_noise_multiplier(
@@ -110,13 +109,15 @@ def create_member(
     for host in api_hosts:
         parse_address(f"[{host}]:443" if ":" in host else f"{host}:443", "api_host")
     config_path = directory / MEMBER_FILE_NAME
-    if config_path.exists():
+    if is_present(config_path):
         raise ConfigError(f"{config_path} already exists; a new member needs another directory")
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     card = sign_card(card, [generate_key_files(directory)])
     save_card(card, get_card_path(directory, member_id))
     evidence_key_path = directory / EVIDENCE_KEY_FILE_NAME
-    if not evidence_key_path.exists():  # An existing key may be the only evidence of past rounds.
+    if not is_present(
+        evidence_key_path
+    ):  # An existing key may be the only evidence of past rounds.
         write_file(evidence_key_path, secrets.token_bytes(EVIDENCE_KEY_BYTES), SECRET_MODE)
     key_path, certificate_path = get_key_paths(directory, card.certificates[0])
     values: dict[str, str | float] = {

@@ -1,5 +1,6 @@
 """Bounded reads and atomic, durable writes of configuration files."""
 
+import codecs
 import contextlib
 import fcntl
 import os
@@ -10,6 +11,8 @@ from pathlib import Path
 import msgspec
 
 from meshwell.config.validation import ConfigError, StructType, convert_document, quote_value
+from meshwell.errors import MeshwellError
+from meshwell.paths import is_present
 from meshwell.storage import LocalFileSystem
 
 SECRET_MODE = 0o600
@@ -19,8 +22,12 @@ MAX_FILE_BYTES = 32 * 1024 * 1024
 FileStamp = tuple[int, ...] | None
 
 
+class UnreadableFileError(ConfigError):
+    """A later read of the same file may succeed."""
+
+
 def read_file_stamp(path: Path) -> FileStamp:
-    """Return a value that changes when `path` is edited or replaced, or None if it is absent."""
+    """Return a value that changes when `path` is edited or replaced, or None on an error."""
     try:
         status = path.stat()
     except OSError:
@@ -33,7 +40,7 @@ def read_file(path: Path) -> bytes:
         with path.open("rb") as file:
             content = file.read(MAX_FILE_BYTES + 1)
     except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from None
+        raise UnreadableFileError(f"{path}: {error.strerror}") from None
     if len(content) > MAX_FILE_BYTES:
         raise ConfigError(f"{path}: larger than the limit of {MAX_FILE_BYTES} bytes")
     return content
@@ -47,7 +54,7 @@ def write_file(path: Path, content: bytes, mode: int) -> None:
         try:
             with open(descriptor, "wb") as file:
                 if os.geteuid() == 0:  # The learner's account must still be able to read it.
-                    owner = (path if path.exists() else path.parent).stat()
+                    owner = (path if is_present(path) else path.parent).stat()
                     os.fchown(descriptor, owner.st_uid, owner.st_gid)
                 os.fchmod(descriptor, mode)
                 file.write(content)
@@ -74,16 +81,22 @@ def lock_file(path: Path) -> Iterator[None]:
 
 def read_json_file(path: Path, struct_type: type[StructType], format_name: str) -> StructType:
     """Load a JSON file whose `format` key must equal `format_name`."""
+    content = read_file(path).removeprefix(codecs.BOM_UTF8)
     try:
-        document = msgspec.json.decode(read_file(path).decode("utf-8-sig"))
+        # A tree of dictionaries would double the memory that a large roster retains.
+        raw_values = msgspec.json.decode(content, type=dict[str, msgspec.Raw])
+        actual_format = msgspec.json.decode(raw_values.pop("format", b"null"))
+        if actual_format != format_name:
+            raise ConfigError(
+                f'{path}: format = {quote_value(actual_format)}: expected "{format_name}"'
+            )
+        content = msgspec.json.encode(raw_values)
+        with contextlib.suppress(msgspec.ValidationError, MeshwellError):
+            return msgspec.json.decode(content, type=struct_type)
+        document = msgspec.json.decode(content)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ConfigError(f"{path}: not a {format_name} file: {error}") from None
-    actual_format = document.pop("format", None) if isinstance(document, dict) else None
-    if actual_format != format_name:
-        raise ConfigError(
-            f'{path}: format = {quote_value(actual_format)}: expected "{format_name}"'
-        )
-    return convert_document(document, struct_type, path)
+    return convert_document(document, struct_type, path)  # Raises, with the key and the value.
 
 
 def write_json_file(

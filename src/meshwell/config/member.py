@@ -1,17 +1,14 @@
 """The member file: one member's private settings."""
 
-import os
 import re
 import tomllib
-from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
-import tomlkit
 
 from meshwell.config.alliance import Alliance, load_alliance
 from meshwell.config.card import NOISE_MULTIPLIER_RANGE
-from meshwell.config.files import SECRET_MODE, lock_file, read_file, write_file
+from meshwell.config.files import UnreadableFileError, read_file
 from meshwell.config.validation import (
     ConfigError,
     check_member_id,
@@ -20,10 +17,12 @@ from meshwell.config.validation import (
     create_setting_error,
     parse_address,
 )
+from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA
 
 MEMBER_FILE_NAME = "member.toml"
 MEMBER_FORMAT = "meshwell-member/1"
+DEFAULT_EPSILON_CAP = 4.0
 DEFAULT_PEER_LISTEN_ADDRESS = "0.0.0.0:7400"
 DEFAULT_API_LISTEN_ADDRESS = "127.0.0.1:7401"
 EVIDENCE_KEY_BYTES = 32
@@ -152,16 +151,20 @@ def get_start_marker_path(config_path: Path) -> Path:
     return config_path.with_name(f".{config_path.name}.started")
 
 
+def get_card_path(directory: Path, member_id: str) -> Path:
+    return directory / f"{member_id}.card.json"
+
+
 def load_member_config(path: Path) -> MemberConfig:
-    if not os.path.lexists(path) and os.access(path.parent, os.X_OK):
+    if not is_present(path):
         raise ConfigError(f"{path}: no member file; pass --config, or run `meshwell init`")
-    return _parse_member_config(read_file(path), path)
+    return parse_member_config(read_file(path), path)
 
 
 def load_member_alliance(config: MemberConfig) -> Alliance:
     """Load the member's alliance file, and refuse a version older than the last one applied."""
-    if not config.alliance_path.exists():
-        raise ConfigError(
+    if not is_present(config.alliance_path):
+        raise UnreadableFileError(
             f"{config.alliance_path}: no alliance file; install one with `meshwell alliance apply`"
         )
     alliance = load_alliance(config.alliance_path)
@@ -174,42 +177,7 @@ def load_member_alliance(config: MemberConfig) -> Alliance:
     return alliance
 
 
-def save_member_file(path: Path, text: str) -> MemberConfig:
-    """Write `text` to `path` if it is a valid member file."""
-    config = _parse_member_config(text.encode(), path)
-    write_file(path, text.encode(), SECRET_MODE)
-    return config
-
-
-def update_member_file(path: Path, changes: Mapping[str, object]) -> MemberConfig:
-    """Set top-level keys atomically and keep all comments. The value None removes a key."""
-    return _edit_member_file(path, lambda _: changes)
-
-
-def set_member_blocked(path: Path, member_id: str, is_blocked: bool) -> MemberConfig:
-    def compute_changes(config: MemberConfig) -> Mapping[str, object]:
-        other_ids = set(config.blocked_members) - {member_id}
-        return {"blocked_members": sorted(other_ids | {member_id} if is_blocked else other_ids)}
-
-    return _edit_member_file(path, compute_changes)
-
-
-def _edit_member_file(
-    path: Path, compute_changes: Callable[[MemberConfig], Mapping[str, object]]
-) -> MemberConfig:
-    with lock_file(path):
-        content = read_file(path)
-        changes = compute_changes(_parse_member_config(content, path))
-        document = tomlkit.parse(content.decode("utf-8-sig"))
-        for key, value in changes.items():
-            if value is None:
-                document.pop(key, None)
-            else:
-                document[key] = value
-        return save_member_file(path, tomlkit.dumps(document))
-
-
-def _parse_member_config(content: bytes, path: Path) -> MemberConfig:
+def parse_member_config(content: bytes, path: Path) -> MemberConfig:
     try:
         document = tomllib.loads(content.decode("utf-8-sig"))
     except (ValueError, RecursionError) as error:

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from meshwell.config.alliance import Alliance, FormerMember, RosterEntry
-from meshwell.config.card import verify_card
+from meshwell.config.card_signing import verify_card
 from meshwell.config.validation import ConfigError
 
 FIXED_SETTING_REASONS = {

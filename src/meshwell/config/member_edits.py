@@ -1,0 +1,44 @@
+"""Atomic edits of the member file that keep its comments."""
+
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+import tomlkit
+
+from meshwell.config.files import SECRET_MODE, lock_file, read_file, write_file
+from meshwell.config.member import MemberConfig, parse_member_config
+
+
+def save_member_file(path: Path, text: str) -> MemberConfig:
+    """Write `text` to `path` if it is a valid member file."""
+    config = parse_member_config(text.encode(), path)
+    write_file(path, text.encode(), SECRET_MODE)
+    return config
+
+
+def update_member_file(path: Path, changes: Mapping[str, object]) -> MemberConfig:
+    """Set top-level keys atomically and keep all comments. The value None removes a key."""
+    return _edit_member_file(path, lambda _: changes)
+
+
+def set_member_blocked(path: Path, member_id: str, is_blocked: bool) -> MemberConfig:
+    def compute_changes(config: MemberConfig) -> Mapping[str, object]:
+        other_ids = set(config.blocked_members) - {member_id}
+        return {"blocked_members": sorted(other_ids | {member_id} if is_blocked else other_ids)}
+
+    return _edit_member_file(path, compute_changes)
+
+
+def _edit_member_file(
+    path: Path, compute_changes: Callable[[MemberConfig], Mapping[str, object]]
+) -> MemberConfig:
+    with lock_file(path):
+        content = read_file(path)
+        changes = compute_changes(parse_member_config(content, path))
+        document = tomlkit.parse(content.decode("utf-8-sig"))
+        for key, value in changes.items():
+            if value is None:
+                document.pop(key, None)
+            else:
+                document[key] = value
+        return save_member_file(path, tomlkit.dumps(document))
