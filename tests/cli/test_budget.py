@@ -6,14 +6,13 @@ from click.testing import CliRunner
 from scipy import optimize, stats
 
 from meshwell.cli import root_command
-from tests.core.network import ROUND_INTERVAL_S, Network
 
 
 def run_budget(*arguments):
     return CliRunner().invoke(root_command, ["budget", *map(str, arguments)])
 
 
-def get_forecast(*arguments):
+def get_budget(*arguments):
     return json.loads(run_budget("--json", *arguments).stdout)
 
 
@@ -26,26 +25,20 @@ def solve_epsilon(mu, delta):
 
 
 @pytest.mark.parametrize("epsilon", [0.5, 4])
-def test_default_noise_approaches_the_cap_and_groups_scale_mu(epsilon):
-    forecast = get_forecast("--epsilon", epsilon, "--transactions", 1, "--transactions", 7)
-    spend = [point["epsilon"] for point in forecast["spend"]]
-    assert spend == sorted(spend)
-    assert spend[0] < 0.9 * epsilon < spend[-1] <= epsilon
-    assert forecast["exhaustion_time_s"] is None
-    expected = {str(k): solve_epsilon(k / forecast["noise_multiplier"], 1e-9) for k in (1, 7)}
-    assert forecast["epsilon_by_transaction_count"] == pytest.approx(expected)
+def test_default_noise_spends_the_cap_and_groups_scale_mu(epsilon):
+    budget = get_budget("--epsilon", epsilon, "--transactions", 1, "--transactions", 7)
+    assert 0.9999 * epsilon < budget["epsilon_limit"] <= epsilon
+    assert not budget["is_exhausted"]
+    expected = {str(k): solve_epsilon(k / budget["noise_multiplier"], 1e-9) for k in (1, 7)}
+    assert budget["epsilon_by_transaction_count"] == pytest.approx(expected)
 
 
-def test_forecast_exhaustion_matches_a_real_learner(tmp_path):
-    forecast = get_forecast("--noise-multiplier", 1.0)
-    network = Network(tmp_path, 2)
-    learner = network.restart_learner(0, noise_multiplier=1.0)
-    network.run_rounds(round(2 * forecast["exhaustion_time_s"] / ROUND_INTERVAL_S) + 50)
-    status = learner.get_status()
-    assert status.state == "exhausted"
-    release_time_s = status.release_count * ROUND_INTERVAL_S
-    assert release_time_s == pytest.approx(forecast["exhaustion_time_s"], rel=0.1, abs=1.1)
-    assert "reaches the cap" in " ".join(run_budget("--noise-multiplier", 1.0).stdout.split())
+def test_too_little_noise_for_the_cap_shares_nothing():
+    budget = get_budget("--noise-multiplier", 1.0)
+    assert budget["is_exhausted"]
+    assert budget["epsilon_limit"] == pytest.approx(solve_epsilon(1.0, 1e-9))
+    assert set(budget["epsilon_by_transaction_count"].values()) == {0}
+    assert "shares nothing" in " ".join(run_budget("--noise-multiplier", 1.0).stdout.split())
 
 
 @pytest.mark.parametrize("option", ["--epsilon", "--delta", "--noise-multiplier", "--transactions"])

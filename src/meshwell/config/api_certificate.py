@@ -1,7 +1,8 @@
 """A self-signed TLS certificate for the member API."""
 
 import ipaddress
-from collections.abc import Iterable
+import socket
+from collections.abc import Sequence
 from pathlib import Path
 
 from cryptography import x509
@@ -10,17 +11,23 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from meshwell.config.files import PUBLIC_MODE, write_file
 from meshwell.config.keys import NOT_VALID_AFTER, NOT_VALID_BEFORE, save_private_key
+from meshwell.config.validation import check_host, parse_address
 
 API_CERTIFICATE_FILE_NAME = "api-certificate.pem"
 API_KEY_FILE_NAME = "api-key.pem"
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 
-def generate_api_certificate(directory: Path, hosts: Iterable[str] = ()) -> dict[str, str]:
-    """Write a key and a certificate for `hosts` and loopback. Return their member file keys."""
+def generate_api_certificate(
+    directory: Path, listen_address: str, hosts: Sequence[str]
+) -> dict[str, str]:
+    """Write a key and a certificate for `hosts` and this host. Return their settings."""
+    for host in hosts:
+        check_host("api_host", host)
+    hosts = (*hosts, parse_address(listen_address)[0], socket.gethostname(), *LOOPBACK_HOSTS)
     private_key = ec.generate_private_key(ec.SECP256R1())  # Browsers do not accept Ed25519.
     name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "Meshwell member API")])
-    alternative_names = map(_create_general_name, dict.fromkeys((*hosts, *LOOPBACK_HOSTS)))
+    alternative_names = map(_create_general_name, dict.fromkeys(hosts))
     certificate = (
         x509.CertificateBuilder()
         .subject_name(name)

@@ -4,9 +4,10 @@ from collections.abc import Collection
 from pathlib import Path
 
 from meshwell.config.alliance import Alliance, load_alliance, save_alliance
+from meshwell.config.card_signing import verify_alliance
 from meshwell.config.member import MemberConfig, load_member_config
 from meshwell.config.member_edits import update_member_file
-from meshwell.config.succession import check_key_continuity, check_succession, verify_alliance
+from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.tls import get_own_entry
 from meshwell.config.validation import ConfigError
 from meshwell.paths import is_present

@@ -6,7 +6,8 @@ import msgspec
 
 from meshwell.config.alliance import DEFAULT_RING_COUNT, Alliance, FormerMember, RosterEntry
 from meshwell.config.card import MemberCard
-from meshwell.config.succession import check_key_continuity, check_succession, verify_alliance
+from meshwell.config.card_signing import verify_alliance
+from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.validation import ConfigError
 from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec
 from meshwell.learning import ScheduleSettings

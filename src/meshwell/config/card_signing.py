@@ -7,6 +7,7 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from meshwell.config.alliance import Alliance
 from meshwell.config.card import MemberCard
 from meshwell.config.files import read_json_file, write_json_file
 from meshwell.config.keys import create_certificate, parse_certificate
@@ -40,6 +41,17 @@ def verify_card(card: MemberCard) -> None:
         ) from None
     except ConfigError as error:
         raise ConfigError(f"card of {card.id}: {error}") from None
+
+
+def verify_alliance(alliance: Alliance) -> None:
+    """Verify every card's signatures, and that each key belongs to one slot."""
+    for entry in alliance.members:
+        verify_card(entry)
+    owner_ids: dict[str, str] = {}
+    for holder in alliance.get_slot_holders():
+        for certificate in holder.certificates:
+            if owner_ids.setdefault(certificate, holder.id) != holder.id:
+                raise ConfigError(f"{owner_ids[certificate]} and {holder.id} list the same key")
 
 
 def load_card(path: Path) -> MemberCard:

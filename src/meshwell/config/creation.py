@@ -1,7 +1,6 @@
 """Creates a new member's directory: key, tokens, member file and signed card."""
 
 import secrets
-import socket
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -28,7 +27,7 @@ from meshwell.config.member import (
     get_card_path,
 )
 from meshwell.config.member_edits import save_member_file
-from meshwell.config.validation import ConfigError, is_loopback_host, parse_address
+from meshwell.config.validation import ConfigError, check_host, is_loopback_host, parse_address
 from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 
@@ -107,7 +106,7 @@ def create_member(
     )
     check_listen_addresses(peer_listen_address, api_listen_address)
     for host in api_hosts:
-        parse_address(f"[{host}]:443" if ":" in host else f"{host}:443", "api_host")
+        check_host("api_host", host)
     config_path = directory / MEMBER_FILE_NAME
     if is_present(config_path):
         raise ConfigError(f"{config_path} already exists; a new member needs another directory")
@@ -134,10 +133,9 @@ def create_member(
         "evidence_key_path": evidence_key_path.name,
     }
     optional_values: dict[str, object] = {"is_test_member": True} if is_test_member else {}
-    api_host = parse_address(api_listen_address)[0]
-    if api_hosts or not is_loopback_host(api_host):
-        own_hosts = (api_host, parse_address(advertised_address)[0], socket.gethostname())
-        optional_values |= generate_api_certificate(directory, (*api_hosts, *own_hosts))
+    if api_hosts or not is_loopback_host(parse_address(api_listen_address)[0]):
+        hosts = (*api_hosts, parse_address(advertised_address)[0])
+        optional_values |= generate_api_certificate(directory, api_listen_address, hosts)
     tokens = {scope: secrets.token_hex(24) for scope in ("ingest", "score", "monitor")}
     comment_marker = "# " if noise_multiplier is None else ""
     text = MEMBER_FILE_TEMPLATE.format(

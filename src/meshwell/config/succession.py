@@ -3,7 +3,6 @@
 from collections.abc import Collection
 
 from meshwell.config.alliance import Alliance, FormerMember, RosterEntry
-from meshwell.config.card_signing import verify_card
 from meshwell.config.validation import ConfigError
 
 FIXED_SETTING_REASONS = {
@@ -15,17 +14,6 @@ FIXED_SETTING_REASONS = {
     "schedule": "neighbors on different versions would run different rounds and step sizes",
     "ring_count": "neighbors on different versions would compute different overlays",
 }
-
-
-def verify_alliance(alliance: Alliance) -> None:
-    """Verify every card's signatures, and that each key belongs to one slot."""
-    for entry in alliance.members:
-        verify_card(entry)
-    owner_ids: dict[str, str] = {}
-    for holder in alliance.get_slot_holders():
-        for certificate in holder.certificates:
-            if owner_ids.setdefault(certificate, holder.id) != holder.id:
-                raise ConfigError(f"{owner_ids[certificate]} and {holder.id} list the same key")
 
 
 def check_succession(current: Alliance, proposed: Alliance) -> None:

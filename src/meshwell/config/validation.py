@@ -60,6 +60,11 @@ def parse_address(address: str, key: str = "address") -> tuple[str, int]:
     return match[1] or match[2], int(match[3])
 
 
+def check_host(key: str, host: str) -> None:
+    if not ADDRESS_PATTERN.fullmatch(f"[{host}]:1" if host.count(":") > 1 else f"{host}:1"):
+        raise create_setting_error(key, host, "expected a host name or IP address, without a port")
+
+
 def is_loopback_host(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback

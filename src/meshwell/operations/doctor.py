@@ -12,9 +12,9 @@ from typing import Any
 
 from meshwell.client import ApiError, Client, ClientError
 from meshwell.config import Alliance, ConfigWatcher, MemberConfig, get_card_path, load_card
+from meshwell.config.card_signing import verify_alliance
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.description import format_time
-from meshwell.config.succession import verify_alliance
 from meshwell.errors import MeshwellError
 from meshwell.node.sockets import create_listener
 from meshwell.operations.findings import Finding, Severity

@@ -5,7 +5,8 @@ from pathlib import Path
 import click
 
 from meshwell.cli.options import config_option
-from meshwell.config import MemberCard, get_card_path
+from meshwell.config import MemberCard, get_card_path, load_member_config, update_member_file
+from meshwell.config.api_certificate import generate_api_certificate
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation, update_card
 from meshwell.config.keys import compute_key_id
 
@@ -40,6 +41,21 @@ def rotate_key(config_path: Path, finish: bool) -> None:
     print_card(config_path, (finish_key_rotation if finish else begin_key_rotation)(config_path))
     if not finish:
         click.echo("After all members have applied it: `meshwell card rotate-key --finish`.")
+
+
+@command.command("api-certificate")
+@click.argument("hosts", metavar="[HOST]...", nargs=-1)
+@config_option
+def replace_api_certificate(hosts: tuple[str, ...], config_path: Path) -> None:
+    """Give your API a new self-signed TLS certificate. The card does not change.
+
+    Each HOST is a name or IP address under which your clients reach the learner.
+    """
+    listen_address = load_member_config(config_path).api_listen_address
+    changes = generate_api_certificate(config_path.parent, listen_address, hosts)
+    config = update_member_file(config_path, changes)
+    click.echo(f"Certificate (public): {config.api_certificate_path}")
+    click.echo("Next: give it to each client of the API, and restart the learner.")
 
 
 def print_card(config_path: Path, card: MemberCard) -> None:
