@@ -1,0 +1,87 @@
+import itertools
+import random
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from meshwell.node.duplicate_detector import NONCE_LIFETIME_S, DuplicateDetector
+
+MEMBER_SLOT, NEIGHBOR_SLOT, LIAR_SLOT = range(3)
+
+
+class Process:
+    def __init__(self, slot, start_time_s=0.0, key=None):
+        self.slot, self.verdicts = slot, set()
+        key = key or b"key of slot %d" % slot
+        self.detector = DuplicateDetector(slot, key, start_time_s, self.verdicts.add)
+
+
+def exchange_hellos(dialer, acceptor, time_s=0.0):
+    for sender, receiver in (dialer, acceptor), (acceptor, dialer):
+        message = sender.detector.encode_message(receiver.slot, time_s)
+        receiver.detector.receive_message(sender.slot, message)
+
+
+def get_claim(process, time_s=0.0):
+    return msgspec.msgpack.decode(process.detector.encode_message(LIAR_SLOT, time_s))[0]
+
+
+def echo_claims(process, *claims):
+    process.detector.receive_message(LIAR_SLOT, msgspec.msgpack.encode([b"", claims]))
+
+
+@pytest.mark.parametrize("directions", list(itertools.product([1, -1], repeat=5)))
+def test_later_copy_stops_after_five_hellos_despite_a_lying_neighbor(directions):
+    predecessor, earlier, later = (Process(MEMBER_SLOT, start_s) for start_s in range(3))
+    neighbor = Process(NEIGHBOR_SLOT)
+    exchange_hellos(predecessor, neighbor)
+    exchange_hellos(earlier, neighbor)
+    for process, direction in zip(itertools.cycle([later, earlier]), directions):
+        echo_claims(process, get_claim(predecessor))
+        exchange_hellos(*[process, neighbor][::direction])
+    assert (earlier.verdicts, later.verdicts, neighbor.verdicts) == ({False}, {True}, set())
+
+
+def test_later_copy_stops_after_two_direct_connections():
+    earlier, later = Process(MEMBER_SLOT, 1.0), Process(MEMBER_SLOT, 2.0)
+    for _ in range(2):
+        exchange_hellos(later, earlier)
+    assert True not in earlier.verdicts and later.verdicts == {True}
+
+
+def test_one_of_two_copies_of_a_memory_image_stops():
+    original, clone, neighbor = Process(MEMBER_SLOT), Process(MEMBER_SLOT), Process(NEIGHBOR_SLOT)
+    exchange_hellos(original, neighbor)
+    for name in ("_nonce", "_nonce_expiry_s"):
+        setattr(clone.detector, name, getattr(original.detector, name))
+    for process in [clone, original] * 3:
+        exchange_hellos(process, neighbor, NONCE_LIFETIME_S)
+    assert sorted([*original.verdicts, *clone.verdicts]) == [False, True]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_replayed_and_forged_claims_never_stop_a_single_process(seed):
+    """The member restarts with arbitrary clocks, and the liar echoes any claim that it has."""
+    rng, claims = random.Random(seed), []
+    forger = Process(MEMBER_SLOT, -1.0, key=b"another key")
+    for _ in range(5):
+        process, time_s = Process(MEMBER_SLOT, rng.uniform(0, 100)), 0.0
+        for _ in range(100):
+            time_s += rng.choice([0, 0, 0, NONCE_LIFETIME_S])
+            claims.append(get_claim(process, time_s))
+            echo_claims(forger, claims[-1])
+            echo_claims(process, get_claim(forger))
+            echo_claims(process, rng.choice(claims), rng.choice(claims[-5:]))
+            exchange_hellos(process, process, time_s)
+        assert process.verdicts == set()
+
+
+@settings(derandomize=True)
+@given(st.binary(max_size=200))
+def test_malformed_message_is_ignored(data):
+    process = Process(MEMBER_SLOT)
+    process.detector.receive_message(LIAR_SLOT, data)
+    echo_claims(process, data)
+    assert process.verdicts == set()
