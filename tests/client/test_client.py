@@ -5,10 +5,14 @@ import inspect
 import json
 import threading
 import time
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
 
+import msgspec
 import numpy as np
+import pandas
+import polars
 import pyarrow
 import pytest
 import uvloop
@@ -19,12 +23,11 @@ from meshwell.client import (
     Body,
     Client,
     ClientError,
-    Producer,
+    RowCounts,
     SequenceError,
     TransportError,
     encode_body,
 )
-from meshwell.client.protocol import Request, Response
 from meshwell.features import MAX_BODY_BYTES, InvalidInputError
 from tests.features import samples
 
@@ -33,7 +36,12 @@ TOKENS = {"ingest_token": "i", "score_token": "s", "monitor_token": "m"}
 
 
 def create_receipt(next_sequence, is_duplicate=False):
-    return 200, {"next_sequence": next_sequence, "is_duplicate": is_duplicate, "is_fenced": False}
+    return 200, {
+        "next_sequence": next_sequence,
+        "is_duplicate": is_duplicate,
+        "is_fenced": False,
+        "late_row_count": next_sequence,
+    }
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
@@ -82,7 +90,7 @@ def get_result():
 def client(request, server, get_result):
     client = request.param(server.url, **TOKENS)
     yield client
-    client.close()
+    get_result(client.close())
 
 
 def test_requests_use_their_scope_and_share_one_connection(client, server, get_result):
@@ -166,42 +174,6 @@ def test_producer_does_not_jump_to_the_sequence_of_a_second_process(client, serv
     assert producer.next_sequence == 1
 
 
-@pytest.mark.parametrize(
-    ("steps", "expected_flags"),
-    [
-        # A letter sends that batch. "!" refuses it with a gap and resumes from an empty log.
-        ("a b c d! a b c d e", "....LLLL."),
-        ("a b c d! a b! a b c d e", "....LLLLLL."),
-        ("ab cd! a b! a b c d e", "..LLLLLLL"),
-        ("a b c d! abcd remove e", "....L."),
-        ("a b c! a b c d e! a b c d e f", "...LLL..LLLLL."),
-    ],
-)
-def test_resent_rows_are_local_only_even_if_the_learner_lifts_its_fence(
-    client, server, get_result, steps, expected_flags
-):
-    server.script = [NEW_PRODUCER]
-    producer, predicted_flags = get_result(client.create_producer("p")), ""
-    for step in steps.split():
-        if step == "remove":
-            server.script = [(200, {})]
-            get_result(producer.remove_fence())
-            continue
-        predicted_flags += "L" if producer.is_fenced else "."
-        rows = [{"x": letter} for letter in step.removesuffix("!")]
-        if step.endswith("!"):
-            server.script = [(409, {"error": "sequence_gap", "next_sequence": 0}), NEW_PRODUCER]
-            with pytest.raises(SequenceError):
-                get_result(producer.send(rows))
-            get_result(producer.resume())
-        else:
-            server.script = [create_receipt(producer.next_sequence + 1)]
-            get_result(producer.send(rows))
-    targets = [target for method, target, _, _ in server.requests if method == "PUT"]
-    flags = "".join("L" if "local_only=true" in target else "." for target in targets)
-    assert flags == predicted_flags == expected_flags
-
-
 def test_closed_idle_connection_is_reopened(client, server, get_result):
     server.script = [(200, {"round": 1}, {"close": True}), (200, {"round": 2})]
     assert [get_result(client.get_status())["round"] for _ in range(2)] == [1, 2]
@@ -216,21 +188,28 @@ def test_late_response_does_not_answer_the_next_request(client_type, server, get
         get_result(client.get_status())
     timed_out.set()
     assert get_result(client.get_status()) == {"round": 2}
-    client.close()
+    get_result(client.close())
 
 
-def test_records_are_batched_with_the_last_cursor(server, monkeypatch):
-    monkeypatch.setattr(Producer, "get_batch_row_count", lambda _, max_row_count: max_row_count)
+def test_records_are_batched_with_the_last_cursor_and_their_kind(client, server, get_result):
     server.script = [NEW_PRODUCER, *map(create_receipt, (1, 2, 3))]
-    with Client(server.url, **TOKENS) as client:
-        client.create_producer("p").send_records((({"x": i}, f"c{i}") for i in range(5)), 2)
-    assert [
-        (target[-11:], len(json.loads(body))) for _, target, _, body in server.requests[1:]
-    ] == [
-        ("0?cursor=c1", 2),
-        ("1?cursor=c3", 2),
-        ("2?cursor=c4", 1),
+    producer = get_result(client.create_producer(".."))
+    records = (({"x": index}, f"c{index}") for index in range(5))
+    totals = get_result(producer.send_records(records, 2, kind="fraud_reports"))
+    assert totals == RowCounts(late_row_count=6)
+    assert [(target, len(json.loads(body))) for _, target, _, body in server.requests[1:]] == [
+        (f"/v1/producers/%2E%2E/batches/{sequence}?cursor={cursor}&kind=fraud_reports", row_count)
+        for sequence, cursor, row_count in [(0, "c1", 2), (1, "c3", 2), (2, "c4", 1)]
     ]
+
+
+def test_proxy_in_the_environment_is_not_used(client, server, get_result, monkeypatch):
+    for name in ("http_proxy", "all_proxy"):
+        monkeypatch.setenv(name, server.url)  # A proxy would receive an absolute URL.
+    monkeypatch.setenv("no_proxy", "")
+    server.script = [(200, {})]
+    get_result(client.get_status())
+    assert server.requests[0][1] == "/v1/status"
 
 
 def test_invalid_requests_are_refused_before_any_is_sent(server):
@@ -239,6 +218,8 @@ def test_invalid_requests_are_refused_before_any_is_sent(server):
         (client.get_status, "requires monitor_token"),
         (lambda: Client(server.url, score_token="s\n"), "score_token must contain only"),
         (lambda: Client(server.url.removeprefix("http://")), "must have the form"),
+        (lambda: Client("http://learner.invalid:7401"), "unencrypted"),
+        (lambda: Client(server.url, ca_path=__file__), "no PEM certificate"),
         (lambda: Client(server.url + "x"), "is not valid"),
         (lambda: client.put_batch("p", 0, Body(b"", "a\r\nb")), "content_type must contain only"),
         (lambda: client.put_batch("p", 0, Body(bytes(MAX_BODY_BYTES + 1))), "the limit is"),
@@ -247,16 +228,6 @@ def test_invalid_requests_are_refused_before_any_is_sent(server):
         with pytest.raises(ClientError, match=message):
             call()
     assert server.requests == []
-
-
-def test_response_is_parsed_at_every_split_point():
-    data = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n1\r\nc\r\n0\r\n\r\n"
-    for index in range(1, len(data)):
-        response = Response()
-        response.feed(data[:index])
-        assert not response.is_complete
-        response.feed(data[index:])
-        assert response.decode(Request(b"", bytes)) == b"abc"
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, np.float32("nan")])
@@ -274,6 +245,24 @@ def test_none_and_masked_values_are_sent_as_missing():
     assert json.loads(body.data) == {"amount": [None, 2.0], "name": [None, "é"]}
 
 
-def test_any_one_dimensional_array_is_a_column():
-    body = encode_body({"mcc": pyarrow.array([5411, 742]), "name": pyarrow.array(["a", None])})
-    assert json.loads(body.data) == {"mcc": [5411, 742], "name": ["a", None]}
+@pytest.mark.parametrize(
+    "create_column",
+    [
+        pyarrow.array,
+        lambda values: pyarrow.chunked_array([values]),
+        polars.Series,
+        pandas.array,
+        lambda values: pandas.Series(pandas.array(values)),
+        lambda values: list(pandas.array(values)),
+    ],
+)
+@pytest.mark.parametrize("value", [2**60 + 1, 1.5, True, "é", datetime(2026, 3, 1, 9, tzinfo=UTC)])
+def test_column_of_any_library_keeps_its_values_and_nulls(create_column, value):
+    body = encode_body({"x": create_column([value, None])})
+    column_type = dict[str, list[type(value) | None]]
+    assert msgspec.json.decode(body.data, type=column_type) == {"x": [value, None]}
+
+
+def test_integer_column_that_pandas_read_as_floats_keeps_its_nulls():
+    body = encode_body({"mcc": pandas.Series([742, None])})
+    assert json.loads(body.data) == {"mcc": [742, None]}

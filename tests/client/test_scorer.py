@@ -10,7 +10,7 @@ from click.testing import CliRunner
 
 from meshwell.cli import root_command
 from meshwell.client import Scorer, Snapshot, TransportError
-from meshwell.client.scorer import save_snapshot
+from meshwell.client.scorer import OlderSnapshotError, save_snapshot
 from meshwell.config import ConfigError
 from meshwell.features import DEFAULT_FEATURE_SPEC, InvalidInputError
 from tests.features.samples import ENCODER, ROW, SPEC, convert_to_columns, generate_rows
@@ -108,6 +108,20 @@ def test_invalid_replacement_keeps_the_previous_model(path, damage_text, caplog)
     assert scorer.round == 1
     write_snapshot(path, 2)
     assert scorer.round == 2
+
+
+def test_older_round_replaces_neither_the_file_nor_the_loaded_model(path, caplog):
+    expected = compute_probability(write_snapshot(path, 5))
+    scorer = Scorer(path, reload_interval_s=0)
+    with pytest.raises(OlderSnapshotError, match="round 4 is older than round 5"):
+        write_snapshot(path, 4)
+    assert Scorer(path).round == 5
+    path.unlink()
+    write_snapshot(path, 4)
+    assert (scorer.round, scorer.score_row(ROW)) == (5, pytest.approx(expected))
+    assert "older" in caplog.text
+    write_snapshot(path, 6)
+    assert scorer.round == 6
 
 
 def test_threads_see_whole_snapshots_during_replacement(path):

@@ -12,6 +12,7 @@ from contextlib import ExitStack
 import numpy as np
 import pytest
 
+from meshwell.client import Client
 from meshwell.features import DEFAULT_FEATURE_SPEC, MAX_BODY_BYTES, MAX_ROW_COUNT, RowEncoder
 from meshwell.node.http_connection import HEAD_TIMEOUT_S, MAX_HEAD_BYTES, MAX_PIPELINED_REQUESTS
 from meshwell.node.http_server import MAX_CONNECTION_COUNT
@@ -69,10 +70,9 @@ def test_batch_is_applied_once_in_every_format(member):
         put_batch(member, "a%2Fb/batches/0", json.dumps(generate_columns(50)).encode()),
         put_batch(member, "a%2Fb/batches/0", text.getvalue().encode(), Content_Type="text/csv"),
     ]
-    assert [reply.decode_json() for reply in replies] == [
-        {"next_sequence": 1, "is_duplicate": is_duplicate, "is_fenced": False}
-        for is_duplicate in (False, True, True)
-    ]
+    receipts = [reply.decode_json() for reply in replies]
+    assert [receipt["next_sequence"] for receipt in receipts] == [1, 1, 1]
+    assert [receipt["is_duplicate"] for receipt in receipts] == [False, True, True]
     assert get_status(member)["transaction_count"] == count + 50
     producer = send_request(member, "GET", "/v1/producers/a%2Fb", member.tokens.ingest)
     assert producer.decode_json() == {"next_sequence": 1, "cursor": "offset=7", "is_fenced": False}
@@ -153,6 +153,13 @@ def test_endpoint_requires_the_token_of_its_scope(unchanged_member, method, targ
     for other_scope in {"ingest", "score", "monitor"} - {scope}:
         token = getattr(member.tokens, other_scope)
         check_error(send_request(member, method, target, token, body), 403, "forbidden")
+
+
+def test_features_are_served_to_every_scope(member):
+    check_error(send_request(member, "GET", "/v1/features", "wrong"), 401, "unauthorized")
+    for scope in ("ingest", "score", "monitor"):
+        with Client(member.api_url, **{f"{scope}_token": getattr(member.tokens, scope)}) as client:
+            assert client.get_features() == DEFAULT_FEATURE_SPEC
 
 
 def test_public_endpoints_unknown_paths_and_methods(member):

@@ -10,11 +10,13 @@ from meshwell.client.messages import (
     ModelName,
     ProducerStatus,
     Row,
+    RowCounts,
     Scores,
     Snapshot,
     encode_body,
 )
 from meshwell.client.scorer import Scorer
+from meshwell.features import RowKind
 
 __all__ = [
     "ApiError",
@@ -29,6 +31,8 @@ __all__ = [
     "Producer",
     "ProducerStatus",
     "Row",
+    "RowCounts",
+    "RowKind",
     "Scorer",
     "Scores",
     "SequenceError",

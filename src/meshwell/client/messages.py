@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
+from datetime import datetime
 from typing import Any, Literal
 
 import msgspec
@@ -25,8 +26,21 @@ class Body(msgspec.Struct, frozen=True):
 Batch = Sequence[Row] | Mapping[str, Any] | Body
 
 
-class BatchReceipt(msgspec.Struct, frozen=True):
-    """The batch is durable. Rows of a fenced producer train the local model only."""
+class RowCounts(msgspec.Struct, frozen=True, kw_only=True):
+    """What became of acknowledged rows. Only the scheduled ones will train the shared model."""
+
+    scheduled_row_count: int = 0
+    late_row_count: int = 0  # They arrived over `share_delay_s` after their time.
+    fenced_row_count: int = 0  # No id or time, history from before joining, or `local_only`.
+    duplicate_row_count: int = 0  # Their ids were known, so they train no model.
+
+    def __add__(self, other: "RowCounts") -> "RowCounts":
+        names = RowCounts.__struct_fields__
+        return RowCounts(**{name: getattr(self, name) + getattr(other, name) for name in names})
+
+
+class BatchReceipt(RowCounts, frozen=True):
+    """The batch is durable. `is_fenced` says whether this producer's rows without a time are."""
 
     next_sequence: int
     is_duplicate: bool
@@ -56,11 +70,22 @@ class Snapshot(msgspec.Struct, frozen=True, eq=False):
     feature_spec_hash: str
 
 
-def _convert_value(value: object) -> object:
+def _convert_value(value: Any) -> object:
+    """A column's own conversion keeps its nulls, which `np.asarray` would turn into NaN."""
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
+    if hasattr(value, "isna") and value.ndim == 1:  # pandas, in which NaN also means missing
+        return value.to_numpy(object, na_value=None).tolist()
+    if hasattr(value, "to_pylist"):  # Arrow
+        return value.to_pylist()
+    if hasattr(value, "to_list"):  # Polars
+        return value.to_list()
     if hasattr(value, "__array__") and (array := np.asarray(value)).ndim == 1:
-        return array.tolist()  # Such as a pandas or Arrow column.
+        return array.tolist()
+    if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
+        return None
+    if isinstance(value, datetime):  # msgspec refuses a subclass, such as pandas.Timestamp.
+        return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"values of type {type(value).__name__} are not supported")

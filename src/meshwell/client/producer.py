@@ -1,89 +1,86 @@
-"""A producer's position and fence, shared by the blocking and asyncio producers."""
+"""A producer numbers its batches, so that each is applied once however often it is retried."""
 
-from typing import NamedTuple
+from collections.abc import Callable, Iterable
+from functools import partial
+from itertools import islice
+from typing import TypeVar
 
-from meshwell.client.batch_sizes import derive_batch_row_count
-from meshwell.client.messages import Batch, BatchReceipt, ProducerStatus, encode_body
-from meshwell.client.protocol import Endpoint, Request
+from meshwell.client.calls import Call, retry_call
+from meshwell.client.endpoints import Endpoints
+from meshwell.client.errors import ClientError
+from meshwell.client.messages import Batch, BatchReceipt, Row, RowCounts, encode_body
+from meshwell.features import MAX_ROW_COUNT, RowKind
 
-DEFAULT_MAX_ROW_COUNT = 2_000
+T = TypeVar("T")
+
+DEFAULT_BATCH_ROW_COUNT = 2_000
 
 
-class _SentBatch(NamedTuple):
-    sequence: int
-    data: bytes
+class ProducerCalls:
+    """`cursor` is the last acknowledged one. `retry_count` counts repeated requests."""
 
-
-class ProducerState:
-    """`cursor` is the last acknowledged one. `retry_count` counts repeated requests.
-
-    A learner that loses its disk again during a resend sees only how far the resend had got, and
-    lifts its fence too early. So the producer keeps a fence too: once the learner's log has gone
-    back, it sends `local_only` until it is past the sequence and the content of its last batch.
-    """
-
-    def __init__(self, endpoint: Endpoint, producer_id: str, retry_timeout_s: float) -> None:
-        self._endpoint = endpoint
+    def __init__(self, endpoints: Endpoints, producer_id: str, retry_timeout_s: float) -> None:
+        self._endpoints = endpoints
         self.producer_id = producer_id
         self.retry_timeout_s = retry_timeout_s
         self.next_sequence = 0
         self.cursor: str | None = None
+        self.is_fenced = True
         self.retry_count = 0
-        self._is_fenced_by_learner = False
-        self._last_sent: _SentBatch | None = None
-        self._fenced_below_sequence = 0
-        self._awaited_data: bytes | None = None
 
-    @property
-    def is_fenced(self) -> bool:
-        """Whether the next batch will train the local model only."""
-        return self._is_fenced_by_learner or self._is_resending()
+    def get_batch_row_count(self, max_row_count: int = DEFAULT_BATCH_ROW_COUNT, _: int = 0) -> int:
+        """Return `max_row_count`, reduced to the learner's limit. Any batch size is private."""
+        if max_row_count < 1:
+            raise ClientError(f"batch_row_count must be at least 1, not {max_row_count}")
+        return min(max_row_count, MAX_ROW_COUNT)
 
-    def get_batch_row_count(
-        self, max_row_count: int = DEFAULT_MAX_ROW_COUNT, sequence: int | None = None
-    ) -> int:
-        """Return how many rows of a backlog to put in the next batch, or in batch `sequence`.
+    def _resume(self) -> Call[None]:
+        """Read `next_sequence` and `cursor` from the learner. Continue the source from `cursor`."""
+        status = yield from self._retry(partial(self._endpoints._get_producer, self.producer_id))
+        self.next_sequence, self.cursor = status.next_sequence, status.cursor
+        self.is_fenced = status.is_fenced
 
-        The count is about half of `max_row_count`, and secret. A fixed one would weaken privacy.
+    def _send(
+        self,
+        batch: Batch,
+        cursor: str | None = None,
+        local_only: bool = False,
+        kind: RowKind | str = RowKind.LABELLED,
+    ) -> Call[BatchReceipt]:
+        """Return once the batch is durable, retrying for up to `retry_timeout_s`.
+
+        After an error, either send the same batch again or call `resume`.
         """
-        sequence = self.next_sequence if sequence is None else sequence
-        key = self._endpoint.batch_size_key
-        return derive_batch_row_count(key, self.producer_id, sequence, max_row_count)
-
-    def _is_resending(self) -> bool:
-        return self.next_sequence < self._fenced_below_sequence or self._awaited_data is not None
-
-    def _create_request(
-        self, batch: Batch, cursor: str | None, local_only: bool
-    ) -> Request[BatchReceipt]:
-        body = encode_body(batch)
-        self._last_sent = _SentBatch(self.next_sequence, body.data)
-        local_only = local_only or self._is_resending()
-        return self._endpoint.put_batch(
-            self.producer_id, self.next_sequence, body, cursor, local_only
-        )
-
-    def _apply_status(self, status: ProducerStatus) -> None:
-        if status.next_sequence < self.next_sequence:
-            end_sequence = self.next_sequence
-            if self._last_sent is not None:
-                end_sequence = max(end_sequence, self._last_sent.sequence + 1)
-                if self._awaited_data is None:
-                    self._awaited_data = self._last_sent.data
-            self._fenced_below_sequence = max(self._fenced_below_sequence, end_sequence)
-        self.next_sequence = status.next_sequence
-        self.cursor = status.cursor
-        self._is_fenced_by_learner = status.is_fenced
-
-    def _apply_receipt(self, receipt: BatchReceipt, cursor: str | None) -> BatchReceipt:
+        arguments = (self.producer_id, self.next_sequence, encode_body(batch), cursor)
+        put_batch = partial(self._endpoints._put_batch, *arguments, local_only, kind)
+        receipt = yield from self._retry(put_batch)
         # Not receipt.next_sequence: if a second process with this id is ahead, jumping to its
         # sequence would ingest its rows again, where counting on finds duplicates or a conflict.
         self.next_sequence += 1
         self.cursor = self.cursor if cursor is None else cursor
-        self._is_fenced_by_learner = receipt.is_fenced
-        if self._last_sent is not None and self._last_sent.data == self._awaited_data:
-            self._awaited_data = None
+        self.is_fenced = receipt.is_fenced
         return receipt
 
-    def _clear_fence(self) -> None:
-        self._is_fenced_by_learner, self._fenced_below_sequence, self._awaited_data = False, 0, None
+    def _send_records(
+        self,
+        records: Iterable[tuple[Row, str | None]],
+        batch_row_count: int = DEFAULT_BATCH_ROW_COUNT,
+        local_only: bool = False,
+        kind: RowKind | str = RowKind.LABELLED,
+    ) -> Call[RowCounts]:
+        """Send (row, cursor after that row) pairs in batches, and total their receipts."""
+        iterator, totals = iter(records), RowCounts()
+        while chunk := list(islice(iterator, self.get_batch_row_count(batch_row_count))):
+            rows = [row for row, _ in chunk]
+            totals += yield from self._send(rows, chunk[-1][1], local_only, kind)
+        return totals
+
+    def _remove_fence(self) -> Call[None]:
+        """Declare that no row sent from now on was ever submitted before."""
+        yield from self._retry(partial(self._endpoints._remove_fence, self.producer_id))
+        self.is_fenced = False
+
+    def _retry(self, create_call: Callable[[], Call[T]]) -> Call[T]:
+        result, retry_count = yield from retry_call(create_call, self.retry_timeout_s)
+        self.retry_count += retry_count
+        return result

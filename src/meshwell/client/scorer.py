@@ -1,5 +1,6 @@
 """Scoring in the caller's process, from an exported snapshot file."""
 
+import contextlib
 import logging
 import os
 import threading
@@ -15,7 +16,13 @@ import numpy as np
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.client.messages import Row, Snapshot
 from meshwell.config import ConfigError
-from meshwell.config.files import read_file_stamp, read_json_file, write_json_file
+from meshwell.config.files import (
+    lock_file,
+    read_file,
+    read_file_stamp,
+    read_json_file,
+    write_json_file,
+)
 from meshwell.features import (
     Contribution,
     FeatureSpec,
@@ -43,12 +50,33 @@ class SnapshotFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
 
 
+class OlderSnapshotError(ConfigError):
+    """A snapshot would replace one of a later round."""
+
+
 def save_snapshot(snapshot: Snapshot, spec: FeatureSpec, path: Path) -> None:
-    """Replace `path` atomically and durably."""
+    """Replace `path` atomically and durably, unless it holds a later round."""
     if snapshot.feature_spec_hash != spec.compute_hash():
-        raise ConfigError("the learner's feature specification differs from the alliance file's")
+        raise ConfigError("the snapshot's feature specification differs from the given one")
     content = SnapshotFile(snapshot.round, spec, snapshot.parameters.tolist())
-    write_json_file(path, content, SNAPSHOT_FORMAT)
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):  # No model to keep.
+            stack.enter_context(lock_file(path))
+            header = msgspec.json.decode(read_file(path), type=_SnapshotHeader)
+            _check_round(path, snapshot.round, header.round)
+        write_json_file(path, content, SNAPSHOT_FORMAT)
+
+
+def _check_round(path: Path, new_round: int, current_round: int) -> None:
+    if new_round < current_round:
+        raise OlderSnapshotError(
+            f"{path}: round {new_round} is older than round {current_round}; "
+            "use another file for another alliance"
+        )
+
+
+class _SnapshotHeader(msgspec.Struct):
+    round: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,8 +95,8 @@ class Scorer:
     """Scores rows with the file that `meshwell snapshot export` writes. Thread-safe.
 
     It never contacts a learner. At most once per `reload_interval_s`, a call checks whether the
-    file was replaced and loads it. If the new file is missing or invalid, the scorer logs a warning
-    and keeps its model. An invalid row raises `meshwell.features.InvalidInputError`.
+    file was replaced and loads it. If the new file is missing, invalid or older, the scorer logs a
+    warning and keeps its model. An invalid row raises `meshwell.features.InvalidInputError`.
     """
 
     def __init__(self, path: str | os.PathLike[str], reload_interval_s: float = 1.0) -> None:
@@ -118,7 +146,9 @@ class Scorer:
             return
         self._file_stamp = file_stamp
         try:
-            self._model = self._load_model(self._model.encoder)
+            model = self._load_model(self._model.encoder)
+            _check_round(self._path, model.round, self._model.round)
+            self._model = model
         except ConfigError as error:
             _logger.warning("keeping the snapshot of round %d: %s", self._model.round, error)
 

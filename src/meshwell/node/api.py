@@ -8,13 +8,14 @@ from typing import TypeVar
 import msgspec
 
 from meshwell.arrays import Float64Array
-from meshwell.core import ACCEPTED, BatchRequest, BatchResult, Learner, Outcome
+from meshwell.core import BatchRequest, BatchResult, Learner, Outcome
 from meshwell.features import (
     MAX_BODY_BYTES,
     FeatureSpec,
     InputTooLargeError,
     InvalidInputError,
     RowEncoder,
+    RowKind,
     UnsupportedMediaTypeError,
     find_top_contributions,
 )
@@ -22,6 +23,7 @@ from meshwell.node.api_arguments import parse_choice, parse_cursor, parse_intege
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 from meshwell.node.http_messages import (
+    ANY_SCOPE,
     Handler,
     HttpError,
     Job,
@@ -43,7 +45,7 @@ SUBMITTED_ROWS_PER_STEP = 4_000
 SUBMIT_TIME_PER_ROW_S = 250e-9  # An upper estimate for packing and hashing.
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
 STATUS_PAGE_HEAD_LINES = encode_head_lines(200, "text/html; charset=utf-8", STATUS_PAGE_HEADERS)
-RECEIPT_FORMAT = b'{"next_sequence":%d,"is_duplicate":%b,"is_fenced":%b}'
+ROW_KINDS = tuple(RowKind)
 REFUSALS = {
     Outcome.SEQUENCE_GAP: (
         409,
@@ -85,7 +87,7 @@ class MemberApi:
         """Each scope has its own queue and body budget, so ingest overload spares scoring."""
         queues = {
             scope: JobQueue(self._run_due_round, self._convert_error)
-            for scope in ("ingest", "score", "monitor", None)
+            for scope in ("ingest", "score", "monitor", ANY_SCOPE, None)
         }
 
         def create_route(
@@ -96,13 +98,15 @@ class MemberApi:
             return Route(method, path, name, scope, handler, schedule, query_names, body_bytes)
 
         batch_path = "/v1/producers/*/batches/*"
+        batch_query_names = ("cursor", "local_only", "kind")
         return [
-            create_route(b"PUT", batch_path, "ingest", self._put_batch, "cursor", "local_only"),
+            create_route(b"PUT", batch_path, "ingest", self._put_batch, *batch_query_names),
             create_route(b"POST", "/v1/score", "score", self._score_rows, "model", "explain"),
             create_route(b"GET", "/v1/producers/*", "ingest", self._get_producer),
             create_route(b"DELETE", "/v1/producers/*/fence", "ingest", self._remove_fence),
             create_route(b"DELETE", "/v1/fence", "ingest", self._remove_fence),
             create_route(b"GET", "/v1/snapshot", "monitor", self._get_snapshot, "encoding"),
+            create_route(b"GET", "/v1/features", ANY_SCOPE, self._get_features),
             create_route(b"GET", "/v1/status", "monitor", self._get_status),
             create_route(b"GET", "/metrics", "monitor", self._get_metrics),
             create_route(b"GET", "/healthz", None, self._get_liveness),
@@ -127,7 +131,8 @@ class MemberApi:
         sequence = parse_integer("sequence", request.path_parameters[1])
         cursor = parse_cursor(request)
         is_local_only = parse_choice(request, "local_only", ("false", "true")) == "true"
-        batch = yield from self._encoder.encode_body(request.body, request.content_type)
+        kind = parse_choice(request, "kind", ROW_KINDS)
+        batch = yield from self._encoder.encode_body(request.body, request.content_type, kind)
         if len(batch.label_buffer) > SUBMITTED_ROWS_PER_STEP:
             yield from self._wait_for_due_round(batch.row_count * SUBMIT_TIME_PER_ROW_S)
         self._learner.submit_batch(
@@ -182,6 +187,9 @@ class MemberApi:
         result = {"round": snapshot.round, "feature_spec_hash": self._feature_spec_hash}
         respond(create_json_response({**result, "parameters": parameters}))
 
+    def _get_features(self, _: Request, respond: Responder) -> None:
+        respond(create_json_response(self._features))
+
     def _get_status(self, _: Request, respond: Responder) -> None:
         status = msgspec.structs.asdict(self._learner.get_status())
         respond(create_json_response({**status, "transport": self._counters}))
@@ -209,10 +217,17 @@ def _require_ready(value: T | None) -> T:
 
 def _send_batch_result(respond: Responder, result: BatchResult) -> None:
     outcome, next_sequence = result.outcome, result.next_sequence
-    if outcome is ACCEPTED or outcome is Outcome.DUPLICATE:
-        is_duplicate = b"false" if outcome is ACCEPTED else b"true"
-        is_fenced = b"true" if result.is_fenced else b"false"
-        respond(Response(RECEIPT_FORMAT % (next_sequence, is_duplicate, is_fenced)))
+    if outcome in (Outcome.ACCEPTED, Outcome.DUPLICATE):
+        receipt = {
+            "next_sequence": next_sequence,
+            "is_duplicate": outcome is Outcome.DUPLICATE,
+            "is_fenced": result.is_fenced,
+            "scheduled_row_count": result.scheduled_row_count,
+            "late_row_count": result.late_row_count,
+            "fenced_row_count": result.fenced_row_count,
+            "duplicate_row_count": result.duplicate_row_count,
+        }
+        respond(create_json_response(receipt))
     else:
         status, message = REFUSALS[outcome]
         respond(create_error_response(status, outcome.value, message, next_sequence=next_sequence))

@@ -1,9 +1,14 @@
 """Validation of path and query parameters."""
 
+from typing import TypeVar
+
+from meshwell.features.errors import format_value
 from meshwell.node.http_messages import HttpError, Request
 
 MAX_PRODUCER_ID_BYTES = 128
 MAX_CURSOR_BYTES = 1024
+
+Choice = TypeVar("Choice", bound=str)
 
 
 def parse_producer_id(request: Request) -> str:
@@ -27,13 +32,13 @@ def parse_integer(name: str, text: str) -> int:
     return int(text)
 
 
-def parse_choice(request: Request, name: str, choices: tuple[str, ...]) -> str:
+def parse_choice(request: Request, name: str, choices: tuple[Choice, ...]) -> Choice:
     """The first choice is the default."""
     value = request.query.get(name, choices[0])
     if value not in choices:
         raise _create_parameter_error(name, value, " or ".join(choices))
-    return value
+    return choices[choices.index(value)]
 
 
 def _create_parameter_error(name: str, value: str, expected: str) -> HttpError:
-    return HttpError(400, "invalid_request", f"{name} = {value[:60]!r}: expected {expected}")
+    return HttpError(400, "invalid_request", f"{name} = {format_value(value)}: expected {expected}")

@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -36,7 +37,7 @@ SHUTDOWN_POLL_INTERVAL_S = 0.005
 GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thread.
 
 
-def run_learner(config_path: Path) -> None:
+def run_learner(config_path: Path, create_learner: Callable[..., Learner] = Learner) -> None:
     """Run until SIGTERM or SIGINT. Call on the main thread; safe in a forked child."""
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     with contextlib.ExitStack() as resources:
@@ -46,7 +47,7 @@ def run_learner(config_path: Path) -> None:
         resources.callback(store.close)
         api_listener = create_listener("api_listen_address", config.api_listen_address)
         resources.enter_context(api_listener)
-        learner = _recover_learner(config_path, watcher, store)
+        learner = _recover_learner(config_path, watcher, store, create_learner)
         # Last, because a neighbor's dial that waited in the backlog would duplicate our own.
         with create_listener("peer_listen_address", config.peer_listen_address) as peer_listener:
 
@@ -56,12 +57,19 @@ def run_learner(config_path: Path) -> None:
             uvloop.run(serve())
 
 
-def _recover_learner(config_path: Path, watcher: ConfigWatcher, store: LearnerStore) -> Learner:
+def _recover_learner(
+    config_path: Path,
+    watcher: ConfigWatcher,
+    store: LearnerStore,
+    create_learner: Callable[..., Learner],
+) -> Learner:
     settings = LearnerSettings.from_config(watcher.config)
     if store.detect_disk_loss(get_start_marker_path(config_path), settings, read_clock().wall_s):
         reason = "the data directory is empty or older than when this member last ran"
         EventLog(settings.member_id).write_event("error", "rollback_detected", reason=reason)
-    return Learner(settings, watcher.alliance, store.recover(), SystemRandomSource(), read_clock())
+    return create_learner(
+        settings, watcher.alliance, store.recover(), SystemRandomSource(), read_clock()
+    )
 
 
 class Daemon:

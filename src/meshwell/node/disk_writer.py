@@ -6,7 +6,6 @@ from collections.abc import Callable
 from os import close, eventfd, eventfd_read, eventfd_write
 
 from meshwell.core import Lane, Learner, LearnerStore, Write
-from meshwell.node._system import signal_and_wait
 from meshwell.storage import StorageError
 
 TRAINED_ROWS_PER_STEP = 4_000  # About a millisecond of work.
@@ -64,7 +63,8 @@ class LaneWriter:
             except Exception as error:
                 loop.call_soon_threadsafe(self._report_failure, error)
                 return
-            signal_and_wait(self._done_event, self._start_event)
+            eventfd_write(self._done_event, 1)
+            eventfd_read(self._start_event)
 
     def _complete_write(self) -> None:
         """The event stays readable until the last step, and other callbacks run between steps."""

@@ -5,6 +5,8 @@ from http import HTTPStatus
 
 import msgspec
 
+ANY_SCOPE = "ingest, score or monitor"
+
 
 def encode_head_lines(
     status: int, content_type: str, headers: Mapping[str, str] | None = None
@@ -63,7 +65,7 @@ class Route(msgspec.Struct):
     method: bytes
     path: str  # `*` stands for a parameter.
     name: str
-    scope: str | None  # A field of Tokens, or None for a public route.
+    scope: str | None  # A field of Tokens, ANY_SCOPE, or None for a public route.
     handle_request: Handler
     schedule_request: Callable[["Request", Responder], None]  # Runs `handle_request` in its turn.
     query_names: tuple[str, ...] = ()

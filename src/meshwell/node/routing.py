@@ -7,7 +7,8 @@ from urllib.parse import unquote, unquote_plus
 import msgspec
 
 from meshwell.config import Tokens
-from meshwell.node.http_messages import HttpError, Request, Route
+from meshwell.features.errors import format_value
+from meshwell.node.http_messages import ANY_SCOPE, HttpError, Request, Route
 
 # Names and parameters alternate after the version, as in /v1/producers/*/batches/*.
 _PARAMETER_SEGMENTS = slice(3, None, 2)
@@ -22,9 +23,8 @@ class Router:
         self.apply_tokens(tokens)
 
     def apply_tokens(self, tokens: Tokens) -> None:
-        self._authorizations: dict[str, bytes] = {
-            scope: f"Bearer {token}".encode()
-            for scope, token in msgspec.structs.asdict(tokens).items()
+        self._tokens: dict[str, bytes] = {
+            scope: token.encode() for scope, token in msgspec.structs.asdict(tokens).items()
         }
 
     def refuse_requests(self) -> None:
@@ -46,9 +46,7 @@ class Router:
                 message = f"this path requires the method {allowed}"
                 raise HttpError(405, "method_not_allowed", message, {"Allow": allowed})
             if route.scope is not None:
-                authorization = headers.get(b"authorization", b"")
-                if not compare_digest(authorization, self._authorizations[route.scope]):
-                    self._check_token(route.scope, authorization)
+                self._check_token(route.scope, headers.get(b"authorization", b""))
             if (
                 b"content-encoding" in headers
                 and headers[b"content-encoding"].lower() != b"identity"
@@ -69,11 +67,13 @@ class Router:
     def _check_token(self, scope: str, authorization: bytes) -> None:
         """Accept any spelling of the scheme and of the spaces around the token."""
         scheme, _, token = authorization.partition(b" ")
-        authorization = b"Bearer " + token.strip() if scheme.lower() == b"bearer" else b""
-        if compare_digest(authorization, self._authorizations[scope]):
+        token = token.strip() if scheme.lower() == b"bearer" else b""
+        if scope != ANY_SCOPE and compare_digest(token, self._tokens[scope]):
             return
         message = f"this request requires 'Authorization: Bearer' with the {scope} token"
-        if any(compare_digest(authorization, other) for other in self._authorizations.values()):
+        if any(compare_digest(token, other) for other in self._tokens.values()):
+            if scope == ANY_SCOPE:
+                return
             raise HttpError(403, "forbidden", message)
         raise HttpError(401, "unauthorized", message, {"WWW-Authenticate": "Bearer"})
 
@@ -89,6 +89,6 @@ def _parse_query(query: str, allowed_names: tuple[str, ...]) -> dict[str, str]:
             parameters[name] = value
         elif pair:
             expected = ", ".join(allowed_names) or "none"
-            message = f"unknown or repeated query parameter {name[:60]!r}; expected {expected}"
-            raise HttpError(400, "invalid_request", message)
+            message = f"unknown or repeated query parameter {format_value(name)}"
+            raise HttpError(400, "invalid_request", f"{message}; expected {expected}")
     return parameters

@@ -1,36 +1,30 @@
-"""`meshwell unfence`: let a producer's rows train the shared model again."""
-
-from pathlib import Path
+"""`meshwell unfence`: let a producer's rows without a usable time train the shared model."""
 
 import click
 
-from meshwell.cli.options import config_option
+from meshwell.cli.client_options import pass_client
 from meshwell.client import Client
-from meshwell.config import load_member_config
 from meshwell.errors import MeshwellError
 
 
 @click.command()
 @click.argument("producer_id", required=False)
-@config_option
+@pass_client("ingest")
 @click.option("--all", "is_all", is_flag=True, help="Remove the fence of every producer.")
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
-def command(producer_id: str | None, config_path: Path, is_all: bool, is_confirmed: bool) -> None:
-    """Let a fenced producer's rows train the shared model again.
+def command(producer_id: str | None, client: Client, is_all: bool, is_confirmed: bool) -> None:
+    """Declare that the rows which a producer sends from now on were never submitted before.
 
-    After a restore or a lost disk, a producer may resend rows that were already released, and a
-    second release would exceed the privacy cap. Its rows therefore train only the local model.
-    Remove the fence once the producer has resent everything that it had sent before the loss.
-    The learner must be running.
+    Rows without a transaction_id and an event_time, and history from before the member joined, are
+    fenced: they train only the local model, because the learner cannot know whether it has shared
+    them. After this declaration it shares them. A row that is shared twice exceeds the privacy cap.
+
+    The declaration is logged in the ledger, and lapses when the learner's process ends.
     """
     if is_all == (producer_id is not None):
         raise MeshwellError("expected either PRODUCER_ID or --all")
-    config = load_member_config(config_path)
     subject = "every producer" if producer_id is None else f"producer {producer_id!r}"
-    with Client(config.api_url, ingest_token=config.tokens.ingest) as client:
-        if producer_id is not None and not client.get_producer(producer_id).is_fenced:
-            raise MeshwellError(f"{subject} is not fenced")
-        if not is_confirmed:
-            click.confirm(f"Has {subject} resent all that it sent before the loss?", abort=True)
-        client.remove_fence(producer_id)
-    click.echo(f"Removed the fence of {subject}.")
+    if not is_confirmed:
+        click.confirm(f"Will {subject} send only rows that were never submitted?", abort=True)
+    client.remove_fence(producer_id)
+    click.echo(f"Removed the fence of {subject}, until the learner restarts.")

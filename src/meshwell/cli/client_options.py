@@ -1,0 +1,55 @@
+"""The options by which a command reaches a learner, on this host or on another."""
+
+import functools
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+
+from meshwell.cli.options import FILE_PATH, config_option
+from meshwell.client import Client
+from meshwell.config import load_member_config
+
+Command = Callable[..., None]
+
+
+def pass_client(scope: str) -> Callable[[Command], Command]:
+    """Add --config, --api-url and --api-certificate, and pass the command a `client` instead."""
+    token_variable = f"MESHWELL_{scope.upper()}_TOKEN"
+
+    def create_client(config_path: Path, api_url: str | None, ca_path: Path | None) -> Client:
+        if api_url is None:
+            return Client.from_config(load_member_config(config_path))
+        if not (token := os.environ.get(token_variable, "").strip()):
+            raise click.UsageError(f"--api-url requires the {scope} token in {token_variable}.")
+        tokens: dict[str, Any] = {f"{scope}_token": token}
+        return Client(api_url, ca_path=ca_path, **tokens)
+
+    def decorate_command(command: Command) -> Command:
+        @config_option
+        @click.option(
+            "--api-url",
+            envvar="MESHWELL_API_URL",
+            show_envvar=True,
+            help=f"A learner on another host, used in place of --config. Set {token_variable}.",
+        )
+        @click.option(
+            "--api-certificate",
+            "ca_path",
+            type=FILE_PATH,
+            envvar="MESHWELL_API_CERTIFICATE",
+            show_envvar=True,
+            help="The certificate to trust at --api-url, in place of the system's authorities.",
+        )
+        @functools.wraps(command)
+        def run_command(
+            config_path: Path, api_url: str | None, ca_path: Path | None, **options: object
+        ) -> None:
+            with create_client(config_path, api_url, ca_path) as client:
+                command(client=client, **options)
+
+        return run_command
+
+    return decorate_command

@@ -1,0 +1,214 @@
+"""One call for each endpoint of the member API."""
+
+import os
+import ssl
+from collections.abc import Mapping
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
+
+import httpx
+import msgspec
+import numpy as np
+
+from meshwell.client.calls import Call, send_request
+from meshwell.client.errors import ApiError, ClientError, TransportError
+from meshwell.client.messages import (
+    Batch,
+    BatchReceipt,
+    ModelName,
+    ProducerStatus,
+    Scores,
+    Snapshot,
+    encode_body,
+)
+from meshwell.config import MemberConfig
+from meshwell.config.validation import is_loopback_host
+from meshwell.features import MAX_BODY_BYTES, FeatureSpec, RowKind
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_S = 10.0
+MAX_CONNECTION_COUNT = 8
+# The learner closes an idle connection after 120 s.
+CONNECTION_LIMITS = httpx.Limits(max_connections=MAX_CONNECTION_COUNT, keepalive_expiry=100.0)
+
+
+class Endpoints:
+    def __init__(
+        self,
+        api_url: str,
+        *,
+        ingest_token: str | None = None,
+        score_token: str | None = None,
+        monitor_token: str | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        ca_path: str | os.PathLike[str] | None = None,
+    ) -> None:
+        """Pass only the tokens of the scopes in use. `timeout_s` limits each socket operation.
+
+        `ca_path` is a PEM file with the learner's certificate or its issuer's. Without it, the
+        system's certificate authorities are trusted.
+        """
+        url = _parse_url(api_url)
+        self.api_url = str(url).rstrip("/")
+        tokens = {"ingest": ingest_token, "score": score_token, "monitor": monitor_token}
+        self._tokens = {
+            scope: _check_header_value(f"{scope}_token", token)
+            for scope, token in tokens.items()
+            if token
+        }
+        self._timeouts = httpx.Timeout(timeout_s, pool=None).as_dict()
+        self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._tls_context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        if ca_path is not None:
+            try:
+                self._tls_context.load_verify_locations(ca_path)
+            except OSError as error:
+                raise ClientError(f"{ca_path}: no PEM certificate: {error.strerror}") from None
+        elif url.scheme == "https":
+            self._tls_context.load_default_certs()
+
+    @classmethod
+    def from_config(cls, config: MemberConfig, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+        """Connect with the address, the tokens and the certificate of a member file."""
+        return cls(
+            config.api_url,
+            ingest_token=config.tokens.ingest,
+            score_token=config.tokens.score,
+            monitor_token=config.tokens.monitor,
+            timeout_s=timeout_s,
+            ca_path=config.api_certificate_path,
+        )
+
+    def _put_batch(
+        self,
+        producer_id: str,
+        sequence: int,
+        batch: Batch,
+        cursor: str | None = None,
+        local_only: bool = False,
+        kind: RowKind | str = RowKind.LABELLED,
+    ) -> Call[BatchReceipt]:
+        """Ingest a batch, without retries. With `local_only` it trains only the local model."""
+        path = f"/v1/producers/{_quote_segment(producer_id)}/batches/{sequence:d}"
+        query = {
+            "cursor": cursor,
+            "local_only": "true" if local_only else None,
+            "kind": None if kind == RowKind.LABELLED else kind,
+        }
+        body = yield from self._request("PUT", path, "ingest", query, batch)
+        return _decode_json(body, BatchReceipt)
+
+    def _get_producer(self, producer_id: str) -> Call[ProducerStatus]:
+        path = f"/v1/producers/{_quote_segment(producer_id)}"
+        return _decode_json((yield from self._request("GET", path, "ingest")), ProducerStatus)
+
+    def _remove_fence(self, producer_id: str | None = None) -> Call[None]:
+        """Declare that the producer (default: every one) sends only rows never submitted before.
+
+        The declaration lapses when the learner's process ends.
+        """
+        owner = "" if producer_id is None else f"/producers/{_quote_segment(producer_id)}"
+        yield from self._request("DELETE", f"/v1{owner}/fence", "ingest")
+
+    def _score(self, batch: Batch, model: ModelName = "local") -> Call[Scores]:
+        body = yield from self._request("POST", "/v1/score", "score", {"model": model}, batch)
+        return _decode_json(body, Scores)
+
+    def _get_snapshot(self) -> Call[Snapshot]:
+        body = yield from self._request("GET", "/v1/snapshot", "monitor", {"encoding": "base64"})
+        return _decode_json(body, Snapshot)
+
+    def _get_features(self) -> Call[FeatureSpec]:
+        """Return the alliance's feature specification. The token of any scope is accepted."""
+        scope = next(iter(self._tokens), "monitor")
+        return _decode_json((yield from self._request("GET", "/v1/features", scope)), FeatureSpec)
+
+    def _get_status(self) -> Call[dict[str, Any]]:
+        return _decode_json((yield from self._request("GET", "/v1/status", "monitor")), dict)
+
+    def _get_metrics(self) -> Call[str]:
+        """Return the metrics in the Prometheus text format."""
+        return (yield from self._request("GET", "/metrics", "monitor")).decode(errors="replace")
+
+    def _is_ready(self) -> Call[bool]:
+        """Return False if the learner is unreachable or has no snapshot to serve."""
+        try:
+            yield from self._request("GET", "/readyz", None)
+        except (ApiError, TransportError):
+            return False
+        return True
+
+    def _request(
+        self,
+        method: str,
+        path: str,
+        scope: str | None,
+        query: Mapping[str, object] = {},
+        batch: Batch | None = None,
+    ) -> Call[bytes]:
+        """Query parameters with the value None are omitted."""
+        headers, content = {}, None
+        if scope is not None:
+            if scope not in self._tokens:
+                raise ClientError(f"{method} {path} requires {scope}_token, which was not given")
+            headers["Authorization"] = f"Bearer {self._tokens[scope]}"
+        if batch is not None:
+            body = encode_body(batch)
+            if len(content := body.data) > MAX_BODY_BYTES:
+                raise ClientError(
+                    f"the body has {len(content)} bytes; the limit is {MAX_BODY_BYTES}"
+                )
+            headers["Content-Type"] = _check_header_value("content_type", body.content_type)
+        pairs = [
+            f"{name}={_quote_segment(value)}" for name, value in query.items() if value is not None
+        ]
+        url = f"{self.api_url}{path}?{'&'.join(pairs)}".removesuffix("?")
+        extensions = {"timeout": self._timeouts}
+        try:
+            request = httpx.Request(
+                method, url, headers=headers, content=content, extensions=extensions
+            )
+        except httpx.InvalidURL as error:
+            raise ClientError(f"the producer id or the cursor is not valid: {error}") from error
+        return (yield from send_request(request))
+
+
+def _parse_url(api_url: str) -> httpx.URL:
+    try:
+        url = httpx.URL(api_url)
+    except httpx.InvalidURL as error:
+        raise ClientError(f"api_url {api_url!r} is not valid: {error}") from error
+    if url.scheme not in ("http", "https") or not url.host or (url.port or 0) > 65_535:
+        raise ClientError(f"api_url {api_url!r} must have the form http[s]://host[:port]")
+    if url.scheme == "http" and not is_loopback_host(url.host):
+        raise ClientError(
+            f"api_url {api_url!r} would send rows and tokens unencrypted: use https, or a "
+            "loopback address"
+        )
+    return url
+
+
+def _check_header_value(name: str, value: str) -> str:
+    if not (value.isascii() and value.isprintable()):
+        raise ClientError(f"{name} must contain only printable ASCII characters")
+    return value.strip()
+
+
+def _quote_segment(value: object) -> str:
+    """Dots are escaped because httpx removes the path segments `.` and `..`.
+
+    A lone surrogate becomes invalid UTF-8, which the learner refuses with a clear message.
+    """
+    return quote(str(value), safe="", errors="surrogatepass").replace(".", "%2E")
+
+
+def _decode_parameters(_: type, text: Any) -> Any:
+    return np.frombuffer(msgspec.convert(text, bytes), "<f4").astype(np.float64)
+
+
+def _decode_json(body: bytes, result_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(body, type=result_type, dec_hook=_decode_parameters)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ClientError(f"the response does not match the member API: {error}") from error
