@@ -5,11 +5,11 @@ import operator
 import numpy as np
 import pytest
 
-from meshwell.core import Instant, Lane, LearnerState, Outcome, admission
+from meshwell.core import Lane, LearnerState, Outcome, admission
 from meshwell.features import EncodedBatch, concatenate_batches
-from meshwell.gossip import RoundClock, decode_frame
+from meshwell.gossip import decode_frame
 from meshwell.privacy import ResidualMechanism
-from tests.core.network import ROUND_INTERVAL_S, Network, create_batch
+from tests.core.network import Network, create_batch
 
 ADDED_ROW = create_batch(999, 1)
 # Rows per round, and the rounds for which the ledger write hangs.
@@ -138,13 +138,3 @@ def test_rows_reach_frames_through_the_residuals_only(tmp_path, monkeypatch, row
 def test_frames_do_not_reveal_the_jitter(tmp_path, monkeypatch, delay_s):
     expected = record_frames(tmp_path / "on time", monkeypatch, None)
     assert record_frames(tmp_path / "late", monkeypatch, None, delay_s=delay_s) == expected
-
-
-@pytest.mark.parametrize("round_interval_s", [0.01, ROUND_INTERVAL_S, 5, 60])
-def test_votes_read_a_round_late_do_not_move_the_clock(round_interval_s):
-    clock = RoundClock(0, round_interval_s, Instant(0, 0))
-    for index in range(1, 20):
-        time_s = (index + 0.49) * round_interval_s
-        _, vote_s, _ = clock.locate_round(Instant(*[(index - 1) * round_interval_s] * 2))
-        clock.apply_votes(Instant(time_s, time_s), [(vote_s - time_s, None)] * 6, False)
-    assert clock.get_wall_error_s(Instant(0, 0)) == 0

@@ -3,7 +3,7 @@ import pytest
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
-from meshwell.gossip import ROLE_CHANGED, Frame, Link, Overlay, encode_frame
+from meshwell.gossip import Frame, Overlay
 
 DIAL_TIMEOUT_TICKS = 15
 
@@ -38,15 +38,14 @@ class OverlayNetwork:
             if self.sides[slot] != self.sides[other_slot]:
                 self._lost_dials.append((self.tick + DIAL_TIMEOUT_TICKS, slot, other_slot))
                 continue
-            overlay.open_link(other_slot, self.tick, Link(self.tick, b"", 0))
-            self.overlays[other_slot].open_link(slot, self.tick, Link(self.tick, b"", 0))
+            overlay.open_link(other_slot, self.tick)
+            self.overlays[other_slot].open_link(slot, self.tick)
         for other_slot in overlay.links:
             link = self.overlays[other_slot].links.get(slot)
             if link is not None and self.sides[slot] == self.sides[other_slot]:
                 is_selected = other_slot in overlay.selected_slots
-                frame = Frame(True, is_selected, 6, self.tick, 0, 0, b"", b"", b"")
-                if link.accept_frame(encode_frame(frame), self.tick, 0) & ROLE_CHANGED:
-                    self.overlays[other_slot].is_settled = False
+                frame = Frame(self.tick, 0, 0, 0, is_contributor=True, is_selected=is_selected)
+                self.overlays[other_slot].accept_frame(slot, frame, self.tick, 0)
 
     def get_edges(self):
         return {(a, b) for a, overlay in enumerate(self.overlays) for b in overlay.neighbor_slots}
@@ -64,7 +63,7 @@ def test_degree_is_four_to_eight(member_count):
     degrees = [len(overlay.neighbor_slots) for overlay in network.overlays]
     assert min(4, member_count - 1) <= min(degrees) <= max(degrees) <= 8
     assert network.count_components() == 1
-    assert all(set(o.links) == {*o.neighbor_slots, *o.guest_slots} for o in network.overlays)
+    assert all(set(o.links) == {*o.neighbor_slots, *o.subscriber_slots} for o in network.overlays)
 
 
 @pytest.mark.parametrize("island_size", [5, 20, 100])
@@ -96,7 +95,7 @@ def test_skipping_a_settled_selection_changes_nothing(member_count):
         repeating.run_ticks(1)
         for first, second in zip(skipping.overlays, repeating.overlays, strict=True):
             assert first.neighbor_slots == second.neighbor_slots
-            assert first.guest_slots == second.guest_slots
+            assert first.subscriber_slots == second.subscriber_slots
             assert list(first.links) == list(second.links)
     assert settled_count > 300 * member_count
 
@@ -149,17 +148,15 @@ class SingleOverlay:
                     self._completion_ticks[slot] = tick + self.delay_ticks.get(slot, 0)
             for slot, completion_tick in self._completion_ticks.items():
                 if completion_tick == tick:
-                    overlay.open_link(slot, tick, Link(tick, b"", 0))
-            frame = encode_frame(Frame(True, False, 6, tick, 0, 0, b"", b"", b""))
-            for link in overlay.links.values():
-                if link.accept_frame(frame, tick, 0) & ROLE_CHANGED:
-                    overlay.is_settled = False
+                    overlay.open_link(slot, tick)
+            for slot in overlay.links:
+                overlay.accept_frame(slot, Frame(tick, 0, 0, 0, is_contributor=True), tick, 0)
         self._tick += count
         return dial_slots
 
 
 @pytest.mark.parametrize("own_slot", range(5))
-@pytest.mark.parametrize("history", ["refused_dials", "closed_guest_links"])
+@pytest.mark.parametrize("history", ["refused_dials", "closed_subscriber_links"])
 def test_old_failures_do_not_change_the_dials_that_replace_a_neighbor(own_slot, history):
     control, subject = SingleOverlay(own_slot), SingleOverlay(own_slot)
     other_slots = set(range(200)) - {own_slot}
@@ -170,7 +167,7 @@ def test_old_failures_do_not_change_the_dials_that_replace_a_neighbor(own_slot, 
     else:
         subject.run_ticks(10)
         for slot in other_slots - set(subject.overlay.links):
-            subject.overlay.open_link(slot, 10, Link(10, b"", 0))
+            subject.overlay.open_link(slot, 10)
             subject.overlay.close_link(slot, 10)
     for member in (control, subject):
         member.run_ticks(100)

@@ -1,44 +1,32 @@
-"""The ages of members, merged by links, against a plain twin."""
+import pytest
 
-from hypothesis import given
-from hypothesis import strategies as st
-
-from meshwell.gossip import Frame, Link, Reachability, Release, encode_frame, encode_release
-from meshwell.gossip.reachability import MAX_REACHABLE_AGE, UNKNOWN_AGE
+from meshwell.gossip.reachability import EPOCH_ROUND_COUNT, PAGE_SLOT_COUNT
+from tests.gossip.mesh import Mesh
 
 
-def advance_round(reachability, neighbor_ages):
-    for ages in neighbor_ages:
-        link, release = Link(0, b"", 0), encode_release(Release(1, 1, ages, b""))
-        link.accept_frame(encode_frame(Frame(True, True, 6, 1, 0, 0, b"", b"", release)), 0, 0)
-        link.select_release(1, 2, reachability.ages)
-    reachability.advance_round()
+def get_counts(mesh):
+    running_slots = set(mesh.peers) - mesh.stopped_slots
+    return {mesh.peers[slot].reachability.count_members() for slot in running_slots}
 
 
-def advance_ages_plainly(ages, neighbor_ages, own_slot):
-    """A neighbor may send more or fewer slots."""
-    minimums = [
-        min([age, *(other[slot] for other in neighbor_ages if slot < len(other))])
-        for slot, age in enumerate(ages)
-    ]
-    return [
-        0 if slot == own_slot else min(age + 1, UNKNOWN_AGE) for slot, age in enumerate(minimums)
-    ]
+@pytest.mark.parametrize("slot_count", [20, 1_000, 10_000])
+def test_count_is_exact_and_frame_sizes_do_not_depend_on_the_roster(slot_count):
+    slots = range(0, slot_count, slot_count // 20)
+    mesh = Mesh([0] * 20, slots=slots)
+    refresh_round_count = (slot_count // PAGE_SLOT_COUNT + 2) * EPOCH_ROUND_COUNT + 1
+    mesh.run_rounds(refresh_round_count)
+    for _ in range(2 * EPOCH_ROUND_COUNT):
+        mesh.run_rounds(1)
+        assert get_counts(mesh) == {20}
+    mesh.stopped_slots = set(slots[::7])
+    mesh.run_rounds(refresh_round_count)
+    assert get_counts(mesh) == {17}
+    assert mesh.frame_sizes == {95, 115}
 
 
-@given(st.integers(1, 70), st.lists(st.lists(st.binary(max_size=80), max_size=8), max_size=5))
-def test_native_merge_matches_its_twin(slot_count, rounds):
-    own_slot = slot_count // 2
-    reachability, expected = Reachability(slot_count, own_slot), [UNKNOWN_AGE] * slot_count
-    for neighbor_ages in rounds:
-        advance_round(reachability, neighbor_ages)
-        expected = advance_ages_plainly(expected, neighbor_ages, own_slot)
-        assert list(reachability.ages) == expected
-
-
-def test_silent_member_becomes_unreachable_and_its_age_does_not_wrap():
-    reachability = Reachability(2, own_slot=0)
-    advance_round(reachability, [bytes([5, 0])])
-    for age in range(1, 600):
-        assert reachability.compute_mask().tolist() == [True, age <= MAX_REACHABLE_AGE]
-        reachability.advance_round()
+def test_neighbor_cannot_raise_the_count_above_the_roster():
+    mesh = Mesh([0] * 5)
+    mesh.frame_changes[1] = lambda frame: frame._replace(reachability=b"\0" + b"\xff" * 64)
+    mesh.frame_changes[2] = lambda frame: frame._replace(reachability=b"\xff" * 65)
+    mesh.run_rounds(3 * EPOCH_ROUND_COUNT)
+    assert get_counts(mesh) == {5}

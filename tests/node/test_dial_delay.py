@@ -24,19 +24,18 @@ def run_dials(monkeypatch, link_count, is_peer_first=False):
 
     async def dial_peers():
         network = PeerNetwork(learner, "member", alliance, tls, TransportCounters(), Mock())
-        network._links.update(dict.fromkeys(range(link_count), Mock()))
+        network._connections.update(dict.fromkeys(range(link_count), Mock()))
 
         async def record_delay(delay_s):
             delays.append(delay_s / ROUND_INTERVAL_S)
             if is_peer_first:
-                network._links.update(dict.fromkeys(DIAL_SLOTS, Mock()))
+                network._connections.update(dict.fromkeys(DIAL_SLOTS, Mock()))
 
         monkeypatch.setattr(asyncio, "sleep", record_delay)
         for slot in DIAL_SLOTS:
             network.start_dial(slot)
         await asyncio.gather(*network._dials.values())
         assert not network._dials
-        network.close_all_links()
 
     asyncio.run(dial_peers())
     return delays, connect_socket.call_count, learner.close_link.call_count

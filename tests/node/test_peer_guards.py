@@ -15,7 +15,7 @@ from meshwell.config import ConfigWatcher, load_member_config
 from meshwell.gossip import Frame, encode_frame
 from meshwell.node.event_log import LINE_BURST_COUNT, LINES_PER_S
 from meshwell.node.frame_stream import LENGTH_PREFIX
-from meshwell.node.handshake import encode_hello
+from meshwell.node.handshake import HELLO_PREFIX, encode_hello
 from meshwell.node.peer_network import HANDSHAKE_TIMEOUT_S, MAX_INBOUND_HANDSHAKE_COUNT
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import expect_rounds_on_time, get_status, read_events, run_cluster
@@ -57,7 +57,7 @@ def add_prefix(frame):
 
 
 def create_frame(sequence):
-    return add_prefix(encode_frame(Frame(False, True, 1, sequence, 0, time.time(), b"", b"", b"")))
+    return add_prefix(encode_frame(Frame(sequence, 0, 0, time.time(), is_selected=True)))
 
 
 def connect_peer_port(target):
@@ -80,7 +80,7 @@ def send_hello(target, key_owner, claimed_slot, alliance_id=None, maximum_versio
 
 def open_link(target, peer):
     connection = send_hello(target, peer, peer.index)
-    assert b"meshwell-link/1" in connection.recv(4096)
+    assert HELLO_PREFIX in connection.recv(4096)
     return connection
 
 

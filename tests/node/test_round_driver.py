@@ -21,13 +21,11 @@ class ManualDriver:
 
     def __init__(self, monkeypatch):
         self.time_s = self.timer_expiry_s = 0.0
-        self.has_current_settings = self.are_sends_complete = True
+        self.has_current_settings = True
         self.counters = TransportCounters()
         self.learner = mock.Mock(run_round=self._run_round)
         self._run_round(None)
-        sender = SimpleNamespace(complete_sends=lambda: self.are_sends_complete, duration_s=0.0)
-        network, loop = mock.Mock(sender=sender), mock.Mock()
-        network.send_frames = lambda _: setattr(sender, "start_time_s", self.time_s)
+        network, loop = mock.Mock(), mock.Mock()
         clock = SimpleNamespace(monotonic=lambda: self.time_s, time=lambda: self.time_s)
         monkeypatch.setattr(round_driver, "time", clock)
         monkeypatch.setattr(round_driver, "create_timer", lambda: -1)
@@ -75,12 +73,11 @@ def test_a_round_counts_its_own_lateness_and_the_rounds_that_it_skips(
     assert driver.counters == TransportCounters(2, on_time_count + 1, skipped_count)
 
 
-@pytest.mark.parametrize("condition_name", ["has_current_settings", "are_sends_complete"])
-def test_a_postponed_round_runs_as_soon_as_its_condition_holds(monkeypatch, condition_name):
+def test_a_postponed_round_runs_as_soon_as_the_settings_are_current(monkeypatch):
     driver = ManualDriver(monkeypatch)
-    setattr(driver, condition_name, False)
+    driver.has_current_settings = False
     driver.advance_clock(driver.learner.next_deadline_s + 2.0)
     assert driver.counters == TransportCounters()
-    setattr(driver, condition_name, True)
+    driver.has_current_settings = True
     driver.advance_clock(MAX_RETRY_DELAY_S)
     assert driver.counters == TransportCounters(round_count=1, skipped_round_count=10)

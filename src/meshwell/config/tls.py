@@ -31,10 +31,12 @@ class ProbeReply(msgspec.Struct, frozen=True):
     alliance_id: str
     alliance_version: int
     wall_time_s: float
+    link_version: int = 1  # Release 0.2.0 omits it.
 
 
-def encode_probe_reply(alliance: Alliance, wall_time_s: float) -> bytes:
-    return msgspec.json.encode(ProbeReply(alliance.alliance_id, alliance.version, wall_time_s))
+def encode_probe_reply(alliance: Alliance, wall_time_s: float, link_version: int) -> bytes:
+    reply = ProbeReply(alliance.alliance_id, alliance.version, wall_time_s, link_version)
+    return msgspec.json.encode(reply)
 
 
 class PeerTls:

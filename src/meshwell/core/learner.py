@@ -3,7 +3,7 @@
 It does no I/O and reads no clock. One thread drives it:
 
 1. At `next_deadline_s`, deliver the frames that have arrived, call `run_round`, send its frames,
-   report how late that was to `jitter`, make its dials and call `admit_rows`. Each dial
+   make its dials and call `admit_rows`. Each dial
    ends in `open_link` or `close_link`.
 2. After any call, poll `take_write` on both lanes. Execute each write with `LearnerStore`, on any
    thread, and report it to `complete_write`. A batch, fence or completion affects only its lane.
@@ -24,7 +24,7 @@ from meshwell.core.admission import AdmissionQueue
 from meshwell.core.batch_log_lane import BatchLogLane
 from meshwell.core.ingest import BatchRequest, Ingest, ProducerStatus, ResultCallback
 from meshwell.core.peers import Peers
-from meshwell.core.records import Checkpoint, Identity, LedgerRecord, encode_record
+from meshwell.core.records import Checkpoint, Identity, encode_record
 from meshwell.core.recovery import check_identity, replay_log
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.shared_model import SharedModel
@@ -33,15 +33,7 @@ from meshwell.core.status import Event, LearnerState, LearnerStatus
 from meshwell.core.store import LEDGER_LANE, Lane, StoredState, Write
 from meshwell.errors import MeshwellError
 from meshwell.features import compute_probabilities
-from meshwell.gossip import (
-    NO_EVIDENCE,
-    Evidence,
-    Instant,
-    RoundClock,
-    SendJitter,
-    open_evidence,
-    seal_evidence,
-)
+from meshwell.gossip import Instant, Release, encode_release
 from meshwell.privacy import RandomSource, draw_integer
 from meshwell.storage import StorageError
 
@@ -100,18 +92,14 @@ class Learner:
         )
         accountant = self._shared.accountant
         self._ledger = SpendLedger(stored.ledger_record, accountant, noise_multiplier)
-        peer_evidence = stored.checkpoint.peer_evidence if stored.checkpoint else {}
         own_slot = alliance.get_member(settings.member_id).slot
-        self._peers = Peers(own_slot, self._shared, peer_evidence)
+        self._peers = Peers(own_slot, self._shared, alliance, now)
         self.max_frame_bytes = self._peers.max_frame_bytes
-        self._clock = RoundClock(alliance.genesis_time_s, alliance.schedule.round_interval_s, now)
-        self.jitter = SendJitter(alliance.schedule.round_interval_s, random_source.fill_bytes)
+        self._clock = self._peers.clock
         self._round = stored.ledger_record.reserved_round
-        self.schedule_round = self._clock.locate_round(now)[0]
+        self.schedule_round = self._clock.schedule_round
         self._state, self._is_joining = LearnerState.JOINING, True
-        self._incarnation = draw_integer(random_source, 8)
         self._events: list[Event] = []
-        self._evidence_cache: tuple[LedgerRecord, bytes] | None = None
         self._release_count = 0
         self._schedule_checkpoint()  # stores the identity, and bounds replay in a restart loop
         self._checkpoint_phase = draw_integer(random_source, 2)
@@ -123,7 +111,6 @@ class Learner:
         if _get_identity(settings, alliance) != self._identity:
             raise MeshwellError("the member id, alliance id and features cannot change")
         alliance.get_member(settings.member_id)  # raises if this member was removed
-        self._evidence_key, self._evidence_cache = settings.evidence_key, None
         self._ledger.set_cap(settings.epsilon_cap, settings.delta)
         noise_multiplier = self._ledger.draft.noise_multiplier
         self._peers.set_roster(alliance, settings.blocked_members, noise_multiplier)
@@ -136,26 +123,15 @@ class Learner:
 
     def receive_frame(self, slot: int, frame: bytes, now: Instant) -> None:
         """Raises PeerProtocolError, after which the caller closes the link."""
-        if (echo := self._peers.receive_frame(slot, frame, now)) is None:
-            return
-        evidence = open_evidence(echo, self._evidence_key)
-        if evidence is None or evidence.incarnation == self._incarnation:
-            return
-        if self._ledger.is_past_ledger(evidence):
-            self._record_rollback(evidence, slot)
+        self._peers.receive_frame(slot, frame, now)
 
     def run_round(self, now: Instant) -> RoundOutput:
         self.admit_rows()
         self._now = now
         peers, ledger, clock, shared = self._peers, self._ledger, self._clock, self._shared
-        peers.tick += 1
-        changes = peers.overlay.advance_tick(peers.tick)
-        clock.rounds_until_vote -= 1
-        if clock.rounds_until_vote <= 0:
-            clock.apply_votes(now, peers.get_clock_votes(), self.published_round is None)
-        self.schedule_round, vote_s, next_start_s = clock.locate_round(now)
+        changes = peers.start_round(now, self.published_round is None)
+        self.schedule_round = clock.schedule_round
         self._round += 1
-        peers.advance_reachability(self.schedule_round)
         neighbor_count = len(peers.overlay.neighbor_slots)
         values = shared.schedule.get_values(self.schedule_round)
         is_active = self._update_state(neighbor_count)
@@ -179,8 +155,10 @@ class Learner:
             ledger.retry_failed_write()
         if (peers.tick + self._checkpoint_phase) % CHECKPOINT_INTERVAL_TICKS == 0:
             self._schedule_checkpoint()
-        frames = peers.create_frames(release, is_contributor, self._seal_evidence(), vote_s)
-        self.next_deadline_s = next_start_s + self.jitter.draw_offset_s()
+        frames = peers.create_frames(release, is_contributor)
+        self.next_deadline_s = clock.compute_deadline_s(
+            draw_integer(self._random_source, 4) / 2**32
+        )
         events, self._events = self._events, []
         return RoundOutput(frames, changes.dial_slots, changes.close_slots, events)
 
@@ -250,7 +228,7 @@ class Learner:
             delta=ledger.draft.delta,
             noise_multiplier=ledger.draft.noise_multiplier,
             neighbors=peers.list_neighbors(),
-            reachable_member_count=max(1, peers.count_reachable()),
+            reachable_member_count=peers.reachability.count_members(),
             member_count=len(peers.member_ids),
             alliance_version=peers.alliance_version,
             feature_spec_hash=self._identity.feature_spec_hash,
@@ -288,7 +266,7 @@ class Learner:
 
     def _create_release(self, payload: bytes) -> bytes:
         self._admission.close_group(self._ledger.draft.epoch + 1)
-        release = self._peers.encode_release(self._round, self.schedule_round, payload)
+        release = encode_release(Release(self._round, self.schedule_round, payload))
         self._ledger.commit_release(self._round, release)
         self._release_count += 1
         return release
@@ -300,30 +278,6 @@ class Learner:
                 self._published_update_count = self._shared.update_count
             self.published_round = self._round
 
-    def _record_rollback(self, evidence: Evidence, slot: int) -> None:
-        rollback_id = draw_integer(self._random_source, 7) + 1
-        self._round = max(self._round, self._ledger.record_rollback(evidence, rollback_id))
-        self._ingest.record_rollback(rollback_id)
-        self._admission.discard_rows()
-        self._shared.discard_rows()
-        self._add_event(
-            "error",
-            "rollback_detected",
-            neighbor_slot=slot,
-            proven_round=evidence.reserved_round,
-            consequence="the full privacy limit is charged and producers are fenced",
-        )
-
-    def _seal_evidence(self) -> bytes:
-        """Neighbors keep an earlier process's evidence until this one has read their echoes."""
-        ledger = self._ledger
-        if self._is_joining or ledger.durable.rollback_id != ledger.draft.rollback_id:
-            return NO_EVIDENCE
-        if self._evidence_cache is None or self._evidence_cache[0] is not ledger.durable:
-            evidence = ledger.get_evidence(self._incarnation)
-            self._evidence_cache = ledger.durable, seal_evidence(evidence, self._evidence_key)
-        return self._evidence_cache[1]
-
     def _schedule_checkpoint(self) -> None:
         """Fix the state that neighbors can see after a restart. A full log must not call this.
 
@@ -332,7 +286,7 @@ class Learner:
         self._batch_log.request_checkpoint()
         snapshot = self._published.astype("<f4", copy=False).tobytes()
         shared_model = self._shared.encode_checkpoint()
-        self._visible_state = snapshot, None, dict(self._peers.evidence), shared_model
+        self._visible_state = snapshot, None, dict[int, bytes](), shared_model
 
     def _encode_checkpoint(self) -> bytes:
         table, local_model = self._ingest.table.state, self._local_model.encode_state()

@@ -1,24 +1,16 @@
-"""Wire format, overlay, reachability and round clock. Nothing here does I/O."""
+"""Wire format, links, overlay, reachability and round clock. Nothing here does I/O."""
 
-from meshwell.gossip._link import (
-    ECHO_CHANGED,
-    EVIDENCE_CHANGED,
-    ROLE_CHANGED,
-    WIRE_VERSION,
-    Link,
-    pack_release,
-    split_frames,
-)
 from meshwell.gossip.clock import Instant, RoundClock
-from meshwell.gossip.errors import PeerProtocolError
-from meshwell.gossip.evidence import NO_EVIDENCE, Evidence, open_evidence, seal_evidence
-from meshwell.gossip.jitter import SendJitter
-from meshwell.gossip.overlay import MAX_DEGREE, MIN_DEGREE, Overlay
+from meshwell.gossip.evidence import Evidence
+from meshwell.gossip.link import Link
+from meshwell.gossip.overlay import MAX_DEGREE, MIN_DEGREE, Overlay, OverlayChanges
 from meshwell.gossip.reachability import Reachability
 from meshwell.gossip.wire import (
+    HEADER_BYTES,
+    WIRE_VERSION,
     Frame,
+    PeerProtocolError,
     Release,
-    compute_max_frame_bytes,
     decode_frame,
     decode_release,
     encode_frame,
@@ -26,30 +18,22 @@ from meshwell.gossip.wire import (
 )
 
 __all__ = [
-    "ECHO_CHANGED",
-    "EVIDENCE_CHANGED",
+    "HEADER_BYTES",
     "MAX_DEGREE",
     "MIN_DEGREE",
-    "NO_EVIDENCE",
-    "ROLE_CHANGED",
     "WIRE_VERSION",
     "Evidence",
     "Frame",
     "Instant",
     "Link",
     "Overlay",
+    "OverlayChanges",
     "PeerProtocolError",
     "Reachability",
     "Release",
     "RoundClock",
-    "SendJitter",
-    "compute_max_frame_bytes",
     "decode_frame",
     "decode_release",
     "encode_frame",
     "encode_release",
-    "open_evidence",
-    "pack_release",
-    "seal_evidence",
-    "split_frames",
 ]

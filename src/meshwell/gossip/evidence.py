@@ -8,7 +8,7 @@ import hmac
 import struct
 from typing import NamedTuple
 
-from meshwell.gossip._link import EVIDENCE_BYTES
+EVIDENCE_BYTES = 56
 
 FIELDS = struct.Struct("<QQQdd")
 TAG_BYTES = EVIDENCE_BYTES - FIELDS.size

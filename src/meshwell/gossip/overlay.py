@@ -4,8 +4,8 @@ Each ring orders the members by a hash. In both directions of each ring a learne
 nearest contributor that it hears, and keeps dialing the nearer ones. Every side of a partition
 therefore forms rings of its own, and the original rings return without coordination.
 
-A link that only the peer has selected is a guest link: it gets our releases, but its own are not
-mixed. A member cannot gain influence by opening more links.
+A peer that has selected us without being selected is a subscriber: it gets our releases, but its
+own are not mixed. A member cannot gain influence by opening more links.
 """
 
 import hashlib
@@ -17,11 +17,12 @@ from functools import lru_cache
 
 import msgspec
 
-from meshwell.gossip._link import Link
+from meshwell.gossip.link import Link
+from meshwell.gossip.wire import Frame
 
 MIN_DEGREE, MAX_DEGREE = 4, 8
-MAX_GUEST_COUNT = 8
-MAX_LINK_COUNT = 96  # beyond this, only links that we dialed are accepted
+MAX_SUBSCRIBER_COUNT = 8
+MAX_OPEN_LINK_COUNT = 96  # beyond this, only links that we dialed are accepted
 # Dials in flight. On an overloaded host, handshakes that time out use the CPU time that would let
 # others complete, so each timeout lowers the limit. It rises slowly, or at once after a fast dial.
 MIN_DIAL_COUNT, MAX_DIAL_COUNT = 4, 48
@@ -58,7 +59,8 @@ class Overlay:
         self.links: dict[int, Link] = {}
         self.selected_slots: set[int] = set()
         self.neighbor_slots: list[int] = []  # the links that are mixed
-        self.guest_slots: list[int] = []
+        self.neighbor_links: list[Link] = []
+        self.subscriber_slots: list[int] = []
         self._candidate_lists: list[Sequence[int]] = []  # per ring and direction, nearest first
         self._permitted_slots: frozenset[int] = frozenset()
         self._dialing_slots: set[int] = set()
@@ -83,7 +85,7 @@ class Overlay:
             successors = array("H", itertools.chain(order[index + 1 :], order[:index]))
             self._candidate_lists += [successors, successors[::-1]]
 
-    def open_link(self, slot: int, tick: int, link: Link) -> bool:
+    def open_link(self, slot: int, tick: int) -> bool:
         """Start a link, replacing any earlier one. Return False if it is refused."""
         self.is_settled = False
         if slot in self._dialing_slots and not self._is_slow(slot, tick):
@@ -91,10 +93,10 @@ class Overlay:
         is_expected = slot in self._dialing_slots or slot in self.links
         self._dialing_slots.discard(slot)
         if slot not in self._permitted_slots or (
-            len(self.links) >= MAX_LINK_COUNT and not is_expected
+            len(self.links) >= MAX_OPEN_LINK_COUNT and not is_expected
         ):
             return False
-        self.links[slot] = link
+        self.links[slot] = Link(tick)
         self._attempt_ticks[slot] = tick
         return True
 
@@ -106,11 +108,19 @@ class Overlay:
         self.links.pop(slot, None)
         self._failure_ticks[slot] = tick
 
-    def advance_tick(self, tick: int) -> OverlayChanges:
-        """Drop dead links, select the neighbors, and return the connections to change.
+    def accept_frame(self, slot: int, frame: Frame, tick: int, monotonic_s: float) -> bool:
+        """Return whether `frame` is the newest of an open link. Raises PeerProtocolError."""
+        if (link := self.links.get(slot)) is None:
+            return False
+        if (
+            frame.is_contributor != link.frame.is_contributor
+            or frame.is_selected != link.frame.is_selected
+        ):
+            self.is_settled = False
+        return link.accept_frame(frame, tick, monotonic_s)
 
-        The caller clears `is_settled` when a link reports ROLE_CHANGED.
-        """
+    def advance_tick(self, tick: int) -> OverlayChanges:
+        """Drop dead links, select the neighbors, and return the connections to change."""
         if self.is_settled:
             for link in self.links.values():
                 if link.has_timed_out(tick):
@@ -136,7 +146,8 @@ class Overlay:
             self._start_dial(slot, tick)
         for slot, link in list(self.links.items()):
             link.is_selected = slot in self.selected_slots
-            link.is_recipient = slot in self.neighbor_slots or slot in self.guest_slots
+            link.is_neighbor = slot in self.neighbor_slots
+            link.is_recipient = link.is_neighbor or slot in self.subscriber_slots
             if link.is_recipient:
                 link.last_selected_tick = tick
                 continue
@@ -144,8 +155,9 @@ class Overlay:
             if tick - link.last_selected_tick > UNSELECTED_TIMEOUT_TICKS:
                 self.close_link(slot, tick)
                 close_slots.append(slot)
-                if link.is_contributor:
+                if link.frame.is_contributor:
                     del self._failure_ticks[slot]
+        self.neighbor_links = [self.links[slot] for slot in self.neighbor_slots]
         return OverlayChanges(self._new_dials, close_slots)
 
     def _select_neighbors(self, tick: int) -> None:
@@ -164,19 +176,19 @@ class Overlay:
             # No redial updates the failure of a member beyond the neighbors. A later search would
             # skip that member on stale evidence, and open up to MAX_SEARCH_WIDTH links past it.
             self._failure_ticks = {slot: self._failure_ticks[slot] for slot in self._skipped_slots}
-        self.neighbor_slots, self.guest_slots = sorted(selected), []
+        self.neighbor_slots, self.subscriber_slots = sorted(selected), []
         for slot, link in self.links.items():
-            if slot in selected or not link.is_selected_by_peer:
+            if slot in selected or not link.frame.is_selected:
                 continue
             if (
                 is_small_roster
-                and link.is_contributor
+                and link.frame.is_contributor
                 and len(self.neighbor_slots) < MAX_DEGREE
                 and any(slot in slots[:MAX_RECIPROCAL_RANK] for slots in self._candidate_lists[:2])
             ):
                 self.neighbor_slots.append(slot)
-            elif len(self.guest_slots) < MAX_GUEST_COUNT:
-                self.guest_slots.append(slot)
+            elif len(self.subscriber_slots) < MAX_SUBSCRIBER_COUNT:
+                self.subscriber_slots.append(slot)
 
     def _find_nearest(self, candidates: Iterator[int], tick: int) -> int | None:
         """Return the first candidate that is a linked contributor, dialing those before it.
@@ -188,7 +200,7 @@ class Overlay:
         for rank, slot in enumerate(candidates):
             link = self.links.get(slot)
             if link is not None and link.has_frame:
-                if link.is_contributor:
+                if link.frame.is_contributor:
                     return slot
                 continue
             self.is_settled = False

@@ -1,32 +1,52 @@
-"""Which members are releasing into this learner's part of the network."""
+"""Counts the members that release into this learner's part of the network, for its status.
 
-import numpy as np
+The roster is split into pages of a fixed size. In each epoch, the learners flood a bitmap of one
+page, so a larger roster refreshes the count less often and costs no more per round.
+"""
 
-from meshwell.arrays import BoolArray
+from collections.abc import Iterable
 
-UNKNOWN_AGE = 254
-MAX_REACHABLE_AGE = 30
-_NEXT_AGE_BY_AGE = bytes(min(age + 1, UNKNOWN_AGE) for age in range(256))
-_IS_REACHABLE_BY_AGE = bytes(age <= MAX_REACHABLE_AGE for age in range(256))
+from meshwell.gossip.wire import REACHABILITY_BYTES, Frame
+
+PAGE_SLOT_COUNT = 8 * (REACHABILITY_BYTES - 1)  # The first byte is the page index.
+EPOCH_ROUND_COUNT = 24  # about four times the overlay's diameter at 1,000 members
 
 
 class Reachability:
-    """One age per roster slot: the rounds since that member released, by the fastest path."""
+    def __init__(self, own_slot: int) -> None:
+        self._own_page, bit_index = divmod(own_slot, PAGE_SLOT_COUNT)
+        self._own_bit = 1 << bit_index
+        self._peer_bitmaps: list[int] = []  # by page, the other members of the roster
+        self._completed_bitmaps: dict[int, int] = {}  # by page, from its last epoch
+        self._epoch = self._page = self._bitmap = 0
 
-    def __init__(self, slot_count: int, own_slot: int) -> None:
-        self._own_slot = own_slot
-        self.ages = bytearray([UNKNOWN_AGE]) * slot_count
+    def set_roster(self, slots: list[int]) -> None:
+        self._peer_bitmaps = [0] * (max(slots) // PAGE_SLOT_COUNT + 1)
+        for slot in slots:
+            self._peer_bitmaps[slot // PAGE_SLOT_COUNT] |= 1 << slot % PAGE_SLOT_COUNT
+        self._peer_bitmaps[self._own_page] &= ~self._own_bit
 
-    def extend_slots(self, slot_count: int) -> None:
-        self.ages = self.ages.ljust(slot_count, bytes([UNKNOWN_AGE]))
+    def advance_round(
+        self, schedule_round: int, is_releasing: bool, frames: Iterable[Frame]
+    ) -> bytes:
+        """Merge the neighbors' newest `frames`, and return this round's `Frame.reachability`."""
+        epoch = schedule_round // EPOCH_ROUND_COUNT
+        if epoch != self._epoch:
+            self._completed_bitmaps[self._page] = self._bitmap
+            self._epoch, self._page, self._bitmap = epoch, epoch % len(self._peer_bitmaps), 0
+        if is_releasing and self._page == self._own_page:
+            self._bitmap |= self._own_bit
+        for frame in frames:
+            is_same_epoch = frame.schedule_round // EPOCH_ROUND_COUNT == epoch
+            if is_same_epoch and frame.reachability[0] == self._page:
+                self._bitmap |= int.from_bytes(frame.reachability, "little") >> 8
+        return (self._bitmap << 8 | self._page).to_bytes(REACHABILITY_BYTES, "little")
 
-    def advance_round(self) -> None:
-        """Call after each link's `select_release` has lowered `ages` to the neighbor's."""
-        self.ages = self.ages.translate(_NEXT_AGE_BY_AGE)
-        self.ages[self._own_slot] = 0
-
-    def encode_mask(self) -> bytearray:
-        return self.ages.translate(_IS_REACHABLE_BY_AGE)
-
-    def compute_mask(self) -> BoolArray:
-        return np.frombuffer(self.encode_mask(), np.bool_)
+    def count_members(self) -> int:
+        """Return the number of reachable members, including this one."""
+        bitmaps = dict(self._completed_bitmaps)
+        bitmaps[self._page] = bitmaps.get(self._page, 0) | self._bitmap
+        return 1 + sum(
+            (bitmaps.get(page, 0) & peer_bitmap).bit_count()
+            for page, peer_bitmap in enumerate(self._peer_bitmaps)
+        )

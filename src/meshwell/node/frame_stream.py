@@ -1,39 +1,48 @@
 """Length-prefixed frames over TLS on a non-blocking socket.
 
-TLS runs on memory buffers, so that a round costs one `recv` and one `send` per link however many
-TLS records the frames span. The socket is not registered with the event loop for reading.
+TLS runs on memory buffers, so that a round costs one `recv` and one `send` per link. After the
+handshake, the socket is not registered with the event loop: only rounds read and write it.
 """
 
+import asyncio
 import contextlib
 import socket
 import ssl
 import struct
+import time
+from collections.abc import AsyncIterator, Iterator
 
-from meshwell.gossip import PeerProtocolError, split_frames
-from meshwell.node._system import receive_bytes
+from meshwell.gossip import PeerProtocolError
 from meshwell.node.counters import TransportCounters
-from meshwell.node.sockets import wait_until_readable, wait_until_writable
+from meshwell.node.sockets import wait_until_readable
 
 LENGTH_PREFIX = struct.Struct("<I")
 TLS_RECORD_BYTES = 16384
 MAX_HANDSHAKE_BYTES = 4 * TLS_RECORD_BYTES
-READ_LIMIT_FRAMES = 2  # Bounds the bytes of one read, in units of the largest frame.
+SOCKET_BUFFER_BYTES = 1 << 18  # so that a full state takes one round
+MAX_UNSENT_BYTES = 1 << 20
+MAX_HANDSHAKE_PAUSE_S = 0.01
+
+
+class HandshakeThrottle:
+    """Runs one step of one handshake at a time, and then leaves as much time to other work."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+
+    @contextlib.asynccontextmanager
+    async def run_step(self) -> AsyncIterator[None]:
+        await self._lock.acquire()
+        start_s = time.monotonic()
+        try:
+            yield
+        finally:
+            pause_s = min(time.monotonic() - start_s, MAX_HANDSHAKE_PAUSE_S)
+            asyncio.get_running_loop().call_later(pause_s, self._lock.release)
 
 
 class FrameStream:
     """Methods raise OSError (which includes ssl.SSLError) when the connection is unusable."""
-
-    __slots__ = (
-        "_counters",
-        "_handshake_bytes",
-        "_incoming",
-        "_outgoing",
-        "_plaintext",
-        "descriptor",
-        "socket",
-        "tls",
-        "unsent",
-    )
 
     def __init__(
         self,
@@ -45,90 +54,107 @@ class FrameStream:
         """`server_hostname` is None on the accepting side."""
         connection.setblocking(False)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.socket, self.descriptor = connection, connection.fileno()
+        for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
+            connection.setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
+        self.socket = connection
         self._counters = counters
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self.tls = context.wrap_bio(
             self._incoming, self._outgoing, server_hostname is None, server_hostname
         )
-        self._plaintext = b""
+        self._plaintext = self._unsent = b""
         self._handshake_bytes = 0
-        self.unsent = b""
 
     @property
     def buffered_bytes(self) -> int:
         """The number of decrypted bytes that are not part of a returned frame."""
         return len(self._plaintext)
 
-    async def complete_handshake(self) -> None:
+    async def complete_handshake(self, throttle: HandshakeThrottle) -> None:
+        if self.tls.server_side:
+            await self._wait_for_handshake_bytes()
         while True:
             try:
-                self.tls.do_handshake()
+                async with throttle.run_step():
+                    self.tls.do_handshake()
             except ssl.SSLWantReadError:
-                await self.drain_output()
+                self.flush_output()
                 await self._wait_for_handshake_bytes()
             except ssl.SSLError:
                 with contextlib.suppress(OSError):
                     self.flush_output()  # The TLS alert tells the peer the cause.
                 raise
             else:
-                return await self.drain_output()
+                return
 
     async def wait_for_first_frame(self, max_frame_bytes: int) -> bytes:
-        while not (frames := self._decrypt_frames(max_frame_bytes, 1)):
+        while True:
+            self._decrypt_input()
+            if (frame := self._take_frame(max_frame_bytes)) is not None:
+                return frame
             await self._wait_for_handshake_bytes()
-        return frames[0]
 
-    def read_frames(self, max_frame_bytes: int) -> list[bytes]:
-        """Return the frames that have arrived, without waiting. Raises PeerProtocolError too."""
-        if data := receive_bytes(self.descriptor, READ_LIMIT_FRAMES * max_frame_bytes):
-            self._counters.received_bytes += self._incoming.write(data)
-        return self._decrypt_frames(max_frame_bytes, -1)
-
-    def encrypt_frame(self, frame: bytes) -> bytes:
-        """Return the bytes to send next. The caller adds what it cannot send to `unsent`."""
-        self.tls.write(LENGTH_PREFIX.pack(len(frame)) + frame)
-        return self._outgoing.read()
+    def read_frames(self, max_frame_bytes: int) -> Iterator[bytes]:
+        """Yield the frames that have arrived, without waiting. Raises PeerProtocolError too."""
+        for _ in range(2 + max_frame_bytes // TLS_RECORD_BYTES):
+            if self._receive_input() < TLS_RECORD_BYTES:
+                break
+        self._decrypt_input()
+        while self._plaintext and (frame := self._take_frame(max_frame_bytes)) is not None:
+            yield frame
 
     def write_frame(self, frame: bytes) -> None:
-        """Encrypt `frame`. `flush_output` sends it."""
-        self.unsent += self.encrypt_frame(frame)
+        """Encrypt `frame` for the next `flush_output`, or drop it if the peer does not read."""
+        if len(self._unsent) > MAX_UNSENT_BYTES:
+            self._counters.replaced_frame_count += 1
+        else:
+            self.tls.write(LENGTH_PREFIX.pack(len(frame)) + frame)
 
-    def flush_output(self) -> bool:
-        """Send what the socket accepts, and return whether that was everything."""
-        self.unsent += self._outgoing.read()
-        if self.unsent:
-            try:
-                sent_bytes = self.socket.send(self.unsent)
-            except BlockingIOError:
-                return False
-            self._counters.sent_bytes += sent_bytes
-            self.unsent = self.unsent[sent_bytes:]
-        return not self.unsent
-
-    async def drain_output(self) -> None:
-        while not self.flush_output():
-            await wait_until_writable(self.socket)
+    def flush_output(self) -> None:
+        """Send what the socket accepts. The rest waits for the next call."""
+        self._unsent += self._outgoing.read()
+        try:
+            sent_bytes = self.socket.send(self._unsent)
+        except BlockingIOError:
+            return
+        self._counters.sent_bytes += sent_bytes
+        self._unsent = self._unsent[sent_bytes:]
 
     async def _wait_for_handshake_bytes(self) -> None:
         if self._handshake_bytes > MAX_HANDSHAKE_BYTES:
             raise PeerProtocolError(f"handshake exceeds the limit of {MAX_HANDSHAKE_BYTES} bytes")
         await wait_until_readable(self.socket)
-        byte_count = self._incoming.write(receive_bytes(self.descriptor, TLS_RECORD_BYTES))
-        self._handshake_bytes += byte_count
-        self._counters.received_bytes += byte_count
+        self._handshake_bytes += self._receive_input()
 
-    def _decrypt_frames(self, max_frame_bytes: int, max_count: int) -> list[bytes]:
-        """Return the complete frames. With a `max_count` of -1, return all of them."""
-        plaintext = self._plaintext
+    def _receive_input(self) -> int:
+        try:
+            data = self.socket.recv(TLS_RECORD_BYTES)
+        except BlockingIOError:
+            return 0
+        if not data:
+            raise ConnectionResetError("the peer closed the connection")
+        self._counters.received_bytes += len(data)
+        return self._incoming.write(data)
+
+    def _decrypt_input(self) -> None:
         try:
             # Each read returns one whole record, so OpenSSL retains no plaintext between calls.
             while self._incoming.pending:
                 if not (record := self.tls.read(TLS_RECORD_BYTES)):
                     raise ConnectionResetError("the peer closed the TLS session")
-                plaintext += record
+                self._plaintext += record
         except ssl.SSLWantReadError:
             pass
-        frames, self._plaintext = split_frames(plaintext, max_frame_bytes, max_count)
-        return frames
+
+    def _take_frame(self, max_frame_bytes: int) -> bytes | None:
+        data = self._plaintext
+        if len(data) < LENGTH_PREFIX.size:
+            return None
+        (length,) = LENGTH_PREFIX.unpack_from(data)
+        if length > max_frame_bytes:
+            raise PeerProtocolError(f"frame of {length} bytes exceeds the limit {max_frame_bytes}")
+        if len(data) < (end := LENGTH_PREFIX.size + length):
+            return None
+        self._plaintext = data[end:]
+        return data[LENGTH_PREFIX.size : end]

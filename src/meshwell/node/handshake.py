@@ -2,13 +2,14 @@
 
 After the TLS handshake the dialer sends a hello frame, and the acceptor answers with its own if it
 keeps the connection. In TLS 1.3 a client finishes before the server has verified it, so that
-answer is the dialer's only evidence that it was accepted. The hello names the alliance, because a
-member may use one key in several alliances.
+answer is the dialer's only evidence that it was accepted. The hello names the wire version, and the
+alliance, because a member may use one key in several. It ends with the sender's process claim.
 """
 
 import hashlib
 import socket
 import time
+from typing import NamedTuple
 
 from meshwell.config import (
     PROBE_PROTOCOL,
@@ -18,54 +19,66 @@ from meshwell.config import (
     RosterEntry,
     encode_probe_reply,
 )
-from meshwell.gossip import PeerProtocolError
+from meshwell.gossip import WIRE_VERSION, PeerProtocolError
 from meshwell.node.counters import TransportCounters
-from meshwell.node.frame_stream import FrameStream
+from meshwell.node.frame_stream import FrameStream, HandshakeThrottle
 
-HELLO_PREFIX = b"meshwell-link/1 "
-MAX_HELLO_BYTES = 256
+HELLO_PREFIX = f"meshwell-link/{WIRE_VERSION} ".encode()
+MAX_HELLO_BYTES = 1024
+
+
+class PeerConnection(NamedTuple):
+    stream: FrameStream
+    peer: RosterEntry
+    process_claim: bytes  # from the peer's hello
+    open_time_s: float
+
+
+class Authenticator:
+    """A reload replaces `tls` and `alliance`."""
+
+    def __init__(self, tls: PeerTls, alliance: Alliance, counters: TransportCounters) -> None:
+        self.tls, self.alliance = tls, alliance
+        self._counters = counters
+        self._throttle = HandshakeThrottle()
+
+    async def authenticate_outbound(
+        self, connection: socket.socket, slot: int, process_claim: bytes = b""
+    ) -> PeerConnection:
+        async with self._throttle.run_step():
+            context = self.tls.get_client_context(slot)
+        stream = FrameStream(connection, context, self.tls.server_hostname, self._counters)
+        await stream.complete_handshake(self._throttle)
+        peer = self.tls.identify_peer(stream.tls)
+        if peer.slot != slot:
+            raise PeerIdentityError(f"expected the member in slot {slot}, found {peer.id}")
+        self.send_hello(stream, process_claim)
+        return await self._receive_hello(stream)
+
+    async def authenticate_inbound(self, connection: socket.socket) -> PeerConnection | None:
+        """Return None for a probe from `meshwell doctor`. The caller answers the hello."""
+        stream = FrameStream(connection, self.tls.server_context, None, self._counters)
+        await stream.complete_handshake(self._throttle)
+        self.tls.identify_peer(stream.tls)
+        if stream.tls.selected_alpn_protocol() == PROBE_PROTOCOL:
+            stream.tls.write(encode_probe_reply(self.alliance, time.time(), WIRE_VERSION))
+            stream.flush_output()
+            return None
+        return await self._receive_hello(stream)
+
+    def send_hello(self, stream: FrameStream, process_claim: bytes = b"") -> None:
+        stream.write_frame(encode_hello(self.alliance) + process_claim)
+        stream.flush_output()
+
+    async def _receive_hello(self, stream: FrameStream) -> PeerConnection:
+        hello = await stream.wait_for_first_frame(MAX_HELLO_BYTES)
+        peer = self.tls.identify_peer(stream.tls)  # The roster may change during a handshake.
+        if not hello.startswith(HELLO_PREFIX):
+            raise PeerProtocolError(f"{peer.id} does not use wire version {WIRE_VERSION}")
+        if not hello.startswith(expected := encode_hello(self.alliance)):
+            raise PeerIdentityError(f"{peer.id} connected on behalf of another alliance")
+        return PeerConnection(stream, peer, hello.removeprefix(expected), time.monotonic())
 
 
 def encode_hello(alliance: Alliance) -> bytes:
     return HELLO_PREFIX + hashlib.sha256(alliance.alliance_id.encode()).digest()
-
-
-async def authenticate_outbound(
-    connection: socket.socket,
-    slot: int,
-    tls: PeerTls,
-    alliance: Alliance,
-    counters: TransportCounters,
-) -> FrameStream:
-    stream = FrameStream(connection, tls.get_client_context(slot), tls.server_hostname, counters)
-    await stream.complete_handshake()
-    peer = tls.identify_peer(stream.tls)
-    if peer.slot != slot:
-        raise PeerIdentityError(f"expected the member in slot {slot}, found {peer.id}")
-    stream.write_frame(encode_hello(alliance))
-    await stream.drain_output()
-    await _check_hello(stream, peer, alliance)
-    return stream
-
-
-async def authenticate_inbound(
-    connection: socket.socket, tls: PeerTls, alliance: Alliance, counters: TransportCounters
-) -> FrameStream | None:
-    """Return None for a probe from `meshwell doctor`. The caller answers the hello."""
-    stream = FrameStream(connection, tls.server_context, None, counters)
-    await stream.complete_handshake()
-    peer = tls.identify_peer(stream.tls)
-    if stream.tls.selected_alpn_protocol() == PROBE_PROTOCOL:
-        stream.tls.write(encode_probe_reply(alliance, time.time()))
-        await stream.drain_output()
-        return None
-    await _check_hello(stream, peer, alliance)
-    return stream
-
-
-async def _check_hello(stream: FrameStream, peer: RosterEntry, alliance: Alliance) -> None:
-    hello = await stream.wait_for_first_frame(MAX_HELLO_BYTES)
-    if not hello.startswith(HELLO_PREFIX):
-        raise PeerProtocolError(f"{peer.id} does not use {HELLO_PREFIX.decode().strip()}")
-    if hello != encode_hello(alliance):
-        raise PeerIdentityError(f"{peer.id} connected on behalf of another alliance")

@@ -5,6 +5,7 @@ import contextlib
 import random
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from meshwell.config import Alliance, PeerIdentityError, PeerTls
 from meshwell.core import Instant, Learner
@@ -12,21 +13,23 @@ from meshwell.errors import MeshwellError
 from meshwell.gossip import PeerProtocolError
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
-from meshwell.node.frame_stream import FrameStream
-from meshwell.node.handshake import authenticate_inbound, authenticate_outbound, encode_hello
-from meshwell.node.link import FREE_FRAMES_PER_READ, Link
+from meshwell.node.handshake import Authenticator, PeerConnection
 from meshwell.node.rate_limit import TokenBucket
-from meshwell.node.sender import FrameSender
-from meshwell.node.sockets import connect_socket, wait_until_readable
+from meshwell.node.sockets import connect_socket, limit_duration, wait_until_readable
 
 HANDSHAKE_TIMEOUT_S = 5.0
 MAX_INBOUND_HANDSHAKE_COUNT = 128
-ACCEPTS_PER_S = 100  # A handshake costs 1 to 2 ms of CPU.
+ACCEPTS_PER_S = 100
 ACCEPT_BURST_COUNT = 32
 VIOLATION_BAN_S = 10.0
 # A learner that has this many links delays each dial at random, so that a failure of many members
 # causes no burst of handshakes. The delay leaves a dial two rounds of the overlay's grace period.
 DIAL_DELAY_LINK_COUNT, MAX_DIAL_DELAY_ROUNDS = 3, 3
+RESOLVER_THREAD_COUNT = 16
+# The dialer replaces a connection, and with it the keys, after half to all of this time.
+MAX_KEY_AGE_S = 3_600.0
+# An honest peer sends one frame per round. A stalled connection delivers its backlog at once.
+MAX_FRAMES_PER_ROUND, FRAME_BURST_COUNT = 3, 48
 
 
 class PeerNetwork:
@@ -41,71 +44,66 @@ class PeerNetwork:
     ) -> None:
         self._learner = learner
         self._own_slot = alliance.get_member(member_id).slot
-        self._alliance = alliance
-        self._tls = tls
+        self._round_interval_s = alliance.schedule.round_interval_s
+        self._authenticator = Authenticator(tls, alliance, counters)
         self._counters = counters
         self._log = log
-        self._links: dict[int, Link] = {}
+        self._connections: dict[int, PeerConnection] = {}
+        self._frame_buckets: dict[int, TokenBucket] = {}
+        self._rekey_timers: dict[int, asyncio.TimerHandle] = {}
         self._dials: dict[int, asyncio.Task[None]] = {}
         self._inbound_handshakes: list[asyncio.Task[None]] = []  # Oldest first.
         self._ban_end_times_s: dict[int, float] = {}
-        self.sender = FrameSender(
-            alliance.schedule.round_interval_s, counters, self._send_remainders
-        )
+        self._resolver = ThreadPoolExecutor(RESOLVER_THREAD_COUNT, "resolver")
 
     def apply_roster(self, alliance: Alliance, tls: PeerTls) -> None:
         """Close the links of members that were removed or blocked, or whose key was revoked."""
-        self._alliance, self._tls = alliance, tls
-        for slot, link in list(self._links.items()):
+        self._authenticator.alliance, self._authenticator.tls = alliance, tls
+        for slot, connection in list(self._connections.items()):
             try:
-                tls.identify_peer(link.stream.tls)
+                tls.identify_peer(connection.stream.tls)
             except PeerIdentityError as error:
                 self._drop_link(slot, error)
 
     def deliver_frames(self, now: Instant) -> None:
         learner = self._learner
-        for slot, link in self._links.copy().items():
+        for slot, connection in list(self._connections.items()):
             try:
-                frames = link.stream.read_frames(learner.max_frame_bytes)
-                if len(frames) > FREE_FRAMES_PER_READ:
-                    link.charge_backlog(len(frames))
-                for frame in frames:
+                for frame in connection.stream.read_frames(learner.max_frame_bytes):
+                    if not self._frame_buckets[slot].take_token():
+                        raise PeerProtocolError(f"over {MAX_FRAMES_PER_ROUND} frames per round")
                     learner.receive_frame(slot, frame, now)
             except (OSError, PeerProtocolError) as error:
                 self._drop_link(slot, error)
 
     def send_frames(self, frames: list[tuple[int, bytes]]) -> None:
-        """Encrypt and schedule a round's frames, once `sender.complete_sends` has returned True."""
-        messages = []
+        """Encrypt all frames first, so that the time between two sends is one system call."""
         for slot, frame in frames:
-            if (link := self._links.get(slot)) is None:
-                continue
-            if link.is_waiting_for_writable:
-                link.defer_frame(frame)
-                continue
+            if connection := self._connections.get(slot):
+                connection.stream.write_frame(frame)
+        for slot, connection in list(self._connections.items()):
             try:
-                messages.append((link.stream.descriptor, link.stream.encrypt_frame(frame)))
+                connection.stream.flush_output()
             except OSError as error:
                 self._drop_link(slot, error)
-        self.sender.start_sends(messages)
 
     def start_dial(self, slot: int) -> None:
         if slot not in self._dials:
-            self._dials[slot] = asyncio.create_task(self._dial_peer(slot))
+            dial = self._dial_peer(slot, self._connections.get(slot))
+            self._dials[slot] = asyncio.create_task(dial)
 
     def close_link(self, slot: int) -> None:
         """Close a link at the learner's request."""
-        if (link := self._links.pop(slot, None)) is not None:
-            link.close()
-            self._log_closed_link(link, "the link timed out or is no longer needed")
+        if slot in self._connections:
+            reason = "the link timed out or is no longer needed"
+            self._log_closed_link(self._close_connection(slot), reason)
 
     def close_all_links(self) -> None:
-        """Shut down. Frames that are still scheduled are discarded."""
         for task in (*self._dials.values(), *self._inbound_handshakes):
             task.cancel()
-        while self._links:
-            self._links.popitem()[1].close()
-        self.sender.stop_thread()
+        for slot in list(self._connections):
+            self._close_connection(slot)
+        self._resolver.shutdown(wait=False, cancel_futures=True)
 
     async def accept_connections(self, listener: socket.socket) -> None:
         bucket = TokenBucket(ACCEPTS_PER_S, ACCEPT_BURST_COUNT)
@@ -125,86 +123,74 @@ class PeerNetwork:
             self._inbound_handshakes.append(task)
             task.add_done_callback(self._inbound_handshakes.remove)
 
-    async def _admit_peer(self, connection: socket.socket, host: str) -> None:
+    async def _admit_peer(self, peer_socket: socket.socket, host: str) -> None:
         with contextlib.ExitStack() as cleanup:
-            cleanup.enter_context(connection)
+            cleanup.enter_context(peer_socket)
             try:
-                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                    stream = await authenticate_inbound(
-                        connection, self._tls, self._alliance, self._counters
-                    )
-                if stream is not None and (link := self._open_link(stream)):
+                async with limit_duration("handshake", HANDSHAKE_TIMEOUT_S):
+                    connection = await self._authenticator.authenticate_inbound(peer_socket)
+                if connection is not None and self._open_link(connection):
                     cleanup.pop_all()
-                    self._send_hello(link)
+                    self._authenticator.send_hello(connection.stream)
             except (OSError, MeshwellError) as error:
                 self._counters.rejected_connection_count += 1
-                reason = _describe_failure(error)
+                reason = str(error)
                 self._log.write_event("warning", "connection_rejected", host=host, reason=reason)
 
-    async def _dial_peer(self, slot: int) -> None:
+    async def _dial_peer(self, slot: int, replaced: PeerConnection | None) -> None:
+        authenticator = self._authenticator
         with contextlib.ExitStack() as cleanup:
             try:
-                if len(self._links) >= DIAL_DELAY_LINK_COUNT:
-                    max_delay_s = MAX_DIAL_DELAY_ROUNDS * self._alliance.schedule.round_interval_s
+                if len(self._connections) >= DIAL_DELAY_LINK_COUNT:
+                    max_delay_s = MAX_DIAL_DELAY_ROUNDS * self._round_interval_s
                     await asyncio.sleep(random.uniform(0, max_delay_s))
-                if slot in self._links:  # The peer dialed first.
+                if self._connections.get(slot, replaced) is not replaced:  # The peer dialed first.
                     return
                 self._check_ban(slot)
-                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                    connection = await connect_socket(*self._tls.get_dial_address(slot))
-                    cleanup.enter_context(connection)
-                    stream = await authenticate_outbound(
-                        connection, slot, self._tls, self._alliance, self._counters
-                    )
-                if self._open_link(stream):
+                address = authenticator.tls.get_dial_address(slot)
+                peer_socket = cleanup.enter_context(await connect_socket(*address, self._resolver))
+                async with limit_duration("handshake", HANDSHAKE_TIMEOUT_S):
+                    connection = await authenticator.authenticate_outbound(peer_socket, slot)
+                if self._open_link(connection):
                     cleanup.pop_all()
             except (OSError, UnicodeError, MeshwellError) as error:
-                if slot not in self._links:
-                    reason = _describe_failure(error)
-                    self._log.write_event("info", "dial_failed", slot=slot, reason=reason)
+                if slot not in self._connections:
+                    self._log.write_event("info", "dial_failed", slot=slot, reason=str(error))
             finally:
                 del self._dials[slot]
-                if slot not in self._links:
+                if slot not in self._connections:
                     self._learner.close_link(slot)
+                elif self._connections[slot] is replaced:
+                    self._drop_link(slot, TimeoutError("the keys expired and the redial failed"))
 
-    def _open_link(self, stream: FrameStream) -> Link | None:
-        peer = self._tls.identify_peer(stream.tls)  # The roster may change during a handshake.
-        self._check_ban(peer.slot)
-        current = self._links.get(peer.slot)
-        if current is not None and self._has_precedence(current, stream):
-            return None
-        if not self._learner.open_link(peer.slot):
-            return None
+    def _open_link(self, connection: PeerConnection) -> bool:
+        slot = connection.peer.slot
+        self._check_ban(slot)
+        current = self._connections.get(slot)
+        if current is not None and self._has_precedence(current, connection):
+            return False
+        if not self._learner.open_link(slot):
+            return False
         if current is not None:
-            current.close()
-        round_interval_s = self._alliance.schedule.round_interval_s
-        link = Link(stream, peer, round_interval_s, self._counters, self.sender)
-        self._links[peer.slot] = link
-        self._log.write_event("info", "link_opened", peer=peer.id)
-        return link
+            self._close_connection(slot)
+        self._connections[slot] = connection
+        frames_per_s = MAX_FRAMES_PER_ROUND / self._round_interval_s
+        self._frame_buckets[slot] = TokenBucket(frames_per_s, FRAME_BURST_COUNT)
+        if not connection.stream.tls.server_side:
+            self._rekey_timers[slot] = asyncio.get_running_loop().call_later(
+                random.uniform(0.5, 1) * MAX_KEY_AGE_S, self.start_dial, slot
+            )
+        self._log.write_event("info", "link_opened", peer=connection.peer.id)
+        return True
 
-    def _send_hello(self, link: Link) -> None:
-        try:
-            link.send_remainder(link.stream.encrypt_frame(encode_hello(self._alliance)))
-        except OSError as error:
-            self._drop_link(link.peer.slot, error)
-
-    def _send_remainders(self, data_by_descriptor: dict[int, bytes]) -> None:
-        for slot, link in list(self._links.items()):
-            if data := data_by_descriptor.get(link.stream.descriptor):
-                try:
-                    link.send_remainder(data)
-                except OSError as error:
-                    self._drop_link(slot, error)
-
-    def _has_precedence(self, current: Link, candidate: FrameStream) -> bool:
+    def _has_precedence(self, current: PeerConnection, candidate: PeerConnection) -> bool:
         """Of two simultaneous dials, both ends keep the one from the lower slot.
 
-        Otherwise the new connection wins: a peer dials again only if it has lost the old one.
+        Otherwise the new connection wins: its dialer has lost the old one, or changes the keys.
         """
         is_inbound = current.stream.tls.server_side
         return (
-            is_inbound != candidate.tls.server_side
+            is_inbound != candidate.stream.tls.server_side
             and is_inbound == (current.peer.slot < self._own_slot)
             and time.monotonic() - current.open_time_s < HANDSHAKE_TIMEOUT_S
         )
@@ -215,23 +201,25 @@ class PeerNetwork:
                 f"slot {slot} is refused for {VIOLATION_BAN_S:g} s after a protocol violation"
             )
 
+    def _close_connection(self, slot: int) -> PeerConnection:
+        connection = self._connections.pop(slot)
+        connection.stream.socket.close()
+        del self._frame_buckets[slot]
+        if timer := self._rekey_timers.pop(slot, None):
+            timer.cancel()
+        return connection
+
     def _drop_link(self, slot: int, error: Exception) -> None:
-        link = self._links.pop(slot)
-        link.close()
+        connection, reason = self._close_connection(slot), str(error)
         self._learner.close_link(slot)
-        reason = _describe_failure(error)
         if isinstance(error, PeerProtocolError):
             self._counters.dropped_link_count += 1
             self._ban_end_times_s[slot] = time.monotonic() + VIOLATION_BAN_S
-            self._log.write_event("warning", "link_dropped", peer=link.peer.id, reason=reason)
+            self._log.write_event("warning", "link_dropped", peer=connection.peer.id, reason=reason)
         else:
-            self._log_closed_link(link, reason)
+            self._log_closed_link(connection, reason)
 
-    def _log_closed_link(self, link: Link, reason: str) -> None:
-        if link.stream.buffered_bytes:
-            reason += f"; a frame was incomplete after {link.stream.buffered_bytes} bytes"
-        self._log.write_event("info", "link_closed", peer=link.peer.id, reason=reason)
-
-
-def _describe_failure(error: Exception) -> str:
-    return str(error) or f"no handshake within {HANDSHAKE_TIMEOUT_S:g} s"
+    def _log_closed_link(self, connection: PeerConnection, reason: str) -> None:
+        if connection.stream.buffered_bytes:
+            reason += f"; a frame was incomplete after {connection.stream.buffered_bytes} bytes"
+        self._log.write_event("info", "link_closed", peer=connection.peer.id, reason=reason)

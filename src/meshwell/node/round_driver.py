@@ -7,14 +7,14 @@ import time
 from collections.abc import Callable
 
 from meshwell.core import Instant, Learner, RoundOutput
-from meshwell.node._system import create_timer, set_timer
 from meshwell.node.counters import ON_TIME_LIMIT_S, TransportCounters
 from meshwell.node.disk_writer import DiskWriter
 from meshwell.node.event_log import EventLog
 from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
+from meshwell.node.timer import create_timer, set_timer
 
-POLL_INTERVAL_S = 0.002  # while a due round waits for a reload, or for earlier frames to leave
+POLL_INTERVAL_S = 0.002  # while a due round waits for a reload
 
 
 def read_clock() -> Instant:
@@ -45,10 +45,6 @@ class RoundDriver:
         self._has_current_settings = has_current_settings
         self._loop = asyncio.get_running_loop()
         self._is_running = True
-        # Of the previous round: the time from its deadline to `start_sends`, and its duration.
-        self._previous_times_s: tuple[float, float] | None = None
-        self._late_round_count = 0  # among the rounds whose sends are complete
-        # The loop's own timers count whole milliseconds, and cost another loop iteration to free.
         self._timer = create_timer()
         self._loop.add_reader(self._timer, self._handle_timer)
         set_timer(self._timer, 0)
@@ -65,11 +61,10 @@ class RoundDriver:
             os.close(self._timer)
 
     def _handle_timer(self) -> None:
-        learner, now = self._learner, Instant(time.monotonic(), time.time())
+        learner, now = self._learner, read_clock()
         try:
             if now.monotonic_s >= learner.next_deadline_s:
-                is_sending = not self._network.sender.complete_sends()
-                if is_sending or not self._has_current_settings(now.monotonic_s):
+                if not self._has_current_settings(now.monotonic_s):
                     set_timer(self._timer, POLL_INTERVAL_S)
                     return
                 self._run_round(now)
@@ -79,13 +74,13 @@ class RoundDriver:
             self._report_failure(error)
 
     def _run_round(self, now: Instant) -> None:
-        learner, counters, sender = self._learner, self._counters, self._network.sender
+        learner, counters = self._learner, self._counters
         deadline_s, previous_round = learner.next_deadline_s, learner.schedule_round
         self._network.deliver_frames(now)
         output = learner.run_round(now)
         self._network.send_frames(output.frames)
-        lateness_s = sender.start_time_s - deadline_s
-        learner.jitter.record_lateness(lateness_s)
+        end_s = time.monotonic()
+        lateness_s = end_s - deadline_s
         self._writer.start_writes()
         learner.admit_rows()
         if output.close_slots or output.dial_slots or output.events:
@@ -94,22 +89,9 @@ class RoundDriver:
         if (missing_count := learner.schedule_round - previous_round - 1) > 0:
             late_count = math.ceil(lateness_s / self._round_interval_s)
             counters.skipped_round_count += min(missing_count, late_count)
-        self._count_round(lateness_s, sender.start_time_s - now.monotonic_s)
-
-    def _count_round(self, lateness_s: float, duration_s: float) -> None:
-        """Count this round, and observe the previous one, whose last frame has now left."""
-        counters = self._counters
-        if self._previous_times_s is not None:
-            previous_lateness_s, previous_duration_s = self._previous_times_s
-            last_send_lateness_s = previous_lateness_s + self._network.sender.duration_s
-            self._late_round_count += last_send_lateness_s > ON_TIME_LIMIT_S
-            self._metrics.observe_round(last_send_lateness_s, previous_duration_s)
-        self._previous_times_s = lateness_s, duration_s
         counters.round_count += 1
-        # A counter cannot decrease, so a round whose last send was late withholds an increment.
-        late_count = self._late_round_count + (lateness_s > ON_TIME_LIMIT_S)
-        if counters.on_time_round_count < counters.round_count - late_count:
-            counters.on_time_round_count += 1
+        counters.on_time_round_count += lateness_s <= ON_TIME_LIMIT_S
+        self._metrics.observe_round(lateness_s, end_s - now.monotonic_s)
 
     def _apply_changes(self, output: RoundOutput) -> None:
         for slot in output.close_slots:

@@ -1,15 +1,21 @@
 """Non-blocking TCP sockets."""
 
 import asyncio
+import contextlib
 import ipaddress
 import os
 import socket
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import Executor
+from functools import partial
 
 from meshwell.config import parse_address
 from meshwell.errors import MeshwellError
 
 LISTEN_BACKLOG = 256
+WILDCARD_HOSTS = ("0.0.0.0", "::")
+DNS_TIMEOUT_S = 20.0  # The C library waits 5 s for each of up to three name servers.
+CONNECT_TIMEOUT_S = 4.0  # per address; covers the SYN retransmissions after 1 s and 3 s
 
 
 class ListenError(MeshwellError):
@@ -17,11 +23,15 @@ class ListenError(MeshwellError):
 
 
 def create_listener(setting_name: str, address: str) -> socket.socket:
+    """A wildcard host listens on IPv4 and IPv6, because a name may resolve to either."""
     host, port = parse_address(address)
+    is_dual_stack = host in WILDCARD_HOSTS and socket.has_dualstack_ipv6()
     try:
-        family, *_, socket_address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        family, *_, socket_address = socket.getaddrinfo(
+            "::" if is_dual_stack else host, port, type=socket.SOCK_STREAM
+        )[0]
         listener = socket.create_server(
-            socket_address, family=family, backlog=LISTEN_BACKLOG, dualstack_ipv6=host == "::"
+            socket_address, family=family, backlog=LISTEN_BACKLOG, dualstack_ipv6=is_dual_stack
         )
     except OSError as error:
         raise ListenError(f"cannot listen on {setting_name} {address}: {error.strerror}") from None
@@ -33,18 +43,28 @@ def is_loopback_listener(listener: socket.socket) -> bool:
     return ipaddress.ip_address(listener.getsockname()[0]).is_loopback
 
 
-async def connect_socket(host: str, port: int) -> socket.socket:
-    """Connect to the first address of `host` that accepts. Names resolve off the event loop."""
+@contextlib.asynccontextmanager
+async def limit_duration(step_name: str, timeout_s: float) -> AsyncIterator[None]:
     try:
-        addresses = socket.getaddrinfo(
-            host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST
-        )
+        async with asyncio.timeout(timeout_s):
+            yield
+    except TimeoutError:
+        raise TimeoutError(f"no {step_name} within {timeout_s:g} s") from None
+
+
+async def connect_socket(host: str, port: int, resolver: Executor | None = None) -> socket.socket:
+    """Connect to the first address of `host` that accepts. A name is resolved on `resolver`."""
+    resolve_host = partial(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM)
+    try:
+        addresses = resolve_host(flags=socket.AI_NUMERICHOST)
     except socket.gaierror:
-        addresses = await asyncio.to_thread(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM)
+        async with limit_duration(f"DNS answer for {host}", DNS_TIMEOUT_S):
+            addresses = await asyncio.get_running_loop().run_in_executor(resolver, resolve_host)
     failure = OSError(f"{host} has no address")
     for family, *_, socket_address in addresses:
         try:
-            return await _connect_address(family, socket_address)
+            async with limit_duration(f"connection to {socket_address[0]}", CONNECT_TIMEOUT_S):
+                return await _connect_address(family, socket_address)
         except OSError as error:
             failure = error
     raise failure
@@ -59,7 +79,7 @@ async def _connect_address(family: int, socket_address: tuple[object, ...]) -> s
         try:
             connection.connect(socket_address)
         except BlockingIOError:
-            await wait_until_writable(connection)
+            await _wait_until_writable(connection)
         if error_number := connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
             raise OSError(error_number, os.strerror(error_number))
     except BaseException:
@@ -73,7 +93,7 @@ async def wait_until_readable(connection: socket.socket) -> None:
     await _wait_for_event(connection.fileno(), loop.add_reader, loop.remove_reader)
 
 
-async def wait_until_writable(connection: socket.socket) -> None:
+async def _wait_until_writable(connection: socket.socket) -> None:
     loop = asyncio.get_running_loop()
     await _wait_for_event(connection.fileno(), loop.add_writer, loop.remove_writer)
 

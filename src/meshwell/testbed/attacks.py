@@ -101,7 +101,7 @@ class ParameterAttacker:
         parameter_count = alliance.features.parameter_count
         self._directions = self._choose_directions(seed, alliance.features)
         self._own_release = Release(
-            0, 0, b"", self._encode_parameters(np.zeros(parameter_count, np.float32))
+            0, 0, self._encode_parameters(np.zeros(parameter_count, np.float32))
         )
         self._received_releases: dict[int, bytes] = {}
         self._round_index = 0
@@ -263,13 +263,9 @@ class MetadataAttacker:
     def __init__(self, seed: int, target_index: int, slot: int, alliance: Alliance) -> None:
         self._rng = random.Random(repr((seed, slot)))
         self._clock_error_s = random.Random(seed).choice((-YEAR_S, YEAR_S))
-        self._first_evidence: dict[int, bytes] = {}
-        self._last_evidence: dict[int, bytes] = {}
 
     def observe_frame(self, sender_slot: int, frame: bytes, /) -> None:
-        evidence = self._last_evidence[sender_slot] = decode_frame(frame).evidence
-        if any(evidence):
-            self._first_evidence.setdefault(sender_slot, evidence)
+        pass
 
     def rewrite_frames(self, round_index: int, frames: Frames, /) -> Frames:
         return [
@@ -279,19 +275,13 @@ class MetadataAttacker:
 
     def _forge_frame(self, receiver_slot: int, frame: Frame) -> Frame:
         choose = self._rng.choice
-        genuine = self._last_evidence.get(receiver_slot, frame.echo)
-        echoes = (
-            self._first_evidence.get(receiver_slot, genuine),  # replayed
-            b"\xff" * 24 + genuine[24:],  # a later round under a genuine tag
-            frame.evidence,  # sealed by another member
-        )
         return frame._replace(
             is_contributor=True,
             is_selected=True,
-            degree=choose((0, 255)),
+            needs_state=True,
+            schedule_round=choose((frame.schedule_round + 8, MAX_INT64)),
             wall_s=frame.wall_s + self._clock_error_s,
-            evidence=self._rng.randbytes(len(frame.evidence)),
-            echo=choose(echoes),
+            reachability=self._rng.randbytes(len(frame.reachability)),
             release=frame.release and self._forge_release(decode_release(frame.release)),
         )
 
@@ -301,7 +291,6 @@ class MetadataAttacker:
             Release(
                 round=choose((0, MAX_UINT64)),
                 schedule_round=choose((-MAX_INT64, release.schedule_round + 1, MAX_INT64)),
-                ages=choose((b"\x00", b"\xff")) * choose((0, len(release.ages), 0xFFFF)),
                 payload=release.payload,
             )
         )

@@ -1,6 +1,7 @@
 """`meshwell leakage`: black-box privacy audits of a learner process on loopback."""
 
 import signal
+from typing import Any
 
 import click
 import msgspec
@@ -45,29 +46,31 @@ def measure_epsilon(epsilon: float, label: int, run_count: int, release_count: i
 
 
 @command.command("traffic")
+@click.option("--saturated", "is_saturated", is_flag=True, help="Keep the learner's ingest busy.")
 @click.option(
-    "--cycles",
-    "cycle_count",
-    type=click.IntRange(1, 1_000),
-    default=1,
-    help="Each cycle takes 40 s: 100 frames of an idle learner and 100 of a saturated one. "
-    "From 4 cycles on, their lateness is also replayed in windows of one minute.",
+    "--trials",
+    "trial_count",
+    type=click.IntRange(50, 100_000),
+    default=100,
+    help="Trials per learner. Each takes three rounds.",
+)
+@click.option(
+    "--runs", "run_count", type=click.IntRange(1, 64), default=1, help="Learners, run in parallel."
+)
+@click.option(
+    "--round-interval", "round_interval_s", type=FiniteRange(0.02, 1), default=0.2, help="Seconds."
 )
 @click.option(
     "--batch-rows",
     "batch_row_count",
     type=click.IntRange(1, MAX_ROW_COUNT),
-    default=300,
+    default=3_000,
     help="Rows per request of the saturating load.",
 )
-def measure_traffic(cycle_count: int, batch_row_count: int) -> None:
-    """Try to tell an idle learner from a saturated one by frame sizes, times and headers.
-
-    Six neighbors observe it. The exit status covers one alone, two that subtract their arrival
-    times, and all six together.
-    """
-    settings = audit.TrafficSettings(cycle_count, batch_row_count=batch_row_count)
-    _print_result(audit.audit_traffic(settings), "the frames reveal the learner's load")
+def measure_traffic(**settings: Any) -> None:
+    """Try to detect one transaction by the sizes, times and headers of six neighbors' frames."""
+    result = audit.audit_traffic(audit.TrafficSettings(**settings))
+    _print_result(result, "the frames reveal a transaction")
 
 
 def _print_result(result: audit.MembershipResult | audit.TrafficResult, violation: str) -> None:

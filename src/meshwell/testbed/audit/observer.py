@@ -18,7 +18,7 @@ from meshwell.errors import MeshwellError
 from meshwell.gossip import Frame, decode_frame, encode_frame
 from meshwell.node.counters import TransportCounters
 from meshwell.node.frame_stream import FrameStream
-from meshwell.node.handshake import authenticate_outbound
+from meshwell.node.handshake import Authenticator
 from meshwell.node.sockets import connect_socket, wait_until_readable
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook
@@ -26,7 +26,7 @@ from meshwell.testbed.worker_process import WorkerProcess, run_event_loop
 
 LEARNER_SLOT = 0
 DECLARED_RATES = (1_500.0, 1_500.0)
-MAX_FRAME_BYTES = 1 << 18
+MAX_FRAME_BYTES = 1 << 20
 REDIAL_INTERVAL_S = 0.05
 POLL_INTERVAL_S = 0.02
 REQUEST_TIMEOUT_S = PROGRESS_TIMEOUT_S = 60.0
@@ -53,11 +53,10 @@ class ObservedLearner:
             resources.enter_context(self.cluster)
             self.member = self.cluster.members[LEARNER_SLOT]
             self.client = resources.enter_context(self.member.create_client(REQUEST_TIMEOUT_S))
-            self._observers = []
-            for member in self.cluster.members[LEARNER_SLOT + 1 :]:
-                self._observers.append(WorkerProcess(serve_observer))
-                resources.callback(self._observers[-1].close)
-                self._observers[-1].send((member.config,))
+            self._observers = WorkerProcess(serve_observers)
+            resources.callback(self._observers.close)
+            others = self.cluster.members[LEARNER_SLOT + 1 :]
+            self._observers.send(([member.config for member in others],))
             self.start_learner()
             self._resources = resources.pop_all()
 
@@ -87,33 +86,35 @@ class ObservedLearner:
 
     def take_observations(self, observer_index: int = 0) -> list[Observation]:
         """Return the frames that have arrived since the previous call."""
-        self._observers[observer_index].send(None)
-        observations: list[Observation] = self._observers[observer_index].receive()
+        self._observers.send(observer_index)
+        observations: list[Observation] = self._observers.receive()
         return observations
 
 
-def serve_observer(connection: Connection, config_path: Path) -> None:
-    """In a worker process, so that the load does not delay the timestamps."""
+def serve_observers(connection: Connection, config_paths: list[Path]) -> None:
     # An observer that preempted the learner on waking would delay the frame to the next one.
     os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    observations: list[Observation] = []
+    observations: list[list[Observation]] = [[] for _ in config_paths]
 
-    def send_observations(_: None) -> None:
-        connection.send(observations)
-        observations.clear()
+    def send_observations(observer_index: int) -> None:
+        connection.send(observations[observer_index])
+        observations[observer_index].clear()
 
-    main = _observe_learner(ConfigWatcher(config_path), observations.append)
-    run_event_loop(connection, main, send_observations)
+    async def observe_on_all_links() -> None:
+        recorders = [items.append for items in observations]
+        await asyncio.gather(*map(_observe_learner, config_paths, recorders))
+
+    run_event_loop(connection, observe_on_all_links(), send_observations)
 
 
-async def _observe_learner(watcher: ConfigWatcher, record: Callable[[Observation], None]) -> None:
+async def _observe_learner(config_path: Path, record: Callable[[Observation], None]) -> None:
+    watcher = ConfigWatcher(config_path)
     address = watcher.tls.get_dial_address(LEARNER_SLOT)
+    authenticator = Authenticator(watcher.tls, watcher.alliance, TransportCounters())
     while True:
-        with contextlib.suppress(OSError), await connect_socket(*address) as connection:
-            stream = await authenticate_outbound(
-                connection, LEARNER_SLOT, watcher.tls, watcher.alliance, TransportCounters()
-            )
-            await _answer_frames(stream, record)
+        with contextlib.suppress(OSError), await connect_socket(*address) as peer_socket:
+            connection = await authenticator.authenticate_outbound(peer_socket, LEARNER_SLOT)
+            await _answer_frames(connection.stream, record)
         await asyncio.sleep(REDIAL_INTERVAL_S)
 
 
@@ -135,16 +136,15 @@ async def _answer_frames(stream: FrameStream, record: Callable[[Observation], No
         arrival_s = _read_arrival_time_s(stream.socket)
         for data in stream.read_frames(MAX_FRAME_BYTES):
             record(Observation(arrival_s, data))
+            frame = decode_frame(data)
             reply = Frame(
+                sequence=next(sequences),
+                acknowledged_sequence=frame.sequence,
+                schedule_round=frame.schedule_round,
+                wall_s=arrival_s,
                 is_contributor=True,
                 is_selected=True,
-                degree=1,
-                sequence=next(sequences),
-                acknowledged_sequence=decode_frame(data).sequence,
-                wall_s=arrival_s,
-                evidence=b"",
-                echo=b"",
-                release=b"",
+                state=b"" if frame.needs_state else None,
             )
             stream.write_frame(encode_frame(reply))
-        await stream.drain_output()
+        stream.flush_output()

@@ -1,215 +1,201 @@
-"""Measures how well neighbors tell an idle learner from a saturated one, without the payloads.
+"""Measures whether the times, sizes and headers of frames reveal one transaction.
 
-One learner alternates between the two conditions, in the order idle, saturated, saturated, idle,
-so that a drift in the machine's own load affects both alike. Its neighbors compare their times.
+At the start of each trial, a request with one transaction is sent with probability 1/2. Its row
+falls due within the trial. Six neighbors know when trials start, and compare their arrival times.
 """
 
-import itertools
+import contextlib
+import math
+import threading
 import time
-from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-from pathlib import Path
-from tempfile import NamedTemporaryFile
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+import psutil
 
-from meshwell.arrays import Float64Array
-from meshwell.client import Body, encode_body
+from meshwell.arrays import BoolArray, Float64Array
+from meshwell.client import encode_body
+from meshwell.features import EVENT_TIME_COLUMN, ID_COLUMN
 from meshwell.gossip import decode_frame
-from meshwell.node.sender import compute_send_span_s
-from meshwell.testbed.audit.link_gaps import OBSERVER_COUNT, extract_gap_features
+from meshwell.learning import ScheduleSettings
 from meshwell.testbed.audit.observer import (
     DECLARED_RATES,
+    LEARNER_SLOT,
     REQUEST_TIMEOUT_S,
     AuditError,
-    Observation,
     ObservedLearner,
-)
-from meshwell.testbed.audit.replay import (
-    GapTrace,
-    LatenessTrace,
-    compare_gap_replays,
-    compare_replays,
-    install_lateness_log,
-    read_lateness_log,
-)
-from meshwell.testbed.audit.windows import (
-    MIN_WINDOW_COUNT,
-    Features,
-    WindowResult,
-    compare_windows,
-    compute_auc_lower_bound,
 )
 from meshwell.testbed.cluster import ClusterMember, ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook
-from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
+from meshwell.testbed.workload import StandardWorkload
 
-SATURATION_CYCLE = (False, True, True, False)
-PRODUCER_COUNT = 8  # each with one request in flight at all times
-WINDOW_FRAME_COUNTS = (1, 5, 25, 300)
-REPLAY_FRAME_COUNT, REPLAY_WINDOW_COUNT = 300, 4_000
-MAX_AUC = 0.55
+OBSERVER_COUNT = 6  # the default degree
+TRIAL_ROUND_COUNT = 3
+MIN_TRIAL_COUNT = 20
+PRODUCER_COUNT = 4  # of the saturating load, each with one request in flight
+MAX_AUC = 0.52
 FALSE_ALARM_PROBABILITY = 1e-5
 
 
 class TrafficSettings(msgspec.Struct, frozen=True):
-    cycle_count: int = 1
-    phase_s: float = 10.0
-    batch_row_count: int = 300
+    is_saturated: bool = False
+    trial_count: int = 100  # per run
+    run_count: int = 1
+    round_interval_s: float = 0.2
+    batch_row_count: int = 3_000  # of the saturating load
 
 
 class TrafficResult(msgspec.Struct, frozen=True):
-    saturated_rows_per_s: float
-    # Idle, then saturated: the mean, deviation and maximum of the time from deadline to arrival,
-    # without the link's offset.
-    lateness_ms: list[list[float]]
-    windows: list[WindowResult]
-    # Present with at least REPLAY_FRAME_COUNT frames per condition. The control compares the two
-    # halves of the idle frames, so it shows what the machine's other work contributes.
-    replay: WindowResult | None
-    replay_control: WindowResult | None
-    auc_lower_bound: float  # of the best feature in `windows`, for one neighbor or several
+    trial_count: int  # those in which no round was skipped
+    learner_cpu_share: float
+    auc: float  # of a regression on all features, for trials that it has not seen
+    best_feature: str
+    best_feature_auc: float  # biased upward by the selection
+    auc_standard_error: float
+    auc_lower_bound: float
     is_violation: bool
 
 
-class TrafficRecord(NamedTuple):
-    saturated_rows_per_s: float
-    features: tuple[Features, Features]  # idle, then saturated
-    traces: list[LatenessTrace]
-    gap_traces: list[GapTrace]
-
-
-class _Phase(NamedTuple):
-    is_saturated: bool
-    start_s: float
-    end_s: float
+class TrialRecord(NamedTuple):
+    has_transaction: BoolArray
+    # By trial, round and neighbor: arrival time in the round, size, and unacknowledged frames.
+    frames: Float64Array
+    learner_cpu_share: float
 
 
 def audit_traffic(
     settings: TrafficSettings, learner_hook: LearnerHook | None = None
 ) -> TrafficResult:
-    rows_per_s, features, traces, gap_traces = record_traffic(settings, learner_hook)
-    windows = compare_windows(*features, WINDOW_FRAME_COUNTS)
-    auc_lower_bound = compute_auc_lower_bound(windows, FALSE_ALARM_PROBABILITY)
-    replay = control = None
-    if windows[0].window_count >= REPLAY_FRAME_COUNT:
-        replay = _replay_conditions(traces, gap_traces)
-        halves = np.array_split(np.arange(len(traces[0].measured_s)), 2)
-        control = _replay_conditions(*_split_traces(traces[0], gap_traces[0], halves))
+    with ThreadPoolExecutor(settings.run_count) as pool:
+        futures = [
+            pool.submit(record_trials, settings, learner_hook) for _ in range(settings.run_count)
+        ]
+        return evaluate_trials([future.result() for future in futures])
+
+
+def record_trials(settings: TrafficSettings, learner_hook: LearnerHook | None) -> TrialRecord:
+    interval_s, round_count = settings.round_interval_s, settings.trial_count * TRIAL_ROUND_COUNT
+    cluster_settings = ClusterSettings(
+        DECLARED_RATES[:1] * (1 + OBSERVER_COUNT),
+        schedule=ScheduleSettings(round_interval_s=interval_s),
+    )
+    has_transaction = np.random.default_rng().random(settings.trial_count) < 0.5
+    frames, row = np.full((round_count, OBSERVER_COUNT, 3), np.nan), _generate_columns(1)
+    with contextlib.ExitStack() as resources:
+        learner = resources.enter_context(ObservedLearner(cluster_settings, learner_hook))
+        producer = learner.client.create_producer("audit")
+        if settings.is_saturated:
+            resources.enter_context(_saturate_learner(learner.member, settings.batch_row_count))
+        process = psutil.Process(learner.cluster.get_pid(LEARNER_SLOT))
+        process.cpu_percent()
+        first_round = math.ceil((time.time() - learner.cluster.genesis_time_s) / interval_s)
+        first_start_s = learner.cluster.genesis_time_s + first_round * interval_s
+        for trial_index in np.flatnonzero(has_transaction).tolist():
+            start_s = first_start_s + trial_index * TRIAL_ROUND_COUNT * interval_s
+            event_time_s = start_s - cluster_settings.share_delay_s + interval_s / 2
+            time.sleep(max(0.0, start_s - time.time()))
+            producer.send({**row, ID_COLUMN: [trial_index], EVENT_TIME_COLUMN: [event_time_s]})
+        time.sleep(max(0.0, first_start_s + (round_count + 1) * interval_s - time.time()))
+        for observer_index in range(OBSERVER_COUNT):
+            for arrival_s, data in learner.take_observations(observer_index):
+                frame = decode_frame(data)
+                if 0 <= (round_index := frame.schedule_round - first_round) < round_count:
+                    frames[round_index, observer_index] = (
+                        arrival_s - first_start_s - round_index * interval_s,
+                        len(data),
+                        frame.sequence - frame.acknowledged_sequence,
+                    )
+        cpu_share = process.cpu_percent() / 100
+    trials = frames.reshape(settings.trial_count, TRIAL_ROUND_COUNT, OBSERVER_COUNT, -1)
+    is_complete = np.isfinite(trials).all((1, 2, 3))
+    if is_complete.sum() < MIN_TRIAL_COUNT:
+        raise AuditError(f"{is_complete.sum()} trials are complete, expected {MIN_TRIAL_COUNT}")
+    return TrialRecord(has_transaction[is_complete], trials[is_complete], cpu_share)
+
+
+def evaluate_trials(records: list[TrialRecord]) -> TrafficResult:
+    labels = np.concatenate([record.has_transaction for record in records])
+    runs = [_extract_features(record.frames) for record in records]
+    features = {
+        name: np.concatenate([_compute_quantiles(run[name], run[name]) - 0.5 for run in runs])
+        for name in runs[0]
+    }
+    aucs = {name: 0.5 + abs(compute_auc(values, labels) - 0.5) for name, values in features.items()}
+    best_feature = max(aucs, key=aucs.__getitem__)
+    auc = compute_auc(_predict_held_out(np.column_stack(list(features.values())), labels), labels)
+    # Hoeffding's bound for a two-sample U-statistic, over each feature in both directions.
+    error_probability = FALSE_ALARM_PROBABILITY / (2 * len(aucs) + 1)
+    margin = math.sqrt(-math.log(error_probability) / (2 * min(labels.sum(), (~labels).sum())))
+    auc_lower_bound = max(0.5, max(auc, aucs[best_feature]) - margin)
     return TrafficResult(
-        saturated_rows_per_s=rows_per_s,
-        lateness_ms=[
-            [
-                round(1e3 * float(statistic(trace.observed_s)), 2)
-                for statistic in (np.mean, np.std, np.max)
-            ]
-            for trace in traces
-        ],
-        windows=windows,
-        replay=replay,
-        replay_control=control,
+        trial_count=len(labels),
+        learner_cpu_share=sum(record.learner_cpu_share for record in records) / len(records),
+        auc=auc,
+        best_feature=best_feature,
+        best_feature_auc=aucs[best_feature],
+        auc_standard_error=math.sqrt(1 / (3 * len(labels))),
         auc_lower_bound=auc_lower_bound,
         is_violation=auc_lower_bound > MAX_AUC,
     )
 
 
-def record_traffic(settings: TrafficSettings, learner_hook: LearnerHook | None) -> TrafficRecord:
-    columns = StandardWorkload(1).generate_batch(
-        0, 0.0, settings.batch_row_count, np.random.default_rng(0)
-    )
-    body = encode_body({name: columns[name] for name in columns if name != "true_probability"})
-    phases, cluster_settings = [], ClusterSettings(DECLARED_RATES[:1] * (1 + OBSERVER_COUNT))
-    with NamedTemporaryFile(prefix="meshwell-") as log_file:
-        hook = partial(install_lateness_log, Path(log_file.name), learner_hook)
-        with ObservedLearner(cluster_settings, hook) as learner:
-            for is_saturated in SATURATION_CYCLE * settings.cycle_count:
-                start_s = time.time()
-                phases.append(_Phase(is_saturated, start_s, start_s + settings.phase_s))
-                if is_saturated:
-                    _saturate_learner(learner.member, body, phases[-1].end_s)
-                else:
-                    time.sleep(settings.phase_s)
-            observations = [learner.take_observations(index) for index in range(OBSERVER_COUNT)]
-            row_count = learner.client.get_status()["transaction_count"]
-        features, arrivals_s = _extract_features(observations, learner.cluster.genesis_time_s)
-        trace, gap_trace = read_lateness_log(Path(log_file.name), arrivals_s)
-    idle, saturated = (_select_frames(arrivals_s.min(1), phases, flag) for flag in (False, True))
-    return TrafficRecord(
-        row_count / (len(phases) / 2 * settings.phase_s),
-        (
-            {name: values[idle] for name, values in features.items()},
-            {name: values[saturated] for name, values in features.items()},
-        ),
-        *_split_traces(trace, gap_trace, [idle, saturated]),
-    )
+def compute_auc(scores: Float64Array, labels: BoolArray) -> float:
+    return float(_compute_quantiles(scores[labels], scores[~labels]).mean())
 
 
-def _split_traces(
-    trace: LatenessTrace, gap_trace: GapTrace, selections: list[np.ndarray]
-) -> tuple[list[LatenessTrace], list[GapTrace]]:
-    return (
-        [LatenessTrace(*(values[selection] for values in trace)) for selection in selections],
-        [GapTrace(*(values[selection] for values in gap_trace)) for selection in selections],
-    )
+def _compute_quantiles(values: Float64Array, reference: Float64Array) -> Float64Array:
+    reference = np.sort(reference)
+    ranks = reference.searchsorted(values, "left") + reference.searchsorted(values, "right")
+    return ranks / (2 * len(reference))
 
 
-def _replay_conditions(traces: list[LatenessTrace], gap_traces: list[GapTrace]) -> WindowResult:
-    counts = REPLAY_FRAME_COUNT, REPLAY_WINDOW_COUNT
-    span_s = compute_send_span_s(STANDARD_SCHEDULE.round_interval_s)
-    delay_result = compare_replays(traces[0], traces[1], *counts, mean_span_s=span_s)
-    gap_result = compare_gap_replays(gap_traces[0], gap_traces[1], *counts)
-    return WindowResult(*counts, delay_result.aucs | gap_result.aucs)
+def _predict_held_out(predictors: Float64Array, labels: BoolArray) -> Float64Array:
+    scores, folds = np.empty(len(labels)), np.arange(len(labels)) % 5
+    for is_held_out in (folds == fold for fold in np.unique(folds)):
+        weights = np.linalg.lstsq(predictors[~is_held_out], labels[~is_held_out] - 0.5)[0]
+        scores[is_held_out] = predictors[is_held_out] @ weights
+    return scores
 
 
-def _saturate_learner(member: ClusterMember, body: Body, end_s: float) -> None:
+def _extract_features(frames: Float64Array) -> dict[str, Float64Array]:
+    arrivals_s, sizes, unacknowledged_counts = np.moveaxis(frames, -1, 0)
+    gaps_s = np.diff(np.sort(arrivals_s))  # A difference of arrival times is free of the jitter.
+    features = {
+        "delay": arrivals_s.min(-1),
+        "span": gaps_s.sum(-1),
+        **{f"gap_{index}": gaps_s[..., index] for index in range(OBSERVER_COUNT - 1)},
+        "size": sizes.sum(-1),
+        "unacknowledged_count": unacknowledged_counts.sum(-1),
+    }
+    return {
+        f"round_{round_index}_{name}": values[:, round_index]
+        for name, values in features.items()
+        for round_index in range(TRIAL_ROUND_COUNT)
+    }
+
+
+def _generate_columns(row_count: int) -> dict[str, Any]:
+    columns = StandardWorkload(1).generate_batch(0, 0.0, row_count, np.random.default_rng(0))
+    return {name: values for name, values in columns.items() if name != "true_probability"}
+
+
+@contextlib.contextmanager
+def _saturate_learner(member: ClusterMember, batch_row_count: int) -> Iterator[None]:
+    body, stop_requested = encode_body(_generate_columns(batch_row_count)), threading.Event()
+
     def send_batches(producer_index: int) -> None:
         with member.create_client(REQUEST_TIMEOUT_S) as client:
             producer = client.create_producer(f"load-{producer_index}")
-            while time.time() < end_s:
+            while not stop_requested.is_set():
                 producer.send(body)
 
     with ThreadPoolExecutor(PRODUCER_COUNT) as pool:
-        list(pool.map(send_batches, range(PRODUCER_COUNT)))
-
-
-def _extract_features(
-    observations: list[list[Observation]], genesis_time_s: float
-) -> tuple[Features, Float64Array]:
-    """Return the features and arrival times of each round that all neighbors saw, but the first."""
-    times_by_round_s = [
-        {decode_frame(data).wall_s: time_s for time_s, data in link} for link in observations
-    ]
-    features, rows = defaultdict(list), []
-    for previous, current in itertools.pairwise(observations[0]):
-        previous_frame, frame = decode_frame(previous.data), decode_frame(current.data)
-        if not all(frame.wall_s in times_s for times_s in times_by_round_s):
-            continue
-        rows.append([times_s[frame.wall_s] for times_s in times_by_round_s])
-        values = {
-            "size": len(current.data),
-            "delay": (current.arrival_s - genesis_time_s) % STANDARD_SCHEDULE.round_interval_s,
-            "interval": current.arrival_s - previous.arrival_s,
-            "timestamp_age": current.arrival_s - frame.wall_s,
-            "unacknowledged_count": frame.sequence - frame.acknowledged_sequence,
-            "evidence_change": frame.evidence != previous_frame.evidence,
-        }
-        for name, value in values.items():
-            features[name].append(value)
-    arrivals_s = np.reshape(rows, (-1, len(observations)))
-    arrays = {name: np.array(values, np.float64) for name, values in features.items()}
-    return arrays | extract_gap_features(arrivals_s, np.random.default_rng(0)), arrivals_s
-
-
-def _select_frames(
-    arrivals_s: Float64Array, phases: list[_Phase], is_saturated: bool
-) -> np.ndarray:
-    is_selected = np.zeros(len(arrivals_s), bool)
-    for phase in phases:
-        if phase.is_saturated == is_saturated:
-            is_selected |= (phase.start_s <= arrivals_s) & (arrivals_s < phase.end_s)
-    if is_selected.sum() < MIN_WINDOW_COUNT:
-        raise AuditError(f"{is_selected.sum()} frames arrived with is_saturated={is_saturated}")
-    return is_selected
+        results = pool.map(send_batches, range(PRODUCER_COUNT))
+        try:
+            yield
+        finally:
+            stop_requested.set()
+        list(results)

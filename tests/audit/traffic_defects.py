@@ -1,0 +1,49 @@
+"""Learner hooks that make frames depend on ingest. Each runs in the forked learner of one test."""
+
+import time
+
+from meshwell.core import Learner
+from meshwell.gossip import decode_frame, encode_frame
+from meshwell.node.peer_network import PeerNetwork
+
+CHANGED_ROUND_COUNT = 2  # after each batch
+
+
+def pad_frames_after_ingest(_member):
+    append_to_frames_after_ingest(lambda: b"\0")
+
+
+def delay_links_after_ingest(_member):
+    def yield_slowly(frames):
+        for frame in frames:
+            yield [frame]
+            time.sleep(0.002)
+
+    _change_sends_after_ingest(yield_slowly)
+
+
+def append_to_frames_after_ingest(get_suffix):
+    def append_suffix(frames):
+        yield [
+            (slot, encode_frame(decode_frame(data)._replace(state=get_suffix())))
+            for slot, data in frames
+        ]
+
+    _change_sends_after_ingest(append_suffix)
+
+
+def _change_sends_after_ingest(group_frames):
+    submit_batch, send_frames, remaining_rounds = Learner.submit_batch, PeerNetwork.send_frames, 0
+
+    def record_batch(*arguments):
+        nonlocal remaining_rounds
+        remaining_rounds = CHANGED_ROUND_COUNT
+        submit_batch(*arguments)
+
+    def send_changed_frames(network, frames):
+        nonlocal remaining_rounds
+        for group in group_frames(frames) if remaining_rounds > 0 else [frames]:
+            send_frames(network, group)
+        remaining_rounds -= 1
+
+    Learner.submit_batch, PeerNetwork.send_frames = record_batch, send_changed_frames

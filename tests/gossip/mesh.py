@@ -1,0 +1,99 @@
+"""`Peers` with a recording model, in continuous time, on links with delay."""
+
+import heapq
+import random
+from types import SimpleNamespace
+
+from meshwell.core.peers import Peers
+from meshwell.gossip import Instant, Release, decode_frame, encode_frame, encode_release
+
+ROUND_INTERVAL_S = 0.2
+GENESIS_TIME_S = 1.8e9
+
+
+class RecordingModel:
+    max_payload_bytes = max_state_bytes = 100
+
+    def __init__(self):
+        self.needs_state, self.state = False, b"state"
+        self.payloads, self.states = [], []
+
+    def set_roster(self, *_):
+        pass
+
+    def receive_payload(self, slot, payload, schedule_round):
+        self.payloads.append((slot, payload, schedule_round))
+
+    def encode_state(self):
+        return self.state
+
+    def receive_state(self, slot, data):
+        self.states.append((slot, data))
+
+
+class Mesh:
+    def __init__(self, wall_errors_s, seed=0, slots=None, get_delay_s=lambda *_: 0.001):
+        slots = slots or range(len(wall_errors_s))
+        alliance = SimpleNamespace(
+            alliance_id=f"alliance-{seed}",
+            version=1,
+            ring_count=3,
+            genesis_time_s=GENESIS_TIME_S,
+            schedule=SimpleNamespace(round_interval_s=ROUND_INTERVAL_S),
+            members=[
+                SimpleNamespace(slot=slot, id=f"member-{slot}", declared_rate=1, noise_multiplier=1)
+                for slot in slots
+            ],
+        )
+        self.time_s, self.wall_errors_s = 0.0, dict(zip(slots, wall_errors_s, strict=True))
+        self.frame_changes = {}  # by sender, a function from a frame to the frame that is sent
+        self.stopped_slots, self.frame_sizes = set(), set()
+        self.models = {slot: RecordingModel() for slot in slots}
+        self.peers = {
+            slot: Peers(slot, self.models[slot], alliance, self.read_clock(slot)) for slot in slots
+        }
+        for peers in self.peers.values():
+            peers.set_roster(alliance, (), 1.0)
+        self._rng, self._get_delay_s = random.Random(seed), get_delay_s
+        self._deadlines = [(0.0, slot) for slot in slots]
+        self._inboxes = {slot: [] for slot in slots}  # of arrival time, sender, link and frame
+
+    def read_clock(self, slot):
+        return Instant(self.time_s, GENESIS_TIME_S + self.time_s + self.wall_errors_s[slot])
+
+    def get_schedule_error_rounds(self, slot):
+        clock = self.peers[slot].clock
+        return clock.schedule_round + 1 - clock.next_start_s / ROUND_INTERVAL_S
+
+    def run_rounds(self, round_count):
+        end_s = self.time_s + round_count * ROUND_INTERVAL_S
+        while self._deadlines[0][0] < end_s:
+            deadline_s, slot = heapq.heappop(self._deadlines)
+            self.time_s = max(self.time_s, deadline_s)
+            if slot not in self.stopped_slots:
+                self._run_round(slot)
+        self.time_s = end_s
+
+    def _run_round(self, slot):
+        peers, now, inbox = self.peers[slot], self.read_clock(slot), self._inboxes[slot]
+        for arrival_s, sender, link, data in inbox:
+            if arrival_s <= self.time_s and link is peers.overlay.links.get(sender):
+                peers.receive_frame(sender, data, now)
+        inbox[:] = [item for item in inbox if item[0] > self.time_s]
+        changes = peers.start_round(now, is_joining=peers.tick < 15)
+        release = Release(peers.tick, peers.clock.schedule_round, peers.tick.to_bytes(4))
+        for receiver, data in peers.create_frames(encode_release(release), True):
+            if slot in self.frame_changes:
+                data = encode_frame(self.frame_changes[slot](decode_frame(data)))
+            self.frame_sizes.add(len(data))
+            arrival_s = self.time_s + self._get_delay_s(slot, receiver)
+            link = self.peers[receiver].overlay.links.get(slot)
+            self._inboxes[receiver].append((arrival_s, slot, link, data))
+        for other in map(self.peers.get, changes.close_slots):
+            other.overlay.close_link(slot, other.tick)
+        for other_slot in changes.dial_slots:
+            if other_slot not in self.stopped_slots and self.peers[other_slot].open_link(slot):
+                peers.open_link(other_slot)
+            else:
+                peers.overlay.close_link(other_slot, peers.tick)
+        heapq.heappush(self._deadlines, (peers.clock.compute_deadline_s(self._rng.random()), slot))

@@ -1,0 +1,56 @@
+import math
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from meshwell.gossip import (
+    Frame,
+    PeerProtocolError,
+    Release,
+    decode_frame,
+    decode_release,
+    encode_frame,
+    encode_release,
+)
+
+RELEASE = Release(9, -3, b"payload")
+FRAME = Frame(2, 1, -3, 1.5, True, False, True, bytes(range(65)), encode_release(RELEASE))
+
+
+def test_byte_layout_of_version_2():
+    expected = (
+        bytes.fromhex("02 0d 02000000 01000000 fdffffffffffffff 000000000000f83f")
+        + bytes(range(65))
+        + bytes.fromhex("17000000 0900000000000000 fdffffffffffffff")
+        + b"payloadstate"
+    )
+    assert encode_frame(FRAME._replace(state=b"state")) == expected
+    assert decode_release(decode_frame(expected).release) == RELEASE
+
+
+@given(st.tuples(*[st.booleans()] * 3), st.binary(), st.none() | st.binary())
+def test_decoding_inverts_encoding(flags, release, state):
+    frame = Frame(2**32 - 1, 0, -(2**63), 1e308, *flags, release=release, state=state)
+    assert decode_frame(encode_frame(frame)) == frame
+
+
+def test_every_truncation_and_a_trailing_byte_are_refused():
+    data = encode_frame(FRAME)
+    for invalid in (*(data[:length] for length in range(len(data))), data + b"\0"):
+        with pytest.raises(PeerProtocolError, match=f"frame has {len(invalid)} bytes"):
+            decode_frame(invalid)
+    with pytest.raises(PeerProtocolError, match="release has 15 bytes"):
+        decode_release(FRAME.release[:15])
+
+
+@pytest.mark.parametrize("version", [0, 1, 3])
+def test_other_version_is_refused(version):
+    with pytest.raises(PeerProtocolError, match=f"wire version {version}"):
+        decode_frame(bytes([version]) + encode_frame(FRAME)[1:])
+
+
+@pytest.mark.parametrize("wall_s", [math.nan, math.inf, -math.inf])
+def test_clock_that_is_not_finite_is_refused(wall_s):
+    with pytest.raises(PeerProtocolError, match="wall_s"):
+        decode_frame(encode_frame(FRAME._replace(wall_s=wall_s)))

@@ -1,0 +1,97 @@
+"""Frames over a real TLS connection on loopback."""
+
+import asyncio
+import socket
+
+import pytest
+
+from meshwell.config import ConfigWatcher
+from meshwell.gossip import PeerProtocolError
+from meshwell.node.counters import TransportCounters
+from meshwell.node.frame_stream import LENGTH_PREFIX, HandshakeThrottle
+from meshwell.node.handshake import Authenticator
+from meshwell.testbed.cluster import Cluster, ClusterSettings
+from tests.waiting import wait_until
+
+FRAMES = [b"first", b"", b"x" * 30, b"last"]
+
+
+@pytest.fixture(scope="module")
+def watchers(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("stream"), ClusterSettings((1.0, 1.0))) as cluster:
+        return [ConfigWatcher(member.config) for member in cluster.members]
+
+
+@pytest.fixture
+def counters():
+    return TransportCounters()
+
+
+@pytest.fixture
+def streams(watchers, counters):
+    async def authenticate(outbound_socket, inbound_socket):
+        dialer, acceptor = (Authenticator(item.tls, item.alliance, counters) for item in watchers)
+        dial = asyncio.create_task(dialer.authenticate_outbound(outbound_socket, 1))
+        inbound = await acceptor.authenticate_inbound(inbound_socket)
+        acceptor.send_hello(inbound.stream)
+        return (await dial).stream, inbound.stream
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as outbound_socket,
+        listener.accept()[0] as inbound_socket,
+    ):
+        yield asyncio.run(authenticate(outbound_socket, inbound_socket))
+
+
+def receive_frames(sender, receiver, frame_count, max_frame_bytes):
+    frames = []
+
+    def transfer_bytes():
+        sender.flush_output()
+        frames.extend(receiver.read_frames(max_frame_bytes))
+        return len(frames) >= frame_count
+
+    wait_until(transfer_bytes)
+    return frames
+
+
+def test_stream_can_be_split_at_every_offset(streams):
+    data = b"".join(LENGTH_PREFIX.pack(len(frame)) + frame for frame in FRAMES)
+    for offset in range(1, len(data)):
+        streams[0].tls.write(data[:offset])
+        frames = receive_frames(*streams, 0, 30)
+        streams[0].tls.write(data[offset:])
+        assert frames + receive_frames(*streams, len(FRAMES) - len(frames), 30) == FRAMES
+
+
+@pytest.mark.parametrize("length", [31, 2**31, 2**32 - 1])
+def test_length_above_the_limit_is_refused_before_its_frame_arrives(streams, length):
+    streams[0].tls.write(LENGTH_PREFIX.pack(length))
+    with pytest.raises(PeerProtocolError, match=f"{length} bytes exceeds the limit 30"):
+        receive_frames(*streams, 1, 30)
+
+
+def test_backlog_drops_whole_frames_and_keeps_the_stream_intact(streams, counters):
+    frames = [bytes([index]) * 400_000 for index in range(10)]
+    for frame in frames:
+        streams[0].write_frame(frame)
+        streams[0].flush_output()
+    sent_count = len(frames) - counters.replaced_frame_count
+    assert 2 < sent_count < len(frames)
+    assert receive_frames(*streams, sent_count, 400_000) == frames[:sent_count]
+
+
+def test_event_loop_runs_other_work_between_any_two_handshake_steps():
+    async def run_steps():
+        throttle, events = HandshakeThrottle(), []
+
+        async def run_step():
+            async with throttle.run_step():
+                events.append("step")
+                asyncio.get_running_loop().call_soon(events.append, "other")
+
+        await asyncio.gather(*(run_step() for _ in range(20)))
+        return events
+
+    assert asyncio.run(run_steps()) == ["step", "other"] * 20
