@@ -14,7 +14,12 @@ import pytest
 
 from meshwell.client import Client
 from meshwell.features import DEFAULT_FEATURE_SPEC, MAX_BODY_BYTES, MAX_ROW_COUNT, RowEncoder
-from meshwell.node.http_connection import HEAD_TIMEOUT_S, MAX_HEAD_BYTES, MAX_PIPELINED_REQUESTS
+from meshwell.node.http_connection import (
+    BODY_TIMEOUT_S,
+    HEAD_TIMEOUT_S,
+    MAX_HEAD_BYTES,
+    MAX_PIPELINED_REQUESTS,
+)
 from meshwell.node.http_server import MAX_CONNECTION_COUNT
 from tests.node.support import (
     connect_api,
@@ -291,17 +296,13 @@ def test_pipeline_depth_is_limited(member):
         (b"\x16\x03\x01\x02\x00\x01", 400),
         (encode_head("POST", "/v1/score", Content_Length="-1"), 400),
         (encode_head("POST", "/v1/score", Content_Length=3, Transfer_Encoding="chunked"), 400),
-        (
-            encode_head("POST", "/v1/score", Content_Length=3, Connection="Upgrade", Upgrade="x"),
-            400,
-        ),
-        (encode_head("GET", "/healthz", Connection="Upgrade", Upgrade="h2c"), 200),
+        (encode_head("CONNECT", "localhost:1"), 400),
         (encode_head("GET", "/" + "a" * MAX_HEAD_BYTES), 431),
         (encode_head("GET", "/healthz", Padding="a" * MAX_HEAD_BYTES), 431),
         (b"GET /healthz HTTP/1.1\r\nUnfinished: " + b"a" * MAX_HEAD_BYTES, 431),
         (b"GET /healthz HTTP/1.0\r\n\r\n", 200),
     ],
-    ids=range(9),
+    ids=range(8),
 )
 def test_unusual_http_gets_a_response_and_a_closed_connection(member, data, status):
     with connect_api(member) as connection:
@@ -310,24 +311,16 @@ def test_unusual_http_gets_a_response_and_a_closed_connection(member, data, stat
         assert connection.recv(1) == b""
 
 
-def test_buffered_bytes_are_limited_per_scope_and_released(member):
-    head = encode_head(
-        "PUT",
-        UNUSED_BATCH,
-        member.tokens.ingest,
-        Content_Length=MAX_BODY_BYTES,
-        Expect="100-continue",
-    )
+@pytest.mark.parametrize("sent_bytes", [0, MAX_BODY_BYTES - 1])
+def test_stalled_uploads_do_not_block_their_scope(member, sent_bytes):
+    head = encode_head("PUT", UNUSED_BATCH, member.tokens.ingest, Content_Length=MAX_BODY_BYTES)
     with connect_api(member) as first, connect_api(member) as second:
         for connection in (first, second):
-            connection.sendall(head)
-            assert read_reply(connection).status == 100
-        reply = put_batch(member, "budget/batches/0", encode_rows(3))
-        check_error(reply, 429, "overloaded")
-        assert reply.headers["Retry-After"] == "1"
-        scores = send_request(member, "POST", "/v1/score", member.tokens.score, encode_rows(1))
-        assert scores.status == 200
-    wait_until(lambda: put_batch(member, "budget/batches/0", encode_rows(3)).status == 200)
+            connection.sendall(head + bytes(sent_bytes))
+        with member.create_client() as client:
+            producer = client.create_producer(f"stall-{sent_bytes}", BODY_TIMEOUT_S / 2)
+            producer.send(generate_rows(3))
+        assert sent_bytes or producer.retry_count == 0
 
 
 def test_slow_clients_time_out_and_do_not_displace_authenticated_ones(member):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import io
 import random
+from collections import defaultdict
 from itertools import pairwise
 from types import SimpleNamespace
 from urllib.parse import parse_qsl, unquote
@@ -12,15 +13,16 @@ import httptools
 import pytest
 
 from meshwell.config import Tokens
+from meshwell.features import MAX_BODY_BYTES
 from meshwell.node.http_connection import (
     BODY_TIMEOUT_S,
     HEAD_TIMEOUT_S,
     IDLE_TIMEOUT_S,
-    MAX_CHUNK_COUNT,
     MAX_HEAD_BYTES,
     ConnectionHooks,
     HttpConnection,
 )
+from meshwell.node.http_exchange import MAX_CHUNK_COUNT, STALL_TIMEOUT_S, BodyBudget
 from meshwell.node.http_messages import HttpError, Request, Response, Route
 from meshwell.node.routing import Router
 
@@ -46,15 +48,17 @@ INSERTIONS = [
 class Server:
     """A connection without a socket, whose only route accepts every request."""
 
-    def __init__(self):
+    def __init__(self, budget=None):
         self.requests, self.statuses, self.is_closed = [], [], False
-        self.route = Route(b"", "", "", None, None, self._record_request, (), BUDGET_BYTES)
+        self.budget = budget or BodyBudget(BUDGET_BYTES)
+        self.route = Route(b"PUT", "", "", None, None, self._record_request)
         self.connection = HttpConnection(
             ConnectionHooks(
                 self._route_request,
                 lambda _, status, __: self.statuses.append(status),
                 lambda _: None,
                 lambda _: None,
+                defaultdict(lambda: self.budget),
             )
         )
         transport = SimpleNamespace(
@@ -63,6 +67,7 @@ class Server:
             pause_reading=lambda: None,
             resume_reading=lambda: None,
             close=self._close,
+            can_write_eof=lambda: True,
             write_eof=self._close,
         )
         self.connection.connection_made(transport)
@@ -148,9 +153,45 @@ def test_valid_requests_are_delivered_whole_at_any_split():
             server = await Server().send_parts(split_randomly(data, rng))
             assert server.requests == ReferenceParser(data).requests, data
             assert set(server.statuses) == {200}
-            assert server.route.free_body_bytes == BUDGET_BYTES
+            assert server.budget.free_bytes == BUDGET_BYTES
 
     asyncio.run(compare_streams(random.Random(3)))
+
+
+def test_upgrade_offer_changes_nothing_at_any_split():
+    async def compare_streams(rng):
+        offer = b"Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\n"
+        for _ in range(500):
+            requests = [generate_request(rng) for _ in range(3)]
+            data = b"".join(
+                item.replace(b"1.1\r\n", b"1.1\r\n" + offer, b"HTTP/1.0" not in item)
+                for item in requests
+            )
+            server = await Server().send_parts(split_randomly(data, rng))
+            assert server.requests == ReferenceParser(b"".join(requests)).requests, data
+            assert set(server.statuses) == {200}
+
+    asyncio.run(compare_streams(random.Random(6)))
+
+
+@pytest.mark.parametrize("is_stalled", [False, True])
+@pytest.mark.parametrize("dripped_bytes", [0, 1])
+def test_full_budget_refuses_a_stalled_upload_or_else_the_newest(
+    monkeypatch, is_stalled, dripped_bytes
+):
+    budget, body = BodyBudget(BUDGET_BYTES), bytes(BUDGET_BYTES * 2 // 3)
+    data = b"PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body)
+    first, second, now_s = Server(budget), Server(budget), 0.0
+    monkeypatch.setattr("meshwell.node.http_exchange.monotonic", lambda: now_s)
+    first.connection.data_received(data[:-10])
+    now_s += STALL_TIMEOUT_S * (1.1 if is_stalled else 0.9)
+    first.connection.data_received(bytes(dripped_bytes))
+    second.connection.data_received(data)
+    first.connection.data_received(bytes(10 - dripped_bytes))
+    accepted, refused = (second, first) if is_stalled else (first, second)
+    assert (accepted.statuses, accepted.requests) == ([200], [(b"PUT", b"/", None, body)])
+    assert (refused.statuses, refused.requests) == ([429], [])
+    assert (budget.free_bytes, budget.uploads) == (BUDGET_BYTES, set())
 
 
 def test_damaged_requests_have_the_same_outcome_at_any_split():
@@ -172,7 +213,7 @@ def test_damaged_requests_have_the_same_outcome_at_any_split():
             assert server.is_closed or 400 not in server.statuses
             assert server.requests == ReferenceParser(data).requests[: len(server.requests)], data
             server.connection.connection_lost(None)
-            assert server.route.free_body_bytes == BUDGET_BYTES
+            assert server.budget.free_bytes == BUDGET_BYTES
         assert 2_000 < refusal_count < 6_000
 
     asyncio.run(compare_streams(random.Random(4)))
@@ -190,7 +231,7 @@ def test_damaged_requests_have_the_same_outcome_at_any_split():
         (CHUNKED_HEAD + b"1\r\nxy\r\n0\r\n\r\n", 400),
         (CHUNKED_HEAD + b"1;a\nx\r\n0\r\n\r\n", 400),
         (CHUNKED_HEAD + b"%x\r\nx\r\n0\r\n\r\n" % (2**64 + 1), 400),
-        (CHUNKED_HEAD + b"%x\r\n" % 2**40 + bytes(BUDGET_BYTES + 1), 429),
+        (CHUNKED_HEAD + b"%x\r\n" % 2**40 + bytes(MAX_BODY_BYTES + 1), 413),
         (CHUNKED_HEAD + b"1;" + b"a" * MAX_HEAD_BYTES, 431),
         (CHUNKED_HEAD + b"0\r\n" + b"A: b\r\n" * MAX_HEAD_BYTES + b"\r\n", 431),
         (b"GET / HTTP/1.1\r\n" + b"A: b\r\n" * MAX_HEAD_BYTES + b"\r\n", 431),
@@ -203,7 +244,7 @@ def test_ambiguous_or_oversized_framing_closes_the_connection(data, status, read
     parts = [data[start : start + read_bytes] for start in range(0, len(data), read_bytes)]
     server = asyncio.run(Server().send_parts(parts))
     assert (server.statuses, server.requests, server.is_closed) == ([status], [], True)
-    assert server.route.free_body_bytes == BUDGET_BYTES
+    assert server.budget.free_bytes == BUDGET_BYTES
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,6 @@ import msgspec
 from meshwell.arrays import Float64Array
 from meshwell.core import BatchRequest, BatchResult, Learner, Outcome
 from meshwell.features import (
-    MAX_BODY_BYTES,
     FeatureSpec,
     InputTooLargeError,
     InvalidInputError,
@@ -39,7 +38,6 @@ from meshwell.node.jobs import JobQueue
 from meshwell.node.metrics import METRICS_CONTENT_TYPE, Metrics
 from meshwell.node.status_page import STATUS_PAGE_HEADERS, get_status_page
 
-BUFFERED_BYTES_PER_SCOPE = 2 * MAX_BODY_BYTES
 NUMBERS_PER_STEP = 8192
 SUBMITTED_ROWS_PER_STEP = 4_000
 SUBMIT_TIME_PER_ROW_S = 250e-9  # An upper estimate for packing and hashing.
@@ -94,8 +92,7 @@ class MemberApi:
             method: bytes, path: str, scope: str | None, handler: Handler, *query_names: str
         ) -> Route:
             name, schedule = handler.__name__.removeprefix("_"), queues[scope].schedule_request
-            body_bytes = BUFFERED_BYTES_PER_SCOPE if method in (b"PUT", b"POST") else None
-            return Route(method, path, name, scope, handler, schedule, query_names, body_bytes)
+            return Route(method, path, name, scope, handler, schedule, query_names)
 
         batch_path = "/v1/producers/*/batches/*"
         batch_query_names = ("cursor", "local_only", "kind")

@@ -5,6 +5,7 @@ import contextlib
 import math
 import signal
 import socket
+import ssl
 import sys
 import threading
 import time
@@ -19,6 +20,7 @@ from meshwell.config import Alliance, ConfigWatcher, PeerTls, Tokens, get_start_
 from meshwell.core import Learner, LearnerSettings, LearnerStore
 from meshwell.errors import MeshwellError
 from meshwell.node.api import MemberApi
+from meshwell.node.api_tls import create_api_tls_context
 from meshwell.node.counters import TransportCounters
 from meshwell.node.disk_writer import DiskWriter
 from meshwell.node.event_log import EventLog
@@ -27,7 +29,7 @@ from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
 from meshwell.node.round_driver import RoundDriver, read_clock
 from meshwell.node.routing import Router
-from meshwell.node.sockets import create_listener, is_loopback_listener
+from meshwell.node.sockets import create_listener
 from meshwell.privacy import SystemRandomSource
 from meshwell.storage import LocalFileSystem
 
@@ -47,12 +49,15 @@ def run_learner(config_path: Path, create_learner: Callable[..., Learner] = Lear
         resources.callback(store.close)
         api_listener = create_listener("api_listen_address", config.api_listen_address)
         resources.enter_context(api_listener)
+        api_tls_context = create_api_tls_context(config, api_listener)
         learner = _recover_learner(config_path, watcher, store, create_learner)
         # Last, because a neighbor's dial that waited in the backlog would duplicate our own.
         with create_listener("peer_listen_address", config.peer_listen_address) as peer_listener:
 
             async def serve() -> None:
-                await Daemon(learner, store, watcher).serve(api_listener, peer_listener)
+                await Daemon(learner, store, watcher).serve(
+                    api_listener, api_tls_context, peer_listener
+                )
 
             uvloop.run(serve())
 
@@ -112,21 +117,28 @@ class Daemon:
         self._router = Router(api.create_routes(), config.tokens)
         self._http = HttpServer(self._router.route_request, metrics.observe_request)
 
-    async def serve(self, api_listener: socket.socket, peer_listener: socket.socket) -> None:
+    async def serve(
+        self,
+        api_listener: socket.socket,
+        api_tls_context: ssl.SSLContext | None,
+        peer_listener: socket.socket,
+    ) -> None:
         self._loop.set_exception_handler(self._log_loop_exception)
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             self._loop.add_signal_handler(signal_number, self._stop_requested.set)
-        self._log_start(api_listener)
+        self._log_start()
         serving_lock = threading.Lock()  # Waiting on an Event would add 10 us to each round.
         serving_lock.acquire()
         maintenance = threading.Thread(target=self._run_maintenance, args=(serving_lock,))
         maintenance.start()
         try:
             self._writer.start_writes()
-            server = await self._http.start_serving(api_listener)
+            server = asyncio.create_task(
+                self._http.accept_connections(api_listener, api_tls_context)
+            )
             acceptor = asyncio.create_task(self._network.accept_connections(peer_listener))
             await self._stop_requested.wait()
-            server.close()
+            server.cancel()
             acceptor.cancel()
             self._rounds.stop_rounds()
             self._network.close_all_links()
@@ -147,7 +159,7 @@ class Daemon:
         while self._failure is None and not self._writer.is_idle:
             await asyncio.sleep(SHUTDOWN_POLL_INTERVAL_S)
 
-    def _log_start(self, api_listener: socket.socket) -> None:
+    def _log_start(self) -> None:
         config = self._watcher.config
         self._log.write_event(
             "info",
@@ -156,13 +168,6 @@ class Daemon:
             peer_listen_address=config.peer_listen_address,
             alliance_version=self._watcher.alliance.version,
         )
-        if not is_loopback_listener(api_listener):
-            self._log.write_event(
-                "warning",
-                "api_not_on_loopback",
-                api_listen_address=config.api_listen_address,
-                reason="rows and tokens cross the network unencrypted: use a TLS reverse proxy",
-            )
 
     def _run_maintenance(self, serving_lock: threading.Lock) -> None:
         """Runs on its own thread, because reading a large roster takes longer than a round."""

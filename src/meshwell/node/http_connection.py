@@ -7,21 +7,18 @@ LINGER_TIMEOUT_S, because closing a socket with unread input would reset it and 
 """
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
-from dataclasses import dataclass
-from io import BytesIO
 from time import monotonic
 from typing import cast
 
 import httptools
 from msgspec import Struct
 
-from meshwell.features import MAX_BODY_BYTES
-from meshwell.node.http_messages import HttpError, Request, RequestRouter, Response
+from meshwell.node.http_exchange import BodyBudget, Exchange, check_body_size
+from meshwell.node.http_messages import HttpError, RequestRouter, Response
 
 MAX_HEAD_BYTES = 16 * 1024
-MAX_CHUNK_COUNT = 65_536
 MAX_DISCARDED_BODY_BYTES = 1 << 20
 MAX_PIPELINED_REQUESTS = 32
 HEAD_TIMEOUT_S = 10.0
@@ -38,47 +35,7 @@ class ConnectionHooks(Struct):
     observe_request: Callable[[str, int, float], None]  # Route name, status, duration_s.
     add_connection: Callable[["HttpConnection"], None]
     remove_connection: Callable[["HttpConnection"], None]
-
-
-@dataclass(slots=True, eq=False)  # The interpreter does not specialize a store to a Struct.
-class _Exchange:
-    """A request, from its first byte until its response is written."""
-
-    start_time_s: float
-    headers: dict[bytes, bytes]  # Lowercase names. Trailers are added too late to be read.
-    method: bytes = b""
-    target: bytes = b""
-    head_bytes: int = 0
-    request: Request | None = None
-    refusal: Response | None = None
-    keeps_alive: bool = False
-    reserved_bytes: int = 0
-    chunk_count: int = 0
-    buffer: BytesIO | None = None  # Holds a body of several chunks: joining 32 MiB takes 10 ms.
-
-    def reserve_body(self, total_bytes: int) -> None:
-        if total_bytes > MAX_BODY_BYTES:
-            raise HttpError(413, "too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
-        if self.request is None or (free_bytes := self.request.route.free_body_bytes) is None:
-            raise HttpError(400, "invalid_request", "this request takes no body")
-        free_bytes -= total_bytes - self.reserved_bytes
-        if free_bytes < 0:
-            raise HttpError(429, "overloaded", "too many request bytes are in progress")
-        self.request.route.free_body_bytes, self.reserved_bytes = free_bytes, total_bytes
-
-    def append_chunk(self, chunk: bytes) -> None:
-        self.buffer = buffer = self.buffer or BytesIO()
-        if buffer.tell() + len(chunk) > self.reserved_bytes:
-            self.reserve_body(buffer.tell() + len(chunk))
-        buffer.write(chunk)
-        self.chunk_count += 1
-        if self.chunk_count > MAX_CHUNK_COUNT:
-            raise HttpError(413, "too_large", f"the body has over {MAX_CHUNK_COUNT} chunks")
-
-    def release_body(self) -> None:
-        if self.request is not None and self.request.route.free_body_bytes is not None:
-            self.request.route.free_body_bytes += self.reserved_bytes
-            self.reserved_bytes, self.request.body, self.buffer = 0, b"", None
+    body_budgets: defaultdict[str | None, BodyBudget]  # By scope.
 
 
 class HttpConnection(asyncio.Protocol):
@@ -86,10 +43,10 @@ class HttpConnection(asyncio.Protocol):
         self._hooks = hooks
         self._parser = httptools.HttpRequestParser(self)
         self._is_parsing = True
-        self._incoming = _Exchange(0.0, {})
+        self._incoming = Exchange(0.0, {})
         self._is_receiving = False  # Whether `_incoming` is incomplete.
-        self._queue: deque[_Exchange] = deque()
-        self._active: _Exchange | None = None
+        self._queue: deque[Exchange] = deque()
+        self._active: Exchange | None = None
         self._unreported_bytes = 0  # Input since the last parser callback that delivered any.
         self._is_reading_paused = False
         self._is_writing_paused = False
@@ -121,7 +78,7 @@ class HttpConnection(asyncio.Protocol):
         last = self._queue[-1] if self._queue else self._active
         if last is not None:
             last.keeps_alive = False
-        return last is not None
+        return last is not None and self._transport.can_write_eof()  # TLS cannot half-close.
 
     def pause_writing(self) -> None:
         self._is_writing_paused = True
@@ -133,15 +90,12 @@ class HttpConnection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if not self._is_parsing:
             return
-        self._unreported_bytes += len(data)
         try:
-            self._parser.feed_data(data)
+            self._parse_input(data)
         except httptools.HttpParserCallbackError as error:
             if not isinstance(error.__context__, HttpError):
                 raise
             self._refuse_and_close(error.__context__)
-        except httptools.HttpParserUpgrade:
-            self._is_parsing = False  # on_headers_complete has arranged to close the connection.
         except httptools.HttpParserError as error:
             self._refuse_and_close(HttpError(400, "invalid_request", f"invalid HTTP: {error}"))
         else:
@@ -150,11 +104,24 @@ class HttpConnection(asyncio.Protocol):
                 self._refuse_and_close(_create_head_size_error())
         self._start_next_request()
 
+    def _parse_input(self, data: bytes) -> None:
+        """Ignore an `Upgrade` offer. The parser stops after such a head, so repeat it without."""
+        while True:
+            self._unreported_bytes += len(data)
+            try:
+                return self._parser.feed_data(data)
+            except httptools.HttpParserUpgrade as upgrade:
+                exchange, version = self._incoming, self._parser.get_http_version().encode()
+                lines = [b"%b %b HTTP/%b" % (exchange.method, exchange.target, version)]
+                lines += [b"%b: %b" % header for header in exchange.headers.items()]
+                data = b"\r\n".join([*lines, b"", data[upgrade.args[0] :]])
+                self._parser, self._unreported_bytes = httptools.HttpRequestParser(self), 0
+
     # httptools callbacks
 
     def on_message_begin(self) -> None:
         now_s = monotonic()
-        self._incoming, self._is_receiving = _Exchange(now_s, {}), True
+        self._incoming, self._is_receiving = Exchange(now_s, {}), True
         self.deadline_s = now_s + HEAD_TIMEOUT_S
         if len(self._queue) >= MAX_PIPELINED_REQUESTS:
             raise HttpError(429, "overloaded", f"over {MAX_PIPELINED_REQUESTS} pipelined requests")
@@ -177,20 +144,27 @@ class HttpConnection(asyncio.Protocol):
         exchange, parser = self._incoming, self._parser
         headers = exchange.headers
         exchange.method = method = parser.get_method()
-        body_bytes = int(headers.get(b"content-length", 0))
-        expects_continue = b"expect" in headers and headers[b"expect"].lower() == b"100-continue"
-        if not parser.should_upgrade():
-            exchange.keeps_alive = parser.should_keep_alive()
-        elif body_bytes or b"transfer-encoding" in headers:  # The parser would skip the body.
-            raise HttpError(400, "invalid_request", "Upgrade is not supported: use HTTP/1.1")
+        if parser.should_upgrade():
+            if headers.pop(b"upgrade", None) is None:
+                raise HttpError(400, "invalid_request", "CONNECT is not supported")
+            exchange.offers_upgrade = True
+            return
+        body_bytes, is_chunked = (
+            int(headers.get(b"content-length", 0)),
+            b"transfer-encoding" in headers,
+        )
+        expects_continue = headers.get(b"expect", b"").lower() == b"100-continue"
+        exchange.keeps_alive = parser.should_keep_alive()
         self.deadline_s = exchange.start_time_s + BODY_TIMEOUT_S
         try:
             exchange.request = request = self._hooks.route_request(method, exchange.target, headers)
             self.is_authenticated |= request.route.scope is not None
-            if body_bytes:
-                exchange.reserve_body(body_bytes)
+            check_body_size(body_bytes)
+            if request.route.method in (b"PUT", b"POST"):
+                exchange.budget = self._hooks.body_budgets[request.route.scope]
+            elif body_bytes:
+                raise HttpError(400, "invalid_request", "this request takes no body")
         except HttpError as error:
-            is_chunked = b"transfer-encoding" in headers
             if is_chunked or expects_continue or body_bytes > MAX_DISCARDED_BODY_BYTES:
                 raise
             exchange.refusal = error.response
@@ -198,26 +172,22 @@ class HttpConnection(asyncio.Protocol):
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def on_body(self, chunk: bytes) -> None:
-        exchange = self._incoming
         self._unreported_bytes = 0
-        if exchange.request is None or exchange.refusal is not None:
-            return
-        if exchange.buffer is None and len(chunk) == exchange.reserved_bytes:
-            exchange.request.body = chunk
-        else:
-            exchange.append_chunk(chunk)
+        self._incoming.append_chunk(chunk)
 
     def on_message_complete(self) -> None:
         exchange = self._incoming
-        if exchange.buffer is not None and exchange.request is not None:
-            exchange.request.body = exchange.buffer.getvalue()  # This does not copy.
+        if exchange.offers_upgrade:
+            return
+        exchange.complete_body()
         self._queue.append(exchange)
         self._is_receiving, self._unreported_bytes = False, 0
 
     def _refuse_and_close(self, error: HttpError) -> None:
-        exchange = self._incoming if self._is_receiving else _Exchange(monotonic(), {})
+        exchange = self._incoming if self._is_receiving else Exchange(monotonic(), {})
         exchange.refusal = error.response
         exchange.keeps_alive = False
+        exchange.release_body()
         self._queue.append(exchange)
         self._is_receiving = self._is_parsing = False
 
@@ -265,7 +235,8 @@ class HttpConnection(asyncio.Protocol):
         self.deadline_s = monotonic() + LINGER_TIMEOUT_S
         if is_input_pending:
             self._set_reading_paused(False)
-            self._transport.write_eof()
+            if self._transport.can_write_eof():
+                self._transport.write_eof()
         else:
             self._transport.close()
 

@@ -69,8 +69,6 @@ class Route(msgspec.Struct):
     handle_request: Handler
     schedule_request: Callable[["Request", Responder], None]  # Runs `handle_request` in its turn.
     query_names: tuple[str, ...] = ()
-    # Bounds the bodies in progress, over all connections. None: the route takes no body.
-    free_body_bytes: int | None = None
 
 
 class Request(msgspec.Struct, gc=False):

@@ -1,15 +1,20 @@
 """The set of member API connections: its size limit and its timeouts."""
 
 import asyncio
+import contextlib
 import socket
+import ssl
 import time
+from collections import defaultdict
 from collections.abc import Callable
 
-from meshwell.node.http_connection import ConnectionHooks, HttpConnection
+from meshwell.node.http_connection import HEAD_TIMEOUT_S, ConnectionHooks, HttpConnection
+from meshwell.node.http_exchange import BodyBudget
 from meshwell.node.http_messages import RequestRouter
-from meshwell.node.sockets import LISTEN_BACKLOG
 
 MAX_CONNECTION_COUNT = 512
+MAX_HANDSHAKE_COUNT = 128
+ACCEPT_RETRY_DELAY_S = 0.1
 
 
 class HttpServer:
@@ -20,13 +25,28 @@ class HttpServer:
     ) -> None:
         self._connections: set[HttpConnection] = set()
         self._hooks = ConnectionHooks(
-            route_request, observe_request, self._add_connection, self._connections.discard
+            route_request,
+            observe_request,
+            self._add_connection,
+            self._connections.discard,
+            defaultdict(BodyBudget),
         )
+        self._handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # Oldest first.
 
-    async def start_serving(self, listener: socket.socket) -> asyncio.Server:
-        return await asyncio.get_running_loop().create_server(
-            lambda: HttpConnection(self._hooks), sock=listener, backlog=LISTEN_BACKLOG
-        )
+    async def accept_connections(
+        self, listener: socket.socket, tls_context: ssl.SSLContext | None
+    ) -> None:
+        while True:
+            try:
+                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError:  # Such as no free descriptor.
+                await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
+                continue
+            if len(self._handshakes) >= MAX_HANDSHAKE_COUNT:
+                with contextlib.suppress(OSError):
+                    list(self._handshakes)[-MAX_HANDSHAKE_COUNT].shutdown(socket.SHUT_RDWR)
+            handshake = self._open_connection(connection, tls_context)
+            self._handshakes[connection] = asyncio.create_task(handshake)
 
     def find_expired_connections(self) -> list[HttpConnection]:
         """Only reads, so that another thread can poll without waking the event loop."""
@@ -40,6 +60,21 @@ class HttpServer:
     def close_expired_connections(self) -> None:
         for connection in self.find_expired_connections():
             connection.abort()
+
+    async def _open_connection(
+        self, connection: socket.socket, tls_context: ssl.SSLContext | None
+    ) -> None:
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: HttpConnection(self._hooks),
+                connection,
+                ssl=tls_context,
+                ssl_handshake_timeout=HEAD_TIMEOUT_S if tls_context else None,
+            )
+        except OSError:  # A failed handshake. The event loop has closed the socket.
+            pass
+        finally:
+            del self._handshakes[connection]
 
     def _add_connection(self, connection: HttpConnection) -> None:
         """At the limit, evict a connection, so that clients without a token lock nobody out."""

@@ -6,6 +6,7 @@ import click
 
 from meshwell.cli.options import config_option
 from meshwell.node import run_learner
+from meshwell.node.core_dumps import disable_core_dumps
 
 
 @click.command()
@@ -16,4 +17,5 @@ def command(config_path: Path) -> None:
     Logs go to standard error as JSON lines. A replaced member file or alliance file is applied
     within 2 seconds. SIGTERM and SIGINT write a checkpoint and exit with status 0.
     """
+    disable_core_dumps()
     run_learner(config_path)

@@ -1,0 +1,85 @@
+"""One request of the member API, and the memory that its body takes."""
+
+from dataclasses import dataclass, field
+from io import BytesIO
+from time import monotonic
+
+from meshwell.features import MAX_BODY_BYTES
+from meshwell.node.http_messages import HttpError, Request, Response, create_error_response
+
+MAX_CHUNK_COUNT = 65_536
+BUFFERED_BYTES_PER_SCOPE = 2 * MAX_BODY_BYTES
+# An upload is stalled if it has delivered less than PROGRESS_BYTES in STALL_TIMEOUT_S.
+PROGRESS_BYTES = 64 * 1024
+STALL_TIMEOUT_S = 0.5
+
+
+@dataclass(slots=True, eq=False)
+class BodyBudget:
+    """Bounds the bodies of one scope, over all connections. Only bytes that have arrived count."""
+
+    free_bytes: int = BUFFERED_BYTES_PER_SCOPE
+    uploads: set["Exchange"] = field(default_factory=set)  # those with an incomplete body
+
+    def refuse_excess_uploads(self, now_s: float) -> None:
+        """Refuse stalled uploads first and then the newest, so that the oldest live one ends."""
+        while self.free_bytes < 0:
+            upload = max(
+                self.uploads,
+                key=lambda item: (now_s > item.progress_deadline_s, item.start_time_s),
+            )
+            message = "too many request bytes are in progress"
+            upload.refusal = create_error_response(429, "overloaded", message)
+            upload.release_body()
+
+
+@dataclass(slots=True, eq=False)
+class Exchange:
+    """A request, from its first byte until its response is written."""
+
+    start_time_s: float
+    headers: dict[bytes, bytes]  # Lowercase names. Trailers are added too late to be read.
+    method: bytes = b""
+    target: bytes = b""
+    head_bytes: int = 0
+    request: Request | None = None
+    refusal: Response | None = None  # The rest of a refused body is read and discarded.
+    keeps_alive: bool = False
+    offers_upgrade: bool = False
+    budget: BodyBudget | None = None  # None if the route takes no body.
+    body: BytesIO = field(default_factory=BytesIO)  # Joining a list of 32 MiB would take 10 ms.
+    received_bytes: int = 0
+    chunk_count: int = 0
+    progress_deadline_s: float = 0.0
+
+    def append_chunk(self, chunk: bytes) -> None:
+        previous_bytes, now_s = self.received_bytes, monotonic()
+        self.received_bytes += len(chunk)
+        self.chunk_count += 1
+        check_body_size(self.received_bytes)
+        if self.chunk_count > MAX_CHUNK_COUNT:
+            raise HttpError(413, "too_large", f"the body has over {MAX_CHUNK_COUNT} chunks")
+        if self.budget is None or self.refusal is not None:
+            return
+        if not previous_bytes or previous_bytes % PROGRESS_BYTES + len(chunk) >= PROGRESS_BYTES:
+            self.progress_deadline_s = now_s + STALL_TIMEOUT_S
+        self.budget.free_bytes -= self.body.write(chunk)
+        self.budget.uploads.add(self)
+        self.budget.refuse_excess_uploads(now_s)
+
+    def complete_body(self) -> None:
+        if self.budget is not None and self.request is not None:
+            self.budget.uploads.discard(self)
+            self.request.body = self.body.getvalue()  # This does not copy.
+
+    def release_body(self) -> None:
+        if self.budget is not None and self.request is not None:
+            self.budget.uploads.discard(self)
+            self.budget.free_bytes += self.body.tell()
+            self.body.close()
+            self.budget, self.request.body = None, b""
+
+
+def check_body_size(body_bytes: int) -> None:
+    if body_bytes > MAX_BODY_BYTES:
+        raise HttpError(413, "too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")

@@ -1,0 +1,111 @@
+"""The member API over TLS, through the client, the commands and other programs."""
+
+import asyncio
+import contextlib
+import json
+import socket
+import ssl
+import subprocess
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from meshwell.cli import root_command
+from meshwell.client import AsyncClient, Client, ClientError, Scorer, TransportError
+from meshwell.config import ConfigError, load_member_config, update_member_file
+from meshwell.config.api_certificate import generate_api_certificate
+from meshwell.features import MAX_BODY_BYTES, MAX_ROW_COUNT
+from meshwell.node.api_tls import create_api_tls_context
+from meshwell.node.http_connection import HEAD_TIMEOUT_S
+from meshwell.node.http_server import MAX_HANDSHAKE_COUNT
+from meshwell.testbed.cluster import Cluster, ClusterSettings
+from tests.node.support import connect_api, encode_request, generate_rows, read_events, read_reply
+from tests.programs import find_program
+from tests.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def member(tmp_path_factory):
+    settings = ClusterSettings(declared_rates=(1500.0,) * 2)
+    with Cluster(tmp_path_factory.mktemp("tls"), settings) as cluster:
+        member = cluster.members[0]
+        config = update_member_file(
+            member.config, generate_api_certificate(member.config.parent, member.id, [])
+        )
+        cluster.start()
+        with Client.from_config(config) as client:
+            wait_until(client.is_ready)
+        yield member
+        assert not read_events(member, "callback_failed")
+
+
+@pytest.fixture
+def config(member):
+    return load_member_config(member.config)
+
+
+def test_both_clients_ingest_and_score(config):
+    async def score_rows():
+        async with AsyncClient.from_config(config) as client:
+            return await asyncio.gather(
+                *(client.score(generate_rows(size)) for size in range(1, 30))
+            )
+
+    assert config.api_url.startswith("https://")
+    with Client.from_config(config, timeout_s=60) as client:
+        client.create_producer("p").send(generate_rows(MAX_ROW_COUNT))
+        assert client.get_status()["transaction_count"] == MAX_ROW_COUNT
+    assert [len(item.probabilities) for item in asyncio.run(score_rows())] == list(range(1, 30))
+
+
+def test_untrusted_certificate_and_plain_http_get_no_answer(config):
+    with pytest.raises(ClientError, match=r"not trusted.*ca_path") as caught:
+        Client(config.api_url, ingest_token=config.tokens.ingest).create_producer("p")
+    assert not isinstance(caught.value, TransportError)  # which would have been retried
+    assert not Client(config.api_url.replace("https", "http")).is_ready()
+
+
+def test_command_needs_no_member_file(config, tmp_path):
+    path = tmp_path / "snapshot.json"
+    arguments = ["snapshot", "export", str(path), "--api-url", config.api_url]
+    arguments += ["--api-certificate", str(config.api_certificate_path)]
+    assert "MESHWELL_MONITOR_TOKEN" in CliRunner().invoke(root_command, arguments).output
+    environment = {"MESHWELL_MONITOR_TOKEN": config.tokens.monitor}
+    CliRunner().invoke(root_command, arguments, env=environment, catch_exceptions=False)
+    assert 0 < Scorer(path).score_row(generate_rows(1)[0]) < 1
+
+
+def test_curl_trusts_the_certificate_file(config):
+    command = [find_program("curl"), "--silent", "--noproxy", "*", f"{config.api_url}/readyz"]
+    output = subprocess.check_output([*command, "--cacert", config.api_certificate_path])
+    assert json.loads(output) == {}
+
+
+def test_refusal_reaches_a_client_that_sends_its_whole_body_first(member, config):
+    context = ssl.create_default_context(cafile=config.api_certificate_path)
+    body = bytes(MAX_BODY_BYTES + 1)
+    with context.wrap_socket(connect_api(member), server_hostname="localhost") as connection:
+        connection.sendall(encode_request("POST", "/v1/score", config.tokens.score, body))
+        assert read_reply(connection).status == 413
+
+
+def test_silent_handshakes_lock_nobody_out(member, config):
+    with contextlib.ExitStack() as stack:
+        connections = [
+            stack.enter_context(connect_api(member)) for _ in range(MAX_HANDSHAKE_COUNT + 20)
+        ]
+        assert stack.enter_context(Client.from_config(config)).is_ready()
+        for connection in connections[:20]:
+            connection.settimeout(HEAD_TIMEOUT_S / 2)
+            assert connection.recv(1) == b""
+
+
+def test_plain_http_off_loopback_and_unusable_keys_are_refused(config):
+    plain = replace(config, api_certificate_path=None, api_key_path=None)
+    with socket.socket() as unbound:  # Its address is the wildcard.
+        with pytest.raises(ConfigError, match="requires TLS"):
+            create_api_tls_context(plain, unbound)
+        for key_path in (config.key_path, config.alliance_path, config.data_directory / "absent"):
+            with pytest.raises(ConfigError, match=key_path.name):
+                create_api_tls_context(replace(config, api_key_path=key_path), unbound)
