@@ -1,7 +1,7 @@
 # Alerts for learners scraped under the job name "meshwell". See docs/monitoring.md.
 #
-# There is no alert on meshwell_epsilon_spent: it approaches the cap by design. Reaching the cap
-# is MeshwellBudgetExhausted.
+# There is no alert on meshwell_epsilon_spent: it is the cost of one transaction, and equals the
+# cap in normal operation.
 groups:
   - name: meshwell
     rules:
@@ -30,7 +30,13 @@ groups:
         expr: meshwell_state{state="exhausted"} == 1
         labels: {severity: warning}
         annotations:
-          summary: The learner reached its privacy cap and sends no parameters. Run meshwell audit.
+          summary: epsilon_cap is below the cost of a transaction, so nothing is shared. Run meshwell audit.
+
+      - alert: MeshwellLearnerSuperseded
+        expr: meshwell_state{state="superseded"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Another copy of this member ran, so this one stopped sharing. Run meshwell audit.
 
       - alert: MeshwellLearnerIsolated
         expr: sum without (state) (meshwell_state{state=~"isolated|joining"}) == 1
@@ -70,20 +76,42 @@ groups:
         annotations:
           summary: Over 10% of batches are refused. The status label of meshwell_requests_total says why.
 
-      # A member that is always idle, or idle every night or weekend, does not trigger this.
+      # Both cases allow 3 hours for a change of opening hours, export times or daylight saving. A
+      # live feed is silent for an hour that, last week, was amid 7 busy ones. A daily export is
+      # silent for 30 hours whose middle 24, last week, had rows.
       - alert: MeshwellIngestStopped
-        expr: increase(meshwell_transactions_total[1h]) == 0
-          and increase(meshwell_transactions_total[1h] offset 1w) > 100
+        expr: (increase(meshwell_transactions_total[1h]) == 0
+          and min_over_time(increase(meshwell_transactions_total[1h])[6h:10m] offset 165h) > 100)
+          or (increase(meshwell_transactions_total[30h]) == 0
+          and increase(meshwell_transactions_total[24h] offset 171h) > 100)
         labels: {severity: warning}
         annotations:
-          summary: No transaction arrived for an hour that had traffic last week. Check the producers.
+          summary: No transaction arrived in a period that had traffic last week. Check the producers.
 
-      - alert: MeshwellProducersFenced
-        expr: meshwell_rollback_unresolved == 1 or meshwell_fenced_producers > 0
-        for: 30m
+      # The result has the most frequent cause as its outcome label.
+      - alert: MeshwellRowsNotShared
+        expr: topk without (outcome) (1, increase(meshwell_rows_total{outcome=~"late|fenced|skipped"}[1h])) > 10
+          and ignoring (outcome)
+          sum without (outcome) (increase(meshwell_rows_total{outcome=~"late|fenced|skipped"}[1h]))
+          > max without (outcome) (increase(meshwell_rows_total{outcome="shared"}[1h])
+          or increase(meshwell_rows_total{outcome="scheduled"}[1h])
+          - ignoring (outcome) increase(meshwell_rows_total{outcome="skipped"}[1h]))
+        for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Since a restore or wipe, rows train only the local model. See meshwell unfence.
+          summary: >-
+            Most {{ $labels.kind }} rows train only the local model.
+            {{ if eq $labels.outcome "late" }}They arrive late: raise share_delay_s.{{ $labels.kind }}
+            in the member file, or send them sooner.{{ else if eq $labels.outcome "fenced" }}They are
+            fenced: send transaction_id and event_time, or see meshwell unfence.{{ else }}They fell due
+            while sharing was paused: meshwell_sharing_paused has the reason.{{ end }}
+
+      - alert: MeshwellStateLost
+        expr: meshwell_rollback_unresolved == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Since a restore or wipe, the learner has no model to serve. Run meshwell doctor.
 
       - alert: MeshwellNeighborLimited
         expr: avg_over_time(meshwell_neighbor_limited[15m]) > 0.8
@@ -95,21 +123,22 @@ groups:
       # A change in the fraud rate moves both losses, so the rule compares them with each other.
       - alert: MeshwellSnapshotInaccurate
         expr: avg_over_time(meshwell_log_loss{model="snapshot"}[1h])
-          > ignoring (model) (1.25 * avg_over_time(meshwell_log_loss{model="local"}[1h]))
+          > ignoring (model) (1.1 * avg_over_time(meshwell_log_loss{model="base_rate"}[1h]))
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: The snapshot's loss is 25% above the local model's. Score with the local model.
+          summary: The snapshot's loss is 10% above the base rate's. Score with the local model.
 
       - alert: MeshwellClockWrong
-        expr: abs(meshwell_wall_clock_error_seconds) > 5
-        for: 15m
+        expr: abs(meshwell_wall_clock_error_seconds) > 2
+        for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The wall clock differs from the alliance's by over 5 s. Check time synchronization.
+          summary: The wall clock differs from the alliance's by over 2 s, which stops sharing. Fix it.
 
       - alert: MeshwellConfigurationRefused
-        expr: increase(meshwell_reload_failures_total[1h]) > 0
+        expr: meshwell_settings_refused == 1
+        for: 1m
         labels: {severity: warning}
         annotations:
-          summary: An edited member or alliance file was refused, and the old values apply. Read the log.
+          summary: The member or alliance file is unreadable or refused, which may stop sharing. Read the log.

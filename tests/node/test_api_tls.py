@@ -31,7 +31,7 @@ def member(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("tls"), settings) as cluster:
         member = cluster.members[0]
         config = update_member_file(
-            member.config, generate_api_certificate(member.config.parent, member.id, [])
+            member.config, generate_api_certificate(member.config.parent, "127.0.0.1:1", [])
         )
         cluster.start()
         with Client.from_config(config) as client:

@@ -266,7 +266,9 @@ def test_timeouts_count_from_the_first_byte_of_a_request(monkeypatch, parts, dea
 
 def create_router(scope=None):
     route = Route(b"GET", "/v1/items/*/parts/*", "", scope, None, None, ("a", "b c"))
-    return Router([route], Tokens("i" * 16, "s" * 16, "m" * 16))
+    router = Router(Tokens("i" * 16, "s" * 16, "m" * 16))
+    router.add_routes([route])
+    return router
 
 
 def get_refusal_status(router, target, authorization=b""):

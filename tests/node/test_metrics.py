@@ -3,13 +3,15 @@
 import json
 import re
 import subprocess
+from collections import Counter
+from itertools import accumulate
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from meshwell.core import LearnerState
+from meshwell.core import LearnerState, RowCounts
 from meshwell.node.counters import TransportCounters
 from meshwell.node.metrics import Metrics
 from tests.node.sample_status import NEIGHBOR, STATUS
@@ -56,20 +58,21 @@ def test_exposition_passes_promtool_and_keeps_labels_as_text():
 
 def record_series(scenario):
     """Scrape a healthy learner once a minute, with the scenario's changes from ONSET_MINUTE on."""
-    metrics, counters = Metrics(), TransportCounters()
+    metrics, counters, row_counts = Metrics(), TransportCounters(), Counter()
     transaction_count, start_time_s, series = 0, 0, {}
     for minute in range(END_MINUTE + 1):
         is_active = ONSET_MINUTE <= minute < ONSET_MINUTE + scenario.get("minutes", END_MINUTE)
         changes = scenario if is_active else {}
         counters.round_count += changes.get("rounds", 300)
         counters.on_time_round_count += changes.get("on_time_rounds", 299)
-        counters.reload_failure_count += changes.get("reload_failures", 0)
+        row_counts.update(changes.get("rows", {"scheduled": 100, "shared": 100, "late": 20}))
         transaction_count += changes.get("transactions", 120)
         start_time_s += changes.get("restarts", 0)
         for status_code in changes.get("status_codes", [200] * 20 + [429]):
             metrics.observe_request("put_batch", status_code, 0.002)
         status = replace(STATUS, transaction_count=transaction_count, **changes.get("status", {}))
-        samples = parse_samples(metrics.render(status, counters))
+        status = replace(status, row_counts={"labelled": RowCounts(**row_counts)})
+        samples = parse_samples(metrics.render(status, counters, "settings_error" in changes))
         samples["up",], samples["process_start_time_seconds",] = changes.get("up", 1), start_time_s
         for (name, *labels), value in samples.items():
             label_text = "".join(f',{key}="{text}"' for key, text in labels)
@@ -106,11 +109,17 @@ FAULTS = [
     ("MeshwellRoundsLate", {"on_time_rounds": 250}),
     ("MeshwellRoundsStopped", {"rounds": 0, "on_time_rounds": 0}),
     ("MeshwellBatchesRefused", {"status_codes": [200, 400]}),
-    ("MeshwellProducersFenced", {"status": {"fenced_producers": ["p"]}}),
+    ("MeshwellStateLost", {"status": {"is_rollback_unresolved": True}}),
+    ("MeshwellLearnerSuperseded", {"status": {"state": "superseded"}}),
+    ("MeshwellRowsNotShared", {"rows": {"late": 120}}),
+    ("MeshwellRowsNotShared", {"rows": {"fenced": 120}}),
+    ("MeshwellRowsNotShared", {"rows": {"scheduled": 120, "skipped": 70, "shared": 50}}),
+    ("MeshwellRowsNotShared", {"rows": {"scheduled": 50, "shared": 50, "late": 35, "fenced": 35}}),
+    ("MeshwellRowsNotShared", {"rows": {"late": 10**6}, "minutes": 1}),
     ("MeshwellNeighborLimited", {"status": LIMITED_NEIGHBOR}),
     ("MeshwellSnapshotInaccurate", {"status": {"snapshot_loss": 0.04}}),
     ("MeshwellClockWrong", {"status": {"wall_clock_error_s": -60.0}}),
-    ("MeshwellConfigurationRefused", {"reload_failures": 1}),
+    ("MeshwellConfigurationRefused", {"settings_error": True}),
 ]
 HARMLESS_SCENARIOS = {
     "spend just under the cap": {"status": {"epsilon_spent": 3.999_999}},
@@ -118,8 +127,13 @@ HARMLESS_SCENARIOS = {
     "short partition": {"status": ISOLATION, "minutes": 2},
     "neighbor limited briefly": {"status": LIMITED_NEIGHBOR, "minutes": 5},
     "burst of overload": {"status_codes": [429] * 20, "minutes": 2},
-    "idle member": {"transactions": 0, "status_codes": []},
-    "higher fraud rate": {"status": {"snapshot_loss": 0.04, "local_loss": 0.039}},
+    "idle member": {"transactions": 0, "status_codes": [], "rows": {}},
+    "overlapping export": {
+        "rows": {"scheduled": 10**6, "late": 10**5, "duplicate": 10**7},
+        "minutes": 1,
+    },
+    "rows skipped in a restart": {"rows": {"scheduled": 120, "skipped": 120}, "minutes": 3},
+    "higher fraud rate": {"status": {"snapshot_loss": 0.04, "base_rate_loss": 0.05}},
 }
 
 
@@ -133,11 +147,31 @@ def test_normal_operation_fires_no_alert(tmp_path, name):
     check_alerts(tmp_path, record_series(HARMLESS_SCENARIOS[name]), [], END_MINUTE)
 
 
-@pytest.mark.parametrize(("step", "expected_names"), [(120, ["MeshwellIngestStopped"]), (0, [])])
-def test_stopped_ingest_is_compared_with_last_week(tmp_path, step, expected_names):
-    values = f"0+{step}x120 {120 * step}+0x{WEEK_MINUTES}"
+@pytest.mark.parametrize(
+    ("first_week_hours", "second_week_hours", "is_firing"),
+    [
+        (range(24), range(12), True),
+        (range(8, 20), range(8, 13), True),
+        ([2], [], True),  # A nightly export stops.
+        ([], [], False),
+        (range(8, 20), range(8, 20), False),
+        (range(8, 20), range(9, 21), False),  # Daylight saving begins.
+        (range(8, 20), range(10, 18), False),
+        ([2], [4], False),
+    ],
+)
+def test_stopped_ingest_is_told_from_idle_nights_and_weekends(
+    tmp_path, first_week_hours, second_week_hours, is_firing
+):
+    increments = [
+        120 * (day < 5 and minute // 60 in hours)
+        for hours in (first_week_hours, second_week_hours)
+        for day in range(7)
+        for minute in range(24 * 60)
+    ]
+    values = " ".join(map(str, accumulate(increments)))
     series = [{"series": "meshwell_transactions_total", "values": values}]
-    check_alerts(tmp_path, series, expected_names, WEEK_MINUTES + 90)
+    check_alerts(tmp_path, series, ["MeshwellIngestStopped"] * is_firing, 2 * WEEK_MINUTES - 30)
 
 
 def test_every_alert_is_tested_and_documented():

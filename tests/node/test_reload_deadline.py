@@ -1,10 +1,14 @@
 """No round uses settings that were replaced more than RELOAD_TIMEOUT_S before it."""
 
+import contextlib
+import resource
 import time
 
+import msgspec
 import pytest
 
-from meshwell.config import ConfigWatcher, update_member_file
+from meshwell.client import Client
+from meshwell.config import ConfigWatcher, load_member_config, update_member_file
 from meshwell.config.files import SECRET_MODE, write_file
 from meshwell.core import Learner, LearnerStore
 from meshwell.testbed.cluster import Cluster, ClusterSettings
@@ -88,6 +92,41 @@ def test_change_during_a_pause_precedes_the_next_round(tmp_path):
 def test_rounds_wait_for_a_slow_reload(tmp_path):
     with run_cluster(tmp_path, 2, learner_hook=delay_reloads) as cluster:
         check_later_rounds(cluster.members[0], lower_cap(cluster.members[0]))
+
+
+@pytest.mark.parametrize("setting_name", ["key_path", "certificate_path", "alliance_path", None])
+def test_releases_stop_while_a_file_is_unreadable_and_its_changes_apply_later(
+    tmp_path, setting_name
+):
+    with run_cluster(tmp_path, 3) as cluster:
+        member, blocked_id, new_token = cluster.members[0], cluster.members[1].id, "n" * 32
+        config, pid = load_member_config(member.config), cluster.get_pid(0)
+        client = member.create_client()  # Its connection outlasts the lack of descriptors.
+        wait_until(lambda: client.get_status()["release_count"])
+        with contextlib.ExitStack() as fault:
+            if setting_name is None:
+                limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+                resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+                fault.callback(resource.prlimit, pid, resource.RLIMIT_NOFILE, limits)
+            else:
+                path = getattr(config, setting_name)
+                fault.callback(path.rename(tmp_path / "moved").rename, path)
+            tokens = {**msgspec.structs.asdict(config.tokens), "score": new_token}
+            changes = {"epsilon_cap": 5.0, "blocked_members": [blocked_id], "tokens": tokens}
+            update_member_file(member.config, changes)
+            before = wait_until(
+                lambda: client.get_status()["settings_error"] and client.get_status()
+            )
+            wait_until(
+                lambda: client.get_status()["schedule_round"] > before["schedule_round"] + 15
+            )
+            assert client.get_status()["release_count"] == before["release_count"]
+            assert "meshwell_settings_refused 1" in client.get_metrics()
+        wait_until(lambda: client.get_status()["release_count"] > before["release_count"])
+        status = client.get_status()
+        assert (status["epsilon_cap"], status["settings_error"]) == (5.0, None)
+        assert blocked_id not in [neighbor["id"] for neighbor in status["neighbors"]]
+        assert Client(member.api_url, score_token=new_token).get_features()
 
 
 def test_refused_changes_delay_neither_rounds_nor_a_later_change(tmp_path):

@@ -20,6 +20,7 @@ from meshwell.features import (
 )
 from meshwell.node.api_arguments import parse_choice, parse_cursor, parse_integer, parse_producer_id
 from meshwell.node.counters import TransportCounters
+from meshwell.node.disk_writer import DiskWriter
 from meshwell.node.event_log import EventLog
 from meshwell.node.http_messages import (
     ANY_SCOPE,
@@ -36,6 +37,7 @@ from meshwell.node.http_messages import (
 )
 from meshwell.node.jobs import JobQueue
 from meshwell.node.metrics import METRICS_CONTENT_TYPE, Metrics
+from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.status_page import STATUS_PAGE_HEADERS, get_status_page
 
 NUMBERS_PER_STEP = 8192
@@ -65,7 +67,8 @@ class MemberApi:
         self,
         learner: Learner,
         features: FeatureSpec,
-        start_write: Callable[[], None],
+        writer: DiskWriter,
+        reloader: SettingsReloader,
         run_due_round: Callable[[], None],
         metrics: Metrics,
         counters: TransportCounters,
@@ -75,7 +78,8 @@ class MemberApi:
         self._features = features
         self._feature_spec_hash = features.compute_hash()
         self._encoder = RowEncoder(features)
-        self._start_write = start_write
+        self._writer = writer
+        self._reloader = reloader
         self._run_due_round = run_due_round
         self._metrics = metrics
         self._counters = counters
@@ -136,7 +140,7 @@ class MemberApi:
             BatchRequest(producer_id, sequence, cursor, batch, is_local_only),
             partial(_send_batch_result, respond),
         )
-        self._start_write()
+        self._writer.start_writes()
 
     def _wait_for_due_round(self, duration_s: float) -> Job:
         """Let a round that is due within `duration_s` run first: its lateness would show load."""
@@ -154,7 +158,7 @@ class MemberApi:
     def _remove_fence(self, request: Request, respond: Responder) -> None:
         producer_id = parse_producer_id(request) if request.path_parameters else None
         self._learner.remove_fence(producer_id, partial(_send_batch_result, respond))
-        self._start_write()
+        self._writer.start_writes()
 
     def _score_rows(self, request: Request, respond: Responder) -> Job:
         use_snapshot = parse_choice(request, "model", ("local", "snapshot")) == "snapshot"
@@ -189,10 +193,12 @@ class MemberApi:
 
     def _get_status(self, _: Request, respond: Responder) -> None:
         status = msgspec.structs.asdict(self._learner.get_status())
-        respond(create_json_response({**status, "transport": self._counters}))
+        status |= {"settings_error": self._reloader.error, "transport": self._counters}
+        respond(create_json_response(status))
 
     def _get_metrics(self, _: Request, respond: Responder) -> None:
-        text = self._metrics.render(self._learner.get_status(), self._counters)
+        has_error = self._reloader.error is not None
+        text = self._metrics.render(self._learner.get_status(), self._counters, has_error)
         respond(Response(text, head_lines=METRICS_HEAD_LINES))
 
     def _get_liveness(self, _: Request, respond: Responder) -> None:

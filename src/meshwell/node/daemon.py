@@ -1,24 +1,20 @@
-"""Starts one learner process, applies reloaded settings, and stops it."""
+"""Starts one learner process and stops it."""
 
 import asyncio
 import contextlib
-import math
 import signal
 import socket
 import ssl
 import sys
 import threading
-import time
-from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import uvloop
 
-from meshwell.config import Alliance, ConfigWatcher, PeerTls, Tokens, get_start_marker_path
+from meshwell.config import ConfigWatcher, get_start_marker_path
 from meshwell.core import Learner, LearnerSettings, LearnerStore
-from meshwell.errors import MeshwellError
 from meshwell.node.api import MemberApi
 from meshwell.node.api_tls import create_api_tls_context
 from meshwell.node.counters import TransportCounters
@@ -29,12 +25,12 @@ from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
 from meshwell.node.round_driver import RoundDriver, read_clock
 from meshwell.node.routing import Router
+from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.sockets import create_listener
 from meshwell.privacy import SystemRandomSource
 from meshwell.storage import LocalFileSystem
 
 MAINTENANCE_INTERVAL_S = 1.0
-MAX_SETTINGS_AGE_S = 1.8  # at the start of a round, so that its sends are within the documented 2 s
 SHUTDOWN_POLL_INTERVAL_S = 0.005
 GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thread.
 
@@ -87,13 +83,15 @@ class Daemon:
         self._loop = asyncio.get_running_loop()
         self._stop_requested = asyncio.Event()
         self._failure: Exception | None = None
-        self._settings_expiry_s = -math.inf  # The files may have changed during the start.
-        self._reloads: deque[tuple[LearnerSettings, Alliance, PeerTls, Tokens]] = deque()
         self._log = log = EventLog(config.member_id)
-        self._counters = counters = TransportCounters()
+        counters = TransportCounters()
         metrics = Metrics()
         self._network = PeerNetwork(learner, config.member_id, alliance, watcher.tls, counters, log)
         self._writer = DiskWriter(learner, store, self._report_failure)
+        self._router = Router(config.tokens)
+        self._reloader = SettingsReloader(
+            watcher, learner, self._network.apply_roster, self._router.apply_tokens, counters, log
+        )
         self._rounds = RoundDriver(
             learner,
             alliance.schedule.round_interval_s,
@@ -103,18 +101,19 @@ class Daemon:
             counters,
             log,
             self._report_failure,
-            self._has_current_settings,
+            self._reloader.has_current_settings,
         )
         api = MemberApi(
             learner,
             alliance.features,
-            self._writer.batch_log.start_write,
+            self._writer,
+            self._reloader,
             self._rounds.run_due_round,
             metrics,
             counters,
             log,
         )
-        self._router = Router(api.create_routes(), config.tokens)
+        self._router.add_routes(api.create_routes())
         self._http = HttpServer(self._router.route_request, metrics.observe_request)
 
     async def serve(
@@ -170,44 +169,16 @@ class Daemon:
         )
 
     def _run_maintenance(self, serving_lock: threading.Lock) -> None:
-        """Runs on its own thread, because reading a large roster takes longer than a round."""
-        watcher, timeout_s = self._watcher, 0.0
+        """Polls on its own thread, so that the event loop wakes only when there is work."""
+        timeout_s = 0.0
         while not serving_lock.acquire(timeout=timeout_s):
-            timeout_s, expiry_s = MAINTENANCE_INTERVAL_S, time.monotonic() + MAX_SETTINGS_AGE_S
-            if self._http.find_expired_connections():
-                self._loop.call_soon_threadsafe(self._http.close_expired_connections)
+            timeout_s = MAINTENANCE_INTERVAL_S
             try:
-                if watcher.poll():
-                    settings = LearnerSettings.from_config(watcher.config)
-                    loaded = (settings, watcher.alliance, watcher.tls, watcher.config.tokens)
-                    self._reloads.append(loaded)
-                    self._loop.call_soon_threadsafe(self._apply_reload)
-                self._settings_expiry_s = expiry_s
-            except (MeshwellError, OSError) as error:
-                timeout_s = 0.0  # A poll that raises an earlier error does not read the files.
-                self._loop.call_soon_threadsafe(self._log_reload_failure, error)
+                self._reloader.poll_files()
+                if self._http.find_expired_connections():
+                    self._loop.call_soon_threadsafe(self._http.close_expired_connections)
             except Exception as error:
                 self._loop.call_soon_threadsafe(self._report_failure, error)
-
-    def _has_current_settings(self, now_s: float) -> bool:
-        """Reads the expiry first, because the maintenance thread writes it last."""
-        return now_s < self._settings_expiry_s and not self._reloads
-
-    def _apply_reload(self) -> None:
-        settings, alliance, tls, tokens = self._reloads.popleft()
-        try:
-            self._learner.apply_settings(settings, alliance)
-        except MeshwellError as error:
-            self._log_reload_failure(error)
-            return
-        self._network.apply_roster(alliance, tls)
-        self._router.apply_tokens(tokens)
-        self._writer.start_writes()
-        self._log.write_event("info", "settings_reloaded", alliance_version=alliance.version)
-
-    def _log_reload_failure(self, error: Exception) -> None:
-        self._counters.reload_failure_count += 1
-        self._log.write_event("error", "reload_failed", reason=str(error))
 
     def _log_loop_exception(self, _: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         self._log.write_exception("callback_failed", context.get("exception") or RuntimeError())

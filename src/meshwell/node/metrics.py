@@ -1,39 +1,36 @@
-"""Prometheus metrics. Observations update plain integers; the library only formats a scrape."""
+"""Prometheus metrics."""
 
-import math
-from bisect import bisect_left
-from collections import Counter, defaultdict
-from collections.abc import Iterator
-from itertools import accumulate
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from functools import cache, partial
 
-from prometheus_client import ProcessCollector, generate_latest
-from prometheus_client.core import (
-    CounterMetricFamily,
-    GaugeMetricFamily,
-    HistogramMetricFamily,
-    Metric,
-)
+import msgspec
+from prometheus_client import Histogram, ProcessCollector, disable_created_metrics, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
-from prometheus_client.utils import floatToGoString
 
-from meshwell.core import LearnerState, LearnerStatus
+from meshwell.core import LearnerState, LearnerStatus, PauseReason
 from meshwell.node.counters import TransportCounters
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-BUCKET_BOUNDS_S = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 2.0, math.inf)
-OBSERVATIONS_PER_BATCH = 64
+BUCKET_BOUNDS_S = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 2.0)
 
 # Each entry is (metric name without its prefix, source field, help text).
 _STATUS_GAUGES = (
     ("round", "round", "Round of the published snapshot."),
     ("last_release_round", "last_release_round", "Last round in which parameters were sent."),
-    ("epsilon_spent", "epsilon_spent", "Recorded privacy spend. It approaches the cap by design."),
+    ("epsilon_spent", "epsilon_spent", "Privacy cost of one transaction. It does not accumulate."),
     ("epsilon_cap", "epsilon_cap", "Declared privacy cap."),
     ("reachable_members", "reachable_member_count", "Members heard recently, with this one."),
+    ("waiting_rows", "waiting_row_count", "Scheduled rows that the watermark has yet to pass."),
     ("members", "member_count", "Members in the alliance file."),
     ("alliance_version", "alliance_version", "Version of the alliance file in use."),
     ("wall_clock_error_seconds", "wall_clock_error_s", "Wall clock error against the alliance."),
-    ("rollback_unresolved", "is_rollback_unresolved", "1 after a restore or wipe, until resolved."),
+    (
+        "rollback_unresolved",
+        "is_rollback_unresolved",
+        "1 after a restore or wipe, until caught up.",
+    ),
     ("ledger_failing", "is_ledger_failing", "1 if the last ledger write failed."),
     ("batch_log_failing", "is_batch_log_failing", "1 if the last batch log write failed."),
 )
@@ -54,21 +51,6 @@ _TRANSPORT_COUNTERS = (
 )
 
 
-class _Histogram:
-    def __init__(self) -> None:
-        self._counts = [0] * len(BUCKET_BOUNDS_S)
-        self._sum_s = 0.0
-
-    def add_duration(self, duration_s: float) -> None:
-        self._counts[bisect_left(BUCKET_BOUNDS_S, duration_s)] += 1
-        self._sum_s += duration_s
-
-    def add_to_family(self, family: HistogramMetricFamily, *labels: str) -> Metric:
-        buckets = zip(map(floatToGoString, BUCKET_BOUNDS_S), accumulate(self._counts), strict=True)
-        family.add_metric(labels, list(buckets), self._sum_s)
-        return family
-
-
 class _Scrape(Collector):
     def __init__(self, families: list[Metric]) -> None:
         self._families = families
@@ -79,63 +61,64 @@ class _Scrape(Collector):
 
 class Metrics:
     def __init__(self) -> None:
+        disable_created_metrics()  # type: ignore[no-untyped-call]
+        create_histogram = partial(
+            Histogram, namespace="meshwell", unit="seconds", buckets=BUCKET_BOUNDS_S, registry=None
+        )
         self._request_counts: Counter[tuple[str, int]] = Counter()
-        self._request_durations: defaultdict[str, _Histogram] = defaultdict(_Histogram)
-        self._round_lateness = _Histogram()
-        self._round_durations = _Histogram()
-        # Observations are counted in batches, which pay for the cache misses once.
-        self._new_requests: list[tuple[str, int, float]] = []
-        self._new_rounds: list[tuple[float, float]] = []
-        self._process_collector = ProcessCollector(registry=None)
+        request_durations = create_histogram("request_duration", "API response time.", ["route"])
+        self._get_route_durations = cache(request_durations.labels)
+        self._round_lateness = create_histogram("round_lateness", "From deadline to sending.")
+        self._round_durations = create_histogram("round_duration", "Time spent in a round.")
+        self._collectors: list[Collector] = [
+            request_durations,
+            self._round_lateness,
+            self._round_durations,
+            ProcessCollector(registry=None),
+        ]
 
     def observe_request(self, route: str, status: int, duration_s: float) -> None:
         """`route` is a handler's name and never client input, so the label set is bounded."""
-        self._new_requests.append((route, status, duration_s))
-        if len(self._new_requests) >= OBSERVATIONS_PER_BATCH:
-            self._count_observations()
+        self._request_counts[route, status] += 1
+        self._get_route_durations(route).observe(duration_s)
 
     def observe_round(self, lateness_s: float, duration_s: float) -> None:
-        self._new_rounds.append((lateness_s, duration_s))
-        if len(self._new_rounds) >= OBSERVATIONS_PER_BATCH:
-            self._count_observations()
+        self._round_lateness.observe(lateness_s)
+        self._round_durations.observe(duration_s)
 
-    def render(self, status: LearnerStatus, counters: TransportCounters) -> bytes:
-        self._count_observations()
-        families = [
-            *_collect_fields(status, counters),
-            *_collect_derived_gauges(status),
-            *self._collect_observations(),
-            *self._process_collector.collect(),
-        ]
-        return generate_latest(_Scrape(families))
-
-    def _count_observations(self) -> None:
-        for route, status, duration_s in self._new_requests:
-            self._request_counts[route, status] += 1
-            self._request_durations[route].add_duration(duration_s)
-        for lateness_s, duration_s in self._new_rounds:
-            self._round_lateness.add_duration(lateness_s)
-            self._round_durations.add_duration(duration_s)
-        self._new_requests, self._new_rounds = [], []
-
-    def _collect_observations(self) -> Iterator[Metric]:
+    def render(
+        self, status: LearnerStatus, counters: TransportCounters, has_settings_error: bool = False
+    ) -> bytes:
         requests = CounterMetricFamily(
             "meshwell_requests", "Member API requests.", labels=["route", "status"]
         )
-        for (route, status), request_count in self._request_counts.items():
-            requests.add_metric([route, str(status)], request_count)
-        durations = HistogramMetricFamily(
-            "meshwell_request_duration_seconds", "Member API response time.", labels=["route"]
-        )
-        for route, histogram in self._request_durations.items():
-            histogram.add_to_family(durations, route)
-        yield from (requests, durations)
-        yield self._round_lateness.add_to_family(
-            HistogramMetricFamily("meshwell_round_lateness_seconds", "From deadline to sending.")
-        )
-        yield self._round_durations.add_to_family(
-            HistogramMetricFamily("meshwell_round_duration_seconds", "Time spent in a round.")
-        )
+        for (route, status_code), request_count in self._request_counts.items():
+            requests.add_metric([route, str(status_code)], request_count)
+        families = [
+            requests,
+            GaugeMetricFamily(
+                "meshwell_settings_refused",
+                "1 while the member file or the alliance file is not fully applied.",
+                has_settings_error,
+            ),
+            _collect_row_counts(status),
+            *_collect_fields(status, counters),
+            *_collect_derived_gauges(status),
+            *(family for collector in self._collectors for family in collector.collect()),
+        ]
+        return generate_latest(_Scrape(families))
+
+
+def _collect_row_counts(status: LearnerStatus) -> Metric:
+    family = CounterMetricFamily(
+        "meshwell_rows",
+        "A row is scheduled, late, fenced or duplicate. A scheduled one is then shared or skipped.",
+        labels=["kind", "outcome"],
+    )
+    for kind, counts in status.row_counts.items():
+        for outcome, row_count in msgspec.structs.asdict(counts).items():
+            family.add_metric([kind, outcome], row_count)
+    return family
 
 
 def _collect_fields(status: LearnerStatus, counters: TransportCounters) -> Iterator[Metric]:
@@ -152,14 +135,23 @@ def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:
     yield GaugeMetricFamily("meshwell_neighbors", "Current neighbors.", len(status.neighbors))
     yield GaugeMetricFamily(
         "meshwell_fenced_producers",
-        "Producers whose rows train the local model only.",
+        "Producers whose last batch had fenced rows.",
         len(status.fenced_producers),
     )
     yield _create_labelled_gauge(
         "meshwell_state",
         "1 for the learner's current state.",
         "state",
-        {state.value: state is status.state for state in LearnerState},
+        {state.value: state == status.state for state in LearnerState},
+    )
+    yield _create_labelled_gauge(
+        "meshwell_sharing_paused",
+        "1 for the reason why rows that fall due now are not shared.",
+        "reason",
+        {reason.value: reason is status.pause_reason for reason in PauseReason},
+    )
+    yield _create_labelled_gauge(
+        "meshwell_share_delay_seconds", "The share_delay_s setting.", "kind", status.share_delay_s
     )
     yield _create_labelled_gauge(
         "meshwell_neighbor_limited",
@@ -177,12 +169,17 @@ def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:
         "meshwell_log_loss",
         "Mean log loss on recent rows, before training on them.",
         "model",
-        {"local": status.local_loss, "snapshot": status.snapshot_loss},
+        {
+            "local": status.local_loss,
+            "snapshot": status.snapshot_loss,
+            "alone": status.alone_loss,
+            "base_rate": status.base_rate_loss,
+        },
     )
 
 
 def _create_labelled_gauge(
-    name: str, help_text: str, label: str, values: dict[str, float | None]
+    name: str, help_text: str, label: str, values: Mapping[str, float | None]
 ) -> Metric:
     family = GaugeMetricFamily(name, help_text, labels=[label])
     for label_value, value in values.items():

@@ -15,12 +15,14 @@ _PARAMETER_SEGMENTS = slice(3, None, 2)
 
 
 class Router:
-    def __init__(self, routes: Sequence[Route], tokens: Tokens) -> None:
+    def __init__(self, tokens: Tokens) -> None:
         self._routes: dict[tuple[str, int], Route] = {}
-        for route in routes:
-            self._routes[route.path.replace("/*", ""), route.path.count("*")] = route
         self._is_stopping = False
         self.apply_tokens(tokens)
+
+    def add_routes(self, routes: Sequence[Route]) -> None:
+        for route in routes:
+            self._routes[route.path.replace("/*", ""), route.path.count("*")] = route
 
     def apply_tokens(self, tokens: Tokens) -> None:
         self._tokens: dict[str, bytes] = {
