@@ -14,7 +14,7 @@ from tests.audit import defects
 from tests.node.support import connect_api, encode_request, generate_rows, read_reply, send_request
 
 TEXT, CARD_NUMBER, AMOUNT = "qzcanaryvx", 4_929_174_638_205_713, 7_391_428.73
-CANARIES = {"merchant_id": CARD_NUMBER, "mcc": TEXT, "amount": AMOUNT, "note": TEXT, TEXT: 1}
+CANARIES = {"merchant_id": CARD_NUMBER, "entry_mode": TEXT, "amount": AMOUNT, "note": TEXT, TEXT: 1}
 ROW = {**generate_rows(1)[0], **CANARIES, "is_fraud": 1}
 BATCH_PATH = "/v1/producers/feed/batches/{}"
 MONITOR_PATHS = ("/v1/snapshot", "/v1/snapshot?encoding=base64", "/v1/status", "/metrics", "/")

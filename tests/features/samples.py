@@ -5,7 +5,13 @@ import io
 import json
 import random
 
-from meshwell.features import FeatureSpec, Field, RowEncoder, run_to_completion
+from meshwell.features import (
+    DEFAULT_FEATURE_SPEC,
+    FeatureSpec,
+    Field,
+    RowEncoder,
+    run_to_completion,
+)
 
 SPEC = FeatureSpec(
     "is_fraud",
@@ -69,3 +75,13 @@ def assert_batch_matches(batch, rows):
     expected = ENCODER.encode_rows(rows)
     assert batch.indexes.tolist() == expected.indexes.tolist()
     assert batch.labels.tolist() == expected.labels.tolist()
+    assert batch.id_hashes.tolist() == expected.id_hashes.tolist()
+    assert batch.event_times.tobytes() == expected.event_times.tobytes()
+
+
+def encode_default_field(name, values):
+    """Return the parameter index of each value in one field of the default specification."""
+    spec = DEFAULT_FEATURE_SPEC
+    columns = {column: [None] * len(values) for column in spec.column_names} | {name: values}
+    indexes = RowEncoder(spec).encode_columns(columns, kind=None).indexes
+    return indexes[:, spec.field_names.index(name)].tolist()

@@ -1,5 +1,7 @@
 """Request bodies in each format."""
 
+import csv
+import io
 import json
 from unittest.mock import patch
 
@@ -12,13 +14,10 @@ from meshwell.features import (
     MAX_ROW_COUNT,
     InputTooLargeError,
     InvalidInputError,
-    RowEncoder,
     UnsupportedMediaTypeError,
-    csv_body,
     json_body,
 )
-from meshwell.features.csv_table import CsvTable
-from meshwell.features.steps import MAX_STEP_CALLBACK_COUNT
+from meshwell.native import _encoder
 from tests.features.samples import (
     ENCODER,
     ROW,
@@ -47,10 +46,10 @@ def test_only_slow_bodies_yield(body_format):
     def count_yields(rows):
         return len(list(ENCODER.encode_body(*create_body(rows, body_format))))
 
-    assert count_yields(generate_rows(300)) == 0
+    assert count_yields([ROW] * 300) == 0
     assert count_yields(generate_rows(10_000)) >= 5
     formatted_rows = [{**row, "amount": f"{row['amount']} USD"} for row in generate_rows(3_000)]
-    assert count_yields(formatted_rows) >= 3_000 // MAX_STEP_CALLBACK_COUNT
+    assert count_yields(formatted_rows) >= 30
     assert_batch_matches(encode_body(*create_body(formatted_rows, body_format)), formatted_rows)
 
 
@@ -110,10 +109,13 @@ def test_large_integers_keep_every_digit():
     ("body", "message"),
     [
         ("", "expected a JSON array"),
-        (f"[{ROW_TEXT}, 5]", "row 2 must be a JSON object, got 5"),
+        (f"[{ROW_TEXT}, 5]", "row 2 must be a JSON object"),
         (f'[{ROW_TEXT}, {ROW_TEXT[:-1]}, "mcc": 1}}]', "row 2: column 'mcc' appears twice"),
         ('{"mcc": [1], "mcc": [2]}', "column 'mcc' appears twice"),
         ('{"mcc": [' + "1," * 40_000 + '1], "mcc": [2]}', "column 'mcc' appears twice"),
+        (f'[{ROW_TEXT[:-1]}, "is_\\u0066raud": 1}}]', "row 1: column 'is_fraud' appears twice"),
+        ('{"\\u006dcc": [1], "mcc": [2]}', "column 'mcc' appears twice"),
+        (json.dumps(convert_to_columns([ROW]) | {"mcc": []}), "'mcc' has 0 values, but 'amount'"),
         (ROW_TEXT, "column 'amount' must be an array"),
         (f"[{ROW_TEXT}", "malformed JSON"),
         (f"[{ROW_TEXT}] []", "data after the document"),
@@ -210,7 +212,7 @@ def test_chunked_json_agrees_with_the_standard_parser(data, body_format, chunk_b
         expected = encode(document).indexes.tolist()
     except (ValueError, InvalidInputError):
         expected = None
-    with patch.multiple(json_body, ROWS_CHUNK_BYTES=chunk_bytes, COLUMNS_CHUNK_BYTES=chunk_bytes):
+    with patch.object(json_body, "STEP_BYTES", chunk_bytes):
         try:
             actual = encode_body(text).indexes.tolist()
         except InvalidInputError:
@@ -218,46 +220,44 @@ def test_chunked_json_agrees_with_the_standard_parser(data, body_format, chunk_b
     assert actual == expected
 
 
-CELLS = st.one_of(
-    st.sampled_from(
-        ["0", "1", "1", '"1"', " 0", "1.5", '"2,5"', "1.234", "é", "", "mcc", '"a\n1"']
-    ),
-    st.text('01,;."\n\r\0 a\ufeff', max_size=3),
-)
+@settings(max_examples=2_000)
+@given(st.text('01,;"\n\r a\xe9', max_size=14), st.sampled_from(",;"))
+def test_csv_records_agree_with_the_csv_module(text, delimiter):
+    stream = io.StringIO(text, newline="")
+    try:
+        reader = csv.reader(stream, delimiter=delimiter, skipinitialspace=True, strict=True)
+        expected = [record or [""] for record in reader]
+    except csv.Error:
+        expected = None
+    body, offset, actual = text.encode(), 0, []
+    try:
+        while offset < len(body):
+            cells, offset = _encoder.read_csv_record(body, offset, delimiter)
+            actual.append([cell.decode() for cell in cells])
+    except ValueError:
+        actual = None
+    assert actual == expected
 
 
-@settings(max_examples=3_000)
-@given(
-    st.lists(
-        st.tuples(CELLS, CELLS, CELLS, st.sampled_from(["0", "1", '"0"', "1,", "1 "])), max_size=4
-    ),
-    st.sampled_from(",;\t"),
-    st.sampled_from(["\n", "\r\n", "\r"]),
-    st.integers(1, 5),
-)
-def test_native_csv_splitter_agrees_with_the_csv_module(rows, delimiter, line_end, line_count):
-    text = HEADER.replace(",", delimiter) + line_end.join(map(delimiter.join, rows))
-
-    def encode_or_describe():
-        try:
-            batch = encode_body(text, "text/csv")
-        except InvalidInputError as error:
-            return str(error)
-        return batch.indexes.tolist(), batch.labels.tolist()
-
-    with patch.object(csv_body, "CHUNK_LINE_COUNT", line_count):
-        actual = encode_or_describe()
-        with (
-            patch.object(CsvTable, "split_lines", return_value=None),
-            patch.object(RowEncoder, "encode_plain_body", return_value=None),
-        ):
-            assert actual == encode_or_describe()
+@pytest.mark.parametrize("body_format", ["rows", "columns"])
+def test_escaped_key_names_its_column(body_format):
+    body = create_body([ROW, {**ROW, "is_fraud": 1}], body_format)[0]
+    assert encode_body(body.replace(b"is_f", b"is_\\u0066")).labels.tolist() == [0, 1]
 
 
-def test_regular_csv_needs_no_csv_module():
-    rows = [{**row, "merchant_id": "Café, Noir"} for row in generate_rows(500)]
-    with patch.object(CsvTable, "parse_lines", side_effect=AssertionError):
-        assert_batch_matches(encode_body(*create_body(rows, "csv")), rows)
+@pytest.mark.parametrize("body_format", ["rows", "columns"])
+def test_nested_value_is_refused_in_the_first_step(body_format):
+    body = create_body([ROW] * 20_000, body_format)[0].replace(b"12.5", b"[" * 21 + b"]" * 21)
+    with pytest.raises(InvalidInputError, match="row 1, column 'amount', value <list>"):
+        next(ENCODER.encode_body(body, "application/json"))
+
+
+def test_rows_shorter_than_expected_extend_the_buffer():
+    rows = [{"is_fraud": index % 2} for index in range(999)] + [ROW]
+    assert_batch_matches(encode_body(json.dumps(rows)), rows)
+    rows = [dict.fromkeys(ROW, index % 2) for index in range(999)]
+    for body_format in ("columns", "csv"):
+        assert_batch_matches(encode_body(*create_body(rows, body_format)), rows)
 
 
 def test_empty_batches_have_no_rows():

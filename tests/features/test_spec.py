@@ -9,11 +9,11 @@ from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
     FeatureSpecError,
     Field,
-    RowEncoder,
+    create_column_rules,
     format_feature_spec,
     load_feature_spec,
 )
-from tests.features.samples import SPEC
+from tests.features.samples import SPEC, encode_default_field
 
 CODE_LISTS = [
     ("hour", range(24)),
@@ -44,13 +44,6 @@ CODE_LISTS = [
 ]
 
 
-def encode_default_field(name, values):
-    spec = DEFAULT_FEATURE_SPEC
-    columns = {column: [None] * len(values) for column in spec.column_names} | {name: values}
-    indexes = RowEncoder(spec).encode_columns(columns, kind=None).indexes
-    return indexes[:, spec.field_names.index(name)].tolist()
-
-
 @pytest.mark.parametrize(
     "field",
     [field for field in DEFAULT_FEATURE_SPEC.fields if not field.is_hashed],
@@ -62,6 +55,8 @@ def test_no_value_shares_the_default_parameter_of_a_missing_value(field):
         values += [
             f"{letter}-{number}" for letter in string.ascii_uppercase for number in range(99)
         ]
+    rule = create_column_rules(DEFAULT_FEATURE_SPEC, None)[field.name]
+    values = [value for value in rule.normalize_values(values)[0] if value is not None]
     missing_index, *indexes = encode_default_field(field.name, [None, *values])
     assert missing_index not in indexes
     assert len(set(indexes)) == field.parameter_count - 1
@@ -84,6 +79,17 @@ def test_hash_changes_with_the_mapping():
     variants = [
         SPEC,
         replace(SPEC, label_column="label"),
+        replace(SPEC, version=2),
+        *(
+            replace(SPEC, version=2, fields=(*SPEC.fields[:-1], Field(("device",), **options)))
+            for options in (
+                {"size": 3},
+                {"size": 3, "range": (0, 1)},
+                {"size": 3, "format": "hour"},
+                {"codes": ("a", "b")},
+                {"codes": ("b", "a")},
+            )
+        ),
         replace(SPEC, fields=SPEC.fields[::-1]),
         replace(SPEC, fields=(*SPEC.fields[:-1], Field(("device",), 16))),
         replace(SPEC, fields=(*SPEC.fields[:-1], Field(("device",), 17))),
@@ -106,8 +112,15 @@ def test_hash_changes_with_the_mapping():
         ('{columns = ["a"], size = 4}, {columns = ["A"], size = 4}', "used twice"),
         ('{columns = ["a", "label"], size = 4}', "'label' is empty or used twice"),
         ('{columns = ["a\\n"], size = 4}', "control character"),
-        ('{columns = ["a"], size = 1001, has_missing_parameter = true}', "at most 1000"),
         ('{columns = ["a"], edges = [1], has_missing_parameter = true}', "one categorical"),
+        ('{columns = ["a"], codes = [1, 2]}', "need `version = 2`"),
+        ('{columns = ["a"], codes = [1, ["x", "01"]]}', "'01' of 'a' is used twice"),
+        ('{columns = ["a"], codes = ["n/a"]}', "marks a missing value"),
+        ('{columns = ["a"], codes = [1], size = 5}', "cannot have a size"),
+        ('{columns = ["a"], codes = [1], edges = [5]}', "only one of"),
+        ('{columns = ["a"], size = 4, range = [2, 1]}', "finite and increasing"),
+        ('{columns = ["a"], size = 4, format = "amount"}', "needs edges"),
+        ('{columns = ["a", "b"], size = 4, format = "hour"}', "cross"),
         ('{columns = ["a"], sizes = 4}', "unknown field `sizes`"),
     ],
 )

@@ -10,18 +10,21 @@ from meshwell.features.batch import (
     RowKind,
     concatenate_batches,
 )
-from meshwell.features.columns import Columns
-from meshwell.features.encoder import RowEncoder, run_to_completion
+from meshwell.features.cardholders import check_cardholder_columns, find_cardholder_columns
+from meshwell.features.columns import Columns, convert_column
+from meshwell.features.encoder import RowEncoder, hash_transaction_ids, run_to_completion
 from meshwell.features.errors import (
     FeatureSpecError,
     InputTooLargeError,
     InvalidInputError,
     InvalidValueError,
     UnsupportedMediaTypeError,
+    format_value,
+    redact_text,
 )
-from meshwell.features.file_reader import FileChunk, FileReader, encode_file, open_file_reader
-from meshwell.features.inference import infer_feature_spec
 from meshwell.features.limits import MAX_BODY_BYTES, MAX_ROW_COUNT
+from meshwell.features.rules import ColumnRule, Role
+from meshwell.features.schema import create_column_rules
 from meshwell.features.scores import Contribution, compute_probabilities, find_top_contributions
 from meshwell.features.spec import (
     DEFAULT_FEATURE_SPEC,
@@ -30,8 +33,8 @@ from meshwell.features.spec import (
     format_feature_spec,
     load_feature_spec,
 )
-from meshwell.features.spelling import DecimalMark
-from meshwell.features.tables import ReadOptions
+from meshwell.features.spelling import DecimalMark, normalize_column_name
+from meshwell.features.transactions import spread_times
 
 __all__ = [
     "DEFAULT_FEATURE_SPEC",
@@ -41,6 +44,7 @@ __all__ = [
     "MAX_ROW_COUNT",
     "REPORT_TIME_COLUMN",
     "RETRACTION_COLUMN",
+    "ColumnRule",
     "Columns",
     "Contribution",
     "DecimalMark",
@@ -48,23 +52,27 @@ __all__ = [
     "FeatureSpec",
     "FeatureSpecError",
     "Field",
-    "FileChunk",
-    "FileReader",
     "InputTooLargeError",
     "InvalidInputError",
     "InvalidValueError",
     "LabelCode",
-    "ReadOptions",
+    "Role",
     "RowEncoder",
     "RowKind",
     "UnsupportedMediaTypeError",
+    "check_cardholder_columns",
     "compute_probabilities",
     "concatenate_batches",
-    "encode_file",
+    "convert_column",
+    "create_column_rules",
+    "find_cardholder_columns",
     "find_top_contributions",
     "format_feature_spec",
-    "infer_feature_spec",
+    "format_value",
+    "hash_transaction_ids",
     "load_feature_spec",
-    "open_file_reader",
+    "normalize_column_name",
+    "redact_text",
     "run_to_completion",
+    "spread_times",
 ]

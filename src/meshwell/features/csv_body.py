@@ -1,128 +1,229 @@
-"""CSV request bodies."""
+"""CSV request bodies. The header and the request decide how a row is read, never another row."""
 
+import codecs
 import functools
-import io
+import re
 from array import array
-from collections.abc import Generator, Sequence
+from collections.abc import Generator
+from typing import NamedTuple
 
-from meshwell.features.csv_table import MAX_HEADER_LENGTH, CsvChunk, CsvTable, find_column_positions
+from meshwell.features.batch import EncodedBatch
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
-from meshwell.features.limits import MAX_ROW_COUNT, check_row_count
-from meshwell.features.steps import StepEncoder
-from meshwell.features.values import EncodedBatch, ValueEncoder
+from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_ROW_COUNT
+from meshwell.features.rules import NATIVE_DECIMAL_MARKS, Role
+from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value, extend_codes
+from meshwell.features.spelling import SUMMARY_WORDS, DecimalMark, normalize_column_name
+from meshwell.native import _encoder
 
-# About a millisecond of work if the lines are irregular.
-CHUNK_LINE_COUNT = 400
-PLAIN_CHUNK_BYTES = 192 * 1024
-MAX_LINE_COUNT = 4 * MAX_ROW_COUNT
+DELIMITERS = ",;\t|"
+MAX_TITLE_LINE_COUNT = 30
+MAX_SKIPPED_ROW_COUNT = 3 * MAX_ROW_COUNT
 
-
-def encode_csv_body(
-    encoder: ValueEncoder, body: bytes, encoding: str
-) -> Generator[None, None, EncodedBatch]:
-    """Encode `body` in steps, yielding between them."""
-    if len(body) > PLAIN_CHUNK_BYTES and (
-        batch := (yield from _encode_plain_chunks(encoder, body, encoding))
-    ):
-        return batch
-    table = _open_table(encoder, body, encoding)
-    positions = find_column_positions(table.header, encoder.column_names)
-    encoder.require_columns(positions)
-    steps = StepEncoder(encoder)
-    while True:
-        lines = table.read_lines(CHUNK_LINE_COUNT)
-        yield from _encode_lines(steps, table, positions, lines)
-        check_row_count(steps.row_count)
-        if table.line_count > MAX_LINE_COUNT:
-            raise InputTooLargeError(f"the body has more than {MAX_LINE_COUNT} lines")
-        if len(lines) < CHUNK_LINE_COUNT:
-            return steps.get_batch()
-        yield
+# A line under any of the delimiters. A short quoted cell can continue it.
+_LINE_PATTERN = re.compile(
+    rb'(?:(?<![^,;\t|\r\n])"[^"]{0,256}"|[^\r\n"]{1,64}|"){0,%d}+(?:\r\n?|\n|)'
+    % (2 * MAX_COLUMN_COUNT)
+)
+_SUMMARY_PATTERN = re.compile(rf"({'|'.join(SUMMARY_WORDS)})\b", re.IGNORECASE)
 
 
-def _open_table(encoder: ValueEncoder, body: bytes, encoding: str) -> CsvTable:
-    return CsvTable(io.TextIOWrapper(io.BytesIO(body), encoding, newline=""), encoder.column_names)
+class _Header(NamedTuple):
+    """`positions` has the index in `cells` of each column of the schema that is present."""
+
+    delimiter: str
+    cells: list[str]
+    positions: dict[str, int]
+
+
+def _decode_cells(cells: list[bytes]) -> list[str]:
+    """Return the stripped cells up to the last one that is not empty."""
+    texts = [cell.decode(errors="replace").strip("\ufeff\x1a").strip() for cell in cells]
+    while texts and not texts[-1]:
+        texts.pop()
+    return texts
+
+
+def _count_numbers(cells: list[str]) -> int:
+    return sum(cell[:1].isdigit() for cell in cells)
+
+
+def _split_line(line: bytes, delimiter: str) -> list[str]:
+    try:
+        return _decode_cells(_encoder.read_csv_record(line, 0, delimiter)[0])
+    except ValueError:  # A title, or a record with another delimiter.
+        return []
 
 
 @functools.lru_cache(maxsize=8)
-def _find_plain_layout(encoder: ValueEncoder, line: bytes, encoding: str) -> bytes:
-    """Return each cell's index in `encoder.column_names`, or -1, as int16.
-
-    The result is empty unless `line` is a comma-separated header whatever lines follow it.
-    """
-    names = encoder.column_names
-    try:
-        table = _open_table(encoder, line, encoding)
-        positions = find_column_positions(table.header, names)
-    except InvalidInputError:
-        return b""
-    if (
-        table.delimiter != ","
-        or encoding == "utf-16"
-        or b"\r" in line[:-2]
-        or len(positions) <= max(1, len(names) // 2)
-        or any(name[:1].isdigit() for name in table.header)
-    ):
-        return b""
-    indexes = {position: names.index(name) for name, position in positions.items()}
-    return array("h", [indexes.get(i, -1) for i in range(len(table.header))]).tobytes()
+def _parse_header(line: bytes, names: tuple[str, ...]) -> _Header:
+    """Split `line` by the delimiter that reveals the most `names`, in any case and spacing."""
+    keys = {name: normalize_column_name(name) for name in names}
+    headers = []
+    for delimiter in DELIMITERS:
+        cells = _split_line(line, delimiter)
+        indexes = {normalize_column_name(cell): index for index, cell in enumerate(cells)}
+        positions = {name: indexes[key] for name, key in keys.items() if key in indexes}
+        headers.append(_Header(delimiter, cells, positions))
+    header = max(headers, key=lambda header: len(header.positions))
+    cell_keys = list(map(normalize_column_name, header.cells))
+    for name in header.positions:
+        if cell_keys.count(keys[name]) > 1:
+            raise InvalidInputError(f"column {name!r} appears twice")
+    return header
 
 
-def encode_plain_csv(encoder: ValueEncoder, body: bytes, encoding: str) -> EncodedBatch | None:
-    """Encode `body` in one step, or return None if it is large or not plain (see `plain_csv.h`)."""
-    start = body.find(b"\n", 0, MAX_HEADER_LENGTH) + 1
-    if len(body) > PLAIN_CHUNK_BYTES or not (
-        layout := _find_plain_layout(encoder, body[:start], encoding)
-    ):
-        return None
-    return encoder.encode_plain_body(body[start:], layout)
-
-
-def _encode_plain_chunks(
-    encoder: ValueEncoder, body: bytes, encoding: str
-) -> Generator[None, None, EncodedBatch | None]:
-    """Return None at the first chunk of lines that is not plain."""
-    start = body.find(b"\n", 0, MAX_HEADER_LENGTH) + 1
-    if not (layout := _find_plain_layout(encoder, body[:start], encoding)):
-        return None
-    steps = StepEncoder(encoder)
-    while True:
-        end = body.find(b"\n", start + PLAIN_CHUNK_BYTES) + 1 or len(body)
-        is_too_long = end - start > 2 * PLAIN_CHUNK_BYTES
-        if is_too_long or (batch := encoder.encode_plain_body(body[start:end], layout)) is None:
-            return None
-        steps.add_batch(batch)
-        check_row_count(steps.row_count)
-        if end == len(body):
-            return steps.get_batch()
-        start = end
+def _find_header(schema: RowSchema, body: bytes) -> Generator[None, None, tuple[_Header, int]]:
+    """Return the first line that has every required column, and its offset."""
+    required_names = {rule.name for rule in schema.rules if rule.is_required}
+    title_lines: list[bytes] = []
+    most_positions: dict[str, int] = {}
+    for match in _LINE_PATTERN.finditer(body):
+        header = _parse_header(match[0], schema.column_names)
+        if header.positions and required_names <= header.positions.keys():
+            _check_title_lines(title_lines, header)
+            lines = header.delimiter.join(header.cells).splitlines()
+            if any(_count_numbers(line.split(header.delimiter)) > 1 for line in lines[1:]):
+                raise ValueError(match.start())  # Stray quotation marks join rows to the header.
+            return header, match.start()
+        most_positions = max(most_positions, header.positions, key=len)
+        title_lines.append(match[0])
+        if len(title_lines) > MAX_TITLE_LINE_COUNT:
+            break
         yield
+    if most_positions:
+        schema.require_columns(most_positions)
+    raise InvalidInputError(
+        f"the CSV body has no header with the columns {', '.join(sorted(required_names))}, "
+        "separated by commas, semicolons, tabs or bars"
+    )
 
 
-def _encode_lines(
-    steps: StepEncoder, table: CsvTable, positions: dict[str, int], lines: list[str]
-) -> Generator[None, None, None]:
-    encoder, detector = steps.encoder, table.decimal_detector
-    line_numbers: Sequence[int] = range(table.line_count + 1, table.line_count + 1 + len(lines))
-    sources: dict[str, object]
-    if cells := table.split_lines(lines):
-        row_count, cell_text, row_positions = len(lines), cells.text, None
-        sources = {name: cells.spans[position] for name, position in positions.items()}
-        names = [name for name, position in positions.items() if cells.marks[position]]
-        rows = cells.decode_rows([positions[name] for name in names])
-    else:
-        chunk = CsvChunk()
-        table.parse_lines(lines, chunk)
-        for index, defect in chunk.malformed_rows.items():
+def _check_title_lines(lines: list[bytes], header: _Header) -> None:
+    """Refuse a data row above the header, as after sorting a sheet with its header."""
+    for line_number, line in enumerate(lines, 1):
+        cells = _split_line(line, header.delimiter)
+        is_filled = 2 * sum(map(bool, cells)) > len(header.cells)
+        if is_filled and _count_numbers(cells) > _count_numbers(header.cells):
             raise InvalidInputError(
-                f"row {steps.row_count + index + 1} (line {chunk.line_numbers[index]}): {defect}"
+                f"line {line_number}: a data row precedes the header in line {len(lines) + 1}; "
+                "move the header to the first line, and delete any titles"
             )
-        names, line_numbers = list(positions), chunk.line_numbers
-        rows = ([row[position] for position in positions.values()] for row in chunk.rows)
-        row_count, cell_text = len(chunk.rows), b""
-        row_positions = tuple(positions.get(name, -1) for name in encoder.column_names)
-        sources = dict.fromkeys(positions, chunk.rows)
-    yield from detector.scan_chunk(rows, line_numbers, names, encoder.numeric_columns)
-    missing_values = [None] * row_count
-    ordered_sources = [sources.get(name, missing_values) for name in encoder.column_names]
-    yield from steps.add_rows(ordered_sources, row_positions, detector.mark, cell_text)
+
+
+def _find_line_number(body: bytes, offset: int) -> int:
+    return max(body.count(b"\n", 0, offset), body.count(b"\r", 0, offset)) + 1
+
+
+class _RecordChecker:
+    """Judges the records that the native scan finds irregular, starting with the first."""
+
+    def __init__(self, schema: RowSchema, body: bytes, header: _Header, header_width: int) -> None:
+        self._schema, self._body, self._header = schema, body, header
+        self._header_width = header_width  # Includes trailing columns without a name.
+        self._skipped_row_count = 0
+        self.row_width = 0  # That of the first data row.
+
+    def is_data_record(self, row_index: int, offset: int, record: list[bytes]) -> bool:
+        """Return False for a blank row, a repeated header or totals. Refuse a malformed row."""
+        cells, header = _decode_cells(record), self._header
+        if not cells or cells == header.cells or self._is_summary(cells):
+            self._skipped_row_count += 1
+            if self._skipped_row_count > MAX_SKIPPED_ROW_COUNT:
+                raise InputTooLargeError(f"more than {MAX_SKIPPED_ROW_COUNT} lines without data")
+            return False
+        # Trailing delimiters count only if every row has them. In one row alone they can be the
+        # last, empty cell after an unquoted delimiter has shifted the others.
+        fits_header = len(record) >= len(header.cells) and len(cells) <= self._header_width
+        lines = re.split("[\r\n]", header.delimiter.join(cells))
+        width = min(line.count(header.delimiter) + 1 for line in (lines[0], lines[-1]))
+        if not fits_header or self.row_width not in (0, len(record)):
+            expected_width = self.row_width if fits_header else len(header.cells)
+            defect = f"{len(record)} cells, expected {expected_width}"
+            defect += "; check the quotation marks" if len(lines) > 1 else ""
+        elif len(lines) > 1 and width >= len(header.cells):
+            defect = (
+                "a quoted cell joins lines that each have the delimiters of a whole row; "
+                "check the quotation marks, or remove the cell's line breaks"
+            )
+        else:
+            self.row_width = len(record)
+            return True
+        line_number = _find_line_number(self._body, offset)
+        raise InvalidInputError(f"row {row_index + 1} (line {line_number}): {defect}")
+
+    def _is_summary(self, cells: list[str]) -> bool:
+        """A merchant can be named "Total", but its row has other categories too."""
+        first_index, *other_indexes = (index for index, cell in enumerate(cells) if cell)
+        return bool(_SUMMARY_PATTERN.match(cells[first_index])) and not any(
+            self._header.positions.get(rule.name) in other_indexes
+            for rule in self._schema.rules
+            if rule.role not in (Role.NUMBER, Role.LABEL)
+        )
+
+
+def _convert_to_utf8(body: bytes, charset: str) -> Generator[None, None, bytes]:
+    if charset == "utf-8":
+        return body.removeprefix(codecs.BOM_UTF8)
+    blocks = (body[start : start + STEP_BYTES] for start in range(0, len(body), STEP_BYTES))
+    converted_blocks = []
+    for text in codecs.iterdecode(blocks, charset):
+        converted_blocks.append(text.encode())
+        yield
+    return b"".join(converted_blocks)
+
+
+def encode_csv_body(
+    schema: RowSchema, body: bytes, charset: str, decimal_mark: DecimalMark | None
+) -> Generator[None, None, EncodedBatch]:
+    """Encode `body` in steps, yielding between them."""
+    try:
+        body = yield from _convert_to_utf8(body, charset)
+        return (yield from _encode_records(schema, body, decimal_mark))
+    except UnicodeError:
+        raise InvalidInputError(
+            f"the body is not {charset} text; send UTF-8, or state the charset in Content-Type"
+        ) from None
+    except ValueError as error:
+        raise InvalidInputError(
+            f"line {_find_line_number(body, int(error.args[0]))}: malformed CSV; "
+            "check the quotation marks"
+        ) from None
+
+
+def _encode_records(
+    schema: RowSchema, body: bytes, declared_mark: DecimalMark | None
+) -> Generator[None, None, EncodedBatch]:
+    header, offset = yield from _find_header(schema, body)
+    header_record, offset = _encoder.read_csv_record(body, offset, header.delimiter)
+    checker = _RecordChecker(schema, body, header, len(header_record))
+    checker.is_data_record(0, offset, _encoder.read_csv_record(body, offset, header.delimiter)[0])
+    decimal_mark = declared_mark or (
+        DecimalMark.UNKNOWN if header.delimiter == ";" else DecimalMark.ASSUMED_POINT
+    )
+    positions = [header.positions.get(name, MAX_COLUMN_COUNT) for name in schema.column_names]
+
+    def convert_deferred(row_index: int, column_index: int, cell: bytes) -> int:
+        return convert_value(schema.rules[column_index], row_index, cell.decode(), decimal_mark)
+
+    codes, row_count = schema.allocate_codes(body), 0
+    while True:
+        offset, row_count = _encoder.scan_csv(
+            schema.native_columns,
+            codes,
+            convert_deferred,
+            STEP_BYTES,
+            body,
+            header.delimiter,
+            NATIVE_DECIMAL_MARKS[decimal_mark],
+            array("H", positions).tobytes(),
+            len(header_record),
+            checker.row_width,
+            _count_numbers(header.cells),
+            checker.is_data_record,
+            offset,
+            row_count,
+        )
+        if offset == len(body):
+            return (yield from schema.create_batch_in_steps(codes, row_count))
+        codes = extend_codes(codes, row_count)
+        yield

@@ -1,58 +1,80 @@
 """The public encoder."""
 
+import codecs
 import re
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Collection, Generator, Mapping, Sequence
+from contextlib import suppress
+from operator import itemgetter
 from typing import Any
 
-from meshwell.features.batch import RowKind
-from meshwell.features.columns import Columns, select_columns, select_rows
-from meshwell.features.csv_body import encode_csv_body, encode_plain_csv
-from meshwell.features.errors import InputTooLargeError, UnsupportedMediaTypeError, format_value
-from meshwell.features.json_body import START_PATTERN, JsonBodyEncoder
-from meshwell.features.limits import MAX_BODY_BYTES
-from meshwell.features.spec import FeatureSpec
-from meshwell.features.values import EncodedBatch, ValueEncoder
+import numpy as np
 
-MAX_PLAIN_JSON_BYTES = 384 * 1024  # About a millisecond of work.
+from meshwell.features.batch import ID_COLUMN, EncodedBatch, RowKind, concatenate_batches
+from meshwell.features.columns import Columns, ColumnValues, convert_column
+from meshwell.features.csv_body import encode_csv_body
+from meshwell.features.errors import (
+    InputTooLargeError,
+    InvalidInputError,
+    UnsupportedMediaTypeError,
+    format_value,
+)
+from meshwell.features.json_body import START_PATTERN, encode_json_body
+from meshwell.features.limits import MAX_BODY_BYTES
+from meshwell.features.rules import ColumnRule, Role
+from meshwell.features.schema import Codes, RowSchema, convert_value, get_row_schema
+from meshwell.features.spec import FeatureSpec
+from meshwell.features.spelling import DecimalMark
+from meshwell.features.transactions import IdRule
+from meshwell.native import _encoder
+
+BLOCK_ROW_COUNT = 16_384  # Bounds the memory for codes.
 # curl and urllib send the second one for any body unless the caller sets the header.
 _UNDECLARED_MEDIA_TYPES = ("", "application/x-www-form-urlencoded")
-_CHARSET_PATTERN = re.compile(r'charset="?([^";\s]*)')
-_CSV_ENCODINGS = {
-    "utf-8": "utf-8-sig",
-    "us-ascii": "utf-8-sig",
-    "utf-16": "utf-16",
-    "iso-8859-1": "iso-8859-1",
-    "windows-1252": "windows-1252",
-}
+_CSV_CHARSETS = ("utf-8", "us-ascii", "utf-16", "iso-8859-1", "windows-1252")
+_ID_RULE = IdRule(ID_COLUMN, is_required=False)
 
 
 class RowEncoder:
     """Maps rows to one parameter index per field, as `spec` prescribes.
 
-    Columns that `spec` does not use are ignored. Bad input raises InvalidInputError.
+    With `kind` None, for scoring, only features are read. Other columns are ignored. Bad input
+    raises InvalidInputError.
     """
 
     def __init__(self, spec: FeatureSpec) -> None:
         self.spec = spec
-        self._encoders = {flag: ValueEncoder(spec, with_labels=flag) for flag in (False, True)}
-        self._json_encoders = {
-            flag: JsonBodyEncoder(encoder) for flag, encoder in self._encoders.items()
-        }
+        self._schemas = {kind: get_row_schema(spec, kind) for kind in (None, *RowKind)}
 
     def encode_columns(
         self, columns: Columns, kind: RowKind | None = RowKind.LABELLED
     ) -> EncodedBatch:
         """Encode a mapping from column name to values."""
-        encoder = self._encoders[kind is RowKind.LABELLED]
-        sources = select_columns(encoder, columns)
-        return encoder.encode_values(sources, len(sources[0]), encoder.create_normalizer())
+        schema = self._schemas[kind]
+        sources = [
+            convert_column(rule.name, columns[rule.name], rule.role is not Role.NUMBER)
+            if rule.name in columns
+            else None
+            for rule in schema.rules
+        ]
+        row_count = schema.check_lengths([-1 if x is None else len(x) for x in sources])
+        return _encode_sources(schema, [[None] * row_count if x is None else x for x in sources])
 
     def encode_rows(
         self, rows: Sequence[Mapping[str, Any]], kind: RowKind | None = RowKind.LABELLED
     ) -> EncodedBatch:
         """Encode mappings from column name to value. A column absent from some rows is missing."""
-        encoder = self._encoders[kind is RowKind.LABELLED]
-        return encoder.encode_rows(select_rows(encoder, rows))
+        schema = self._schemas[kind]
+        names = schema.column_names
+        if len(names) > 1 and set(map(type, rows)) == {dict}:
+            with suppress(KeyError):
+                sources = list(zip(*map(itemgetter(*names), rows), strict=True))
+                return _encode_sources(schema, sources)
+        for number, row in enumerate(rows, start=1):
+            if not isinstance(row, dict | Mapping):
+                raise InvalidInputError(f"row {number} must be a mapping, got {format_value(row)}")
+        if rows:
+            schema.require_columns([name for name in names if any(name in row for row in rows)])
+        return _encode_sources(schema, [[row.get(name) for row in rows] for name in names])
 
     def encode_body(
         self, body: bytes, content_type: str, kind: RowKind | None = RowKind.LABELLED
@@ -62,45 +84,70 @@ class RowEncoder:
         The generator yields after about each millisecond of work, so that an event loop can serve
         other requests, and returns the batch. A typical 300-row body never yields.
         """
-        with_labels = kind is RowKind.LABELLED
         if len(body) > MAX_BODY_BYTES:
             raise InputTooLargeError(f"the body is larger than {MAX_BODY_BYTES} bytes")
-        if batch := self.encode_plain_body(body, content_type, with_labels):
-            return batch
-        if encoding := _find_csv_encoding(body, content_type):
-            return (yield from encode_csv_body(self._encoders[with_labels], body, encoding))
-        return (yield from self._json_encoders[with_labels].encode_body(body))
-
-    def encode_plain_body(
-        self, body: bytes, content_type: str, with_labels: bool = True
-    ) -> EncodedBatch | None:
-        """Return the result of `encode_body` if one native pass yields it, and otherwise None."""
-        encoder = self._encoders[with_labels]
-        if content_type != "application/json" and (
-            encoding := _find_csv_encoding(body, content_type)
-        ):
-            return encode_plain_csv(encoder, body, encoding)
-        return encoder.encode_plain_body(body) if len(body) <= MAX_PLAIN_JSON_BYTES else None
+        try:
+            return (yield from _start_encoding(self._schemas[kind], body, content_type))
+        except OverflowError as error:
+            raise InputTooLargeError(str(error)) from None
 
 
-def _find_csv_encoding(body: bytes, content_type: str) -> str | None:
-    """Return the text encoding of a CSV body, or None for a JSON body."""
+def _start_encoding(
+    schema: RowSchema, body: bytes, content_type: str
+) -> Generator[None, None, EncodedBatch]:
     media_type, _, parameters = content_type.lower().partition(";")
     media_type = media_type.strip()
     is_undeclared = media_type in _UNDECLARED_MEDIA_TYPES
     if media_type == "application/json" or (is_undeclared and START_PATTERN.match(body)):
-        return None
+        return encode_json_body(schema, body)
     if media_type != "text/csv" and not is_undeclared:
         raise UnsupportedMediaTypeError(
             f"Content-Type must be application/json or text/csv, got {format_value(content_type)}"
         )
-    match = _CHARSET_PATTERN.search(parameters) if parameters else None
-    charset = match[1] if match else "utf-8"
-    if charset not in _CSV_ENCODINGS:
+    charset = _get_parameter(parameters, "charset", _CSV_CHARSETS)
+    if charset is None or charset == "us-ascii":
+        is_utf16 = body.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        charset = "utf-16" if is_utf16 else "utf-8"
+    mark_name = _get_parameter(parameters, "decimal", ("point", "comma"))
+    return encode_csv_body(schema, body, charset, DecimalMark(mark_name) if mark_name else None)
+
+
+def _get_parameter(parameters: str, name: str, choices: Collection[str]) -> str | None:
+    match = re.search(rf'\b{name}="?([^";\s]*)', parameters)
+    if match and match[1] not in choices:
         raise UnsupportedMediaTypeError(
-            f"charset must be one of {', '.join(_CSV_ENCODINGS)}, got {format_value(charset)}"
+            f"{name} must be one of {', '.join(choices)}, got {format_value(match[1])}"
         )
-    return _CSV_ENCODINGS[charset]
+    return match[1] if match else None
+
+
+def _convert_sources(
+    rules: Sequence[ColumnRule], sources: Sequence[ColumnValues], first_row_index: int = 0
+) -> Codes:
+    def convert_deferred(row_index: int, column_index: int, value: object) -> int:
+        return convert_value(rules[column_index], first_row_index + row_index, value)
+
+    codes = np.empty((len(sources), len(sources[0])), np.uint64)
+    native_columns = tuple([rule.native_column for rule in rules])
+    _encoder.convert_columns(native_columns, codes, convert_deferred, tuple(sources), ord("."))
+    return codes
+
+
+def _encode_sources(schema: RowSchema, sources: Sequence[ColumnValues]) -> EncodedBatch:
+    row_count = len(sources[0])
+    if row_count <= BLOCK_ROW_COUNT:
+        return schema.create_batch(_convert_sources(schema.rules, sources), 0, row_count)
+    batches = []
+    for start in range(0, row_count, BLOCK_ROW_COUNT):
+        block = [values[start : start + BLOCK_ROW_COUNT] for values in sources]
+        codes = _convert_sources(schema.rules, block, start)
+        batches.append(schema.create_batch(codes, 0, codes.shape[1]))
+    return concatenate_batches(batches)
+
+
+def hash_transaction_ids(ids: ColumnValues) -> Codes:
+    """Return what `EncodedBatch.id_hashes` is for rows with these ids."""
+    return _convert_sources([_ID_RULE], [convert_column(ID_COLUMN, ids, is_exact=True)]).ravel()
 
 
 def run_to_completion(steps: Generator[None, None, EncodedBatch]) -> EncodedBatch:

@@ -1,17 +1,32 @@
 """Errors raised for rows and feature specifications."""
 
-import reprlib
+import re
 
 from meshwell.errors import MeshwellError
 
-_VALUE_FORMATTER = reprlib.Repr()
-_VALUE_FORMATTER.maxstring = _VALUE_FORMATTER.maxother = 60
-_VALUE_FORMATTER.maxlevel = 1
+MAX_SHOWN_LENGTH = 60
+# Nine digits in a row, or the groups of a card number, an SSN or a number with 13 digits.
+_LONG_NUMBER_PATTERN = re.compile(
+    r"\d{9,}|\d{4,}(?:[\W_]{1,3}\d{3,}){2,}|\d{3}[\W_]\d\d[\W_]\d{4}|\d{1,3}(?:[\W_]\d{3}){4,}"
+)
+
+
+def redact_text(text: str) -> str:
+    """Replace the digits of whatever could be a card, account or Social Security number."""
+    return _LONG_NUMBER_PATTERN.sub(lambda match: re.sub(r"\d", "*", match[0]), text)
 
 
 def format_value(value: object) -> str:
-    """Return a truncated, single-line representation of an untrusted value."""
-    return _VALUE_FORMATTER.repr(value)
+    """Return a redacted, truncated, single-line representation of an untrusted value."""
+    if isinstance(value, list | tuple | dict | bytes):
+        return f"<{type(value).__name__}>"
+    if isinstance(value, str):
+        text = repr(redact_text(value[: 4 * MAX_SHOWN_LENGTH]))
+    elif isinstance(value, int) and abs(value) >= 10**MAX_SHOWN_LENGTH:
+        return "<int>"
+    else:
+        text = redact_text(" ".join(repr(value)[: 4 * MAX_SHOWN_LENGTH].split()))
+    return text if len(text) <= MAX_SHOWN_LENGTH else f"{text[:MAX_SHOWN_LENGTH]}..."
 
 
 class InvalidInputError(MeshwellError):

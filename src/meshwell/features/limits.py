@@ -5,7 +5,7 @@ from meshwell.features.errors import InputTooLargeError
 # Per request body.
 MAX_ROW_COUNT = 50_000
 MAX_BODY_BYTES = 32 * 2**20
-# For bodies and files. `json_scan.h` sizes its key table for MAX_COLUMN_COUNT.
+# For bodies and files. `native/encoder_values.h` has the same values.
 MAX_COLUMN_COUNT = 1_000
 MAX_ROW_BYTES = 2**20
 MAX_JSON_DEPTH = 32

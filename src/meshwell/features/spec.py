@@ -4,20 +4,28 @@ import hashlib
 import math
 from itertools import pairwise
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
 from meshwell.features.errors import FeatureSpecError
-from meshwell.features.spelling import normalize_column_name
+from meshwell.features.spelling import (
+    CanonicalValue,
+    DecimalMark,
+    normalize_category,
+    normalize_column_name,
+)
 
-# Covers the hash function and every spelling rule: changing either needs a new version.
-ENCODING_VERSION = 1
+# A version fixes the hash function and every spelling rule: changing either needs a new one.
+LATEST_SPEC_VERSION = 2
 MAX_PARAMETER_COUNT = 65_536
 MAX_FIELD_COUNT = 128
 # The hash ends with a multiplication by this prime, so it must not divide a field's size.
 HASH_STRIDE = 1_009
 # A smaller single-column field keeps integer codes in order, so that they do not collide.
 MAX_UNHASHED_SIZE = 1_000
+
+FieldFormat = Literal["amount", "hour", "country"]
 
 
 class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -28,29 +36,70 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     `size = len(edges) + 1` a missing value shares the first bucket.
 
     In a categorical field that is not hashed, a missing value has the last parameter. With
-    `has_missing_parameter`, no other value shares it.
+    `has_missing_parameter`, no other value shares it, and the field is not hashed at any size.
+
+    Version 2 can declare the values of a single column, which also holds in crosses. `range` has
+    the inclusive limits of a number or an integer code. `codes` has each category, as one spelling
+    or several, and gives it a parameter. `format` selects built-in rules.
     """
 
     columns: tuple[str, ...]
     size: int | None = None
     edges: tuple[float, ...] = ()
     has_missing_parameter: bool = False
+    range: tuple[int | float, int | float] | None = None
+    codes: tuple[int | str | tuple[int | str, ...], ...] = ()
+    format: FieldFormat | None = None
 
     def __post_init__(self) -> None:
         if not self.columns or len(set(self.columns)) != len(self.columns):
             raise FeatureSpecError(f"columns {list(self.columns)} must be non-empty and distinct")
+        if self.has_declared_values:
+            self._validate_declaration()
         if self.edges:
             self._validate_numeric()
+        elif self.codes:
+            self.index_codes()
         elif self.size is None or self.size < 2 or self.size % HASH_STRIDE == 0:
             raise FeatureSpecError(
                 f"field {self.name!r} needs edges, or a size that is at least 2 and not a "
                 f"multiple of {HASH_STRIDE}; got size {self.size}"
             )
-        if self.has_missing_parameter and (self.edges or self.is_hashed):
+        if self.has_missing_parameter and (self.edges or len(self.columns) > 1):
             raise FeatureSpecError(
                 f"field {self.name!r} cannot set has_missing_parameter: it applies to one "
-                f"categorical column with a size of at most {MAX_UNHASHED_SIZE}"
+                "categorical column"
             )
+
+    def _validate_declaration(self) -> None:
+        if len(self.columns) > 1:
+            raise FeatureSpecError(f"the cross {self.name!r} cannot have a range, codes or format")
+        if self.range and not -math.inf < self.range[0] <= self.range[1] < math.inf:
+            raise FeatureSpecError(f"range of {self.name!r} must be finite and increasing")
+        is_code_list = bool(self.codes) or self.format in ("hour", "country")
+        if is_code_list and sum(map(bool, (self.edges, self.range, self.codes, self.format))) > 1:
+            raise FeatureSpecError(
+                f"field {self.name!r} can have only one of edges, range, codes and format"
+            )
+        if self.format == "amount" and (self.size or not self.edges):
+            raise FeatureSpecError(f"the amount {self.name!r} needs edges and no size")
+        if self.codes and self.size:
+            raise FeatureSpecError(f"field {self.name!r} has codes and cannot have a size")
+
+    def index_codes(self) -> dict[CanonicalValue, int]:
+        """Map the canonical value of each spelling in `codes` to the index of its entry."""
+        indexes: dict[CanonicalValue, int] = {}
+        for index, entry in enumerate(self.codes):
+            for code in entry if isinstance(entry, tuple) else (entry,):
+                try:
+                    value = normalize_category(code, DecimalMark.POINT)
+                except ValueError as error:
+                    raise FeatureSpecError(f"code {code!r} of {self.name!r}: {error}") from None
+                if value is None or indexes.setdefault(value, index) != index:
+                    raise FeatureSpecError(
+                        f"code {code!r} of {self.name!r} is used twice or marks a missing value"
+                    )
+        return indexes
 
     def _validate_numeric(self) -> None:
         if len(self.columns) != 1:
@@ -69,32 +118,42 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         return "*".join(self.columns)
 
     @property
+    def has_declared_values(self) -> bool:
+        return bool(self.range or self.codes or self.format)
+
+    @property
     def is_hashed(self) -> bool:
-        return len(self.columns) > 1 or (
-            self.parameter_count > MAX_UNHASHED_SIZE and not self.edges
-        )
+        if self.edges or self.codes or self.has_missing_parameter:
+            return False
+        return len(self.columns) > 1 or self.parameter_count > MAX_UNHASHED_SIZE
 
     @property
     def parameter_count(self) -> int:
-        return self.size or len(self.edges) + 2
+        if self.codes:
+            return len(self.codes) + 1
+        return self.size or len(self.edges) + 2 + (self.format == "amount")
 
 
 class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Maps rows to parameters. Field 0 is the bias; `fields` follow it in order.
 
     A column in `optional_columns` may be absent from the input, and then counts as missing.
+    A specification that states no `version` predates version 2, and keeps its mapping.
     """
 
     label_column: str
     fields: tuple[Field, ...]
     optional_columns: tuple[str, ...] = ()
-    version: int = ENCODING_VERSION
+    version: int = 1
 
     def __post_init__(self) -> None:
-        if self.version != ENCODING_VERSION:
+        if not 1 <= self.version <= LATEST_SPEC_VERSION:
             raise FeatureSpecError(
-                f"feature specification version is {self.version}, expected {ENCODING_VERSION}"
+                f"feature specification version is {self.version}, "
+                f"expected 1 to {LATEST_SPEC_VERSION}"
             )
+        if self.version == 1 and any(field.has_declared_values for field in self.fields):
+            raise FeatureSpecError("range, codes and format need `version = 2`")
         if not 1 <= len(self.fields) < MAX_FIELD_COUNT:
             raise FeatureSpecError(
                 f"expected 1 to {MAX_FIELD_COUNT - 1} fields, got {len(self.fields)}"
@@ -136,10 +195,15 @@ class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         fields = [
             (field.columns, field.parameter_count, [float(edge).hex() for edge in field.edges])
             + (("has_missing_parameter",) if field.has_missing_parameter else ())
+            + (_describe_declaration(field) if field.has_declared_values else ())
             for field in self.fields
         ]
         content = msgspec.json.encode((self.version, self.label_column, fields))
         return hashlib.sha256(content).hexdigest()
+
+
+def _describe_declaration(field: Field) -> tuple[object, ...]:
+    return [float(limit).hex() for limit in field.range or ()], field.codes, field.format
 
 
 def _require_distinct_names(kind: str, names: tuple[str, ...]) -> None:
@@ -181,28 +245,31 @@ def format_feature_spec(spec: FeatureSpec) -> str:
 # The small sizes keep the usual code lists free of collisions: see tests/features/test_spec.py.
 # fmt: off
 DEFAULT_FEATURE_SPEC = FeatureSpec(
+    version=2,
     label_column="is_fraud",
     fields=(
-        Field(("amount",), edges=(
+        Field(("amount",), format="amount", edges=(
             1.0, 1.772, 3.139, 5.561, 9.851, 17.451, 30.917, 54.772, 97.035, 171.906, 304.55,
             539.541, 955.85, 1693.384, 3000.0,
         )),
-        Field(("distance_km",), edges=(
+        Field(("distance_km",), range=(0, 1e9), edges=(
             0.5, 1.256, 3.155, 7.924, 19.905, 50.0, 125.594, 315.479, 792.447, 1990.536, 5000.0,
         )),
-        Field(("account_age_days",), edges=(
+        Field(("account_age_days",), range=(0, 1e9), edges=(
             15.0, 32.883, 72.084, 158.021, 346.411, 759.391, 1664.717, 3649.347, 8000.0,
         )),
-        Field(("txn_count_1h",), edges=(1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 10.0, 20.0)),
-        Field(("hour",), 25, has_missing_parameter=True),
+        Field(("txn_count_1h",), range=(0, 1e9), edges=(
+            1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 10.0, 20.0,
+        )),
+        Field(("hour",), 25, has_missing_parameter=True, format="hour"),
         Field(("entry_mode",), 33, has_missing_parameter=True),
         Field(("card_product",), 12, has_missing_parameter=True),
         Field(("cvv_result",), 13, has_missing_parameter=True),
         Field(("avs_result",), 33, has_missing_parameter=True),
         Field(("device_type",), 24, has_missing_parameter=True),
         Field(("merchant_region",), 66, has_missing_parameter=True),
-        Field(("merchant_country",), 128, has_missing_parameter=True),
-        Field(("mcc",), 442, has_missing_parameter=True),
+        Field(("merchant_country",), 127, has_missing_parameter=True, format="country"),
+        Field(("mcc",), 442, has_missing_parameter=True, range=(0, 9_999)),
         Field(("mcc", "entry_mode"), 1_500),
         Field(("mcc", "amount"), 3_000),
         Field(("merchant_id",), 14_671),

@@ -9,8 +9,8 @@ import enum
 import math
 import re
 import unicodedata
-from collections.abc import Iterable
 from decimal import Decimal
+from uuid import UUID
 
 import numpy as np
 
@@ -19,14 +19,19 @@ CanonicalValue = int | float | str | None
 MAX_TEXT_LENGTH = 1_024
 AMBIGUITY_ADVICE = (
     "remove thousands separators, send JSON numbers, "
-    "or state the decimal mark of a file with --decimal-mark"
+    "or state the decimal mark: --decimal-mark for a file, or "
+    "Content-Type: text/csv; decimal=point (or comma)"
 )
 
-# "NA" and "none" are real categories (Namibia, no device), so they are missing only as numbers.
+# In a categorical column of version 1, the other MISSING_WORDS are categories.
 _MISSING_CATEGORIES = {"", "null", "n/a", "#n/a", "\\n"}
-_MISSING_NUMBERS = _MISSING_CATEGORIES | {"na", "none", "-"}
+MISSING_WORDS = _MISSING_CATEGORIES | {
+    *("na", "n.a", "<na>", "nat", "none", "nil", "(null)", "<null>", "(blank)", "undefined"),
+    *("missing", "unknown", "not available", "not applicable", "?", "-", "--", "---"),
+}
+SUMMARY_WORDS = ("total", "totals", "grand total", "subtotal", "sum")
 _BOOLEANS = {"true": 1, "yes": 1, "false": 0, "no": 0}
-_LABELS = {
+LABEL_WORDS = {
     **_BOOLEANS,
     **dict.fromkeys(("t", "y", "fraud", "fraudulent"), 1),
     **dict.fromkeys(("f", "n", "legit", "legitimate", "genuine", "not fraud"), 0),
@@ -35,15 +40,18 @@ _LABELS = {
 _NON_FINITE_SPELLINGS = {"NaN", "nan", "inf", "-inf", "Inf", "-Inf", "Infinity", "-Infinity"}
 _SPREADSHEET_ERRORS = {"#div/0!", "#name?", "#null!", "#num!", "#ref!", "#value!"}
 # The native encoder must not hash these as ordinary text.
-RESERVED_WORDS = sorted(
-    {*_MISSING_CATEGORIES, *_BOOLEANS, *_SPREADSHEET_ERRORS, *map(str.lower, _NON_FINITE_SPELLINGS)}
+RESERVED_WORDS = MISSING_WORDS.union(
+    LABEL_WORDS, SUMMARY_WORDS, _SPREADSHEET_ERRORS, map(str.lower, _NON_FINITE_SPELLINGS)
 )
 
 _CURRENCY = r"(?:[a-z]{0,2}[$\u00a2-\u00a5\u20a0-\u20bf]|usd|eur|gbp|chf|cad|aud|jpy|inr)"
 _CURRENCY_PATTERN = re.compile(rf"^([-+(]?) ?{_CURRENCY} ?| ?{_CURRENCY}(?=\)?$)")
-_NEGATIVE_PATTERN = re.compile(r"\( ?([0-9.,' ]+?) ?\)|([0-9.,' ]+)-")
+_NEGATIVE_PATTERN = re.compile(r"\( ?([0-9.,' ]+?) ?\)|([0-9.,' ]+?) ?-")
+_BOOKING_PATTERN = re.compile(rf"(?P<number>[^-+(]*[0-9](?: ?{_CURRENCY})?) ?(?P<side>cr|dr|db|\+)")
+# How a cell is made to stay text in a spreadsheet: ="0742" or '0742.
+_TEXT_CELL_PATTERN = re.compile(r'="([^"]*)"|\'([^a-z]*[0-9].*)')
 # Typographic punctuation becomes ASCII, and NUL padding and zero-width characters are dropped.
-_CHARACTER_MAP = str.maketrans(
+CHARACTER_MAP = str.maketrans(
     "\u2212\u2013\u2014\u2018\u2019\u201c\u201d", "---''\"\"", "\0\u200b\u200e\u200f\ufeff"
 )
 
@@ -78,8 +86,14 @@ _IDENTIFIER_PATTERN = re.compile(r"[0-9]+e[0-9]+")
 
 def normalize_text(text: str) -> str:
     """Apply Unicode NFKC and case folding, collapse whitespace, and drop trailing periods."""
-    text = unicodedata.normalize("NFKC", text).translate(_CHARACTER_MAP)
+    text = unicodedata.normalize("NFKC", text).translate(CHARACTER_MAP)
     return " ".join(text.casefold().split()).rstrip(". ")
+
+
+def unwrap_text_cell(text: str) -> str:
+    """Remove the formula or apostrophe that keeps a spreadsheet from converting a number."""
+    match = _TEXT_CELL_PATTERN.fullmatch(text)
+    return (match[2] or match[1]) if match else text
 
 
 def normalize_column_name(name: str) -> str:
@@ -115,26 +129,21 @@ def _parse_number(text: str, decimal_mark: DecimalMark) -> Decimal | None:
 
 
 def _remove_number_formatting(text: str) -> str:
-    """Remove a currency sign, and rewrite the accounting negatives "(5)" and "5-" as "-5"."""
+    """Remove a currency sign, and rewrite the negatives "(5)", "5-" and "5 cr" as "-5"."""
+    if match := _BOOKING_PATTERN.fullmatch(text):
+        return ("-" if match["side"] == "cr" else "") + _remove_number_formatting(match["number"])
     if match := _CURRENCY_PATTERN.search(text):
         text = text[: match.start()] + (match[1] or "") + text[match.end() :]
+        if text == "-":  # The accounting format's zero.
+            return "0"
     match = _NEGATIVE_PATTERN.fullmatch(text) if text.endswith((")", "-")) else None
     return f"-{match[1] or match[2]}" if match else text
 
 
-def detect_decimal_mark(numeric_cells: Iterable[str]) -> DecimalMark | None:
-    """Return the mark that the cells of one row require, or None if that is neither or both."""
-    marks = set()
-    for cell in numeric_cells:
-        if len(cell) <= MAX_TEXT_LENGTH:
-            text = _remove_number_formatting(normalize_text(cell))
-            is_valid_with_point = bool(_POINT_PATTERN.fullmatch(text))
-            if is_valid_with_point != bool(_COMMA_PATTERN.fullmatch(text)):
-                marks.add(DecimalMark.POINT if is_valid_with_point else DecimalMark.COMMA)
-    return marks.pop() if len(marks) == 1 else None
-
-
-def _normalize_scalar(value: object) -> CanonicalValue:
+def normalize_scalar(value: object) -> CanonicalValue:
+    """Return a value as a built-in type, with text normalized but not parsed."""
+    if isinstance(value, UUID):
+        value = str(value)
     if isinstance(value, np.generic):
         value = value.item()
     if isinstance(value, Decimal):
@@ -146,6 +155,8 @@ def _normalize_scalar(value: object) -> CanonicalValue:
             raise ValueError("not a finite number; leave a missing value empty or null")
         value.encode()  # Raises a ValueError for a lone surrogate.
         text = normalize_text(value)
+        if text.startswith(("=", "'")):
+            text = normalize_text(unwrap_text_cell(text))
         if text in _SPREADSHEET_ERRORS:
             raise ValueError("a spreadsheet formula error")
         return text
@@ -155,7 +166,7 @@ def _normalize_scalar(value: object) -> CanonicalValue:
         return float(value)
     if isinstance(value, int):
         return int(value)
-    if value is None:
+    if value is None or type(value).__name__ in ("NAType", "NaTType"):  # The nulls of pandas.
         return None
     raise ValueError(f"expected a number, text or null, got a {type(value).__name__}")
 
@@ -164,14 +175,15 @@ def normalize_number(value: object, decimal_mark: DecimalMark) -> float | None:
     """Return the canonical value for a numeric column."""
     if isinstance(value, bool | np.bool_):
         raise ValueError("expected a number, got a boolean")
-    scalar = _normalize_scalar(value)
-    if scalar is None or scalar in _MISSING_NUMBERS:
+    scalar = normalize_scalar(value)
+    if scalar is None or scalar in MISSING_WORDS:
         return None
     if isinstance(scalar, str):
         number = _parse_number(_remove_number_formatting(scalar), decimal_mark)
         if number is None:
             mark_name = "comma" if decimal_mark is DecimalMark.COMMA else "point"
-            raise ValueError(f"expected a number with a decimal {mark_name}")
+            advice = f"; {AMBIGUITY_ADVICE}" if re.search("[0-9][.,][0-9]", scalar) else ""
+            raise ValueError(f"expected a number with a decimal {mark_name}{advice}")
     else:
         number = Decimal(scalar)
     if not math.isfinite(float(number)):
@@ -181,7 +193,7 @@ def normalize_number(value: object, decimal_mark: DecimalMark) -> float | None:
 
 def normalize_category(value: object, decimal_mark: DecimalMark) -> CanonicalValue:
     """Return the canonical value for a categorical column."""
-    text = _normalize_scalar(value)
+    text = normalize_scalar(value)
     if not isinstance(text, str):
         return text
     if text in _MISSING_CATEGORIES:
@@ -198,15 +210,3 @@ def normalize_category(value: object, decimal_mark: DecimalMark) -> CanonicalVal
     if "e+" in text and number.adjusted() >= max(11, len(number.as_tuple().digits)):
         raise ValueError("a spreadsheet has rounded this identifier; export the column as text")
     return int(number) if number == number.to_integral_value() else float(number)
-
-
-def normalize_label(value: object, decimal_mark: DecimalMark) -> int:
-    """Return 1 for fraud and 0 for a legitimate transaction."""
-    if isinstance(value, str) and value.lower() in _LABELS:
-        return _LABELS[value.lower()]
-    label = normalize_category(value, decimal_mark)
-    if isinstance(label, str):
-        label = _LABELS.get(label)
-    if label not in (0, 1):
-        raise ValueError("expected a label: 0 or 1, false or true, no or yes")
-    return int(label == 1)

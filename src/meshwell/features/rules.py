@@ -1,0 +1,183 @@
+"""How the values of one column become 64-bit codes. No rule looks at another row.
+
+The native encoder converts plain spellings itself and passes every other value to these rules,
+which define the result for both.
+"""
+
+import enum
+import math
+import re
+import sys
+from abc import ABC, abstractmethod
+from array import array
+from bisect import bisect_right
+from collections.abc import Collection, Mapping
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+
+from meshwell.features import spelling
+from meshwell.features.columns import ColumnValues, convert_column
+from meshwell.features.spec import Field, FieldFormat
+from meshwell.features.spelling import CanonicalValue, DecimalMark
+from meshwell.native import _encoder
+
+CODE_MASK = 2**64 - 1
+MISSING_CODE = 2**63
+DEFERRED_CODE = MISSING_CODE + 1  # Makes the native encoder call the rule.
+NATIVE_DECIMAL_MARKS = {
+    DecimalMark.POINT: ord("."),
+    DecimalMark.ASSUMED_POINT: ord("."),
+    DecimalMark.COMMA: ord(","),
+    DecimalMark.UNKNOWN: -1,
+}
+_ZERO_PADDED_PATTERN = re.compile(r"[^0-9.,]*0+[1-9][0-9]*[^0-9.,]*")
+
+
+class Role(enum.StrEnum):
+    CATEGORY = "category"
+    NUMBER = "number"
+    LABEL = "label"
+    ID = "id"
+    TIME = "time"
+
+
+class ColumnRule(ABC):
+    """The valid values of a column. Its methods raise ValueError with the reason for a refusal."""
+
+    role: Role
+    format: FieldFormat | None = None
+    # Numbers in this range are valid and canonical.
+    _plain_range = (-sys.float_info.max, sys.float_info.max)
+    # Whether text is valid only if the rule knows it.
+    is_closed = True
+    _listed_codes: Mapping[CanonicalValue, int] = {}
+
+    def __init__(self, name: str, is_required: bool) -> None:
+        self.name = name
+        self.is_required = is_required
+
+    @abstractmethod
+    def parse_value(self, value: object, decimal_mark: DecimalMark) -> CanonicalValue:
+        """Return the canonical value, which is equal for all spellings of `value`."""
+
+    @abstractmethod
+    def compute_code(self, value: Any) -> int:
+        """Return the code of a canonical value."""
+
+    def normalize(
+        self, value: object, decimal_mark: DecimalMark = DecimalMark.ASSUMED_POINT
+    ) -> CanonicalValue:
+        """Return a value that has the same code when it is sent as JSON."""
+        result = self.parse_value(value, decimal_mark)
+        # Case folding can turn a category into a reserved word, as "NAN" into "nan".
+        return str(value) if isinstance(result, str) and self.role is Role.CATEGORY else result
+
+    def normalize_values(
+        self, values: ColumnValues, decimal_mark: DecimalMark = DecimalMark.ASSUMED_POINT
+    ) -> tuple[list[Any], dict[int, str]]:
+        """Return the values spelled for JSON, and the reason by index for each invalid one."""
+        source = convert_column(self.name, values, self.role is not Role.NUMBER)
+        results = source.tolist() if isinstance(source, np.ndarray) else list(source)
+        reasons = {}
+
+        def convert_deferred(row_index: int, _: int, value: object) -> int:
+            try:
+                results[row_index] = self.normalize(value, decimal_mark)
+            except ValueError as error:
+                results[row_index], reasons[row_index] = None, str(error)
+            return 0
+
+        # JSON has no decimal comma, so every number with one must be rewritten.
+        mark = -1 if decimal_mark is DecimalMark.COMMA else NATIVE_DECIMAL_MARKS[decimal_mark]
+        codes = np.empty(len(source), np.uint64)
+        _encoder.convert_columns((self.native_column,), codes, convert_deferred, (source,), mark)
+        return results, reasons
+
+    @cached_property
+    def native_column(self) -> object:
+        """The plain values for the native encoder, with each special word's result precomputed."""
+        table = {
+            _encoder.compute_text_code(value) if isinstance(value, str) else value & CODE_MASK: code
+            for value, code in self._listed_codes.items()
+            if isinstance(value, str | int)
+        }
+        for word in spelling.RESERVED_WORDS:
+            table[_encoder.compute_text_code(word)] = self._compute_table_code(word)
+        keys = sorted(table)
+        return _encoder.compile_column(
+            self.name.encode(),
+            self.role,
+            self._plain_range,
+            self.is_closed,
+            array("d", self.edges if isinstance(self, NumberRule) else ()).tobytes(),
+            array("Q", keys).tobytes(),
+            array("Q", [table[key] for key in keys]).tobytes(),
+        )
+
+    def _compute_table_code(self, word: str) -> int:
+        """The table ignores letter case, so it defers a word whose code depends on case."""
+        cases = (word, word.upper(), word.title())
+        try:
+            (code,) = {self.compute_code(self.parse_value(x, DecimalMark.UNKNOWN)) for x in cases}
+        except ValueError:
+            return DEFERRED_CODE
+        return code
+
+
+class NumberRule(ColumnRule):
+    """The code is the bucket. Those after the last are for a missing value and for a refund."""
+
+    role = Role.NUMBER
+
+    def __init__(self, field: Field, is_required: bool) -> None:
+        super().__init__(field.name, is_required)
+        self.edges, self.format = field.edges, field.format
+        self._low, self._high = field.range or self._plain_range
+        self._plain_range = (max(self._low, 0 if self.format else -math.inf), self._high)
+
+    def parse_value(self, value: object, decimal_mark: DecimalMark) -> float | None:
+        number = spelling.normalize_number(value, decimal_mark)
+        if self.format and isinstance(value, str) and _ZERO_PADDED_PATTERN.fullmatch(value):
+            raise ValueError(
+                "a zero-padded amount without a decimal mark may have implied decimals; write the "
+                f"mark, or read a file with --implied-decimals {self.name}=2"
+            )
+        if number is not None and not self._low <= number <= self._high:
+            raise ValueError(
+                f"outside the declared range, {self._low:g} to {self._high:g}; "
+                "leave a missing value empty or null"
+            )
+        return number
+
+    def compute_code(self, value: float | None) -> int:
+        if value is None:
+            return len(self.edges) + 1
+        if value < 0 and self.format == "amount":
+            return len(self.edges) + 2
+        return bisect_right(self.edges, value)
+
+
+class LabelRule(ColumnRule):
+    """A flag whose code is 0 or 1. A missing value, if `valid_values` has None, has the code 0."""
+
+    role = Role.LABEL
+    _plain_range = (math.inf, -math.inf)
+
+    def __init__(self, name: str, valid_values: Collection[int | None], reason: str) -> None:
+        super().__init__(name, is_required=None not in valid_values)
+        self._valid_values, self._reason = valid_values, reason
+        if flags := [flag for flag in valid_values if flag is not None]:
+            self._plain_range = (min(flags), max(flags))
+
+    def parse_value(self, value: object, decimal_mark: DecimalMark) -> int | None:
+        flag = spelling.normalize_category(value, decimal_mark)
+        if isinstance(flag, str):
+            flag = spelling.LABEL_WORDS.get(flag, flag)
+        if flag not in self._valid_values:
+            raise ValueError(self._reason)
+        return None if flag is None else int(flag)
+
+    def compute_code(self, value: int | None) -> int:
+        return value or 0

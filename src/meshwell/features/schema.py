@@ -1,0 +1,178 @@
+"""The columns that one kind of row has, and the step from their codes to a batch."""
+
+import functools
+from array import array
+from collections.abc import Container, Generator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshwell.features import categories
+from meshwell.features.batch import (
+    EVENT_TIME_COLUMN,
+    ID_COLUMN,
+    REPORT_TIME_COLUMN,
+    RETRACTION_COLUMN,
+    EncodedBatch,
+    LabelCode,
+    RowKind,
+    concatenate_batches,
+)
+from meshwell.features.errors import InvalidInputError, InvalidValueError
+from meshwell.features.limits import MAX_ROW_COUNT, check_row_count
+from meshwell.features.rules import ColumnRule, LabelRule, NumberRule
+from meshwell.features.spec import FeatureSpec
+from meshwell.features.spelling import DecimalMark
+from meshwell.features.transactions import IdRule, TimeRule
+from meshwell.native import _encoder
+
+# Each is under a millisecond of work.
+STEP_BYTES = 192 * 1024
+STEP_ROW_COUNT = 8_192
+TYPICAL_MIN_ROW_BYTES = 20
+
+Codes = NDArray[np.uint64]  # Indexed by column, then by row.
+
+
+@functools.lru_cache(maxsize=512)
+def _create_feature_rule(spec: FeatureSpec, name: str) -> ColumnRule:
+    is_required = name not in spec.optional_columns
+    field = next((field for field in spec.fields if field.columns == (name,)), None)
+    if field and field.edges:
+        return NumberRule(field, is_required)
+    if field and field.codes:
+        return categories.CodeListRule(name, is_required, field.index_codes())
+    if field and field.range:
+        return categories.IntegerRule(name, is_required, field.range)
+    if field and field.format == "hour":
+        return categories.HourRule(name, is_required)
+    if field and field.format == "country":
+        return categories.CountryRule(name, is_required)
+    if spec.version == 1:
+        return categories.Version1CategoryRule(name, is_required)
+    return categories.CategoryRule(name, is_required)
+
+
+def _create_kind_rules(label_column: str, kind: RowKind) -> list[ColumnRule]:
+    """Return the rules in the order in which `RowSchema.create_batch` reads their codes."""
+    is_report = kind == RowKind.FRAUD_REPORTS
+    rules = [IdRule(ID_COLUMN, is_report), TimeRule(EVENT_TIME_COLUMN, is_required=False)]
+    if kind == RowKind.LABELLED:
+        reason = "expected a label: 0 or 1, false or true, no or yes"
+        return [*rules, LabelRule(label_column, (0, 1), reason)]
+    if kind == RowKind.TRANSACTIONS:
+        reason = "rows of kind 'transactions' have no label; remove it, or use kind 'labelled'"
+        return [*rules, LabelRule(label_column, (None,), reason)]
+    reason = f"every row of kind 'fraud_reports' is a fraud; withdraw one with {RETRACTION_COLUMN}"
+    return [
+        *rules,
+        LabelRule(label_column, (1, None), reason),
+        TimeRule(REPORT_TIME_COLUMN, is_required=True),
+        LabelRule(RETRACTION_COLUMN, (0, 1, None), "expected 0 or 1, false or true, no or yes"),
+    ]
+
+
+def create_column_rules(spec: FeatureSpec, kind: RowKind | None) -> dict[str, ColumnRule]:
+    """Return the rule of each column that rows of `kind` can have."""
+    return {rule.name: rule for rule in get_row_schema(spec, kind).rules}
+
+
+def convert_value(
+    rule: ColumnRule,
+    row_index: int,
+    value: object,
+    decimal_mark: DecimalMark = DecimalMark.ASSUMED_POINT,
+) -> int:
+    """Return the code of a value, or raise InvalidValueError."""
+    try:
+        return rule.compute_code(rule.parse_value(value, decimal_mark))
+    except ValueError as error:
+        raise InvalidValueError(row_index, rule.name, value, str(error)) from None
+
+
+class RowSchema:
+    """A specification compiled for one kind of row, or for scoring if `kind` is None."""
+
+    def __init__(self, spec: FeatureSpec, kind: RowKind | None) -> None:
+        self._kind = kind
+        feature_names = spec.column_names
+        self._feature_count = len(feature_names)
+        self.rules = [_create_feature_rule(spec, name) for name in feature_names]
+        self.rules += _create_kind_rules(spec.label_column, RowKind(kind)) if kind else []
+        self.column_names = tuple(rule.name for rule in self.rules)
+        self.native_columns = tuple(rule.native_column for rule in self.rules)
+        self._native_fields = tuple(
+            (
+                field.parameter_count,
+                0 if field.is_hashed else field.parameter_count - field.has_missing_parameter,
+                array("H", map(feature_names.index, field.columns)).tobytes(),
+            )
+            for field in spec.fields
+        )
+
+    def require_columns(self, present_columns: Container[str]) -> None:
+        """Raise an error that names every required column that is not in `present_columns`."""
+        absent_rules = [rule for rule in self.rules if rule.name not in present_columns]
+        if names := [repr(rule.name) for rule in absent_rules if rule.is_required]:
+            raise InvalidInputError(f"required columns are absent: {', '.join(names)}")
+        if len(absent_rules) == len(self.rules):
+            raise InvalidInputError("the input has no column of the feature specification")
+
+    def check_lengths(self, lengths: Sequence[int]) -> int:
+        """Return the row count, given each column's length, or -1 if it is absent."""
+        if lengths.count(lengths[0]) == len(lengths) and lengths[0] >= 0:
+            return lengths[0]
+        named_lengths = zip(self.column_names, lengths, strict=True)
+        present = {name: length for name, length in named_lengths if length >= 0}
+        self.require_columns(present)
+        first_name, row_count = next(iter(present.items()))
+        for name, length in present.items():
+            if length != row_count:
+                raise InvalidInputError(
+                    f"column {name!r} has {length} values, but {first_name!r} has {row_count}"
+                )
+        return row_count
+
+    def allocate_codes(self, body: bytes) -> Codes:
+        """Return space for the rows that `body` probably has. `extend_codes` adds to it."""
+        capacity = min(len(body) // TYPICAL_MIN_ROW_BYTES, MAX_ROW_COUNT) + 1
+        return np.empty((len(self.rules), capacity), np.uint64)
+
+    def create_batch(self, codes: Codes, start: int, stop: int) -> EncodedBatch:
+        """Return the rows from `start` to `stop`. The batch shares no memory with `codes`."""
+        indexes = np.empty((stop - start, len(self._native_fields) + 1), np.uint16)
+        _encoder.map_codes(self._native_fields, codes, codes.shape[1], start, indexes)
+        if self._kind is None:
+            return EncodedBatch(indexes, np.empty(0, np.uint8))
+        codes = codes[self._feature_count :, start:stop]
+        id_hashes, times = codes[0].copy(), codes[1].view(np.float64).copy()
+        if self._kind == RowKind.FRAUD_REPORTS:
+            labels = np.where(codes[4], LabelCode.RETRACTION, LabelCode.FRAUD_REPORT)
+            report_times = codes[3].view(np.float64).copy()
+            return EncodedBatch(indexes, labels.astype(np.uint8), id_hashes, report_times, times)
+        if self._kind == RowKind.TRANSACTIONS:
+            codes[2] = LabelCode.TRANSACTION
+        return EncodedBatch(indexes, codes[2].astype(np.uint8), id_hashes, times)
+
+    def create_batch_in_steps(
+        self, codes: Codes, row_count: int
+    ) -> Generator[None, None, EncodedBatch]:
+        check_row_count(row_count)
+        batches = [self.create_batch(codes, 0, min(row_count, STEP_ROW_COUNT))]
+        for start in range(STEP_ROW_COUNT, row_count, STEP_ROW_COUNT):
+            yield
+            batches.append(self.create_batch(codes, start, min(row_count, start + STEP_ROW_COUNT)))
+        return concatenate_batches(batches)
+
+
+get_row_schema = functools.lru_cache(maxsize=32)(RowSchema)
+
+
+def extend_codes(codes: Codes, row_count: int) -> Codes:
+    """Return `codes`, or a longer copy if `row_count` rows fill it."""
+    check_row_count(row_count)
+    if row_count < codes.shape[1]:
+        return codes
+    extended_codes = np.empty((len(codes), min(4 * row_count, MAX_ROW_COUNT + 1)), np.uint64)
+    extended_codes[:, :row_count] = codes
+    return extended_codes

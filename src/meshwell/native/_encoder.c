@@ -1,0 +1,164 @@
+/* Values to codes, and codes to parameter indexes. _encoder.pyi describes each function, and
+ * tests/features/twin.py states the same mapping in Python. journal/feature-encoding.md has the gain
+ * over library parsers. */
+#include "encoder_csv.h"
+#include "encoder_json.h"
+
+enum { MIN_PARALLEL_ROW_COUNT = 1024, BLOCK_ROW_COUNT = 512, MAX_FIELD_COUNT = 128 };
+
+static void free_column(PyObject *capsule) {
+    Column *column = PyCapsule_GetPointer(capsule, "column");
+    Py_XDECREF(column->arguments);
+    PyMem_Free(column);
+}
+
+static PyObject *compile_column(PyObject *self, PyObject *args) {
+    Column column = {0};
+    const char *role;
+    PyObject *name, *edges, *keys, *key_codes;
+    if (!PyArg_ParseTuple(args, "Ss(dd)pSSS", &name, &role, &column.low, &column.high, &column.is_closed, &edges, &keys, &key_codes))
+        return NULL;
+    column.role = !strcmp(role, "number") ? NUMBER : !strcmp(role, "id") ? ID : !strcmp(role, "time") ? TIME : CATEGORY;
+    column.name = PyBytes_AS_STRING(name), column.name_length = PyBytes_GET_SIZE(name);
+    column.edges = (const double *)PyBytes_AS_STRING(edges), column.edge_count = PyBytes_GET_SIZE(edges) / 8;
+    column.keys = (const uint64_t *)PyBytes_AS_STRING(keys), column.key_count = PyBytes_GET_SIZE(keys) / 8;
+    column.key_codes = (const uint64_t *)PyBytes_AS_STRING(key_codes);
+    REQUIRE(column.key_count > 0 && PyBytes_GET_SIZE(key_codes) == PyBytes_GET_SIZE(keys));
+    REQUIRE(column.role != NUMBER || column.edge_count > 0);
+    Column *copy = PyMem_Malloc(sizeof column);
+    if (!copy) return PyErr_NoMemory();
+    column.arguments = Py_NewRef(args);
+    *copy = column;
+    return PyCapsule_New(copy, "column", free_column);
+}
+
+INLINE uint64_t convert_object(const Column *column, PyObject *value, int decimal_mark) {
+    if (PyLong_CheckExact(value)) {
+        int overflow;
+        int64_t integer = PyLong_AsLongLongAndOverflow(value, &overflow);
+        return overflow ? DEFERRED_CODE : convert_integer(column, integer);
+    }
+    if (PyFloat_Check(value)) return convert_double(column, PyFloat_AS_DOUBLE(value));
+    if (PyUnicode_CheckExact(value) && PyUnicode_IS_ASCII(value))
+        return convert_text(column, PyUnicode_DATA(value), PyUnicode_GET_LENGTH(value), decimal_mark);
+    const char *word = value == Py_None ? "" : value == Py_True ? "true" : value == Py_False ? "false" : NULL;
+    return word ? convert_word(column, word, strlen(word)) : DEFERRED_CODE;
+}
+
+static int convert_sequence(Conversion *conversion, Py_ssize_t index, PyObject *values, int decimal_mark) {
+    for (Py_ssize_t row = 0; row < conversion->capacity; row++) {
+        if (row >= PySequence_Fast_GET_SIZE(values)) return PyErr_BadArgument(); /* A callback can resize a list. */
+        PyObject *value = PySequence_Fast_GET_ITEM(values, row);
+        if (!store_code(conversion, row, index, convert_object(conversion->columns[index], value, decimal_mark)) &&
+            !store_deferred(conversion, row, index, Py_NewRef(value)))
+            return 0;
+    }
+    return 1;
+}
+
+static int convert_array(Conversion *conversion, Py_ssize_t index, PyObject *values) {
+    BUFFER(array);
+    Py_ssize_t row_count = conversion->capacity, deferred_count = 0;
+    if (PyObject_GetBuffer(values, &array, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT)) return 0;
+    if (array.len != row_count * 8 || !memchr("dlq", array.format[0], 3)) return PyErr_BadArgument();
+    const Column column = *conversion->columns[index]; /* A copy cannot alias `codes`. */
+    uint64_t *codes = conversion->codes + index * row_count;
+    int has_floats = array.format[0] == 'd';
+    PyThreadState *thread_state = row_count >= 8 * MIN_PARALLEL_ROW_COUNT ? PyEval_SaveThread() : NULL;
+    for (Py_ssize_t row = 0; row < row_count; row++) {
+        codes[row] = has_floats ? convert_double(&column, ((double *)array.buf)[row])
+                                : convert_integer(&column, ((int64_t *)array.buf)[row]);
+        deferred_count += codes[row] == DEFERRED_CODE;
+    }
+    if (thread_state) PyEval_RestoreThread(thread_state);
+    for (Py_ssize_t row = 0; deferred_count && row < row_count; row++)
+        if (codes[row] == DEFERRED_CODE && !store_deferred(conversion, row, index, PyObject_CallMethod(values, "item", "n", row)))
+            return 0;
+    return 1;
+}
+
+static PyObject *convert_columns(PyObject *self, PyObject *args) {
+    PyObject *columns, *sources;
+    BUFFER(codes);
+    Conversion conversion;
+    int decimal_mark;
+    if (!PyArg_ParseTuple(args, "O!w*OO!i", &PyTuple_Type, &columns, &codes, &conversion.convert_deferred,
+                          &PyTuple_Type, &sources, &decimal_mark) ||
+        !load_conversion(&conversion, columns, &codes))
+        return NULL;
+    REQUIRE(PyTuple_GET_SIZE(sources) == conversion.column_count);
+    conversion.step_bytes = 0;
+    for (Py_ssize_t i = 0; i < conversion.column_count; i++) {
+        PyObject *values = PyTuple_GET_ITEM(sources, i);
+        int is_sequence = PyList_Check(values) || PyTuple_Check(values);
+        if (!(is_sequence ? convert_sequence(&conversion, i, values, decimal_mark) : convert_array(&conversion, i, values)))
+            return NULL;
+    }
+    Py_RETURN_NONE;
+}
+
+typedef struct {
+    int size, modulus;
+    const uint16_t *column_indexes;
+    Py_ssize_t column_count;
+} Field;
+
+INLINE uint64_t map_row(Field field, const uint64_t *codes, Py_ssize_t capacity) {
+    uint64_t code = 0;
+    if (field.modulus) {
+        code = codes[field.column_indexes[0] * capacity];
+        return code < (uint64_t)field.modulus ? code : code == MISSING_CODE ? field.size - 1u : code % field.modulus;
+    }
+    for (Py_ssize_t i = 0; i < field.column_count; i++)
+        code = ((code + codes[field.column_indexes[i] * capacity]) * GOLDEN_RATIO >> 24) * 1009;
+    return code % field.size;
+}
+
+static PyObject *map_codes(PyObject *self, PyObject *args) {
+    PyObject *field_tuples;
+    BUFFER(codes); BUFFER(indexes);
+    Py_ssize_t capacity, first_row;
+    if (!PyArg_ParseTuple(args, "O!y*nnw*", &PyTuple_Type, &field_tuples, &codes, &capacity, &first_row, &indexes)) return NULL;
+    Field fields[MAX_FIELD_COUNT];
+    Py_ssize_t width = PyTuple_GET_SIZE(field_tuples) + 1, row_count = COUNT(indexes, uint16_t) / width;
+    REQUIRE(width <= MAX_FIELD_COUNT && first_row >= 0 && first_row + row_count <= capacity);
+    for (Field *field = fields; field < fields + width - 1; field++) {
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(field_tuples, field - fields), "iiy#", &field->size, &field->modulus,
+                              &field->column_indexes, &field->column_count))
+            return NULL;
+        field->column_count /= sizeof(uint16_t);
+        REQUIRE(field->size > 0 && field->modulus >= 0 && field->column_count > 0);
+        for (Py_ssize_t i = 0; i < field->column_count; i++)
+            REQUIRE((field->column_indexes[i] + 1) * capacity <= COUNT(codes, uint64_t));
+    }
+    const uint64_t *row_codes = (const uint64_t *)codes.buf + first_row;
+    uint16_t *restrict output = indexes.buf;
+    PyThreadState *thread_state = row_count >= MIN_PARALLEL_ROW_COUNT ? PyEval_SaveThread() : NULL;
+    for (Py_ssize_t start = 0; start < row_count; start += BLOCK_ROW_COUNT) {
+        Py_ssize_t stop = Py_MIN(start + BLOCK_ROW_COUNT, row_count);
+        for (Py_ssize_t row = start; row < stop; row++) output[row * width] = 0; /* The bias. */
+        for (Py_ssize_t i = 1, offset = 1; i < width; offset += fields[i++ - 1].size)
+            for (Py_ssize_t row = start; row < stop; row++)
+                output[row * width + i] = offset + map_row(fields[i - 1], row_codes + row, capacity);
+    }
+    if (thread_state) PyEval_RestoreThread(thread_state);
+    Py_RETURN_NONE;
+}
+
+static PyObject *compute_text_code(PyObject *self, PyObject *args) {
+    const char *text;
+    Py_ssize_t length;
+    return PyArg_ParseTuple(args, "s#", &text, &length) ? PyLong_FromUnsignedLongLong(hash_text(text, length)) : NULL;
+}
+
+static PyObject *compute_id_hash(PyObject *self, PyObject *args) {
+    const char *text;
+    Py_ssize_t length;
+    if (!PyArg_ParseTuple(args, "s#", &text, &length)) return NULL;
+    Decimal number = parse_decimal(text, -1);
+    int is_integer = number.digit_count == length && length <= MAX_DIGIT_COUNT && number.digits <= INT64_MAX;
+    return PyLong_FromUnsignedLongLong(is_integer ? hash_integer_id(number.digits) : hash_text_id(text, length));
+}
+
+DEFINE_MODULE(_encoder, METHOD(compile_column), METHOD(convert_columns), METHOD(scan_json), METHOD(scan_csv),
+              METHOD(read_csv_record), METHOD(map_codes), METHOD(compute_text_code), METHOD(compute_id_hash))

@@ -1,0 +1,100 @@
+"""Each conversion fills `codes[column_index, row_index]`.
+
+It calls `convert_deferred(row_index, column_index, value)` for a value that is not plain. A scan
+returns after about `step_bytes` or when `codes` is full, and raises OverflowError past a limit.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from typing_extensions import Buffer
+
+from meshwell.arrays import IndexArray
+
+def compile_column(
+    name: bytes,
+    role: str,
+    plain_range: tuple[float, float],
+    is_closed: bool,
+    edges: bytes,
+    keys: bytes,
+    key_codes: bytes,
+    /,
+) -> object:
+    """Describe the plain values of a column: numbers in `plain_range`, the values in `keys`, and
+    any ordinary text unless `is_closed`.
+
+    `edges` is float64. `keys` is sorted uint64, each an integer or a `compute_text_code`.
+    """
+
+def convert_columns(
+    columns: tuple[object, ...],
+    codes: NDArray[np.uint64],
+    convert_deferred: Callable[[int, int, Any], int],
+    sources: tuple[object, ...],
+    decimal_mark: int,
+    /,
+) -> None:
+    """Convert a list, tuple, int64 array or float64 array per column."""
+
+def scan_json(
+    columns: tuple[object, ...],
+    codes: NDArray[np.uint64],
+    convert_deferred: Callable[[int, int, bytes], int],
+    step_bytes: int,
+    body: bytes,
+    has_rows: bool,
+    find_column: Callable[[bytes], int],
+    value_counts: Buffer,
+    position: tuple[int, int, int, int],
+    /,
+) -> tuple[int, int, int, int]:
+    """Return the next position: (offset, row_index, column_index, key_count).
+
+    The first is (offset of the opening bracket, 0, 0, 0), and the last has the offset `len(body)`.
+    A deferred value is JSON text, or empty if a row lacks its key. `find_column` returns the index
+    of a key that has an escape, or -1. `value_counts` is int64, initially -1: it receives each
+    column's number of rows up to its last value. Malformed JSON raises ValueError.
+    """
+
+def read_csv_record(body: bytes, offset: int, delimiter: str, /) -> tuple[list[bytes], int]:
+    """Return the cells and the next offset. Misplaced quotes raise ValueError(str(offset))."""
+
+def scan_csv(
+    columns: tuple[object, ...],
+    codes: NDArray[np.uint64],
+    convert_deferred: Callable[[int, int, bytes], int],
+    step_bytes: int,
+    body: bytes,
+    delimiter: str,
+    decimal_mark: int,
+    positions: bytes,
+    header_width: int,
+    row_width: int,
+    header_number_count: int,
+    is_data_record: Callable[[int, int, list[bytes]], bool],
+    offset: int,
+    row_index: int,
+    /,
+) -> tuple[int, int]:
+    """Return the next (offset, row_index). `positions` has each column's cell index as uint16.
+
+    `is_data_record(row_index, offset, cells)` judges a record that is not `row_width` wide, has a
+    value past `header_width`, spans lines, has at most `header_number_count` numbers, or starts
+    like a row of totals.
+    """
+
+def map_codes(
+    fields: tuple[tuple[int, int, bytes], ...],
+    codes: NDArray[np.uint64],
+    capacity: int,
+    first_row_index: int,
+    indexes: IndexArray,
+    /,
+) -> None:
+    """Fill `indexes`. A field is (size, modulus or 0 if it is hashed, uint16 column indexes)."""
+
+def compute_text_code(text: str, /) -> int: ...
+def compute_id_hash(canonical_id: str, /) -> int: ...

@@ -1,0 +1,120 @@
+"""Whatever the native encoder converts by itself, it converts as the rules do."""
+
+import contextlib
+import datetime
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from meshwell.features import (
+    DEFAULT_FEATURE_SPEC,
+    DecimalMark,
+    Field,
+    InvalidInputError,
+    RowEncoder,
+    RowKind,
+    create_column_rules,
+    run_to_completion,
+)
+from meshwell.features.spelling import LABEL_WORDS, RESERVED_WORDS
+from tests.features import twin
+from tests.features.samples import SPEC, create_body, format_csv, generate_rows
+
+DECLARED_SPEC = replace(
+    DEFAULT_FEATURE_SPEC,
+    fields=(*DEFAULT_FEATURE_SPEC.fields, Field(("device",), codes=(("a", 1), "na", -1, "1.5"))),
+)
+FRAGMENTS = [*"0001159..,,-+ eE$aZ'=\"{}:#\t\0é", "000", "e+14", "CR", "am", "US", "Total"]
+WORDS = [*RESERVED_WORDS, *LABEL_WORDS, "us", "usa", "namibia", "total", "a", "a.", "a  b"]
+
+
+def draw_timestamp(rng):
+    zone = datetime.timezone(datetime.timedelta(minutes=rng.randrange(-48, 48) * 15))
+    text = datetime.datetime.fromtimestamp(rng.uniform(9e8, 4.2e9), zone).isoformat(
+        rng.choice("T "), rng.choice(["seconds", "milliseconds", "microseconds"])
+    )
+    text = rng.choice([text, f"{text[:-6]}Z", f"{text[:-6]}987Z", f"{text[:5]}02-29{text[10:]}"])
+    index = rng.randrange(2 * len(text))
+    return text[:index] + rng.choice("0369:") * (index < len(text)) + text[index + 1 :]
+
+
+def draw_value(rng):
+    integer = rng.choice([1, 1, -1]) * rng.getrandbits(
+        rng.choice([1, 4, 10, 31, 53, 54, 63, 64, 80])
+    )
+    number = round(rng.uniform(0, 10 ** rng.randrange(11)), rng.randrange(12))
+    return rng.choice(
+        [
+            *(integer, str(integer), f"0{integer}", f"{integer}.0", float(integer)),
+            *(number, -number, f"{number:.{rng.randrange(12)}f}", str(number).replace(".", ",")),
+            *("".join(rng.choices(FRAGMENTS, k=rng.randrange(7))) for _ in range(6)),
+            rng.choice([str.lower, str.upper, str.title])(rng.choice(WORDS)),
+            rng.choice([None, True, False, float("nan"), float("inf"), 2**63 + 1, -(2**63) + 1]),
+            *(draw_timestamp(rng) for _ in range(2)),
+            rng.choice([str.lower, str.upper])("123e4567-e89b-12d3-a456-426614174000"),
+        ]
+    )
+
+
+def encode_with_twin(spec, row, decimal_mark):
+    with contextlib.suppress(ValueError):
+        codes = twin.compute_codes(spec, row, decimal_mark, RowKind.LABELLED)
+        names = ("is_fraud", "transaction_id", "event_time")
+        return [*twin.map_codes(spec, codes), *(codes[name] for name in names)]
+
+
+def encode_natively(spec, rows, body=None):
+    encoder = RowEncoder(spec)
+    with contextlib.suppress(InvalidInputError):
+        batch = run_to_completion(encoder.encode_body(*body)) if body else encoder.encode_rows(rows)
+        arrays = (
+            batch.indexes[0],
+            batch.labels,
+            batch.id_hashes,
+            batch.event_times.view(np.uint64),
+        )
+        return [value for array in arrays for value in array.tolist()]
+
+
+@pytest.mark.parametrize(
+    ("spec", "column"),
+    [
+        *((SPEC, name) for name in ("amount", "mcc", "is_fraud", "transaction_id", "event_time")),
+        *((DECLARED_SPEC, name) for name in ("amount", "distance_km", "hour", "mcc")),
+        *((DECLARED_SPEC, name) for name in ("merchant_country", "merchant_id", "device")),
+    ],
+)
+def test_every_input_format_matches_the_twin(spec, column):
+    rng, rule = random.Random(column), create_column_rules(spec, RowKind.LABELLED)[column]
+    valid_count = 0
+    for _ in range(1_500):
+        row = dict.fromkeys(("note", *spec.column_names, "is_fraud"), 1) | {column: draw_value(rng)}
+        expected = encode_with_twin(spec, row, DecimalMark.ASSUMED_POINT)
+        valid_count += expected is not None
+        for body in (None, create_body([row], "rows"), create_body([row], "columns")):
+            assert encode_natively(spec, [row], body) == expected, row[column]
+        row[column] = str(row[column])
+        mark = rng.choice([DecimalMark.POINT, DecimalMark.COMMA, DecimalMark.UNKNOWN])
+        content_type = "text/csv" + f"; decimal={mark.value}" * (mark is not DecimalMark.UNKNOWN)
+        body = format_csv([row], delimiter=";").encode(), content_type
+        expected = encode_with_twin(spec, row, mark)
+        assert encode_natively(spec, [row], body) == expected, row[column]
+        (value,), reasons = rule.normalize_values([row[column]], mark)
+        body = create_body([row | {column: value}], "rows")
+        assert (None if reasons else encode_natively(spec, [], body)) == expected, row[column]
+    assert valid_count >= 20
+
+
+@pytest.mark.parametrize("body_format", ["rows", "columns", "csv"])
+def test_damaged_body_is_refused_or_gives_valid_indexes(body_format):
+    rng, encoder = random.Random(1), RowEncoder(SPEC)
+    body, content_type = create_body(generate_rows(4), body_format)
+    for _ in range(5_000):
+        start = rng.randrange(len(body) + 1)
+        inserted = bytes(rng.choices(b'\0\xff"\\,:[]{}-.e0 a\r\n', k=rng.randrange(3)))
+        damaged = body[:start] + inserted + body[start + rng.choice([0, 1, 1, 8, len(body)]) :]
+        with contextlib.suppress(InvalidInputError):
+            batch = run_to_completion(encoder.encode_body(damaged, content_type))
+            assert (batch.indexes < SPEC.parameter_count).all() and (batch.labels <= 1).all()
