@@ -285,7 +285,7 @@ def infer_feature_spec(
 
 
 def _find_label_copies(columns: dict[str, list[str]], label_cells: list[str]) -> dict[str, str]:
-    """Find columns, such as the type of fraud, that have one value on exactly the legitimate rows."""
+    """Find columns, such as the type of fraud, with one value on exactly the legitimate rows."""
     labels = _number_cells(label_cells)
     if not labels.any() or len(labels) < MIN_TREND_ROW_COUNT:
         return {}
