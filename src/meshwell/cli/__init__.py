@@ -1,6 +1,7 @@
 """The `meshwell` command."""
 
 import importlib
+import io
 import pkgutil
 import sys
 from typing import NoReturn
@@ -34,6 +35,8 @@ def root_command() -> None:
 
 def main() -> None:
     """Run the command line. An expected failure prints one line: status 2 for usage, else 1."""
+    if isinstance(sys.stdout, io.TextIOWrapper):  # Its encoding may lack a value's characters.
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         sys.exit(root_command(prog_name="meshwell", standalone_mode=False))
     except click.exceptions.NoArgsIsHelpError as error:

@@ -2,26 +2,49 @@
 
 import functools
 from collections.abc import Callable
+from datetime import tzinfo
 from pathlib import Path
 from typing import Any
 
 import click
 
-from meshwell.features import DecimalMark, ReadOptions
+from meshwell.features import DecimalMark, RowKind
+from meshwell.importer import ReadOptions
+from meshwell.importer.times import parse_time_zone
+
+RESOLUTIONS_S = {"minute": 60, "hour": 3_600, "day": 86_400}
 
 
-def _parse_column_mapping(
+def _parse_pairs(
     context: click.Context, parameter: click.Parameter, pairs: tuple[str, ...]
 ) -> dict[str, str]:
     mapping = {}
     for pair in pairs:
-        name, _, file_column = pair.partition("=")
-        if not name or not file_column:
-            raise click.BadParameter(f"expected NAME=FILE_COLUMN, got {pair!r}")
+        name, separator, value = pair.partition("=")
+        if not name or not separator:
+            raise click.BadParameter(f"expected {parameter.metavar}, got {pair!r}")
         if name in mapping:
-            raise click.BadParameter(f"{name!r} is mapped twice")
-        mapping[name] = file_column
+            raise click.BadParameter(f"{name!r} is given twice")
+        mapping[name] = value
     return mapping
+
+
+def _parse_implied_decimals(
+    context: click.Context, parameter: click.Parameter, pairs: tuple[str, ...]
+) -> dict[str, int]:
+    return {
+        name: click.IntRange(0, 9)(text, parameter, context)
+        for name, text in _parse_pairs(context, parameter, pairs).items()
+    }
+
+
+def _parse_time_zone(
+    context: click.Context, parameter: click.Parameter, text: str | None
+) -> tzinfo | None:
+    try:
+        return None if text is None else parse_time_zone(text)
+    except ValueError as error:
+        raise click.BadParameter(f"{error}.") from None
 
 
 def _parse_input_path(context: click.Context, parameter: click.Parameter, text: str) -> Path | None:
@@ -34,6 +57,12 @@ input_argument = click.argument(
     metavar="FILE",
     type=click.Path(exists=True, dir_okay=False, allow_dash=True),
     callback=_parse_input_path,
+)
+kind_option = click.option(
+    "--kind",
+    type=click.Choice(RowKind, case_sensitive=False),
+    default="labelled",
+    help="Rows with a label, transactions without one, or reports of fraud.",
 )
 label_column_option = click.option(
     "--label-column",
@@ -52,8 +81,8 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
         "column_mapping",
         metavar="NAME=FILE_COLUMN",
         multiple=True,
-        callback=_parse_column_mapping,
-        help="Read the column NAME from the file's column FILE_COLUMN. Repeatable.",
+        callback=_parse_pairs,
+        help="Read the column NAME from FILE_COLUMN, or not at all if that is empty. Repeatable.",
     )
     @click.option(
         "--format",
@@ -67,7 +96,27 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
         help="How to read a number such as 1,234, if the file's other numbers do not show it.",
     )
     @click.option(
-        "--encoding", default="utf-8", help="The text encoding, such as cp1252 or utf-16."
+        "--implied-decimals",
+        metavar="NAME=DIGITS",
+        multiple=True,
+        callback=_parse_implied_decimals,
+        help="With amount=2, read the amount 000000001250 as 12.50. Repeatable.",
+    )
+    @click.option("--encoding", default="utf-8", help="The text encoding, such as cp1252.")
+    @click.option(
+        "--time-zone",
+        callback=_parse_time_zone,
+        help="The zone of times without a UTC offset, such as America/Chicago.",
+    )
+    @click.option(
+        "--date-order",
+        type=click.Choice(["dmy", "mdy", "ymd"]),
+        help="How to read a date such as 01/02/2026, if the file's other dates do not show it.",
+    )
+    @click.option(
+        "--time-resolution",
+        type=click.Choice(list(RESOLUTIONS_S)),
+        help="The times are truncated to this unit, so spread the rows over it.",
     )
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
@@ -77,6 +126,10 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
             column_mapping=arguments.pop("column_mapping"),
             decimal_mark=DecimalMark(decimal_mark) if decimal_mark else None,
             encoding=arguments.pop("encoding"),
+            implied_decimals=arguments.pop("implied_decimals"),
+            time_zone=arguments.pop("time_zone"),
+            date_order=arguments.pop("date_order"),
+            time_resolution_s=RESOLUTIONS_S.get(arguments.pop("time_resolution"), 0),
         )
         command(read_options=read_options, **arguments)
 

@@ -14,7 +14,9 @@ from meshwell.cli.options import FILE_PATH, json_option
 from meshwell.cli.read_options import add_read_options, exclude_option, label_column_option
 from meshwell.cli.report_option import create_report_option
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.features import ReadOptions, encode_file, infer_feature_spec, load_feature_spec
+from meshwell.features import load_feature_spec
+from meshwell.importer import ReadOptions, read_file
+from meshwell.importer.inference import infer_feature_spec
 from meshwell.testbed import backtest
 from meshwell.testbed.evaluation import ALERT_RATE
 from meshwell.testbed.report import Report, Table, write_report
@@ -87,7 +89,7 @@ def command(
         raise click.UsageError("--features already determines the label and the columns")
     else:
         features = load_feature_spec(features_path)
-    batch = encode_file(path, features, read_options)
+    batch = read_file(path, features, read_options).batch
     settings = backtest.BacktestSettings(**options)
     console = Console(stderr=True)
     # Without auto_refresh there is no thread at the time that the simulator forks.

@@ -1,6 +1,7 @@
 """`meshwell data`."""
 
 import time
+from datetime import UTC, datetime
 from pathlib import Path
 
 import click
@@ -15,6 +16,7 @@ from meshwell.cli.read_options import (
     add_read_options,
     exclude_option,
     input_argument,
+    kind_option,
     label_column_option,
 )
 from meshwell.config import load_alliance, load_member_config
@@ -23,14 +25,14 @@ from meshwell.features import (
     ID_COLUMN,
     FeatureSpec,
     InvalidInputError,
-    ReadOptions,
+    RowKind,
     format_feature_spec,
-    infer_feature_spec,
+    format_value,
     load_feature_spec,
-    open_file_reader,
 )
-from meshwell.features.errors import format_value
-from meshwell.features.file_profile import FileProfile, profile_file
+from meshwell.importer import ReadOptions, open_file_reader
+from meshwell.importer.inference import infer_feature_spec
+from meshwell.importer.profile import FileProfile, profile_file
 from meshwell.testbed.sample_files import DAY_S, generate_sample_files, write_sample_files
 
 
@@ -48,23 +50,26 @@ def command() -> None:
     type=FILE_PATH,
     help="Check against this feature specification instead of the alliance's.",
 )
+@kind_option
 @json_option
 @add_read_options
 def check_file(
     input_path: Path | None,
     config_path: Path,
     features_path: Path | None,
+    kind: RowKind,
     is_json: bool,
     read_options: ReadOptions,
 ) -> None:
     """Show how FILE (or - for standard input) maps onto the features.
 
     Without an alliance file or --features, the default specification is used. The exit status is 1
-    if `meshwell ingest` would reject any row.
+    if `meshwell ingest` would reject any row, or if a feature identifies a cardholder.
     """
     spec, spec_source = _load_spec(config_path, features_path)
-    with open_file_reader(input_path, spec, read_options) as reader:
-        profile = profile_file(reader, spec)
+    with open_file_reader(input_path, spec, read_options, kind) as reader:
+        reader.check_cardholder_identity()
+        profile = profile_file(reader)
     if profile.valid_row_count + profile.rejected_row_count == 0:
         raise InvalidInputError("the file has no rows")
     if is_json:
@@ -93,7 +98,13 @@ def infer_features(
     Its bucket edges and sizes are statistics of FILE without noise, outside the privacy guarantee.
     Review them, or use a file that may be public, before giving it to other members.
     """
-    spec = infer_feature_spec(input_path, label_column, read_options, excluded_columns)
+
+    def report_omission(name: str, reason: str) -> None:
+        click.echo(f"Left out {format_value(name)}: {reason}.", err=True)
+
+    spec = infer_feature_spec(
+        input_path, label_column, read_options, excluded_columns, report_omission
+    )
     click.echo(format_feature_spec(spec), nl=False)
 
 
@@ -168,6 +179,15 @@ def _print_profile(profile: FileProfile, spec_source: str) -> None:
                 f"{format_value(column.missing_collision)}.",
                 soft_wrap=True,
             )
+    if profile.time_range:
+        first, last = (datetime.fromtimestamp(time_s, UTC) for time_s in profile.time_range)
+        console.print(f"Times: {first:%Y-%m-%d %H:%M:%S} to {last:%Y-%m-%d %H:%M:%S} UTC.")
+    if profile.duplicate_row_count:
+        console.print(f"{profile.duplicate_row_count} rows repeat an id, and will be skipped.")
+    if profile.retraction_count:
+        console.print(f"{profile.retraction_count} rows retract a report.")
+    for note in profile.notes:
+        console.print(note, soft_wrap=True)
     for rejection in profile.rejections:
         console.print(f"Invalid: {rejection}", soft_wrap=True)
     fraud_rate = profile.fraud_row_count / max(1, profile.valid_row_count)

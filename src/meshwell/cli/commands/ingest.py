@@ -1,32 +1,32 @@
 """`meshwell ingest`."""
 
-import gc
-import sys
 from contextlib import ExitStack
 from pathlib import Path
+from urllib.parse import quote
 
 import click
 from rich.console import Console
 from rich.progress import Progress
 
-from meshwell.cli.options import FILE_PATH, check_output_path, config_option
-from meshwell.cli.read_options import add_read_options, input_argument
+from meshwell.cli.client_options import pass_client
+from meshwell.cli.options import FILE_PATH, check_output_path
+from meshwell.cli.read_options import add_read_options, input_argument, kind_option
 from meshwell.client import Client
-from meshwell.client.ingest_file import FileIngest, IngestSummary
-from meshwell.client.ingest_history import open_history
-from meshwell.client.ingest_rejects import open_rejects
-from meshwell.config import load_member_alliance, load_member_config
-from meshwell.features import ReadOptions, open_file_reader
+from meshwell.features import RowKind
+from meshwell.importer import ReadOptions, open_file_reader
+from meshwell.importer.history import HISTORY_FILE_NAME, open_history
+from meshwell.importer.ingest import SHARED_PRODUCER_ID, FileIngest
+from meshwell.importer.rejects import open_rejects
+from meshwell.importer.summary import IngestSummary
+from meshwell.paths import is_present
 
-# Above the objects in a batch: the default makes the collector traverse rows that are in use.
-GC_THRESHOLD = 50_000
-# The sending thread needs the GIL back from the parser after each of its system calls.
-SWITCH_INTERVAL_S = 0.0002
+# Shorter than the retry timeout of a batch, so that a wrong address is reported soon.
+CONNECT_TIMEOUT_S = 10.0
 
 
 @click.command()
 @input_argument
-@config_option
+@kind_option
 @click.option(
     "--rejects",
     "rejects_path",
@@ -37,68 +37,87 @@ SWITCH_INTERVAL_S = 0.0002
 @click.option(
     "--local-only",
     is_flag=True,
-    help="Train only the private local model, so that nothing is shared. Use it for history.",
+    help="Train only the private local model, so that nothing is shared.",
+)
+@click.option(
+    "--unfence",
+    is_flag=True,
+    help="Share also old rows and rows without a time. This is your statement, logged in the "
+    "ledger, that they were never shared before.",
 )
 @click.option(
     "--producer-id",
-    help="The name under which the learner records progress.  [default: from the first row]",
+    help="The name under which the learner records progress.  [default: from the file]",
 )
 @click.option(
     "--allow-overlap",
     is_flag=True,
-    help="Send rows even if they repeat a sequence of rows that came from another file.",
+    help="Send rows even if they repeat a sequence of rows from a file without ids.",
 )
 @add_read_options
+@pass_client("ingest")
 def command(
     input_path: Path | None,
-    config_path: Path,
+    kind: RowKind,
     rejects_path: Path | None,
     local_only: bool,
+    unfence: bool,
     producer_id: str | None,
     allow_overlap: bool,
     read_options: ReadOptions,
+    client: Client,
 ) -> None:
-    """Send the labelled rows of FILE to your learner.
+    """Send the rows of FILE to your learner.
 
-    FILE is CSV, JSON Lines or Parquet, or - for standard input. Each row counts once: run the
-    command again after an interruption, or after appending rows, and it sends only the rest.
+    FILE is CSV, JSON Lines or Parquet, or - for standard input. Each row counts once, so run the
+    command again after an interruption or after appending rows. A row is shared if it has a
+    transaction_id and an event_time, and arrives within the member's share delay.
     """
-    if rejects_path and rejects_path.exists() and rejects_path.samefile(input_path or "/dev/stdin"):
-        raise click.UsageError("--rejects would overwrite FILE; choose another path")
-    config = load_member_config(config_path)
-    spec = load_member_alliance(config).features
-    gc.set_threshold(GC_THRESHOLD)
-    sys.setswitchinterval(SWITCH_INTERVAL_S)
+    if (
+        rejects_path
+        and is_present(rejects_path)
+        and rejects_path.samefile(input_path or "/dev/stdin")
+    ):
+        raise click.UsageError("--rejects would overwrite FILE; choose another path.")
+    if local_only and unfence:
+        raise click.UsageError("--local-only and --unfence exclude each other.")
+    client.create_producer(SHARED_PRODUCER_ID, CONNECT_TIMEOUT_S)  # Waits for the learner.
+    spec = client.get_features()
     console = Console(stderr=True)
     with ExitStack() as stack:
-        client = stack.enter_context(Client(config.api_url, ingest_token=config.tokens.ingest))
-        reader = stack.enter_context(open_file_reader(input_path, spec, read_options))
-        history = stack.enter_context(open_history(config_path, input_path))
+        reader = stack.enter_context(open_file_reader(input_path, spec, read_options, kind))
+        history = stack.enter_context(open_history(_get_history_path(), input_path))
         delimiter = reader.table.delimiter
         rejects = (
             stack.enter_context(open_rejects(rejects_path, delimiter)) if rejects_path else None
         )
         progress = Progress(console=console, transient=True, disable=not console.is_terminal)
-        task = stack.enter_context(progress).add_task("Connecting", total=None)
+        task = stack.enter_context(progress).add_task("Reading", total=None)
 
         def show_progress(summary: IngestSummary) -> None:
             fraction = reader.table.get_progress()
-            description = f"{summary.skipped_row_count + summary.sent_row_count:,} rows"
+            description = f"{summary.durable_row_count:,} rows"
             total = None if fraction is None else 1
             progress.update(task, description=description, completed=fraction, total=total)
 
         ingest = FileIngest(
-            client, reader, history, rejects, producer_id, local_only, allow_overlap
+            client, reader, history, rejects, producer_id, local_only, allow_overlap, unfence
         )
         summary = ingest.send_rows(show_progress)
     click.echo(
-        f"Ingested {summary.sent_row_count} rows, skipped {summary.skipped_row_count} "
+        f"Ingested {summary.new_row_count} rows, skipped {summary.duplicate_row_count} "
         f"already ingested, rejected {summary.rejected_row_count}."
     )
     if summary.rejected_row_count and rejects_path:
         click.echo(f"The rejected rows are in {rejects_path}.")
-    if summary.is_fenced and not local_only:
-        click.echo(
-            f"Producer {summary.producer_id} is fenced after a restore, so rows trained only the "
-            "local model. See `meshwell unfence --help`."
-        )
+    for line in (*reader.table.notes, summary.describe_sharing(reader, local_only)):
+        click.echo(line)
+
+
+def _get_history_path() -> Path:
+    """Return a path beside the member file, or for a remote learner one of this user's."""
+    parameters = click.get_current_context().params
+    if parameters["api_url"] is None:
+        return Path(parameters["config_path"]).with_name(HISTORY_FILE_NAME)
+    learner_name = quote(parameters["api_url"], safe="")
+    return Path(click.get_app_dir("meshwell"), learner_name, HISTORY_FILE_NAME)

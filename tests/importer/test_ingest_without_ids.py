@@ -1,78 +1,24 @@
-"""`meshwell ingest` and `meshwell data` as a user runs them, against a real learner."""
+"""`meshwell ingest` of files without ids, against a real learner."""
 
 import csv
 import itertools
-import json
 import os
 import random
 import re
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow
-import pyarrow.parquet
 import pytest
-from click.testing import CliRunner
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from meshwell.cli import root_command
 from meshwell.client import Producer, TransportError
-from meshwell.client.ingest_cursor import ResumeError
-from meshwell.client.ingest_file import MAX_BATCH_ROW_COUNT
-from meshwell.client.ingest_rejects import escape_cell
 from meshwell.features import InvalidInputError
-from tests.features.samples import SPEC, format_csv, format_json_lines, generate_rows
-from tests.node.support import run_cluster
-
-ROW_COUNT = 5_000
-SEEDS = itertools.count(10)
-
-
-class IngestDriver:
-    """One input file, and the rows that the learner has accepted since the test began."""
-
-    def __init__(self, member, directory):
-        self.member = member
-        self.path = directory / "rows.csv"
-        self.rejects_path = directory / "rejects.csv"
-        self.rows = generate_rows(ROW_COUNT, next(SEEDS))
-        self._first_count = 0
-        self._first_count = self.count_transactions()
-
-    def count_transactions(self):
-        with self.member.create_client() as client:
-            return client.get_status()["transaction_count"] - self._first_count
-
-    def create_arguments(self, *arguments):
-        return list(map(str, [*arguments, "--config", self.member.config]))
-
-    def run_command(self, *arguments):
-        return CliRunner().invoke(
-            root_command, self.create_arguments(*arguments), catch_exceptions=False
-        )
-
-    def run_process(self, *arguments, text=None):
-        command = [sys.executable, "-m", "meshwell", *self.create_arguments(*arguments)]
-        return subprocess.run(command, input=text, capture_output=True, text=True)
-
-    def ingest_text(self, text, *options):
-        """Return the counts of ingested, skipped and rejected rows."""
-        self.path.write_text(text, newline="")
-        output = self.run_command("ingest", self.path, *options).output
-        return tuple(map(int, re.findall(r"\d+", output.splitlines()[0])))
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with run_cluster(tmp_path_factory.mktemp("cluster"), 2, features=SPEC) as running_cluster:
-        yield running_cluster
-
-
-@pytest.fixture
-def driver(cluster, tmp_path):
-    return IngestDriver(cluster.members[0], tmp_path)
+from meshwell.importer import ingest, text_input
+from meshwell.importer.cursor import ResumeError
+from meshwell.importer.rejects import escape_cell, unescape_cells
+from tests.features.samples import format_csv, format_json_lines, generate_rows
+from tests.importer.support import ROW_COUNT, format_parquet
 
 
 def test_second_run_sends_nothing_whatever_the_options(driver):
@@ -97,8 +43,7 @@ def test_rows_saved_again_in_another_format_are_recognized(driver):
     ]
     for text in (format_json_lines(driver.rows), format_csv(resaved_rows, delimiter=";").upper()):
         assert driver.ingest_text(text) == (0, ROW_COUNT, 0)
-    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(driver.rows), driver.path)
-    driver.run_command("ingest", driver.path)
+    driver.ingest_text(format_parquet(driver.rows, {"amount": pyarrow.float32()}))
     assert driver.count_transactions() == ROW_COUNT
 
 
@@ -116,7 +61,7 @@ def test_identical_rows_are_separate_transactions(driver):
 @pytest.mark.parametrize("batch_count", [1, 2, 3])
 def test_run_continues_after_an_interruption(driver, batch_count, monkeypatch):
     send, row_counts = Producer.send, []
-    driver.rows += generate_rows(ROW_COUNT, next(SEEDS))
+    driver.rows = generate_rows(3 * ROW_COUNT, driver.seed)
 
     def send_and_interrupt(producer, columns, *arguments):
         receipt = send(producer, columns, *arguments)
@@ -135,26 +80,8 @@ def test_run_continues_after_an_interruption(driver, batch_count, monkeypatch):
     assert driver.count_transactions() == len(driver.rows)
 
 
-@pytest.mark.parametrize("format_rows", [format_csv, format_json_lines])
-def test_every_batch_has_the_secret_size_of_its_sequence(driver, format_rows, monkeypatch):
-    """Also after a run that ended anywhere, and across the reader's preview and blank lines."""
-    send, differences = Producer.send, []
-
-    def record_size(producer, columns, *arguments):
-        differences.append(len(columns["mcc"]) - producer.get_batch_row_count(MAX_BATCH_ROW_COUNT))
-        return send(producer, columns, *arguments)
-
-    rows = generate_rows(20_000, next(SEEDS))
-    monkeypatch.setattr(Producer, "send", record_size)
-    for start, stop in ((0, 9_000), (9_000, 20_000)):
-        differences.clear()
-        text = format_rows(rows[:stop]).replace("\n", "\n\n", 50)
-        assert driver.ingest_text(text) == (stop - start, start, 0)
-        assert set(differences[:-1]) == {0}
-
-
 def test_concurrent_runs_from_standard_input_survive_a_learner_crash(driver, cluster):
-    rows = generate_rows(60_000, next(SEEDS))
+    rows = generate_rows(60_000, driver.seed)
     with ThreadPoolExecutor() as pool:
         runs = [
             pool.submit(driver.run_process, "ingest", "-", text=format_csv(rows)) for _ in range(2)
@@ -182,7 +109,7 @@ def test_changed_file_is_refused_unless_it_has_a_new_producer_id(driver, edit_ro
     with pytest.raises(ResumeError, match="Nothing was sent"):
         driver.ingest_text(format_csv(edited_rows))
     assert driver.count_transactions() == ROW_COUNT
-    options = ("--producer-id", f"new-{next(SEEDS)}", "--allow-overlap")
+    options = ("--producer-id", f"new-{driver.seed}", "--allow-overlap")
     counts = driver.ingest_text(format_csv(edited_rows), *options)
     assert counts == (len(edited_rows), 0, 0)
 
@@ -190,9 +117,9 @@ def test_changed_file_is_refused_unless_it_has_a_new_producer_id(driver, edit_ro
 @pytest.mark.parametrize(
     ("first_range", "second_range", "new_range"),
     [
-        ((0, 3_000), (2_700, 5_000), (3_000, 5_000)),
-        ((2_500, 5_000), (0, 5_000), (0, 2_500)),
-        ((0, 4_000), (1_000, 1_300), (4_000, 5_000)),
+        ((0, 3_000), (2_700, ROW_COUNT), (3_000, ROW_COUNT)),
+        ((2_500, ROW_COUNT), (0, ROW_COUNT), (0, 2_500)),
+        ((0, 4_000), (1_000, 1_300), (4_000, ROW_COUNT)),
     ],
     ids=["rolling", "newest first", "subrange"],
 )
@@ -210,7 +137,7 @@ def test_overlapping_export_is_refused_until_trimmed(driver, first_range, second
 def test_overlap_that_starts_at_the_end_of_a_batch_is_not_sent(
     driver, monkeypatch, repeated_row_count
 ):
-    monkeypatch.setattr(Producer, "get_batch_row_count", lambda *_: 1_000)
+    monkeypatch.setattr(ingest, "BATCH_ROW_COUNT", 1_000)
     old_rows = driver.rows[2_000 - repeated_row_count :]
     driver.ingest_text(format_csv(old_rows))
     with pytest.raises(ResumeError, match="already ingested"):
@@ -230,17 +157,16 @@ def test_files_with_few_distinct_rows_do_not_overlap(driver):
         assert driver.ingest_text(text) == (ROW_COUNT, 0, 0)
 
 
-def test_run_stops_at_an_invalid_row_and_continues_once_it_is_corrected(driver):
+def test_run_stops_at_an_invalid_row_and_continues_once_it_is_corrected(driver, monkeypatch):
+    monkeypatch.setattr(ingest, "BATCH_ROW_COUNT", 500)
+    monkeypatch.setattr(text_input, "BLOCK_LENGTH", 50_000)
     rows = list(driver.rows)
     rows[4_500] = {**rows[4_500], "amount": "ten"}
-    driver.path.write_text(format_csv(rows))
-    result = driver.run_process("ingest", driver.path)
-    assert result.returncode == 1
+    with pytest.raises(InvalidInputError, match="line 4502, column 'amount', value 'ten'") as error:
+        driver.ingest_text(format_csv(rows))
     row_count = driver.count_transactions()
     assert 0 < row_count <= 4_500
-    assert re.fullmatch(
-        rf"Error: line 4502, column 'amount', value 'ten'.* {row_count} rows.*\n", result.stderr
-    )
+    assert f" {row_count} rows are ingested" in str(error.value)
     assert driver.ingest_text(format_csv(driver.rows)) == (ROW_COUNT - row_count, row_count, 0)
 
 
@@ -290,41 +216,37 @@ def test_rejects_cannot_overwrite_the_input(driver):
     assert driver.count_transactions() == 0
 
 
-def test_local_only_reaches_the_learner(driver, monkeypatch):
-    flags, send = [], Producer.send
-
-    def record_flag(producer, batch, cursor, local_only):
-        flags.append(local_only)
-        return send(producer, batch, cursor, local_only)
-
-    monkeypatch.setattr(Producer, "send", record_flag)
-    driver.ingest_text(format_csv(driver.rows), "--local-only")
-    assert len(flags) > 1 and all(flags)
-
-
 @settings(max_examples=500)
 @given(st.text('=+-@\t\r\n ,;"1a', max_size=8), st.sampled_from(",;\t"))
 def test_escaped_cell_is_no_formula_under_any_delimiter(text, delimiter):
     for cell in re.split(f"[{delimiter}\r\n]", escape_cell(text)):
         cell = cell.lstrip(' \t"')
         assert not cell.startswith(tuple("=+-@")) or re.fullmatch("[-+][1,]+", cell)
+    assert unescape_cells(pyarrow.array([escape_cell(text)])).to_pylist() == [text]
 
 
-def test_data_check_reports_the_mapping_and_sends_nothing(driver):
-    rows = [{**row, "mcc": "" if i < 50 else row["mcc"]} for i, row in enumerate(driver.rows)]
-    driver.path.write_text(format_csv(rows).replace("amount", "[red]Total"))
-    arguments = ("data", "check", driver.path, "--column", "amount=[red]total")
-    assert "'[red]Total'" in driver.run_command(*arguments).output
-    profile = json.loads(driver.run_command(*arguments, "--json").output)
-    columns = {column["name"]: column for column in profile["columns"]}
-    assert (columns["mcc"]["missing_count"], columns["device"]["file_column"]) == (50, None)
-    assert columns["mcc"]["distinct_count"] == len({row["mcc"] for row in rows[50:]})
-    assert int(columns["mcc"]["missing_collision"]) % 509 == 508
-    assert "in 'mcc', a missing value has the same" in driver.run_command(*arguments).output
-    assert columns["amount"]["missing_collision"] is None
-    assert profile["ignored_columns"] == ["id"]
-    assert profile["fraud_row_count"] == sum(row["is_fraud"] for row in rows)
-    driver.path.write_text(format_csv(rows) + "1,2\n")
-    with pytest.raises(InvalidInputError, match="line 5002"):
-        driver.run_command("data", "check", driver.path)
-    assert driver.count_transactions() == 0
+def test_growing_file_with_a_footer(driver):
+    for start, stop in itertools.pairwise([0, 1, 2, 300]):
+        text = f"{format_csv(driver.rows[:stop])}Total records: {stop}\n"
+        assert driver.ingest_text(text) == (stop - start, start, 0)
+    assert "without transaction_id and event_time" in driver.output_lines[-1]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [("2026-03-01", "2026-04-01"), (100, 1_000), (123_456_789_012_345, 123_456_789_012_346)],
+    ids=str,
+)
+def test_recurring_payment_is_a_new_transaction(driver, values):
+    for value in values:
+        assert driver.ingest_text(format_csv([driver.rows[0] | {"other": value}])) == (1, 0, 0)
+
+
+def test_rows_that_were_ingested_without_their_ids_do_not_count_again(driver):
+    driver.ingest_text(format_csv(driver.rows[:3_000]))
+    options = ("--column", "transaction_id=id")
+    assert driver.ingest_text(format_csv(driver.rows[:4_000]), *options) == (1_000, 3_000, 0)
+    assert driver.ingest_text(format_csv(driver.rows[:4_500]), *options) == (500, 4_000, 0)
+    with pytest.raises(ResumeError, match="without ids, and would count twice"):
+        driver.ingest_text(format_csv(driver.rows[2_000:]), *options)
+    assert driver.count_transactions() == 4_500

@@ -1,10 +1,11 @@
-"""Detects that a file repeats rows of another file, as a rolling or newest-first export does.
+"""Detects that a file repeats rows that were ingested without ids, as a rolling export does.
 
-Rows have no ids, and two transactions can encode alike, so the unit of comparison is a window of
-consecutive rows. A sample of the window digests, selected by content, is kept in an SQLite file
-beside the member file. It only refuses input: the learner's cursor decides which rows are sent.
+Two transactions can encode alike, so the unit of comparison is a window of consecutive rows. A
+sample of the window digests, selected by content, is kept in an SQLite file. It only refuses
+input: the learner's cursor decides which rows are sent.
 """
 
+import os
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -14,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from meshwell.config.files import SECRET_MODE, lock_file, write_file
+from meshwell.config.files import SECRET_MODE
 from meshwell.errors import MeshwellError
 from meshwell.features import EncodedBatch
 
@@ -51,15 +52,12 @@ class Overlap(NamedTuple):
 
 
 class IngestHistory:
-    """One thread at a time may call the methods."""
-
     def __init__(self, connection: sqlite3.Connection, file_name: str) -> None:
         self._connection = connection
         self._file_name = file_name
 
     def find_overlap(self, windows: Windows, producer_id: str) -> Overlap | None:
         """Return the first of `windows` that another producer has sent."""
-        # One statement per batch: each one releases the GIL, and waits for the parser to return it.
         query = (
             "SELECT digest, name FROM windows JOIN files ON id = file_id "
             f"WHERE digest IN ({','.join('?' * len(windows))}) AND producer_id != ?"
@@ -113,13 +111,13 @@ def _prepare_database(connection: sqlite3.Connection, path: Path) -> None:
 
 
 @contextmanager
-def open_history(config_path: Path, input_path: Path | None) -> Iterator[IngestHistory]:
-    """Open or create the member's history, for a run that reads `input_path` or standard input."""
-    path = config_path.with_name(HISTORY_FILE_NAME)
+def open_history(path: Path, input_path: Path | None) -> Iterator[IngestHistory]:
+    """Open or create the history, for a run that reads `input_path` or standard input."""
     file_name = input_path.name.encode(errors="replace").decode() if input_path else "-"
-    with lock_file(config_path):
-        if not path.exists():
-            write_file(path, b"", SECRET_MODE)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.touch(SECRET_MODE)
+    if os.geteuid() == 0:  # The member's account must still be able to write it.
+        os.chown(path, path.parent.stat().st_uid, -1, follow_symlinks=False)
     try:
         with closing(sqlite3.connect(path, LOCK_TIMEOUT_S, check_same_thread=False)) as connection:
             _prepare_database(connection, path)

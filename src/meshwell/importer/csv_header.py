@@ -1,0 +1,138 @@
+"""Finds the delimiter, the header and the row width at the start of a CSV file."""
+
+import csv
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
+from typing import NamedTuple
+
+from meshwell.features import InputTooLargeError, InvalidInputError
+from meshwell.features.errors import HeaderNotFoundError
+from meshwell.features.limits import MAX_COLUMN_COUNT
+from meshwell.features.spelling import normalize_column_name
+from meshwell.importer.options import ReadOptions
+from meshwell.importer.summary_rows import MIN_TABLE_WIDTH, is_summary_row
+
+DELIMITERS = ",;\t|"
+MAX_TITLE_LINE_COUNT = 30
+MAX_HEADER_LENGTH = 65_536
+
+
+class CsvLayout(NamedTuple):
+    """Data follows the first `line_count` lines. The widths include unnamed trailing cells."""
+
+    delimiter: str
+    header: list[str]
+    header_width: int
+    row_width: int
+    line_count: int
+
+
+def split_line(line: str, delimiter: str) -> list[str]:
+    """Return the stripped cells of the first MAX_HEADER_LENGTH characters."""
+    reader = csv.reader([line[:MAX_HEADER_LENGTH]], delimiter=delimiter, skipinitialspace=True)
+    return [cell.strip() for cell in next(reader, [])]
+
+
+def find_layout(text: str, names: Sequence[str], options: ReadOptions) -> CsvLayout:
+    """Find the header by the column `names`, in the `text` at the start of a file."""
+    lines = re.findall(".*\n", text)
+    index, delimiter = _find_header_line(lines[: MAX_TITLE_LINE_COUNT + 1], names, options)
+    reader = csv.reader(lines[index:], delimiter=delimiter, skipinitialspace=True)
+    try:
+        header = [name.strip() for name in next(reader)]
+        header_width, line_count = len(header), index + reader.line_num
+        if header_width > MAX_COLUMN_COUNT:
+            raise InputTooLargeError(f"the file has more than {MAX_COLUMN_COUNT} columns")
+        while not header[-1]:
+            header.pop()
+        check_quoted_line_breaks(lines[index:line_count], index + 1, delimiter, len(header))
+        _check_title_lines(lines[:index], delimiter, header)
+        widths = set(islice(_list_row_widths(reader, header, header_width), 2))
+    except csv.Error as error:
+        raise InvalidInputError(f"malformed CSV ({error}); check the quotation marks") from None
+    # Trailing delimiters count only if every row has them. In one row alone they can be the last,
+    # empty cell after an unquoted delimiter has shifted the others.
+    if len(widths) > 1:
+        raise InvalidInputError(
+            f"the first two rows have {min(widths)} and {max(widths)} cells; "
+            "give all rows the same trailing delimiters"
+        )
+    return CsvLayout(delimiter, header, header_width, max(widths, default=header_width), line_count)
+
+
+def check_quoted_line_breaks(
+    lines: Sequence[str], line_number: int, delimiter: str, column_count: int
+) -> None:
+    """Refuse a record whose `lines` may be several rows between two stray quotation marks."""
+    delimiter_count = min(lines[0].count(delimiter), lines[-1].count(delimiter))
+    if len(lines) > 1 and delimiter_count + 1 >= column_count:
+        raise InvalidInputError(
+            f"line {line_number}: a quoted cell joins lines that each have the delimiters of "
+            "a whole row; check the quotation marks, or remove the cell's line breaks"
+        )
+
+
+def _find_header_line(
+    lines: Sequence[str], names: Sequence[str], options: ReadOptions
+) -> tuple[int, str]:
+    """Return the index and delimiter of the first line that has the most of `names`.
+
+    A line with one of `names` below a table row of its width is a data row, whose value equals a
+    name by coincidence, as the merchant "Target" equals the label name "target".
+    """
+    keys = set(options.list_column_keys(names))
+    ratings = {}
+    for delimiter in DELIMITERS:
+        table_width = 0
+        for index, line in enumerate(lines):
+            cells = split_line(line, delimiter)[:MAX_COLUMN_COUNT]
+            filled_count = sum(map(bool, cells))
+            match_count = len(keys.intersection(map(normalize_column_name, cells)))
+            if match_count >= min(MIN_TABLE_WIDTH, len(names) + 1) or (
+                match_count and len(cells) > table_width
+            ):
+                ratings[index, delimiter] = (match_count, filled_count > 1, -index)
+            if filled_count >= MIN_TABLE_WIDTH and 2 * filled_count > len(cells):
+                table_width = max(table_width, len(cells))
+    if not ratings:
+        raise HeaderNotFoundError(
+            f"the file has no header with the columns {', '.join(names)}, separated by commas, "
+            f"semicolons, tabs or bars, in its first {MAX_TITLE_LINE_COUNT + 1} lines"
+        )
+    return max(ratings, key=ratings.__getitem__)
+
+
+def _check_title_lines(lines: Sequence[str], delimiter: str, header: Sequence[str]) -> None:
+    """Refuse a data row above the header, as after sorting a sheet with its header."""
+    for line_number, line in enumerate(lines, 1):
+        cells = split_line(line, delimiter)
+        if (
+            len(cells) >= len(header)
+            and 2 * sum(map(bool, cells)) > len(header)
+            and _count_numeric_cells(cells) > _count_numeric_cells(header)
+        ):
+            raise InvalidInputError(
+                f"line {line_number}: a data row precedes the header in line {len(lines) + 1}; "
+                "move the header to the first line, and delete any titles"
+            )
+
+
+def _count_numeric_cells(cells: Sequence[str]) -> int:
+    return sum(cell[:1].isdigit() for cell in cells)
+
+
+def _list_row_widths(
+    records: Iterable[list[str]], header: list[str], header_width: int
+) -> Iterator[int]:
+    """Yield the width of each data row that fits the header, apart from trailing delimiters."""
+    for record in records:
+        cells = [cell.strip() for cell in record]
+        is_padded = len(cells) >= len(header) and not any(cells[len(header) :])
+        if (
+            (is_padded or len(cells) == header_width)
+            and any(cells)
+            and cells[: len(header)] != header
+            and not is_summary_row(cells, header)
+        ):
+            yield len(cells)

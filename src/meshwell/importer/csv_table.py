@@ -1,0 +1,146 @@
+"""The data rows of a CSV file, without blank rows, repeated headers, totals and footers."""
+
+import re
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+from meshwell.features import InvalidInputError
+from meshwell.features.spelling import normalize_column_name
+from meshwell.importer.chunk import LineNumbers, TableChunk
+from meshwell.importer.csv_header import CsvLayout, check_quoted_line_breaks, split_line
+from meshwell.importer.summary_rows import SUMMARY_LABEL_PATTERN, is_summary_row
+from meshwell.importer.text_input import MAX_ROW_LENGTH
+
+
+def read_csv_chunks(blocks: Iterable[str], layout: CsvLayout) -> Iterator[TableChunk]:
+    """Parse `blocks` of whole lines, the first of which follows the header."""
+    first_line_number, open_record = layout.line_count + 1, ""
+    for block in blocks:
+        # The last record is the blank line added here, unless a quoted cell is still open.
+        text = f"{open_record}{block}\n"
+        cells, irregular_records = _parse_records(text, layout)
+        is_regular = np.ones(len(cells) + len(irregular_records), bool)
+        is_regular[list(irregular_records)] = False
+        line_counts, open_record = np.ones(len(is_regular), np.int64), ""
+        if len(is_regular) < text.count("\n"):
+            line_counts[is_regular] += sum(pc.count_substring(x, "\n").to_numpy() for x in cells)
+            for index, record in irregular_records.items():
+                line_counts[index] += record.count("\n")
+            open_record = _check_multiline_records(text, line_counts, first_line_number, layout)
+        line_numbers = first_line_number + np.cumsum(line_counts) - line_counts
+        if open_record:
+            cells = cells[: is_regular[:-1].sum()]
+            irregular_records.pop(len(is_regular) - 1, None)
+        irregular_rows = {
+            int(line_numbers[index]): split_line(record.replace("\n", " "), layout.delimiter)
+            for index, record in irregular_records.items()
+        }
+        yield _select_data_rows(
+            cells, line_numbers[is_regular][: len(cells)], irregular_rows, layout
+        )
+        first_line_number = int(line_numbers[-1])
+        if len(open_record) > MAX_ROW_LENGTH:
+            break
+    if open_record:
+        raise InvalidInputError(
+            f"line {first_line_number}: a quoted cell does not end; check the quotation marks, "
+            "and that the file is complete"
+        )
+
+
+def _parse_records(text: str, layout: CsvLayout) -> tuple[pa.RecordBatch, dict[int, str]]:
+    """Return the records of the expected width, and the text of the others by their index."""
+    irregular_records = {}
+
+    def record_irregular_row(row: pyarrow.csv.InvalidRow) -> str:
+        irregular_records[row.number - 1] = row.text
+        return "skip"
+
+    if ' "' in text:  # Arrow takes a quotation mark after a space literally.
+        text = re.sub(f'(^|[\n{layout.delimiter}]) *((?:"[^"]*")+)', r"\1\2", text)
+    data, names = text.encode(), list(map(str, range(layout.row_width)))
+    table = pyarrow.csv.read_csv(
+        pa.BufferReader(data),
+        pyarrow.csv.ReadOptions(use_threads=False, block_size=len(data) + 1, column_names=names),
+        pyarrow.csv.ParseOptions(
+            delimiter=layout.delimiter,
+            newlines_in_values=True,
+            ignore_empty_lines=False,
+            invalid_row_handler=record_irregular_row,
+        ),
+        pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
+    )
+    return pa.record_batch([x.combine_chunks() for x in table.columns], names), irregular_records
+
+
+def _check_multiline_records(
+    text: str, line_counts: LineNumbers, first_line_number: int, layout: CsvLayout
+) -> str:
+    """Check the complete records, and return the text of the last one if it is incomplete."""
+    lines, starts = re.findall(".*\n", text), np.cumsum(line_counts) - line_counts
+    for index in np.flatnonzero(line_counts[:-1] > 1):
+        check_quoted_line_breaks(
+            lines[starts[index] : starts[index + 1]],
+            first_line_number + starts[index],
+            layout.delimiter,
+            len(layout.header),
+        )
+    return "".join(lines[starts[-1] : -1])
+
+
+def _select_data_rows(
+    cells: pa.RecordBatch,
+    line_numbers: LineNumbers,
+    irregular_rows: dict[int, list[str]],
+    layout: CsvLayout,
+) -> TableChunk:
+    header = layout.header
+    is_unusual = _find_unusual_rows(cells, layout).to_numpy(zero_copy_only=False)
+    unusual_columns = (pc.utf8_trim_whitespace(x).to_pylist() for x in cells.filter(is_unusual))
+    unusual_rows = map(list, zip(*unusual_columns, strict=True))
+    rows = dict(zip(line_numbers[is_unusual].tolist(), unusual_rows, strict=True)) | irregular_rows
+    skipped_line_numbers, summary_line_numbers, defects = [], [], {}
+    for line_number, row in sorted(rows.items()):
+        if not any(row) or _is_repeated_header(row, header, line_number):
+            skipped_line_numbers.append(line_number)
+        elif is_summary_row(row, header):
+            summary_line_numbers.append(line_number)
+        elif len(row) != layout.row_width:
+            defects[line_number] = f"{len(row)} cells, expected {layout.row_width}"
+        elif len(row) != layout.header_width and any(row[len(header) :]):
+            defects[line_number] = f"{len(row)} cells, expected {len(header)}"
+    is_data = ~np.isin(line_numbers, [*skipped_line_numbers, *summary_line_numbers, *defects])
+    data_cells = pa.record_batch(cells.columns[: len(header)], header).filter(is_data)
+    return TableChunk(data_cells, line_numbers[is_data], defects, summary_line_numbers)
+
+
+def _find_unusual_rows(cells: pa.RecordBatch, layout: CsvLayout) -> pa.BooleanArray:
+    """Mark a superset of the rows that are not data, so that few are examined one by one."""
+    first_cells = pc.utf8_trim_whitespace(cells[0])
+    is_unusual = pc.or_(
+        pc.is_in(first_cells, pa.array(["", *layout.header])),
+        pc.match_substring_regex(first_cells, SUMMARY_LABEL_PATTERN),
+    )
+    for column in cells.columns[1:2]:
+        is_unusual = pc.or_(is_unusual, pc.equal(pc.utf8_trim_whitespace(column), ""))
+    if layout.row_width != layout.header_width:
+        for column in cells.columns[len(layout.header) :]:
+            is_unusual = pc.or_(is_unusual, pc.not_equal(column, ""))
+    return is_unusual
+
+
+def _is_repeated_header(row: list[str], header: list[str], line_number: int) -> bool:
+    if 2 * len(set(row).intersection(header) - {""}) <= len(header):
+        return False
+    if list(map(normalize_column_name, row[: len(header)])) != [
+        *map(normalize_column_name, header)
+    ]:
+        raise InvalidInputError(
+            f"line {line_number} is a second header with other columns, or in another order; "
+            "split the file there"
+        )
+    return True

@@ -1,0 +1,177 @@
+"""Sends the rows of a file to a learner, each row once.
+
+The learner recognizes a row with an id, so all such rows are sent. Rows that were ingested without
+ids are recognized here, by the file's cursor and by the history.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import chain, pairwise
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+
+from meshwell.client import BatchReceipt, Client, Producer, SequenceError
+from meshwell.features import (
+    ID_COLUMN,
+    EncodedBatch,
+    InvalidInputError,
+    RowKind,
+    concatenate_batches,
+)
+from meshwell.importer.chunk import LineNumbers
+from meshwell.importer.cursor import (
+    CURSOR_VERSION,
+    READABLE_VERSIONS,
+    CursorTracker,
+    ResumeError,
+    derive_producer_id,
+    parse_cursor,
+)
+from meshwell.importer.history import IngestHistory, sample_windows
+from meshwell.importer.reader import FileReader
+from meshwell.importer.rejects import RejectsWriter
+from meshwell.importer.summary import IngestSummary
+
+SHARED_PRODUCER_ID = "meshwell-ingest"  # Of all files with ids.
+BATCH_ROW_COUNT = 5_000
+# How many rows may be corrected, inserted or reordered before the row that named the producer.
+CANDIDATE_ROW_COUNT = 16
+
+
+class ValidRows(NamedTuple):
+    """The same rows as the file has them, as they are sent, and encoded."""
+
+    line_numbers: LineNumbers
+    cells: pa.RecordBatch
+    columns: dict[str, list[Any]]
+    batch: EncodedBatch
+
+    def slice_rows(self, start: int, stop: int | None) -> "ValidRows":
+        rows = slice(start, stop)
+        columns = {name: values[rows] for name, values in self.columns.items()}
+        return ValidRows(
+            self.line_numbers[rows], self.cells[rows], columns, self.batch.select_rows(rows)
+        )
+
+
+@dataclass
+class FileIngest:
+    """One run over a file. Without `rejects`, it stops before the chunk with an invalid row."""
+
+    client: Client
+    reader: FileReader
+    history: IngestHistory
+    rejects: RejectsWriter | None = None
+    producer_id: str | None = None
+    is_local_only: bool = False
+    is_overlap_allowed: bool = False
+    is_unfenced: bool = False
+    summary: IngestSummary = field(default_factory=IngestSummary)
+
+    @property
+    def has_ids(self) -> bool:
+        return ID_COLUMN in self.reader.column_indexes
+
+    def send_rows(self, on_progress: Callable[[IngestSummary], None]) -> IngestSummary:
+        batches = self._read_batches(on_progress)
+        if (first_rows := next(batches, None)) is None:
+            return self.summary
+        producer, tracker = self._find_producer(first_rows), CursorTracker()
+        if self.is_unfenced:
+            producer.remove_fence()
+        new_batches = self._skip_ingested_rows(chain([first_rows], batches), producer, tracker)
+        for rows, next_rows in pairwise(chain(new_batches, [first_rows.slice_rows(0, 0)])):
+            self._check_overlap(rows, next_rows, producer.producer_id)
+            if not self.has_ids:
+                tracker.add_rows(rows.cells, rows.batch)
+                # Recorded first, so that a crash cannot leave ingested rows out of the history.
+                self.history.add_windows(sample_windows(rows.batch), producer.producer_id)
+            receipt = self._send_batch(rows, producer, tracker.get_cursor().format_text())
+            self.summary.add_receipt(receipt, rows.batch)
+        return self.summary
+
+    def _read_batches(self, on_progress: Callable[[IngestSummary], None]) -> Iterator[ValidRows]:
+        for chunk in self.reader.read_chunks():
+            source, is_valid = chunk.source, chunk.is_valid
+            self.summary.rejected_row_count += len(chunk.rejections)
+            if self.rejects is not None:
+                self.rejects.add_rows(chunk, self.reader.column_indexes.values())
+            elif chunk.rejections:
+                raise InvalidInputError(
+                    f"{self.reader.describe_rejection(chunk, min(chunk.rejections))}. "
+                    f"{self.summary.durable_row_count} rows are ingested; correct the row or pass "
+                    "--rejects FILE, and run again to continue"
+                )
+            cells, line_numbers = source.cells.filter(is_valid), source.line_numbers[is_valid]
+            rows = ValidRows(line_numbers, cells, chunk.columns, chunk.batch)
+            for start in range(0, len(line_numbers), BATCH_ROW_COUNT):
+                on_progress(self.summary)
+                yield rows.slice_rows(start, start + BATCH_ROW_COUNT)
+
+    def _find_producer(self, first_rows: ValidRows) -> Producer:
+        """Return the producer of an earlier run over this file, or else a suitable one."""
+        if self.producer_id is not None:
+            return self.client.create_producer(self.producer_id)
+        [first_row] = _list_rows(first_rows.cells[:1])
+        for row in [first_row, *_list_rows(self.reader.head.cells[:CANDIDATE_ROW_COUNT])]:
+            for version in READABLE_VERSIONS:
+                producer = self.client.create_producer(derive_producer_id(row, version))
+                if producer.next_sequence > 0:
+                    return producer
+        is_shared = self.has_ids and not self.is_unfenced
+        file_producer_id = derive_producer_id(first_row, CURSOR_VERSION)
+        return self.client.create_producer(SHARED_PRODUCER_ID if is_shared else file_producer_id)
+
+    def _skip_ingested_rows(
+        self, batches: Iterable[ValidRows], producer: Producer, tracker: CursorTracker
+    ) -> Iterator[ValidRows]:
+        """Yield the rows after the producer's cursor, once those before it are verified."""
+        stored = tracker.get_cursor()
+        if producer.next_sequence > 0:
+            stored = parse_cursor(producer.cursor, producer.producer_id)
+        for rows in batches:
+            if (remaining_count := stored.row_count - tracker.row_count) > 0:
+                skipped_rows = rows.slice_rows(0, remaining_count)
+                tracker.add_rows(skipped_rows.cells, skipped_rows.batch)
+                self.summary.duplicate_row_count = tracker.row_count
+                if tracker.row_count == stored.row_count:
+                    tracker.verify_cursor(stored, producer.producer_id)
+                rows = rows.slice_rows(skipped_rows.batch.row_count, None)
+            if rows.batch.row_count:
+                yield rows
+        if tracker.row_count < stored.row_count:
+            tracker.verify_cursor(stored, producer.producer_id)
+
+    def _check_overlap(self, rows: ValidRows, next_rows: ValidRows, producer_id: str) -> None:
+        """`next_rows` are included, because the start of an overlap may have no sampled window."""
+        is_exempt = self.is_local_only or self.reader.kind is RowKind.FRAUD_REPORTS
+        if is_exempt or self.is_overlap_allowed:
+            return
+        windows = sample_windows(concatenate_batches([rows.batch, next_rows.batch]))
+        if overlap := self.history.find_overlap(windows, producer_id):
+            line_number = [*rows.line_numbers, *next_rows.line_numbers][overlap.row_index]
+            raise ResumeError(
+                f"the rows around {self.reader.table.location_unit} {line_number} were already "
+                f"ingested from {overlap.file_name!r}, without ids, and would count twice. "
+                f"{self.summary.durable_row_count} rows of this file are ingested; remove the "
+                "repeated rows and run again, or pass --allow-overlap if they are different "
+                "transactions"
+            )
+
+    def _send_batch(self, rows: ValidRows, producer: Producer, cursor: str) -> BatchReceipt:
+        while True:
+            try:
+                return producer.send(rows.columns, cursor, self.is_local_only, self.reader.kind)
+            except SequenceError as error:
+                # After a gap, the learner may lack earlier rows of this run.
+                if error.code == "sequence_gap" or not self.has_ids:
+                    raise ResumeError(
+                        f"{error}. Another run used this producer, or the learner was restored; "
+                        "run the command again to continue"
+                    ) from None
+                producer.resume()
+
+
+def _list_rows(cells: pa.RecordBatch) -> list[tuple[str, ...]]:
+    return list(zip(*(column.to_pylist() for column in cells.columns), strict=True))

@@ -1,0 +1,89 @@
+"""What the user declares about a file, and how its columns are found."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import tzinfo
+from typing import Literal
+
+from meshwell.features import (
+    EVENT_TIME_COLUMN,
+    ID_COLUMN,
+    REPORT_TIME_COLUMN,
+    RETRACTION_COLUMN,
+    DecimalMark,
+    InvalidInputError,
+)
+from meshwell.features.spelling import normalize_column_name
+
+FileFormat = Literal["csv", "jsonl", "parquet"]
+DateOrder = Literal["dmy", "mdy", "ymd"]
+
+_TRANSACTION_WORDS = ("transaction", "trans", "tran", "txn", "trx", "tx")
+_TIME_WORDS = ("timestamp", "datetime", "date", "time")
+# In order of preference. "id" is no alias: it is often a row number, which the next export reuses.
+COLUMN_ALIASES = {
+    ID_COLUMN: (
+        *(f"{word}_{suffix}" for suffix in ("id", "uuid") for word in _TRANSACTION_WORDS),
+        "trans_num",
+    ),
+    EVENT_TIME_COLUMN: (
+        *(
+            f"{word}_{suffix}"
+            for suffix in _TIME_WORDS
+            for word in ("event", *_TRANSACTION_WORDS, "auth", "authorization", "")
+        ),
+        *("trans_date_trans_time", "authorized_at", "occurred_at"),
+    ),
+    REPORT_TIME_COLUMN: tuple(
+        f"{word}_{suffix}"
+        for suffix in ("at", *_TIME_WORDS, "on")
+        for word in ("reported", "report", "disputed", "dispute", "chargeback")
+    ),
+    RETRACTION_COLUMN: ("retracted", "is_withdrawn", "withdrawn"),
+}
+
+
+@dataclass(frozen=True)
+class ReadOptions:
+    """`file_format`, `decimal_mark` and `date_order` are found from the content if they are None.
+
+    `column_mapping` maps a column to its name in the file, or to "" if it is not to be read.
+    `implied_decimals` gives the number of fraction digits of a column without a decimal mark.
+    `time_zone` applies to the times that state none.
+    """
+
+    file_format: FileFormat | None = None
+    column_mapping: Mapping[str, str] = field(default_factory=dict)
+    decimal_mark: DecimalMark | None = None
+    encoding: str = "utf-8"
+    implied_decimals: Mapping[str, int] = field(default_factory=dict)
+    time_zone: tzinfo | None = None
+    date_order: DateOrder | None = None
+    time_resolution_s: float = 0.0
+
+    def find_column_indexes(self, header: Sequence[str], names: Sequence[str]) -> dict[str, int]:
+        """Map each of `names` that the file has to its index in `header`."""
+        keys = [normalize_column_name(name) for name in header]
+        indexes = {}
+        for name in names:
+            key = next((key for key in self.list_column_keys([name]) if key in keys), None)
+            if key is None:
+                if file_column := self.column_mapping.get(name):
+                    raise InvalidInputError(
+                        f"the file has no column {file_column!r} to map to {name!r}"
+                    )
+            elif keys.count(key) > 1:
+                raise InvalidInputError(f"column {header[keys.index(key)]!r} appears twice")
+            else:
+                indexes[name] = keys.index(key)
+        return indexes
+
+    def list_column_keys(self, names: Iterable[str]) -> list[str]:
+        """Return the normalized names under which a file may have the columns `names`."""
+        file_columns = []
+        for name in names:
+            if name in self.column_mapping:
+                file_columns.append(self.column_mapping[name])
+            else:
+                file_columns += [name, *COLUMN_ALIASES.get(name, ())]
+        return [normalize_column_name(name) for name in file_columns if name]

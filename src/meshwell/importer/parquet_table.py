@@ -1,0 +1,69 @@
+"""Parquet, with each value converted to the text that a CSV export would have."""
+
+from collections.abc import Iterator
+from typing import BinaryIO
+from uuid import UUID
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet
+
+from meshwell.features import InputTooLargeError, InvalidInputError
+from meshwell.features.limits import MAX_COLUMN_COUNT
+from meshwell.importer.chunk import UNSUPPORTED_CELL, TableChunk
+
+CHUNK_ROW_COUNT = 15_000
+BUFFER_BYTES = 2**20
+
+
+def read_parquet_chunks(stream: BinaryIO, mark_character: str) -> Iterator[TableChunk]:
+    if not stream.seekable():
+        raise InvalidInputError("Parquet cannot be read from a pipe; pass the file's path")
+    try:
+        file = pyarrow.parquet.ParquetFile(
+            stream, buffer_size=BUFFER_BYTES, pre_buffer=False, page_checksum_verification=True
+        )
+        if len(file.schema_arrow) > MAX_COLUMN_COUNT:
+            raise InputTooLargeError(f"the file has more than {MAX_COLUMN_COUNT} columns")
+        row_count = 0
+        for batch in file.iter_batches(CHUNK_ROW_COUNT, use_threads=False):
+            columns = [_format_column(column, mark_character).fill_null("") for column in batch]
+            row_numbers = np.arange(row_count, row_count + len(batch)) + 1
+            yield TableChunk(pa.record_batch(columns, batch.schema.names), row_numbers)
+            row_count += len(batch)
+    except (pa.ArrowException, OSError) as error:
+        raise InvalidInputError(
+            f"cannot read the Parquet file, which is damaged or incomplete: {error}"
+        ) from None
+
+
+def _format_column(column: pa.Array, mark_character: str) -> pa.Array:
+    if isinstance(column, pa.ExtensionArray):
+        column = column.storage
+    if column.type == pa.binary(16):
+        return pa.array([x and str(UUID(bytes=x)) for x in column.to_pylist()], pa.string())
+    if pa.types.is_timestamp(column.type) and column.type.tz:
+        # The values are UTC whatever the zone is, and Arrow does not know the zone "Z".
+        utc_text = column.view(pa.timestamp(column.type.unit)).cast(pa.string())
+        return pc.binary_join_element_wise(utc_text, "Z", "")
+    if pa.types.is_floating(column.type):
+        return pc.replace_substring(_format_floats(column), ".", mark_character)
+    if pa.types.is_decimal(column.type):
+        return pc.replace_substring(column.cast(pa.string()), ".", mark_character)
+    try:
+        return column.cast(pa.string())
+    except pa.ArrowException:
+        return pa.repeat(UNSUPPORTED_CELL, len(column))
+
+
+def _format_floats(column: pa.Array) -> pa.Array:
+    """Write exact integers in full. Rounded ones get an exponent, which is invalid in an id."""
+    numbers = column.to_numpy(zero_copy_only=False)
+    type_info = np.finfo(numbers.dtype)
+    is_rounded = np.abs(numbers) >= 2.0 ** (type_info.nmant + 1)
+    is_integer = (numbers == np.floor(numbers)) & ~is_rounded
+    integers = pa.array(numbers[is_integer].astype(np.int64)).cast(pa.string())
+    rounded = [f"{x:.{type_info.precision - 1}e}" for x in numbers[is_rounded].tolist()]
+    text = pc.replace_with_mask(column.cast(pa.string()), is_integer, integers)
+    return pc.replace_with_mask(text, is_rounded, pa.array(rounded, pa.string()))

@@ -1,0 +1,147 @@
+"""How a file maps onto a feature specification."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+import numpy as np
+
+from meshwell.arrays import IndexArray
+from meshwell.features import ColumnRule, DecimalMark, LabelCode, Role, RowEncoder, redact_text
+from meshwell.importer.chunk import FileChunk
+from meshwell.importer.reader import FileReader
+from meshwell.importer.summary import describe_absent_columns
+
+MAX_EXAMPLE_COUNT = 10
+MAX_DISTINCT_COUNT = 100_000
+_KIND_BY_ROLE = {
+    Role.CATEGORY: "categorical",
+    Role.NUMBER: "numeric",
+    Role.LABEL: "label",
+    Role.ID: "id",
+    Role.TIME: "time",
+}
+
+
+@dataclass
+class ColumnProfile:
+    """`file_column` is None for an absent optional column. `example` is its first value."""
+
+    name: str
+    kind: str
+    file_column: str | None = None
+    missing_count: int = 0
+    example: str | None = None
+    distinct_count: int | None = None  # Categorical columns only; stops near MAX_DISTINCT_COUNT.
+    missing_collision: str | None = None  # A value with the same parameter as a missing value.
+
+
+@dataclass
+class FieldProfile:
+    """`active_parameter_count` of the field's `size` parameters occur in the file."""
+
+    name: str
+    size: int
+    active_parameter_count: int
+
+
+@dataclass
+class FileProfile:
+    """Counts cover the valid rows. `rejections` describes the first few invalid ones."""
+
+    columns: list[ColumnProfile]
+    fields: list[FieldProfile] = field(default_factory=list)
+    ignored_columns: list[str] = field(default_factory=list)
+    valid_row_count: int = 0
+    fraud_row_count: int = 0
+    retraction_count: int = 0
+    duplicate_row_count: int = 0  # Rows with the id of an earlier row.
+    rejected_row_count: int = 0
+    rejections: list[str] = field(default_factory=list)
+    time_range: tuple[float, float] | None = None  # Unix seconds.
+    notes: list[str] = field(default_factory=list)
+
+
+def profile_file(reader: FileReader) -> FileProfile:
+    """Read the whole file and summarize it."""
+    spec = reader.spec
+    profile = FileProfile(
+        [ColumnProfile(name, _KIND_BY_ROLE[rule.role]) for name, rule in reader.rules.items()]
+    )
+    is_active = np.zeros(spec.parameter_count, bool)
+    distinct_values: dict[str, set[object]] = {name: set() for name in reader.rules}
+    missing_row = dict.fromkeys(spec.column_names)
+    missing_indexes = RowEncoder(spec).encode_rows([missing_row], None).indexes[0]
+    id_hashes = []
+    for chunk in reader.read_chunks():
+        _add_counts(profile, reader, chunk)
+        for column in profile.columns:
+            _update_column(column, reader, chunk, missing_indexes, distinct_values[column.name])
+        batch = chunk.batch
+        is_active[batch.indexes] = True
+        id_hashes.append(batch.id_hashes[batch.labels != LabelCode.RETRACTION])
+    sorted_hashes = np.sort(np.concatenate(id_hashes))
+    is_duplicate = sorted_hashes[1:] == sorted_hashes[:-1]
+    profile.duplicate_row_count = int(np.count_nonzero(sorted_hashes[1:][is_duplicate]))
+    field_activity = np.split(is_active, np.cumsum(spec.field_sizes)[:-1])
+    profile.fields = [
+        FieldProfile(name, len(activity), int(activity.sum()))
+        for name, activity in zip(spec.field_names[1:], field_activity[1:], strict=True)
+    ]
+    profile.notes = list(filter(None, [*reader.table.notes, describe_absent_columns(reader)]))
+    return profile
+
+
+def _add_counts(profile: FileProfile, reader: FileReader, chunk: FileChunk) -> None:
+    label_counts = np.bincount(chunk.batch.labels, minlength=len(LabelCode)).tolist()
+    profile.valid_row_count += chunk.batch.row_count
+    profile.fraud_row_count += label_counts[LabelCode.FRAUD] + label_counts[LabelCode.FRAUD_REPORT]
+    profile.retraction_count += label_counts[LabelCode.RETRACTION]
+    profile.rejected_row_count += len(chunk.rejections)
+    line_numbers = list(chunk.rejections)[: MAX_EXAMPLE_COUNT - len(profile.rejections)]
+    profile.rejections += [reader.describe_rejection(chunk, number) for number in line_numbers]
+    used_indexes = set(reader.column_indexes.values())
+    profile.ignored_columns = [
+        redact_text(name) for i, name in enumerate(chunk.source.header) if i not in used_indexes
+    ]
+    times = np.append(chunk.batch.event_times, profile.time_range or ())
+    if not np.isnan(times).all():
+        profile.time_range = (float(np.nanmin(times)), float(np.nanmax(times)))
+
+
+@lru_cache(maxsize=MAX_DISTINCT_COUNT)
+def _parse_category(rule: ColumnRule, value: object) -> object:
+    return rule.parse_value(value, DecimalMark.POINT)
+
+
+def _update_column(
+    column: ColumnProfile,
+    reader: FileReader,
+    chunk: FileChunk,
+    missing_indexes: IndexArray,
+    distinct_values: set[object],
+) -> None:
+    if column.name not in chunk.columns:
+        column.missing_count += chunk.batch.row_count
+        return
+    values, column_index = chunk.columns[column.name], reader.column_indexes[column.name]
+    rule = reader.rules[column.name]
+    if rule.role is Role.CATEGORY:
+        if len(distinct_values) < MAX_DISTINCT_COUNT:
+            distinct_values.update(_parse_category(rule, value) for value in set(values))
+        column.distinct_count = len(distinct_values) - (None in distinct_values)
+
+    def find_first_cell(row_indexes: Iterable[int]) -> str | None:
+        for index in row_indexes:
+            if values[index] is not None:
+                cells = chunk.source.cells[column_index].filter(chunk.is_valid)
+                return redact_text(cells[index].as_py())
+        return None
+
+    column.file_column = chunk.source.header[column_index]
+    column.missing_count += values.count(None)
+    column.example = column.example or find_first_cell(range(len(values)))
+    if column.missing_collision is None and column.name in reader.spec.field_names[1:]:
+        field_index = reader.spec.field_names.index(column.name, 1)
+        has_missing_parameter = chunk.batch.indexes[:, field_index] == missing_indexes[field_index]
+        column.missing_collision = find_first_cell(np.flatnonzero(has_missing_parameter).tolist())

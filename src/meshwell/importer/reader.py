@@ -1,0 +1,189 @@
+"""The file reader behind `ingest`, `data check`, `data infer` and `backtest`."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import chain
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from meshwell.features import (
+    EVENT_TIME_COLUMN,
+    ID_COLUMN,
+    EncodedBatch,
+    FeatureSpec,
+    InvalidInputError,
+    Role,
+    RowEncoder,
+    RowKind,
+    check_cardholder_columns,
+    concatenate_batches,
+    create_column_rules,
+    format_value,
+)
+from meshwell.features.spelling import normalize_column_name
+from meshwell.importer.chunk import FileChunk, TableChunk
+from meshwell.importer.columns import ColumnConverter
+from meshwell.importer.decimal_mark import DecimalMarkDetector
+from meshwell.importer.options import ReadOptions
+from meshwell.importer.rejects import REJECT_COLUMNS, unescape_cells
+from meshwell.importer.tables import Table, open_table
+from meshwell.importer.times import UndeclaredTimeError
+
+MAX_LISTED_COLUMN_COUNT = 40
+
+
+class FileReader:
+    """Encodes the rows of an open table and reports the invalid ones.
+
+    `head` previews the first rows. `column_indexes` locates the columns in the latest header.
+    """
+
+    def __init__(
+        self, table: Table, spec: FeatureSpec, options: ReadOptions, kind: RowKind
+    ) -> None:
+        self.table, self.spec, self.kind = table, spec, kind
+        self.rules = create_column_rules(spec, kind)
+        self.head = next(table.chunks)
+        self.summary_row_count = 0
+        self._options = options
+        self._encoder = RowEncoder(spec)
+        self._converter = ColumnConverter(self.rules, options)
+        self._detector = DecimalMarkDetector(self.rules, table.decimal_mark, table.delimiter)
+        self._names = list(self.rules)
+        self._locate_columns(self.head.header)
+        self._drop_unreadable_time_alias()
+
+    def read_chunks(self) -> Iterator[FileChunk]:
+        """Yield every chunk from the head on. Call it once."""
+        first_line_numbers: list[int] = []
+        for source in chain([self.head], self.table.chunks):
+            self.summary_row_count += len(source.summary_line_numbers)
+            first_line_numbers = first_line_numbers or source.summary_line_numbers
+            yield self._encode_chunk(source)
+        if first_line_numbers:
+            self.table.notes.append(
+                f"Skipped {self.summary_row_count} lines of totals or footers, first line "
+                f"{first_line_numbers[0]}."
+            )
+
+    def describe_rejection(self, chunk: FileChunk, line_number: int) -> str:
+        return f"{self.table.location_unit} {line_number}, {chunk.rejections[line_number]}"
+
+    def check_cardholder_identity(self) -> None:
+        """Raise an error if a feature's name, or its values in the head, identify a cardholder."""
+        samples = {
+            name: self.head.cells[index].to_pylist() for name, index in self.column_indexes.items()
+        }
+        check_cardholder_columns(self.spec, samples)
+
+    def _locate_columns(self, header: list[str]) -> None:
+        self.column_indexes = self._options.find_column_indexes(header, self._names)
+        absent_names = [
+            name
+            for name, rule in self.rules.items()
+            if rule.is_required and name not in self.column_indexes
+        ]
+        if absent_names:
+            file_columns = ", ".join(map(format_value, header[:MAX_LISTED_COLUMN_COUNT]))
+            has_label = self.spec.label_column not in absent_names
+            raise InvalidInputError(
+                f"required columns are absent: {', '.join(map(repr, absent_names))}. The file has "
+                f"{file_columns}; map a column with --column NAME=FILE_COLUMN"
+                + ("" if has_label else ", or pass --kind for rows without a label")
+            )
+
+    def _drop_unreadable_time_alias(self) -> None:
+        """Ignore a column that only its name suggests to be the time, if it has no valid one."""
+        index = self.column_indexes.get(EVENT_TIME_COLUMN)
+        if index is None or EVENT_TIME_COLUMN in self._options.column_mapping:
+            return
+        name, cells = self.head.header[index], self.head.cells[index]
+        is_alias = normalize_column_name(name) != normalize_column_name(EVENT_TIME_COLUMN)
+        if self._options.time_zone or (ID_COLUMN in self.column_indexes and not is_alias):
+            return
+        times, errors = self._converter.convert_times(EVENT_TIME_COLUMN, cells)
+        if errors and not any(np.delete(times, list(errors))):
+            self._names.remove(EVENT_TIME_COLUMN)
+            del self.column_indexes[EVENT_TIME_COLUMN]
+            self.table.notes.append(
+                f"Column {format_value(name)} is not read as {EVENT_TIME_COLUMN}: "
+                f"{errors[min(errors)]}."
+            )
+
+    def _encode_chunk(self, source: TableChunk) -> FileChunk:
+        self._locate_columns(source.header)
+        cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
+        if source.header[0] == REJECT_COLUMNS[0]:
+            cells = {name: unescape_cells(column) for name, column in cells.items()}
+        self._detector.scan_chunk(cells, source.line_numbers)
+        converted = self._converter.convert_columns(cells, self._detector.mark)
+        rejections, is_valid = dict(source.defects), np.ones(len(source.cells), bool)
+        invalid_cells = set()
+        for name, column in converted.items():
+            for row_index, error in column.errors.items():
+                line_number, cell = int(source.line_numbers[row_index]), cells[name][row_index]
+                invalid_cells.add(cell.as_py())
+                defect = f"column {name!r}, value {format_value(cell.as_py())}: {error}"
+                if isinstance(error, UndeclaredTimeError):
+                    raise InvalidInputError(f"{self.table.location_unit} {line_number}, {defect}")
+                rejections.setdefault(line_number, defect)
+                is_valid[row_index] = False
+        columns = {name: column.values[is_valid].tolist() for name, column in converted.items()}
+        batch = self._encoder.encode_columns(columns, self.kind)
+        rejections = dict(sorted(rejections.items()))
+        return FileChunk(source, rejections, invalid_cells, is_valid, columns, batch)
+
+
+@contextmanager
+def open_file_reader(
+    path: Path | None, spec: FeatureSpec, options: ReadOptions, kind: RowKind = RowKind.LABELLED
+) -> Iterator[FileReader]:
+    """Open `path`, or standard input if it is None."""
+    rules = create_column_rules(spec, kind)
+    for name in options.column_mapping.keys() - rules.keys():
+        raise InvalidInputError(f"cannot map {name!r}: the columns are {', '.join(rules)}")
+    for name in options.implied_decimals:
+        if name not in rules or rules[name].role is not Role.NUMBER:
+            raise InvalidInputError(f"cannot imply decimals in {name!r}: not a numeric column")
+    with open_table(path, list(rules), options) as table:
+        yield FileReader(table, spec, options, kind)
+
+
+@dataclass(frozen=True)
+class FileRows:
+    """`extra_columns` has the cells of each row of `batch`. `notes` are sentences for the user."""
+
+    batch: EncodedBatch
+    extra_columns: dict[str, list[str]]
+    notes: list[str]
+
+
+def read_file(
+    path: Path | None,
+    spec: FeatureSpec,
+    options: ReadOptions,
+    kind: RowKind = RowKind.LABELLED,
+    extra_columns: Sequence[str] = (),
+) -> FileRows:
+    """Read a whole file, with those `extra_columns` that it has. An invalid row is an error."""
+    batches: list[EncodedBatch] = []
+    extra_cells: dict[str, list[str]] = {}
+    with open_file_reader(path, spec, options, kind) as reader:
+        for chunk in reader.read_chunks():
+            for line_number in chunk.rejections:
+                raise InvalidInputError(reader.describe_rejection(chunk, line_number))
+            cells: pa.RecordBatch = chunk.source.cells
+            for name, index in options.find_column_indexes(
+                chunk.source.header, extra_columns
+            ).items():
+                if name not in extra_cells:  # A key of JSON Lines can first occur in any row.
+                    extra_cells[name] = [""] * sum(batch.row_count for batch in batches)
+                extra_cells[name] += cells[index].to_pylist()
+            batches.append(chunk.batch)
+    batch = concatenate_batches(batches)
+    if batch.row_count == 0:
+        raise InvalidInputError("the file has no rows")
+    return FileRows(batch, extra_cells, reader.table.notes)

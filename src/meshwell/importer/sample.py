@@ -1,0 +1,62 @@
+"""The first rows of a file whose numeric columns are not yet known, for `data infer`."""
+
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from meshwell.features import DecimalMark, InvalidInputError
+from meshwell.importer.options import ReadOptions
+from meshwell.importer.tables import open_table
+
+_NUMBER_PATTERN = r"^\PN{0,5}\pN[\pN.,'\pZ]*\PN{0,5}$"
+# Three digits after a mark could also be a group of thousands.
+_FRACTION_PATTERNS = {
+    DecimalMark.POINT: r"\.(\d\d?|\d{4,})\D*$",
+    DecimalMark.COMMA: r",(\d\d?|\d{4,})\D*$",
+}
+_DATE_OR_ADDRESS_PATTERN = r"\..*\.\d*$"
+
+
+def read_sample(
+    path: Path | None, options: ReadOptions, names: Sequence[str], row_count: int
+) -> tuple[dict[str, list[str]], DecimalMark]:
+    """Return up to `row_count` cells of each named column, and the decimal mark that most show.
+
+    A CSV header is found by `names`. A mapped column has the name that it is mapped to.
+    """
+    columns: dict[int, list[str]] = {}
+    mark_counts: Counter[DecimalMark] = Counter({DecimalMark.POINT: 0})
+    with open_table(path, names, options) as table:
+        for chunk in table.chunks:
+            earlier_row_count, header = len(columns.get(0, ())), chunk.header
+            for index, cells in enumerate(chunk.cells[: row_count - earlier_row_count].columns):
+                columns.setdefault(index, [""] * earlier_row_count).extend(cells.to_pylist())
+                mark_counts.update(_count_decimal_marks(cells))
+            if len(columns[0]) == row_count:
+                break
+    if not columns.get(0):
+        raise InvalidInputError("the file has no rows")
+    indexes = options.find_column_indexes(header, list(options.column_mapping))
+    own_names = [name for name in header if name and name not in options.column_mapping]
+    names_by_index = {
+        index: name
+        for name, index in (options.find_column_indexes(header, own_names) | indexes).items()
+    }
+    sample = {name: columns[index] for index, name in sorted(names_by_index.items())}
+    return sample, table.decimal_mark or mark_counts.most_common(1)[0][0]
+
+
+def _count_decimal_marks(cells: pa.Array) -> dict[DecimalMark, int]:
+    numbers = cells.filter(
+        pc.and_not(
+            pc.match_substring_regex(cells, _NUMBER_PATTERN),
+            pc.match_substring_regex(cells, _DATE_OR_ADDRESS_PATTERN),
+        )
+    )
+    return {
+        mark: pc.match_substring_regex(numbers, pattern).true_count
+        for mark, pattern in _FRACTION_PATTERNS.items()
+    }

@@ -1,0 +1,76 @@
+"""What `meshwell ingest` reports: how many rows will be shared, and what to change if not all."""
+
+import math
+import time
+from dataclasses import dataclass
+
+import numpy as np
+
+from meshwell.client import BatchReceipt
+from meshwell.features import EVENT_TIME_COLUMN, ID_COLUMN, EncodedBatch, LabelCode
+from meshwell.importer.reader import FileReader
+
+
+@dataclass
+class IngestSummary:
+    scheduled_row_count: int = 0
+    late_row_count: int = 0
+    fenced_row_count: int = 0
+    duplicate_row_count: int = 0
+    rejected_row_count: int = 0
+    retraction_count: int = 0  # Among the fenced rows.
+    max_late_age_s: float = 0.0
+
+    @property
+    def new_row_count(self) -> int:
+        return self.scheduled_row_count + self.late_row_count + self.fenced_row_count
+
+    @property
+    def durable_row_count(self) -> int:
+        return self.new_row_count + self.duplicate_row_count
+
+    def add_receipt(self, receipt: BatchReceipt, batch: EncodedBatch) -> None:
+        self.scheduled_row_count += receipt.scheduled_row_count
+        self.late_row_count += receipt.late_row_count
+        self.fenced_row_count += receipt.fenced_row_count
+        self.duplicate_row_count += receipt.duplicate_row_count
+        retraction_count = int(np.count_nonzero(batch.labels == LabelCode.RETRACTION))
+        self.retraction_count += min(retraction_count, receipt.fenced_row_count)
+        if receipt.late_row_count:
+            age_s = np.nanmax(time.time() - batch.event_times, initial=self.max_late_age_s)
+            self.max_late_age_s = float(age_s)
+
+    def describe_sharing(self, reader: FileReader, is_local_only: bool) -> str:
+        """Return one line with the four counts and the advice that applies."""
+        sentences = [
+            f"Sharing: {self.scheduled_row_count} scheduled, {self.late_row_count} late, "
+            f"{self.fenced_row_count} fenced, {self.duplicate_row_count} duplicate."
+        ]
+        if self.late_row_count or self.fenced_row_count:
+            sentences.append("Late and fenced rows train only the local model.")
+        if self.late_row_count:
+            sentences.append(
+                f"The oldest row was {math.ceil(self.max_late_age_s)} s old: ingest sooner, or "
+                f"raise share_delay_s.{reader.kind} in the member file."
+            )
+        if self.fenced_row_count > self.retraction_count and not is_local_only:
+            sentences.append(
+                describe_absent_columns(reader)
+                or "Rows are fenced if their time is missing, over a day ahead, or before the "
+                "learner's first start or a restore. Check --time-zone, or run again with "
+                "--unfence if no earlier installation of this member has received them."
+            )
+        elif self.retraction_count:
+            sentences.append("Retractions are always fenced.")
+        return " ".join(sentences)
+
+
+def describe_absent_columns(reader: FileReader) -> str | None:
+    """Return why the file's rows are fenced, if it lacks the id or the time."""
+    names = [name for name in (ID_COLUMN, EVENT_TIME_COLUMN) if name not in reader.column_indexes]
+    if not names:
+        return None
+    return (
+        f"Rows without {' and '.join(names)} are not shared: export "
+        f"{'it' if len(names) == 1 else 'them'}, or pass --column {names[0]}=FILE_COLUMN."
+    )

@@ -1,0 +1,183 @@
+"""Converts times, as exports spell them, to Unix seconds."""
+
+import re
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from functools import lru_cache
+from typing import NamedTuple
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from meshwell.arrays import Float64Array
+from meshwell.features.spelling import MISSING_WORDS
+from meshwell.importer.options import DateOrder
+
+DAY_S = 86_400
+SPREADSHEET_EPOCH = np.datetime64("1899-12-30T00:00:00")
+
+_UNIX_TIME_PATTERN = r"^\d{10}(\d{3}){0,3}([.,]\d*)?$"  # Seconds to nanoseconds, since 2001.
+_SPREADSHEET_DAY_PATTERN = r"^[3-6]\d{4}([.,]\d*)?$"
+_COMPACT_TIME_PATTERN = r"^(\d{8})[t ]?(\d\d)(\d\d)(\d\d)([^\d].*)?$"
+_TIME_PATTERN = (
+    r"(?s)^(?P<date>.*?)(?:[t ,_:-]+(?P<hour>\d{1,2})[:.](?P<minute>[0-5]\d)"
+    r"(?:[:.](?P<second>(?:[0-5]\d|60)(?:[.,]\d+)?))?"
+    r" *(?P<suffix>[a-z][^\d]*(?:[-+][\d:]+)?|[-+]\d\d(?::?\d\d)?(?:\[.*\])?)?)?$"
+)
+_SUFFIX_PATTERN = re.compile(r"(?:([ap])\.?m\.?)? *(.*?)(?:\[.*\])?", re.DOTALL)
+_OFFSET_PATTERN = re.compile(r"(?i)(?:utc|gmt)? ?([-+])(\d{1,2})(?::?([0-5]\d))?")
+_DATE_FORMATS = (
+    *("%Y %m %d", "%Y %b %d"),
+    *(f"%d {month} {year}" for month in ("%b", "%B") for year in ("%Y", "%y")),
+    *(f"{month} %d {year}" for month in ("%b", "%B") for year in ("%Y", "%y")),
+)
+_ORDERED_DATE_FORMATS: dict[DateOrder, tuple[str, ...]] = {
+    "dmy": ("%d %m %Y", "%d %m %y"),
+    "mdy": ("%m %d %Y", "%m %d %y"),
+    "ymd": ("%y %m %d",),
+}
+
+
+class UndeclaredTimeError(ValueError):
+    """The time can be read only with an option that was not given."""
+
+
+class ParsedTimes(NamedTuple):
+    """`times` is NaN for an empty cell and for the row indexes in `errors`."""
+
+    times: Float64Array
+    resolutions_s: Float64Array  # The length of the day for a date, and otherwise 0.
+    errors: dict[int, ValueError]
+
+
+def parse_time_zone(text: str) -> tzinfo:
+    """Return the zone for an IANA name, UTC or an offset."""
+    try:
+        return _parse_offset(text) or ZoneInfo(text)
+    except (ZoneInfoNotFoundError, ValueError, OSError):
+        raise ValueError(
+            f"expected a name such as America/Chicago, UTC or an offset, got {text!r}"
+        ) from None
+
+
+def _parse_offset(text: str) -> tzinfo | None:
+    if match := _OFFSET_PATTERN.fullmatch(text):
+        offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
+        return timezone(-offset if match[1] == "-" else offset)
+    return UTC if text.lower() in ("z", "utc", "gmt") else None
+
+
+def find_date_order(cells: pa.Array) -> DateOrder | None:
+    """Return the order of day and month if some dates fit only that one, and none only another."""
+    dates = pc.unique(_split_times(_normalize_cells(cells)).field("date")).to_pylist()
+    readings = (_list_date_readings(date) for date in dates)
+    orders = {order for by_order in readings if len(by_order) == 1 for order in by_order}
+    return orders.pop() if len(orders) == 1 else None
+
+
+def parse_times(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -> ParsedTimes:
+    """Parse a text column. Python code runs once per distinct hour, and Arrow does the rest."""
+    cells = _normalize_cells(cells)
+    is_unix_time = pc.match_substring_regex(cells, _UNIX_TIME_PATTERN)
+    parts = _split_times(pc.if_else(is_unix_time, "", cells))
+    hour_parts = map(parts.field, ("date", "hour", "suffix"))
+    hours = pc.binary_join_element_wise(*hour_parts, "\n").dictionary_encode()
+    starts, hour_errors = np.full((len(hours.dictionary), 2), (np.nan, 0.0)), {}
+    for index, text in enumerate(hours.dictionary.to_pylist()):
+        try:
+            if text.strip() not in MISSING_WORDS:
+                starts[index] = _parse_hour(text, zone, order)
+        except ValueError as error:
+            hour_errors[index] = error
+    hour_indexes = hours.indices.to_numpy()
+    times, resolutions_s = starts[hour_indexes].T
+    times = times + 60 * _parse_floats(parts.field("minute")) + _parse_floats(parts.field("second"))
+    unix_times = _parse_floats(cells.filter(is_unix_time))
+    times[np.asarray(is_unix_time)] = unix_times / 1e3 ** np.digitize(
+        unix_times, [1e11, 1e14, 1e17]
+    )
+    error_indexes = np.flatnonzero(np.isin(hour_indexes, list(hour_errors))).tolist()
+    errors = {index: hour_errors[hour_indexes[index]] for index in error_indexes}
+    return ParsedTimes(times, resolutions_s, errors)
+
+
+def _normalize_cells(cells: pa.Array) -> pa.Array:
+    """Lower the case, and write spreadsheet day numbers and 20260301091500 as ISO 8601."""
+    cells = pc.replace_substring_regex(pc.ascii_lower(cells), "[\t\n\u00a0\u202f]", " ")
+    cells = pc.ascii_trim(cells, " =\"'")
+    cells = pc.replace_substring_regex(cells, _COMPACT_TIME_PATTERN, r"\1 \2:\3:\4\5")
+    is_day_number = pc.match_substring_regex(cells, _SPREADSHEET_DAY_PATTERN)
+    seconds = np.round(DAY_S * _parse_floats(cells.filter(is_day_number))).astype(np.int64)
+    text = np.datetime_as_string(SPREADSHEET_EPOCH + seconds, unit="auto")  # Midnight is a date.
+    return pc.replace_with_mask(cells, is_day_number, pc.ascii_lower(pa.array(text, pa.string())))
+
+
+def _split_times(cells: pa.Array) -> pa.StructArray:
+    return pc.extract_regex(cells, _TIME_PATTERN)
+
+
+def _parse_floats(cells: pa.Array) -> Float64Array:
+    text = pc.replace_substring(pc.utf8_lpad(cells, 1, "0"), ",", ".")
+    return np.asarray(text.cast(pa.float64()))
+
+
+def _parse_hour(text: str, zone: tzinfo | None, order: DateOrder | None) -> tuple[float, float]:
+    """Return the start of the hour and 0, or for a date alone its start and length.
+
+    An hour that occurs twice when daylight saving ends is its first occurrence. One that is
+    skipped has the offset from before the change, as on a terminal whose clock was not yet set.
+    """
+    date_text, hour_text, suffix = text.split("\n")
+    date = _parse_date(date_text, order)
+    meridiem, zone_text = _SUFFIX_PATTERN.fullmatch(suffix).groups()  # type: ignore[union-attr]
+    if zone_text and (stated_zone := _parse_offset(zone_text)):
+        zone, zone_text = stated_zone, ""
+    if zone is None:
+        raise UndeclaredTimeError(
+            "the time has no UTC offset; pass --time-zone, such as --time-zone America/Chicago"
+        )
+    hour = int(hour_text or 0)
+    if meridiem and hour <= 12:
+        hour = hour % 12 + 12 * (meridiem == "p")
+    start = date.replace(hour=hour, tzinfo=zone)
+    if not hour_text:
+        return start.timestamp(), (start + timedelta(days=1)).timestamp() - start.timestamp()
+    for candidate in (start, start.replace(fold=1)):
+        if zone_text in ("", str(candidate.tzname()).lower(), str(zone).lower()):
+            return candidate.timestamp(), 0.0
+    raise ValueError(f"the time's zone is not that of --time-zone {zone} on this date")
+
+
+def _parse_date(text: str, order: DateOrder | None) -> datetime:
+    readings = _list_date_readings(text)
+    dates = {date for date_order, date in readings.items() if order in (None, date_order)}
+    if len(dates) > 1:
+        raise UndeclaredTimeError(f"ambiguous date; pass --date-order {' or '.join(readings)}")
+    if not dates or max(dates).year == datetime.max.year:
+        raise ValueError(
+            f"not a date in the order {order}"
+            if readings and order
+            else "expected a date, a date and time, or Unix time"
+        )
+    return dates.pop()
+
+
+@lru_cache(maxsize=4_096)
+def _list_date_readings(text: str) -> dict[DateOrder, datetime]:
+    """Return the date that `text` is under each order in which it is valid."""
+    if len(text) > 40:
+        return {}
+    text = re.sub(
+        r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*|(?<=\d)(st|nd|rd|th)\b|(?<=sep)t\b", "", text
+    )
+    text = re.sub(r"^(\d{4})(\d\d)(\d\d)$", r"\1 \2 \3", text)
+    words = " ".join(re.findall(r"\d+|[^\W\d]+", text))
+    readings = {}
+    for order, formats in _ORDERED_DATE_FORMATS.items():
+        for date_format in (*formats, *_DATE_FORMATS):
+            with suppress(ValueError):
+                readings[order] = datetime.strptime(words, date_format)
+                break
+    return readings

@@ -1,0 +1,147 @@
+"""`meshwell ingest` of files with ids and times, against a real learner."""
+
+import os
+import random
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow
+import pytest
+
+from meshwell.client import Producer
+from meshwell.features import InvalidInputError
+from tests.features.samples import format_csv, format_json_lines, generate_rows
+from tests.importer.support import format_parquet, run_process
+from tests.waiting import wait_until
+
+
+def create_rows(driver, row_count, offset_s=3_600):
+    return [
+        {"transaction_id": row.pop("id"), "event_time": int(time.time()) + offset_s} | row
+        for row in generate_rows(row_count, driver.seed)
+    ]
+
+
+def get_sharing_counts(driver):
+    """Return the scheduled, late, fenced and duplicate rows of the last line."""
+    return tuple(map(int, re.findall(r"\d+", driver.output_lines[-1])[:4]))
+
+
+EXPORTS = {
+    "re-sorted": lambda rows: format_csv(sorted(rows, key=lambda row: row["amount"])),
+    "reversed": lambda rows: format_csv(rows[::-1]),
+    "shuffled": lambda rows: format_csv(random.Random(0).sample(rows, len(rows))),
+    "late postings": format_csv,
+    "footer": lambda rows: format_csv(rows) + f"Total records: {len(rows)}\n",
+    "float ids": lambda rows: format_csv(
+        [row | {"transaction_id": f"{row['transaction_id']}.0"} for row in rows]
+    ),
+    "other names": lambda rows: format_csv(rows).replace(
+        "transaction_id,event_time", "Txn ID,Timestamp"
+    ),
+    "json lines": format_json_lines,
+    "parquet": lambda rows: format_parquet(
+        rows, {"amount": pyarrow.float32(), "transaction_id": pyarrow.float64()}
+    ),
+}
+
+
+@pytest.mark.parametrize("export", EXPORTS)
+@pytest.mark.parametrize("offset_s", [3_600, -400 * 86_400])
+def test_each_id_counts_once(driver, export, offset_s):
+    rows = create_rows(driver, 2_100, offset_s)
+    first_rows = [row for index, row in enumerate(rows) if index % 21 < 20]
+    assert driver.ingest_text(format_csv(first_rows)) == (2_000, 0, 0)
+    assert driver.ingest_text(EXPORTS[export](rows)) == (100, 2_000, 0)
+    assert driver.count_transactions() == 2_100
+
+
+def test_id_counts_once_within_a_file(driver):
+    assert driver.ingest_text(format_csv(create_rows(driver, 3_000) * 2)) == (3_000, 3_000, 0)
+
+
+def test_id_counts_once_from_another_host(driver, tmp_path):
+    rows = create_rows(driver, 200)
+    driver.ingest_text(format_csv(rows[:150]))
+    variables = {"MESHWELL_INGEST_TOKEN": driver.member.tokens.ingest, "XDG_CONFIG_HOME": tmp_path}
+    arguments = ("ingest", "-", "--api-url", driver.member.api_url)
+    result = run_process(*arguments, input=format_csv(rows[::-1]), env={**os.environ, **variables})
+    assert result.stdout.startswith("Ingested 50 rows, skipped 150")
+
+
+def test_transaction_that_differs_only_in_id_and_time_is_new(driver):
+    first_row, second_row = create_rows(driver, 2)
+    new_cells = {"transaction_id": second_row["transaction_id"], "event_time": time.time()}
+    for row in (first_row, first_row | new_cells):
+        assert driver.ingest_text(format_csv([row])) == (1, 0, 0)
+
+
+def test_row_without_an_id_is_invalid(driver):
+    first_row, second_row = create_rows(driver, 2)
+    with pytest.raises(InvalidInputError, match=r"line 3.*the id is missing"):
+        driver.ingest_text(format_csv([first_row, second_row | {"transaction_id": "NULL"}]))
+
+
+def test_files_share_one_producer(driver, monkeypatch):
+    producer_ids, send = set(), Producer.send
+
+    def record_producer(producer, *arguments):
+        producer_ids.add(producer.producer_id)
+        return send(producer, *arguments)
+
+    monkeypatch.setattr(Producer, "send", record_producer)
+    for row in create_rows(driver, 5):
+        driver.ingest_text(format_csv([row]))
+    assert (len(producer_ids), driver.count_transactions()) == (1, 5)
+
+
+def test_concurrent_runs_of_different_files_lose_no_rows(driver):
+    rows = create_rows(driver, 90_000)
+    texts = [format_csv(rows[start::3]) for start in range(3)]
+    with ThreadPoolExecutor() as pool:
+        results = pool.map(lambda text: driver.run_process("ingest", "-", text=text), texts)
+        assert [result.stderr for result in results] == [""] * 3
+    assert driver.count_transactions() == len(rows)
+
+
+def test_corrected_rejects_file_keeps_ids_and_escaped_values(driver):
+    rows = create_rows(driver, 3)
+    rows[1] |= {"amount": "-$12.00", "merchant_id": "@home,-east", "is_fraud": "maybe"}
+    assert driver.ingest_text(format_csv(rows), "--rejects", driver.rejects_path) == (2, 0, 1)
+    text = driver.rejects_path.read_text()
+    assert "'-$12.00" in text
+    assert driver.ingest_text(text.replace("maybe", "0")) == (1, 0, 0)
+    assert driver.ingest_text(format_csv(rows).replace("maybe", "0")) == (0, 3, 0)
+
+
+def test_last_line_counts_the_rows_and_says_what_to_change(driver):
+    rows, late_time_s = create_rows(driver, 9), time.time()
+    for row in rows[:2]:
+        row["event_time"] = late_time_s
+    for row in rows[2:5]:
+        row["event_time"] += 3 * 86_400
+    wait_until(lambda: time.time() > late_time_s + 8)  # The share delay is 5 s.
+    driver.ingest_text(format_csv(rows + rows[-1:]))
+    assert get_sharing_counts(driver) == (4, 2, 3, 1)
+    assert re.search(r"raise share_delay_s\.labelled.*--unfence", driver.output_lines[-1])
+
+
+def test_local_only_rows_are_fenced(driver):
+    driver.ingest_text(format_csv(create_rows(driver, 10)), "--local-only")
+    assert get_sharing_counts(driver) == (0, 0, 10, 0)
+
+
+def test_transactions_reports_and_retractions(driver):
+    rows = create_rows(driver, 10)
+    for row in rows:
+        del row["is_fraud"]
+    driver.ingest_text(format_csv(rows), "--kind", "transactions")
+    assert get_sharing_counts(driver) == (10, 0, 0, 0)
+    reports = [row | {"Dispute Date": row["event_time"] + 60, "Withdrawn": "no"} for row in rows]
+    driver.ingest_text(format_csv(reports[:3]), "--kind", "fraud_reports")
+    assert get_sharing_counts(driver) == (3, 0, 0, 0)
+    retraction = reports[0] | {"Withdrawn": "yes"}
+    driver.ingest_text(format_csv([*reports[:4], retraction]), "--kind", "fraud_reports")
+    assert get_sharing_counts(driver) == (1, 0, 1, 3)
+    assert driver.output_lines[-1].endswith("Retractions are always fenced.")
