@@ -3,8 +3,9 @@
 import shutil
 
 import numpy as np
+from msgspec.structs import astuple
 
-from meshwell.config import Alliance, RosterEntry
+from meshwell.config import Alliance, RosterEntry, ShareDelays
 from meshwell.core import BatchRequest, Instant, Lane, Learner, LearnerSettings, LearnerStore
 from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch
 from meshwell.gossip import decode_frame
@@ -14,6 +15,7 @@ from meshwell.storage import LocalFileSystem, StorageError
 
 GENESIS_TIME_S = 1.8e9
 ROUND_INTERVAL_S = 0.2
+DELAY_S = 3.0
 
 
 class SeededSource:
@@ -55,6 +57,7 @@ class Network:
         self.learners, self.stores, self.links = {}, {}, set()
         self.failing_lanes, self.stalled_lanes = set(), set()  # of (slot, lane)
         self.releases = {slot: [] for slot in range(member_count)}
+        self.shared_rows = []  # the id and label of each row that entered any mechanism
         self.wall_errors_s = {}  # by slot
         self._start_count = 0
         for slot in range(member_count):
@@ -67,24 +70,40 @@ class Network:
     def read_clock(self, slot):
         return Instant(self.time_s, self.now.wall_s + self.wall_errors_s.get(slot, 0))
 
-    def create_settings(self, slot, epsilon_cap=4.0, noise_multiplier=None, blocked_members=()):
-        key = bytes([slot]) * 32
-        return LearnerSettings(
-            f"member-{slot}", epsilon_cap, 1e-9, noise_multiplier, key, blocked_members
-        )
+    def create_settings(
+        self, slot, epsilon_cap=4.0, noise_multiplier=None, delay_s=DELAY_S, **fields
+    ):
+        fields["share_delay_s"] = ShareDelays(delay_s, delay_s, delay_s)
+        return LearnerSettings(f"member-{slot}", epsilon_cap, 1e-9, noise_multiplier, **fields)
 
-    def start_learner(self, slot, marker_path=None, **settings):
+    def create_rows(self, ids, offsets_s=0.0, label=0):
+        """Return rows whose times are `offsets_s` after the present."""
+        ids = np.array(ids, np.uint64)
+        times = np.full(len(ids), self.now.wall_s) + offsets_s
+        labels = np.full(len(ids), label, np.uint8)
+        return EncodedBatch(create_batch(0, len(ids)).indexes, labels, ids, times)
+
+    def send_rows(self, rows, producer_id="producer", slot=0, **options):
+        """Return the numbers of scheduled, late, fenced and duplicate rows."""
+        sequence = self.learners[slot].get_producer(producer_id).next_sequence
+        return astuple(self.submit_batch(slot, sequence, rows, producer_id, **options))[3:]
+
+    def start_learner(self, slot, **settings):
         self._start_count += 1
-        store = self.stores[slot] = LearnerStore(LocalFileSystem(), self.directory / str(slot))
+        directory = self.directory / str(slot)
+        store = self.stores[slot] = LearnerStore(LocalFileSystem(), directory / "data")
         learner_settings = self.create_settings(slot, **settings)
-        if marker_path is not None:
-            store.detect_disk_loss(marker_path, learner_settings, self.now.wall_s)
+        store.detect_disk_loss(directory / "started", learner_settings, self.now.wall_s)
+        shared_rows = self.shared_rows
         self.learners[slot] = Learner(
             learner_settings,
             self.alliance,
             store.recover(),
             SeededSource(self._start_count),
             self.read_clock(slot),
+            on_rows_shared=lambda ids, labels: shared_rows.extend(
+                zip(ids.tolist(), labels.tolist(), strict=True)
+            ),
         )
         return self.learners[slot]
 
@@ -105,7 +124,7 @@ class Network:
         self.kill_learner(slot)
         shutil.rmtree(self.directory / str(slot))
         if copy is not None:
-            copy.rename(self.directory / str(slot))
+            shutil.copytree(copy, self.directory / str(slot))
         return self.start_learner(slot, **settings)
 
     def execute_writes(self, slot):

@@ -1,11 +1,10 @@
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import astuple
 
 from meshwell.core import BatchRequest, Lane, Outcome, producers
 from meshwell.core.ingest import MAX_PENDING_ROW_COUNT
-from meshwell.features import EncodedBatch, concatenate_batches
+from meshwell.features import concatenate_batches
 from meshwell.learning.local_model import LocalModel
 from tests.core.network import create_batch
 
@@ -77,54 +76,13 @@ def test_acknowledged_rows_stay_in_the_local_model(network, has_checkpoint):
     assert np.all(learner.score(batch.indexes, False) > 2 * learner.score(batch.indexes, True))
 
 
-def test_each_row_enters_the_residuals_once(network, admitted_rows):
-    network.submit_batch(0, 0, create_batch(0, 3_000))
-    network.submit_batch(0, 0, create_batch(0, 3_000))
-    network.submit_batch(0, 1, create_batch(1), is_local_only=True)
-    assert admitted_rows == []  # until the next epoch is durable
-    network.run_rounds(15)
-    network.restart_learner(0)
-    network.submit_batch(0, 0, create_batch(0, 3_000))
-    network.run_rounds(30)
-    assert admitted_rows == [row.tobytes() for row in create_batch(0, 3_000).indexes]
-
-
-def test_rows_from_before_genesis_do_not_build_a_backlog(network, admitted_rows):
-    network.alliance = msgspec.structs.replace(
-        network.alliance, genesis_time_s=network.now.wall_s + 10
-    )
-    for slot in list(network.learners):
-        network.restart_learner(slot)
-    network.run_rounds(30)
-    assert network.submit_batch(0, 0, create_batch(0)).outcome is Outcome.ACCEPTED
-    network.run_rounds(40)
-    network.submit_batch(0, 1, create_batch(1))
-    network.run_rounds(20)
-    assert admitted_rows == [row.tobytes() for row in create_batch(1).indexes]
-
-
-@pytest.mark.parametrize("row_count", [1, 20])
-@pytest.mark.parametrize("max_row_count", [7, 10_000])
-def test_batch_of_bytes_equals_batch_of_arrays(network, row_count, max_row_count):
-    learner, results, batch = network.learners[0], [], create_batch(0, row_count)
-    byte_batch = EncodedBatch(batch.indexes.tobytes(), batch.labels.tobytes())
-    np.testing.assert_array_equal(byte_batch.indexes, batch.indexes, strict=True)
-    submit_without_writing(learner, 0, byte_batch, results)
-    write = learner.take_write(Lane.BATCH_LOG)
-    while not learner.complete_write(write, None, max_row_count):
-        assert not results
-    submit_without_writing(learner, 0, batch, results)
-    assert [result.outcome for result in results] == [Outcome.ACCEPTED, Outcome.DUPLICATE]
-    assert learner.get_status().transaction_count == row_count
-
-
 @pytest.mark.parametrize("max_row_count", [1, 7, 20, 130, 10_000])
 def test_completion_in_steps_trains_each_row_once_before_its_answer(
     network, monkeypatch, max_row_count
 ):
     learner, results, trained_rows = network.learners[0], [], []
     monkeypatch.setattr(
-        LocalModel, "learn_rows", lambda _, __, indexes, labels: trained_rows.extend(indexes)
+        LocalModel, "learn_rows", lambda _, __, indexes, *___: trained_rows.extend(indexes)
     )
     batches = [create_batch(seed, row_count) for seed, row_count in enumerate((20, 0, 333, 1))]
     for sequence, batch in enumerate(batches):
@@ -132,6 +90,7 @@ def test_completion_in_steps_trains_each_row_once_before_its_answer(
     write = learner.take_write(Lane.BATCH_LOG)
     submit_without_writing(learner, len(batches), create_batch(9), results)  # not in `write`
     learner.request_checkpoint()
+    network.stores[0].execute(write)
     is_complete = False
     while not is_complete:
         assert learner.take_write(Lane.BATCH_LOG) is None

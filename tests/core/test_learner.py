@@ -47,12 +47,10 @@ def test_nothing_leaves_past_the_durable_reservation(network, fault):
 
 
 def test_exhausted_learner_stays_silent_and_still_listens(network):
-    learner = network.restart_learner(0, noise_multiplier=1.0)
-    network.run_rounds(300)
-    assert learner.get_status().state is LearnerState.EXHAUSTED
+    learner = network.restart_learner(0, epsilon_cap=1.0)
     network.releases[0].clear()
-    learner = network.restart_learner(0)
-    network.run_rounds(30)
+    network.run_rounds(40)
+    assert learner.get_status().state is LearnerState.EXHAUSTED
     snapshot = learner.get_snapshot()
     network.run_rounds(5)
     assert network.releases[0] == []
@@ -61,23 +59,16 @@ def test_exhausted_learner_stays_silent_and_still_listens(network):
     assert 0 not in [neighbor.slot for neighbor in network.learners[1].get_status().neighbors]
 
 
-@pytest.mark.parametrize("fault", ["failing_lanes", "stalled_lanes"])
-def test_exhaustion_survives_a_crash_before_its_record_is_synced(tmp_path, fault):
+def test_noise_too_small_for_the_cap_releases_nothing_until_the_cap_is_raised(tmp_path):
     network = Network(tmp_path, 4)
     learner = network.restart_learner(0, noise_multiplier=1.45)
-    while not network.releases[0]:
-        network.run_rounds(1)
-    getattr(network, fault).add((0, Lane.LEDGER))
-    network.run_rounds(30)
+    network.run_rounds(60)
     assert learner.get_status().state is LearnerState.EXHAUSTED
-    getattr(network, fault).clear()
-    network.releases[0].clear()
-    network.restart_learner(0, noise_multiplier=1.45)
-    network.run_rounds(40)
-    assert network.releases[0] == []
-    network.restart_learner(0, noise_multiplier=1.45, epsilon_cap=8.0)
-    network.run_rounds(40)
+    assert (network.releases[0], learner.get_status().epsilon_spent) == ([], 0)
+    learner.apply_settings(network.create_settings(0, 8.0), network.alliance)
+    network.run_rounds(20)
     assert network.releases[0]
+    assert 4 < learner.get_status().epsilon_spent < 4.2
 
 
 def test_lowering_the_cap_below_the_spend_stops_releases_at_once(network):
@@ -170,8 +161,3 @@ def test_discarded_learner_is_freed_without_the_cycle_collector(network):
         assert reference() is None
     finally:
         gc.enable()
-
-
-def test_learner_has_few_enough_attributes_for_specialized_access(network):
-    """From 30 attributes on, CPython 3.11 looks each up by name. See journal/cpu-per-round.md."""
-    assert len(vars(network.learners[0])) < 30

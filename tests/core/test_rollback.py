@@ -1,252 +1,213 @@
-"""Rows that are resent after a restored or wiped disk must not be released again."""
+"""Lost disks: no row is shared twice, and no round, spend or snapshot goes back."""
 
 import shutil
+from contextlib import closing
 
+import numpy as np
 import pytest
 
-from meshwell.core import BatchResult, Lane, LearnerState, Outcome, get_witness_path
-from meshwell.core.spend import SpendLedger
-from meshwell.features import EncodedBatch
+from meshwell.core import Lane, LearnerState, LearnerStore, Outcome
 from meshwell.gossip import decode_release
-from tests.core.network import Network, create_batch
+from meshwell.storage import LocalFileSystem
+from tests.core.network import DELAY_S, Network, create_batch
+
+YEAR_S = 3.15e7
 
 
-def send_batches(network, sequences, rounds_per_batch=4):
-    for sequence in sequences:
-        assert network.submit_batch(0, sequence, create_batch(sequence)).outcome is Outcome.ACCEPTED
-        network.run_rounds(rounds_per_batch)
+def list_shared_ids(network):
+    return sorted(row_id for row_id, _ in network.shared_rows)
 
 
-@pytest.mark.parametrize("lost_round_count", [1, 3, 6, 9, 12, 70])
-def test_producer_that_resumes_from_a_restored_log(network, admitted_rows, lost_round_count):
-    send_batches(network, range(2))
-    copy = network.copy_disk(0)
-    send_batches(network, range(2, 2 + lost_round_count), 1)
-    network.replace_disk(0, copy)
-    send_batches(network, range(2, 2 + lost_round_count), 1)
-    network.run_rounds(40)
-    assert 0 < len(admitted_rows) == len(set(admitted_rows))
+def lose_disk(network, kind, copy=None, **settings):
+    """Replace the disk of member 0, and start it again."""
+    if kind in ("image", "new_machine"):
+        return network.replace_disk(0, copy if kind == "image" else None, **settings)
+    network.kill_learner(0)
+    directory = network.directory / "0" / "data"
+    shutil.rmtree(directory)
+    if kind == "restore":
+        shutil.copytree(copy / "data", directory)
+        with closing(LearnerStore(LocalFileSystem(), directory)) as store:
+            store.mark_restored(network.create_settings(0), network.read_clock(0).wall_s)
+    return network.start_learner(0, **settings)
 
 
-def test_gap_fences_a_producer_until_it_is_past_what_it_had_sent(network, admitted_rows):
-    send_batches(network, range(5))
-    network.run_rounds(15)
-    network.replace_disk(0)
-    assert network.submit_batch(0, 5, create_batch(5)) == BatchResult(Outcome.SEQUENCE_GAP, 0, True)
-    send_batches(network, range(3))
-    network.restart_learner(0)
-    send_batches(network, range(3, 8))
-    network.run_rounds(15)
-    expected_batches = [create_batch(sequence) for sequence in (0, 1, 2, 3, 4, 6, 7)]
-    assert admitted_rows == [row.tobytes() for batch in expected_batches for row in batch.indexes]
-
-
-def test_wiped_learner_charges_the_limit_and_continues_above_its_rounds(network):
-    for _ in range(3):  # each restart moves the round number ahead of the schedule
-        network.restart_learner(0)
-        network.run_rounds(20)
-    published_round = network.learners[0].get_snapshot().round
-    learner = network.replace_disk(0)
-    while learner.get_snapshot() is None:
-        network.run_rounds(1)
-    assert learner.get_snapshot().round > published_round
-    network.run_rounds(5)
-    status = learner.get_status()
-    assert status.is_rollback_unresolved
-    assert 3.999 < status.epsilon_spent <= 4
-    releases = list(dict.fromkeys(network.releases[0]))
-    rounds = [decode_release(release).round for release in releases]
-    assert rounds == sorted(set(rounds))
-
-
-def test_ordinary_restarts_are_not_taken_for_a_rollback(network):
-    for round_count in (1, 2, 7, 30, 3, 15):
-        network.restart_learner(0)
-        network.run_rounds(round_count)
-    assert not network.learners[0].get_status().is_rollback_unresolved
-
-
-def test_marked_restore_fences_durably_until_the_fence_is_removed(network, admitted_rows):
-    network.stores[0].mark_restored(network.create_settings(0), network.now.wall_s)
-    network.restart_learner(0)
-    send_batches(network, range(3), 10)
-    learner = network.restart_learner(0)
-    assert learner.get_producer("unknown").is_fenced
-    assert admitted_rows == []
-    learner.remove_fence(None, lambda result: None)
-    network.execute_writes(0)
-    send_batches(network, [3], 30)
-    assert len(admitted_rows) == 20
-
-
-def test_wiped_learner_sends_no_release_before_its_first_record_is_durable(network):
-    network.replace_disk(0)
-    network.stalled_lanes.add((0, Lane.LEDGER))
-    network.releases[0].clear()
-    network.run_rounds(30)
-    assert network.releases[0] == []
-
-
-def test_no_release_until_a_detected_rollback_is_durable(network):
-    copy = network.copy_disk(0)
-    network.run_rounds(40)
-    for slot in range(1, 5):  # The checkpoint keeps the evidence across the restart.
-        network.learners[slot].request_checkpoint()
-        network.execute_writes(slot)
+def stop_others(network):
+    for slot in set(network.learners) - {0}:
         network.kill_learner(slot)
-    learner = network.replace_disk(0, copy)
-    network.run_rounds(200)  # Its durable reservation now covers the rounds that follow.
-    network.stalled_lanes.add((0, Lane.LEDGER))
-    network.releases[0].clear()
-    for slot in range(1, 5):
-        network.start_learner(slot)
-    network.run_rounds(30)
-    status = learner.get_status()
-    assert (status.state, status.is_rollback_unresolved) == (LearnerState.ACTIVE, True)
-    assert network.releases[0] == []
-    network.stalled_lanes.clear()
-    network.run_rounds(3)
-    assert network.releases[0]
 
 
-@pytest.mark.parametrize("settings", [{"noise_multiplier": 5.0}, {"epsilon_cap": 1.0}])
-def test_wipe_with_new_settings_does_not_lower_the_spend(network, settings):
-    network.replace_disk(0)
-    learner = network.restart_learner(0, **settings)
-    network.releases[0].clear()
-    network.run_rounds(30)
-    assert learner.get_status().epsilon_spent > 3.999
-    assert bool(network.releases[0]) == ("epsilon_cap" not in settings)
+def run_until_published(network, slot=0):
+    for _ in range(100):
+        if snapshot := network.learners[slot].get_snapshot():
+            return snapshot
+        network.run_rounds(1)
+    raise AssertionError(f"member {slot} published nothing in 100 rounds")
 
 
-def test_producer_that_resends_in_smaller_batches_stays_fenced(network, admitted_rows):
-    send_batches(network, range(3))
-    network.run_rounds(15)
-    network.replace_disk(0)
-    network.submit_batch(0, 3, create_batch(3))
-    for sequence in range(12):
-        batch, rows = create_batch(sequence // 4), slice(sequence % 4 * 5, sequence % 4 * 5 + 5)
-        network.submit_batch(0, sequence, EncodedBatch(batch.indexes[rows], batch.labels[rows]))
-        network.run_rounds(4)
-    assert not network.submit_batch(0, 12, create_batch(3)).is_fenced
-    network.run_rounds(15)
-    assert len(admitted_rows) == len(set(admitted_rows)) == 60
+LOSS_KINDS = ["image", "new_machine", "wipe", "restore"]
 
 
-def test_marker_reveals_a_wipe_without_any_neighbor(network, tmp_path):
-    for is_expected_fenced in (False, True):
-        learner = network.replace_disk(0, marker_path=tmp_path / "marker")
-        assert learner.get_producer("producer").is_fenced == is_expected_fenced
-
-
-@pytest.mark.parametrize("lost_round_count", [1, 6, 12, 23, 70])
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_witness_reveals_a_rollback_that_every_neighbor_conceals(
-    network, admitted_rows, tmp_path, monkeypatch, lost_round_count, is_restarted
-):
-    monkeypatch.setattr(SpendLedger, "is_past_ledger", lambda *_: False)
-    settings = {"marker_path": tmp_path / "marker"}
-    network.restart_learner(0, **settings)
-    send_batches(network, range(2), 15)
-    copy = network.copy_disk(0)
-    send_batches(network, range(2, 2 + lost_round_count), 1)
-    before = network.learners[0].get_status()
-    if is_restarted:
-        network.restart_learner(0, **settings)
-    network.replace_disk(0, copy, **settings)
-    network.run_rounds(30)
-    send_batches(network, range(2, 2 + lost_round_count), 1)
+@pytest.mark.parametrize("clock_error_s", [0, -1.5, -3_600, YEAR_S])
+@pytest.mark.parametrize("kind", LOSS_KINDS)
+def test_resent_rows_are_shared_once_after_two_lost_disks(network, kind, clock_error_s):
+    copy, rng = network.copy_disk(0), np.random.default_rng(0)
+    rows = network.create_rows(range(1, 3_001), np.linspace(0, 30, 3_000))
+    assert network.send_rows(rows) == (3_000, 0, 0, 0)
+    for attempt in range(2):
+        network.run_rounds(40)
+        network.wall_errors_s[0] = clock_error_s
+        lose_disk(network, kind, copy)
+        for part in np.array_split(rng.permutation(3_000), 3 + attempt):
+            network.send_rows(rows.select_rows(part), f"producer-{attempt}")
     network.run_rounds(40)
-    assert 0 < len(admitted_rows) == len(set(admitted_rows))
-    assert network.learners[0].get_status().epsilon_spent >= before.epsilon_spent
+    network.wall_errors_s.clear()
+    network.run_rounds(5)
+    network.send_rows(rows)
+    network.send_rows(network.create_rows([5_000], 5))
+    network.run_rounds(50)
+    ids = list_shared_ids(network)
+    assert len(ids) == len(set(ids)) > 400
+    assert ids[-1] == 5_000
+    assert abs(clock_error_s) > 2 or ids[-2] == 3_000
     rounds = [decode_release(release).round for release in dict.fromkeys(network.releases[0])]
     assert rounds == sorted(set(rounds))
 
 
-@pytest.mark.parametrize(
-    "change_witness",
-    [
-        lambda data, old_data: data,
-        lambda data, old_data: old_data,
-        lambda data, old_data: data[:16] + old_data[16:],
-        lambda data, old_data: data[:3],
-        lambda data, old_data: bytes(len(data)),
-    ],
-    ids=["current", "old", "torn", "truncated", "zeroed"],
-)
-def test_witness_after_a_power_loss_fences_nobody(network, tmp_path, change_witness):
-    marker_path = tmp_path / "marker"
-    network.restart_learner(0, marker_path=marker_path)
+def test_rollback_of_every_member_shares_nothing_twice(network):
+    copies = {slot: network.copy_disk(slot) for slot in network.learners}
+    rows = network.create_rows(range(1, 5_001))
+    network.send_rows(rows)
     network.run_rounds(20)
-    witness_path = get_witness_path(marker_path)
-    old_data = witness_path.read_bytes()
-    network.run_rounds(20)
-    witness_path.write_bytes(change_witness(witness_path.read_bytes(), old_data))
-    assert not network.restart_learner(0, marker_path=marker_path).get_producer("p").is_fenced
-
-
-def test_late_evidence_of_a_witnessed_loss_does_not_fence_again(tmp_path):
-    network, settings = Network(tmp_path, 2), {"marker_path": tmp_path / "marker"}
-    network.restart_learner(0, **settings)
-    network.run_rounds(100)
-    network.learners[1].request_checkpoint()
-    network.execute_writes(1)
-    network.kill_learner(1)
-    network.replace_disk(0, **settings).remove_fence(None, lambda result: None)
-    network.execute_writes(0)
-    learner = network.restart_learner(0, **settings)
-    network.start_learner(1)
+    for slot, copy in copies.items():
+        network.replace_disk(slot, copy)
     network.run_rounds(40)
-    assert learner.get_status().state is LearnerState.ACTIVE
-    assert not learner.get_producer("producer").is_fenced
+    assert network.send_rows(rows) == (0, 5_000, 0, 0)
+    network.run_rounds(40)
+    assert list_shared_ids(network) == list(range(1, 5_001))
 
 
-def test_crash_before_the_first_round_is_not_taken_for_a_wipe(network, tmp_path):
-    network.replace_disk(0, marker_path=tmp_path / "marker")
-    learner = network.restart_learner(0, marker_path=tmp_path / "marker")
-    assert not learner.get_producer("producer").is_fenced
+@pytest.mark.parametrize("kind", ["wipe", "restore"])
+def test_known_loss_fences_older_rows_although_the_delay_is_raised(network, kind):
+    network.restart_learner(0, is_test_member=True)
+    network.run_rounds(40)
+    copy, rows = network.copy_disk(0), network.create_rows(range(1, 101))
+    network.send_rows(rows)
+    network.send_rows(create_batch(0))
+    network.run_rounds(40)
+    assert len(network.shared_rows) == 120
+    lose_disk(network, kind, copy, delay_s=10 * DELAY_S, is_test_member=True)
+    assert network.submit_batch(0, 1, create_batch(0)).outcome is Outcome.SEQUENCE_GAP
+    for _ in range(2):  # before and after the clocks agree
+        assert network.send_rows(rows)[:2] == network.send_rows(create_batch(0))[:2] == (0, 0)
+        network.run_rounds(100)
+    assert len(network.shared_rows) == 120
 
 
-@pytest.mark.parametrize("noise_multiplier", [None, 1.45])
-@pytest.mark.parametrize("loss", ["wipe", "restore"])
-def test_known_loss_lowers_neither_spend_nor_round_without_evidence(
-    tmp_path, loss, noise_multiplier
-):
-    network = Network(tmp_path, 4)
-    settings = {"marker_path": tmp_path / "marker", "noise_multiplier": noise_multiplier}
-    for _ in range(2):  # The second loss must continue above the rounds that follow the first.
-        network.restart_learner(0, **settings)
-        copy = network.copy_disk(0)
-        for _ in range(3):  # Each restart moves the round number ahead of the schedule.
-            network.restart_learner(0, **settings)
-            network.run_rounds(40)
-        before = network.learners[0].get_status()
-        for slot in (1, 2, 3):  # The neighbors lose their evidence.
-            network.replace_disk(slot)
-        if loss == "wipe":
-            shutil.rmtree(copy)
-            learner = network.replace_disk(0, **settings)
-        else:
-            network.replace_disk(0, copy)
-            restore_settings = network.create_settings(0, noise_multiplier=noise_multiplier)
-            network.stores[0].mark_restored(restore_settings, network.now.wall_s)
-            learner = network.restart_learner(0, **settings)
-        assert learner.get_status().epsilon_spent >= before.epsilon_spent
-        network.releases[0].clear()
-        while learner.get_snapshot() is None:
-            network.run_rounds(1)
-        assert learner.get_snapshot().round > before.round
-        network.run_rounds(10)
-        assert bool(network.releases[0]) == (noise_multiplier is None)
-
-
-@pytest.mark.parametrize("caps", [(4.0, 2.0), (4.0, 8.0, 4.0), (8.0, 2.0, 1.0, 4.0)])
-def test_wipe_without_evidence_charges_the_highest_cap_ever_started_with(tmp_path, caps):
-    network = Network(tmp_path, 1)
-    for cap in caps[:-1]:
-        network.restart_learner(0, marker_path=tmp_path / "marker", epsilon_cap=cap)
+@pytest.mark.parametrize("clock_error_s", [0, -3_600])
+@pytest.mark.parametrize("kind", LOSS_KINDS)
+def test_round_rises_through_repeated_losses(network, kind, clock_error_s):
+    network.time_s += 7_200
+    network.run_rounds(60)
+    copy = network.copy_disk(0)
     for _ in range(2):
-        learner = network.replace_disk(0, marker_path=tmp_path / "marker", epsilon_cap=caps[-1])
-        network.run_rounds(1)
-        assert learner.get_status().epsilon_spent == pytest.approx(max(caps), rel=1e-4)
-        assert learner.get_status().state is LearnerState.EXHAUSTED
+        network.run_rounds(60)
+        previous_round = network.learners[0].get_snapshot().round
+        network.wall_errors_s[0] = clock_error_s
+        lose_disk(network, kind, copy)
+        assert previous_round < run_until_published(network).round < previous_round + 40
+
+
+def test_round_rises_after_an_isolated_image_rollback(network):
+    copy = network.copy_disk(0)
+    network.run_rounds(200)
+    previous_round = network.learners[0].get_snapshot().round
+    stop_others(network)
+    lose_disk(network, "image", copy)
+    assert run_until_published(network).round > previous_round
+
+
+@pytest.mark.parametrize("clock_error_s", [-YEAR_S, -4, 4, YEAR_S])
+def test_round_rises_after_an_isolated_start_with_a_wrong_clock(network, clock_error_s):
+    stop_others(network)
+    rounds = [network.learners[0].get_snapshot().round]
+    for error_s in (clock_error_s, 0):
+        network.wall_errors_s[0] = error_s
+        network.restart_learner(0)
+        rounds.append(run_until_published(network).round)
+        network.run_rounds(20)
+        rounds.append(network.learners[0].get_snapshot().round)
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    lose_disk(network, "wipe")
+    rounds.append(run_until_published(network).round)
+    assert rounds == sorted(set(rounds))
+
+
+@pytest.mark.parametrize("kind", ["wipe", "restore"])
+def test_known_loss_serves_nothing_until_the_learner_has_caught_up(network, kind):
+    copy = network.copy_disk(0)
+    stop_others(network)
+    lose_disk(network, kind, copy)
+    for _ in range(2):
+        network.run_rounds(60)
+        learner = network.learners[0]
+        assert (learner.get_snapshot(), learner.scoring_round) == (None, None)
+        assert learner.get_status().is_rollback_unresolved
+        assert network.send_rows(create_batch(0)) == (0, 0, 20, 0)
+        network.restart_learner(0)
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    run_until_published(network)
+    network.run_rounds(2)
+    assert not network.restart_learner(0).get_status().is_rollback_unresolved
+
+
+def test_ordinary_restart_scores_at_once(network):
+    previous_round = network.learners[0].published_round
+    learner = network.restart_learner(0)
+    scoring_round = learner.scoring_round
+    assert not learner.get_status().is_rollback_unresolved
+    assert previous_round <= scoring_round < run_until_published(network).round
+
+
+def test_crash_before_the_first_round_is_not_taken_for_a_wipe(tmp_path):
+    assert not Network(tmp_path, 2).restart_learner(0).get_status().is_rollback_unresolved
+
+
+def test_wipe_with_a_lower_cap_does_not_lower_the_spend(network):
+    learner = lose_disk(network, "wipe", epsilon_cap=1.0)
+    network.releases[0].clear()
+    network.run_rounds(60)
+    assert learner.get_status().state is LearnerState.EXHAUSTED
+    assert learner.get_status().epsilon_spent > 3.99
+    assert network.releases[0] == []
+
+
+@pytest.mark.parametrize("fault", [None, "failing_lanes", "stalled_lanes"])
+def test_restart_serves_the_last_snapshot_without_any_neighbor(network, fault):
+    for sequence in range(12):
+        for slot in network.learners:
+            ids = np.arange(1, 201) + 1_000 * sequence
+            network.send_rows(network.create_rows(ids, label=sequence % 2), slot=slot)
+        network.run_rounds(5)
+    if fault:
+        getattr(network, fault).add((0, Lane.BATCH_LOG))
+    network.run_rounds(23)
+    served = network.learners[0].get_snapshot()
+    network.failing_lanes = network.stalled_lanes = set()
+    stop_others(network)
+    network.restart_learner(0)
+    snapshot = run_until_published(network)
+    assert snapshot.round > served.round
+    np.testing.assert_array_equal(snapshot.parameters, served.parameters)
+
+
+def test_superseded_copy_never_releases_again(network):
+    network.learners[0].record_overlap(network.now.wall_s - 5)
+    network.releases[0].clear()
+    network.run_rounds(1)
+    learner = network.restart_learner(0)
+    network.run_rounds(60)
+    assert learner.get_status().state is LearnerState.SUPERSEDED
+    assert network.releases[0] == []

@@ -3,9 +3,9 @@ import contextlib
 from msgspec.structs import replace
 
 from meshwell.core import LedgerRecord, decode_ledger_record
-from meshwell.core.records import encode_record
 from meshwell.privacy import calibrate_noise_multiplier
 from meshwell.storage import BatchLog, Ledger, LocalFileSystem, read_ledger
+from meshwell.storage.records import encode_record
 
 FILE_SYSTEM = LocalFileSystem()
 NOISE_MULTIPLIER = calibrate_noise_multiplier(4, 1e-9)
@@ -15,7 +15,6 @@ def create_records(record_count, first_index=0, **changes):
     """Return the records of a learner whose spend converges to its cap of epsilon 4."""
     records = [
         LedgerRecord(
-            epoch=index,
             reserved_round=50 + 10 * index,
             mu_squared=(1 - 0.9 ** (index + 1)) / NOISE_MULTIPLIER**2,
             last_release_round=10 * index if index else None,

@@ -27,7 +27,7 @@ def test_spend_satisfies_the_gaussian_mechanism_equation(tmp_path):
         ({}, {"mu_squared": 0.01, "rollback_id": 1}, "mu^2 decreased"),
         ({}, {"reserved_round": 5}, "the reserved round decreased"),
         ({}, {"last_release_round": 1_000}, "before it was reserved"),
-        ({"exhausted_mu_squared": 0.3}, {"exhausted_mu_squared": 0.3}, "after the cap was reached"),
+        ({"is_exhausted": True}, {"is_exhausted": True}, "after the cap was reached"),
         (
             {},
             {"mu_squared": 1.001 / NOISE_MULTIPLIER**2, "noise_multiplier": 0.1},

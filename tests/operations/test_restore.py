@@ -75,7 +75,7 @@ def test_newer_ledger_is_kept_and_replaced_batches_are_preserved(
 def test_lost_disk_is_charged_under_settings_that_only_the_start_marker_knows(
     config_path, data_directory, backup_directory
 ):
-    settings = LearnerSettings("alder", 6.0, 1e-9, None, bytes(32))
+    settings = LearnerSettings("alder", 6.0, 1e-9, None)
     with contextlib.closing(LearnerStore(LocalFileSystem(), data_directory)) as store:
         store.detect_disk_loss(get_start_marker_path(config_path), settings, 0.0)
     shutil.rmtree(data_directory)

@@ -18,7 +18,7 @@ from meshwell.config.validation import (
     parse_address,
 )
 from meshwell.paths import is_present
-from meshwell.privacy import DEFAULT_DELTA
+from meshwell.privacy import DEFAULT_DELTA, is_delta_deliverable
 
 MEMBER_FILE_NAME = "member.toml"
 MEMBER_FORMAT = "meshwell-member/1"
@@ -133,6 +133,13 @@ def check_privacy_settings(
 ) -> None:
     check_range("epsilon_cap", epsilon_cap, 1e-3, 1e3)
     check_range("delta", delta, 1e-30, 1e-3)
+    if not is_delta_deliverable(epsilon_cap, delta):
+        raise create_setting_error(
+            "delta",
+            delta,
+            f"the noise sampler's tails are too short for it at epsilon_cap = {epsilon_cap:g}; "
+            "raise delta or lower epsilon_cap",
+        )
     if noise_multiplier is not None:
         check_range("noise_multiplier", noise_multiplier, *NOISE_MULTIPLIER_RANGE)
 

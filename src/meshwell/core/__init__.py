@@ -7,9 +7,9 @@ from meshwell.core.ingest import (
     Outcome,
     ProducerStatus,
 )
-from meshwell.core.learner import Learner, RoundOutput, Snapshot
+from meshwell.core.learner import Learner, RoundOutput
 from meshwell.core.producers import DIGEST_WINDOW
-from meshwell.core.records import LedgerRecord, decode_ledger_record
+from meshwell.core.publisher import Snapshot
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.status import (
     Event,
@@ -17,11 +17,10 @@ from meshwell.core.status import (
     LearnerStatus,
     NeighborStatus,
     PauseReason,
-    RowCounts,
 )
-from meshwell.core.store import Lane, LearnerStore, StoredState, Write, read_start_marker
-from meshwell.core.witness import get_witness_path, read_witness
+from meshwell.core.store import Lane, LearnerStore, StoredState, Write, copy_rows, read_start_marker
 from meshwell.gossip import Instant
+from meshwell.privacy import LedgerRecord, RowCounts, decode_ledger_record
 
 __all__ = [
     "ACCEPTED",
@@ -46,8 +45,7 @@ __all__ = [
     "Snapshot",
     "StoredState",
     "Write",
+    "copy_rows",
     "decode_ledger_record",
-    "get_witness_path",
     "read_start_marker",
-    "read_witness",
 ]

@@ -1,4 +1,4 @@
-"""Exactly-once ingest: sequence checks, group commit and fences.
+"""Exactly-once ingest: sequence checks and group commit.
 
 Nothing is applied or answered as accepted before its record is durable.
 """
@@ -6,24 +6,27 @@ Nothing is applied or answered as accepted before its record is durable.
 from collections import deque
 from collections.abc import Callable
 from enum import Enum
+from functools import partial
 from hashlib import sha256
 from typing import NamedTuple
 
 from msgspec import Struct
-from msgspec.structs import replace
 
-from meshwell.arrays import Float32Array
-from meshwell.core._packing import pack_indexes
-from meshwell.core.admission import AdmissionQueue
-from meshwell.core.producers import DIGEST_BYTES, ProducerTable
-from meshwell.core.records import BatchRecord, FenceRecord, LogRecord, encode_record
+from meshwell.core import version_1
+from meshwell.core.logged_state import LoggedState
+from meshwell.core.producers import DIGEST_BYTES
+from meshwell.core.records import BatchRecord
 from meshwell.features import EncodedBatch
-from meshwell.learning.local_model import LocalModel
+from meshwell.privacy import RowCounts, SpendLedger, TimedBatch
+from meshwell.privacy.id_segments import KeyArray, ValueArray
+from meshwell.storage.records import encode_record
+from meshwell.storage.segments import SegmentTask
 
-MAX_PRODUCER_COUNT = 100_000
 MAX_PENDING_ROW_COUNT = 200_000
 MAX_PENDING_REQUEST_COUNT = 1_024
+MAX_LISTED_PRODUCER_COUNT = 100
 ROWS_PER_ANSWER = 100  # Answering a request takes as long as training on this many rows.
+NO_ROWS = RowCounts()
 
 
 class Outcome(Enum):
@@ -33,25 +36,24 @@ class Outcome(Enum):
     CONTENT_CONFLICT = "content_conflict"
     SEQUENCE_EXPIRED = "sequence_expired"  # used, but too old to compare the content
     OVERLOADED = "overloaded"
-    TOO_MANY_PRODUCERS = "too_many_producers"
     STORAGE_FAILED = "storage_failed"
 
 
-ACCEPTED = Outcome.ACCEPTED  # Reading a member from its enum costs several cache misses.
+ACCEPTED = Outcome.ACCEPTED
 
 
 class BatchRequest(Struct, frozen=True, gc=False):
     producer_id: str
     sequence: int  # non-negative, and below 2**63
     cursor: str | None
-    batch: EncodedBatch
+    batch: EncodedBatch  # rows of one kind
     is_local_only: bool = False
 
 
 class BatchResult(Struct, frozen=True, gc=False):
     outcome: Outcome
     next_sequence: int
-    is_fenced: bool  # whether the producer's next batch will train the local model only
+    is_fenced: bool  # whether the producer's history and rows without a time stay local
     # As in `RowCounts`. They sum to the batch's row count if it is acknowledged.
     scheduled_row_count: int = 0
     late_row_count: int = 0
@@ -68,155 +70,140 @@ class ProducerStatus(NamedTuple):
 ResultCallback = Callable[[BatchResult], object]
 
 
-class _PendingRecord(Struct):
-    record: LogRecord
+class _PendingBatch(Struct):
+    record: BatchRecord
+    batch: TimedBatch
     waiters: list[tuple[ResultCallback, Outcome]]
-    request: BatchRequest | None = None  # None for a fence
+    result: tuple[RowCounts, EncodedBatch] | None = None  # of `RowScheduler.add_batch`
     trained_row_count: int = 0
 
 
 class Ingest:
-    def __init__(
-        self,
-        table: ProducerTable,
-        rollback_id: int,
-        local_model: LocalModel,
-        admission: AdmissionQueue,
-    ) -> None:
-        self.table = table
-        self.has_failed = False
-        self.unwritten_records: list[bytes] = []  # The caller takes these by replacing the list.
-        self._rollback_id = rollback_id
-        self._local_model = local_model
-        self._admission = admission
-        self._pending: deque[_PendingRecord] = deque()  # in log order: in flight, then unwritten
-        self._pending_batches: dict[tuple[str, int], _PendingRecord] = {}  # by producer, sequence
+    def __init__(self, state: LoggedState, ledger: SpendLedger) -> None:
+        self._state, self._producers, self._ledger = state, state.producers, ledger
+        self.fenced_producers: dict[str, None] = {}  # an ordered set
+        self._unwritten: list[_PendingBatch] = []
+        self._in_flight: deque[_PendingBatch] = deque()
+        self._stored_id_values: deque[ValueArray] = deque()  # one element per batch in flight
+        self._pending: dict[tuple[str, int], _PendingBatch] = {}  # by producer and sequence
         self._pending_row_count = self._pending_request_count = 0
-        self._gap_fences: dict[str, FenceRecord] = {}  # the gaps that this process has seen
 
     def get_producer(self, producer_id: str) -> ProducerStatus:
-        producer = self.table.get_producer(producer_id)
-        is_fenced = self.table.is_fenced(producer_id, self._rollback_id)
+        producer = self._producers.get_producer(producer_id)
+        is_fenced = not self._ledger.is_unfenced(producer_id)
         return ProducerStatus(producer.next_sequence, producer.cursor, is_fenced)
 
-    def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
-        producer_id, sequence, batch = request.producer_id, request.sequence, request.batch
-        labels = bytes(batch.label_buffer)
-        indexes = pack_indexes(batch.index_buffer, len(labels))
-        digest = sha256(indexes + labels).digest()[:DIGEST_BYTES]
-        next_sequence = self.table.get_producer(producer_id).next_sequence
-        if sequence < next_sequence:
-            stored_digest = self.table.get_digest(producer_id, sequence)
-            outcomes = {None: Outcome.SEQUENCE_EXPIRED, digest: Outcome.DUPLICATE}
-            self._report_outcome(
-                on_done, outcomes.get(stored_digest, Outcome.CONTENT_CONFLICT), producer_id
-            )
-            return
-        if self._admission.is_full and not request.is_local_only:
-            self._report_outcome(on_done, Outcome.OVERLOADED, producer_id)
-            return
-        if not self._admit_request(producer_id, len(labels), on_done):
-            return
-        batches, key = self._pending_batches, (producer_id, sequence)
-        if key in batches:
-            record = batches[key].record
-            is_same = isinstance(record, BatchRecord) and record.digest == digest
-            outcome = Outcome.DUPLICATE if is_same else Outcome.CONTENT_CONFLICT
-            batches[key].waiters.append((on_done, outcome))
-        elif sequence == next_sequence or (producer_id, sequence - 1) in batches:
-            record = BatchRecord(producer_id, sequence, request.cursor, digest, indexes, labels)
-            batches[key] = pending = _PendingRecord(record, [(on_done, ACCEPTED)], request)
-            self._pending_row_count += len(labels)
-            self._queue_record(pending)
-        else:
-            # The producer is ahead of the log, so this disk may have lost batches up to `sequence`
-            # that were released. The fence is durable before the producer is told to resend.
-            fence = FenceRecord(producer_id, sequence + 1, self._rollback_id, digest)
-            self._gap_fences[producer_id] = fence
-            self._queue_record(_PendingRecord(fence, [(on_done, Outcome.SEQUENCE_GAP)]))
+    def create_result(
+        self, outcome: Outcome, producer_id: str, counts: RowCounts = NO_ROWS
+    ) -> BatchResult:
+        next_sequence, _, is_fenced = self.get_producer(producer_id)
+        row_counts = counts.scheduled, counts.late, counts.fenced, counts.duplicate
+        return BatchResult(outcome, next_sequence, is_fenced, *row_counts)
 
-    def remove_fence(self, producer_id: str | None, on_done: ResultCallback) -> None:
-        if self._admit_request(producer_id, 0, on_done):
-            record = FenceRecord(producer_id, 0, self._rollback_id)
-            self._queue_record(_PendingRecord(record, [(on_done, ACCEPTED)]))
+    def submit_batch(self, request: BatchRequest, on_done: ResultCallback, wall_s: float) -> None:
+        if (outcome := self._queue_request(request, on_done, wall_s)) is not None:
+            self._report_outcome(on_done, outcome, request.producer_id, request.batch.row_count)
 
-    def record_rollback(self, rollback_id: int) -> None:
-        """Fence every producer. One that has already shown a gap keeps that as its bound."""
-        self._rollback_id = rollback_id
-        for fence in self._gap_fences.values():
-            self._queue_record(_PendingRecord(replace(fence, rollback_id=rollback_id), []))
+    def take_records(self) -> tuple[list[bytes], SegmentTask | None]:
+        """Return the records of the next group commit, and the lookup of their ids."""
+        if not self._unwritten:
+            return [], None
+        self._in_flight, self._unwritten = deque(self._unwritten), []
+        id_hashes = [pending.batch.rows.id_hashes for pending in self._in_flight]
+        task = partial(self._look_up_ids, self._state.scheduler.ids.create_reader(), id_hashes)
+        return [encode_record(pending.record) for pending in self._in_flight], task
 
-    def apply_durable_records(self, snapshot: Float32Array, max_row_count: int) -> bool:
+    def apply_durable_records(self, max_row_count: int) -> bool:
         """Apply and answer the records in flight. Return False if `max_row_count` ran out first."""
-        self.has_failed = False
-        while len(self._pending) > len(self.unwritten_records):
+        while self._in_flight:
             if max_row_count <= 0:
                 return False
-            pending = self._pending[0]
-            record, request = pending.record, pending.request
-            if isinstance(record, FenceRecord):
-                self.table.apply_fence(record)
-            elif request is not None:
-                batch = request.batch
-                start, row_count = pending.trained_row_count, len(record.labels)
-                pending.trained_row_count = end = start + max_row_count
-                if start or end < row_count:
-                    batch = EncodedBatch(batch.indexes[start:end], batch.labels[start:end])
-                self._local_model.learn_rows(snapshot, batch.index_buffer, batch.label_buffer)
-                if end < row_count:
-                    return False
-                max_row_count = end - row_count
-                producer_id = record.producer_id
-                if not (
-                    request.is_local_only or self.table.is_fenced(producer_id, self._rollback_id)
-                ):
-                    self._admission.add_batch(request.batch)
-                self.table.apply_batch(record)
-                del self._pending_batches[producer_id, record.sequence]
-                self._pending_row_count -= row_count
-            self._pending.popleft()
-            # A callback may submit again, so none runs before the state is consistent.
-            for on_done, outcome in pending.waiters:
-                self._pending_request_count -= 1
-                max_row_count -= ROWS_PER_ANSWER
-                self._report_outcome(on_done, outcome, record.producer_id)
+            pending = self._in_flight[0]
+            if pending.result is None:
+                stored_values = self._stored_id_values.popleft()
+                pending.result = self._state.scheduler.add_batch(pending.batch, stored_values)
+            (counts, rows), start = pending.result, pending.trained_row_count
+            pending.trained_row_count = end = start + max_row_count
+            is_split = start or end < rows.row_count
+            self._state.learn_rows(rows.select_rows(slice(start, end)) if is_split else rows)
+            if end < rows.row_count:
+                return False
+            max_row_count = (
+                end - len(pending.record.labels) - ROWS_PER_ANSWER * len(pending.waiters)
+            )
+            self._state.finish_batch(pending.record, rows)
+            self._answer_batch(self._in_flight.popleft(), counts)
         return True
 
     def fail_records(self) -> None:
         """Refuse every pending record: the unwritten sequences follow the failed ones."""
-        self.has_failed = True
-        failed, self._pending = self._pending, deque()
-        self.unwritten_records, self._pending_batches = [], {}
+        failed = self._pending.values()
+        self._unwritten, self._in_flight, self._pending = [], deque(), {}
         self._pending_row_count = self._pending_request_count = 0
         for pending in failed:
             for on_done, _ in pending.waiters:
-                self._report_outcome(on_done, Outcome.STORAGE_FAILED, pending.record.producer_id)
+                on_done(self.create_result(Outcome.STORAGE_FAILED, pending.record.producer_id))
 
-    def _admit_request(
-        self, producer_id: str | None, row_count: int, on_done: ResultCallback
-    ) -> bool:
-        producers = self.table.state.producers
-        if len(producers) >= MAX_PRODUCER_COUNT and producer_id and producer_id not in producers:
-            self._report_outcome(on_done, Outcome.TOO_MANY_PRODUCERS, producer_id)
-            return False
+    def _queue_request(
+        self, request: BatchRequest, on_done: ResultCallback, wall_s: float
+    ) -> Outcome | None:
+        """Return the outcome, or None if the request waits for a write."""
+        producer_id, sequence, rows = request.producer_id, request.sequence, request.batch
+        content = b"".join(array.tobytes() for array in (rows.indexes, rows.labels, rows.id_hashes))
+        digest = sha256(content).digest()[:DIGEST_BYTES]
+        next_sequence = self._producers.get_producer(producer_id).next_sequence
+        if sequence < next_sequence:
+            if (stored_digest := self._producers.get_digest(producer_id, sequence)) is None:
+                return Outcome.SEQUENCE_EXPIRED
+            if stored_digest == digest or version_1.compute_digest(rows).startswith(stored_digest):
+                return Outcome.DUPLICATE
+            return Outcome.CONTENT_CONFLICT
+        scheduler = self._state.scheduler
         if (
-            self._pending_row_count + row_count > MAX_PENDING_ROW_COUNT
+            self._pending_row_count + rows.row_count > MAX_PENDING_ROW_COUNT
             or self._pending_request_count >= MAX_PENDING_REQUEST_COUNT
+            or scheduler.is_full
         ):
-            self._report_outcome(on_done, Outcome.OVERLOADED, producer_id)
-            return False
+            return Outcome.OVERLOADED
+        if pending := self._pending.get((producer_id, sequence)):
+            is_same = pending.record.digest == digest
+            outcome = Outcome.DUPLICATE if is_same else Outcome.CONTENT_CONFLICT
+            pending.waiters.append((on_done, outcome))
+        elif sequence == next_sequence or (producer_id, sequence - 1) in self._pending:
+            batch = scheduler.assign_times(rows, producer_id, request.is_local_only, wall_s)
+            record = BatchRecord.from_batch(producer_id, sequence, request.cursor, digest, batch)
+            pending = _PendingBatch(record, batch, [(on_done, Outcome.ACCEPTED)])
+            self._pending[producer_id, sequence] = pending
+            self._unwritten.append(pending)
+            self._pending_row_count += rows.row_count
+        else:
+            return Outcome.SEQUENCE_GAP
         self._pending_request_count += 1
-        return True
+        return None
 
-    def _queue_record(self, pending: _PendingRecord) -> None:
-        self.unwritten_records.append(encode_record(pending.record))
-        self._pending.append(pending)
+    def _look_up_ids(
+        self, read_values: Callable[[KeyArray], ValueArray], id_hashes: list[KeyArray]
+    ) -> Callable[[], None]:
+        return partial(self._stored_id_values.extend, list(map(read_values, id_hashes)))
+
+    def _answer_batch(self, pending: _PendingBatch, counts: RowCounts) -> None:
+        record, producer_id = pending.record, pending.record.producer_id
+        del self._pending[producer_id, record.sequence]
+        self._pending_row_count -= len(record.labels)
+        self._pending_request_count -= len(pending.waiters)
+        self.fenced_producers.pop(producer_id, None)
+        if counts.fenced:
+            self.fenced_producers[producer_id] = None
+            if len(self.fenced_producers) > MAX_LISTED_PRODUCER_COUNT:
+                del self.fenced_producers[next(iter(self.fenced_producers))]
+        # A callback may submit again, so none runs before the state is consistent.
+        (on_accepted, _), *retries = pending.waiters
+        on_accepted(self.create_result(Outcome.ACCEPTED, producer_id, counts))
+        for on_done, outcome in retries:
+            self._report_outcome(on_done, outcome, producer_id, len(record.labels))
 
     def _report_outcome(
-        self, on_done: ResultCallback, outcome: Outcome, producer_id: str | None
+        self, on_done: ResultCallback, outcome: Outcome, producer_id: str, row_count: int
     ) -> None:
-        table, producer_id = self.table, producer_id or ""
-        next_sequence = table.get_producer(producer_id).next_sequence
-        on_done(
-            BatchResult(outcome, next_sequence, table.is_fenced(producer_id, self._rollback_id))
-        )
+        counts = RowCounts(duplicate=row_count if outcome is Outcome.DUPLICATE else 0)
+        on_done(self.create_result(outcome, producer_id, counts))

@@ -1,46 +1,54 @@
 """The learner: takes batches, frames and ticks, and returns what to write, send and publish.
 
-It does no I/O and reads no clock. One thread drives it:
+After its constructor it does no I/O, and it reads no clock. One thread drives it:
 
 1. At `next_deadline_s`, deliver the frames that have arrived, call `run_round`, send its frames,
-   make its dials and call `admit_rows`. Each dial
-   ends in `open_link` or `close_link`.
-2. After any call, poll `take_write` on both lanes. Execute each write with `LearnerStore`, on any
-   thread, and report it to `complete_write`. A batch, fence or completion affects only its lane.
+   and make its dials. Each dial ends in `open_link` or `close_link`.
+2. After any call, poll `take_write` on every lane. Execute each write with `LearnerStore`, on any
+   thread, and report it to `complete_write`. A batch or a completion need only poll its own lane.
 """
 
 import sys
-import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array, IndexArray, allocate_copy
+from meshwell.arrays import ByteArray, Float64Array, IndexArray
 from meshwell.config import Alliance
-from meshwell.core.admission import AdmissionQueue
-from meshwell.core.batch_log_lane import BatchLogLane
-from meshwell.core.ingest import BatchRequest, Ingest, ProducerStatus, ResultCallback
+from meshwell.core.agreed_clock import AgreedClock
+from meshwell.core.ingest import BatchRequest, Ingest, Outcome, ProducerStatus, ResultCallback
+from meshwell.core.logged_state import LoggedState, check_identity
 from meshwell.core.peers import Peers
-from meshwell.core.records import Checkpoint, Identity, encode_record
-from meshwell.core.recovery import check_identity, replay_log
+from meshwell.core.publisher import Snapshot, SnapshotPublisher
+from meshwell.core.records import Checkpoint, Identity
+from meshwell.core.round_numbers import RoundNumbers
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.shared_model import SharedModel
-from meshwell.core.spend import SpendLedger
-from meshwell.core.status import Event, LearnerState, LearnerStatus
-from meshwell.core.store import LEDGER_LANE, Lane, StoredState, Write
+from meshwell.core.status import Event, LearnerState, LearnerStatus, PauseReason
+from meshwell.core.status_report import create_status
+from meshwell.core.store import Lane, StoredState, Write
+from meshwell.core.writes import WriteScheduler
 from meshwell.errors import MeshwellError
 from meshwell.features import compute_probabilities
 from meshwell.gossip import Instant, Release, encode_release
-from meshwell.privacy import RandomSource, draw_integer
+from meshwell.learning.local_model import LocalModel
+from meshwell.privacy import (
+    ALL_PRODUCERS,
+    RandomSource,
+    RoundTime,
+    RowScheduler,
+    SpendLedger,
+    draw_integer,
+)
+from meshwell.privacy.id_segments import KeyArray
 from meshwell.storage import StorageError
 
-JOIN_TIMEOUT_TICKS = 15  # without any neighbor, before the checkpoint or the prior is published
+JOIN_TIMEOUT_TICKS = 15  # without any neighbor, before the stored snapshot is published
 CHECKPOINT_INTERVAL_TICKS = 600
-CHECKPOINT_LOG_BYTES = 8 << 20
-ACTIVE = LearnerState.ACTIVE
+HEALTHY_STATES = (LearnerState.JOINING, LearnerState.WAITING, LearnerState.ACTIVE)
+CONTRIBUTOR_STATES = (*HEALTHY_STATES, LearnerState.ISOLATED)
 
 
 class RoundOutput(msgspec.Struct, frozen=True, gc=False):
@@ -48,11 +56,6 @@ class RoundOutput(msgspec.Struct, frozen=True, gc=False):
     dial_slots: Sequence[int]
     close_slots: Sequence[int]  # already closed in the learner, so no `close_link` follows
     events: list[Event]
-
-
-class Snapshot(NamedTuple):
-    round: int
-    parameters: Float32Array
 
 
 class Learner:
@@ -63,57 +66,94 @@ class Learner:
         stored: StoredState,
         random_source: RandomSource,
         now: Instant,
+        *,
+        create_shared_model: Callable[..., SharedModel] = SharedModel,
+        create_local_model: Callable[..., LocalModel] = LocalModel,
+        on_rows_shared: Callable[[KeyArray, ByteArray], object] | None = None,
     ) -> None:
-        self._identity = _get_identity(settings, alliance)
-        check_identity(stored.checkpoint, self._identity)
-        self._random_source, self._now = random_source, now
+        """`on_rows_shared` gets the id hashes and labels of the rows that enter the mechanism."""
+        identity = _get_identity(settings, alliance)
+        checkpoint, record = stored.checkpoint or Checkpoint(identity), stored.ledger_record
+        check_identity(checkpoint.identity, identity)
+        interval_s, field_sizes = alliance.schedule.round_interval_s, alliance.features.field_sizes
         noise_multiplier = settings.select_noise_multiplier()
-        self._shared = SharedModel(
-            alliance.schedule,
-            alliance.features.field_sizes,
-            noise_multiplier,
+        self._ledger = ledger = SpendLedger(record, noise_multiplier, interval_s)
+        self._time = AgreedClock(alliance.genesis_time_s, interval_s, record.agreed_time_s, now)
+        tolerance_s = self._time.tolerance_s
+        self._rounds = RoundNumbers(record, round(tolerance_s / interval_s))
+        scheduler = RowScheduler(
+            checkpoint.scheduler,
+            ledger,
+            stored.segments,
+            len(field_sizes),
+            tolerance_s,
             random_source,
-            np.frombuffer(stored.checkpoint.snapshot, "<f4") if stored.checkpoint else None,
-            stored.checkpoint.shared_model if stored.checkpoint else b"",
         )
-        self._published = allocate_copy(self._shared.parameters)
-        self.published_round: int | None = None
-        self._published_update_count = 0
-        field_count = len(alliance.features.field_sizes)
-        table, self._local_model = replay_log(stored, self._published, field_count)
-        # A reference cycle would keep a discarded learner's arrays until the next full collection.
-        learner = weakref.proxy(self)
-        self._admission = AdmissionQueue()
-        self._ingest = Ingest(
-            table, stored.ledger_record.rollback_id, self._local_model, self._admission
+        create_model = partial(
+            create_shared_model, alliance.schedule, field_sizes, noise_multiplier, random_source
         )
-        self._batch_log = BatchLogLane(
-            self._ingest, partial(Learner._encode_checkpoint, learner), CHECKPOINT_LOG_BYTES
-        )
-        accountant = self._shared.accountant
-        self._ledger = SpendLedger(stored.ledger_record, accountant, noise_multiplier)
-        own_slot = alliance.get_member(settings.member_id).slot
-        self._peers = Peers(own_slot, self._shared, alliance, now)
-        self.max_frame_bytes = self._peers.max_frame_bytes
+        model = None if checkpoint.snapshot else create_model(None, b"")
+        snapshot = model.parameters if model else np.frombuffer(checkpoint.snapshot, "<f4")
+        self._logged = logged = LoggedState(checkpoint, snapshot, scheduler, create_local_model)
+        logged.replay_records(stored.log_records, len(field_sizes))
+        if model is None or not np.array_equal(logged.snapshot, snapshot):
+            model = create_model(logged.snapshot.copy(), checkpoint.shared_model)
+        self._shared, self._on_rows_shared = model, on_rows_shared
+        self._ingest, self._publisher = Ingest(logged, ledger), SnapshotPublisher(logged)
+        self._writes = WriteScheduler(ledger, logged, self._ingest, self._publisher)
+        self._peers = Peers(alliance.get_member(settings.member_id).slot, model, alliance, now)
         self._clock = self._peers.clock
-        self._round = stored.ledger_record.reserved_round
-        self.schedule_round = self._clock.schedule_round
-        self._state, self._is_joining = LearnerState.JOINING, True
+        self.max_frame_bytes = self._peers.max_frame_bytes
+        self._random_source = random_source
+        self.is_suspended = False  # While the driver sets this, nothing is released.
+        self.next_deadline_s, self._now = now.monotonic_s, now
+        self._state = LearnerState.JOINING
+        self._pause_reason: PauseReason | None = PauseReason.NOT_ACTIVE
         self._events: list[Event] = []
-        self._release_count = 0
-        self._schedule_checkpoint()  # stores the identity, and bounds replay in a restart loop
         self._checkpoint_phase = draw_integer(random_source, 2)
+        self._start_round = max(record.reserved_round, self.schedule_round + record.round_offset)
+        self._has_stored_model = record.reserved_round > 0 and not record.is_state_lost
         self.apply_settings(settings, alliance)
-        self.next_deadline_s = now.monotonic_s
+        self.request_checkpoint()  # stores the identity, and bounds replay in a restart loop
+        self._admit_rows(self._read_time(), is_releasing=False)
+        if settings.is_test_member and not record.rollback_id:
+            ledger.start_unfenced()
+
+    @property
+    def schedule_round(self) -> int:
+        return self._clock.schedule_round
+
+    @property
+    def published_round(self) -> int | None:
+        """None until the learner has joined the network, or has found itself isolated."""
+        return self._publisher.published_round
+
+    @property
+    def scoring_round(self) -> int | None:
+        """The round to report with scores of the local model, or None if it must not score."""
+        if self.published_round is None and self._has_stored_model:
+            return self._start_round
+        return self.published_round
+
+    @property
+    def is_superseded(self) -> bool:
+        return self._ledger.draft.overlap_start_s != 0
 
     def apply_settings(self, settings: LearnerSettings, alliance: Alliance) -> None:
-        """Apply a new roster, cap or block list. Other settings apply at the next start."""
-        if _get_identity(settings, alliance) != self._identity:
+        """Apply a new roster, cap, delay or block list. Other settings apply at the next start."""
+        if _get_identity(settings, alliance) != self._logged.identity:
             raise MeshwellError("the member id, alliance id and features cannot change")
         alliance.get_member(settings.member_id)  # raises if this member was removed
         self._ledger.set_cap(settings.epsilon_cap, settings.delta)
+        self._ledger.update_draft(share_delays_s=settings.list_share_delays())
+        self._logged.scheduler.set_delays(settings.list_share_delays())
         noise_multiplier = self._ledger.draft.noise_multiplier
         self._peers.set_roster(alliance, settings.blocked_members, noise_multiplier)
+
+    def record_overlap(self, overlap_start_s: float) -> None:
+        """Stop releasing for good, because another copy of this member has run since that time."""
+        if not self.is_superseded:
+            self._ledger.update_draft(overlap_start_s=max(1.0, overlap_start_s))
 
     def open_link(self, slot: int) -> bool:
         return self._peers.open_link(slot)
@@ -126,35 +166,25 @@ class Learner:
         self._peers.receive_frame(slot, frame, now)
 
     def run_round(self, now: Instant) -> RoundOutput:
-        self.admit_rows()
         self._now = now
         peers, ledger, clock, shared = self._peers, self._ledger, self._clock, self._shared
         changes = peers.start_round(now, self.published_round is None)
-        self.schedule_round = clock.schedule_round
-        self._round += 1
-        neighbor_count = len(peers.overlay.neighbor_slots)
+        time, neighbor_slots = self._read_time(), peers.overlay.neighbor_slots
+        round_number = self._select_round_number(time, bool(neighbor_slots))
+        is_releasing = self._authorize_release(round_number, time)
+        self._admit_rows(time, is_releasing)
+        payload, release = shared.run_round(self.schedule_round, neighbor_slots, is_releasing), b""
+        if round_number is not None:
+            if is_releasing:
+                release = encode_release(Release(round_number, self.schedule_round, payload))
+                ledger.commit_release(round_number, release)
+            self._publish_snapshot(round_number, bool(neighbor_slots))
         values = shared.schedule.get_values(self.schedule_round)
-        is_active = self._update_state(neighbor_count)
-        is_releasing = is_active and ledger.authorize_release(self._round, values.max_couplings)
-        payload = shared.run_round(self.schedule_round, peers.overlay.neighbor_slots, is_releasing)
-        release, is_contributor = b"", True
-        if is_releasing:
-            release = self._create_release(payload)
-        elif not is_active and self._state is not LearnerState.JOINING:
-            is_contributor = self._state not in (
-                LearnerState.EXHAUSTED,
-                LearnerState.STORAGE_FAILED,
-            )
-            # These rows train the local model only. As one backlog, they would overshoot.
-            self._admission.discard_rows()
-        self._publish_snapshot()
-        self._local_model.advance_round(values.time_scale_rounds)
-        couplings = values.max_couplings if neighbor_count else None
-        ledger.reserve_ahead(self._round, couplings, bool(release))
-        if ledger.has_failed:
-            ledger.retry_failed_write()
+        self._logged.local_model.advance_round(values.time_scale_rounds)
+        self._writes.advance_round()
         if (peers.tick + self._checkpoint_phase) % CHECKPOINT_INTERVAL_TICKS == 0:
-            self._schedule_checkpoint()
+            self._writes.request_checkpoint(shared.encode_checkpoint())
+        is_contributor = self._state in CONTRIBUTOR_STATES and not self.is_suspended
         frames = peers.create_frames(release, is_contributor)
         self.next_deadline_s = clock.compute_deadline_s(
             draw_integer(self._random_source, 4) / 2**32
@@ -162,135 +192,141 @@ class Learner:
         events, self._events = self._events, []
         return RoundOutput(frames, changes.dial_slots, changes.close_slots, events)
 
-    def admit_rows(self) -> None:
-        """Add the rows that are due to the residuals: after the send, so as not to delay it."""
-        for batch in self._admission.take_admitted(self._ledger.durable.epoch):
-            self._shared.add_rows(batch.indexes, batch.labels)
-
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
         """Call `on_done` exactly once, either now or from `complete_write`."""
-        self._ingest.submit_batch(request, on_done)
+        self._ingest.submit_batch(request, on_done, self._get_corrected_wall_s())
 
     def remove_fence(self, producer_id: str | None, on_done: ResultCallback) -> None:
-        """Record that one producer, or with None every producer, resends nothing from now on."""
-        self._ingest.remove_fence(producer_id, on_done)
+        """Log that one producer's rows, or with None all rows, were never submitted before."""
+
+        def report_outcome(is_durable: bool) -> None:
+            outcome = Outcome.ACCEPTED if is_durable else Outcome.STORAGE_FAILED
+            on_done(self._ingest.create_result(outcome, producer_id or ALL_PRODUCERS))
+
+        self._ledger.request_unfence(producer_id or ALL_PRODUCERS, report_outcome)
 
     def get_producer(self, producer_id: str) -> ProducerStatus:
         return self._ingest.get_producer(producer_id)
 
     def request_checkpoint(self) -> None:
         """Queue a checkpoint, and a ledger record that commits to the last releases."""
-        self._schedule_checkpoint()
+        self._writes.request_checkpoint(self._shared.encode_checkpoint())
         self._ledger.request_write()
 
     def take_write(self, lane: Lane) -> Write | None:
         """Return the lane's next write, unless its previous one is still in flight."""
-        if lane is LEDGER_LANE:
-            record = self._ledger.take_record(self._now.wall_s)
-            return None if record is None else Write(lane, [encode_record(record)])
-        return self._batch_log.take_write()
+        return self._writes.take_write(lane, self._now.wall_s)
 
     def complete_write(
         self, write: Write, error: StorageError | None, max_row_count: int = sys.maxsize
     ) -> bool:
         """Train on at most `max_row_count` rows. Call again until the result is True."""
-        is_ledger = write.lane is LEDGER_LANE
-        if error is not None and not (self._ledger if is_ledger else self._ingest).has_failed:
+        if error is not None and write.operation not in self._writes.failure_ages:
             self._add_event("error", "write_failed", lane=write.lane.value, cause=str(error))
-        if is_ledger:
-            self._ledger.complete_record(error is None)
-            return True
-        return self._batch_log.complete_write(write, error is None, self._published, max_row_count)
+        return self._writes.complete_write(write, error is None, max_row_count)
 
     def score(self, indexes: IndexArray, use_snapshot: bool) -> Float64Array:
+        snapshot = self._logged.snapshot
         if use_snapshot:
-            return compute_probabilities(self._published[indexes].sum(1, dtype=np.float64))
-        return compute_probabilities(self._local_model.compute_logits(self._published, indexes))
+            return compute_probabilities(snapshot[indexes].sum(1, dtype=np.float64))
+        return compute_probabilities(self._logged.local_model.compute_logits(snapshot, indexes))
 
     def get_snapshot(self) -> Snapshot | None:
         if self.published_round is None:
             return None
-        return Snapshot(self.published_round, self._published.copy())
+        return Snapshot(self.published_round, self._logged.snapshot.copy())
 
     def get_status(self) -> LearnerStatus:
-        peers, ledger, table = self._peers, self._ledger, self._ingest.table
-        losses = self._local_model.get_losses()
-        return LearnerStatus(
-            member_id=self._identity.member_id,
+        first_round = min(self._rounds.first_round, self._ledger.durable.reserved_round)
+        return create_status(
+            self._logged,
+            self._ledger,
+            self._peers,
             state=self._state,
-            round=self.published_round or min(self._round, ledger.durable.reserved_round),
+            pause_reason=self._pause_reason,
+            round_number=self.published_round or first_round,
             schedule_round=self.schedule_round,
-            last_release_round=ledger.draft.last_release_round,
-            release_count=self._release_count,
-            transaction_count=table.state.transaction_count,
-            epsilon_spent=ledger.compute_epsilon_spent(),
-            epsilon_cap=ledger.draft.epsilon_cap,
-            delta=ledger.draft.delta,
-            noise_multiplier=ledger.draft.noise_multiplier,
-            neighbors=peers.list_neighbors(),
-            reachable_member_count=peers.reachability.count_members(),
-            member_count=len(peers.member_ids),
-            alliance_version=peers.alliance_version,
-            feature_spec_hash=self._identity.feature_spec_hash,
             wall_clock_error_s=self._clock.get_wall_error_s(self._now),
-            local_loss=losses.local if losses else None,
-            snapshot_loss=losses.snapshot if losses else None,
-            is_rollback_unresolved=table.is_rollback_unbounded(ledger.draft.rollback_id),
-            fenced_producers=table.list_fenced_producers(ledger.draft.rollback_id),
-            is_ledger_failing=ledger.has_failed,
-            is_batch_log_failing=self._ingest.has_failed,
+            fenced_producers=list(self._ingest.fenced_producers),
+            is_batch_log_failing=bool(self._writes.failure_ages.keys() - {Lane.LEDGER}),
         )
 
-    def _update_state(self, neighbor_count: int) -> bool:
-        """Return whether the learner is active."""
+    def _get_corrected_wall_s(self) -> float:
+        return self._now.wall_s - self._clock.get_wall_error_s(self._now)
+
+    def _read_time(self) -> RoundTime:
+        if self._time.detect_jump(self._clock, self._now):
+            self._shared.discard_rows()
+            self._add_event("warning", "clock_jumped", consequence="unreleased sums are discarded")
+        time = self._time.read_time(self._clock, self._now)
+        self._ledger.start_round(time, self._get_corrected_wall_s())
+        return time
+
+    def _select_round_number(self, time: RoundTime, has_neighbor: bool) -> int | None:
+        """Update the state. Return the round's number, if it is unused and durably reserved."""
+        ledger, rounds = self._ledger, self._rounds
         is_searching = self.published_round is None and self._peers.tick <= JOIN_TIMEOUT_TICKS
-        is_joining = self._shared.is_joining if neighbor_count else is_searching
+        is_joining = self._shared.is_joining if has_neighbor else is_searching
+        round_number = None
         if not is_joining:  # by now the neighbors have corrected a wrong clock
-            self._round = max(self._round, self.schedule_round)
-        if self._ledger.is_exhausted:
+            uptime_rounds = int(time.uptime_s / self._time.round_interval_s)
+            is_unused = rounds.advance_round(self.schedule_round, uptime_rounds)
+            ledger.reserve_ahead(self.schedule_round, rounds.offset, time, has_neighbor)
+            if is_unused and ledger.is_round_reserved(rounds.current_round):
+                round_number = rounds.current_round
+        if self.is_superseded:
+            state = LearnerState.SUPERSEDED
+        elif ledger.draft.is_exhausted:
             state = LearnerState.EXHAUSTED
-        elif self._ledger.has_failed and not self._ledger.is_round_reserved(self._round):
+        elif ledger.is_failing and not (round_number and ledger.is_release_allowed(round_number)):
             state = LearnerState.STORAGE_FAILED
-        elif is_joining:
+        elif is_joining or (round_number is None and self.published_round is None):
             state = LearnerState.JOINING
-        elif not neighbor_count:
+        elif not has_neighbor:
             state = LearnerState.ISOLATED
         else:
-            state = LearnerState.WAITING if self.schedule_round < 0 else ACTIVE
-        self._is_joining = is_joining
+            state = LearnerState.WAITING if self.schedule_round <= 0 else LearnerState.ACTIVE
         if state is not self._state:
-            is_healthy = state in (LearnerState.JOINING, LearnerState.WAITING, LearnerState.ACTIVE)
-            self._add_event("info" if is_healthy else "warning", "state_changed", state=state.value)
+            level = "info" if state in HEALTHY_STATES else "warning"
+            self._add_event(level, "state_changed", state=state.value)
             self._state = state
-        return state is ACTIVE
+        return round_number
 
-    def _create_release(self, payload: bytes) -> bytes:
-        self._admission.close_group(self._ledger.draft.epoch + 1)
-        release = encode_release(Release(self._round, self.schedule_round, payload))
-        self._ledger.commit_release(self._round, release)
-        self._release_count += 1
-        return release
+    def _authorize_release(self, round_number: int | None, time: RoundTime) -> bool:
+        """Return whether this round has a release, and record why no row enters it, if so."""
+        if self._state is not LearnerState.ACTIVE:
+            self._pause_reason = PauseReason.NOT_ACTIVE
+        elif self.is_suspended:
+            self._pause_reason = PauseReason.SETTINGS_UNREADABLE
+        elif not self._ledger.is_release_allowed(self._rounds.current_round):
+            self._pause_reason = PauseReason.LEDGER_BEHIND
+        elif round_number is None:
+            self._pause_reason = PauseReason.CLOCK_BEHIND_LEDGER
+        else:
+            self._pause_reason = None
+            if not time.is_agreed:
+                self._pause_reason = PauseReason.CLOCK_DISAGREES
+            elif self._logged.scheduler.is_behind_watermarks(time):
+                self._pause_reason = PauseReason.CLOCK_BEHIND_LEDGER
+            return True
+        return False
 
-    def _publish_snapshot(self) -> None:
-        if not self._is_joining and self._ledger.is_round_reserved(self._round):
-            if self._published_update_count != self._shared.update_count:
-                self._published[:] = self._shared.parameters
-                self._published_update_count = self._shared.update_count
-            self.published_round = self._round
+    def _admit_rows(self, time: RoundTime, is_releasing: bool) -> None:
+        for rows in self._logged.scheduler.take_due_rows(time, is_releasing):
+            labels = rows["label"].copy()
+            self._shared.add_rows(rows["indexes"].copy(), labels)
+            if self._on_rows_shared is not None:
+                self._on_rows_shared(rows["id"].copy(), labels)
 
-    def _schedule_checkpoint(self) -> None:
-        """Fix the state that neighbors can see after a restart. A full log must not call this.
-
-        The age of that state would tell them when the log filled up, which depends on the rows.
-        """
-        self._batch_log.request_checkpoint()
-        snapshot = self._published.astype("<f4", copy=False).tobytes()
-        shared_model = self._shared.encode_checkpoint()
-        self._visible_state = snapshot, None, dict[int, bytes](), shared_model
-
-    def _encode_checkpoint(self) -> bytes:
-        table, local_model = self._ingest.table.state, self._local_model.encode_state()
-        return encode_record(Checkpoint(self._identity, table, local_model, *self._visible_state))
+    def _publish_snapshot(self, round_number: int, has_neighbor: bool) -> None:
+        """After a known disk loss, wait for the neighbors' model, if there are other members."""
+        if self._ledger.draft.is_state_lost:
+            if self.published_round is not None:
+                self._ledger.update_draft(is_state_lost=False)
+            elif not has_neighbor and len(self._peers.member_ids) > 1:
+                return
+        snapshot = Snapshot(round_number, self._shared.parameters)
+        self._publisher.publish_snapshot(snapshot, self._shared.update_count)
 
     def _add_event(self, level: str, name: str, **fields: str | int | float) -> None:
         self._events.append(Event(level, name, fields))

@@ -1,10 +1,13 @@
 """The member's own settings that the state machine needs."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Self
 
-from meshwell.config import MemberConfig
+from meshwell.config import MemberConfig, ShareDelays
+from meshwell.features import RowKind
 from meshwell.privacy import calibrate_noise_multiplier
+
+DEFAULT_SHARE_DELAYS = ShareDelays()
 
 
 @dataclass(frozen=True)
@@ -13,8 +16,9 @@ class LearnerSettings:
     epsilon_cap: float
     delta: float
     noise_multiplier: float | None  # None calibrates it from the cap
-    evidence_key: bytes = field(repr=False)
     blocked_members: tuple[str, ...] = ()
+    share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS
+    is_test_member: bool = False  # is unfenced at each start, unless its disk was ever lost
 
     @classmethod
     def from_config(cls, config: MemberConfig) -> Self:
@@ -23,9 +27,13 @@ class LearnerSettings:
             config.epsilon_cap,
             config.delta,
             config.noise_multiplier,
-            config.read_evidence_key(),
             config.blocked_members,
+            config.share_delay_s,
+            config.is_test_member,
         )
+
+    def list_share_delays(self) -> tuple[float, ...]:
+        return tuple(float(getattr(self.share_delay_s, kind)) for kind in RowKind)
 
     def select_noise_multiplier(self) -> float:
         return self.noise_multiplier or calibrate_noise_multiplier(self.epsilon_cap, self.delta)

@@ -5,14 +5,17 @@ from typing import NamedTuple
 
 import msgspec
 
+from meshwell.privacy import RowCounts
+
 
 class LearnerState(StrEnum):
-    JOINING = "joining"  # collecting the neighbors' state, or reserving its first rounds
+    JOINING = "joining"  # collecting the neighbors' state, or waiting for its first round
     WAITING = "waiting"  # before genesis
     ACTIVE = "active"
     ISOLATED = "isolated"  # hears no contributor
     EXHAUSTED = "exhausted"  # reached its cap; ingests, listens and scores
     STORAGE_FAILED = "storage_failed"  # cannot write its ledger, so it cannot release or publish
+    SUPERSEDED = "superseded"  # stopped releasing for good, because another copy of the member ran
 
 
 class PauseReason(StrEnum):
@@ -20,18 +23,7 @@ class PauseReason(StrEnum):
     SETTINGS_UNREADABLE = "settings_unreadable"
     LEDGER_BEHIND = "ledger_behind"  # ledger writes are too slow to reserve the present time
     CLOCK_DISAGREES = "clock_disagrees"  # with the median of the neighbors' clocks
-    CLOCK_BEHIND_LEDGER = "clock_behind_ledger"  # an earlier process reserved the present time
-
-
-class RowCounts(msgspec.Struct):
-    """Rows of one kind since the process started. Each accepted row is in one of the first four."""
-
-    scheduled: int = 0  # put in the buffer, to be shared when the watermark passes
-    late: int = 0  # arrived behind the watermark
-    fenced: int = 0  # no id or time, history from before the first start, or sent as local only
-    duplicate: int = 0  # its id is already known; trains no model
-    shared: int = 0  # entered the mechanism
-    skipped: int = 0  # scheduled, but fell due while sharing was paused
+    CLOCK_BEHIND_LEDGER = "clock_behind_ledger"  # after a restart or a raised delay
 
 
 class Event(NamedTuple):
@@ -72,15 +64,15 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     # Mean log loss on recent rows before training on them; None until there is a row.
     local_loss: float | None
     snapshot_loss: float | None
-    # The disk was restored or wiped, and producers are fenced until they or the operator say
-    # that they are past what they had sent.
-    is_rollback_unresolved: bool
-    fenced_producers: list[str]
+    is_rollback_unresolved: bool  # The disk was restored or wiped, and the model is not caught up.
+    fenced_producers: list[str]  # whose last batch in this process had fenced rows
     is_ledger_failing: bool
     is_batch_log_failing: bool
     # Mean log loss, on the rows of `local_loss`, of training alone and of the base rate.
     alone_loss: float | None = None
     base_rate_loss: float | None = None
+    loss_fraud_count: float = 0.0  # among those rows
+    fraud_report_count: int = 0  # reports and retractions in the local model
     # Totals of `row_counts` over the kinds.
     scheduled_row_count: int = 0
     late_row_count: int = 0
@@ -90,5 +82,6 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     skipped_row_count: int = 0
     waiting_row_count: int = 0  # in the buffer now, including those of earlier processes
     row_counts: dict[str, RowCounts] = {}  # by kind
+    max_lateness_s: dict[str, float] = {}  # behind the watermark, by kind
     share_delay_s: dict[str, float] = {}  # by kind
     pause_reason: PauseReason | None = None  # why rows that fall due now are not shared

@@ -1,152 +1,132 @@
 """The learner's data directory: executes the writes that the state machine asks for."""
 
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
-from enum import Enum
+from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from meshwell.core.records import (
-    CHECKPOINT_DECODER,
-    LOG_DECODER,
-    Checkpoint,
-    LedgerRecord,
-    LogRecord,
-    charge_rollback,
-    decode_ledger_record,
-    decode_record,
-    encode_record,
-)
+from meshwell.core import version_1
+from meshwell.core.records import CHECKPOINT_DECODER, LOG_DECODER, Checkpoint, LogRecord
 from meshwell.core.settings import LearnerSettings
-from meshwell.core.witness import WitnessWriter, read_witness
+from meshwell.privacy import LedgerRecord, decode_ledger_record, merge_records
 from meshwell.storage import (
     BatchLog,
+    CorruptionError,
     FileSystem,
     Ledger,
     StorageError,
+    copy_batch_log,
     lock_directory,
     read_record_file,
     write_record_file,
 )
+from meshwell.storage.batch_log import read_checkpoint
+from meshwell.storage.records import decode_record, encode_record
+from meshwell.storage.segments import SegmentDirectory, SegmentTask
 
-# Each restart skips rounds, so the schedule does not bound a lost disk's round numbers. They grow
-# more slowly than this rate, so the Unix time multiplied by it is above all of them.
-MAX_ROUNDS_PER_S = 1_000
+COPY_ATTEMPT_COUNT = 10
 
 
-class Lane(Enum):
-    """Independent sequences of writes, so that spend never waits for ingest."""
+class Lane(StrEnum):
+    """Independent sequences of writes: spend, ingest and merges never wait for each other."""
 
     LEDGER = "ledger"
     BATCH_LOG = "batch_log"
+    SEGMENTS = "segments"
 
 
-# For the paths of every round: reading a member from its enum costs several cache misses.
-LEDGER_LANE, BATCH_LOG_LANE = Lane.LEDGER, Lane.BATCH_LOG
-
-
-class Write(msgspec.Struct, frozen=True, gc=False):
+class Write(msgspec.Struct):
     lane: Lane
     records: Sequence[bytes]
     checkpoint: bytes | None = None  # covers all earlier writes; never combined with `records`
+    obsolete_segment_ids: Sequence[int] = ()  # once `checkpoint` is durable
+    task: SegmentTask | None = None  # runs first
+    apply_result: Callable[[], None] | None = None  # what `task` returned
+
+    @property
+    def operation(self) -> str:
+        return self.lane if self.checkpoint is None else "checkpoint"
 
 
 class StoredState(NamedTuple):
     ledger_record: LedgerRecord
     checkpoint: Checkpoint | None
     log_records: Iterator[LogRecord]
+    segments: SegmentDirectory
 
 
 class LearnerStore:
     def __init__(self, file_system: FileSystem, directory: Path) -> None:
         self._file_system = file_system
+        self._segments = SegmentDirectory(file_system, directory)
+        self._marker_path: Path | None = None
+        self._marked_values: tuple[float, int] | None = None
         with ExitStack() as stack:
             stack.enter_context(closing(lock_directory(file_system, directory)))
             self._ledger = stack.enter_context(closing(Ledger(file_system, directory)))
             self._batch_log = stack.enter_context(closing(BatchLog(file_system, directory)))
-            self._witness = stack.enter_context(closing(WitnessWriter()))
             self._resources = stack.pop_all()
 
+    @property
+    def has_discarded_torn_write(self) -> bool:
+        return self._batch_log.has_discarded_torn_write
+
     def recover(self) -> StoredState:
-        checkpoint, records = self._batch_log.recover()
+        data, encoded_records = self._batch_log.recover()
+        checkpoint = _decode_checkpoint(data)
+        self._segments.retain_segments(_list_segment_ids(checkpoint))
+        records = (
+            decode_record(record, LOG_DECODER, version_1.decode_log_record)
+            for record in encoded_records
+        )
         return StoredState(
-            self._read_last_record(),
-            None if checkpoint is None else decode_record(checkpoint, CHECKPOINT_DECODER),
-            (decode_record(record, LOG_DECODER) for record in records),
+            self._read_last_record(), checkpoint, filter(None, records), self._segments
         )
 
     def execute(self, write: Write) -> None:
         """Make `write` durable or raise StorageError. Lanes may run concurrently."""
-        if write.lane is LEDGER_LANE:
+        if write.task is not None:
+            write.apply_result = write.task()
+        if write.lane is Lane.LEDGER:
             self._ledger.append(*write.records)
-            self._witness.write_record(*write.records)
+            self._update_marker()
         elif write.checkpoint is not None:
             self._batch_log.write_checkpoint(write.checkpoint)
-        else:
+            for segment_id in write.obsolete_segment_ids:
+                self._segments.remove_segment(segment_id)
+        elif write.records:
             self._batch_log.append(write.records)
 
     def mark_restored(
         self, settings: LearnerSettings, wall_s: float, other_records: Sequence[LedgerRecord] = ()
     ) -> None:
-        """Fence every producer, charge the full limit, and skip every round that may be used.
+        """Charge the full limit, and fence all rows from before the next start.
 
         The lost process may have run with `settings`, or with those of any known record.
         `other_records` come from other ledgers of this member, which this one must not undercut.
         """
-        rollback_id = secrets.randbits(63) + 1
-        settings_record = msgspec.structs.replace(
-            _create_first_record(settings, wall_s),
-            reserved_round=max(0, int(wall_s * MAX_ROUNDS_PER_S)),
+        settings_record = LedgerRecord(
+            epsilon_cap=settings.epsilon_cap,
+            delta=settings.delta,
+            noise_multiplier=settings.select_noise_multiplier(),
         )
-        records = [
-            charge_rollback(record, rollback_id)
-            for record in (self._read_last_record(), settings_record, *other_records)
-        ]
-        marked_record = msgspec.structs.replace(
-            max(records, key=lambda record: record.mu_squared),
-            epoch=max(record.epoch for record in records),
-            reserved_round=max(record.reserved_round for record in records),
-            exhausted_mu_squared=max(record.exhausted_mu_squared for record in records),
-            last_release_round=max(
-                (record.last_release_round for record in records), key=lambda value: value or -1
-            ),
-            release_digest=b"",
-            wall_s=int(wall_s),
-        )
-        self._ledger.append(encode_record(marked_record))
+        records = [self._read_last_record(), settings_record, *other_records]
+        self._ledger.append(encode_record(merge_records(records, secrets.randbits(63) + 1, wall_s)))
 
     def detect_disk_loss(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
-        """Mark the ledger as restored if it is empty beside the marker, or behind its witness.
+        """Mark the ledger as restored if it is empty although the start marker exists.
 
-        `marker_path` is outside the data directory. It keeps the settings with the highest spend
-        limit that the member has started with. On a read-only file system it cannot be written,
-        nor can the witness beside it, and a loss is detected by the neighbors' evidence alone.
+        The marker is a copy of a ledger record outside the data directory. It tells a wipe from a
+        first start, so that a wiped learner serves no untrained model. No row's privacy needs it.
         """
-        has_marker = self._file_system.has_file(marker_path)
-        marker_records = read_start_marker(self._file_system, marker_path)
-        settings_record = _create_first_record(settings, wall_s)
-        witness_records = read_witness(self._file_system, marker_path)
-        # Each record that admits rows or permits a release also raises `reserved_round`.
-        reserved_round = self._read_last_record().reserved_round
-        is_lost = (has_marker and self._ledger.last_record is None) or any(
-            record.reserved_round > reserved_round for record in witness_records
-        )
+        self._marker_path = marker_path
+        is_lost = self._ledger.last_record is None and self._file_system.has_file(marker_path)
         if is_lost:
-            self.mark_restored(settings, wall_s, marker_records + witness_records)
-        elif self._ledger.last_record is None:  # Or a crash now would look like a wipe.
-            self._ledger.append(encode_record(settings_record))
-        highest_record = max(
-            [*marker_records, settings_record],
-            key=lambda record: charge_rollback(record, 0).mu_squared,
-        )
-        self._witness.open_file(self._file_system, marker_path)
-        with suppress(OSError, StorageError):
-            if highest_record is settings_record:
-                write_record_file(self._file_system, marker_path, encode_record(settings_record))
-            self._file_system.sync_directory(marker_path.parent)
+            self.mark_restored(settings, wall_s, read_start_marker(self._file_system, marker_path))
         return is_lost
 
     def close(self) -> None:
@@ -156,6 +136,15 @@ class LearnerStore:
         data = self._ledger.last_record
         return LedgerRecord() if data is None else decode_ledger_record(data)
 
+    def _update_marker(self) -> None:
+        """Keep the two values that no clock gives back. The member directory may be read-only."""
+        record = self._read_last_record()
+        values = record.compute_max_mu_squared(), record.round_offset
+        if self._marker_path is not None and values != self._marked_values:
+            with suppress(StorageError):
+                write_record_file(self._file_system, self._marker_path, encode_record(record))
+                self._marked_values = values
+
 
 def read_start_marker(file_system: FileSystem, marker_path: Path) -> list[LedgerRecord]:
     """Return the marker's record, if it has one."""
@@ -163,10 +152,33 @@ def read_start_marker(file_system: FileSystem, marker_path: Path) -> list[Ledger
     return [] if data is None else [decode_ledger_record(data)]
 
 
-def _create_first_record(settings: LearnerSettings, wall_s: float) -> LedgerRecord:
-    return LedgerRecord(
-        wall_s=int(wall_s),
-        epsilon_cap=settings.epsilon_cap,
-        delta=settings.delta,
-        noise_multiplier=settings.select_noise_multiplier(),
-    )
+def copy_rows(file_system: FileSystem, source_directory: Path, target_directory: Path) -> None:
+    """Copy the batch log and its segments. Safe beside a running learner, which may remove some."""
+    segments = SegmentDirectory(file_system, source_directory)
+    copied_ids: set[int] = set()
+
+    def copy_segments(log_directory: Path) -> None:
+        checkpoint = _decode_checkpoint(read_checkpoint(file_system, log_directory))
+        for segment_id in set(_list_segment_ids(checkpoint)) - copied_ids:
+            segments.copy_segment(segment_id, target_directory)
+            copied_ids.add(segment_id)
+
+    for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
+        try:
+            copy_segments(source_directory)  # first, so that an interrupted restore has them
+            copy_batch_log(file_system, source_directory, target_directory)
+            copy_segments(target_directory)
+            return
+        except CorruptionError:
+            if not remaining_count:
+                raise
+
+
+def _decode_checkpoint(data: bytes | None) -> Checkpoint | None:
+    if data is None:
+        return None
+    return decode_record(data, CHECKPOINT_DECODER, version_1.decode_checkpoint)
+
+
+def _list_segment_ids(checkpoint: Checkpoint | None) -> list[int]:
+    return checkpoint.scheduler.list_segment_ids() if checkpoint else []

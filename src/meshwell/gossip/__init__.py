@@ -1,7 +1,6 @@
 """Wire format, links, overlay, reachability and round clock. Nothing here does I/O."""
 
 from meshwell.gossip.clock import Instant, RoundClock
-from meshwell.gossip.evidence import Evidence
 from meshwell.gossip.link import Link
 from meshwell.gossip.overlay import MAX_DEGREE, MIN_DEGREE, Overlay, OverlayChanges
 from meshwell.gossip.reachability import Reachability
@@ -22,7 +21,6 @@ __all__ = [
     "MAX_DEGREE",
     "MIN_DEGREE",
     "WIRE_VERSION",
-    "Evidence",
     "Frame",
     "Instant",
     "Link",

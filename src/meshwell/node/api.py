@@ -55,7 +55,6 @@ REFUSALS = {
     Outcome.CONTENT_CONFLICT: (409, "the sequence was already used for different rows"),
     Outcome.SEQUENCE_EXPIRED: (409, "the sequence was used too long ago to compare its rows"),
     Outcome.OVERLOADED: (429, "too many rows are waiting for the disk"),
-    Outcome.TOO_MANY_PRODUCERS: (400, "the limit on producers is reached: reuse a producer_id"),
     Outcome.STORAGE_FAILED: (503, "the write to the batch log failed"),
 }
 
@@ -166,7 +165,9 @@ class MemberApi:
         if explain is not None and not use_snapshot:
             raise HttpError(400, "invalid_request", "explain requires model=snapshot")
         batch = yield from self._encoder.encode_body(request.body, request.content_type, kind=None)
-        result: dict[str, object] = {"round": _require_ready(self._learner.published_round)}
+        learner = self._learner
+        round_number = learner.published_round if use_snapshot else learner.scoring_round
+        result: dict[str, object] = {"round": _require_ready(round_number)}
         probabilities = self._learner.score(batch.indexes, use_snapshot)
         if explain is not None:
             count = parse_integer("explain", explain)

@@ -86,18 +86,18 @@ class DiskWriter:
     def __init__(
         self, learner: Learner, store: LearnerStore, report_failure: Callable[[Exception], None]
     ) -> None:
-        self.ledger = LaneWriter(Lane.LEDGER, learner, store, report_failure)
-        self.batch_log = LaneWriter(Lane.BATCH_LOG, learner, store, report_failure)
+        self._writers = {lane: LaneWriter(lane, learner, store, report_failure) for lane in Lane}
 
     @property
     def is_idle(self) -> bool:
-        return self.ledger.write is None and self.batch_log.write is None
+        """Segment tasks do not count: a restart repeats them, and a merge can take minutes."""
+        return all(self._writers[lane].write is None for lane in (Lane.LEDGER, Lane.BATCH_LOG))
 
     def start_writes(self) -> None:
-        """Call after every learner method that can produce a write on either lane."""
-        self.ledger.start_write()
-        self.batch_log.start_write()
+        """Call after every learner method that can produce a write on any lane."""
+        for writer in self._writers.values():
+            writer.start_write()
 
     def stop_threads(self) -> None:
-        self.ledger.stop_thread()
-        self.batch_log.stop_thread()
+        for writer in self._writers.values():
+            writer.stop_thread()

@@ -82,7 +82,6 @@ class RoundDriver:
         end_s = time.monotonic()
         lateness_s = end_s - deadline_s
         self._writer.start_writes()
-        learner.admit_rows()
         if output.close_slots or output.dial_slots or output.events:
             self._apply_changes(output)
         # A clock correction also moves the schedule, but only lateness skips rounds.

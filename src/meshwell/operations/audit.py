@@ -80,7 +80,7 @@ def audit_ledger(directory: Path, expected_anchor: str | None = None) -> AuditRe
         result.add_violation(f"the records of anchor {expected_anchor} were removed or changed")
     result.last_time_s, result.last_release_round = previous.wall_s, previous.last_release_round
     result.epsilon_cap, result.delta = previous.epsilon_cap, previous.delta
-    result.is_exhausted = previous.exhausted_mu_squared > 0
+    result.is_exhausted = previous.is_exhausted
     if previous.delta > 0:
         result.epsilon_spent = compute_epsilon(math.sqrt(previous.mu_squared), previous.delta)
         result.epsilon_bound = compute_epsilon(max_mu, previous.delta)
@@ -98,7 +98,7 @@ def _find_violations(previous: LedgerRecord, record: LedgerRecord, max_mu: float
     if record.last_release_round != previous.last_release_round:
         if (record.last_release_round or 0) > previous.reserved_round:
             yield f"round {record.last_release_round} was released before it was reserved"
-        if 0 < previous.exhausted_mu_squared == record.exhausted_mu_squared:
+        if previous.is_exhausted and record.is_exhausted:
             yield f"round {record.last_release_round} was released after the cap was reached"
     if record.mu_squared > previous.mu_squared:
         mu = math.sqrt(record.mu_squared) / (1 + RELATIVE_TOLERANCE)
@@ -120,7 +120,7 @@ def _find_events(previous: LedgerRecord, record: LedgerRecord) -> Iterator[str]:
         yield f"Noise multiplier set to {record.noise_multiplier:.4f}."
     if record.rollback_id != previous.rollback_id:
         yield "Disk restored or replaced: the full limit was charged and producers were fenced."
-    if record.exhausted_mu_squared and not previous.exhausted_mu_squared:
+    if record.is_exhausted and not previous.is_exhausted:
         yield "Cap reached: the learner stopped sending parameters."
-    if previous.exhausted_mu_squared and not record.exhausted_mu_squared:
+    if previous.is_exhausted and not record.is_exhausted:
         yield "Cap raised: the learner may send parameters again."

@@ -28,13 +28,13 @@ from meshwell.config.files import (
     write_json_file,
 )
 from meshwell.config.keys import get_key_paths
+from meshwell.core import copy_rows
 from meshwell.errors import MeshwellError
 from meshwell.paths import is_present
 from meshwell.storage import (
     BATCH_LOG_FORMAT,
     LEDGER_FORMAT,
     LocalFileSystem,
-    copy_batch_log,
     copy_ledger,
     read_ledger,
 )
@@ -79,7 +79,7 @@ def create_backup(config_path: Path, backup_directory: Path) -> Manifest:
             file_system.create_directory(directory)
         # A ledger newer than the batch log would hide lost rows from rollback detection.
         copy_ledger(file_system, config.data_directory, log_directory)
-        copy_batch_log(file_system, config.data_directory, log_directory)
+        copy_rows(file_system, config.data_directory, log_directory)
         for path in _list_member_files(config_path, config):
             write_file(member_directory / path.name, read_file(path), SECRET_MODE)
         # A learner started from these files without a restore then knows that its logs are lost.

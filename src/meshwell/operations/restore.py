@@ -23,9 +23,9 @@ from meshwell.core import (
     LearnerSettings,
     LearnerStore,
     LedgerRecord,
+    copy_rows,
     decode_ledger_record,
     read_start_marker,
-    read_witness,
 )
 from meshwell.operations.backup import (
     LOG_DIRECTORY_NAME,
@@ -39,7 +39,6 @@ from meshwell.storage import (
     LEDGER_FORMAT,
     CorruptionError,
     LocalFileSystem,
-    copy_batch_log,
     copy_ledger,
     lock_directory,
     read_ledger,
@@ -73,7 +72,6 @@ def restore_backup(config_path: Path, backup_directory: Path) -> RestoreResult:
         other_records = _read_newest_records(other_directory)
         marker_path = get_start_marker_path(config_path)
         other_records += read_start_marker(FILE_SYSTEM, marker_path)
-        other_records += read_witness(FILE_SYSTEM, marker_path)
         copy_ledger(FILE_SYSTEM, base_directory, staging_directory)
         with contextlib.closing(LearnerStore(FILE_SYSTEM, staging_directory)) as store:
             store.mark_restored(LearnerSettings.from_config(config), time.time(), other_records)
@@ -81,7 +79,7 @@ def restore_backup(config_path: Path, backup_directory: Path) -> RestoreResult:
         ledger_name = LEDGER_FORMAT.file_name
         FILE_SYSTEM.replace_file(staging_directory / ledger_name, data_directory / ledger_name)
         FILE_SYSTEM.sync_directory(data_directory)
-        copy_batch_log(FILE_SYSTEM, log_directory, data_directory)
+        copy_rows(FILE_SYSTEM, log_directory, data_directory)
     return RestoreResult(manifest, is_kept, replaced_directory)
 
 

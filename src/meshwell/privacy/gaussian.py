@@ -11,6 +11,9 @@ CALIBRATION_MARGIN = 1e-6
 # The conversion's rounding error could report a lower epsilon for a higher mu. So mu is first
 # rounded up to steps that are far above that error, and below MU_LIMIT_MARGIN.
 MU_PRECISION_BITS = 34
+# The Box-Muller transform of a 53-bit uniform gives no pair of normals longer than this.
+SAMPLER_RADIUS = math.sqrt(2 * 53 * math.log(2))
+MAX_TAIL_SHARE = 0.01  # of delta
 
 
 def _compute_delta(epsilon: float, mu: float) -> float:
@@ -48,6 +51,15 @@ def compute_mu_limit(epsilon: float, delta: float) -> float:
         raise ValueError(f"epsilon={epsilon} must be positive and delta={delta} within (0, 1)")
     mu = _bracket_threshold(lambda mu: _compute_delta(epsilon, mu) > delta)[0]
     return mu * (1 - MU_LIMIT_MARGIN)
+
+
+def is_delta_deliverable(epsilon: float, delta: float) -> bool:
+    """Return whether the sampler's missing tails add at most MAX_TAIL_SHARE to `delta`.
+
+    A row is revealed if it shifts a pair of normals beyond SAMPLER_RADIUS, where noise cannot be.
+    """
+    margin = max(0.0, SAMPLER_RADIUS - compute_mu_limit(epsilon, delta))
+    return math.exp(-(margin**2) / 2) <= MAX_TAIL_SHARE * delta
 
 
 def calibrate_noise_multiplier(epsilon: float, delta: float) -> float:

@@ -18,6 +18,16 @@ _CHECKPOINT_TAG = b"C"
 _LENGTH = struct.Struct("<I")
 
 
+def _get_checkpoint(first_payload: bytes) -> bytes | None:
+    return first_payload.removeprefix(_CHECKPOINT_TAG) if first_payload else None
+
+
+def read_checkpoint(file_system: FileSystem, directory: Path) -> bytes | None:
+    """Read-only, and safe beside the writer."""
+    with LogFile(file_system, directory, BATCH_LOG_FORMAT).open_reader() as reader:
+        return _get_checkpoint(next(reader.read_frames())[1])
+
+
 class BatchLog:
     def __init__(self, file_system: FileSystem, directory: Path) -> None:
         self._log = LogFile(file_system, directory, BATCH_LOG_FORMAT)
@@ -29,7 +39,7 @@ class BatchLog:
     def recover(self) -> tuple[bytes | None, Iterator[bytes]]:
         """Return the newest checkpoint and the records after it. Call once, before any write."""
         first_payload, *groups = self._log.open()
-        checkpoint = first_payload.removeprefix(_CHECKPOINT_TAG) if first_payload else None
+        checkpoint = _get_checkpoint(first_payload)
         return checkpoint, (record for group in groups for record in self._split_group(group))
 
     def append(self, records: Sequence[bytes]) -> None:

@@ -18,7 +18,6 @@ from numpy.typing import NDArray
 from meshwell.arrays import ByteArray, Float32Array, Float64Array
 from meshwell.config.alliance import DEFAULT_RING_COUNT
 from meshwell.core.shared_model import ConsensusModel
-from meshwell.core.spend import RENEWAL_INTERVAL_ROUNDS
 from meshwell.errors import MeshwellError
 from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder, concatenate_batches
 from meshwell.learning import (
@@ -29,6 +28,7 @@ from meshwell.learning import (
     compute_tolerances,
 )
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
+from meshwell.privacy.ledger import RENEWAL_INTERVAL_ROUNDS
 from meshwell.testbed.simulation.process import SeededRandomSource
 from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
 

@@ -1,0 +1,90 @@
+"""The state that the batch log defines. A running learner and a replay apply records alike."""
+
+from collections.abc import Callable, Iterable
+
+import msgspec
+import numpy as np
+
+from meshwell.arrays import Float32Array
+from meshwell.core.producers import ProducerTable
+from meshwell.core.records import BatchRecord, Checkpoint, Identity, LogRecord, SnapshotRecord
+from meshwell.features import EncodedBatch, LabelCode
+from meshwell.learning.local_model import LocalModel
+from meshwell.privacy import RowScheduler
+from meshwell.storage.records import RecordError, encode_record
+
+
+def check_identity(stored: Identity, identity: Identity) -> None:
+    """Refuse a data directory of another member, alliance or feature specification."""
+    for name, stored_value in msgspec.structs.asdict(stored).items():
+        if stored_value != getattr(identity, name):
+            raise RecordError(
+                f"the data directory was written with {name}={stored_value!r}, "
+                f"but the configuration has {name}={getattr(identity, name)!r}"
+            )
+
+
+class LoggedState:
+    def __init__(
+        self,
+        checkpoint: Checkpoint,
+        snapshot: Float32Array,
+        scheduler: RowScheduler,
+        create_local_model: Callable[..., LocalModel],
+    ) -> None:
+        self.identity = checkpoint.identity
+        self.producers = ProducerTable(checkpoint.producers)
+        self.transaction_count = checkpoint.transaction_count
+        self.fraud_report_count = checkpoint.fraud_report_count
+        self.snapshot = snapshot.copy()
+        self.scheduler = scheduler
+        self.local_model = create_local_model(len(snapshot), checkpoint.local_model)
+
+    def replay_records(self, records: Iterable[LogRecord], field_count: int) -> None:
+        """Rows return to the buffer only if they are later than the ledger's watermarks."""
+        try:
+            for record in records:
+                if isinstance(record, SnapshotRecord):
+                    self.apply_snapshot(record)
+                else:
+                    self._replay_batch(record, field_count)
+        except (ValueError, IndexError) as error:
+            raise RecordError(f"a stored record does not fit the features: {error}") from error
+        self.scheduler.reset_counts()
+
+    def apply_snapshot(self, record: SnapshotRecord) -> None:
+        self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")
+
+    def learn_rows(self, rows: EncodedBatch) -> None:
+        self.local_model.learn_rows(
+            self.snapshot, rows.indexes, rows.labels, rows.transaction_times
+        )
+
+    def finish_batch(self, record: BatchRecord, trained_rows: EncodedBatch) -> None:
+        self.producers.apply_batch(record)
+        labels = trained_rows.labels.tobytes()
+        report_count = labels.count(LabelCode.FRAUD_REPORT) + labels.count(LabelCode.RETRACTION)
+        self.transaction_count += len(labels) - report_count
+        self.fraud_report_count += report_count
+
+    def encode_checkpoint(self, shared_model: bytes) -> tuple[bytes, list[int]]:
+        """Also return the ids of the segments that only earlier checkpoints refer to."""
+        scheduler_state, obsolete_segment_ids = self.scheduler.create_checkpoint()
+        checkpoint = Checkpoint(
+            self.identity,
+            self.producers.entries,
+            self.transaction_count,
+            self.fraud_report_count,
+            self.local_model.encode_state(),
+            self.snapshot.astype("<f4", copy=False).tobytes(),
+            shared_model,
+            scheduler_state,
+        )
+        return encode_record(checkpoint), obsolete_segment_ids
+
+    def _replay_batch(self, record: BatchRecord, field_count: int) -> None:
+        batch = record.decode_batch(field_count)
+        stored_values = self.scheduler.ids.create_reader()(batch.rows.id_hashes)
+        _, new_rows = self.scheduler.add_batch(batch, stored_values)
+        self.learn_rows(new_rows)
+        self.finish_batch(record, new_rows)

@@ -1,0 +1,53 @@
+"""Publishes a snapshot only once its parameters are durable, so no restart serves an older one."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from meshwell.arrays import Float32Array
+from meshwell.core.logged_state import LoggedState
+from meshwell.core.records import SnapshotRecord
+from meshwell.storage.records import encode_record
+
+
+class Snapshot(NamedTuple):
+    round: int
+    parameters: Float32Array
+
+
+class SnapshotPublisher:
+    def __init__(self, state: LoggedState) -> None:
+        self._state = state
+        self.published_round: int | None = None  # of `state.snapshot`
+        self._update_count: int | None = None  # of the published or the pending parameters
+        self._pending: tuple[int, SnapshotRecord] | None = None
+        self._is_in_flight = False
+
+    def publish_snapshot(self, snapshot: Snapshot, update_count: int) -> None:
+        """`update_count` changes whenever the parameters may have."""
+        if self._pending is not None or snapshot.round == self.published_round:
+            return
+        if update_count != self._update_count:
+            self._update_count = update_count
+            if len(indexes := np.flatnonzero(snapshot.parameters != self._state.snapshot)):
+                values = snapshot.parameters[indexes].astype("<f4").tobytes()
+                record = SnapshotRecord(indexes.astype("<u2").tobytes(), values)
+                self._pending = snapshot.round, record
+                return
+        self.published_round = snapshot.round
+
+    def take_records(self) -> list[bytes]:
+        if self._pending is None:
+            return []
+        self._is_in_flight = True
+        return [encode_record(self._pending[1])]
+
+    def complete_records(self, is_durable: bool) -> None:
+        if self._pending is None or not self._is_in_flight:
+            return
+        if is_durable:
+            self.published_round, record = self._pending
+            self._state.apply_snapshot(record)
+        else:
+            self._update_count = None
+        self._pending, self._is_in_flight = None, False

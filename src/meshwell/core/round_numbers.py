@@ -1,0 +1,33 @@
+"""The numbers of releases and snapshots: the rounds since genesis, so no disk can take them back.
+
+A clock that ran ahead leaves used numbers in the future. Counting then continues from the last one,
+and the ledger keeps the difference as an offset.
+"""
+
+from meshwell.privacy import LedgerRecord
+from meshwell.privacy.ledger import RESERVED_ROUND_COUNT
+
+
+class RoundNumbers:
+    def __init__(self, stored: LedgerRecord, tolerance_rounds: int) -> None:
+        self.last_used_round = stored.reserved_round  # or possibly used, by any process
+        self.first_round = self.current_round = stored.reserved_round
+        self.offset = self._min_offset = stored.round_offset
+        self._tolerance_rounds = tolerance_rounds
+        self._has_started = False
+
+    def advance_round(self, schedule_round: int, uptime_rounds: int) -> bool:
+        """Set `current_round`, and return whether it is unused. It is 0 until genesis."""
+        if not self._has_started:
+            # A process that this disk does not show may have run until this one started.
+            start_round = schedule_round + self._min_offset - uptime_rounds
+            self.last_used_round = max(self.last_used_round, start_round + self._tolerance_rounds)
+            self._has_started = True
+        gap = self.last_used_round - schedule_round
+        max_wait_rounds = RESERVED_ROUND_COUNT + 2 * self._tolerance_rounds
+        is_far_behind = self.last_used_round > 0 and gap - self._min_offset > max_wait_rounds
+        self.offset = gap + 1 if is_far_behind else self._min_offset
+        self.current_round = max(0, schedule_round + self.offset)
+        is_unused = self.current_round > self.last_used_round
+        self.last_used_round = max(self.last_used_round, self.current_round)
+        return is_unused or self.last_used_round == 0

@@ -1,0 +1,68 @@
+"""Collects a learner's status from its parts."""
+
+import math
+
+from meshwell.core.logged_state import LoggedState
+from meshwell.core.peers import Peers
+from meshwell.core.status import LearnerState, LearnerStatus, PauseReason
+from meshwell.privacy import SpendLedger, compute_epsilon
+
+
+def create_status(
+    logged: LoggedState,
+    ledger: SpendLedger,
+    peers: Peers,
+    *,
+    state: LearnerState,
+    pause_reason: PauseReason | None,
+    round_number: int,
+    schedule_round: int,
+    wall_clock_error_s: float,
+    fenced_producers: list[str],
+    is_batch_log_failing: bool,
+) -> LearnerStatus:
+    losses, counts, draft = (
+        logged.local_model.get_losses(),
+        logged.scheduler.get_counts(),
+        ledger.draft,
+    )
+    return LearnerStatus(
+        member_id=logged.identity.member_id,
+        state=state,
+        round=round_number,
+        schedule_round=schedule_round,
+        last_release_round=ledger.last_release_round,
+        release_count=ledger.release_count,
+        transaction_count=logged.transaction_count,
+        epsilon_spent=compute_epsilon(math.sqrt(ledger.durable.mu_squared), draft.delta),
+        epsilon_cap=draft.epsilon_cap,
+        delta=draft.delta,
+        noise_multiplier=draft.noise_multiplier,
+        neighbors=peers.list_neighbors(),
+        reachable_member_count=peers.reachability.count_members(),
+        member_count=len(peers.member_ids),
+        alliance_version=peers.alliance_version,
+        feature_spec_hash=logged.identity.feature_spec_hash,
+        wall_clock_error_s=wall_clock_error_s,
+        local_loss=losses.local if losses else None,
+        snapshot_loss=losses.snapshot if losses else None,
+        is_rollback_unresolved=draft.is_state_lost,
+        fenced_producers=fenced_producers,
+        is_ledger_failing=ledger.is_failing,
+        is_batch_log_failing=is_batch_log_failing,
+        alone_loss=losses.alone if losses else None,
+        base_rate_loss=losses.base_rate if losses else None,
+        loss_fraud_count=losses.fraud_count if losses else 0.0,
+        fraud_report_count=logged.fraud_report_count,
+        scheduled_row_count=sum(item.scheduled for item in counts.values()),
+        late_row_count=sum(item.late for item in counts.values()),
+        fenced_row_count=sum(item.fenced for item in counts.values()),
+        duplicate_row_count=sum(item.duplicate for item in counts.values()),
+        shared_row_count=sum(item.shared for item in counts.values()),
+        skipped_row_count=sum(item.skipped for item in counts.values()),
+        waiting_row_count=logged.scheduler.count_waiting_rows(),
+        row_counts=counts,
+        max_lateness_s={kind: logged.scheduler.max_lateness_s[kind] for kind in counts},
+        share_delay_s=dict(zip(counts, draft.share_delays_s, strict=True)),
+        pause_reason=pause_reason,
+    )

@@ -1,0 +1,94 @@
+"""Reads version 1 of the batch log's records. Their fences are dropped: all such rows are fenced.
+
+A batch's indexes are packed. Each field has its smallest index (2 bytes), a bit width (1 byte), and
+each row's difference from the smallest, least significant bit first, padded to a whole byte.
+"""
+
+import struct
+from hashlib import sha256
+
+import msgspec
+import numpy as np
+
+from meshwell.core.records import BatchRecord, Checkpoint, Identity, ProducerEntry
+from meshwell.features import EncodedBatch
+
+_FIELD_HEADER = struct.Struct("<HB")
+
+
+# Decoding ignores the fields after those that a class names.
+class _Batch(msgspec.Struct, array_like=True, tag=0):
+    producer_id: str
+    sequence: int
+    cursor: str | None
+    digest: bytes
+    packed_indexes: bytes
+    labels: bytes
+
+
+class _Fence(msgspec.Struct, array_like=True, tag=1):
+    pass
+
+
+class _Producers(msgspec.Struct, array_like=True):
+    entries: dict[str, ProducerEntry]
+    transaction_count: int
+
+
+class _Checkpoint(msgspec.Struct, array_like=True):
+    identity: Identity
+    producers: _Producers
+    local_model: bytes
+    snapshot: bytes
+
+
+def decode_checkpoint(payload: memoryview) -> Checkpoint:
+    old = msgspec.msgpack.decode(payload, type=_Checkpoint)
+    return Checkpoint(
+        old.identity,
+        old.producers.entries,
+        old.producers.transaction_count,
+        local_model=old.local_model,
+        snapshot=old.snapshot,
+    )
+
+
+def decode_log_record(payload: memoryview) -> BatchRecord | None:
+    old = msgspec.msgpack.decode(payload, type=_Batch | _Fence)
+    if isinstance(old, _Fence):
+        return None
+    row_count = len(old.labels)
+    return BatchRecord(
+        old.producer_id,
+        old.sequence,
+        old.cursor,
+        old.digest,
+        _unpack_indexes(old.packed_indexes, row_count),
+        old.labels,
+        id_hashes=bytes(8 * row_count),
+        share_times=np.full(row_count, np.nan).tobytes(),
+    )
+
+
+def compute_digest(rows: EncodedBatch) -> bytes:
+    """Return the hash that starts with the batch's version 1 digest, to recognize its retry."""
+    digest = sha256()
+    for column in rows.indexes.T if rows.row_count else ():
+        differences = column - column.min()
+        width = int(differences.max()).bit_length()
+        bits = np.packbits(differences[:, None] >> np.arange(width) & 1, bitorder="little")
+        digest.update(_FIELD_HEADER.pack(column.min(), width) + bits.tobytes())
+    digest.update(rows.labels.tobytes())
+    return digest.digest()
+
+
+def _unpack_indexes(packed: bytes, row_count: int) -> bytes:
+    columns, offset = [], 0
+    while offset + _FIELD_HEADER.size <= len(packed):
+        smallest, width = _FIELD_HEADER.unpack_from(packed, offset)
+        offset += _FIELD_HEADER.size
+        data = np.frombuffer(packed, np.uint8, (row_count * width + 7) // 8, offset)
+        offset += len(data)
+        bits = np.unpackbits(data, bitorder="little")[: row_count * width].reshape(row_count, width)
+        columns.append(smallest + bits @ (1 << np.arange(width)))
+    return np.array(columns).T.astype("<u2").tobytes()

@@ -1,0 +1,100 @@
+"""Chooses each queue's next write, and applies its result. One write per queue is in flight."""
+
+from meshwell.core.ingest import Ingest
+from meshwell.core.logged_state import LoggedState
+from meshwell.core.publisher import SnapshotPublisher
+from meshwell.core.store import Lane, Write
+from meshwell.privacy import SpendLedger
+from meshwell.storage.records import encode_record
+
+CHECKPOINT_LOG_BYTES = 8 << 20
+RETRY_INTERVAL_ROUNDS = 25  # after a failed checkpoint or segment task
+
+
+class WriteScheduler:
+    def __init__(
+        self, ledger: SpendLedger, state: LoggedState, ingest: Ingest, publisher: SnapshotPublisher
+    ) -> None:
+        self._ledger, self._state, self._ingest, self._publisher = ledger, state, ingest, publisher
+        self._busy_lanes: set[Lane] = set()
+        self._log_bytes = 0
+        self._is_checkpoint_due = False
+        self._shared_model = b""
+        self._obsolete_segment_ids: list[int] = []
+        # For each operation whose last attempt failed, the rounds since.
+        self.failure_ages: dict[str, int] = {}
+
+    def request_checkpoint(self, shared_model: bytes) -> None:
+        """Fix the state that neighbors can see after a restart. A full log keeps the previous one.
+
+        Otherwise its age would tell them when the log filled up, which depends on the rows.
+        """
+        self._is_checkpoint_due, self._shared_model = True, shared_model
+
+    def advance_round(self) -> None:
+        for operation in self.failure_ages:
+            self.failure_ages[operation] += 1
+
+    def take_write(self, lane: Lane, wall_s: float) -> Write | None:
+        if lane in self._busy_lanes:
+            return None
+        if lane is Lane.LEDGER:
+            record = self._ledger.take_record(wall_s)
+            write = None if record is None else Write(lane, [encode_record(record)])
+        elif lane is Lane.BATCH_LOG:
+            write = self._take_checkpoint() or self._take_group_commit()
+        else:
+            write = self._take_segment_task()
+        if write is not None:
+            self._busy_lanes.add(lane)
+        return write
+
+    def complete_write(self, write: Write, is_durable: bool, max_row_count: int) -> bool:
+        """A write stays in flight until its rows are trained, so no checkpoint splits a batch."""
+        if is_durable:
+            self.failure_ages.pop(write.operation, None)
+            if write.apply_result is not None:
+                write.apply_result()
+                write.apply_result = None
+        else:
+            self.failure_ages[write.operation] = 0
+        if write.lane is Lane.LEDGER:
+            self._ledger.complete_record(is_durable)
+        elif write.checkpoint is not None and not is_durable:
+            self._is_checkpoint_due = True
+            self._obsolete_segment_ids += write.obsolete_segment_ids
+        elif write.records:
+            self._publisher.complete_records(is_durable)
+            if not is_durable:
+                self._ingest.fail_records()
+            elif not self._ingest.apply_durable_records(max_row_count):
+                return False
+        self._busy_lanes.remove(write.lane)
+        return True
+
+    def _is_attempt_allowed(self, operation: str) -> bool:
+        return self.failure_ages.get(operation, RETRY_INTERVAL_ROUNDS) >= RETRY_INTERVAL_ROUNDS
+
+    def _take_checkpoint(self) -> Write | None:
+        is_due = self._is_checkpoint_due or self._log_bytes >= CHECKPOINT_LOG_BYTES
+        if not is_due or not self._is_attempt_allowed("checkpoint"):
+            return None
+        checkpoint, obsolete_ids = self._state.encode_checkpoint(self._shared_model)
+        obsolete_ids += self._obsolete_segment_ids
+        self._is_checkpoint_due, self._log_bytes, self._obsolete_segment_ids = False, 0, []
+        return Write(Lane.BATCH_LOG, [], checkpoint, obsolete_ids)
+
+    def _take_group_commit(self) -> Write | None:
+        records, task = self._ingest.take_records()
+        if not (records := self._publisher.take_records() + records):
+            return None
+        self._log_bytes += sum(map(len, records))
+        return Write(Lane.BATCH_LOG, records, task=task)
+
+    def _take_segment_task(self) -> Write | None:
+        if not self._is_attempt_allowed(Lane.SEGMENTS.value):
+            return None
+        if (task := self._state.scheduler.create_task()) is None:
+            self.failure_ages.pop(Lane.SEGMENTS.value, None)
+            return None
+        return Write(Lane.SEGMENTS, [], task=task)

@@ -1,0 +1,183 @@
+"""Immutable maps from 64-bit keys to nonzero 32-bit values, in memory and on disk.
+
+On disk, entries are sorted by key. A key's block is proportional to the key, and entries that do
+not fit there continue in the next block, so a lookup needs no index and about one read. A block is
+its keys, then its values, little-endian. A Bloom filter follows the blocks. It only saves reads: a
+match is always checked on disk, so no result depends on other keys.
+"""
+
+import math
+from collections.abc import Generator, Iterator, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from meshwell.native._hash_table import add_to_filter, find_filter_matches
+from meshwell.storage.records import Count
+from meshwell.storage.segments import SegmentDirectory
+
+KeyArray = NDArray[np.uint64]
+ValueArray = NDArray[np.uint32]
+
+BLOCK_CAPACITY, MEAN_BLOCK_ENTRY_COUNT = 170, 144
+BLOCK_DTYPE = np.dtype([("keys", "<u8", BLOCK_CAPACITY), ("values", "<u4", BLOCK_CAPACITY)])
+BLOCK_BYTES = BLOCK_DTYPE.itemsize
+STEP_BLOCK_COUNT = 64  # bounds the memory of a merge, and how long it delays other tasks
+FILTER_ENTRIES_PER_WORD = 4  # gives about 0.1% false matches
+MAX_FILTERED_ENTRY_COUNT = 8_000_000  # A larger segment has no filter, which bounds memory.
+
+
+class Entries(NamedTuple):
+    """Sorted by key."""
+
+    keys: KeyArray
+    values: ValueArray
+
+    @property
+    def entry_count(self) -> int:
+        return len(self.keys)
+
+    def find_values(self, keys: KeyArray, values: ValueArray) -> None:
+        """Raise each element of `values` to the value of its key."""
+        indexes = np.minimum(self.keys.searchsorted(keys), len(self.keys) - 1)
+        np.maximum(values, self.values[indexes] * (self.keys[indexes] == keys), out=values)
+
+    def read_entries(self) -> Iterator["Entries"]:
+        step = STEP_BLOCK_COUNT * MEAN_BLOCK_ENTRY_COUNT
+        for start in range(0, len(self.keys), step):
+            yield Entries(self.keys[start : start + step], self.values[start : start + step])
+
+
+class IdSegmentLayout(msgspec.Struct, array_like=True):
+    segment_id: Count
+    bucket_count: Count  # the blocks over which the keys are spread
+    filter_word_count: Count
+    entry_count: Count = 0
+    block_count: Count = 0  # before the filter
+
+    def locate_buckets(self, keys: KeyArray) -> NDArray[np.int64]:
+        shift = np.uint64(32)
+        return ((keys >> shift) * np.uint64(self.bucket_count) >> shift).astype(np.int64)
+
+
+class IdSegment:
+    """Every method reads the disk."""
+
+    def __init__(self, directory: SegmentDirectory, layout: IdSegmentLayout) -> None:
+        self.layout, self.entry_count = layout, layout.entry_count
+        self._directory = directory
+        end = layout.block_count + math.ceil(8 * layout.filter_word_count / BLOCK_BYTES)
+        (data,) = self._read_blocks([range(layout.block_count, end)])
+        self._filter = np.frombuffer(data, np.uint64, layout.filter_word_count)
+
+    def find_values(self, keys: KeyArray, values: ValueArray) -> None:
+        """Raise each element of `values` to the value of its key."""
+        matches = find_filter_matches(self._filter, keys) if len(self._filter) else range(len(keys))
+        if not matches:
+            return
+        rows = np.array(matches)
+        buckets = self.layout.locate_buckets(keys[rows])
+        for start in range(0, len(rows), STEP_BLOCK_COUNT):
+            part = slice(start, start + STEP_BLOCK_COUNT)
+            self._search_blocks(keys, values, rows[part], buckets[part])
+
+    def read_entries(self) -> Iterator[Entries]:
+        indexes = range(self.layout.block_count)
+        for start in indexes[::STEP_BLOCK_COUNT]:
+            (data,) = self._read_blocks([indexes[start : start + STEP_BLOCK_COUNT]])
+            blocks = np.frombuffer(data, BLOCK_DTYPE)
+            if (is_used := blocks["values"] != 0).any():
+                yield Entries(blocks["keys"][is_used], blocks["values"][is_used])
+
+    def _search_blocks(
+        self,
+        keys: KeyArray,
+        values: ValueArray,
+        rows: NDArray[np.int64],
+        block_indexes: NDArray[np.int64],
+    ) -> None:
+        is_pending = block_indexes < self.layout.block_count
+        while len(rows := rows[is_pending]):
+            block_indexes, row_keys = block_indexes[is_pending], keys[rows]
+            ranges = [range(index, index + 1) for index in block_indexes.tolist()]
+            blocks = np.frombuffer(b"".join(self._read_blocks(ranges)), BLOCK_DTYPE)
+            is_equal = blocks["keys"] == row_keys[:, None]
+            found = rows[is_equal.any(axis=1) & (row_keys != 0)]
+            found_values = blocks["values"][is_equal]
+            values[found] = np.maximum(values[found], found_values[found_values != 0])
+            block_indexes += 1
+            is_full = blocks["values"][:, -1] != 0
+            is_pending = is_full & (block_indexes < self.layout.block_count)
+
+    def _read_blocks(self, ranges: list[range]) -> Iterator[bytes]:
+        return self._directory.read_blocks(self.layout.segment_id, BLOCK_BYTES, ranges)
+
+
+def write_id_segment(
+    directory: SegmentDirectory,
+    segment_id: int,
+    sources: Sequence[Entries | IdSegment],
+    min_value: int,
+) -> Generator[None, None, IdSegment]:
+    """Merge `sources` in short steps. Keep each key's largest value, unless below `min_value`."""
+    max_count = sum(source.entry_count for source in sources)
+    word_count = 8 * (1 + max_count // (8 * FILTER_ENTRIES_PER_WORD))
+    layout = IdSegmentLayout(
+        segment_id,
+        bucket_count=math.ceil(max_count / MEAN_BLOCK_ENTRY_COUNT),
+        filter_word_count=word_count if max_count <= MAX_FILTERED_ENTRY_COUNT else 0,
+    )
+    chunks = _encode_blocks(layout, _merge_sources(sources, min_value))
+    for _ in directory.write_segment(segment_id, BLOCK_BYTES, chunks):
+        yield
+    return IdSegment(directory, layout)
+
+
+def _merge_sources(sources: Sequence[Entries | IdSegment], min_value: int) -> Iterator[Entries]:
+    readers = [source.read_entries() for source in sources]
+    heads = {reader: head for reader in readers if (head := next(reader, None))}
+    while heads:
+        # No reader has a key up to `last_key` outside its head.
+        last_key, parts = min(head.keys[-1] for head in heads.values()), []
+        for reader, (keys, values) in list(heads.items()):
+            end = keys.searchsorted(last_key, "right")
+            parts.append((keys[:end], values[:end]))
+            if head := Entries(keys[end:], values[end:]) if end < len(keys) else next(reader, None):
+                heads[reader] = head
+            else:
+                del heads[reader]
+        keys, values = map(np.concatenate, zip(*parts, strict=True))
+        order = keys.argsort(kind="stable")
+        keys, values = keys[order], values[order]
+        if not (is_first := np.append(True, keys[1:] != keys[:-1])).all():
+            keys, values = keys[is_first], np.maximum.reduceat(values, np.flatnonzero(is_first))
+        if (is_kept := values >= min_value).any():
+            yield Entries(keys[is_kept], values[is_kept])
+
+
+def _encode_blocks(layout: IdSegmentLayout, parts: Iterator[Entries]) -> Iterator[bytes]:
+    """Yield the blocks and then the filter, and count the entries and blocks in `layout`."""
+    filter_words = np.zeros(layout.filter_word_count, np.uint64)
+    open_block, used_slot_count = np.zeros(1, BLOCK_DTYPE), 0
+    for keys, values in parts:
+        if layout.filter_word_count:
+            add_to_filter(filter_words, keys)
+        # Each entry takes the first free slot from the start of its bucket.
+        ranks = np.arange(len(keys))
+        first_slots = (layout.locate_buckets(keys) - layout.block_count) * BLOCK_CAPACITY
+        slots = np.maximum.accumulate(np.maximum(first_slots - ranks, used_slot_count)) + ranks
+        blocks = np.zeros(slots[-1] // BLOCK_CAPACITY + 1, BLOCK_DTYPE)
+        blocks[:1] = open_block
+        blocks["keys"].put(slots, keys)
+        blocks["values"].put(slots, values)
+        open_block, used_slot_count = blocks[-1:], slots[-1] % BLOCK_CAPACITY + 1
+        layout.entry_count += len(keys)
+        layout.block_count += len(blocks) - 1
+        yield blocks[:-1].tobytes()
+    layout.block_count += 1
+    yield open_block.tobytes()
+    filter_bytes, step = filter_words.view(np.uint8), STEP_BLOCK_COUNT * BLOCK_BYTES
+    for start in range(0, len(filter_bytes), step):
+        yield filter_bytes[start : start + step].tobytes()

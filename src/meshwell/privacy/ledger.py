@@ -1,0 +1,146 @@
+"""Reservations: the one place that decides whether a release or a snapshot may leave.
+
+A record reserves rounds and watermarks some seconds ahead, so a send never waits for the disk. A
+transaction costs `mu^2 = 1 / z^2` in all, so that is reserved once, before the first release.
+"""
+
+import hashlib
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from meshwell.privacy.ledger_record import ALL_PRODUCERS, LedgerRecord
+from meshwell.privacy.watermark import RoundTime
+
+# A restarted learner waits for the end of the reservation, so it is short.
+RESERVED_ROUND_COUNT = 25
+RENEWAL_INTERVAL_ROUNDS = 10
+MAX_UNFENCE_COUNT_PER_RECORD = 8  # keeps a record within its size limit
+
+
+class SpendLedger:
+    def __init__(
+        self, stored: LedgerRecord, noise_multiplier: float, round_interval_s: float
+    ) -> None:
+        self.durable = stored
+        # What the next record will say. It is never behind `durable`.
+        self.draft = replace(stored, noise_multiplier=noise_multiplier, unfenced_producers=())
+        self.fence_s: float = stored.fence_s
+        self.last_release_round = stored.last_release_round
+        self.has_failed, self.release_count = False, 0
+        self._round_interval_s = round_interval_s
+        self._release_cost = noise_multiplier**-2
+        self._in_flight: LedgerRecord | None = None
+        self._in_flight_round_count = 0
+        self._is_write_due = self._has_uncommitted_release = False
+        self._release_hash = hashlib.sha256()
+        self._unfenced_producers: set[str] = set()
+        self._unfence_requests: list[tuple[str, Callable[[bool], object]]] = []
+        self._requests_in_flight = self._unfence_requests.copy()
+
+    @property
+    def is_failing(self) -> bool:
+        """Whether the last write failed, or this one has outlasted the previous reservation."""
+        slack_round_count = RESERVED_ROUND_COUNT - RENEWAL_INTERVAL_ROUNDS
+        return self.has_failed or self._in_flight_round_count > slack_round_count
+
+    def update_draft(self, **fields: object) -> None:
+        draft = replace(self.draft, **fields)
+        self._is_write_due |= draft != self.draft
+        self.draft = draft
+
+    def set_cap(self, epsilon_cap: float, delta: float) -> None:
+        self.update_draft(epsilon_cap=epsilon_cap, delta=delta)
+        mu_squared = max(self.draft.mu_squared, self._release_cost)
+        self.update_draft(is_exhausted=mu_squared > self.draft.compute_mu_squared_cap())
+
+    def start_round(self, now: RoundTime, wall_s: float) -> None:
+        """Retry a failed write. Fix the fence at this process's start, if the ledger has none."""
+        self._in_flight_round_count += self._in_flight is not None
+        self._is_write_due |= self.has_failed and self._in_flight is None
+        if not self.draft.fence_s:
+            self.fence_s = max(1, int(wall_s - now.uptime_s))
+            if now.is_agreed:
+                self.update_draft(fence_s=self.fence_s)
+
+    def reserve_ahead(
+        self, schedule_round: int, round_offset: int, now: RoundTime, has_neighbor: bool
+    ) -> None:
+        """Renew the reservation if it is due."""
+        draft, interval_s = self.draft, self._round_interval_s
+        if has_neighbor and not draft.is_exhausted and draft.mu_squared < self._release_cost:
+            self.update_draft(mu_squared=self._release_cost)
+        reserved_round = schedule_round + round_offset + RESERVED_ROUND_COUNT
+        is_due = reserved_round - draft.reserved_round >= RENEWAL_INTERVAL_ROUNDS
+        if now.is_agreed:
+            end_s = now.time_s + RESERVED_ROUND_COUNT * interval_s
+            pairs = list(zip(draft.watermarks_s, draft.share_delays_s, strict=True))
+            # The factor leaves a regular renewal to the rounds, although agreed times fluctuate.
+            is_due |= end_s - min(map(sum, pairs)) >= 1.5 * RENEWAL_INTERVAL_ROUNDS * interval_s
+            if is_due:
+                watermarks_s = tuple(max(old_s, end_s - delay_s) for old_s, delay_s in pairs)
+                self.update_draft(watermarks_s=watermarks_s, agreed_time_s=max(0, int(now.time_s)))
+        if is_due:
+            reserved_round = max(reserved_round, draft.reserved_round)
+            self.update_draft(reserved_round=reserved_round, round_offset=round_offset)
+
+    def is_round_reserved(self, round_number: int) -> bool:
+        return round_number <= self.durable.reserved_round
+
+    def is_release_allowed(self, round_number: int) -> bool:
+        return (
+            not (self.draft.is_exhausted or self.draft.overlap_start_s or self.durable.is_exhausted)
+            and self.is_round_reserved(round_number)
+            and self._release_cost <= self.durable.mu_squared
+        )
+
+    def commit_release(self, round_number: int, release: bytes) -> None:
+        self._release_hash.update(release)
+        self.release_count += 1
+        self._has_uncommitted_release, self.last_release_round = True, round_number
+
+    def is_unfenced(self, producer_id: str) -> bool:
+        return not self._unfenced_producers.isdisjoint((producer_id, ALL_PRODUCERS))
+
+    def request_unfence(self, producer_id: str, on_done: Callable[[bool], object]) -> None:
+        """The statement takes effect once it is durable. `on_done` is told whether it is."""
+        self._unfence_requests.append((producer_id, on_done))
+
+    def start_unfenced(self) -> None:
+        """Unfence all rows at once. The first record logs that, and no row enters before it."""
+        self._unfenced_producers.add(ALL_PRODUCERS)
+        self.update_draft(unfenced_producers=(ALL_PRODUCERS,))
+
+    def request_write(self) -> None:
+        self._is_write_due |= self._has_uncommitted_release
+
+    def take_record(self, wall_s: float) -> LedgerRecord | None:
+        if self._in_flight is not None or not (self._is_write_due or self._unfence_requests):
+            return None
+        requests = self._requests_in_flight = self._unfence_requests[:MAX_UNFENCE_COUNT_PER_RECORD]
+        del self._unfence_requests[: len(requests)]
+        self._in_flight = replace(
+            self.draft,
+            last_release_round=self.last_release_round,
+            release_digest=self._release_hash.digest() if self._has_uncommitted_release else b"",
+            wall_s=int(wall_s),
+            unfenced_producers=self.draft.unfenced_producers
+            + tuple(producer_id for producer_id, _ in requests),
+        )
+        self._release_hash = hashlib.sha256()
+        self._is_write_due = self._has_uncommitted_release = False
+        return self._in_flight
+
+    def complete_record(self, is_durable: bool) -> None:
+        record, self._in_flight, self._in_flight_round_count = self._in_flight, None, 0
+        if record is None:
+            raise RuntimeError("complete_record was called with no record in flight")
+        self.has_failed = not is_durable
+        if is_durable:
+            self.durable, self.draft = record, replace(self.draft, unfenced_producers=())
+            self._unfenced_producers.update(record.unfenced_producers)
+        elif record.release_digest:  # the next record commits to these releases through the digest
+            self._release_hash.update(record.release_digest)
+            self._has_uncommitted_release = True
+        for _, on_done in self._requests_in_flight:
+            on_done(is_durable)

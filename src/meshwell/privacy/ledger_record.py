@@ -1,0 +1,112 @@
+"""The records of the privacy ledger."""
+
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from meshwell.privacy.gaussian import compute_mu_limit
+from meshwell.storage.records import Count, Magnitude, RecordError, UnixTime, decode_record
+
+ALL_PRODUCERS = "*"
+
+
+class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
+    """A reservation. Each record restates the whole state, so recovery reads only the last."""
+
+    # No release or snapshot with a later round, and no spend above `mu_squared`, leaves the learner
+    # before a further record is durable. Neither value ever decreases.
+    reserved_round: Count = 0
+    mu_squared: Magnitude = 0.0
+    is_exhausted: bool = False  # The cap is below `mu_squared`, or below the cost of a release.
+    # A random value that changes whenever the disk is known to be restored or wiped; 0 if never.
+    rollback_id: int = 0
+    last_release_round: int | None = None
+    # SHA-256 of the releases since the previous record of the same process; empty if none.
+    release_digest: bytes = b""
+    wall_s: int = 0
+    epsilon_cap: Magnitude = 0.0
+    delta: Magnitude = 0.0
+    noise_multiplier: Magnitude = 0.0
+    # In the order of `RowKind`. No row with a later time enters the mechanism before a further
+    # record is durable. These never decrease.
+    watermarks_s: tuple[UnixTime, UnixTime, UnixTime] = (0.0, 0.0, 0.0)
+    share_delays_s: tuple[Magnitude, Magnitude, Magnitude] = (0.0, 0.0, 0.0)
+    agreed_time_s: Count = 0  # the latest on which the own and the neighbors' clocks agreed
+    fence_s: Count = 0  # Rows up to this time are fenced. 0 until the clocks first agree.
+    round_offset: Count = 0  # round numbers minus the rounds since genesis
+    is_state_lost: bool = False  # The stored model is older than one that was served.
+    unfenced_producers: tuple[str, ...] = ()  # by this record, until the process ends
+    # If not 0, another copy of this member ran from this time on, and this one stopped for good.
+    overlap_start_s: UnixTime = 0.0
+
+    def compute_mu_squared_cap(self) -> float:
+        return compute_mu_limit(self.epsilon_cap, self.delta) ** 2
+
+    def compute_max_mu_squared(self) -> float:
+        """Return the most that a process with these settings can have spent."""
+        if self.noise_multiplier == 0:  # an empty ledger
+            return self.mu_squared
+        return max(self.mu_squared, min(self.noise_multiplier**-2, self.compute_mu_squared_cap()))
+
+
+class _Version1Record(msgspec.Struct, array_like=True):
+    epoch: Count
+    reserved_round: Count
+    mu_squared: Magnitude
+    exhausted_mu_squared: Magnitude
+    rollback_id: int
+    last_release_round: int | None
+    release_digest: bytes
+    wall_s: int
+    epsilon_cap: Magnitude
+    delta: Magnitude
+    noise_multiplier: Magnitude
+
+
+_DECODER = msgspec.msgpack.Decoder(LedgerRecord)
+_VERSION_1_DECODER = msgspec.msgpack.Decoder(_Version1Record)
+
+
+def _decode_version_1(payload: memoryview) -> LedgerRecord:
+    fields = msgspec.structs.asdict(_VERSION_1_DECODER.decode(payload))
+    del fields["epoch"]
+    return LedgerRecord(is_exhausted=fields.pop("exhausted_mu_squared") > 0, **fields)
+
+
+def decode_ledger_record(data: bytes) -> LedgerRecord:
+    record = decode_record(data, _DECODER, _decode_version_1)
+    # Only the record of a restore onto an empty ledger has no settings.
+    if record.noise_multiplier and not (
+        record.noise_multiplier > 1e-6 and record.epsilon_cap > 1e-6 and 0 < record.delta < 1
+    ):
+        raise RecordError(
+            f"a ledger record has invalid settings: noise_multiplier={record.noise_multiplier}, "
+            f"epsilon_cap={record.epsilon_cap}, delta={record.delta}"
+        )
+    return record
+
+
+def merge_records(records: Sequence[LedgerRecord], rollback_id: int, wall_s: float) -> LedgerRecord:
+    """Return the record that follows a lost disk, whose process ran with the settings of any of
+    `records`. It has the settings with the highest spend, and undercuts no reservation.
+    """
+    base = max(records, key=LedgerRecord.compute_max_mu_squared)
+    release_rounds = [record.last_release_round for record in records]
+    merged = LedgerRecord(
+        reserved_round=max(record.reserved_round for record in records),
+        mu_squared=base.compute_max_mu_squared(),
+        is_exhausted=any(record.is_exhausted for record in records),
+        rollback_id=rollback_id,
+        last_release_round=max(release_rounds, key=lambda value: value or -1),
+        wall_s=int(wall_s),
+        epsilon_cap=base.epsilon_cap,
+        delta=base.delta,
+        noise_multiplier=base.noise_multiplier,
+        share_delays_s=base.share_delays_s,
+        agreed_time_s=max(record.agreed_time_s for record in records),
+        round_offset=max(record.round_offset for record in records),
+        is_state_lost=True,
+    )
+    watermarks_by_kind = zip(*(record.watermarks_s for record in records), strict=True)
+    return replace(merged, watermarks_s=tuple(map(max, watermarks_by_kind)))

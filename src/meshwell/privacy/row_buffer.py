@@ -1,0 +1,232 @@
+"""Scheduled rows of one kind, ordered by time.
+
+New rows are in memory, and the batch log and its checkpoint make them durable. Once there are many,
+they move to a segment, sorted by time. Each block is read back shortly before its rows are due.
+Privacy does not depend on these moves: `take_rows` returns a row only for an interval that contains
+its time.
+"""
+
+import heapq
+from bisect import bisect_right
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from meshwell.storage.records import Count, UnixTime
+from meshwell.storage.segments import SegmentDirectory, SegmentTask
+
+RowArray = NDArray[np.void]
+
+FLUSH_ROW_COUNT = 64_000
+MAX_UNSTORED_ROW_COUNT = 500_000  # reached if segment writes hang or fail
+BLOCK_ROW_COUNT = 512
+
+
+def create_row_dtype(field_count: int) -> np.dtype[np.void]:
+    fields = [("time", "<f8", ()), ("id", "<u8", ()), ("indexes", "<u2", (field_count,))]
+    return np.dtype([*fields, ("label", "u1", ())])
+
+
+class RowSegmentLayout(msgspec.Struct, frozen=True, array_like=True):
+    segment_id: Count
+    row_count: Count
+    times_s: list[UnixTime]  # of each block's first row, then of the last row
+
+
+class RowBufferState(msgspec.Struct, frozen=True, array_like=True):
+    segments: list[RowSegmentLayout] = []
+    rows: bytes = b""  # those in no segment
+
+
+@dataclass(slots=True, eq=False)
+class _Chunk:
+    """Rows in memory, sorted by time."""
+
+    rows: RowArray
+    is_stored: bool
+    time_s: float = field(init=False)  # of the first row
+
+    def __lt__(self, other: "_Chunk") -> bool:
+        return self.time_s < other.time_s
+
+
+@dataclass(slots=True, eq=False)
+class _Cursor:
+    """The first block of a segment that has not been read."""
+
+    layout: RowSegmentLayout
+    block_index: int = 0
+
+    def count_rows(self, start_index: int, end_index: int) -> int:
+        return len(
+            range(self.layout.row_count)[
+                start_index * BLOCK_ROW_COUNT : end_index * BLOCK_ROW_COUNT
+            ]
+        )
+
+    def count_started_blocks(self, time_s: float) -> int:
+        times_s = self.layout.times_s
+        return bisect_right(times_s, time_s, self.block_index, len(times_s) - 1)
+
+    def count_ended_blocks(self, time_s: float) -> int:
+        return bisect_right(self.layout.times_s, time_s, self.block_index + 1) - 1
+
+
+class RowBuffer:
+    def __init__(
+        self,
+        state: RowBufferState,
+        dtype: np.dtype[np.void],
+        start_s: float,
+        read_ahead_s: float,
+        directory: SegmentDirectory,
+        create_segment_id: Callable[[], int],
+    ) -> None:
+        """Earlier processes may have shared the rows up to `start_s`, so none counts as skipped."""
+        self._dtype, self._read_ahead_s = dtype, read_ahead_s
+        self._start_s = self._load_until_s = start_s
+        self._directory = directory
+        self._create_segment_id = create_segment_id
+        self._new_rows: list[RowArray] = []  # joined once per round, since batches may be tiny
+        self._chunks: list[_Chunk] = []  # a heap
+        self._cursors = [_Cursor(layout) for layout in state.segments]
+        self._update_next_block_time()
+        self.row_count = sum(layout.row_count for layout in state.segments)
+        self.skipped_row_count = self._unstored_row_count = 0
+        self.add_rows(np.frombuffer(state.rows, dtype))
+
+    @property
+    def is_full(self) -> bool:
+        return self._unstored_row_count >= MAX_UNSTORED_ROW_COUNT
+
+    def add_rows(self, rows: RowArray) -> None:
+        if len(rows):
+            self._new_rows.append(rows)
+            self.row_count += len(rows)
+            self._unstored_row_count += len(rows)
+
+    def take_rows(self, after_s: float, until_s: float) -> list[RowArray]:
+        """Remove the rows with a time up to `until_s`, and return those later than `after_s`."""
+        self._sort_new_rows()
+        self._load_until_s = until_s + self._read_ahead_s
+        if self._next_block_time_s <= after_s:
+            self._skip_blocks(after_s)
+        chunks, parts = self._chunks, []
+        while chunks and chunks[0].time_s <= until_s:
+            chunk = heapq.heappop(chunks)
+            bounds = self._start_s, after_s, until_s
+            old_count, start, end = chunk.rows["time"].searchsorted(bounds, "right").tolist()
+            if start < end:
+                parts.append(chunk.rows[start:end])
+            self.skipped_row_count += max(0, min(start, end) - old_count)
+            self.row_count -= end
+            self._unstored_row_count -= 0 if chunk.is_stored else end
+            chunk.rows = chunk.rows[end:]
+            self._push_chunk(chunk)
+        return parts
+
+    def create_read_task(self) -> SegmentTask | None:
+        if self._next_block_time_s > (until_s := self._load_until_s):
+            return None
+        ranges = {
+            cursor: indexes
+            for cursor in self._cursors
+            if (indexes := range(cursor.block_index, cursor.count_started_blocks(until_s)))
+        }
+        return partial(self._read_blocks, ranges)
+
+    def create_write_task(self) -> SegmentTask | None:
+        if self._unstored_row_count < FLUSH_ROW_COUNT:
+            return None
+        self._sort_new_rows()
+        rows_by_chunk = {chunk: chunk.rows for chunk in self._chunks if not chunk.is_stored}
+        return partial(self._write_segment, self._create_segment_id(), rows_by_chunk)
+
+    def remove_segments(self, until_s: float) -> list[int]:
+        """Forget the segments with no row after `until_s`, and return their ids."""
+        self._skip_blocks(until_s)
+        ended = [cursor for cursor in self._cursors if cursor.layout.times_s[-1] <= until_s]
+        self._cursors = [cursor for cursor in self._cursors if cursor not in ended]
+        return [cursor.layout.segment_id for cursor in ended]
+
+    def get_state(self) -> RowBufferState:
+        parts = self._new_rows + [chunk.rows for chunk in self._chunks if not chunk.is_stored]
+        rows = b"".join(part.tobytes() for part in parts)
+        return RowBufferState([cursor.layout for cursor in self._cursors], rows)
+
+    def _sort_rows(self, parts: list[RowArray]) -> RowArray:
+        rows = parts[0]
+        if len(parts) > 1:  # As bytes, because NumPy concatenates records one field at a time.
+            rows = np.concatenate([part.view(np.uint8) for part in parts]).view(self._dtype)
+        return rows.take(rows["time"].argsort(kind="stable"))
+
+    def _sort_new_rows(self) -> None:
+        if self._new_rows:
+            self._push_chunk(_Chunk(self._sort_rows(self._new_rows), is_stored=False))
+            self._new_rows = []
+
+    def _push_chunk(self, chunk: _Chunk) -> None:
+        if len(rows := chunk.rows):
+            if isinstance(rows.base, np.ndarray) and 8 * rows.nbytes < rows.base.nbytes:
+                chunk.rows = rows.copy()  # frees the rows that were taken
+            chunk.time_s = rows["time"].item(0)
+            heapq.heappush(self._chunks, chunk)
+
+    def _update_next_block_time(self) -> None:
+        self._next_block_time_s = min(
+            (
+                cursor.layout.times_s[cursor.block_index]
+                for cursor in self._cursors
+                if cursor.block_index < len(cursor.layout.times_s) - 1
+            ),
+            default=np.inf,
+        )
+
+    def _skip_blocks(self, until_s: float) -> None:
+        for cursor in self._cursors:
+            end_index = cursor.count_ended_blocks(until_s)
+            new_index = cursor.count_started_blocks(self._start_s)
+            self.skipped_row_count += cursor.count_rows(new_index, end_index)
+            self.row_count -= cursor.count_rows(cursor.block_index, end_index)
+            cursor.block_index = end_index
+        self._update_next_block_time()
+
+    def _read_blocks(self, ranges: dict[_Cursor, range]) -> Callable[[], None]:
+        block_bytes, blocks = BLOCK_ROW_COUNT * self._dtype.itemsize, []
+        for cursor, indexes in ranges.items():
+            (data,) = self._directory.read_blocks(cursor.layout.segment_id, block_bytes, [indexes])
+            rows = np.frombuffer(data, self._dtype, cursor.count_rows(indexes.start, indexes.stop))
+            blocks.append((cursor, indexes, rows))
+        return partial(self._add_blocks, blocks)
+
+    def _add_blocks(self, blocks: list[tuple[_Cursor, range, RowArray]]) -> None:
+        for cursor, indexes, rows in blocks:
+            skipped_count = cursor.count_rows(indexes.start, cursor.block_index)  # during the read
+            self._push_chunk(_Chunk(rows[skipped_count:], is_stored=True))
+            cursor.block_index = max(cursor.block_index, indexes.stop)
+        self._update_next_block_time()
+
+    def _write_segment(
+        self, segment_id: int, rows_by_chunk: dict[_Chunk, RowArray]
+    ) -> Callable[[], None]:
+        rows = self._sort_rows(list(rows_by_chunk.values()))
+        starts = range(0, len(rows), BLOCK_ROW_COUNT)
+        blocks = (rows[start : start + BLOCK_ROW_COUNT].tobytes() for start in starts)
+        list(self._directory.write_segment(segment_id, BLOCK_ROW_COUNT * rows.itemsize, blocks))
+        layout = RowSegmentLayout(segment_id, len(rows), rows["time"][[*starts, -1]].tolist())
+        return partial(self._replace_chunks, set(rows_by_chunk), _Cursor(layout), rows)
+
+    def _replace_chunks(self, chunks: set[_Chunk], cursor: _Cursor, rows: RowArray) -> None:
+        """Keep in memory only the rows of the new segment that a read would load now."""
+        remaining_count = sum(len(chunk.rows) for chunk in chunks)
+        self._unstored_row_count -= remaining_count
+        self._chunks = sorted(chunk for chunk in self._chunks if chunk not in chunks)
+        self._cursors.append(cursor)
+        cursor.block_index = cursor.count_started_blocks(self._load_until_s)
+        loaded_rows = rows[len(rows) - remaining_count : cursor.block_index * BLOCK_ROW_COUNT]
+        self._push_chunk(_Chunk(loaded_rows, is_stored=True))
+        self._update_next_block_time()

@@ -1,0 +1,272 @@
+"""The path of a row from its submission to the mechanism.
+
+1. `assign_times` fences the row or gives it the time at which it is due. Both are logged with it.
+2. Once it is durable, `add_batch` checks its id and the watermark, and puts it in the buffer.
+3. `take_due_rows` returns it in the round in which the watermark passes its time, or never.
+
+Each decision reads only the row itself, earlier rows with its id, the clocks and the settings.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from meshwell.arrays import BoolArray, Float64Array
+from meshwell.features import EncodedBatch, LabelCode, RowKind
+from meshwell.privacy import id_rules
+from meshwell.privacy.id_memory import IdMemory, IdMemoryState
+from meshwell.privacy.id_segments import ValueArray
+from meshwell.privacy.ledger import SpendLedger
+from meshwell.privacy.random_source import RandomSource, draw_integer
+from meshwell.privacy.row_buffer import RowArray, RowBuffer, RowBufferState, create_row_dtype
+from meshwell.privacy.watermark import RoundTime, Watermark
+from meshwell.storage.records import UnixTime
+from meshwell.storage.segments import SegmentDirectory, SegmentTask
+
+DAY_S = 86_400
+MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
+# A report is fenced if its transaction is older, because a labelled row's id may be forgotten.
+MAX_REPORT_DELAY_S = 60 * DAY_S
+ID_RETENTIONS_S = {
+    RowKind.LABELLED: MAX_REPORT_DELAY_S,
+    RowKind.TRANSACTIONS: 7 * DAY_S,
+    RowKind.FRAUD_REPORTS: MAX_REPORT_DELAY_S,
+}
+LABEL_CODES = {
+    RowKind.LABELLED: bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD]),
+    RowKind.TRANSACTIONS: bytes([LabelCode.TRANSACTION]),
+    RowKind.FRAUD_REPORTS: bytes([LabelCode.FRAUD_REPORT, LabelCode.RETRACTION]),
+}
+
+
+class RowCounts(msgspec.Struct):
+    """Each accepted row is in one of the first four counts."""
+
+    scheduled: int = 0  # put in the buffer, to be shared when the watermark passes
+    late: int = 0  # arrived behind the watermark
+    fenced: int = 0  # no id or time, history from before the first start, or sent as local only
+    duplicate: int = 0  # its id is already known
+    shared: int = 0  # entered the mechanism
+    skipped: int = 0  # scheduled, but retracted, or due while sharing was paused
+
+
+class TimedBatch(NamedTuple):
+    """All that `add_batch` depends on besides earlier batches, so that a replay repeats it."""
+
+    rows: EncodedBatch
+    share_times: Float64Array  # NaN for a fenced row
+    arrival_s: float
+    expiry_limit_s: float  # Ids that expired before this time count as unknown.
+
+
+class SchedulerState(msgspec.Struct, frozen=True, array_like=True):
+    ids: IdMemoryState = IdMemoryState()
+    buffers: dict[RowKind, RowBufferState] = {}
+    retractions: dict[int, UnixTime] = {}  # by id hash, an upper bound of the report's time
+
+    def list_segment_ids(self) -> list[int]:
+        row_segments = [layout for buffer in self.buffers.values() for layout in buffer.segments]
+        return [layout.segment_id for layout in self.ids.segments + row_segments]
+
+
+def get_row_kind(rows: EncodedBatch) -> RowKind:
+    labels = rows.labels.tobytes()
+    for kind, codes in LABEL_CODES.items():
+        if not labels.strip(codes):
+            return kind
+    raise ValueError(f"the label codes {sorted(set(labels))} are not those of one kind of row")
+
+
+class RowScheduler:
+    def __init__(
+        self,
+        state: SchedulerState,
+        ledger: SpendLedger,
+        directory: SegmentDirectory,
+        field_count: int,
+        tolerance_s: float,
+        random_source: RandomSource,
+    ) -> None:
+        self._ledger, self._random_source = ledger, random_source
+        self._dtype, self._tolerance_s = create_row_dtype(field_count), tolerance_s
+        create_segment_id = partial(draw_integer, random_source, 7)
+        self.ids = IdMemory(state.ids, directory, create_segment_id)
+        self._watermarks: dict[RowKind, Watermark] = {}
+        self._buffers: dict[RowKind, RowBuffer] = {}
+        for kind, start_s in zip(RowKind, ledger.durable.watermarks_s, strict=True):
+            buffer_state = state.buffers.get(kind, RowBufferState())
+            self._watermarks[kind] = Watermark(start_s, tolerance_s)
+            self._buffers[kind] = RowBuffer(
+                buffer_state, self._dtype, start_s, 2 * tolerance_s, directory, create_segment_id
+            )
+        self._retractions = dict(state.retractions)
+        self._counts = {kind: RowCounts() for kind in RowKind}
+        self.max_lateness_s: dict[str, float] = dict.fromkeys(RowKind, 0.0)
+
+    @property
+    def is_full(self) -> bool:
+        """Whether new batches must be refused. No accepted row is dropped for lack of memory."""
+        return self.ids.is_full or any(buffer.is_full for buffer in self._buffers.values())
+
+    def is_behind_watermarks(self, now: RoundTime) -> bool:
+        """Return whether the rows that are due now are given up, as after a restart."""
+        return any(
+            now.time_s - watermark.delay_s + self._tolerance_s < watermark.used_until_s
+            for watermark in self._watermarks.values()
+        )
+
+    def set_delays(self, delays_s: Sequence[float]) -> None:
+        for watermark, delay_s in zip(self._watermarks.values(), delays_s, strict=True):
+            watermark.delay_s = delay_s
+
+    def assign_times(
+        self, rows: EncodedBatch, producer_id: str, is_local_only: bool, wall_s: float
+    ) -> TimedBatch:
+        kind, times = get_row_kind(rows), rows.event_times
+        is_excluded: BoolArray | bool = is_local_only
+        oldest_times = times
+        if kind is RowKind.FRAUD_REPORTS:
+            oldest_times = np.fmin(times, rows.transaction_times)
+            is_too_old = times - oldest_times > MAX_REPORT_DELAY_S
+            is_excluded = is_too_old | (rows.labels == LabelCode.RETRACTION) | is_local_only
+        is_identified = np.logical_and(rows.id_hashes, times <= wall_s + MAX_FUTURE_S)
+        is_fenced = ~(is_identified & (oldest_times > self._ledger.fence_s))
+        if is_fenced.any():
+            other_times = np.full_like(times, np.nan)
+            if self._ledger.is_unfenced(producer_id):
+                watermark = self._watermarks[kind]
+                random_times = self._draw_times(watermark, len(times), wall_s)
+                is_timely = is_identified & (times > watermark.position_s)
+                other_times = np.where(is_timely, times, random_times)
+            times = np.where(is_fenced, other_times, times)
+        if is_excluded is not False:
+            times = np.where(is_excluded, np.nan, times)
+        return TimedBatch(rows, times, wall_s, self._get_expiry_limit_s())
+
+    def add_batch(
+        self, batch: TimedBatch, stored_values: ValueArray
+    ) -> tuple[RowCounts, EncodedBatch]:
+        """Schedule a durable batch. Return its counts, and the rows that the local model lacks.
+
+        `stored_values` is from a reader of `ids`.
+        """
+        rows, times = batch.rows, batch.share_times
+        kind, labels = get_row_kind(rows), rows.labels
+        has_time = ~np.isnan(times)
+        claims = id_rules.CLAIM_FLAGS.take(labels) * has_time
+        latest_s = batch.arrival_s + MAX_FUTURE_S
+        flags = self.ids.add_flags(
+            rows.id_hashes,
+            id_rules.SEEN_FLAGS.take(labels) | claims,
+            stored_values,
+            latest_s + ID_RETENTIONS_S[kind],
+            batch.expiry_limit_s,
+        )
+        is_new, fenced_count = has_time, len(times) - int(np.count_nonzero(has_time))
+        if flags.any() or kind is RowKind.FRAUD_REPORTS:
+            is_new = has_time & (flags & claims == 0)
+            is_seen = id_rules.SEEN_FLAGS[labels] & ~flags == 0
+            fenced_count = int(np.count_nonzero(~has_time & ~is_seen))
+            is_withdrawn = (labels == LabelCode.RETRACTION) & (flags & id_rules.REPORT_CLAIMED != 0)
+            self._retractions |= dict.fromkeys(rows.id_hashes[is_withdrawn].tolist(), latest_s)
+            training_labels = id_rules.TRAINING_LABELS[labels, flags]
+            is_trained = training_labels != id_rules.NOT_TRAINED
+            rows = rows.select_rows(is_trained)
+            rows.labels = training_labels[is_trained]
+        scheduled_count, late_count = self._schedule_rows(kind, batch, is_new)
+        duplicate_count = len(times) - scheduled_count - late_count - fenced_count
+        totals = self._counts[kind]
+        totals.scheduled += scheduled_count
+        totals.late += late_count
+        totals.fenced += fenced_count
+        totals.duplicate += duplicate_count
+        return RowCounts(scheduled_count, late_count, fenced_count, duplicate_count), rows
+
+    def take_due_rows(self, now: RoundTime, is_releasing: bool) -> list[RowArray]:
+        """Advance the watermarks, and return the rows that enter the mechanism in this round."""
+        due_rows = []
+        reservations_s = self._ledger.durable.watermarks_s
+        for (kind, watermark), reserved_s in zip(
+            self._watermarks.items(), reservations_s, strict=True
+        ):
+            interval_s = watermark.take_interval(now, reserved_s if is_releasing else -np.inf)
+            for rows in self._buffers[kind].take_rows(*interval_s):
+                kept_rows = self._remove_retracted(rows) if kind is RowKind.FRAUD_REPORTS else rows
+                self._buffers[kind].skipped_row_count += len(rows) - len(kept_rows)
+                self._counts[kind].shared += len(kept_rows)
+                due_rows.append(kept_rows)
+        return due_rows
+
+    def create_task(self) -> SegmentTask | None:
+        """Return the most urgent read or write of a segment. Run one task at a time."""
+        for create_task in (RowBuffer.create_read_task, RowBuffer.create_write_task):
+            for buffer in self._buffers.values():
+                if task := create_task(buffer):
+                    return task
+        # The margin covers batches that were submitted, with their limit, before this call.
+        return self.ids.create_task(self._get_expiry_limit_s() - DAY_S)
+
+    def create_checkpoint(self) -> tuple[SchedulerState, list[int]]:
+        """Return the state, and the ids of the segments that only earlier states refer to."""
+        obsolete_ids, self.ids.obsolete_segment_ids = self.ids.obsolete_segment_ids, []
+        for kind, buffer in self._buffers.items():
+            obsolete_ids += buffer.remove_segments(self._watermarks[kind].position_s)
+        used_until_s = self._watermarks[RowKind.FRAUD_REPORTS].used_until_s
+        self._retractions = {
+            key: time_s for key, time_s in self._retractions.items() if time_s > used_until_s
+        }
+        buffers = {kind: buffer.get_state() for kind, buffer in self._buffers.items()}
+        return SchedulerState(self.ids.get_state(), buffers, self._retractions), obsolete_ids
+
+    def reset_counts(self) -> None:
+        self._counts = {kind: RowCounts() for kind in RowKind}
+        self.max_lateness_s = dict.fromkeys(RowKind, 0.0)
+
+    def get_counts(self) -> dict[str, RowCounts]:
+        return {
+            kind.value: msgspec.structs.replace(
+                counts, skipped=self._buffers[kind].skipped_row_count
+            )
+            for kind, counts in self._counts.items()
+        }
+
+    def count_waiting_rows(self) -> int:
+        return sum(buffer.row_count for buffer in self._buffers.values())
+
+    def _get_expiry_limit_s(self) -> float:
+        """Ids expire by the slowest watermark, so no wrong clock or raised delay shortens that."""
+        return min(watermark.used_until_s for watermark in self._watermarks.values())
+
+    def _remove_retracted(self, rows: RowArray) -> RowArray:
+        return rows.compress([key not in self._retractions for key in rows["id"].tolist()])
+
+    def _draw_times(self, watermark: Watermark, row_count: int, wall_s: float) -> Float64Array:
+        """Spread rows over one delay, starting late enough for them to become durable."""
+        random_bytes = np.empty(4 * row_count, np.uint8)
+        self._random_source.fill_bytes(random_bytes)
+        offsets_s = random_bytes.view(np.uint32).astype(np.float64) * (watermark.delay_s / 2**32)
+        return offsets_s + (
+            max(watermark.position_s, wall_s - watermark.delay_s) + self._tolerance_s
+        )
+
+    def _schedule_rows(
+        self, kind: RowKind, batch: TimedBatch, is_new: BoolArray
+    ) -> tuple[int, int]:
+        """Put the new rows in the buffer. Return the number of scheduled and of late rows."""
+        position_s = self._watermarks[kind].position_s
+        is_scheduled = is_new & (batch.share_times > position_s)
+        scheduled_count = int(np.count_nonzero(is_scheduled))
+        if late_count := int(np.count_nonzero(is_new)) - scheduled_count:
+            lateness_s = position_s - batch.share_times[is_new].min().item()
+            self.max_lateness_s[kind] = max(self.max_lateness_s[kind], lateness_s)
+        if scheduled_count:
+            rows = np.empty(len(is_new), self._dtype)
+            rows["time"], rows["id"] = batch.share_times, batch.rows.id_hashes
+            rows["indexes"], rows["label"] = batch.rows.indexes, batch.rows.labels
+            self._buffers[kind].add_rows(
+                rows if scheduled_count == len(rows) else rows.compress(is_scheduled)
+            )
+        return scheduled_count, late_count

@@ -1,0 +1,43 @@
+"""The encoding of every stored record: a version byte, then MessagePack."""
+
+from collections.abc import Callable
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from meshwell.errors import MeshwellError
+
+RECORD_VERSION = 2
+
+Record = TypeVar("Record")
+# Checked on decoding. The bounds leave room for arithmetic, and exclude NaN and infinity.
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+Magnitude = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+UnixTime = Annotated[float, msgspec.Meta(ge=-1e12, le=1e12)]
+
+_VERSION_PREFIX = bytes([RECORD_VERSION])
+
+
+class RecordError(MeshwellError):
+    """A record has a valid checksum but cannot be used by this learner."""
+
+
+def encode_record(record: msgspec.Struct) -> bytes:
+    return _VERSION_PREFIX + msgspec.msgpack.encode(record)
+
+
+def decode_record(
+    data: bytes,
+    decoder: "msgspec.msgpack.Decoder[Record]",
+    decode_version_1: Callable[[memoryview], Record],
+) -> Record:
+    version, payload = data[0] if data else RECORD_VERSION, memoryview(data)[1:]
+    if version not in (1, RECORD_VERSION):
+        raise RecordError(
+            f"a stored record has format version {version}, "
+            f"but this release reads versions 1 and {RECORD_VERSION}"
+        )
+    try:
+        return decode_version_1(payload) if version == 1 else decoder.decode(payload)
+    except (msgspec.DecodeError, ValueError) as error:
+        raise RecordError(f"a stored record is malformed: {error}") from error

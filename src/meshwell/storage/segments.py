@@ -1,0 +1,114 @@
+"""Segments: immutable files of equal-sized blocks, each followed by its CRC-32.
+
+A segment has no header. The checkpoint that refers to it has its layout, and is written only after
+the segment is durable. The checksum also covers the segment's id and the block's index.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+from zlib import crc32
+
+from meshwell.storage.errors import CorruptionError, StorageError, convert_os_errors
+from meshwell.storage.file_system import File, FileSystem
+
+# Blocking work for another thread. It returns a function that applies the result, which the thread
+# that created the task calls. If it raises StorageError, nothing has changed.
+SegmentTask = Callable[[], Callable[[], None]]
+
+_CHECKSUM_BYTES = 4
+_COPY_BYTES = 1 << 20
+
+
+def _compute_checksum(segment_id: int, block_index: int, block: memoryview) -> bytes:
+    return crc32(block, (segment_id + block_index) % 2**32).to_bytes(_CHECKSUM_BYTES, "little")
+
+
+class SegmentDirectory:
+    """Has no state, so any thread may use it."""
+
+    def __init__(self, file_system: FileSystem, directory: Path) -> None:
+        self._file_system = file_system
+        self._directory = directory
+
+    def write_segment(
+        self, segment_id: int, block_bytes: int, chunks: Iterable[bytes]
+    ) -> Iterator[int]:
+        """Write one chunk per iteration, padded with zeros to whole blocks, and yield the total of
+        blocks. The segment is durable when the iteration ends, and is removed after a failure.
+        """
+        path, block_count = self._get_path(segment_id), 0
+        try:
+            with (
+                convert_os_errors("write", path),
+                closing(self._file_system.open_file(path, "create")) as file,
+            ):
+                for chunk in chunks:
+                    view = memoryview(chunk + bytes(-len(chunk) % block_bytes))
+                    offset = block_count * (block_bytes + _CHECKSUM_BYTES)
+                    parts: list[bytes | memoryview] = []
+                    for start in range(0, len(view), block_bytes):
+                        block = view[start : start + block_bytes]
+                        parts += block, _compute_checksum(segment_id, block_count, block)
+                        block_count += 1
+                    file.write(offset, b"".join(parts))
+                    yield block_count
+                file.sync()
+                self._file_system.sync_directory(self._directory)
+        except StorageError:
+            self.remove_segment(segment_id)
+            raise
+
+    def read_blocks(
+        self, segment_id: int, block_bytes: int, block_ranges: Iterable[range]
+    ) -> Iterator[bytes]:
+        """Yield the verified content of each range of block indexes."""
+        path, stride = self._get_path(segment_id), block_bytes + _CHECKSUM_BYTES
+        with convert_os_errors("read", path), closing(self._open_segment(path)) as file:
+            for indexes in block_ranges:
+                data = memoryview(file.read(indexes.start * stride, len(indexes) * stride))
+                blocks = []
+                for index in indexes:
+                    block, checksum = data[:block_bytes], data[block_bytes:stride]
+                    if checksum != _compute_checksum(segment_id, index, block):
+                        raise CorruptionError(path, f"checksum mismatch in block {index}")
+                    blocks.append(block)
+                    data = data[stride:]
+                yield b"".join(blocks)
+
+    def copy_segment(self, segment_id: int, target_directory: Path) -> None:
+        path = self._get_path(segment_id)
+        with (
+            convert_os_errors("copy", path),
+            closing(self._open_segment(path)) as source,
+            closing(self._file_system.open_file(target_directory / path.name, "create")) as target,
+        ):
+            for offset in range(0, source.get_size(), _COPY_BYTES):
+                target.write(offset, source.read(offset, _COPY_BYTES))
+            target.sync()
+            self._file_system.sync_directory(target_directory)
+
+    def remove_segment(self, segment_id: int) -> None:
+        """Ignore a failure: `retain_segments` removes the file at the next start."""
+        with suppress(OSError):
+            self._file_system.remove_file(self._get_path(segment_id))
+
+    def retain_segments(self, segment_ids: Collection[int]) -> None:
+        """Check that these segments exist, and remove all others."""
+        expected_paths = set(map(self._get_path, segment_ids))
+        with convert_os_errors("clean", self._directory):
+            paths = set(self._file_system.list_files(self._directory))
+            if missing_paths := expected_paths - paths:
+                raise CorruptionError(min(missing_paths), "the file is missing")
+            for path in sorted(paths - expected_paths):
+                if path.match("segment-*.bin"):
+                    self._file_system.remove_file(path)
+
+    def _get_path(self, segment_id: int) -> Path:
+        return self._directory / f"segment-{segment_id:014x}.bin"
+
+    def _open_segment(self, path: Path) -> File:
+        try:
+            return self._file_system.open_file(path, "read")
+        except FileNotFoundError:
+            raise CorruptionError(path, "the file is missing") from None
