@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from meshwell.features import InvalidInputError
+from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, InvalidInputError, RowEncoder
 from meshwell.importer import ReadOptions, read_file
 from meshwell.importer.times import parse_time_zone, parse_times
 from tests.features.samples import ROW, SPEC, format_csv
@@ -138,3 +138,24 @@ def test_any_text_is_a_time_missing_or_an_error(texts):
     for index, text in enumerate(texts):
         if any(map(str.isdigit, text)):
             assert np.isfinite(parsed.times[index]) != (index in parsed.errors)
+
+
+@pytest.mark.parametrize(
+    ("text", "zone", "expected_hour"),
+    [
+        ("2026-01-13 21:15:00", None, 21),
+        ("2026-01-13T21:15:00.5-06:00", None, 21),
+        ("1/13/2026 9:15 PM CST", None, 21),
+        ("1768360500", None, 3),
+        ("1768360500", CHICAGO, 21),
+        ("2026-01-14T03:15:00Z", CHICAGO, 21),
+        ("2026-01-13", CHICAGO, None),
+    ],
+)
+def test_absent_hour_column_is_derived_from_the_time(text, zone, expected_hour, write_input):
+    fields = tuple(field for field in DEFAULT_FEATURE_SPEC.fields if field.name == "hour")
+    spec = FeatureSpec("is_fraud", fields, version=2)
+    path = write_input(format_times([text], "TX_DATETIME"))
+    batch = read_file(path, spec, ReadOptions(time_zone=zone)).batch
+    expected = RowEncoder(spec).encode_rows([{"hour": expected_hour}], None)
+    assert batch.indexes.tolist() == expected.indexes.tolist()

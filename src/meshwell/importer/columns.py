@@ -19,8 +19,8 @@ from meshwell.features import (
 )
 from meshwell.features.spelling import MISSING_WORDS
 from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL
-from meshwell.importer.options import ReadOptions
-from meshwell.importer.times import find_date_order, parse_times
+from meshwell.importer.options import DateOrder, ReadOptions
+from meshwell.importer.times import extract_hours, find_date_order, parse_times
 
 # A spreadsheet keeps 15 digits of a number. So many longer ids end in 0 by chance once in 1e6.
 MIN_ROUNDED_ID_COUNT = 6
@@ -48,16 +48,23 @@ class ColumnConverter:
         self._number_sum, self._number_count = 0.0, 0
 
     def convert_columns(
-        self, columns: Mapping[str, pa.Array], decimal_mark: DecimalMark
+        self,
+        columns: Mapping[str, pa.Array],
+        decimal_mark: DecimalMark,
+        derived_hour_names: list[str],
     ) -> dict[str, ConvertedColumn]:
-        time_names = [name for name in columns if self._rules[name].role is Role.TIME]
-        converted = {
-            name: self._convert_values(name, cells, decimal_mark)
-            for name, cells in columns.items()
-            if name not in time_names
-        }
-        for name in time_names:
-            converted[name] = self.convert_times(name, columns[name], converted.get(ID_COLUMN))
+        """The columns `derived_hour_names` have the cells of the event time."""
+        converted: dict[str, ConvertedColumn] = {}
+        for name, cells in columns.items():  # The id precedes the times.
+            if self._rules[name].role is Role.TIME:
+                converted[name] = self.convert_times(name, cells, converted.get(ID_COLUMN))
+            elif name in derived_hour_names:
+                zone, order = self._options.time_zone, self._find_date_order(cells)
+                hours, _, errors = extract_hours(cells, zone, order)
+                values = np.array(np.ma.masked_invalid(hours).tolist(), object)
+                converted[name] = ConvertedColumn(values, errors)
+            else:
+                converted[name] = self._convert_values(name, cells, decimal_mark)
         if ID_COLUMN not in columns:
             self._reject_totals(converted)
         return converted
@@ -78,12 +85,8 @@ class ColumnConverter:
         self, name: str, cells: pa.Array, ids: ConvertedColumn | None = None
     ) -> ConvertedColumn:
         """Return Unix seconds. A coarse time is spread over its interval by the row's id."""
-        if (
-            self._date_order is None
-            and pc.any(pc.match_substring_regex(cells, r"^\s*\d\d?\D")).as_py()
-        ):
-            self._date_order = find_date_order(cells)
-        times, resolutions_s, errors = parse_times(cells, self._options.time_zone, self._date_order)
+        zone, order = self._options.time_zone, self._find_date_order(cells)
+        times, resolutions_s, errors = parse_times(cells, zone, order)
         resolutions_s = np.where(resolutions_s, resolutions_s, self._options.time_resolution_s)
         if ids is not None and resolutions_s.any():
             times = spread_times(times, hash_transaction_ids(ids.values.tolist()), resolutions_s)
@@ -91,6 +94,11 @@ class ColumnConverter:
         values, reasons = self._rules[name].normalize_values(time_list, DecimalMark.POINT)
         range_errors = {index: ValueError(reason) for index, reason in reasons.items()}
         return ConvertedColumn(np.array(values, object), range_errors | errors)
+
+    def _find_date_order(self, cells: pa.Array) -> DateOrder | None:
+        if self._date_order is None and pc.match_substring_regex(cells, r"^\D*\d\d?\D").true_count:
+            self._date_order = find_date_order(cells)
+        return self._date_order
 
     def _convert_values(
         self, name: str, cells: pa.Array, decimal_mark: DecimalMark

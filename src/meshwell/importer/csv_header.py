@@ -10,8 +10,8 @@ from meshwell.features import InputTooLargeError, InvalidInputError
 from meshwell.features.errors import HeaderNotFoundError
 from meshwell.features.limits import MAX_COLUMN_COUNT
 from meshwell.features.spelling import normalize_column_name
+from meshwell.features.summary_rows import MIN_TABLE_WIDTH, is_summary_row
 from meshwell.importer.options import ReadOptions
-from meshwell.importer.summary_rows import MIN_TABLE_WIDTH, is_summary_row
 
 DELIMITERS = ",;\t|"
 MAX_TITLE_LINE_COUNT = 30

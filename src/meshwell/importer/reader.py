@@ -52,7 +52,7 @@ class FileReader:
         self._encoder = RowEncoder(spec)
         self._converter = ColumnConverter(self.rules, options)
         self._detector = DecimalMarkDetector(self.rules, table.decimal_mark, table.delimiter)
-        self._names = list(self.rules)
+        self._is_time_ignored = False
         self._locate_columns(self.head.header)
         self._drop_unreadable_time_alias()
 
@@ -80,7 +80,15 @@ class FileReader:
         check_cardholder_columns(self.spec, samples)
 
     def _locate_columns(self, header: list[str]) -> None:
-        self.column_indexes = self._options.find_column_indexes(header, self._names)
+        self.column_indexes = indexes = self._options.find_column_indexes(header, list(self.rules))
+        self._derived_hour_names = [
+            name
+            for name, rule in self.rules.items()
+            if rule.format == "hour" and name not in indexes and EVENT_TIME_COLUMN in indexes
+        ]
+        indexes |= dict.fromkeys(self._derived_hour_names, indexes[EVENT_TIME_COLUMN])
+        if self._is_time_ignored:
+            del indexes[EVENT_TIME_COLUMN]
         absent_names = [
             name
             for name, rule in self.rules.items()
@@ -106,7 +114,7 @@ class FileReader:
             return
         times, errors = self._converter.convert_times(EVENT_TIME_COLUMN, cells)
         if errors and not any(np.delete(times, list(errors))):
-            self._names.remove(EVENT_TIME_COLUMN)
+            self._is_time_ignored = True
             del self.column_indexes[EVENT_TIME_COLUMN]
             self.table.notes.append(
                 f"Column {format_value(name)} is not read as {EVENT_TIME_COLUMN}: "
@@ -119,7 +127,9 @@ class FileReader:
         if source.header[0] == REJECT_COLUMNS[0]:
             cells = {name: unescape_cells(column) for name, column in cells.items()}
         self._detector.scan_chunk(cells, source.line_numbers)
-        converted = self._converter.convert_columns(cells, self._detector.mark)
+        converted = self._converter.convert_columns(
+            cells, self._detector.mark, self._derived_hour_names
+        )
         rejections, is_valid = dict(source.defects), np.ones(len(source.cells), bool)
         invalid_cells = set()
         for name, column in converted.items():

@@ -26,6 +26,7 @@ _TIME_PATTERN = (
     r"(?:[:.](?P<second>(?:[0-5]\d|60)(?:[.,]\d+)?))?"
     r" *(?P<suffix>[a-z][^\d]*(?:[-+][\d:]+)?|[-+]\d\d(?::?\d\d)?(?:\[.*\])?)?)?$"
 )
+_CLOCK_PATTERN = r"(:\d\d(?:[:.,]\d+)*(?: ?[ap]\.?m\b)?).*$"
 _SUFFIX_PATTERN = re.compile(r"(?:([ap])\.?m\.?)? *(.*?)(?:\[.*\])?", re.DOTALL)
 _OFFSET_PATTERN = re.compile(r"(?i)(?:utc|gmt)? ?([-+])(\d{1,2})(?::?([0-5]\d))?")
 _DATE_FORMATS = (
@@ -101,6 +102,21 @@ def parse_times(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -
     error_indexes = np.flatnonzero(np.isin(hour_indexes, list(hour_errors))).tolist()
     errors = {index: hour_errors[hour_indexes[index]] for index in error_indexes}
     return ParsedTimes(times, resolutions_s, errors)
+
+
+def extract_hours(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -> ParsedTimes:
+    """Return as `times` the hour of day in `zone`, or else as written. A date alone has none."""
+    if zone is None:
+        cells = pc.replace_substring_regex(_normalize_cells(cells), _CLOCK_PATTERN, r"\1")
+    times, resolutions_s, errors = parse_times(cells, zone or UTC, order)
+    has_hour = np.isfinite(times) & (resolutions_s == 0)
+    # Every UTC offset is a multiple of a quarter of an hour.
+    starts, indexes = np.unique(times[has_hour].clip(0) // 900 * 900, return_inverse=True)
+    hours = np.full(len(times), np.nan)
+    hours[has_hour] = np.take(
+        [datetime.fromtimestamp(x, zone or UTC).hour for x in starts], indexes
+    )
+    return ParsedTimes(hours, resolutions_s, errors)
 
 
 def _normalize_cells(cells: pa.Array) -> pa.Array:

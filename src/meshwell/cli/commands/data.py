@@ -8,7 +8,7 @@ import click
 import msgspec
 from click.core import ParameterSource
 from rich.console import Console
-from rich.table import Table
+from rich.table import Column, Table
 
 from meshwell.cli.finite_range import FiniteRange
 from meshwell.cli.options import DIRECTORY_PATH, FILE_PATH, config_option, json_option
@@ -156,7 +156,9 @@ def _load_spec(config_path: Path, features_path: Path | None) -> tuple[FeatureSp
 def _print_profile(profile: FileProfile, spec_source: str) -> None:
     console = Console(markup=False, emoji=False, highlight=False)
     console.print(f"Feature specification: {spec_source}\n", soft_wrap=True)
-    columns = Table("column", "kind", "file column", "missing", "distinct", "first value", box=None)
+    names = Column("column", no_wrap=True), "kind", Column("file column", no_wrap=True)
+    example = Column("first value", overflow="fold")
+    columns = Table(*names, "missing", "distinct", example, box=None, padding=(0, 1, 0, 0))
     for column in profile.columns:
         columns.add_row(
             column.name,
@@ -166,7 +168,7 @@ def _print_profile(profile: FileProfile, spec_source: str) -> None:
             "" if column.distinct_count is None else str(column.distinct_count),
             "" if column.example is None else format_value(column.example),
         )
-    fields = Table("field", "parameters", "used by this file", box=None)
+    fields = Table("field", "parameters", "used by this file", box=None, pad_edge=False)
     for field in profile.fields:
         fields.add_row(field.name, str(field.size), str(field.active_parameter_count))
     console.print(columns, "", fields, "")
