@@ -86,7 +86,8 @@ class FileReader:
             for name, rule in self.rules.items()
             if rule.format == "hour" and name not in indexes and EVENT_TIME_COLUMN in indexes
         ]
-        indexes |= dict.fromkeys(self._derived_hour_names, indexes[EVENT_TIME_COLUMN])
+        for name in self._derived_hour_names:
+            indexes[name] = indexes[EVENT_TIME_COLUMN]
         if self._is_time_ignored:
             del indexes[EVENT_TIME_COLUMN]
         absent_names = [
