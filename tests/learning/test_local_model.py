@@ -1,118 +1,155 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
+from scipy.special import expit, logit
 
-from meshwell.learning import local_model as constants
 from meshwell.learning.local_model import LocalModel
+from meshwell.learning.local_model_filters import Filters
+from tests.learning import local_model_twin
 
-SIZES = (1, 10, 40)
+SIZES = (1, 10, 40, 2_000)
 OFFSETS = np.cumsum([0, *SIZES])
 PARAMETER_COUNT = OFFSETS[-1]
+TERMINAL = OFFSETS[-1] - 1
 
 
-def compute_sigmoid(logits):
-    return 1 / (1 + np.exp(-logits))
+def create_truth(rng, bias=-3.0):
+    """The terminals, which are the last field, have no effect."""
+    return np.float32([bias, *rng.normal(0, 0.6, OFFSETS[-2] - 1), *np.zeros(SIZES[-1])])
 
 
-def create_truth(rng):
-    return np.float32([-2, *rng.normal(0, 0.6, PARAMETER_COUNT - 1)])
+def create_prior(base_rate):
+    return np.float32([logit(base_rate), *np.zeros(PARAMETER_COUNT - 1)])
 
 
 def create_rows(rng, truth, row_count):
-    indexes = rng.integers(OFFSETS[:-1], OFFSETS[1:], (row_count, 3)).astype(np.uint16)
-    return indexes, np.uint8(rng.random(row_count) < compute_sigmoid(truth[indexes].sum(1)))
+    indexes = rng.integers(OFFSETS[:-1], OFFSETS[1:], (row_count, len(SIZES))).astype(np.uint16)
+    return indexes, np.uint8(rng.random(row_count) < expit(truth[indexes].sum(1)))
 
 
-def learn_row_plainly(state, snapshot, row, label):
-    """The twin of `_model.c`. `state` has the rows (two means, two variances)."""
-
-    def update_filter(means, variances, inputs, logit):
-        probability = compute_sigmoid(logit)
-        curvature = probability * (1 - probability)
-        gain = 1 / (1 + curvature * (variances @ inputs**2))
-        covariances = variances * inputs
-        return (
-            means - covariances * gain * (probability - label),
-            variances - covariances**2 * gain * curvature,
-        )
-
-    logit = snapshot[row].sum()
-    differences = state[row, :2].sum(0) + np.array([0, snapshot[0] - logit])
-    local_logit = logit + state[-1, :2] @ differences
-    means, state[-1, 2:] = update_filter(state[-1, :2], state[-1, 2:], differences, local_logit)
-    state[-1, :2] = np.clip(means, 0.01, 1)
-    for index, difference in enumerate(differences):
-        state[row, index], state[row, index + 2] = update_filter(
-            state[row, index], state[row, index + 2], np.ones(len(row)), logit + difference
-        )
-    return local_logit
+def compute_expected_loss(logits, true_logits):
+    return np.mean(np.logaddexp(0, logits) - expit(true_logits) * logits)
 
 
-def decode_state(model):
-    return np.frombuffer(model.encode_state(), "<f4").reshape(-1, 4).astype(np.float64)
-
-
-def test_native_filters_match_their_twin():
-    rng, model = np.random.default_rng(0), LocalModel(PARAMETER_COUNT)
-    snapshot, state = create_truth(rng), decode_state(model)
-    for row, label in zip(*create_rows(rng, create_truth(rng), 1_000), strict=True):
-        expected_logit = learn_row_plainly(state, snapshot, row, label)
-        assert model.compute_logits(snapshot, row[None]) == pytest.approx(expected_logit, abs=1e-3)
-        model.learn_rows(snapshot, row[None], label[None])
-    np.testing.assert_allclose(decode_state(model), state, atol=1e-3)
-
-
-def test_state_reverts_to_the_prior_at_the_rate_of_the_time_scale():
-    rng, model = np.random.default_rng(1), LocalModel(PARAMETER_COUNT)
-    prior = decode_state(model)
-    model.learn_rows(create_truth(rng), *create_rows(rng, create_truth(rng), 1_000))
-    before = decode_state(model)
-    for _ in range(1_000):
-        model.advance_round(5_000)
-    rates = np.array(
-        [constants.PARAMETER_REVERSIONS] * PARAMETER_COUNT + [constants.WEIGHT_REVERSIONS]
-    )
-    retentions = np.exp(-np.hstack([rates, 2 * rates]) / 5)
-    np.testing.assert_allclose(
-        decode_state(model), prior + retentions * (before - prior), atol=1e-5
-    )
-
-
-@pytest.mark.parametrize("snapshot_kind", ["exact", "prior", "unrelated"])
-def test_local_model_approaches_the_truth_whatever_the_snapshot(snapshot_kind):
-    rng, model = np.random.default_rng(2), LocalModel(PARAMETER_COUNT)
-    truth = create_truth(rng)
-    prior = np.float32([-2, *np.zeros(PARAMETER_COUNT - 1)])
-    snapshot = {"exact": truth, "prior": prior, "unrelated": create_truth(rng)}[snapshot_kind]
-    for _ in range(1_000):
-        model.learn_rows(snapshot, *create_rows(rng, truth, 100))
-        model.advance_round(3_000)
-    indexes, _ = create_rows(rng, truth, 5_000)
-    errors = model.compute_logits(snapshot, indexes) - truth[indexes].sum(1)
-    assert np.sqrt(np.mean(errors**2)) < (0.05 if snapshot_kind == "exact" else 0.2)
-    restored = LocalModel(PARAMETER_COUNT, model.encode_state())
-    assert np.array_equal(*(item.compute_logits(snapshot, indexes) for item in (model, restored)))
+@pytest.mark.parametrize("field_count", [1, 2, 7, 17])
+@pytest.mark.parametrize("bias", [-2, -7, -100, 100])
+@pytest.mark.parametrize("weight_choices", [[1], [1, -1, 0.3, 4]])
+def test_native_filters_match_their_twin(field_count, bias, weight_choices):
+    rng, filters = np.random.default_rng(field_count), Filters(5 * field_count, 0.01)
+    snapshot = np.float32([bias, *rng.normal(0, 0.3, 5 * field_count - 1)])
+    for _ in range(40):
+        twin = SimpleNamespace(**{name: np.float64(array) for name, array in vars(filters).items()})
+        indexes = np.uint16(5 * np.arange(field_count) + rng.integers(0, 5, (6, field_count)))
+        indexes[:, 0], labels = 0, np.uint8(rng.random(6) < 0.3)
+        weights = np.float32(rng.choice(weight_choices, 6))
+        rows = zip(indexes, labels.tolist(), weights, strict=True)
+        expected = [local_model_twin.learn_row(twin, snapshot, *row) for row in rows]
+        actual = filters.run_rows(snapshot, indexes, labels, weights)
+        np.testing.assert_allclose(actual.T, expected, atol=1e-3)
+        for name, array in vars(filters).items():
+            # The kernel finds the other fields' odds by a subtraction in float32.
+            tolerance = 0.02 if name == "jump_odds" else 0.002
+            np.testing.assert_allclose(array, getattr(twin, name), tolerance, 1e-4, err_msg=name)
 
 
 def test_index_outside_the_model_is_refused():
-    model, snapshot = LocalModel(PARAMETER_COUNT), np.zeros(PARAMETER_COUNT, np.float32)
-    indexes = np.uint16([[0, 1, PARAMETER_COUNT]])
-    with pytest.raises(ValueError, match="are_indexes_valid"):
-        model.learn_rows(snapshot, indexes, np.uint8([0]))
-    with pytest.raises(ValueError, match="are_indexes_valid"):
+    snapshot, indexes = (
+        create_prior(0.01),
+        np.uint16([[0, 1, 11, 51]] * 99 + [[0, 1, 11, PARAMETER_COUNT]]),
+    )
+    model = LocalModel(snapshot, 0.01)
+    for code in range(5):
+        with pytest.raises(ValueError, match="indexes"):
+            model.learn_rows(snapshot, indexes, np.uint8([code] * 100))
+    with pytest.raises(ValueError, match="indexes"):
         model.compute_logits(snapshot, indexes)
 
 
-@pytest.mark.parametrize("field_count", [1, 2, 4, 7, 17])
-@pytest.mark.parametrize("bias", [-2, -100, 100])
-def test_a_batch_matches_the_twin_and_reports_its_losses(field_count, bias):
-    rng, model = np.random.default_rng(field_count), LocalModel(5 * field_count)
-    snapshot, state = rng.normal(0, 0.3, 5 * field_count).astype(np.float32), decode_state(model)
-    snapshot[0] = bias
-    indexes = np.uint16(5 * np.arange(field_count) + rng.integers(0, 5, (101, field_count)))
-    indexes[:, 0], labels = 0, rng.integers(0, 2, 101, np.uint8)
-    rows = zip(indexes, labels, strict=True)
-    logits = [[learn_row_plainly(state, snapshot, *row) for row in rows], snapshot[indexes].sum(1)]
-    model.learn_rows(snapshot, indexes, labels)
-    np.testing.assert_allclose(decode_state(model), state, rtol=1e-3, atol=1e-4)
-    losses = np.logaddexp(0, np.clip(logits, -30, 30) * (1 - 2.0 * labels)).mean(1)
-    assert model.get_losses()[:2] == pytest.approx(losses, rel=1e-4)
+@pytest.mark.parametrize("row_count", [300, 100_000])
+@pytest.mark.parametrize("snapshot_kind", ["exact", "prior", "unrelated"])
+def test_loss_is_near_the_better_of_snapshot_and_training_alone(snapshot_kind, row_count):
+    losses = []
+    for rng in np.random.default_rng(2).spawn(5):
+        truth, other = create_truth(rng), create_truth(rng)
+        snapshot = {"exact": truth, "prior": create_prior(0.06), "unrelated": other}[snapshot_kind]
+        model = LocalModel(snapshot, 0.06)
+        # Telling that a snapshot is unrelated takes about a hundred frauds.
+        extra_count = 3_000 * (snapshot_kind == "unrelated")
+        model.learn_rows(snapshot, *create_rows(rng, truth, row_count + extra_count))
+        indexes, _ = create_rows(rng, truth, 20_000)
+        candidates = (
+            model.compute_logits(snapshot, indexes),
+            snapshot[indexes].sum(1),
+            model.compute_alone_logits(snapshot, indexes),
+            truth[indexes].sum(1),
+        )
+        losses.append([compute_expected_loss(logits, candidates[-1]) for logits in candidates])
+    local_loss, snapshot_loss, alone_loss, true_loss = np.mean(losses, axis=0)
+    assert local_loss < 1.01 * min(snapshot_loss, alone_loss)
+    assert row_count < 100_000 or local_loss < 1.015 * true_loss
+
+
+@pytest.mark.parametrize("declared_rate", [0.0001, 0.5])
+def test_base_rate_is_learned(declared_rate):
+    rng, snapshot = np.random.default_rng(3), create_prior(declared_rate)
+    model = LocalModel(snapshot, declared_rate)
+    model.learn_rows(snapshot, *create_rows(rng, create_prior(0.01), 50_000))
+    indexes, _ = create_rows(rng, snapshot, 10_000)
+    assert expit(model.compute_logits(snapshot, indexes)).mean() == pytest.approx(0.01, rel=0.2)
+
+
+def test_correction_is_forgotten_when_the_snapshot_learns_the_same():
+    rng, wrong, truth = np.random.default_rng(4), create_prior(0.2), create_prior(0.002)
+    model = LocalModel(wrong, 0.2)
+    model.learn_rows(wrong, *create_rows(rng, truth, 3_000))
+    indexes, labels = create_rows(rng, truth, 10)
+    model.learn_rows(truth, indexes, labels)
+    assert expit(model.compute_logits(truth, indexes)).mean() == pytest.approx(0.002, rel=0.4)
+
+
+def test_terminal_that_turns_fraudulent_is_learned_and_later_cleared():
+    rng = np.random.default_rng(5)
+    truth, model = create_truth(rng, -6), LocalModel(create_prior(0.003), 0.003)
+    scores = []
+    for terminal in range(TERMINAL - 10, TERMINAL):
+        for label in [1] * 10 + [0] * 10:
+            indexes, labels = create_rows(rng, truth, 500)
+            indexes[0, -1], labels[indexes[:, -1] == terminal] = terminal, label
+            scores.append(expit(model.compute_logits(truth, indexes[:1]))[0])
+            model.learn_rows(truth, indexes, labels)
+    scores = np.reshape(scores, (10, 20))
+    medians = np.median(scores, axis=0)
+    assert medians[0] < 0.02
+    assert medians[4] > 0.5
+    assert medians[-1] < 0.05
+    assert scores[0, 4:10].mean() > 0.03, "the first such terminal already stands out"
+
+
+def test_losses_are_those_of_the_scores_before_training():
+    rng = np.random.default_rng(6)
+    snapshot, model = create_truth(rng), LocalModel(create_prior(0.05), 0.05)
+    assert model.get_losses() is None
+    indexes, labels = create_rows(rng, create_truth(rng), 200)
+    logits = []
+    for row, label in zip(indexes[:, None], labels[:, None], strict=True):
+        local, alone = (
+            model.compute_logits(snapshot, row),
+            model.compute_alone_logits(snapshot, row),
+        )
+        logits.append([local[0], snapshot[row].sum(), alone[0], logit(labels.mean())])
+        model.learn_rows(snapshot, row, label)
+    losses = np.mean(np.logaddexp(0, logits) - labels[:, None] * logits, axis=0)
+    assert model.get_losses() == pytest.approx([*losses, labels.sum()], rel=0.015)
+
+
+def test_version_1_state_keeps_its_scores():
+    rng = np.random.default_rng(7)
+    snapshot, (indexes, _) = create_truth(rng, -6), create_rows(rng, create_truth(rng), 100)
+    means, blend = rng.normal(0, 0.3, (PARAMETER_COUNT, 2)), np.array([0.6, 0.3])
+    state = np.vstack([np.hstack([means, np.full_like(means, 0.01)]), [*blend, 0.1, 0.1]])
+    snapshot_logits, sums = snapshot[indexes].sum(1), means[indexes].sum(1)
+    sums[:, 1] += snapshot[0] - snapshot_logits
+    model = LocalModel(snapshot, 0.01, state.astype("<f4").tobytes())
+    expected = snapshot_logits + sums @ blend
+    np.testing.assert_allclose(model.compute_logits(snapshot, indexes), expected, atol=1e-4)

@@ -1,166 +1,159 @@
-/* The per-row and per-parameter loops of LocalModel. */
+/* The per-row loop of the local model's two filters and their blend. Each row depends on the update
+ * by the previous one, so NumPy cannot batch it. The twin is tests/learning/local_model_twin.py, and
+ * _local_model.pyi describes the arguments. */
 #include "native.h"
 
-enum { CORRECTION, STANDALONE, FILTER_COUNT };
-enum { LOCAL = FILTER_COUNT, SNAPSHOT, LOGIT_COUNT }; /* with the filters, the logits of a row */
+#define FILTER_COUNT 2
+#define LEVEL_COUNT 2
+#define PREFETCH_ROW_COUNT 4
+#define MIN_ODDS 1e-12f /* keeps the odds of busy parameters out of the slow subnormal range */
 
-/* Keeps every acknowledged row reflected in the score, whatever the weights have learned. */
-#define MIN_WEIGHT 0.01f
-#define MAX_WEIGHT 1.0f
-#define CHUNK_ROW_COUNT 16 /* a product of this many odds below exp(MAX_LOGIT) fits a double */
-#define PREFETCH_ROW_COUNT 8
-
-/* Both filters' state of one parameter, so that an update is one vector operation. */
-typedef float Lanes __attribute__((vector_size(16), aligned(4)));
-typedef union {
-    struct {
-        float means[FILTER_COUNT], variances[FILTER_COUNT];
-    };
-    Lanes lanes;
-} Estimate;
+typedef float PerFilter __attribute__((vector_size(4 * FILTER_COUNT), aligned(4)));
+typedef float PerLevelAndFilter __attribute__((vector_size(4 * LEVEL_COUNT * FILTER_COUNT), aligned(4)));
 
 typedef struct {
-    Lanes sum; /* of the row's estimates */
-    Lanes logits;
-    float differences[FILTER_COUNT]; /* each filter's logit minus the snapshot's */
+    PerFilter *means, *variances, *blend_means, *blend_variances;
+    PerLevelAndFilter *jump_odds, jump_factors;
+    float jump_end_probability, min_blend;
+    const float *snapshot;
+    Py_ssize_t field_count;
+} Arguments;
+
+typedef struct {
+    float snapshot_logit, local_logit;
+    PerFilter logits, variance;
+    PerLevelAndFilter jump_odds;
+    PerFilter likelihoods[2]; /* of each label, without a jump */
+    PerLevelAndFilter jump_likelihoods[2];
 } Prediction;
 
-INLINE void prefetch_row(const Estimate *parameters, const float *snapshot, const uint16_t *indexes,
-                         Py_ssize_t field_count) {
-#pragma GCC unroll 4
-    for (Py_ssize_t field = 0; field < field_count; field++) {
-        __builtin_prefetch(snapshot + indexes[field]);
-        __builtin_prefetch(parameters + indexes[field]);
-    }
+INLINE PerLevelAndFilter repeat_per_level(PerFilter values) {
+    return (PerLevelAndFilter){values[0], values[1], values[0], values[1]};
 }
 
-INLINE float compute_snapshot_logit(const float *snapshot, const uint16_t *indexes, Py_ssize_t field_count) {
-    float logit = 0;
-    for (Py_ssize_t field = 0; field < field_count; field++) logit += snapshot[indexes[field]];
-    return logit;
+INLINE PerLevelAndFilter sum_levels(PerLevelAndFilter values) {
+    return values + (PerLevelAndFilter){values[2], values[3], values[0], values[1]};
 }
 
-INLINE Prediction predict_row(const Estimate *parameters, Lanes weights, float bias, float logit,
-                              const uint16_t *indexes, Py_ssize_t field_count) {
-    Lanes sums[4] = {0}; /* independent, because each row waits for the previous row's update */
-    Py_ssize_t field = 0;
-    for (; field < field_count % 4; field++) sums[0] += parameters[indexes[field]].lanes;
-    for (; field < field_count; field += 4)
-        for (int i = 0; i < 4; i++) sums[i] += parameters[indexes[field + i]].lanes;
-    Lanes sum = (sums[0] + sums[1]) + (sums[2] + sums[3]);
-    /* The standalone model takes only the bias from the snapshot. */
-    float correction = sum[CORRECTION], standalone = sum[STANDALONE] + (bias - logit);
-    float local = weights[CORRECTION] * correction + weights[STANDALONE] * standalone;
-    return (Prediction){sum, logit + (Lanes){correction, standalone, local, 0}, {correction, standalone}};
+INLINE PerFilter mix_levels(PerFilter without_jump, PerLevelAndFilter with_jump, PerLevelAndFilter odds) {
+    PerLevelAndFilter sums = sum_levels(odds * with_jump);
+    return without_jump + (PerFilter){sums[0], sums[1]};
 }
 
-/* One step of each extended Kalman filter. Returns each logit's odds against `label`. */
-INLINE Lanes learn_row(Estimate *parameters, Lanes *weights, Prediction prediction, int label,
-                       const uint16_t *indexes, Py_ssize_t field_count) {
-    float sign = 1 - 2 * label, covariances[FILTER_COUNT];
-    Lanes odds, variances = {prediction.sum[2], prediction.sum[3], 0, 0};
-    for (int filter = 0; filter < FILTER_COUNT; filter++) {
-        covariances[filter] = (*weights)[FILTER_COUNT + filter] * prediction.differences[filter];
-        variances[LOCAL] += covariances[filter] * prediction.differences[filter];
-    }
-#pragma GCC unroll 1 /* a loop is vectorized, but its unrolled body is not */
-    for (int i = 0; i < LOGIT_COUNT; i++)
-        odds[i] = compute_exp2(sign * (float)M_LOG2E *
-                               fminf(MAX_LOGIT, fmaxf(-MAX_LOGIT, prediction.logits[i])));
-    /* The curvature is odds / (1 + odds)^2, and the filter's gain 1 / (1 + curvature * variance). */
-    Lanes information = odds / ((1 + odds) * (1 + odds) + odds * variances);
-    Lanes gradients = sign * (1 + odds) * information;
-    Lanes linear = {gradients[0], gradients[1], 0, 0}, quadratic = {0, 0, information[0], information[1]};
-#pragma GCC unroll 4
-    for (Py_ssize_t field = 0; field < field_count; field++) {
-        Lanes *lanes = &parameters[indexes[field]].lanes, old = *lanes;
-        Lanes variance = {old[2], old[3], old[2], old[3]};
-        *lanes = old - variance * (linear + variance * quadratic);
-    }
-    for (int filter = 0; filter < FILTER_COUNT; filter++) {
-        float mean = (*weights)[filter] - covariances[filter] * gradients[LOCAL];
-        (*weights)[filter] = fminf(MAX_WEIGHT, fmaxf(MIN_WEIGHT, mean));
-        (*weights)[FILTER_COUNT + filter] -= covariances[filter] * covariances[filter] * information[LOCAL];
-    }
-    return odds;
+INLINE PerLevelAndFilter clip_negative(PerLevelAndFilter values) {
+    __auto_type is_positive = values > 0;
+    return (PerLevelAndFilter)((__typeof__(is_positive))values & is_positive);
 }
 
-/* Adds the log losses of the local model and of the snapshot, before each update, to `losses`. */
-VECTORIZED static void learn_chunk(Estimate *parameters, Estimate *weights, const float *snapshot,
-                                   const uint16_t *indexes, const uint8_t *labels,
-                                   Py_ssize_t remaining_count, Py_ssize_t field_count, double *losses) {
-    double local_product = 1, snapshot_product = 1, alone_product = 1;
-    Lanes lanes = weights->lanes;
-    for (int row = 0; row < Py_MIN(CHUNK_ROW_COUNT, remaining_count); row++, indexes += field_count) {
-        if (row + PREFETCH_ROW_COUNT < remaining_count)
-            prefetch_row(parameters, snapshot, indexes + PREFETCH_ROW_COUNT * field_count, field_count);
-        float logit = compute_snapshot_logit(snapshot, indexes, field_count);
-        Prediction prediction = predict_row(parameters, lanes, snapshot[0], logit, indexes, field_count);
-        Lanes odds = learn_row(parameters, &lanes, prediction, labels[row], indexes, field_count);
-        local_product *= 1.0 + odds[LOCAL];
-        snapshot_product *= 1.0 + odds[SNAPSHOT];
-        alone_product *= 1.0 + odds[STANDALONE];
+INLINE float clip_logit(float logit) { return fminf(MAX_LOGIT, fmaxf(-MAX_LOGIT, logit)); }
+
+INLINE float compute_odds(float logit) { return expf(clip_logit(logit)); }
+
+INLINE Prediction predict_row(const Arguments *model, const uint16_t *indexes) {
+    Prediction row = {0};
+    PerFilter logits = {0};
+    for (Py_ssize_t field = 0; field < model->field_count; field++) {
+        row.snapshot_logit += model->snapshot[indexes[field]];
+        logits += model->means[indexes[field]];
+        row.variance += model->variances[indexes[field]];
+        row.jump_odds += model->jump_odds[indexes[field]];
     }
-    weights->lanes = lanes;
-    losses[0] += log(local_product);
-    losses[1] += log(snapshot_product);
-    losses[2] += log(alone_product);
+    PerFilter odds = {compute_odds(logits[0] + row.snapshot_logit), compute_odds(logits[1])};
+    PerLevelAndFilter raised_odds = repeat_per_level(odds) * model->jump_factors;
+    row.likelihoods[0] = 1 / (1 + odds), row.likelihoods[1] = odds * row.likelihoods[0];
+    row.jump_likelihoods[0] = 1 / (1 + raised_odds), row.jump_likelihoods[1] = raised_odds * row.jump_likelihoods[0];
+    odds = mix_levels(row.likelihoods[1], row.jump_likelihoods[1], row.jump_odds) /
+           mix_levels(row.likelihoods[0], row.jump_likelihoods[0], row.jump_odds);
+    row.logits = (PerFilter){logf(odds[0]), logf(odds[1])};
+    PerFilter terms = *model->blend_means * (row.logits - row.snapshot_logit);
+    row.local_logit = row.snapshot_logit + terms[0] + terms[1];
+    return row;
 }
 
-static PyObject *learn_rows(PyObject *self, PyObject *args) {
-    BUFFER(state); BUFFER(snapshot); BUFFER(indexes); BUFFER(labels);
-    if (!PyArg_ParseTuple(args, "w*y*y*y*", &state, &snapshot, &indexes, &labels)) return NULL;
-    Py_ssize_t count = COUNT(snapshot, float);
-    Py_ssize_t field_count = labels.len ? COUNT(indexes, uint16_t) / labels.len : 0;
-    REQUIRE(count > 0 && COUNT(state, Estimate) == count + 1);
-    REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), count));
-    double losses[3] = {0};
-    for (Py_ssize_t row = 0; row < labels.len; row += CHUNK_ROW_COUNT)
-        learn_chunk(state.buf, (Estimate *)state.buf + count, snapshot.buf,
-                    (uint16_t *)indexes.buf + row * field_count, (uint8_t *)labels.buf + row,
-                    labels.len - row, field_count, losses);
-    return Py_BuildValue("ddd", losses[0], losses[1], losses[2]);
-}
-
-static PyObject *compute_logits(PyObject *self, PyObject *args) {
-    BUFFER(logits); BUFFER(state); BUFFER(snapshot); BUFFER(indexes);
-    if (!PyArg_ParseTuple(args, "w*y*y*y*", &logits, &state, &snapshot, &indexes)) return NULL;
-    Py_ssize_t count = COUNT(snapshot, float), row_count = COUNT(logits, double);
-    Py_ssize_t field_count = row_count ? COUNT(indexes, uint16_t) / row_count : 0;
-    REQUIRE(count > 0 && COUNT(state, Estimate) == count + 1);
-    REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), count));
-    const Estimate *parameters = state.buf;
-    const uint16_t *row_indexes = indexes.buf;
-    for (Py_ssize_t row = 0; row < row_count; row++, row_indexes += field_count) {
-        float logit = compute_snapshot_logit(snapshot.buf, row_indexes, field_count);
-        ((double *)logits.buf)[row] = predict_row(parameters, parameters[count].lanes, *(float *)snapshot.buf,
-                                                  logit, row_indexes, field_count).logits[LOCAL];
-    }
-    Py_RETURN_NONE;
-}
-
-static PyObject *add_drift(PyObject *self, PyObject *args) {
-    BUFFER(state);
-    Estimate prior, retention;
-    float elapsed, reversions[FILTER_COUNT];
-    if (!PyArg_ParseTuple(args, "w*f(ff)(ff)(ff)", &state, &elapsed, &prior.means[0], &prior.means[1],
-                          &prior.variances[0], &prior.variances[1], &reversions[0], &reversions[1]))
-        return NULL;
-    for (int filter = 0; filter < FILTER_COUNT; filter++) {
-        retention.means[filter] = expf(-reversions[filter] * elapsed);
-        retention.variances[filter] = retention.means[filter] * retention.means[filter];
-    }
-    Estimate *estimates = state.buf;
-    for (Py_ssize_t i = 0; i < COUNT(state, Estimate); i++)
-        for (int filter = 0; filter < FILTER_COUNT; filter++) {
-            float offset = estimates[i].means[filter] - prior.means[filter];
-            /* Flushing to zero keeps idle parameters out of the slow subnormal range. */
-            offset = fabsf(offset) < 1e-20f ? 0 : retention.means[filter] * offset;
-            estimates[i].means[filter] = prior.means[filter] + offset;
-            estimates[i].variances[filter] += (1 - retention.variances[filter]) *
-                                              (prior.variances[filter] - estimates[i].variances[filter]);
+/* An extended Kalman step on the means, and Bayes' rule on the jump odds. */
+INLINE void update_filters(const Arguments *model, const uint16_t *indexes, Prediction row, int label, float weight) {
+    PerFilter likelihood = row.likelihoods[label], error = row.likelihoods[!label];
+    PerLevelAndFilter jump_likelihood = row.jump_likelihoods[label], jump_error = row.jump_likelihoods[!label];
+    PerFilter evidence = mix_levels(likelihood, jump_likelihood, row.jump_odds), share = likelihood / evidence;
+    PerLevelAndFilter jump_share = jump_likelihood / repeat_per_level(evidence);
+    PerFilter gradient = (label ? -weight : weight) * mix_levels(share * error, jump_share * jump_error, row.jump_odds);
+    PerFilter curvature = fmaxf(0, weight) * mix_levels(share * error * likelihood,
+                                                        jump_share * jump_error * jump_likelihood, row.jump_odds);
+    PerFilter gain = 1 / (1 + curvature * row.variance), step = gain * gradient, information = gain * curvature;
+    float exponent = label ? truncf(weight) : weight; /* a fraction of a fraud is no evidence of a jump */
+    for (Py_ssize_t field = 0; field < model->field_count; field++) {
+        uint16_t index = indexes[field];
+        PerFilter variance = model->variances[index];
+        model->means[index] -= variance * step;
+        model->variances[index] = variance * (1 - variance * information);
+        /* The label's likelihood with this parameter's jump and without it, times a common factor. */
+        PerLevelAndFilter odds = model->jump_odds[index], other_odds = clip_negative(row.jump_odds - odds);
+        PerLevelAndFilter with_jump = jump_likelihood * (1 + sum_levels(other_odds));
+        PerLevelAndFilter without_jump = repeat_per_level(likelihood) + sum_levels(other_odds * jump_likelihood);
+        if (exponent != 1) { /* raises their ratio to `exponent`, to first order */
+            PerLevelAndFilter difference = with_jump - without_jump;
+            PerLevelAndFilter smaller = with_jump * (without_jump / (without_jump + clip_negative(difference)));
+            with_jump = without_jump * ((smaller + clip_negative(exponent * difference)) /
+                                        (smaller + clip_negative(-exponent * difference)));
         }
+        with_jump *= odds;
+        model->jump_odds[index] =
+            MIN_ODDS + with_jump / (without_jump + model->jump_end_probability * sum_levels(with_jump));
+    }
+}
+
+INLINE void update_blend(const Arguments *model, Prediction row, int label, float weight) {
+    float odds = compute_odds(row.local_logit), probability = odds / (1 + odds);
+    float curvature = fmaxf(0, weight) * probability / (1 + odds);
+    PerFilter inputs = row.logits - row.snapshot_logit, covariances = *model->blend_variances * inputs;
+    float gain = 1 / (1 + curvature * (covariances[0] * inputs[0] + covariances[1] * inputs[1]));
+    PerFilter means = *model->blend_means - covariances * (gain * weight * (probability - label));
+    *model->blend_means = (PerFilter){fminf(1, fmaxf(model->min_blend, means[0])),
+                                      fminf(1, fmaxf(model->min_blend, means[1]))};
+    *model->blend_variances -= covariances * covariances * (gain * curvature);
+}
+
+VECTORIZED static void run_rows(Arguments model, const uint16_t *indexes, const uint8_t *labels, const float *weights,
+                                Py_ssize_t row_count, float *local_logits, float *snapshot_logits, float *alone_logits) {
+    for (Py_ssize_t i = 0; i < row_count; i++, indexes += model.field_count) {
+        for (Py_ssize_t field = 0; i + PREFETCH_ROW_COUNT < row_count && field < model.field_count; field++) {
+            uint16_t index = indexes[PREFETCH_ROW_COUNT * model.field_count + field];
+            __builtin_prefetch(model.snapshot + index), __builtin_prefetch(model.means + index);
+            __builtin_prefetch(model.variances + index), __builtin_prefetch(model.jump_odds + index);
+        }
+        Prediction row = predict_row(&model, indexes);
+        local_logits[i] = clip_logit(row.local_logit), snapshot_logits[i] = clip_logit(row.snapshot_logit);
+        alone_logits[i] = clip_logit(row.logits[1]);
+        if (labels == NULL) continue;
+        update_filters(&model, indexes, row, labels[i] != 0, weights[i]);
+        update_blend(&model, row, labels[i] != 0, weights[i]);
+    }
+}
+
+static PyObject *run_filters(PyObject *self, PyObject *args) {
+    BUFFER(means); BUFFER(variances); BUFFER(jump_odds); BUFFER(blend_means); BUFFER(blend_variances);
+    BUFFER(snapshot); BUFFER(indexes); BUFFER(labels); BUFFER(weights);
+    BUFFER(local_logits); BUFFER(snapshot_logits); BUFFER(alone_logits);
+    Arguments model;
+    float factors[LEVEL_COUNT];
+    if (!PyArg_ParseTuple(args, "w*w*w*w*w*(ff)ffy*y*y*y*w*w*w*", &means, &variances, &jump_odds, &blend_means,
+                          &blend_variances, &factors[0], &factors[1], &model.jump_end_probability, &model.min_blend,
+                          &snapshot, &indexes, &labels, &weights, &local_logits, &snapshot_logits, &alone_logits))
+        return NULL;
+    Py_ssize_t parameter_count = COUNT(snapshot, float), row_count = COUNT(local_logits, float);
+    REQUIRE(COUNT(means, PerFilter) == parameter_count && variances.len == means.len);
+    REQUIRE(COUNT(jump_odds, PerLevelAndFilter) == parameter_count);
+    REQUIRE(COUNT(blend_means, PerFilter) == 1 && blend_variances.len == blend_means.len);
+    REQUIRE(snapshot_logits.len == local_logits.len && alone_logits.len == local_logits.len);
+    REQUIRE((labels.len == 0 || labels.len == row_count) && COUNT(weights, float) == labels.len);
+    REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), parameter_count));
+    model.means = means.buf, model.variances = variances.buf, model.jump_odds = jump_odds.buf;
+    model.blend_means = blend_means.buf, model.blend_variances = blend_variances.buf, model.snapshot = snapshot.buf;
+    model.jump_factors = (PerLevelAndFilter){factors[0], factors[0], factors[1], factors[1]};
+    model.field_count = row_count ? COUNT(indexes, uint16_t) / row_count : 0;
+    run_rows(model, indexes.buf, labels.len ? labels.buf : NULL, weights.buf, row_count, local_logits.buf,
+             snapshot_logits.buf, alone_logits.buf);
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_local_model, METHOD(learn_rows), METHOD(compute_logits), METHOD(add_drift))
+DEFINE_MODULE(_local_model, METHOD(run_filters))

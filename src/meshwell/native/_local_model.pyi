@@ -1,20 +1,22 @@
-from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray
+from meshwell.arrays import ByteArray, Float32Array, IndexArray
 
-def learn_rows(
-    state: Float32Array,
+# Writes each row's logits, and then trains on the row unless `labels` and `weights` are empty.
+# Filter 0 adds its logit to the snapshot's, and filter 1 does not.
+def run_filters(
+    means: Float32Array,  # by parameter and filter
+    variances: Float32Array,
+    jump_odds: Float32Array,  # by parameter, level and filter
+    blend_means: Float32Array,  # by filter
+    blend_variances: Float32Array,
+    jump_factors: tuple[float, float],  # by level
+    jump_end_probability: float,
+    min_blend: float,
     snapshot: Float32Array,
-    indexes: IndexArray | bytes,
-    labels: ByteArray | bytes,
-    /,
-) -> tuple[float, float, float]: ...
-def compute_logits(
-    logits: Float64Array, state: Float32Array, snapshot: Float32Array, indexes: IndexArray, /
-) -> None: ...
-def add_drift(
-    state: Float32Array,
-    elapsed: float,
-    means: tuple[float, float],
-    variances: tuple[float, float],
-    reversions: tuple[float, float],
+    indexes: IndexArray,
+    labels: ByteArray,
+    weights: Float32Array,  # a negative weight undoes an earlier row
+    local_logits: Float32Array,
+    snapshot_logits: Float32Array,
+    alone_logits: Float32Array,
     /,
 ) -> None: ...
