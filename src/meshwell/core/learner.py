@@ -94,7 +94,10 @@ class Learner:
         )
         model = None if checkpoint.snapshot else create_model(None, b"")
         snapshot = model.parameters if model else np.frombuffer(checkpoint.snapshot, "<f4")
-        self._logged = logged = LoggedState(checkpoint, snapshot, scheduler, create_local_model)
+        local_model = create_local_model(
+            snapshot, alliance.schedule.base_rate, checkpoint.local_model
+        )
+        self._logged = logged = LoggedState(checkpoint, snapshot, scheduler, local_model)
         logged.replay_records(stored.log_records, len(field_sizes))
         if model is None or not np.array_equal(logged.snapshot, snapshot):
             model = create_model(logged.snapshot.copy(), checkpoint.shared_model)
@@ -179,8 +182,6 @@ class Learner:
                 release = encode_release(Release(round_number, self.schedule_round, payload))
                 ledger.commit_release(round_number, release)
             self._publish_snapshot(round_number, bool(neighbor_slots))
-        values = shared.schedule.get_values(self.schedule_round)
-        self._logged.local_model.advance_round(values.time_scale_rounds)
         self._writes.advance_round()
         if (peers.tick + self._checkpoint_phase) % CHECKPOINT_INTERVAL_TICKS == 0:
             self._writes.request_checkpoint(shared.encode_checkpoint())

@@ -1,6 +1,6 @@
 """The state that the batch log defines. A running learner and a replay apply records alike."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -30,7 +30,7 @@ class LoggedState:
         checkpoint: Checkpoint,
         snapshot: Float32Array,
         scheduler: RowScheduler,
-        create_local_model: Callable[..., LocalModel],
+        local_model: LocalModel,
     ) -> None:
         self.identity = checkpoint.identity
         self.producers = ProducerTable(checkpoint.producers)
@@ -38,7 +38,7 @@ class LoggedState:
         self.fraud_report_count = checkpoint.fraud_report_count
         self.snapshot = snapshot.copy()
         self.scheduler = scheduler
-        self.local_model = create_local_model(len(snapshot), checkpoint.local_model)
+        self.local_model = local_model
 
     def replay_records(self, records: Iterable[LogRecord], field_count: int) -> None:
         """Rows return to the buffer only if they are later than the ledger's watermarks."""

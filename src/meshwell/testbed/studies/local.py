@@ -35,14 +35,13 @@ def compare_local_model(
     `snapshots` are SAMPLE_INTERVAL_ROUNDS apart. After the last, the member is isolated.
     """
     schedule = Schedule(STANDARD_SCHEDULE, DEFAULT_FEATURE_SPEC.field_sizes)
-    encoder, model = RowEncoder(DEFAULT_FEATURE_SPEC), LocalModel(snapshots.shape[1])
+    encoder, model = RowEncoder(DEFAULT_FEATURE_SPEC), LocalModel(snapshots[0], 0.003)
     snapshot, losses = schedule.create_prior(), []
     alone_models = train_alone(workload, member, rounds)
     for start, end, alone in zip([0, *rounds], rounds, alone_models, strict=False):
         for round_index in range(start, end):
             batch = workload.encode_member_round(member, round_index, encoder)
             model.learn_rows(snapshot, batch.indexes, batch.labels)
-            model.advance_round(schedule.get_values(round_index).time_scale_rounds)
             if sample_count := min((round_index + 1) // SAMPLE_INTERVAL_ROUNDS, len(snapshots)):
                 snapshot = snapshots[sample_count - 1]
         holdout = create_member_holdout(workload, member, end)
