@@ -1,6 +1,6 @@
 """The status of a healthy learner."""
 
-from meshwell.core import LearnerState, LearnerStatus, NeighborStatus
+from meshwell.core import LearnerState, LearnerStatus, NeighborStatus, RowCounts
 
 NEIGHBOR = NeighborStatus(
     id="lakeside", slot=7, is_mixed=True, is_limited=False, limited_share=0.125, delay_rounds=1.0
@@ -25,6 +25,10 @@ STATUS = LearnerStatus(
     wall_clock_error_s=0.01,
     local_loss=0.0175,
     snapshot_loss=0.0177,
+    loss_fraud_count=500,
+    row_counts={"labelled": RowCounts(scheduled=900, shared=800)},
+    share_delay_s={"labelled": 60.0},
+    max_lateness_s={"labelled": 300.0},
     alone_loss=0.02,
     base_rate_loss=0.025,
     is_rollback_unresolved=False,

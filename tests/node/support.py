@@ -4,15 +4,24 @@ import contextlib
 import http.client
 import json
 import socket
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from itertools import pairwise
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import psutil
 
+from meshwell.node.counters import ON_TIME_LIMIT_S
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from meshwell.testbed.workload import StandardWorkload
 from tests.waiting import wait_until
 
 WORKLOAD = StandardWorkload(member_count=4, seed=11)
+SAMPLE_INTERVAL_S = 0.005
 
 
 class Reply(NamedTuple):
@@ -92,14 +101,64 @@ def read_events(member, name):
     return [event for event in events if event["event"] == name]
 
 
+class ThreadSample(NamedTuple):
+    time_s: float
+    cpu_s: float
+    is_blocked: bool
+
+
+def sample_event_loop_thread(pid, stop_event):
+    samples, directory = [], Path(f"/proc/{pid}/task/{pid}")
+    while not stop_event.wait(SAMPLE_INTERVAL_S):
+        state = (directory / "stat").read_text().rpartition(")")[2].split()[0]
+        cpu_s = int((directory / "schedstat").read_text().split()[0]) / 1e9
+        samples.append(ThreadSample(time.time(), cpu_s, state != "R"))
+    return samples
+
+
+def compute_own_lateness_s(event, samples):
+    """Return how much of a round's lateness the event loop spent computing or blocked."""
+    end_s = datetime.fromisoformat(event["time"]).timestamp()
+    window = [item for item in samples if end_s - event["lateness_s"] <= item.time_s <= end_s]
+    return sum(
+        min(second.time_s - first.time_s, 2 * SAMPLE_INTERVAL_S)
+        if first.is_blocked
+        else second.cpu_s - first.cpu_s
+        for first, second in pairwise(window)
+    )
+
+
+def find_learner_pid(member):
+    [pid] = {
+        connection.pid
+        for connection in psutil.net_connections("tcp")
+        if connection.status == psutil.CONN_LISTEN and connection.laddr.port == member.ports.api
+    }
+    return pid
+
+
 @contextlib.contextmanager
 def expect_rounds_on_time(member, min_round_count=10):
-    """A fifth of the rounds may be late, because the test machine may be oversubscribed."""
-    before = get_status(member)["transport"]
-    yield
-    target_count = before["round_count"] + min_round_count
-    wait_until(lambda: get_status(member)["transport"]["round_count"] >= target_count)
-    after = get_status(member)["transport"]
+    """Require four fifths of the rounds to be on time, on a clock that the machine cannot stall.
+
+    That clock stops while the learner could run but gets no core.
+    """
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        sampling = pool.submit(sample_event_loop_thread, find_learner_pid(member), stop_event)
+        stack.callback(stop_event.set)
+        event_count = len(read_events(member, "round_late"))
+        before = get_status(member)["transport"]
+        yield
+        target_count = before["round_count"] + min_round_count
+        wait_until(lambda: get_status(member)["transport"]["round_count"] >= target_count)
+        after = get_status(member)["transport"]
+    stalled_count = sum(
+        1 + event["skipped_count"]
+        for event in read_events(member, "round_late")[event_count:]
+        if compute_own_lateness_s(event, sampling.result())
+        < ON_TIME_LIMIT_S - 4 * SAMPLE_INTERVAL_S
+    )
     change = {name: after[name] - before[name] for name in after}
     due_count = change["round_count"] + change["skipped_round_count"]
-    assert change["on_time_round_count"] >= 0.8 * due_count, change
+    assert change["on_time_round_count"] >= 0.8 * (due_count - stalled_count), change

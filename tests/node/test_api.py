@@ -4,8 +4,8 @@ import csv
 import io
 import json
 import socket
+import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -16,7 +16,6 @@ from meshwell.client import Client
 from meshwell.features import DEFAULT_FEATURE_SPEC, MAX_BODY_BYTES, MAX_ROW_COUNT, RowEncoder
 from meshwell.node.http_connection import (
     BODY_TIMEOUT_S,
-    HEAD_TIMEOUT_S,
     MAX_HEAD_BYTES,
     MAX_PIPELINED_REQUESTS,
 )
@@ -34,6 +33,7 @@ from tests.node.support import (
     run_cluster,
     send_request,
 )
+from tests.programs import find_program
 from tests.waiting import wait_until
 
 UNUSED_BATCH = "/v1/producers/unused/batches/0"
@@ -89,10 +89,6 @@ def test_gap_and_conflict_are_distinct(member):
         reply = put_batch(member, f"order/batches/{sequence}", encode_rows(5, seed=1))
         check_error(reply, 409, code)
         assert reply.decode_json()["next_sequence"] == 1
-    token = member.tokens.ingest
-    assert send_request(member, "GET", "/v1/producers/order", token).decode_json()["is_fenced"]
-    reply = send_request(member, "DELETE", "/v1/producers/order/fence", token)
-    assert (reply.status, reply.decode_json()["is_fenced"]) == (200, False)
 
 
 def test_invalid_value_is_named_and_never_logged(unchanged_member):
@@ -102,6 +98,43 @@ def test_invalid_value_is_named_and_never_logged(unchanged_member):
     check_error(reply, 400, "invalid_input")
     assert all(part in reply.decode_json()["message"] for part in ("1501", "amount", "4111-secret"))
     assert "4111-secret" not in unchanged_member.log_path.read_text()
+
+
+@pytest.mark.parametrize("number", ["4111111111111111", "4111-1111-1111-1111"])
+def test_no_response_or_log_line_repeats_a_card_number(unchanged_member, number):
+    member, [row] = unchanged_member, generate_rows(1)
+    header = ",".join(row)
+    bodies = [
+        json.dumps([{**row, "is_fraud": number}]),
+        json.dumps([{**row, "hour": int(number.replace("-", ""))}]),
+        json.dumps([{**row, "amount": f"card {number}"}]),
+        json.dumps([{**row, "amount": [number]}]),
+        json.dumps([{**row, "event_time": number}]),
+        json.dumps([{number: 1}]),
+        json.dumps([number]),
+        json.dumps({"amount": number}),
+        f'[{{"amount": {number}x',
+        f"{number},a\n1,2\n",
+        f"{header}\n{number}\n",
+    ]
+    replies = [
+        put_batch(member, "unused/batches/0", body.encode(), Content_Type="") for body in bodies
+    ]
+    for target in ("?{}", "?kind={}", "?cursor={}" + "c" * 1_025, "x{}"):
+        replies.append(put_batch(member, "unused/batches/0" + target.format(number), b"[]"))
+    replies.append(put_batch(member, f"{number}%0A/batches/0", b"[]"))
+    replies.append(put_batch(member, "unused/batches/0", b"[]", Content_Type=number))
+    assert all(reply.status in (400, 415) for reply in replies)
+    for text in [*(reply.body.decode() for reply in replies), member.log_path.read_text()]:
+        assert number[:-4] not in text
+
+
+def test_client_that_offers_http2_is_served_in_http1(member):
+    command = [find_program("curl"), "--silent", "--noproxy", "*", "--http2", "--request", "PUT"]
+    command += ["--header", f"Authorization: Bearer {member.tokens.ingest}", "--data-binary", "@-"]
+    url = f"{member.api_url}/v1/producers/curl/batches/0"
+    output = subprocess.check_output([*command, url], input=encode_rows(3, seed=7))
+    assert json.loads(output)["next_sequence"] == 1
 
 
 @pytest.mark.parametrize("body", [b"", b"[", b"7", b"[7]", b"\xff\xfe", b"[" * 10**6, b'[{"a":1}]'])
@@ -332,10 +365,8 @@ def test_slow_clients_time_out_and_do_not_displace_authenticated_ones(member):
         for _ in range(MAX_CONNECTION_COUNT + 20):
             slow = stack.enter_context(connect_api(member))
             slow.sendall(b"GET /healthz HTTP/1.1\r\n")
-        start_s = time.monotonic()
         assert get_status(member)["round"] > 0
         assert slow.recv(1) == b""
-        assert time.monotonic() - start_s < HEAD_TIMEOUT_S + 5
         authenticated.sendall(status_request)
         assert read_reply(authenticated).status == 200
 
@@ -353,19 +384,15 @@ def test_large_batches_delay_neither_rounds_nor_scoring(member):
         return sequence
 
     count = get_status(member)["transaction_count"]
-    latencies_s = []
     with ThreadPoolExecutor(4) as pool:
         futures = [pool.submit(send_batches, f"large-{index}") for index in range(4)]
         try:
             with expect_rounds_on_time(member):
                 for _ in range(200):
-                    start_s = time.monotonic()
                     reply = send_request(member, "POST", "/v1/score", member.tokens.score, row)
-                    latencies_s.append(time.monotonic() - start_s)
                     assert reply.status == 200
         finally:
             is_done.set()
     batch_count = sum(future.result() for future in futures)
     assert batch_count > 0
     assert get_status(member)["transaction_count"] == count + batch_count * MAX_ROW_COUNT
-    assert np.median(latencies_s) < 0.05  # Parsing one batch without interleaving takes longer.

@@ -110,7 +110,7 @@ FAULTS = [
     ("MeshwellRoundsStopped", {"rounds": 0, "on_time_rounds": 0}),
     ("MeshwellBatchesRefused", {"status_codes": [200, 400]}),
     ("MeshwellStateLost", {"status": {"is_rollback_unresolved": True}}),
-    ("MeshwellLearnerSuperseded", {"status": {"state": "superseded"}}),
+    ("MeshwellLearnerSuperseded", {"status": {"state": LearnerState.SUPERSEDED}}),
     ("MeshwellRowsNotShared", {"rows": {"late": 120}}),
     ("MeshwellRowsNotShared", {"rows": {"fenced": 120}}),
     ("MeshwellRowsNotShared", {"rows": {"scheduled": 120, "skipped": 70, "shared": 50}}),

@@ -5,11 +5,12 @@ import threading
 import time
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from meshwell.core import Lane, Write
-from meshwell.features import DEFAULT_FEATURE_SPEC
-from meshwell.node.api import SUBMIT_TIME_PER_ROW_S, SUBMITTED_ROWS_PER_STEP, MemberApi
+from meshwell.features import DEFAULT_FEATURE_SPEC, MAX_ROW_COUNT
+from meshwell.node.api import MemberApi
 from meshwell.node.disk_writer import LaneWriter
 from meshwell.node.http_messages import Request, Response
 from meshwell.node.jobs import MAX_JOB_COUNT, JobQueue
@@ -47,22 +48,27 @@ def test_jobs_alternate_after_due_rounds_up_to_the_queue_limit():
     assert events[:6] == ["round", "large", "round", "large", "round", "failing"]
 
 
-@pytest.mark.parametrize(("deadline_share", "is_postponed"), [(0.9, True), (1.1, False)])
-def test_large_batch_is_submitted_after_a_round_that_it_would_delay(
-    monkeypatch, deadline_share, is_postponed
-):
-    row_count, now_s, submit_times_s = SUBMITTED_ROWS_PER_STEP + 1, 0.0, []
+def test_score_is_answered_between_the_steps_of_a_large_batch():
+    events = []
     learner = SimpleNamespace(
-        next_deadline_s=deadline_share * row_count * SUBMIT_TIME_PER_ROW_S,
-        submit_batch=lambda *_: submit_times_s.append(now_s),
+        scoring_round=1,
+        score=lambda *_: np.zeros(1),
+        submit_batch=lambda *_: events.append("batch"),
     )
-    api = MemberApi(learner, DEFAULT_FEATURE_SPEC, lambda: None, None, None, None, None)
-    route = api.create_routes()[0]
-    request = Request(route, ["producer", "0"], {}, "application/json", encode_rows(row_count))
-    monkeypatch.setattr(time, "monotonic", lambda: now_s)
-    for step_index, _ in enumerate(route.handle_request(request, None)):
-        now_s = 1.0 if step_index > 1_000 else 0.0
-    assert submit_times_s == [1.0 if is_postponed else 0.0]
+    writer = SimpleNamespace(start_writes=lambda: None)
+    api = MemberApi(learner, DEFAULT_FEATURE_SPEC, writer, None, lambda: None, None, None, None)
+    batch_route, score_route = api.create_routes()[:2]
+    batch = Request(batch_route, ["producer", "0"], {}, "", encode_rows(MAX_ROW_COUNT))
+    score = Request(score_route, [], {}, "", encode_rows(1))
+
+    async def send_requests():
+        batch_route.schedule_request(batch, None)
+        while "batch" not in events:
+            score_route.schedule_request(score, lambda response: events.append(response.status))
+            await asyncio.sleep(0)
+
+    asyncio.run(send_requests())
+    assert events.count(200) >= MAX_ROW_COUNT / 5_000
 
 
 @pytest.mark.parametrize("error", [None, StorageError("full"), RuntimeError("defect")])

@@ -1,6 +1,7 @@
 """The status page in Chromium."""
 
 import os
+import re
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -10,6 +11,7 @@ from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
+from meshwell.core import PauseReason, RowCounts
 from meshwell.node.counters import TransportCounters
 from meshwell.node.status_page import STATUS_PAGE_HEADERS, get_status_page
 from tests.node.sample_status import NEIGHBOR, STATUS
@@ -52,19 +54,21 @@ def test_page_follows_a_real_learner(browser, tmp_path):
         enter_token(browser, member.tokens.ingest)
         wait_until(lambda: "requires the monitor token" in get_text(browser, "error"))
         assert member.id not in browser.page_source
+        assert browser.switch_to.active_element.get_attribute("id") == "token"
 
         enter_token(browser, member.tokens.monitor)
         wait_until(lambda: get_text(browser, "reachable") == "3 of 3")
         wait_until(lambda: get_text(browser, "state") == "active")
         assert get_text(browser, "member-id") == member.id
-        assert get_text(browser, "spend").endswith(" of 4")
+        assert get_text(browser, "spend-detail").startswith("Within the cap of 4.")
         assert all(other.id in get_text(browser, "neighbors") for other in cluster.members[1:])
 
         client.put_batch("producer", 0, generate_columns(5_000))
         wait_until(lambda: get_text(browser, "ingest-rate")[0] in "123456789")
         assert get_text(browser, "transactions").startswith("5,000 ")
-        wait_until(lambda: get_text(browser, "local-loss").startswith("local 0.0"))
-        assert get_text(browser, "snapshot-loss").startswith("snapshot 0.0")
+        wait_until(lambda: get_text(browser, "shared") == "5,000 shared, 0 waiting", timeout_s=60)
+        for name in ("Local, with sharing", "Shared snapshot", "Training alone", "Base rate"):
+            assert f"{name} 0.0" in get_text(browser, "losses")
 
         urls = browser.execute_script("return performance.getEntriesByType('resource')")
         assert {entry["name"] for entry in urls} == {f"{member.api_url}/v1/status"}
@@ -73,37 +77,102 @@ def test_page_follows_a_real_learner(browser, tmp_path):
 
         cluster.kill([0])
         wait_until(lambda: "does not answer" in get_text(browser, "error"))
-        assert get_text(browser, "state") == ""
+        assert browser.title == f"{member.id}: no answer"
         cluster.start([0])
         wait_until(lambda: get_text(browser, "state") == "active")
         assert get_text(browser, "error") == ""
 
 
-class MarkupStatusHandler(BaseHTTPRequestHandler):
+class StatusHandler(BaseHTTPRequestHandler):
     def do_GET(self):
-        status = {
-            **msgspec.structs.asdict(STATUS),
-            "member_id": MARKUP,
-            "neighbors": [msgspec.structs.replace(NEIGHBOR, id=MARKUP, is_limited=True)],
-            "fenced_producers": [MARKUP],
-            "transport": TransportCounters(),
-        }
         self.send_response(200)
         for name, value in {**STATUS_PAGE_HEADERS, "Content-Type": "text/html"}.items():
             self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(get_status_page() if self.path == "/" else msgspec.json.encode(status))
+        self.wfile.write(get_status_page() if self.path == "/" else self.server.status_body)
 
 
-def test_ids_are_shown_as_text(browser):
-    with ThreadingHTTPServer(("127.0.0.1", 0), MarkupStatusHandler) as server:
+@pytest.fixture
+def show_status(browser):
+    """Return a function that opens the page on a healthy status with the given changes."""
+
+    def open_page(**changes):
+        status = msgspec.structs.asdict(STATUS) | {"transport": TransportCounters()} | changes
+        server.status_body = msgspec.json.encode(status)
+        browser.get(f"http://127.0.0.1:{server.server_port}/")
+        enter_token(browser, "token")
+        wait_until(lambda: get_text(browser, "state"))
+        assert get_text(browser, "error") == ""
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), StatusHandler) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
-        try:
-            browser.get(f"http://127.0.0.1:{server.server_port}/")
-            enter_token(browser, "token")
-            wait_until(lambda: get_text(browser, "neighbors") == f"{MARKUP} 7 1.0 limited")
-            assert get_text(browser, "member-id") == MARKUP
-            assert get_text(browser, "warnings").endswith(MARKUP)
-            assert browser.find_elements(By.ID, "injected") == []
-        finally:
-            server.shutdown()
+        yield open_page
+        browser.get("about:blank")
+        server.shutdown()
+
+
+def get_state_class(browser):
+    return browser.find_element(By.ID, "state").get_attribute("class")
+
+
+def test_ids_and_errors_are_shown_as_text(browser, show_status):
+    neighbor = msgspec.structs.replace(NEIGHBOR, id=MARKUP, is_limited=True)
+    show_status(member_id=MARKUP, neighbors=[neighbor], settings_error=MARKUP)
+    assert get_text(browser, "neighbors") == f"{MARKUP} limited"
+    assert get_text(browser, "member-id") == MARKUP
+    assert get_text(browser, "warnings").endswith(MARKUP)
+    assert browser.find_elements(By.ID, "injected") == []
+
+
+def test_healthy_status_is_green_and_has_no_placeholder(browser, show_status):
+    show_status(epsilon_spent=STATUS.epsilon_cap)
+    assert (browser.title, get_state_class(browser)) == ("riverbend: active", "good")
+    assert "does not grow or run out" in get_text(browser, "spend-detail")
+    assert not re.search("undefined|NaN|null", get_text(browser, "status"))
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_text"),
+    [
+        ({"reachable_member_count": 2, "member_count": 6}, "4 of 6 members are unreachable"),
+        ({"settings_error": "epsilon_cap = -1"}, "not applied: epsilon_cap = -1"),
+        ({"state": "exhausted", "epsilon_cap": 2}, "before the cap was lowered to 2"),
+        ({"state": "superseded"}, "Another copy"),
+        ({"is_rollback_unresolved": True}, "restored or wiped"),
+        ({"is_batch_log_failing": True}, "stops ingest"),
+        ({"row_counts": {"labelled": RowCounts(late=9, scheduled=8)}}, "share_delay_s.labelled"),
+        ({"row_counts": {"labelled": RowCounts(fenced=9, late=1)}}, "Send transaction_id"),
+        ({"row_counts": {"labelled": RowCounts(scheduled=9, skipped=5)}}, "was paused"),
+        *(
+            ({"pause_reason": reason}, "Sharing is paused")
+            for reason in PauseReason
+            if reason is not PauseReason.NOT_ACTIVE
+        ),
+    ],
+)
+def test_problem_is_named_and_is_not_green(browser, show_status, changes, expected_text):
+    show_status(**changes)
+    assert expected_text in get_text(browser, "status")
+    assert get_state_class(browser) == "bad"
+    assert browser.title.endswith(", 1 warning")
+
+
+@pytest.mark.parametrize(
+    ("local_loss", "alone_loss", "fraud_count", "expected_text"),
+    [
+        (0.6, 0.8, 100, "Sharing helps: the loss is 25.0% below"),
+        (0.9, 0.6, 100, "Sharing hurts: the loss is 50.0% above"),
+        (0.78, 0.8, 100, "No measurable difference"),
+        (0.78, 0.8, 1_000, "Sharing helps: the loss is 2.5% below"),
+        (1.2, 1.5, 100, "worse than a constant"),
+        (1.0, 1.5, 100, "No measurable gain over the base rate"),
+        (0.6, 0.8, 29, "Too early"),
+        (None, None, 0, "Too early"),
+    ],
+)
+def test_verdict_compares_with_training_alone_and_the_base_rate(
+    browser, show_status, local_loss, alone_loss, fraud_count, expected_text
+):
+    losses = {"local_loss": local_loss, "alone_loss": alone_loss, "base_rate_loss": 1.0}
+    show_status(**losses, loss_fraud_count=fraud_count)
+    assert expected_text in get_text(browser, "verdict")

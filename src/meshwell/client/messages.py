@@ -10,9 +10,18 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.client.errors import ClientError
+from meshwell.features import (
+    EVENT_TIME_COLUMN,
+    ID_COLUMN,
+    REPORT_TIME_COLUMN,
+    InvalidInputError,
+    convert_column,
+)
 
 ModelName = Literal["local", "snapshot"]
 Row = Mapping[str, Any]
+
+_EXACT_COLUMNS = (ID_COLUMN, EVENT_TIME_COLUMN, REPORT_TIME_COLUMN)
 
 
 class Body(msgspec.Struct, frozen=True):
@@ -70,18 +79,11 @@ class Snapshot(msgspec.Struct, frozen=True, eq=False):
     feature_spec_hash: str
 
 
-def _convert_value(value: Any) -> object:
-    """A column's own conversion keeps its nulls, which `np.asarray` would turn into NaN."""
+def _convert_value(value: object) -> object:
+    if isinstance(value, np.datetime64):  # `tolist` would give nanoseconds.
+        return str(value)
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
-    if hasattr(value, "isna") and value.ndim == 1:  # pandas, in which NaN also means missing
-        return value.to_numpy(object, na_value=None).tolist()
-    if hasattr(value, "to_pylist"):  # Arrow
-        return value.to_pylist()
-    if hasattr(value, "to_list"):  # Polars
-        return value.to_list()
-    if hasattr(value, "__array__") and (array := np.asarray(value)).ndim == 1:
-        return array.tolist()
     if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
         return None
     if isinstance(value, datetime):  # msgspec refuses a subclass, such as pandas.Timestamp.
@@ -99,11 +101,18 @@ def encode_body(batch: Batch) -> Body:
     if isinstance(batch, Body):
         return batch
     try:
+        if isinstance(batch, Mapping):
+            batch = {
+                name: convert_column(name, values, name in _EXACT_COLUMNS)
+                if hasattr(values, "__array__")
+                else values
+                for name, values in batch.items()
+            }
         data = _ENCODER.encode(batch)
         # msgspec also writes NaN and infinity as null; json writes their names.
         if b"null" in data:
             document = msgspec.to_builtins(batch, enc_hook=_convert_value)
             data = json.dumps(document, ensure_ascii=False, separators=(",", ":")).encode()
         return Body(data)
-    except (TypeError, UnicodeEncodeError) as error:
+    except (InvalidInputError, TypeError, UnicodeEncodeError) as error:
         raise ClientError(f"cannot encode the batch as JSON: {error}") from error

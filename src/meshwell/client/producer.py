@@ -28,7 +28,7 @@ class ProducerCalls:
         self.is_fenced = True
         self.retry_count = 0
 
-    def get_batch_row_count(self, max_row_count: int = DEFAULT_BATCH_ROW_COUNT, _: int = 0) -> int:
+    def get_batch_row_count(self, max_row_count: int = DEFAULT_BATCH_ROW_COUNT) -> int:
         """Return `max_row_count`, reduced to the learner's limit. Any batch size is private."""
         if max_row_count < 1:
             raise ClientError(f"batch_row_count must be at least 1, not {max_row_count}")

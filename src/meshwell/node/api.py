@@ -41,16 +41,13 @@ from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.status_page import STATUS_PAGE_HEADERS, get_status_page
 
 NUMBERS_PER_STEP = 8192
-SUBMITTED_ROWS_PER_STEP = 4_000
-SUBMIT_TIME_PER_ROW_S = 250e-9  # An upper estimate for packing and hashing.
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
 STATUS_PAGE_HEAD_LINES = encode_head_lines(200, "text/html; charset=utf-8", STATUS_PAGE_HEADERS)
 ROW_KINDS = tuple(RowKind)
 REFUSALS = {
     Outcome.SEQUENCE_GAP: (
         409,
-        "the sequence is ahead of next_sequence, so batches were skipped or lost; this producer's "
-        "rows train only the local model until this batch is accepted or its fence is removed",
+        "the sequence is ahead of next_sequence: batches were skipped, or the learner lost them",
     ),
     Outcome.CONTENT_CONFLICT: (409, "the sequence was already used for different rows"),
     Outcome.SEQUENCE_EXPIRED: (409, "the sequence was used too long ago to compare its rows"),
@@ -133,22 +130,11 @@ class MemberApi:
         is_local_only = parse_choice(request, "local_only", ("false", "true")) == "true"
         kind = parse_choice(request, "kind", ROW_KINDS)
         batch = yield from self._encoder.encode_body(request.body, request.content_type, kind)
-        if len(batch.label_buffer) > SUBMITTED_ROWS_PER_STEP:
-            yield from self._wait_for_due_round(batch.row_count * SUBMIT_TIME_PER_ROW_S)
         self._learner.submit_batch(
             BatchRequest(producer_id, sequence, cursor, batch, is_local_only),
             partial(_send_batch_result, respond),
         )
         self._writer.start_writes()
-
-    def _wait_for_due_round(self, duration_s: float) -> Job:
-        """Let a round that is due within `duration_s` run first: its lateness would show load."""
-        yield
-        deadline_s = self._learner.next_deadline_s
-        if deadline_s - time.monotonic() < duration_s:
-            while time.monotonic() < deadline_s:
-                yield
-            yield
 
     def _get_producer(self, request: Request, respond: Responder) -> None:
         producer = self._learner.get_producer(parse_producer_id(request))
@@ -215,7 +201,7 @@ class MemberApi:
 
 def _require_ready(value: T | None) -> T:
     if value is None:
-        raise HttpError(503, "not_ready", "the learner has not joined the network yet")
+        raise HttpError(503, "not_ready", "the learner has no current model yet: it is starting or catching up")
     return value
 
 

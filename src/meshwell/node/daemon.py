@@ -65,12 +65,17 @@ def _recover_learner(
     create_learner: Callable[..., Learner],
 ) -> Learner:
     settings = LearnerSettings.from_config(watcher.config)
+    log = EventLog(settings.member_id)
     if store.detect_disk_loss(get_start_marker_path(config_path), settings, read_clock().wall_s):
         reason = "the data directory is empty or older than when this member last ran"
-        EventLog(settings.member_id).write_event("error", "rollback_detected", reason=reason)
-    return create_learner(
+        log.write_event("error", "rollback_detected", reason=reason)
+    learner = create_learner(
         settings, watcher.alliance, store.recover(), SystemRandomSource(), read_clock()
     )
+    if store.has_discarded_torn_write:
+        reason = "the batch log ended in an incomplete write that was never acknowledged"
+        log.write_event("warning", "torn_write_discarded", reason=reason)
+    return learner
 
 
 class Daemon:

@@ -71,7 +71,7 @@ class SettingsReloader:
         )
 
     def _apply_settings(self, loaded: _LoadedSettings) -> None:
-        self._learner.is_suspended = True  # type: ignore[attr-defined, unused-ignore]
+        self._learner.is_suspended = True
         self._applied, self.error = loaded, loaded.error
         self._apply_tokens(loaded.config.tokens)
         try:
@@ -84,7 +84,7 @@ class SettingsReloader:
             return
         self._apply_roster(loaded.alliance, loaded.tls)
         if loaded.is_current:
-            self._learner.is_suspended = False  # type: ignore[attr-defined, unused-ignore]
+            self._learner.is_suspended = False
             version = loaded.alliance.version
             self._log.write_event("info", "settings_reloaded", alliance_version=version)
 

@@ -5,10 +5,26 @@ const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const SAMPLE_LIMIT = 300;
 const RATE_SAMPLE_COUNT = 5;
-const CLOCK_ERROR_LIMIT_S = 5;
+const CLOCK_ERROR_LIMIT_S = 2;
+const MIN_REACHABLE_SHARE = 0.9;
+const MIN_VERDICT_FRAUD_COUNT = 30;
+const MODEL_NAMES = {
+  local: "Local, with sharing",
+  snapshot: "Shared snapshot",
+  alone: "Training alone",
+  base_rate: "Base rate",
+};
+const ROW_OUTCOMES = ["scheduled", "late", "fenced", "duplicate", "shared", "skipped"];
 const STATE_WARNINGS = {
   isolated: "No neighbor is reachable, so the snapshot is frozen. Run meshwell doctor.",
-  exhausted: "The privacy cap is reached. The learner sends no parameters, but ingests and scores.",
+  exhausted: "epsilon_cap is below the cost of a transaction, so nothing is shared. Ingest and scoring continue.",
+  superseded: "Another copy of this member ran, so this one stopped sharing. Run meshwell audit.",
+};
+const PAUSE_WARNINGS = {
+  settings_unreadable: "Sharing is paused until the member file and the alliance file can be read.",
+  ledger_behind: "Sharing is paused, because ledger writes are too slow. Check the disk.",
+  clock_disagrees: "Sharing is paused, because the clock differs from the neighbors'.",
+  clock_behind_ledger: "Sharing is paused until the watermark passes the ledger's, after a restart or a raised share_delay_s.",
 };
 const samples = [];
 
@@ -16,6 +32,14 @@ const getElement = (id) => document.getElementById(id);
 const formatInteger = (value) => Math.round(value).toLocaleString("en-US");
 const formatNumber = (value) =>
   value === null ? "–" : value.toLocaleString("en-US", { maximumSignificantDigits: 3 });
+const formatPercent = (share, signDisplay = "never") =>
+  share.toLocaleString("en-US", { style: "percent", minimumFractionDigits: 1, signDisplay });
+
+function formatDuration(durationS) {
+  const units = [["d", 86400], ["h", 3600], ["min", 60]];
+  const [unit, unitS] = units.find(([, size]) => durationS >= 2 * size) ?? ["s", 1];
+  return `${formatNumber(durationS / unitS)} ${unit}`;
+}
 
 function setText(id, text) {
   getElement(id).textContent = text;
@@ -27,11 +51,19 @@ function createElement(tag, ...children) {
   return element;
 }
 
+const createRow = (cells) => createElement("tr", ...cells.map((text) => createElement("td", text)));
+
+/** The tab's title repeats the state, so that a background tab never claims health. */
+function showState(text, className) {
+  setText("state", text);
+  getElement("state").className = className;
+  document.title = [getElement("member-id").textContent || "Meshwell", text].filter(Boolean).join(": ");
+}
+
 function showError(message) {
   setText("error", message);
   getElement("error").hidden = !message;
   getElement("status").classList.toggle("stale", Boolean(message));
-  if (message) setText("state", "");
 }
 
 function addSample(status) {
@@ -49,72 +81,128 @@ function addSample(status) {
   return sample;
 }
 
-/** Draw one line per entry of getters on a shared scale from 0, and describe the axes. */
-function drawLines(getters, rangeId) {
-  const values = Object.values(getters).flatMap((getValue) => samples.map(getValue));
-  const maximum = Math.max(0, ...values);
+/** Draw one line per entry of getters on one scale that includes baseline, and describe the axes. */
+function drawLines(getters, baseline, rangeId, formatValue) {
+  const values = Object.values(getters).flatMap((getValue) => samples.map((sample) => getValue(sample) ?? baseline));
+  const [minimum, maximum] = [Math.min(baseline, ...values), Math.max(baseline, ...values)];
   const durationS = samples.at(-1).timeS - samples[0].timeS;
   for (const [id, getValue] of Object.entries(getters)) {
     const points = samples
       .filter((sample) => getValue(sample) !== null)
       .map((sample) => [
         (300 * (sample.timeS - samples[0].timeS)) / (durationS || 1),
-        60 - (60 * getValue(sample)) / (maximum || 1),
+        60 - (60 * (getValue(sample) - minimum)) / (maximum - minimum || 1),
       ]);
     getElement(id).setAttribute("points", points.join(" "));
   }
-  setText(rangeId, `Last ${formatInteger(durationS)} s, from 0 to ${formatNumber(maximum)}`);
+  setText(rangeId, `Last ${formatInteger(durationS)} s, from ${formatValue(minimum)} to ${formatValue(maximum)}`);
+}
+
+/** Return the relative change of the loss from the reference model's, or null without both. */
+function compareLosses(status, model, reference) {
+  const [loss, referenceLoss] = [status[`${model}_loss`], status[`${reference}_loss`]];
+  return loss !== null && referenceLoss > 0 ? loss / referenceLoss - 1 : null;
+}
+
+/** Return the verdict's text and class. The local model contains the shared one, and "alone" does not. */
+function getVerdict(status) {
+  const fraudCount = status.loss_fraud_count;
+  const againstAlone = compareLosses(status, "local", "alone");
+  const againstBaseRate = compareLosses(status, "local", "base_rate");
+  if (againstAlone === null || !(fraudCount >= MIN_VERDICT_FRAUD_COUNT)) {
+    return [`Too early to tell: a verdict needs ${MIN_VERDICT_FRAUD_COUNT} frauds.`, ""];
+  }
+  const margin = Math.max(0.01, 0.35 / Math.sqrt(fraudCount));
+  const difference = formatPercent(againstAlone);
+  if (againstBaseRate > margin) {
+    return [`The model is worse than a constant: its loss is ${formatPercent(againstBaseRate)} above the base rate's.`, "bad"];
+  }
+  if (againstAlone > margin) return [`Sharing hurts: the loss is ${difference} above training alone.`, "bad"];
+  if (againstBaseRate > -margin) return ["No measurable gain over the base rate.", ""];
+  if (againstAlone < -margin) return [`Sharing helps: the loss is ${difference} below training alone.`, "good"];
+  return ["No measurable difference from training alone.", ""];
+}
+
+function showLosses(status) {
+  const [text, className] = getVerdict(status);
+  const formatChange = (change) => (change === null ? "–" : formatPercent(change, "exceptZero"));
+  const getters = {};
+  setText("verdict", text);
+  getElement("verdict").className = `value ${className}`;
+  getElement("losses").replaceChildren(...Object.entries(MODEL_NAMES).map(([model, name]) => {
+    getters[`${model}-line`] = (sample) => compareLosses(sample.status, model, "base_rate");
+    const change = formatChange(compareLosses(status, model, "base_rate"));
+    const row = createRow([name, status[`${model}_loss`]?.toPrecision(3) ?? "–", change]);
+    row.className = model;
+    return row;
+  }));
+  drawLines(getters, 0, "loss-range", formatChange);
+  setText("loss-detail", "Lower is better. Measured on this member's recent rows before training on them, " +
+    `with about ${formatInteger(status.loss_fraud_count)} frauds.`);
+}
+
+function getUnsharedWarning(kind, counts, status) {
+  const { scheduled, late, fenced, shared, skipped } = counts;
+  if (late + fenced + skipped <= Math.max(shared, scheduled - skipped)) return null;
+  const advice = {
+    [skipped]: "they fell due while sharing was paused.",
+    [fenced]: "they are fenced. Send transaction_id and event_time, or see meshwell unfence --help.",
+    [late]: `they arrive up to ${formatDuration(status.max_lateness_s[kind])} late. ` +
+      `Raise share_delay_s.${kind} in the member file, or send them sooner.`,
+  }[Math.max(late, fenced, skipped)];
+  return `Most rows of kind ${kind} are not shared: ${advice}`;
 }
 
 function listWarnings(status) {
+  const unreachableCount = status.member_count - status.reachable_member_count;
   return [
     STATE_WARNINGS[status.state],
+    PAUSE_WARNINGS[status.pause_reason],
+    status.settings_error && `The settings were not applied: ${status.settings_error}`,
     status.is_ledger_failing && "Ledger writes are failing, which stops releases. Check the disk.",
     status.is_batch_log_failing && "Batch log writes are failing, which stops ingest. Check the disk.",
     status.is_rollback_unresolved &&
-      "The data directory was restored or wiped. See meshwell unfence --help.",
-    status.fenced_producers.length > 0 &&
-      `Fenced producers train the local model only: ${status.fenced_producers.join(", ")}`,
+      "The data directory was restored or wiped. Scores are refused until the model has caught up.",
+    ...Object.entries(status.row_counts).map(([kind, counts]) => getUnsharedWarning(kind, counts, status)),
+    status.neighbors.length > 0 && status.reachable_member_count < MIN_REACHABLE_SHARE * status.member_count &&
+      `${unreachableCount} of ${status.member_count} members are unreachable. Run meshwell doctor.`,
     Math.abs(status.wall_clock_error_s) > CLOCK_ERROR_LIMIT_S &&
       `The wall clock differs from the alliance's by ${formatInteger(status.wall_clock_error_s)} s.`,
   ].filter(Boolean);
 }
 
-function createNeighborRow(neighbor) {
-  const mixing = neighbor.is_limited ? "limited" : neighbor.is_mixed ? "mixed" : "no release";
-  const cells = [neighbor.id, String(neighbor.slot), neighbor.delay_rounds.toFixed(1), mixing];
-  return createElement("tr", ...cells.map((text) => createElement("td", text)));
+function showSpend({ epsilon_spent: spent, epsilon_cap: cap, delta }) {
+  setText("spend", `epsilon ${formatNumber(spent)}, delta ${delta}`);
+  setText("spend-detail", spent > cap
+    ? `This holds for transactions shared before the cap was lowered to ${cap}. Nothing more is shared.`
+    : `Within the cap of ${cap}. Each transaction is shared once, so this does not grow or run out.`);
 }
 
 function showStatus(status) {
   const { ingestRate, sentRate, receivedRate } = addSample(status);
   const transport = status.transport;
   const dueRoundCount = transport.round_count + transport.skipped_round_count;
-  const onTimePercent = (100 * transport.on_time_round_count) / (dueRoundCount || 1);
-  const lastRelease = status.last_release_round;
-  document.title = `${status.member_id}: ${status.state}`;
+  const warnings = listWarnings(status);
+  const state = status.state.replaceAll("_", " ");
   setText("member-id", status.member_id);
-  setText("state", status.state.replaceAll("_", " "));
-  getElement("state").classList.toggle("active", status.state === "active");
-  getElement("warnings").replaceChildren(...listWarnings(status).map((text) => createElement("li", text)));
-  setText("round", formatInteger(status.round));
-  setText("round-detail", `${onTimePercent.toFixed(1)}% on time. Last release: ` +
-    (lastRelease === null ? "none" : `round ${formatInteger(lastRelease)}`));
+  if (warnings.length) showState(`${state}, ${warnings.length} warning${warnings.length > 1 ? "s" : ""}`, "bad");
+  else showState(state, state === "active" ? "good" : "");
+  getElement("warnings").replaceChildren(...warnings.map((text) => createElement("li", text)));
+  showLosses(status);
+  showSpend(status);
+  setText("shared", `${formatInteger(status.shared_row_count)} shared, ${formatInteger(status.waiting_row_count)} waiting`);
+  getElement("rows").replaceChildren(...Object.entries(status.row_counts).map(([kind, counts]) =>
+    createRow([kind, formatDuration(status.share_delay_s[kind]), ...ROW_OUTCOMES.map((name) => formatInteger(counts[name]))])));
+  setText("round", `Round ${formatInteger(status.round)}, ` +
+    `${formatPercent(transport.on_time_round_count / (dueRoundCount || 1))} on time. ` +
+    `Alliance file version ${status.alliance_version}.`);
   setText("reachable", `${status.reachable_member_count} of ${status.member_count}`);
-  setText("reachable-detail", `Alliance file version ${status.alliance_version}`);
   getElement("reachable-bar").value = status.reachable_member_count / status.member_count;
-  setText("spend", `${status.epsilon_spent.toFixed(3)} of ${status.epsilon_cap}`);
-  getElement("spend-bar").value = status.epsilon_spent / status.epsilon_cap;
   setText("ingest-rate", `${formatNumber(ingestRate)} transactions/s`);
   setText("transactions", `${formatInteger(status.transaction_count)} acknowledged in total`);
-  setText("local-loss", `local ${formatNumber(status.local_loss)}`);
-  setText("snapshot-loss", `snapshot ${formatNumber(status.snapshot_loss)}`);
-  drawLines({ "ingest-line": (sample) => sample.ingestRate }, "ingest-range");
-  drawLines({
-    "local-line": (sample) => sample.status.local_loss,
-    "snapshot-line": (sample) => sample.status.snapshot_loss,
-  }, "loss-range");
-  getElement("neighbors").replaceChildren(...status.neighbors.map(createNeighborRow));
+  drawLines({ "ingest-line": (sample) => sample.ingestRate }, 0, "ingest-range", formatNumber);
+  getElement("neighbors").replaceChildren(...status.neighbors.map((neighbor) =>
+    createRow([neighbor.id, neighbor.is_limited ? "limited" : neighbor.is_mixed ? "mixed" : "no release"])));
   setText("traffic", sentRate === null ? "" :
     `Sending ${formatInteger(sentRate / 1000)} kB/s, receiving ${formatInteger(receivedRate / 1000)} kB/s`);
   getElement("status").hidden = false;
@@ -123,6 +211,8 @@ function showStatus(status) {
 function requestToken(message) {
   getElement("status").hidden = true;
   getElement("token-form").hidden = false;
+  getElement("token").focus();
+  showState("", "");
   showError(message);
 }
 
@@ -141,6 +231,7 @@ async function pollStatus(token) {
     showStatus(await response.json());
     showError("");
   } catch (error) {
+    showState("no answer", "bad");
     showError(`The learner does not answer (${error.message}). Retrying.`);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS, token);

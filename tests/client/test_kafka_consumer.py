@@ -1,0 +1,132 @@
+"""examples/kafka_consumer.py between librdkafka's mock broker and a real learner."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import confluent_kafka
+import pytest
+
+from tests.node.support import generate_rows, get_status, run_cluster
+from tests.waiting import wait_until
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "examples/kafka_consumer.py"
+# The mock broker delays each rebalance by the session timeout.
+KAFKA_SETTINGS = {"session.timeout.ms": 6_000, "heartbeat.interval.ms": 500}
+
+
+class Broker:
+    def __init__(self):
+        self._producer = confluent_kafka.Producer({"test.mock.num.brokers": 1})
+        for topic in ("transactions", "fraud-reports"):  # Asking for a topic creates it.
+            [broker] = self._producer.list_topics(topic, timeout=30).brokers.values()
+        self.address = f"{broker.host}:{broker.port}"
+
+    def publish_values(self, values, topic="transactions", partition_count=2):
+        for index, value in enumerate(values):
+            value = json.dumps(value) if isinstance(value, dict) else value
+            self._producer.produce(topic, value, partition=index % partition_count)
+        assert self._producer.flush(30) == 0
+
+
+def generate_transactions(row_count, seed):
+    rows = generate_rows(row_count, seed)
+    for index, row in enumerate(rows):
+        del row["is_fraud"]
+        row.update(transaction_id=f"t-{seed}-{index}", event_time=time.time())
+    return rows
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_cluster(tmp_path / "cluster", 2, share_delay_s=600.0) as cluster:
+        yield cluster
+
+
+@contextmanager
+def start_consumer(member, broker, *arguments):
+    settings_path = member.config.with_name("kafka.json")
+    settings_path.write_text(json.dumps(KAFKA_SETTINGS))
+    environment = {**os.environ, "API_URL": member.api_url, "INGEST_TOKEN": member.tokens.ingest}
+    command = [sys.executable, EXAMPLE_PATH, broker.address, "--kafka-config", settings_path]
+    with (
+        get_log_path(member).open("w") as log,
+        subprocess.Popen([*command, *arguments], env=environment, stderr=log) as process,
+    ):
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def get_log_path(member):
+    return member.config.with_name("consumer.log")
+
+
+def wait_for_count(member, name, expected_count):
+    wait_until(lambda: get_status(member)[name] >= expected_count, timeout_s=90)
+    assert get_status(member)[name] == expected_count
+
+
+def test_both_kinds_count_once_across_crashes_and_a_wipe(cluster):
+    member, broker = cluster.members[0], Broker()
+    transactions = generate_transactions(5_000, seed=1)
+    reports = [{**row, "reported_at": time.time()} for row in transactions[:10]]
+    broker.publish_values([*transactions, None])
+    with start_consumer(member, broker):
+        wait_until(lambda: get_status(member)["transaction_count"])
+    with start_consumer(member, broker):
+        wait_for_count(member, "transaction_count", 5_000)
+        broker.publish_values([*reports, {**reports[0], "is_retracted": True}], "fraud-reports")
+        wait_for_count(member, "fraud_report_count", 11)
+        assert get_status(member)["row_counts"]["transactions"]["scheduled"] == 5_000
+
+        cluster.kill([0])
+        shutil.rmtree(member.data_directory)
+        broker.publish_values(generate_transactions(1, seed=2))  # Other partitions stay idle.
+        cluster.start([0])
+        cluster.wait_until_ready([0])
+        wait_for_count(member, "transaction_count", 5_001)
+        wait_for_count(member, "fraud_report_count", 11)
+        assert get_status(member)["scheduled_row_count"] == 0
+
+
+def test_offset_reset_repeats_nothing_and_a_recreated_topic_skips_nothing(cluster):
+    member, broker = cluster.members[0], Broker()
+    broker.publish_values(generate_transactions(100, seed=1))
+    with start_consumer(member, broker) as consumer:
+        wait_for_count(member, "transaction_count", 100)
+        consumer.terminate()
+        assert consumer.wait(60) == 0
+    group_settings = {"bootstrap.servers": broker.address, "group.id": "meshwell"}
+    with closing(confluent_kafka.Consumer(group_settings)) as group:
+        partition = confluent_kafka.TopicPartition("transactions", 0, 20)
+        assert group.committed([partition], 30)[0].offset == 50
+        group.commit(offsets=[partition], asynchronous=False)
+    with start_consumer(member, broker):
+        wait_for_count(member, "duplicate_row_count", 30)
+
+    new_broker = Broker()  # Its offsets start again, and are past the learner's cursors.
+    new_broker.publish_values(generate_transactions(300, seed=2))
+    with start_consumer(member, new_broker):
+        wait_for_count(member, "transaction_count", 400)
+    assert get_status(member)["scheduled_row_count"] == 400
+
+
+def test_invalid_message_stops_the_consumer_unless_it_may_be_skipped(cluster):
+    member, broker = cluster.members[0], Broker()
+    values = generate_transactions(100, seed=1)
+    values[40]["amount"], values[70] = "twelve", b"\xff"
+    broker.publish_values(values, partition_count=1)
+    with start_consumer(member, broker) as consumer:
+        assert consumer.wait(60) == 1
+    last_line = get_log_path(member).read_text().splitlines()[-1]
+    assert last_line.startswith("transactions[0] offset 40") and "amount" in last_line
+    assert get_status(member)["transaction_count"] == 40
+    with start_consumer(member, broker, "--skip-invalid"):
+        wait_for_count(member, "transaction_count", 98)
