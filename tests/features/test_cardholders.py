@@ -28,6 +28,7 @@ IDENTIFYING_NAMES = """
 OTHER_NAMES = """
     TERMINAL_ID merchant merchant_name merch_lat merchant_street card_acceptor_id card_type company
     card_present card_bin account_type customer_age email_domain ip_country address_match category
+    device
     is_first_purchase days_since_last_txn seconds_since_last time_span store_number is_phone_order
 """
 

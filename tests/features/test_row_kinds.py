@@ -11,11 +11,16 @@ import pyarrow as pa
 import pytest
 
 from meshwell.features import (
+    FeatureSpec,
+    FeatureSpecError,
+    Field,
     InvalidInputError,
     LabelCode,
+    RowEncoder,
     RowKind,
     concatenate_batches,
     hash_transaction_ids,
+    run_to_completion,
     spread_times,
 )
 from tests.features.samples import ENCODER, ROW, convert_to_columns, create_body, encode_body
@@ -170,3 +175,12 @@ def test_spread_times_are_uniform_and_depend_only_on_the_id():
     counts = np.bincount((offsets // 3_600).astype(int))
     assert len(counts) == 24 and abs(counts - 2_000).max() < 250
     assert (spread_times(times[:9], hashes[5:14], 86_400) - TIME_S == offsets[5:14]).all()
+
+
+def test_version_1_feature_may_have_a_reserved_name():
+    fields = (Field(("event_time",), 24),)
+    body = create_body([{"event_time": 9, "row_event_time": TIME_S, "label": 0}], "rows")
+    batch = run_to_completion(RowEncoder(FeatureSpec("label", fields)).encode_body(*body))
+    assert (batch.indexes[0, 1], batch.event_times[0]) == (10, TIME_S)
+    with pytest.raises(FeatureSpecError, match="'event_time' is reserved"):
+        FeatureSpec("label", fields, version=2)

@@ -13,6 +13,7 @@ ID_COLUMN = "transaction_id"
 EVENT_TIME_COLUMN = "event_time"
 REPORT_TIME_COLUMN = "reported_at"
 RETRACTION_COLUMN = "is_retracted"
+ROW_COLUMNS = (ID_COLUMN, EVENT_TIME_COLUMN, REPORT_TIME_COLUMN, RETRACTION_COLUMN)
 
 
 class RowKind(enum.StrEnum):

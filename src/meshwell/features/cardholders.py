@@ -8,7 +8,6 @@ import re
 from collections.abc import Iterable, Mapping
 from itertools import islice
 
-from meshwell.features.batch import ID_COLUMN, REPORT_TIME_COLUMN, RETRACTION_COLUMN
 from meshwell.features.errors import FeatureSpecError
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import unwrap_text_cell
@@ -27,7 +26,7 @@ _KEY = (
     r"|last ?(?:four)?|suffix)"
 )
 _KEY_NAME_PATTERN = re.compile(
-    rf"^{_PERSON}$|\b{_PERSON} ?{_KEY}(?: (?:{_KEY}|hashed|masked))?$|^name orig$"
+    rf"^(?!device){_PERSON}$|\b{_PERSON} ?{_KEY}(?: (?:{_KEY}|hashed|masked))?$|^name orig$"
     rf"|\b(?:[df]?pan|ccn|ssn|iban|passport|social security|tax id|national id)(?: {_KEY})?$"
 )
 _ATTRIBUTE_NAME_PATTERN = re.compile(
@@ -102,8 +101,6 @@ def check_cardholder_columns(
     spec: FeatureSpec, samples: Mapping[str, Iterable[object]] | None = None
 ) -> None:
     """Raise FeatureSpecError if a feature identifies a cardholder or is not a feature at all."""
-    for name in {ID_COLUMN, REPORT_TIME_COLUMN, RETRACTION_COLUMN}.intersection(spec.column_names):
-        raise FeatureSpecError(f"column {name!r} describes one row and cannot be a feature")
     samples = samples or {}
     reasons = find_cardholder_columns({name: samples.get(name, ()) for name in spec.column_names})
     if reasons:

@@ -32,7 +32,7 @@ NATIVE_DECIMAL_MARKS = {
     DecimalMark.COMMA: ord(","),
     DecimalMark.UNKNOWN: -1,
 }
-_ZERO_PADDED_PATTERN = re.compile(r"[^0-9.,]*0+[1-9][0-9]*[^0-9.,]*")
+ZERO_PADDED_PATTERN = re.compile(r"[^0-9.,]*0+[1-9][0-9]*[^0-9.,]*")
 
 
 class Role(enum.StrEnum):
@@ -139,7 +139,7 @@ class NumberRule(ColumnRule):
 
     def parse_value(self, value: object, decimal_mark: DecimalMark) -> float | None:
         number = spelling.normalize_number(value, decimal_mark)
-        if self.format and isinstance(value, str) and _ZERO_PADDED_PATTERN.fullmatch(value):
+        if self.format and isinstance(value, str) and ZERO_PADDED_PATTERN.fullmatch(value):
             raise ValueError(
                 "a zero-padded amount without a decimal mark may have implied decimals; write the "
                 f"mark, or read a file with --implied-decimals {self.name}=2"

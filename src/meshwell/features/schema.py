@@ -98,7 +98,10 @@ class RowSchema:
         feature_names = spec.column_names
         self._feature_count = len(feature_names)
         self.rules = [_create_feature_rule(spec, name) for name in feature_names]
-        self.rules += _create_kind_rules(spec.label_column, RowKind(kind)) if kind else []
+        for rule in _create_kind_rules(spec.label_column, RowKind(kind)) if kind else ():
+            if rule.name in feature_names:  # Version 1 did not reserve these names.
+                rule.name = f"row_{rule.name}"
+            self.rules.append(rule)
         self.column_names = tuple(rule.name for rule in self.rules)
         self.native_columns = tuple(rule.native_column for rule in self.rules)
         self._native_fields = tuple(

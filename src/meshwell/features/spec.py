@@ -8,6 +8,7 @@ from typing import Literal
 
 import msgspec
 
+from meshwell.features.batch import ROW_COLUMNS
 from meshwell.features.errors import FeatureSpecError
 from meshwell.features.spelling import (
     CanonicalValue,
@@ -162,6 +163,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise FeatureSpecError(
                 f"fields have {self.parameter_count} parameters; the limit is {MAX_PARAMETER_COUNT}"
             )
+        for name in set(ROW_COLUMNS).intersection(self.column_names) if self.version > 1 else ():
+            raise FeatureSpecError(f"column name {name!r} is reserved and cannot be a feature")
         _require_distinct_names("field", self.field_names[1:])
         _require_distinct_names("column", (*self.column_names, self.label_column))
         for name in self.optional_columns:

@@ -16,8 +16,6 @@ from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
     EVENT_TIME_COLUMN,
     ID_COLUMN,
-    REPORT_TIME_COLUMN,
-    RETRACTION_COLUMN,
     ColumnRule,
     DecimalMark,
     FeatureSpec,
@@ -28,9 +26,10 @@ from meshwell.features import (
     create_column_rules,
     find_cardholder_columns,
 )
+from meshwell.features.batch import ROW_COLUMNS
 from meshwell.features.cardholders import is_cardholder_key, is_merchant_column, split_words
 from meshwell.features.errors import HeaderNotFoundError
-from meshwell.features.rules import NumberRule
+from meshwell.features.rules import ZERO_PADDED_PATTERN, NumberRule
 from meshwell.features.spec import LATEST_SPEC_VERSION, MAX_FIELD_COUNT, MAX_PARAMETER_COUNT
 from meshwell.importer.inferred_fields import (
     create_categorical_field,
@@ -57,7 +56,6 @@ MIN_TREND_ROW_COUNT = 30
 # A constant of each cardholder identifies them if this share is in groups smaller than this size.
 MAX_EXPOSED_SHARE, MIN_GROUP_SIZE = 0.2, 10
 
-_ROW_COLUMNS = (ID_COLUMN, EVENT_TIME_COLUMN, REPORT_TIME_COLUMN, RETRACTION_COLUMN)
 # These match the words of a name.
 _PUBLIC_CODE_PATTERN = re.compile(r"\b(mcc|sic|category|country|region|currency)\b")
 _CODE_PATTERN = re.compile(
@@ -164,6 +162,11 @@ class _Sample:
         if len(distinct) < 2:
             return None
         if _AMOUNT_PATTERN.search(words):
+            if any(map(ZERO_PADDED_PATTERN.fullmatch, self._columns[name])):
+                raise InvalidInputError(
+                    f"column {name!r} is zero-padded; state its decimals with "
+                    f"--implied-decimals {name}=2"
+                )
             # All refunds have one parameter. Mostly negative amounts are signed purchases.
             rows = rows[numbers >= 0]
             if len(rows) > 0.75 * len(numbers) and distinct[-2] >= 0:
@@ -240,14 +243,14 @@ def infer_feature_spec(
     label_names = (label_column,) if label_column else LABEL_NAMES
     columns: dict[str, list[str]] = {}
     with suppress(HeaderNotFoundError):
-        columns, mark = read_sample(path, options, (*label_names, *_ROW_COLUMNS), SAMPLE_ROW_COUNT)
+        columns, mark = read_sample(path, options, (*label_names, *ROW_COLUMNS), SAMPLE_ROW_COUNT)
     header = list(columns)
 
     def find_columns(names: Collection[str]) -> dict[str, str]:
         indexes = ReadOptions().find_column_indexes(header, list(names))
         return {name: header[index] for name, index in indexes.items()}
 
-    labels, row_columns = find_columns(label_names), find_columns(_ROW_COLUMNS)
+    labels, row_columns = find_columns(label_names), find_columns(ROW_COLUMNS)
     # Transactions whose fraud reports come later have an id, but no label.
     if not labels and (label_column or ID_COLUMN not in row_columns):
         raise InvalidInputError(
@@ -258,6 +261,11 @@ def infer_feature_spec(
     excluded = find_columns(excluded_columns)
     for name in set(excluded_columns).difference(excluded):
         raise InvalidInputError(f"cannot exclude {name!r}: the file has no such column")
+    for name, file_column in find_columns(options.implied_decimals).items():
+        exponent = -options.implied_decimals[name]
+        columns[file_column] = [
+            re.sub(r"^([-+]?\d+)$", rf"\1e{exponent}", cell) for cell in columns[file_column]
+        ]
     label_cells = columns.get(labels.get(label_name, ""), [])
     time_cells = columns.get(row_columns.get(EVENT_TIME_COLUMN, ""), [])
     sample = _Sample(columns, mark, label_cells, time_cells)

@@ -3,7 +3,7 @@
 #pragma once
 #include "native.h"
 
-enum { MAX_TEXT_LENGTH = 1024, MAX_DIGIT_COUNT = 19, MAX_NUMBER_LENGTH = 40 };
+enum { MAX_TEXT_LENGTH = 1024, MAX_DIGIT_COUNT = 19, MAX_NUMBER_LENGTH = 40, MAX_RESERVED_WORD_LENGTH = 15 };
 static const uint64_t MISSING_CODE = 1ULL << 63, DEFERRED_CODE = (1ULL << 63) + 1;
 static const uint64_t GOLDEN_RATIO = 0x9E3779B97F4A7C15;
 static const uint64_t FNV_OFFSET = 0xCBF29CE484222325, FNV_PRIME = 0x100000001B3;
@@ -172,14 +172,14 @@ static int is_plain_text(const Column *column, const char *text, Py_ssize_t leng
 static uint64_t convert_word(const Column *column, const char *text, Py_ssize_t length) {
     if (length > MAX_TEXT_LENGTH) return DEFERRED_CODE;
     if (column->role == TIME && length) return convert_timestamp(column, text, length);
-    uint64_t hash = hash_text(text, length), code = DEFERRED_CODE;
-    if (!column->is_closed && is_plain_text(column, text, length))
-        code = column->role == ID ? hash_text_id(text, length) : hash;
-    return find_code(column, hash, code);
+    int is_plain = !column->is_closed && is_plain_text(column, text, length);
+    if (is_plain && column->role == ID && length > MAX_RESERVED_WORD_LENGTH) return hash_text_id(text, length);
+    uint64_t hash = hash_text(text, length);
+    return find_code(column, hash, !is_plain ? DEFERRED_CODE : column->role == ID ? hash_text_id(text, length) : hash);
 }
 
 INLINE uint64_t convert_text(const Column *column, const char *text, Py_ssize_t length, int decimal_mark) {
-    Decimal number = parse_decimal(text, decimal_mark);
+    Decimal number = parse_decimal(text + (column->role == NUMBER && *text == '$'), decimal_mark);
     uint64_t code = number.digit_count && number.end == text + length ? convert_decimal(column, number) : DEFERRED_CODE;
     return code == DEFERRED_CODE ? convert_word(column, text, length) : code;
 }
