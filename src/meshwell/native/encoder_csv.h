@@ -108,7 +108,7 @@ static PyObject *scan_csv(PyObject *self, PyObject *args) {
             if (!result) return NULL;
             is_data = result == Py_True;
             Py_DECREF(result);
-            conversion.step_bytes -= CALLBACK_COST_BYTES;
+            conversion.step_bytes -= CALLBACK_COST_BYTES + CALLBACK_COST_PER_BYTE * (end - text - offset);
         }
         for (Py_ssize_t i = 0; is_data && i < conversion.column_count; i++) {
             Cell cell = positions[i] < record.cell_count ? record.cells[positions[i]] : (Cell){""};

@@ -184,7 +184,7 @@ INLINE uint64_t convert_text(const Column *column, const char *text, Py_ssize_t 
     return code == DEFERRED_CODE ? convert_word(column, text, length) : code;
 }
 
-enum { MAX_USED_COLUMN_COUNT = 1024, CALLBACK_COST_BYTES = 2048 };
+enum { MAX_USED_COLUMN_COUNT = 1024, CALLBACK_COST_BYTES = 1536, CALLBACK_COST_PER_BYTE = 32 };
 
 /* What one call converts. It ends once it has read `step_bytes`, which each callback reduces. */
 typedef struct {
@@ -212,11 +212,11 @@ INLINE int store_code(Conversion *conversion, Py_ssize_t row, Py_ssize_t column_
 
 /* Stores the code that Python computes for `value`, whose reference it steals. */
 static int store_deferred(Conversion *conversion, Py_ssize_t row, Py_ssize_t column_index, PyObject *value) {
+    conversion->step_bytes -= CALLBACK_COST_BYTES + (value && PyBytes_Check(value) ? CALLBACK_COST_PER_BYTE * Py_SIZE(value) : 0);
     PyObject *code = PyObject_CallFunction(conversion->convert_deferred, "nnN", row, column_index, value);
     if (!code) return 0;
     store_code(conversion, row, column_index, PyLong_AsUnsignedLongLongMask(code));
     Py_DECREF(code);
-    conversion->step_bytes -= CALLBACK_COST_BYTES;
     return !PyErr_Occurred();
 }
 
