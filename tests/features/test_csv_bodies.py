@@ -50,6 +50,23 @@ def test_variant_gives_the_clean_result(variant):
     assert_batch_matches(encode_body(VARIANTS[variant], "text/csv"), ROWS)
 
 
+@pytest.mark.parametrize(
+    "label",
+    [
+        "Total",
+        "** TOTALS **",
+        "Grand total:",
+        "Subtotal",
+        "Summe",
+        "Count",
+        "Average",
+        "Page total",
+    ],
+)
+def test_row_with_a_sum_in_every_column_is_skipped(label):
+    assert_batch_matches(encode_body(f"{CLEAN_TEXT}{label},12.5,5411,0,1", "text/csv"), ROWS)
+
+
 def test_merchant_named_total_is_data():
     row = {"merchant_id": "Total", "amount": 5, "mcc": 5541, "is_fraud": 1}
     assert_batch_matches(encode_body(format_csv([row]), "text/csv"), [row])

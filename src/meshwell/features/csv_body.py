@@ -10,9 +10,10 @@ from typing import NamedTuple
 from meshwell.features.batch import EncodedBatch
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
 from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_ROW_COUNT
-from meshwell.features.rules import NATIVE_DECIMAL_MARKS, Role
+from meshwell.features.rules import NATIVE_DECIMAL_MARKS
 from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value, extend_codes
-from meshwell.features.spelling import SUMMARY_WORDS, DecimalMark, normalize_column_name
+from meshwell.features.spelling import DecimalMark, normalize_column_name
+from meshwell.features.summary_rows import is_summary_row
 from meshwell.native import _encoder
 
 DELIMITERS = ",;\t|"
@@ -24,7 +25,6 @@ _LINE_PATTERN = re.compile(
     rb'(?:(?<![^,;\t|\r\n])"[^"]{0,256}"|[^\r\n"]{1,64}|"){0,%d}+(?:\r\n?|\n|)'
     % (2 * MAX_COLUMN_COUNT)
 )
-_SUMMARY_PATTERN = re.compile(rf"({'|'.join(SUMMARY_WORDS)})\b", re.IGNORECASE)
 
 
 class _Header(NamedTuple):
@@ -126,7 +126,7 @@ class _RecordChecker:
     def is_data_record(self, row_index: int, offset: int, record: list[bytes]) -> bool:
         """Return False for a blank row, a repeated header or totals. Refuse a malformed row."""
         cells, header = _decode_cells(record), self._header
-        if not cells or cells == header.cells or self._is_summary(cells):
+        if not cells or cells == header.cells or is_summary_row(cells, header.cells):
             self._skipped_row_count += 1
             if self._skipped_row_count > MAX_SKIPPED_ROW_COUNT:
                 raise InputTooLargeError(f"more than {MAX_SKIPPED_ROW_COUNT} lines without data")
@@ -150,15 +150,6 @@ class _RecordChecker:
             return True
         line_number = _find_line_number(self._body, offset)
         raise InvalidInputError(f"row {row_index + 1} (line {line_number}): {defect}")
-
-    def _is_summary(self, cells: list[str]) -> bool:
-        """A merchant can be named "Total", but its row has other categories too."""
-        first_index, *other_indexes = (index for index, cell in enumerate(cells) if cell)
-        return bool(_SUMMARY_PATTERN.match(cells[first_index])) and not any(
-            self._header.positions.get(rule.name) in other_indexes
-            for rule in self._schema.rules
-            if rule.role not in (Role.NUMBER, Role.LABEL)
-        )
 
 
 def _convert_to_utf8(body: bytes, charset: str) -> Generator[None, None, bytes]:

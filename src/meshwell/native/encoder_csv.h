@@ -46,11 +46,16 @@ static const char *split_record(PyObject *body, const char *start, int delimiter
     return cursor + (cursor > start && cursor[-1] == '\r' && *cursor == '\n');
 }
 
+/* Whether the first value starts like a label of features/summary_rows.py. */
 static int may_be_summary(const Record *record) {
+    static const char PREFIXES[] = "tot sum sub gra ges cou ave tra trl eof num rec row pag dai bat rep ";
     const Cell *cell = record->cells;
     while (!cell->length && cell + 1 < record->cells + record->cell_count) cell++;
-    return Py_ISALPHA(*cell->text) && !(PyOS_strnicmp(cell->text, "total", 5) && PyOS_strnicmp(cell->text, "su", 2) &&
-                                        PyOS_strnicmp(cell->text, "grand", 5));
+    const char *word = cell->text, *end = word + cell->length;
+    while (word < end && !Py_ISALNUM(*word)) word++;
+    if (end - word < 3 || is_digit(word[0]) || is_digit(word[2])) return 0;
+    const char start[] = {Py_TOLOWER(word[0]), Py_TOLOWER(word[1]), Py_TOLOWER(word[2]), ' ', 0};
+    return strstr(PREFIXES, start) != NULL;
 }
 
 static PyObject *create_cell_bytes(Cell cell) {
