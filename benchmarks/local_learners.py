@@ -1,4 +1,4 @@
-"""Compare the local model, without a snapshot, with River's and Vowpal Wabbit's logistic regression.
+"""Compare the local model, without a snapshot, with River and Vowpal Wabbit.
 
 Usage: python benchmarks/local_learners.py [STREAM ...]   (needs `pip install river vowpalwabbit`)
 
