@@ -1,8 +1,11 @@
+from pathlib import Path
+
 import pytest
 
+from meshwell.config.member_edits import update_member_file
+from meshwell.testbed.cluster import Cluster, ClusterSettings
 from tests.features.samples import SPEC
 from tests.importer.support import IngestDriver
-from tests.node.support import run_cluster
 
 
 @pytest.fixture
@@ -17,7 +20,11 @@ def write_input(tmp_path):
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with run_cluster(tmp_path_factory.mktemp("cluster"), 2, features=SPEC) as running_cluster:
+    settings = ClusterSettings(declared_rates=(1_500.0,) * 2, features=SPEC)
+    with Cluster(tmp_path_factory.mktemp("cluster"), settings) as running_cluster:
+        update_member_file(Path(running_cluster.members[0].config), {"is_test_member": False})
+        running_cluster.start()
+        running_cluster.wait_until_ready()
         yield running_cluster
 
 

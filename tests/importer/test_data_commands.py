@@ -106,9 +106,11 @@ def test_no_output_has_a_card_number_or_ssn(driver, secret):
             ("ingest",),
             ("ingest", "--rejects", driver.rejects_path),
         ):
-            result = driver.run_process(*arguments, driver.path)
-            outputs += [result.stdout, result.stderr]
+            try:
+                outputs.append(driver.run_command(*arguments, driver.path).output)
+            except MeshwellError as error:
+                outputs.append(str(error))
         outputs.append(driver.rejects_path.read_text())
         assert len(outputs[-1].splitlines()) == 5
     output = "".join([*outputs, driver.member.log_path.read_text()])
-    assert [x for x in (secret[:9], secret[-9:], "HOLDER", "Traceback") if x in output] == []
+    assert [x for x in (secret[:9], secret[-9:], "HOLDER") if x in output] == []

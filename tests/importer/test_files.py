@@ -172,6 +172,8 @@ def test_invalid_rows_are_reported_and_the_others_kept(text, first_line_number, 
         "Generated on 2026-03-01 09:15,,,,",
         "*** END OF REPORT ***",
         "----------",
+        "--,------,---,-----------,--------",
+        ",USD,-,,-",
     ],
 )
 @pytest.mark.parametrize("row_count", [1, 30])

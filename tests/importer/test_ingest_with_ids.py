@@ -145,3 +145,16 @@ def test_transactions_reports_and_retractions(driver):
     driver.ingest_text(format_csv([*reports[:4], retraction]), "--kind", "fraud_reports")
     assert get_sharing_counts(driver) == (1, 0, 1, 3)
     assert driver.output_lines[-1].endswith("Retractions are always fenced.")
+
+
+def test_unfence_applies_to_one_file_and_shares_its_rows_once(driver):
+    rows = create_rows(driver, 30, offset_s=-86_400)
+    for start, options, expected_counts in [
+        (0, (), (0, 0, 10, 0)),
+        (0, ("--unfence",), (10, 0, 0, 0)),
+        (0, ("--unfence",), (0, 0, 0, 10)),
+        (10, (), (0, 0, 10, 0)),
+    ]:
+        driver.ingest_text(format_csv(rows[start : start + 10]), *options)
+        assert get_sharing_counts(driver) == expected_counts
+    assert driver.count_transactions() == 20

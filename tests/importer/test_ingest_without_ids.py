@@ -250,3 +250,44 @@ def test_rows_that_were_ingested_without_their_ids_do_not_count_again(driver):
     with pytest.raises(ResumeError, match="without ids, and would count twice"):
         driver.ingest_text(format_csv(driver.rows[2_000:]), *options)
     assert driver.count_transactions() == 4_500
+
+
+# What release 0.2.0 stored for these rows, by their count. The longer file had a rejected footer.
+VERSION_1_PRODUCERS = {
+    300: (
+        "file-81887711a2b9768292ae0f5c50df0e24",
+        '[1,301,300,"921ebf7c5198a075efdef5382e0c4347","eaec2250a7e763cc504d9441595708bd"]',
+    ),
+    1: (
+        "file-d430b8010b0ceda8801d0bff2d45bf7a",
+        '[1,1,1,"0710f3fd2bd14ce6767aff625b0e6457","e7acadc2f1689debce0c2a27c5ca5ecb"]',
+    ),
+}
+
+
+def store_version_1_cursor(driver, row_count, seed):
+    """Return 400 rows with ids, of which the cursor covers `row_count`."""
+    rows = [
+        {"transaction_id": row.pop("id") + 10**14, "date": "2026-03-01"} | row
+        for row in generate_rows(400, seed)
+    ]
+    producer_id, cursor = VERSION_1_PRODUCERS[row_count]
+    with driver.member.create_client() as client:
+        client.put_batch(producer_id, 0, generate_rows(row_count, seed), cursor)
+    return rows
+
+
+def test_version_1_cursor_continues_a_growing_file(driver):
+    rows = store_version_1_cursor(driver, 300, seed=1)
+    for start, stop in itertools.pairwise([300, 300, 350, 400]):
+        assert driver.ingest_text(format_csv(rows[:stop])) == (stop - start, start, 0)
+    assert driver.count_transactions() == 400
+
+
+def test_version_1_cursor_does_not_hide_a_recurring_payment(driver):
+    row = store_version_1_cursor(driver, 1, seed=2)[0]
+    assert driver.ingest_text(format_csv([row])) == (0, 1, 0)
+    text = format_csv([row | {"transaction_id": row["transaction_id"] + 500, "date": "2026-04-01"}])
+    with pytest.raises(ResumeError, match="--producer-id"):
+        driver.ingest_text(text)
+    assert driver.ingest_text(text, "--producer-id", "april") == (1, 0, 0)

@@ -159,3 +159,10 @@ def test_absent_hour_column_is_derived_from_the_time(text, zone, expected_hour, 
     batch = read_file(path, spec, ReadOptions(time_zone=zone)).batch
     expected = RowEncoder(spec).encode_rows([{"hour": expected_hour}], None)
     assert batch.indexes.tolist() == expected.indexes.tolist()
+
+
+@pytest.mark.parametrize("date", ["2026-01-13", "20260113", "1/13/2026"])
+@pytest.mark.parametrize("time", ["21:15", "9:15:00 PM", "211500", "2026-01-13T21:15:00-06:00"])
+def test_date_and_time_columns_are_joined(date, time, write_input):
+    path = write_input(format_csv([ROW | {"txn_id": 1, "Txn Time": time, "Txn Date": date}]))
+    assert read_batch(path, time_zone=CHICAGO).event_times[0] == EXPECTED_TIME

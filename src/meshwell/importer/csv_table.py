@@ -100,6 +100,7 @@ def _select_data_rows(
 ) -> TableChunk:
     header = layout.header
     is_unusual = _find_unusual_rows(cells, layout).to_numpy(zero_copy_only=False)
+    is_unusual[:1] = True  # It may hold units.
     unusual_columns = (pc.utf8_trim_whitespace(x).to_pylist() for x in cells.filter(is_unusual))
     unusual_rows = map(list, zip(*unusual_columns, strict=True))
     rows = dict(zip(line_numbers[is_unusual].tolist(), unusual_rows, strict=True)) | irregular_rows
@@ -123,7 +124,7 @@ def _find_unusual_rows(cells: pa.RecordBatch, layout: CsvLayout) -> pa.BooleanAr
     first_cells = pc.utf8_trim_whitespace(cells[0])
     is_unusual = pc.or_(
         pc.is_in(first_cells, pa.array(["", *layout.header])),
-        pc.match_substring_regex(first_cells, SUMMARY_LABEL_PATTERN),
+        pc.match_substring_regex(first_cells, rf"{SUMMARY_LABEL_PATTERN}|^\W+$"),
     )
     for column in cells.columns[1:2]:
         is_unusual = pc.or_(is_unusual, pc.equal(pc.utf8_trim_whitespace(column), ""))

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain
 from pathlib import Path
 
@@ -30,7 +30,7 @@ from meshwell.importer.decimal_mark import DecimalMarkDetector
 from meshwell.importer.options import ReadOptions
 from meshwell.importer.rejects import REJECT_COLUMNS, unescape_cells
 from meshwell.importer.tables import Table, open_table
-from meshwell.importer.times import UndeclaredTimeError
+from meshwell.importer.times import UndeclaredTimeError, join_date_and_time
 
 MAX_LISTED_COLUMN_COUNT = 40
 
@@ -81,6 +81,7 @@ class FileReader:
 
     def _locate_columns(self, header: list[str]) -> None:
         self.column_indexes = indexes = self._options.find_column_indexes(header, list(self.rules))
+        self._time_index = indexes.get(EVENT_TIME_COLUMN)
         self._derived_hour_names = [
             name
             for name, rule in self.rules.items()
@@ -122,8 +123,18 @@ class FileReader:
                 f"{errors[min(errors)]}."
             )
 
+    def _join_time_of_day(self, source: TableChunk) -> TableChunk:
+        """If the event time is a column such as "Txn Date", add "Txn Time" to its cells."""
+        keys = list(map(normalize_column_name, source.header))
+        index = self._time_index
+        if index is None or (time_key := keys[index].removesuffix("date") + "time") not in keys:
+            return source
+        times = join_date_and_time(source.cells[index], source.cells[keys.index(time_key)])
+        return replace(source, cells=source.cells.set_column(index, source.header[index], times))
+
     def _encode_chunk(self, source: TableChunk) -> FileChunk:
         self._locate_columns(source.header)
+        source = self._join_time_of_day(source)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
         if source.header[0] == REJECT_COLUMNS[0]:
             cells = {name: unescape_cells(column) for name, column in cells.items()}

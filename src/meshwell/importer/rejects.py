@@ -16,7 +16,6 @@ from typing import TextIO
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from meshwell.config.files import SECRET_MODE
 from meshwell.features import redact_text
@@ -28,7 +27,7 @@ REJECT_COLUMNS = ("reject_line", "reject_reason")
 
 # A spreadsheet that splits on another delimiter starts a cell after each of ",;|", tab and newline.
 _CELL_START = r"(^|[,;|\t\r\n])"
-_FORMULA_START = '[\\s"]*[-=+@\uff1d\uff0b\uff0d\uff20]'
+_FORMULA_START = "[-=+@\uff1d\uff0b\uff0d\uff20]"
 _SSN_PATTERN = re.compile(r"\b\d{3}[-. ]\d\d[-. ]\d{4}\b")
 _SIGNED_NUMBER_PATTERN = re.compile(r"[-+][0-9.,]+")
 
@@ -37,11 +36,12 @@ def escape_cell(text: str) -> str:
     """Put an apostrophe before anything that a spreadsheet could evaluate as a formula."""
     if _SIGNED_NUMBER_PATTERN.fullmatch(text):
         return text
-    return re.sub(f"{_CELL_START}(?={_FORMULA_START})", r"\1'", text)
+    return re.sub(f'{_CELL_START}(?=[\\s"]*{_FORMULA_START})', r"\1'", text)
 
 
 def unescape_cells(cells: pa.Array) -> pa.Array:
-    return pc.replace_substring_regex(cells, f"{_CELL_START}'([\\s\"']*{_FORMULA_START})", r"\1\2")
+    pattern = re.compile(f"{_CELL_START}'(?=[\\s\"']*{_FORMULA_START})")
+    return pa.array([pattern.sub(r"\1", cell) for cell in cells.to_pylist()], pa.string())
 
 
 def _redact_cell(cell: str, is_invalid: bool) -> str:

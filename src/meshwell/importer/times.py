@@ -70,6 +70,14 @@ def _parse_offset(text: str) -> tzinfo | None:
     return UTC if text.lower() in ("z", "utc", "gmt") else None
 
 
+def join_date_and_time(dates: pa.Array, times: pa.Array) -> pa.Array:
+    """Complete each date alone with the time of day from a second column, if that has one."""
+    times = pc.replace_substring_regex(times, r"^\s*(\d\d?)(\d\d)(\d\d)\s*$", r"\1:\2:\3")
+    clocks = pc.extract_regex(times, r"(?P<clock>\d\d?:\d\d.*)").flatten()[0]
+    is_incomplete = pc.and_(clocks.is_valid(), pc.match_substring_regex(dates, r"^[^:]{5,}\d\s*$"))
+    return pc.if_else(is_incomplete, pc.binary_join_element_wise(dates, clocks, " "), dates)
+
+
 def find_date_order(cells: pa.Array) -> DateOrder | None:
     """Return the order of day and month if some dates fit only that one, and none only another."""
     dates = pc.unique(_split_times(_normalize_cells(cells)).field("date")).to_pylist()
