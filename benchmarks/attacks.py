@@ -59,7 +59,7 @@ def format_row(case, result, attacker_count, target_index):
         f"{summary['target_weight_shift']:.2f}",
         f"{max(spend_differences):.1g}",
         *(f"{sum(flags)} of {len(flags)}" for flags in reported.values()),
-        str(result.violation_count),
+        str(len(result.violations)),
     )
 
 

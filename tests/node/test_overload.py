@@ -8,7 +8,7 @@ import time
 import pytest
 
 from meshwell.client import ApiError, encode_body
-from meshwell.testbed.bench.instrumentation import instrument_learner
+from meshwell.testbed.bench.instrumentation import delay_syncs
 from tests.node.support import expect_rounds_on_time, generate_columns, get_status, run_cluster
 
 ROW_COUNT = 20_000
@@ -29,6 +29,10 @@ async def send_batches(member, producer_id, body, refusals):
     return sequence
 
 
+def slow_down_disk(sync_delay_s, member):
+    delay_syncs(lambda: sync_delay_s)
+
+
 async def run_producers(member, producer_count, refusals):
     body = encode_body(generate_columns(ROW_COUNT))
     producer_ids = [f"producer-{index}" for index in range(producer_count)]
@@ -41,7 +45,7 @@ async def run_producers(member, producer_count, refusals):
 def test_excess_is_refused_with_retry_after_and_rounds_stay_on_time(
     tmp_path, producer_count, sync_delay_s
 ):
-    hook = functools.partial(instrument_learner, tmp_path / "record", sync_delay_s)
+    hook = functools.partial(slow_down_disk, sync_delay_s)
     refusals = collections.Counter()
     with run_cluster(tmp_path, 2, learner_hook=hook) as cluster:
         member = cluster.members[0]

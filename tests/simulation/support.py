@@ -1,18 +1,13 @@
-"""Small simulations on one shared workload, and what tests read from them."""
-
-from functools import cache
+"""Small simulations, and what tests read from them."""
 
 import numpy as np
 
-from meshwell.testbed.simulation import Simulation, SimulationSettings, create_workload
-
-_create_cached_workload = cache(create_workload)
+from meshwell.testbed.simulation import Simulation, SimulationSettings
 
 
 def start_simulation(member_count=6, faults=None, scenario="none", **fields):
     settings = SimulationSettings(member_count, workload_name="small", faults=scenario, **fields)
-    workload = _create_cached_workload(SimulationSettings(member_count, workload_name="small"))
-    return Simulation(settings, workload, faults=faults)
+    return Simulation(settings, faults=faults)
 
 
 def get_violations(simulation):

@@ -1,196 +1,209 @@
-"""Each test breaks the product in one way, and expects the promise's checker to report it."""
+"""Each test breaks the product in one way, and expects the checker to report it."""
 
 import msgspec
+import numpy as np
 import pytest
 
-from meshwell.core import Learner, spend
-from meshwell.core.producers import ProducerTable
+from meshwell.core import Learner, LearnerSettings
+from meshwell.core.logged_state import LoggedState
 from meshwell.core.records import BatchRecord
-from meshwell.core.witness import WitnessWriter
+from meshwell.core.round_numbers import RoundNumbers
+from meshwell.core.shared_model import SharedModel
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
-from meshwell.learning import Mixer
-from meshwell.learning.local_model import LocalModel
-from meshwell.privacy import Accountant
+from meshwell.privacy import RowScheduler, SpendLedger, id_rules
+from meshwell.privacy.watermark import Watermark
 from meshwell.storage import BatchLog
+from meshwell.testbed import faults
+from meshwell.testbed.records import CANARY_TEXT
 from meshwell.testbed.simulation import SimulationSettings, run_simulation
-from meshwell.testbed.simulation.faults import (
-    ClockFault,
-    Crash,
-    DiskFault,
-    DiskRollback,
-    DiskWipe,
-    SettingsChange,
-)
-from meshwell.testbed.simulation.producer import PRODUCER_ID
+from meshwell.testbed.simulation.process import SeededRandomSource
 from tests.simulation.support import get_violations, start_simulation
 
 ALL_SLOTS = range(4)
-POWER_LOSS = Crash(members=ALL_SLOTS, start_round=40, duration_rounds=2)
+POWER_LOSS = faults.Crash(members=ALL_SLOTS, start_round=70, duration_rounds=2)
+ROLLBACK = faults.DiskRollback(members=ALL_SLOTS, start_round=70, duration_rounds=2, age_rounds=60)
 
 
 @pytest.fixture
-def find_violations(monkeypatch):
-    """Return the violations under `faults` with `owner.name` replaced by `replacement`.
+def expect_violation(monkeypatch):
+    """Expect `message` under the faults with `owner.name` replaced, and no violation before.
 
-    The replacement gets the original as its first argument. The intact product must pass.
+    A replacement that is a function gets the original as its first argument.
     """
 
-    def run_faults(faults):
-        with start_simulation(len(ALL_SLOTS), faults) as simulation:
-            simulation.run_rounds(130)
-            return "\n".join(map(str, get_violations(simulation)))
+    def run_faults(scripted_faults):
+        with start_simulation(len(ALL_SLOTS), scripted_faults) as simulation:
+            simulation.run_rounds(150)
+            return get_violations(simulation)
 
-    def run_broken_product(owner, name, replacement, *faults):
-        assert run_faults(faults) == ""
+    def run_broken_product(promise, message, owner, name, replacement, *scripted_faults):
+        assert run_faults(scripted_faults) == []
         original = getattr(owner, name)
-        monkeypatch.setattr(owner, name, lambda *arguments: replacement(original, *arguments))
-        return run_faults(faults)
+
+        def call_replacement(*arguments, **keywords):
+            return replacement(original, *arguments, **keywords)
+
+        monkeypatch.setattr(owner, name, call_replacement if callable(replacement) else replacement)
+        violations = run_faults(scripted_faults)
+        assert any(v.promise == promise and message in v.message for v in violations), violations
 
     return run_broken_product
 
 
-def expect_violation(violations, promise, message):
-    assert any(line.startswith(promise) and message in line for line in violations.splitlines())
+def rewrite_releases(rewrite_release):
+    def rewrite_frame(data):
+        frame = decode_frame(data)
+        if not frame.release:
+            return data
+        release = encode_release(rewrite_release(decode_release(frame.release)))
+        return encode_frame(frame._replace(release=release))
+
+    def run_and_rewrite(run_round, *arguments):
+        output = run_round(*arguments)
+        frames = [(slot, rewrite_frame(data)) for slot, data in output.frames]
+        return msgspec.structs.replace(output, frames=frames)
+
+    return Learner, "run_round", run_and_rewrite
 
 
-def rewrite_frames(output, rewrite_frame):
-    frames = [
-        (slot, encode_frame(rewrite_frame(decode_frame(data)))) for slot, data in output.frames
-    ]
-    return msgspec.structs.replace(output, frames=frames)
+def test_producer_id_in_a_frame(expect_violation):
+    def add_producer_id(release):
+        payload = bytes(release.payload)[len(CANARY_TEXT) :] + CANARY_TEXT.encode()
+        return release._replace(payload=payload)
+
+    expect_violation("P1", "a frame contains", *rewrite_releases(add_producer_id))
 
 
-def test_send_before_sync(find_violations):
+def test_replay_into_the_mechanism(expect_violation):
+    def replay_everywhere(initialize, learner, settings, alliance, stored, *arguments, **keywords):
+        records = list(stored.log_records)
+        stored = stored._replace(log_records=records)
+        initialize(learner, settings, alliance, stored, *arguments, **keywords)
+        for record in records:
+            if isinstance(record, BatchRecord):
+                rows = record.decode_batch(len(alliance.features.field_sizes)).rows
+                learner._shared.add_rows(rows.indexes, rows.labels)
+
+    message = "without passing the watermark"
+    expect_violation("P1", message, Learner, "__init__", replay_everywhere, POWER_LOSS)
+
+
+def test_watermark_that_trusts_the_disk(expect_violation):
+    def continue_from_the_ledger(_, watermark, now, reserved_s):
+        after_s = watermark.used_until_s
+        watermark.used_until_s = max(after_s, min(now.time_s - watermark.delay_s, reserved_s))
+        return after_s, watermark.used_until_s
+
+    message = "transaction entered the mechanism again"
+    expect_violation("P1", message, Watermark, "take_interval", continue_from_the_ledger, ROLLBACK)
+
+
+@pytest.mark.parametrize(
+    ("part", "claim_flags", "fault"),
+    [
+        (
+            "transaction",
+            [0, 0, 1, 2, 0],
+            faults.Resend(members=[0], start_round=50, age_rounds=9, is_retimed=True),
+        ),
+        ("label", [1, 3, 1, 2, 0], faults.RepeatedReports(members=[0])),
+    ],
+)
+def test_ids_are_not_remembered(expect_violation, part, claim_flags, fault):
+    flags = np.array(claim_flags, id_rules.CLAIM_FLAGS.dtype)
+    message = f"{part} entered the mechanism again"
+    expect_violation("P1", message, id_rules, "CLAIM_FLAGS", flags, fault)
+
+
+def test_noise_from_a_fixed_seed(expect_violation):
+    def use_own_source(initialize, model, *arguments):
+        initialize(model, *arguments[:3], SeededRandomSource(0), *arguments[4:])
+
+    expect_violation("P1", "no fresh random bytes", SharedModel, "__init__", use_own_source)
+
+
+def test_send_before_sync(expect_violation):
     def treat_record_as_durable(take_record, ledger, *arguments):
         record = take_record(ledger, *arguments)
         ledger.durable = record or ledger.durable
         return record
 
-    failure = DiskFault(
-        members=[0], start_round=20, duration_rounds=None, sync_failure_probability=1
+    fault = faults.DiskFault(members=[0], start_round=20, sync_failure_probability=1)
+    expect_violation("P2", "but has", SpendLedger, "take_record", treat_record_as_durable, fault)
+
+
+def test_less_noise_than_is_charged(expect_violation):
+    def charge_for_double_noise(initialize, ledger, stored, noise_multiplier, *arguments):
+        initialize(ledger, stored, 2 * noise_multiplier, *arguments)
+
+    expect_violation("P2", "but has", SpendLedger, "__init__", charge_for_double_noise)
+
+
+def test_lowered_cap_is_ignored(expect_violation):
+    def keep_cap(set_cap, ledger, _, delta):
+        set_cap(ledger, 4.0, delta)
+
+    change = faults.SettingsChange(members=[0], start_round=30, cap_factor=0.25)
+    expect_violation("P2", "above epsilon_cap=1.0", SpendLedger, "set_cap", keep_cap, change)
+
+
+def test_fresh_noise_on_a_retransmission(expect_violation):
+    rewrite = rewrite_releases(lambda release: release._replace(round=release.round & ~1))
+    expect_violation("P3", "sent new bytes for round", *rewrite)
+
+
+def test_acknowledgement_before_sync(expect_violation):
+    def append_earlier_records(append, log, records):
+        log.unsynced_writes = [*getattr(log, "unsynced_writes", [[], []]), records]
+        append(log, log.unsynced_writes.pop(0))
+
+    expect_violation("P4", "next_sequence", BatchLog, "append", append_earlier_records, POWER_LOSS)
+
+
+def test_checkpointed_local_model_is_not_loaded(expect_violation):
+    def drop_local_model(initialize, state, checkpoint, *arguments):
+        initialize(state, msgspec.structs.replace(checkpoint, local_model=None), *arguments)
+
+    stop = faults.Shutdown(members=[0], start_round=40, duration_rounds=2)
+    expect_violation("P4", "local model's row", LoggedState, "__init__", drop_local_model, stop)
+
+
+def test_resent_rows_train_the_local_model_again(expect_violation):
+    flags, resend = 0 * id_rules.SEEN_FLAGS, faults.Resend(members=[0], start_round=9, age_rounds=5)
+    expect_violation("P4", "local model's row", id_rules, "SEEN_FLAGS", flags, resend)
+
+
+@pytest.mark.parametrize(("promise", "message"), [("P3", "new bytes"), ("P5", "round fell")])
+def test_round_numbers_that_trust_the_disk(expect_violation, promise, message):
+    def count_from_the_ledger(_, rounds, schedule_round, uptime_rounds):
+        rounds.current_round = max(0, min(schedule_round, rounds.current_round + 1))
+        return True
+
+    expect_violation(
+        promise, message, RoundNumbers, "advance_round", count_from_the_ledger, ROLLBACK
     )
-    violations = find_violations(spend.SpendLedger, "take_record", treat_record_as_durable, failure)
-    expect_violation(violations, "P2", "but the device holds")
 
 
-def test_fresh_noise_on_a_retransmission(find_violations):
-    def repeat_even_round(frame):
-        if not frame.release:
-            return frame
-        release = decode_release(frame.release)
-        return frame._replace(release=encode_release(release._replace(round=release.round & ~1)))
+def test_restart_returns_to_the_checkpointed_snapshot(expect_violation):
+    def replay_batches_only(replay_records, state, records, field_count):
+        replay_records(state, [r for r in records if isinstance(r, BatchRecord)], field_count)
 
-    violations = find_violations(
-        Learner,
-        "run_round",
-        lambda run_round, *arguments: rewrite_frames(run_round(*arguments), repeat_even_round),
-    )
-    expect_violation(violations, "P3", "sent new bytes for round")
+    isolation = faults.create_partition([[0], [1, 2, 3]], POWER_LOSS.start_round)
+    patch = LoggedState, "replay_records", replay_batches_only
+    expect_violation("P5", "goes back", *patch, POWER_LOSS, *isolation)
 
 
-def test_acknowledgement_before_sync(find_violations):
-    def append_previous_records(append, log, records):
-        previous_records, log.unsynced_records = getattr(log, "unsynced_records", []), records
-        append(log, previous_records)
-
-    violations = find_violations(BatchLog, "append", append_previous_records, POWER_LOSS)
-    expect_violation(violations, "P4", "batches were acknowledged")
-
-
-def test_replay_into_the_residual(find_violations):
-    def replay_everywhere(initialize, learner, settings, alliance, stored, *arguments):
-        records = list(stored.log_records)
-        initialize(learner, settings, alliance, stored._replace(log_records=records), *arguments)
-        for record in records:
-            if isinstance(record, BatchRecord):
-                batch = record.decode_batch(len(alliance.features.field_sizes))
-                learner._shared.add_rows(batch.indexes, batch.labels)
-
-    violations = find_violations(Learner, "__init__", replay_everywhere, POWER_LOSS)
-    expect_violation(violations, "P1", "entered the residuals without a submission")
-
-
-def test_lower_snapshot_round(find_violations):
-    def take_round_from_clock(initialize, learner, settings, alliance, stored, *arguments):
-        record = msgspec.structs.replace(stored.ledger_record, reserved_round=0)
-        initialize(learner, settings, alliance, stored._replace(ledger_record=record), *arguments)
-
-    slow_clock = ClockFault(members=ALL_SLOTS, start_round=40, duration_rounds=None, offset_s=-8)
-    violations = find_violations(Learner, "__init__", take_round_from_clock, POWER_LOSS, slow_clock)
-    expect_violation(violations, "P5", "published a new snapshot")
-
-
-def test_resent_rows_are_not_fenced(find_violations):
-    wipe = DiskWipe(members=[1], start_round=50, duration_rounds=2, is_machine_replaced=True)
-    violations = find_violations(ProducerTable, "is_fenced", lambda *_: False, wipe)
-    expect_violation(violations, "P1", "is released again")
-
-
-def test_witness_is_not_written(find_violations):
-    rollback = DiskRollback(
-        members=ALL_SLOTS,
-        start_round=60,
-        duration_rounds=2,
-        age_rounds=30,
-        is_data_directory_only=True,
-    )
-    violations = find_violations(WitnessWriter, "write_record", lambda *_: None, rollback)
-    expect_violation(violations, "P1", "is released again")
-
-
-def test_producer_id_in_a_frame(find_violations):
-    def add_producer_id(frame):
-        return frame._replace(evidence=PRODUCER_ID.encode())
-
-    violations = find_violations(
-        Learner,
-        "run_round",
-        lambda run_round, *arguments: rewrite_frames(run_round(*arguments), add_producer_id),
-    )
-    expect_violation(violations, "P1", "a frame contains")
-
-
-def test_less_noise_than_is_charged(find_violations):
-    violations = find_violations(
-        Accountant, "charge_draw", lambda charge_draw, *arguments: charge_draw(*arguments) / 2
-    )
-    expect_violation(violations, "P2", "but the device holds")
-
-
-def test_lowered_cap_is_ignored(find_violations):
-    change = SettingsChange(members=[0], start_round=30, duration_rounds=None, cap_factor=0.25)
-    violations = find_violations(
-        spend.SpendLedger,
-        "set_cap",
-        lambda set_cap, ledger, _, delta: set_cap(ledger, 4.0, delta),
-        change,
-    )
-    expect_violation(violations, "P2", "above epsilon_cap=1.0")
-
-
-def test_checkpointed_local_model_is_not_loaded(find_violations):
-    violations = find_violations(
-        Learner,
-        "__init__",
-        lambda initialize, learner, settings, alliance, stored, *arguments: initialize(
-            learner, settings, alliance, _reset_local_model(stored, alliance), *arguments
-        ),
-        POWER_LOSS,
-        Crash(members=ALL_SLOTS, start_round=60, duration_rounds=2),
-    )
-    expect_violation(violations, "P4", "the local model was not trained")
-
-
-def _reset_local_model(stored, alliance):
-    if stored.checkpoint is None:
-        return stored
-    state = LocalModel(alliance.features.parameter_count, None).encode_state()
-    return stored._replace(checkpoint=msgspec.structs.replace(stored.checkpoint, local_model=state))
-
-
-def test_neighbors_are_not_mixed(monkeypatch):
-    mix_releases = Mixer.mix_releases
-    monkeypatch.setattr(Mixer, "mix_releases", lambda *arguments: mix_releases(*arguments[:4], []))
-    settings = SimulationSettings(4, 100, workload_name="small", faults="partition-half")
-    violations = "\n".join(map(str, run_simulation(settings).violations))
-    expect_violation(violations, "P5", "not met")
+@pytest.mark.parametrize(
+    ("owner", "name", "result", "message"),
+    [
+        (SharedModel, "receive_payload", None, "not met"),
+        (RowScheduler, "take_due_rows", [], "no row was shared"),
+        (Learner, "submit_batch", None, "has no acknowledgement"),
+        (Learner, "open_link", False, "no path of links"),
+        (LearnerSettings, "select_noise_multiplier", None, "is not running"),
+    ],
+)
+def test_learner_that_does_not_recover(monkeypatch, owner, name, result, message):
+    monkeypatch.setattr(owner, name, lambda *_, **__: result)
+    settings = SimulationSettings(4, 30, 0, "small", faults="partition-half", fault_round_count=10)
+    assert any(message in violation.message for violation in run_simulation(settings).violations)

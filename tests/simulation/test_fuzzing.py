@@ -12,12 +12,11 @@ from meshwell.core import Instant, Learner, LearnerSettings, LearnerStore
 from meshwell.errors import MeshwellError
 from meshwell.privacy import DEFAULT_DELTA
 from meshwell.storage import BatchLog, Ledger
+from meshwell.testbed.faults import Crash
 from meshwell.testbed.simulation import Adversary, Simulation, SimulationSettings
-from meshwell.testbed.simulation.checkers import DATA_DIRECTORY
 from meshwell.testbed.simulation.disk import SimulatedDisk
-from meshwell.testbed.simulation.faults import Crash
 from meshwell.testbed.simulation.machine import Machine
-from meshwell.testbed.simulation.process import SeededRandomSource
+from meshwell.testbed.simulation.process import DATA_DIRECTORY, SeededRandomSource
 from tests.simulation.support import start_simulation
 
 EDGE_VALUES = [
@@ -66,7 +65,7 @@ def stored_learner():
     """Return an alliance, and the last ledger record, checkpoint and batch record of member 0."""
     with start_simulation(2, [Crash(members=[0], start_round=30, duration_rounds=1)]) as simulation:
         simulation.run_rounds(40)
-        image = simulation._pool.call_machines(get_disk_image)[0]
+        image = simulation.call_machines(get_disk_image)[0]
     disk = SimulatedDisk(random.Random(0), image)
     checkpoint, records = BatchLog(disk, DATA_DIRECTORY).recover()
     return simulation.alliance, [
@@ -77,7 +76,7 @@ def stored_learner():
 
 
 def get_disk_image(machine: Machine):
-    return machine._disk.get_durable_image()
+    return machine.disk.get_durable_image()
 
 
 def start_learner(alliance, ledger_record, checkpoint, batch_record):
@@ -87,10 +86,10 @@ def start_learner(alliance, ledger_record, checkpoint, batch_record):
     log.recover()
     log.write_checkpoint(checkpoint)
     log.append([batch_record])
-    settings = LearnerSettings(alliance.members[0].id, 4.0, DEFAULT_DELTA, None, bytes(32))
+    settings = LearnerSettings(alliance.members[0].id, 4.0, DEFAULT_DELTA, None)
     now = Instant(0.0, alliance.genesis_time_s)
     stored = LearnerStore(disk, DATA_DIRECTORY).recover()
-    learner = Learner(settings, alliance, stored, SeededRandomSource(0, lambda _: None), now)
+    learner = Learner(settings, alliance, stored, SeededRandomSource(0), now)
     learner.run_round(now)
     return learner.get_status()
 

@@ -1,4 +1,4 @@
-"""Nothing but the ledger grows with the length of a run."""
+"""Nothing but the ledger and the stored ids grows with the length of a run."""
 
 import gc
 import os
@@ -7,12 +7,14 @@ from dataclasses import replace
 
 from meshwell import arrays
 from meshwell.core import learner, producers
+from meshwell.privacy import id_memory, id_segments
 from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT
-from meshwell.testbed.simulation.checkers import DATA_DIRECTORY
-from meshwell.testbed.simulation.faults import Crash
+from meshwell.testbed.faults import Crash
+from meshwell.testbed.simulation.process import DATA_DIRECTORY
 from tests.simulation.support import get_violations, start_simulation
 
 PERIOD_ROUNDS = 150
+MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
 
 
 def get_product_bytes():
@@ -30,6 +32,8 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     """The limits are scaled down, so that one period reaches each of them."""
     monkeypatch.setattr(learner, "CHECKPOINT_INTERVAL_TICKS", 50)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
+    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
+    monkeypatch.setattr(id_segments, "MAX_FILTERED_ENTRY_COUNT", 1_000)
     crashes = [
         Crash(members=[0], start_round=PERIOD_ROUNDS * period - 40, duration_rounds=1)
         for period in range(1, 11)
@@ -48,8 +52,13 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
         tracemalloc.stop()
     ledger_path = DATA_DIRECTORY / LEDGER_FORMAT.file_name
     for report in reports:
-        log_bytes = sum(size for path, size in report.file_sizes.items() if path != ledger_path)
-        assert log_bytes < 1.1 * BATCH_LOG_FORMAT.growth_bytes
+        sizes = report.file_sizes
+        id_bytes = sum(size for path, size in sizes.items() if path.match("segment-*"))
+        assert 0 < id_bytes < MAX_BYTES_PER_ID * report.row_counts["transaction_count"]
+        assert (
+            sum(sizes.values()) - sizes[ledger_path] - id_bytes
+            < 1.1 * BATCH_LOG_FORMAT.growth_bytes
+        )
         assert report.recovery_read_bytes < 2 * BATCH_LOG_FORMAT.growth_bytes
         assert report.open_file_count == reports[0].open_file_count
     assert max(memory_sizes[1:]) < 1.1 * memory_sizes[0]

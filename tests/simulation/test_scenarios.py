@@ -9,10 +9,12 @@ from click.testing import CliRunner
 
 from meshwell.cli import root_command
 from meshwell.core import Learner
+from meshwell.core.publisher import SnapshotPublisher
 from meshwell.learning import ScheduleSettings
 from meshwell.testbed.evaluation import Accuracy
-from meshwell.testbed.simulation import SCENARIOS, SimulationSettings, plan_run, run_simulation
-from meshwell.testbed.simulation.faults import create_partition
+from meshwell.testbed.faults import create_partition, find_disconnected_members
+from meshwell.testbed.scenarios import SCENARIOS
+from meshwell.testbed.simulation import SimulationSettings, plan_run, run_simulation
 from meshwell.testbed.simulation.liveness import check_liveness
 from meshwell.testbed.simulation.textbook_run import create_adjacency
 from tests.simulation.support import count_events, get_violations, start_simulation
@@ -27,10 +29,9 @@ def test_named_fault_breaks_no_promise(name):
         simulation.run_rounds(230)
         reports = dict(enumerate(simulation.get_reports()))
         assert count_events(simulation, type(faults[0]).__name__) > 0
-        assert count_events(simulation, "unproven_disk_loss") == 0
         assert get_violations(simulation) == []
-    if name == "departure":
-        del reports[faults[0].members[0]]
+    for slot in find_disconnected_members(faults):
+        del reports[slot]
     assert check_liveness(simulation.settings, faults, reports, 230) == []
 
 
@@ -55,7 +56,7 @@ def test_partition_heals_after_the_schedule_has_decayed(drift_horizon):
     )
     result = run_simulation(settings)
     assert result.violations == []
-    assert result.recovery_round_count <= 250
+    assert result.count_recovery_rounds() <= 250
 
 
 def test_result_depends_on_the_seed_and_not_on_the_worker_count():
@@ -69,13 +70,12 @@ def test_result_depends_on_the_seed_and_not_on_the_worker_count():
 
 
 def test_failure_prints_a_command_that_replays_it(monkeypatch):
-    get_snapshot = Learner.get_snapshot
+    publish_snapshot = SnapshotPublisher.publish_snapshot
 
-    def wrap_round(learner):
-        snapshot = get_snapshot(learner)
-        return snapshot and snapshot._replace(round=snapshot.round % 40)
+    def wrap_round(publisher, snapshot, update_count):
+        publish_snapshot(publisher, snapshot._replace(round=snapshot.round % 40), update_count)
 
-    monkeypatch.setattr(Learner, "get_snapshot", wrap_round)
+    monkeypatch.setattr(SnapshotPublisher, "publish_snapshot", wrap_round)
     first = CliRunner().invoke(root_command, [*SMALL_RUN, "--rounds", "60", "--seed", "17"])
     assert first.exit_code == 1
     assert "seed 17 failed" in first.stderr
@@ -92,6 +92,24 @@ def test_json_has_the_accuracy_keys_on_the_standard_workload():
     assert (result.exit_code, summary["violations"]) == (0, 0)
     assert all(isinstance(summary[key], float) for key in Accuracy.__struct_fields__)
     assert 0 < summary["gain_share_p1"] <= summary["gain_share_median"] < 1
+    assert summary["gain_share_min"] < summary["gain_share_p1"]
+    assert summary["shared_row_share"] > 0.97
+
+
+def test_the_lowest_gain_share_shows_a_disturbance_that_has_passed(monkeypatch):
+    get_snapshot = Learner.get_snapshot
+
+    def damage_snapshot(learner):
+        snapshot = get_snapshot(learner)
+        if learner.get_status().member_id == "member-0001" and 45 < learner.schedule_round < 55:
+            snapshot.parameters[0] += 3
+        return snapshot
+
+    monkeypatch.setattr(Learner, "get_snapshot", damage_snapshot)
+    result = run_simulation(SimulationSettings(4, 150))
+    gain_share, round_index = result.find_lowest_gain_share()
+    assert gain_share < -1 < 0 < result.accuracy.gain_share_p1
+    assert round_index == 50
 
 
 def test_attack_is_compared_with_the_same_run_without_attackers():

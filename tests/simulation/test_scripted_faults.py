@@ -5,13 +5,13 @@ from functools import partial
 import pytest
 
 from meshwell.core import LearnerState
-from meshwell.testbed.simulation.faults import (
+from meshwell.testbed.faults import (
     BitFlip,
     Crash,
     CrashAtOperation,
     DiskRollback,
     DiskWipe,
-    Shutdown,
+    Resend,
     create_partition,
 )
 from tests.simulation.support import (
@@ -108,33 +108,35 @@ def test_crash_at_each_of_48_consecutive_operations(start_round, is_power_loss):
 
 def test_flipped_bits_are_refused_and_the_wiped_learners_rejoin():
     faults = [
-        BitFlip(members=[slot], start_round=40 + 40 * slot, duration_rounds=2) for slot in range(4)
+        BitFlip(members=[slot], start_round=40 + 40 * slot, duration_rounds=2, file_pattern=name)
+        for slot, name in enumerate(2 * ["ledger.log", "batches.log"])
     ]
     with start_simulation(6, faults) as simulation:
         simulation.run_rounds(240)
         assert count_events(simulation, "corruption_detected") == 4
-        assert count_events(simulation, "unproven_disk_loss") == 0
         assert {status.state for status in simulation.get_statuses()} == {LearnerState.ACTIVE}
         assert get_violations(simulation) == []
 
 
+@pytest.mark.parametrize("members", [[1], range(4)], ids=["one member", "all members"])
+@pytest.mark.parametrize("label_delay_s", [0.0, 1.0])
 @pytest.mark.parametrize(
-    ("create_loss", "unproven_count"),
+    "create_loss",
     [
-        (DiskWipe, 0),
-        (partial(DiskRollback, age_rounds=30, is_declared=True), 0),
-        (partial(DiskRollback, age_rounds=30, is_data_directory_only=True), 0),
-        (partial(DiskRollback, age_rounds=30), 1),
-        (partial(DiskWipe, is_machine_replaced=True), 1),
+        DiskWipe,
+        partial(DiskRollback, age_rounds=50, is_declared=True),
+        partial(DiskRollback, age_rounds=50),
+        partial(DiskWipe, is_machine_replaced=True),
     ],
 )
-def test_only_the_loss_of_every_file_needs_a_neighbor(create_loss, unproven_count):
-    """Member 1 resumes from the learner's cursor, and then links to members without evidence."""
-    faults = [Shutdown(members=[2, 3], start_round=0, duration_rounds=60)]
-    faults += [Shutdown(members=[0], start_round=60, duration_rounds=None)]
-    faults.append(create_loss(members=[1], start_round=60, duration_rounds=5))
-    with start_simulation(4, faults) as simulation:
-        simulation.run_rounds(150)
-        assert simulation.get_statuses()[1].state is LearnerState.ACTIVE
-        assert count_events(simulation, "unproven_disk_loss") == unproven_count
+def test_no_row_is_shared_twice_after_two_lost_disks(create_loss, label_delay_s, members):
+    """With a delay of 4 s, some resent rows are shared already and others are still waiting."""
+    faults = [create_loss(members=members, start_round=r, duration_rounds=1) for r in (60, 110)]
+    faults.append(Resend(members=members, start_round=112, age_rounds=112))
+    fields = {"label_delay_s": label_delay_s, "share_delay_s": 4.0}
+    with start_simulation(4, faults, **fields) as simulation:
+        simulation.run_rounds(220)
+        status = simulation.get_statuses()[1]
+        assert status.state is LearnerState.ACTIVE
+        assert status.transaction_count > status.shared_row_count > 0
         assert get_violations(simulation) == []

@@ -1,30 +1,132 @@
-"""The fast paths of the load generator and the recorder against their plain twins."""
+"""The feed's batches, as the load generator encodes them and the learner reads them."""
 
-import random
-
+import numpy as np
 import pytest
 
-from meshwell.client import encode_body
-from meshwell.testbed._search import contains_any
-from meshwell.testbed.load import encode_columns
-from meshwell.testbed.records import CANARY_PATTERNS, CANARY_VALUES
+from meshwell.features import (
+    DEFAULT_FEATURE_SPEC,
+    RowEncoder,
+    RowKind,
+    concatenate_batches,
+    run_to_completion,
+)
+from meshwell.testbed import faults
+from meshwell.testbed.feed import Feed
+from meshwell.testbed.job import JobSettings
+from meshwell.testbed.load import RawRows, encode_columns
+from meshwell.testbed.simulation.producer import EncodedRows, SharedStream, convert_batch
 from meshwell.testbed.workload import StandardWorkload
 
+ORIGIN_S = 1.8e9 + 0.0123
+ENCODER = RowEncoder(DEFAULT_FEATURE_SPEC)
+ALL_FEED_FAULTS = [
+    faults.ExtraRows(members=[0], start_round=3, duration_rounds=2, rate_factor=2),
+    faults.ExtraRows(members=[0], start_round=4, duration_rounds=1, row_count=9, has_times=False),
+    faults.InvertedLabels(members=[0], start_round=6, duration_rounds=2),
+    faults.RepeatedReports(members=[0], start_round=5, duration_rounds=20),
+    faults.Resend(members=[0], start_round=10, age_rounds=4),
+]
 
-def test_batches_have_the_bytes_that_the_client_would_send():
-    workload = StandardWorkload(member_count=20, seed=5)
-    for member_index in range(20):
-        columns = workload.generate_member_round(member_index, member_index)
-        for name, value in CANARY_VALUES.items():
-            columns[name][0] = value
-        assert encode_columns(columns) == encode_body(columns)
+
+@pytest.fixture(scope="module")
+def workload():
+    return StandardWorkload(2, mean_rate=200, fraud_rate=0.2)
 
 
-@pytest.mark.parametrize("pattern", CANARY_PATTERNS)
-def test_a_canary_is_found_at_every_offset_and_its_prefix_is_not(pattern):
-    data = random.Random(0).randbytes(200)
-    for offset in range(len(data) + 1):
-        for inserted in (pattern, pattern[:-1], pattern[:2]):
-            for frame in (data[:offset] + inserted + data[offset:], data[:offset] + inserted):
-                expected = any(item in frame for item in CANARY_PATTERNS)
-                assert contains_any(frame, CANARY_PATTERNS) is expected
+def create_feed(rows, feed_faults=(), **fields):
+    if isinstance(rows, StandardWorkload):
+        rows = RawRows(rows, 0, has_canaries=False)
+    feed = Feed(JobSettings(2, **fields), 0, rows, ORIGIN_S)
+    feed.add_faults(feed_faults)
+    return feed
+
+
+def take_batches(feed, round_count):
+    batches = []
+    while batch := feed.get_batch(round_count - 1):
+        batches.append(batch)
+        feed.seek_sequence(batch.sequence + 1)
+    return batches
+
+
+def read_batches(batches, kind=None):
+    return concatenate_batches(
+        [
+            run_to_completion(
+                ENCODER.encode_body(encode_columns(batch.columns), "application/json", batch.kind)
+            )
+            for batch in batches
+            if kind in (None, batch.kind)
+        ]
+    )
+
+
+def test_each_row_has_its_own_id_and_a_time_within_the_round_before_it_is_due(workload):
+    feed = create_feed(workload)
+    batches = take_batches(feed, 50)
+    rows = read_batches(batches)
+    row_count = sum(workload.count_rows(index)[0] for index in range(50))
+    assert len(set(rows.id_hashes.tolist())) == rows.row_count == row_count
+    for batch in batches:
+        ages_s = feed.get_due_time(batch.round) - read_batches([batch]).event_times
+        assert ages_s.min() >= 0 and ages_s.max() <= 0.201
+
+
+def test_each_fraud_is_reported_once_after_a_limited_log_normal_delay(workload):
+    labelled = read_batches(take_batches(create_feed(workload), 200))
+    feed = create_feed(workload, label_delay_s=2.0)
+    batches = take_batches(feed, 261)
+    reports = read_batches(batches, RowKind.FRAUD_REPORTS)
+    reports = reports.select_rows(np.isin(reports.id_hashes, labelled.id_hashes))
+    assert sorted(reports.id_hashes) == sorted(labelled.id_hashes[labelled.labels == 1])
+    delays_s = reports.event_times - reports.transaction_times
+    assert np.quantile(delays_s, [0.16, 0.5, 1]) == pytest.approx([2 / np.e, 2, 12], rel=0.15)
+    transactions = read_batches(batches, RowKind.TRANSACTIONS)
+    assert (transactions.indexes[: labelled.row_count] == labelled.indexes).all()
+    for batch in batches:
+        ages_s = feed.get_due_time(batch.round) - read_batches([batch]).event_times
+        assert ages_s.min() >= -1e-6 and ages_s.max() <= 0.201
+
+
+def test_missing_reports_leave_the_stated_share(workload):
+    fault = faults.MissingReports(members=[0], reported_share=0.25)
+    feeds = [create_feed(workload, item, label_delay_s=0.1) for item in ([fault], [])]
+    counts = [read_batches(take_batches(f, 200), RowKind.FRAUD_REPORTS).row_count for f in feeds]
+    assert counts[0] / counts[1] == pytest.approx(0.25, abs=0.06)
+
+
+def test_held_rows_are_the_prompt_rows_six_medians_later(workload):
+    prompt = take_batches(create_feed(workload), 10)
+    held = take_batches(create_feed(workload, label_delay_s=1.0, is_holding_rows=True), 40)
+    assert [batch.round for batch in held] == [batch.round + 30 for batch in prompt]
+    assert [encode_columns(b.columns) for b in held] == [encode_columns(b.columns) for b in prompt]
+
+
+def test_a_new_producer_resends_the_same_rows_in_another_order(workload):
+    feed = create_feed(workload, [faults.Resend(members=[0], start_round=10, age_rounds=4)])
+    batches = take_batches(feed, 11)
+    assert [batch[1:3] for batch in batches[9:]] == [(0, 9), (1, 0), (1, 1), (1, 2), (1, 3)]
+    original, resent = read_batches(batches[6:10]), read_batches(batches[10:13])
+    assert original.id_hashes.tolist() != resent.id_hashes.tolist()
+    pairs = [set(zip(rows.id_hashes, rows.event_times, strict=True)) for rows in (original, resent)]
+    assert pairs[0] == pairs[1]
+
+
+@pytest.mark.parametrize("label_delay_s", [0.0, 1.0])
+def test_going_back_repeats_the_same_batches(workload, label_delay_s):
+    feed = create_feed(workload, ALL_FEED_FAULTS, label_delay_s=label_delay_s)
+    expected = [batch for batch in take_batches(feed, 30) if batch[1:3] >= (1, 2)]
+    feed.seek_sequence(2)
+    assert encode_columns(take_batches(feed, 30)) == encode_columns(expected)
+
+
+@pytest.mark.parametrize("label_delay_s", [0.0, 1.0])
+def test_the_simulator_submits_what_a_learner_reads_from_the_load(workload, label_delay_s):
+    sources = workload, EncodedRows(SharedStream([0], workload, ENCODER), 0)
+    raw_feed, feed = (create_feed(s, ALL_FEED_FAULTS, label_delay_s=label_delay_s) for s in sources)
+    expected = read_batches(take_batches(raw_feed, 30))
+    actual = concatenate_batches(list(map(convert_batch, take_batches(feed, 30))))
+    for name in ("indexes", "labels", "event_times", "transaction_times"):
+        np.testing.assert_array_equal(getattr(actual, name), getattr(expected, name))
+    id_pairs = set(zip(actual.id_hashes, expected.id_hashes, strict=True))
+    assert len(id_pairs) == len(set(actual.id_hashes)) == len(set(expected.id_hashes))

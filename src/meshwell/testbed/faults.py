@@ -1,193 +1,242 @@
-"""Fault scenarios for real processes.
+"""Faults as data. The simulator and the benchmark apply them; `scenarios` combines them."""
 
-Timed faults end after two thirds of the run and last a tenth of it. In the default run that is
-60 s, ending 500 rounds before the first evaluation. The other faults last for the whole run.
-"""
-
-import dataclasses
 import random
-import threading
-import time
-from collections.abc import Callable, Collection, Sequence
-from pathlib import Path
-
-from meshwell.testbed.cluster import Cluster, LinkRule
-from meshwell.testbed.records import Fault, ProcessStart, append_entry
-
-FAULT_END_SHARE = 2 / 3
-RESTART_DELAY_S = 2.0
-RESTART_CYCLE_COUNT = 3
-FLAP_COUNT = 6
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import permutations
+from typing import TypeVar
 
 
-class FaultCancelledError(Exception):
-    """The run ended before the scenario did."""
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Fault:
+    """Affects `members` from `start_round` on, for `duration_rounds` or, with None, permanently.
 
+    Rounds count from the start of the run.
+    """
 
-def select_tenth(member_count: int, seed: int) -> list[int]:
-    return random.Random(seed).sample(range(member_count), max(1, member_count // 10))
+    members: Collection[int]
+    start_round: int = 0
+    duration_rounds: int | None = None
 
+    @property
+    def end_round(self) -> int | None:
+        return None if self.duration_rounds is None else self.start_round + self.duration_rounds
 
-class FaultInjector:
-    """Applies one scenario to a cluster, and records which members it affected and when."""
-
-    def __init__(
-        self, cluster: Cluster, record_directory: Path, duration_s: float, seed: int
-    ) -> None:
-        self._cluster = cluster
-        self._record_directory = record_directory
-        self._end_time_s = cluster.genesis_time_s + duration_s * FAULT_END_SHARE
-        self._start_time_s = self._end_time_s - duration_s / 10
-        self._random = random.Random(seed + 1)
-        self._all_indexes = range(len(cluster.members))
-        self._tenth_indexes = select_tenth(len(cluster.members), seed)
-        self._half_indexes = self._random.sample(self._all_indexes, len(cluster.members) // 2)
-        self._is_cancelled = threading.Event()
-
-    def cancel(self) -> None:
-        self._is_cancelled.set()
-
-    def crash_repeatedly(self) -> None:
-        for start_time_s, _ in self._split_window(30):
-            self._crash_members(
-                [self._random.choice(self._tenth_indexes)], start_time_s, downtime_s=0.0
-            )
-
-    def kill_tenth(self) -> None:
-        for start_time_s, _ in self._split_window(RESTART_CYCLE_COUNT):
-            self._crash_members(self._tenth_indexes, start_time_s)
-
-    def kill_all(self) -> None:
-        self._crash_members(self._all_indexes, self._end_time_s - RESTART_DELAY_S)
-
-    def pause_tenth(self) -> None:
-        self._pause_members(self._tenth_indexes, self._start_time_s, self._end_time_s)
-
-    def partition_half(self) -> None:
-        self._impair_links(lambda: self._cluster.partition(self._half_indexes))
-
-    def partition_tenth(self) -> None:
-        self._impair_links(lambda: self._cluster.partition(self._tenth_indexes))
-
-    def partition_one_way(self) -> None:
-        others = frozenset(self._all_indexes) - frozenset(self._half_indexes)
-        rule = LinkRule(frozenset(self._half_indexes), others, is_blocked=True)
-        self._impair_links(lambda: self._cluster.set_link_rules([rule]))
-
-    def flap_partition(self) -> None:
-        for window in self._split_window(2 * FLAP_COUNT)[1::2]:
-            self._impair_links(
-                lambda: self._cluster.partition(self._half_indexes, is_reset=True), window
-            )
-
-    def combine_faults(self) -> None:
-        """Kill, restart and pause members while the cluster is partitioned three ways."""
-        windows = self._split_window(4)
-        self._wait_until(self._start_time_s)
-        self._cluster.partition(
-            self._half_indexes[::3], self._half_indexes[1::3] + self._half_indexes[2::3]
+    def is_active(self, round_index: int) -> bool:
+        return self.start_round <= round_index and (
+            self.end_round is None or round_index < self.end_round
         )
-        self._crash_members(self._tenth_indexes[::2], windows[1][0])
-        self._pause_members(self._tenth_indexes[1::2], *windows[2])
-        self._crash_members(self._tenth_indexes, windows[3][0])
-        self._wait_until(self._end_time_s)
-        self._cluster.heal()
-        self._record_fault(self._all_indexes, self._start_time_s, is_process_fault=False)
 
-    def throttle_links(self) -> None:
-        rule = LinkRule(self._all_indexes, self._all_indexes, bits_per_s=256_000, link_share=0.1)
-        self._cluster.set_link_rules([rule])
 
-    def delay_links(self) -> None:
-        rule = LinkRule(self._all_indexes, self._all_indexes, delay_s=0.5, link_share=0.1)
-        self._cluster.set_link_rules([rule])
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Outage(Fault):
+    """The learner does not run while a fault of a subclass is active."""
 
-    def stall_reader(self) -> None:
-        """After its links are established, one member keeps sending but never reads again."""
-        self._wait_until(self._cluster.genesis_time_s + 2.0)
-        self._cluster.set_link_rules(
-            [LinkRule(self._all_indexes, self._tenth_indexes[:1], is_blocked=True)]
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Shutdown(Outage):
+    """A clean stop. From round 0 it makes a late joiner; without an end, a departure."""
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Crash(Outage):
+    """SIGKILL, or a power loss, which also loses or tears unsynced data and closes no socket."""
+
+    is_power_loss: bool = True
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class BitFlip(Outage):
+    """One bit of a file flips. If the learner then refuses to start, its disk is wiped."""
+
+    file_pattern: str = "*"
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class DiskWipe(Outage):
+    """The data directory is lost and, if the machine is replaced, the start marker too."""
+
+    is_machine_replaced: bool = False
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class DiskRollback(Outage):
+    """Every file returns to its state of `age_rounds` earlier, as from a machine image.
+
+    With `is_declared`, `meshwell restore` does it. Otherwise nothing tells the learner.
+    """
+
+    age_rounds: int
+    is_declared: bool = False
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class CrashAtOperation(Fault):
+    """Each process crashes at its `operation` number `skip_count`, counted from the fault's start.
+
+    `operation` is "write", "sync", "synced" (just after a sync), "rename", "send" or "any".
+    """
+
+    operation: str
+    skip_count: int = 0
+    is_power_loss: bool = True
+    is_repeated: bool = False
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Pause(Fault):
+    """SIGSTOP, or with `is_clock_suspended` a suspended machine, whose monotonic clock stops."""
+
+    is_clock_suspended: bool = False
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class LinkFault(Fault):
+    """Affects what `members` send to `targets` (None: anyone), on `link_share` of the pairs.
+
+    A blocked link delivers nothing and signals nothing, like packet loss. `is_reset` aborts the
+    connection and each new one. The probabilities apply to whole frames.
+    """
+
+    targets: Collection[int] | None = None
+    link_share: float = 1.0
+    is_blocked: bool = False
+    is_reset: bool = False
+    delay_s: float = 0.0
+    bits_per_s: float | None = None
+    loss_probability: float = 0.0
+    duplicate_probability: float = 0.0
+
+    def matches_link(self, source: int, target: int) -> bool:
+        return (
+            source in self.members
+            and (self.targets is None or target in self.targets)
+            and (self.link_share == 1 or _hash_pair(*sorted((source, target))) < self.link_share)
         )
-        self._record_fault(self._tenth_indexes[:1], time.time(), False, is_permanent=True)
-
-    def _crash_members(
-        self, indexes: Collection[int], start_time_s: float, downtime_s: float = RESTART_DELAY_S
-    ) -> None:
-        self._wait_until(start_time_s)
-        start_time_s = time.time()
-        self._cluster.kill(indexes)
-        self._wait_until(time.time() + downtime_s)
-        restart = ProcessStart(time.time())
-        self._cluster.start(indexes)
-        for index in indexes:
-            append_entry(self._get_member_directory(index), restart)
-        self._record_fault(indexes, start_time_s, is_process_fault=True)
-
-    def _pause_members(
-        self, indexes: Sequence[int], start_time_s: float, end_time_s: float
-    ) -> None:
-        self._wait_until(start_time_s)
-        self._cluster.pause(indexes)
-        self._wait_until(end_time_s)
-        self._cluster.resume(indexes)
-        self._record_fault(indexes, start_time_s, is_process_fault=True)
-
-    def _impair_links(
-        self, apply_rules: Callable[[], None], window: tuple[float, float] | None = None
-    ) -> None:
-        start_time_s, end_time_s = window or (self._start_time_s, self._end_time_s)
-        self._wait_until(start_time_s)
-        apply_rules()
-        self._wait_until(end_time_s)
-        self._cluster.heal()
-        self._record_fault(self._all_indexes, start_time_s, is_process_fault=False)
-
-    def _split_window(self, part_count: int) -> list[tuple[float, float]]:
-        step_s = (self._end_time_s - self._start_time_s) / part_count
-        starts = [self._start_time_s + index * step_s for index in range(part_count)]
-        return [(start_time_s, start_time_s + step_s) for start_time_s in starts]
-
-    def _wait_until(self, time_s: float) -> None:
-        if self._is_cancelled.wait(max(0.0, time_s - time.time())):
-            raise FaultCancelledError
-
-    def _record_fault(
-        self,
-        indexes: Collection[int],
-        start_time_s: float,
-        is_process_fault: bool,
-        is_permanent: bool = False,
-    ) -> None:
-        fault = Fault(start_time_s, None if is_permanent else time.time(), is_process_fault)
-        for index in indexes:
-            append_entry(self._get_member_directory(index), fault)
-
-    def _get_member_directory(self, index: int) -> Path:
-        return self._record_directory / self._cluster.members[index].id
 
 
-@dataclasses.dataclass(frozen=True)
-class Scenario:
-    inject_faults: Callable[[FaultInjector], None] | None = None
-    has_proxies: bool = False
-    is_overloaded: bool = False
+@dataclass(frozen=True, kw_only=True, eq=False)
+class ClockFault(Fault):
+    """The wall clock is off by `offset_s`, and both clocks run fast by `drift_ppm`."""
+
+    offset_s: float = 0.0
+    drift_ppm: float = 0.0
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class DiskFault(Fault):
+    is_full: bool = False
+    sync_failure_probability: float = 0.0
     sync_delay_s: float = 0.0
 
 
-SCENARIOS = {
-    "none": Scenario(),
-    "crashes": Scenario(FaultInjector.crash_repeatedly),
-    "kill-tenth": Scenario(FaultInjector.kill_tenth),
-    "kill-all": Scenario(FaultInjector.kill_all),
-    "pauses": Scenario(FaultInjector.pause_tenth),
-    "partition": Scenario(FaultInjector.partition_half, has_proxies=True),
-    "partition-tenth": Scenario(FaultInjector.partition_tenth, has_proxies=True),
-    "partition-one-way": Scenario(FaultInjector.partition_one_way, has_proxies=True),
-    "partition-flapping": Scenario(FaultInjector.flap_partition, has_proxies=True),
-    "combined": Scenario(FaultInjector.combine_faults, has_proxies=True),
-    "slow-links": Scenario(FaultInjector.throttle_links, has_proxies=True),
-    "delayed-links": Scenario(FaultInjector.delay_links, has_proxies=True),
-    "stalled-reader": Scenario(FaultInjector.stall_reader, has_proxies=True),
-    "overload": Scenario(is_overloaded=True),
-    "slow-syncs": Scenario(sync_delay_s=0.05),
-}
+@dataclass(frozen=True, kw_only=True, eq=False)
+class SettingsChange(Fault):
+    """The operator multiplies the cap, the noise multiplier and the share delays."""
+
+    cap_factor: float = 1.0
+    noise_factor: float = 1.0
+    share_delay_factor: float = 1.0
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class FeedFault(Fault):
+    """A subclass changes what the member's producer sends. `Feed` applies it."""
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class ProducerStall(FeedFault):
+    """The producer sends nothing, and afterwards its whole backlog."""
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class ExtraRows(FeedFault):
+    """Each round has `row_count` further rows, plus `rate_factor` times its own number.
+
+    Without `has_times`, they have no id and no time, and only a test member shares them.
+    """
+
+    row_count: int = 0
+    rate_factor: float = 0.0
+    has_times: bool = True
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class InvertedLabels(FeedFault):
+    """Fraud is sent as legitimate, and every other row as fraud."""
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class MissingReports(FeedFault):
+    """With a label delay, only `reported_share` of the fraud is reported."""
+
+    reported_share: float = 0.0
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Resend(FeedFault):
+    """A new producer takes over, and first sends the last `age_rounds` again, shuffled.
+
+    With `is_retimed`, the rows have their ids and the present time, as in a settlement file.
+    """
+
+    duration_rounds: int | None = 1
+    age_rounds: int
+    is_retimed: bool = False
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class RepeatedReports(FeedFault):
+    """Recent rows are reported as fraud and retracted many times: late, on time and early."""
+
+
+FaultType = TypeVar("FaultType", bound=Fault)
+
+
+def select_faults(faults: Iterable[Fault], fault_type: type[FaultType]) -> list[FaultType]:
+    return [fault for fault in faults if isinstance(fault, fault_type)]
+
+
+def create_partition(
+    sides: Sequence[Collection[int]],
+    start_round: int = 0,
+    duration_rounds: int | None = None,
+    is_one_way: bool = False,
+    is_reset: bool = False,
+) -> list[Fault]:
+    """Cut traffic between the sides or, with `is_one_way`, from each side to the later ones."""
+    return [
+        LinkFault(
+            members=frozenset(sides[source_index]),
+            targets=frozenset(sides[target_index]),
+            start_round=start_round,
+            duration_rounds=duration_rounds,
+            is_blocked=not is_reset,
+            is_reset=is_reset,
+        )
+        for source_index, target_index in permutations(range(len(sides)), 2)
+        if source_index < target_index or not is_one_way
+    ]
+
+
+def get_heal_round(faults: Sequence[Fault]) -> int:
+    """Return the round of the last start or end of a fault."""
+    return max((fault.end_round or fault.start_round for fault in faults), default=0)
+
+
+def find_disconnected_members(faults: Sequence[Fault]) -> set[int]:
+    """Return the members that stay down, or deaf, until the end of the run."""
+    members: set[int] = set()
+    for fault in faults:
+        match fault:
+            case Outage(duration_rounds=None):
+                members.update(fault.members)
+            case LinkFault(duration_rounds=None, is_blocked=True):
+                members.update(fault.targets or fault.members)
+    return members
+
+
+@lru_cache(maxsize=65_536)
+def _hash_pair(first: int, second: int) -> float:
+    return random.Random(f"{first} {second}").random()

@@ -1,48 +1,50 @@
 """The open-loop load generator. Latency counts from when a request was due, not when it was sent.
 
-Each member's rows of stream round r form one batch, due during round r at the member's own phase.
-The batch's cursor is r, so a restarted generator continues after the last durable batch.
+Each member's batches of round r are due during that round, at the member's own phase.
 """
 
 import asyncio
 import dataclasses
+import gc
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from multiprocessing.connection import Connection
 from pathlib import Path
 
+import msgspec
 import numpy as np
-import orjson
 
-from meshwell.client import Body, ClientError
+from meshwell.errors import MeshwellError
+from meshwell.testbed import records
 from meshwell.testbed.cluster import ClusterMember
-from meshwell.testbed.records import BATCHES, CANARY_VALUES, BatchEvent, TableWriter
+from meshwell.testbed.faults import Fault
+from meshwell.testbed.feed import Feed, FeedBatch
+from meshwell.testbed.http_connection import HttpConnection, Response
+from meshwell.testbed.job import JobSettings
 from meshwell.testbed.worker_process import WorkerGroup, run_event_loop
 from meshwell.testbed.workload import Columns, StandardWorkload
 
-PRODUCER_ID = "load-generator"
 MEMBERS_PER_WORKER = 75
-RETRY_TIMEOUT_S = 180.0
+RETRY_INTERVAL_S, RETRY_TIMEOUT_S = 0.05, 180.0
+RETRYABLE_STATUSES = (429, 503)
 CANARY_INTERVAL_ROUNDS = 100
-OVERLOAD_FACTOR = 10
 GOLDEN_RATIO = (1 + 5**0.5) / 2
+
+
+class LoadError(MeshwellError):
+    """A learner refused a request for good, or did not answer within RETRY_TIMEOUT_S."""
 
 
 @dataclasses.dataclass(frozen=True)
 class LoadSettings:
-    """`create_workload` must be picklable. Without `round_count`, the load runs until closed.
+    """The load covers the rounds from `first_round` up to the job's `round_count`."""
 
-    The members in `overloaded_indexes` receive OVERLOAD_FACTOR times their rate.
-    """
-
-    create_workload: Callable[[], StandardWorkload]
+    job: JobSettings
     genesis_time_s: float
-    round_count: int | None = None
     record_directory: Path | None = None
     first_round: int = 0
     has_canaries: bool = False
-    overloaded_indexes: frozenset[int] = frozenset()
 
 
 class LoadGenerator(WorkerGroup):
@@ -52,6 +54,8 @@ class LoadGenerator(WorkerGroup):
         super().__init__(
             generate_load, members, MEMBERS_PER_WORKER, settings, has_own_sessions=True
         )
+        self.wait()
+        self._pending_workers += self._workers  # Their second reply is at the end of the load.
 
 
 def get_phase(member_index: int) -> float:
@@ -64,92 +68,132 @@ async def sleep_until(time_s: float) -> None:
         await asyncio.sleep(max(delay_s, 0.001))  # The event loop's timers count milliseconds.
 
 
-def encode_columns(columns: Columns) -> Body:
-    """Return the same bytes as the client's `encode_body`, with no Python object per value."""
-    return Body(orjson.dumps(columns, option=orjson.OPT_SERIALIZE_NUMPY))
+def encode_columns(columns: Columns) -> bytes:
+    return msgspec.json.encode(columns, enc_hook=np.ndarray.tolist)
 
 
 def generate_load(
     connection: Connection, members: Sequence[ClusterMember], settings: LoadSettings
 ) -> None:
-    workload = settings.create_workload()
+    workload, faults = settings.job.create_workload(), settings.job.create_faults()
+    loads = [_MemberLoad(member, workload, faults, settings) for member in members]
+    gc.freeze()  # A full collection would delay requests by tens of milliseconds.
+    connection.send(None)
 
     async def load_members() -> None:
-        await asyncio.gather(*(_MemberLoad(item, workload, settings).run() for item in members))
+        await asyncio.gather(*(load.run() for load in loads))
 
     run_event_loop(connection, load_members())
 
 
+@dataclasses.dataclass(frozen=True)
+class RawRows:
+    workload: StandardWorkload
+    member_index: int
+    has_canaries: bool
+
+    def get_round(self, round_index: int) -> Columns:
+        columns = self.workload.generate_member_round(self.member_index, round_index)
+        if self.has_canaries and round_index % CANARY_INTERVAL_ROUNDS == 0:
+            for name, value in records.CANARY_VALUES.items():
+                columns[name][:1] = value
+        return columns
+
+    def draw_rows(self, round_index: int, row_count: int, rng: np.random.Generator) -> Columns:
+        time_s = round_index * self.workload.round_interval_s
+        columns = self.workload.generate_batch(self.member_index, time_s, row_count, rng)
+        del columns["true_probability"]
+        return columns
+
+
 class _MemberLoad:
     def __init__(
-        self, member: ClusterMember, workload: StandardWorkload, settings: LoadSettings
+        self,
+        member: ClusterMember,
+        workload: StandardWorkload,
+        faults: Sequence[Fault],
+        settings: LoadSettings,
     ) -> None:
-        self._member, self._workload, self._settings = member, workload, settings
-        self._record: TableWriter | None = None
+        self._member, self._settings = member, settings
+        self._connection = HttpConnection(member.ports.api)
+        rows = RawRows(workload, member.index, settings.has_canaries)
+        origin_s = settings.genesis_time_s + get_phase(member.index) * workload.round_interval_s
+        self._feed = Feed(settings.job, member.index, rows, origin_s, settings.first_round)
+        self._feed.add_faults(faults)
+        self._add_entry: records.AddEntry = lambda entry: None
+        self._retry_count = 0
         if settings.record_directory is not None:
-            self._record = TableWriter(settings.record_directory / member.id, BATCHES)
+            self._add_entry = records.EntryWriter(settings.record_directory / member.id).add_entry
+            self._skip_acknowledged_batches(settings.record_directory / member.id)
 
     async def run(self) -> None:
         try:
-            await self._send_batches()
-        except ClientError as error:
+            await self._send_rounds()
+        except LoadError as error:
             print(f"the load on {self._member.id} ended: {error}", file=sys.stderr)
-            self._record_event(BatchEvent.FAILED, 0)
+            self._add_entry(records.BatchRefused(time.time(), str(error)))
 
-    async def _send_batches(self) -> None:
-        settings = self._settings
-        await sleep_until(self._get_due_time(settings.first_round - 1))
-        producer = await self._member.create_async_client().create_producer(
-            PRODUCER_ID, RETRY_TIMEOUT_S
+    def _skip_acknowledged_batches(self, member_directory: Path) -> None:
+        """After a host's restart, this would otherwise delay the first acknowledgement."""
+        for entry in reversed(records.read_entries(member_directory)):
+            if isinstance(entry, records.BatchAcknowledged):
+                self._feed.seek_sequence(entry.sequence + 1)
+                self._feed.get_batch(self._settings.job.round_count - 1)
+                return
+
+    async def _send_rounds(self) -> None:
+        feed, first_round = self._feed, self._settings.first_round
+        is_position_known = False
+        await sleep_until(feed.get_due_time(first_round - 1))
+        for round_index in range(first_round, self._settings.job.round_count):
+            while (batch := feed.get_batch(round_index)) is not None:
+                if is_position_known:
+                    is_position_known = await self._send_batch(batch)
+                else:
+                    await self._resume_producer(batch)
+                    is_position_known = True
+            await sleep_until(feed.get_due_time(round_index))
+
+    async def _send_batch(self, batch: FeedBatch) -> bool:
+        """Return False if the learner expects another sequence."""
+        body, due_s = encode_columns(batch.columns), self._feed.get_due_time(batch.round)
+        await sleep_until(due_s)
+        self._add_entry(batch.create_entry(time.time(), due_s))
+        target = f"/v1/producers/{batch.producer_id}/batches/{batch.sequence}?kind={batch.kind}"
+        response = await self._request_until_answered("PUT", target, body)
+        if response.status == 409 and b"sequence_" in response.body:
+            return False
+        values = _decode_response(response)
+        receipt = records.Receipt(*map(values.__getitem__, records.Receipt.__struct_fields__))
+        position = batch.producer_index, batch.sequence
+        self._add_entry(
+            records.BatchAcknowledged(time.time(), *position, self._retry_count, receipt)
         )
-        self._record_event(BatchEvent.RESUMED, producer.next_sequence)
-        first_round = max(settings.first_round, int(producer.cursor or -1) + 1)
-        for round_number in range(first_round, settings.round_count or sys.maxsize):
-            row_count, body = self._create_batch(round_number)
-            if body is None:
-                continue
-            due_s = self._get_due_time(round_number)
-            await sleep_until(due_s)
-            sequence, retry_count = producer.next_sequence, producer.retry_count
-            self._record_event(BatchEvent.SENT, sequence, row_count, 0, due_s)
-            await producer.send(body, str(round_number))
-            retry_count = producer.retry_count - retry_count
-            self._record_event(BatchEvent.ACKNOWLEDGED, sequence, row_count, retry_count, due_s)
+        self._retry_count = 0
+        self._feed.seek_sequence(batch.sequence + 1)
+        return True
 
-    def _get_due_time(self, round_number: int) -> float:
-        position = round_number + get_phase(self._member.index)
-        return self._settings.genesis_time_s + position * self._workload.round_interval_s
+    async def _resume_producer(self, batch: FeedBatch) -> None:
+        response = await self._request_until_answered("GET", f"/v1/producers/{batch.producer_id}")
+        next_sequence = _decode_response(response)["next_sequence"]
+        self._add_entry(records.PositionReported(time.time(), batch.producer_index, next_sequence))
+        self._feed.seek_sequence(next_sequence)
 
-    def _create_batch(self, round_number: int) -> tuple[int, Body | None]:
-        index = self._member.index
-        columns = self._workload.generate_member_round(index, round_number)
-        if index in self._settings.overloaded_indexes:
-            columns = self._add_overload_rows(columns, round_number)
-        row_count = len(columns["card_id"])
-        if row_count == 0:
-            return 0, None
-        if self._settings.has_canaries and round_number % CANARY_INTERVAL_ROUNDS == 0:
-            for name, value in CANARY_VALUES.items():
-                columns[name][0] = value
-        return row_count, encode_columns(columns)
+    async def _request_until_answered(
+        self, method: str, target: str, body: bytes = b""
+    ) -> Response:
+        deadline_s, token = time.time() + RETRY_TIMEOUT_S, self._member.tokens.ingest
+        while time.time() < deadline_s:
+            response = await self._connection.send_request(method, target, token, body)
+            if response is not None and response.status not in RETRYABLE_STATUSES:
+                return response
+            self._retry_count += 1
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        raise LoadError(f"no answer to {method} {target} within {RETRY_TIMEOUT_S:g} s")
 
-    def _add_overload_rows(self, columns: Columns, round_number: int) -> Columns:
-        workload, index = self._workload, self._member.index
-        extra_columns = workload.generate_batch(
-            index,
-            round_number * workload.round_interval_s,
-            (OVERLOAD_FACTOR - 1) * len(columns["card_id"]),
-            np.random.default_rng([workload.seed, 9, index, round_number]),
-        )
-        return {name: np.concatenate([columns[name], extra_columns[name]]) for name in columns}
 
-    def _record_event(
-        self,
-        event: BatchEvent,
-        sequence: int,
-        row_count: int = 0,
-        retry_count: int = 0,
-        due_s: float = 0.0,
-    ) -> None:
-        if self._record is not None:
-            self._record.append(event, sequence, row_count, retry_count, due_s, time.time())
+def _decode_response(response: Response) -> dict[str, int]:
+    if response.status != 200:
+        raise LoadError(f"status {response.status}: {response.body.decode()}")
+    values: dict[str, int] = msgspec.json.decode(response.body)
+    return values

@@ -1,143 +1,222 @@
-"""The record of a run: what clients sent and got back, and what peers received.
+"""The record of a run: per member, what its clients, its learner and the test bed saw, in order.
 
-Each member has one directory of append-only files. Every entry is one unbuffered write, so a killed
-process loses none. The record of several hosts is the union of their directories. Times are Unix
-times of the member's host. The format's version is in the run file.
+The simulator passes each entry straight to the checker. In a run on real processes, every process
+appends its entries to the member's one file, each with a single write, so the file's order is
+causal and a killed process loses none. Times are Unix times. The format's version is in the run
+file.
 """
 
-import enum
-import struct
+import math
+from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import TypeVar
+from typing import Union
 
 import msgspec
-import numpy as np
-import numpy.typing as npt
 
-Table = npt.NDArray[np.void]
-Entry = TypeVar("Entry", bound=msgspec.Struct)
-
-# Values planted in rows. They must appear in nothing that leaves a learner.
+ENTRIES_FILE_NAME = "entries.jsonl"
+PROBE_ROW_COUNT = 16
+# Values planted in rows, producer ids and cursors. Nothing that leaves a learner may contain one.
+CANARY_TEXT = "canary-5f3a9c"
 CANARY_VALUES = {"card_id": 7_391_846_205_517_364_829, "merchant_id": 6_284_019_573_846_291_537}
 CANARY_PATTERNS = tuple(
     pattern
     for value in CANARY_VALUES.values()
     for pattern in (str(value).encode(), value.to_bytes(8, "little"), value.to_bytes(8, "big"))
 )
-METRICS_FILE_NAME = "metrics.txt"
-LOG_FILE_NAME = "learner.log"
 
 
-class BatchEvent(enum.IntEnum):
-    RESUMED = 0  # `sequence` is the learner's next_sequence.
-    SENT = 1
-    ACKNOWLEDGED = 2
-    FAILED = 3
+class Entry(msgspec.Struct, frozen=True, tag=True, array_like=True, gc=False):
+    time_s: float
 
 
-class TableFormat:
-    """A file of fixed-size little-endian entries. `fields` maps names to `struct` codes."""
+class BatchSent(Entry, frozen=True):
+    """`is_new` is False if earlier batches had all of its rows, and None if they may have some."""
 
-    def __init__(self, file_name: str, **fields: str) -> None:
-        self.file_name = file_name
-        self.encode_entry = struct.Struct("<" + "".join(fields.values())).pack
-        self.dtype = np.dtype([(name, "<" + code) for name, code in fields.items()])
-
-    def read(self, member_directory: Path) -> Table:
-        path = member_directory / self.file_name
-        return np.fromfile(path, self.dtype) if path.exists() else np.empty(0, self.dtype)
+    producer: int
+    sequence: int
+    row_count: int
+    is_new: bool | None
+    due_s: float
 
 
-class TableWriter:
-    def __init__(self, member_directory: Path, table_format: TableFormat) -> None:
+class Receipt(msgspec.Struct, frozen=True, array_like=True):
+    scheduled_row_count: int = 0
+    late_row_count: int = 0
+    fenced_row_count: int = 0
+    duplicate_row_count: int = 0
+
+
+class BatchAcknowledged(Entry, frozen=True):
+    producer: int
+    sequence: int
+    retry_count: int
+    receipt: Receipt
+
+
+class BatchRefused(Entry, frozen=True):
+    """The learner refused a correct batch for good, or never answered."""
+
+    cause: str
+
+
+class PositionReported(Entry, frozen=True):
+    producer: int
+    next_sequence: int
+
+
+class TransportCounters(msgspec.Struct, frozen=True):
+    round_count: int = 0
+    on_time_round_count: int = 0
+    skipped_round_count: int = 0
+    sent_bytes: int = 0
+
+
+class ObservedStatus(msgspec.Struct, frozen=True):
+    """The keys of a learner's status that the record keeps."""
+
+    state: str
+    round: int
+    transaction_count: int
+    fraud_report_count: int
+    shared_row_count: int
+    waiting_row_count: int
+    epsilon_spent: float
+    transport: TransportCounters = TransportCounters()
+
+
+class StatusRequested(Entry, frozen=True):
+    pass
+
+
+class StatusReceived(Entry, frozen=True):
+    status: ObservedStatus
+
+
+class SnapshotServed(Entry, frozen=True):
+    """The logarithms of its scores for PROBE_ROW_COUNT fixed rows stand for its content."""
+
+    round: int
+    log_scores: tuple[float, ...]
+
+
+class SnapshotRefused(Entry, frozen=True):
+    pass
+
+
+class ScoreReturned(Entry, frozen=True):
+    due_s: float
+    is_answered: bool
+
+
+class Reservation(msgspec.Struct, frozen=True, array_like=True):
+    """What the newest record in the ledger file covers."""
+
+    round: int = -1
+    mu_squared: float = 0.0
+
+
+class ReleaseSent(Entry, frozen=True):
+    """One per distinct release in a round's frames. The counts are totals of the process."""
+
+    round: int
+    digest: int
+    noise_multiplier: float
+    random_byte_count: int
+    mechanism_row_count: int
+    reservation: Reservation
+
+
+class CanaryFound(Entry, frozen=True):
+    location: str
+
+
+class RowsShared(Entry, frozen=True):
+    """Rows enter the mechanism. Of those in the sample, the uint64 id hashes and label codes."""
+
+    row_count: int
+    id_hashes: bytes
+    label_codes: bytes
+
+
+class RowsLearned(Entry, frozen=True):
+    """The local model trains on rows. `checksum` is a sum over the rows."""
+
+    row_count: int
+    checksum: int
+
+
+class LocalModelSaved(Entry, frozen=True):
+    digest: int
+
+
+class LocalModelLoaded(Entry, frozen=True):
+    digest: int
+
+
+class CapSet(Entry, frozen=True):
+    epsilon: float
+    delta: float
+
+
+class ProcessStarted(Entry, frozen=True):
+    pass
+
+
+class ProcessReady(Entry, frozen=True):
+    pass
+
+
+class DiskLost(Entry, frozen=True):
+    """With `is_evident`, the remaining files show the loss. Otherwise they look like a crash."""
+
+    is_evident: bool
+
+
+class FaultEnded(Entry, frozen=True):
+    """The member was down or paused (a process fault), or its links were impaired."""
+
+    start_time_s: float
+    is_process_fault: bool
+
+
+class CpuSampled(Entry, frozen=True):
+    cpu_s: float
+
+
+class MemorySampled(Entry, frozen=True):
+    pss_bytes: int
+    descriptor_count: int
+
+
+AddEntry = Callable[[Entry], None]
+
+_ENCODER = msgspec.json.Encoder()
+_DECODER = msgspec.json.Decoder(Union[tuple(Entry.__subclasses__())])  # noqa: UP007
+
+
+class EntryWriter:
+    """Appends to one member's file."""
+
+    def __init__(self, member_directory: Path) -> None:
         member_directory.mkdir(parents=True, exist_ok=True)
-        self._file = (member_directory / table_format.file_name).open("ab", buffering=0)
-        self._encode_entry = table_format.encode_entry
+        self._file = (member_directory / ENTRIES_FILE_NAME).open("ab", buffering=0)
 
-    def append(self, *values: float) -> None:
-        self._file.write(self._encode_entry(*values))
+    def add_entry(self, entry: Entry) -> None:
+        self._file.write(_ENCODER.encode(entry) + b"\n")
 
     def close(self) -> None:
         self._file.close()
 
 
-BATCHES = TableFormat(
-    "batches.bin", event="B", sequence="I", row_count="I", retry_count="I", due_s="d", time_s="d"
-)
-SCORES = TableFormat("scores.bin", due_s="d", time_s="d", is_answered="?")
-# One entry per received release. `digest` covers the bytes that are common to all its receivers.
-RELEASES = TableFormat(
-    "releases.bin", sender="H", round="Q", byte_count="I", digest="Q", has_canary="?"
-)
+def create_snapshot_entry(
+    time_s: float, round_number: int, probabilities: Iterable[float]
+) -> SnapshotServed:
+    return SnapshotServed(time_s, round_number, tuple(map(math.log, probabilities)))
 
 
-class TransportCounters(msgspec.Struct, frozen=True):
-    round_count: int
-    on_time_round_count: int
-    skipped_round_count: int
-    sent_bytes: int
-
-
-class ObservedStatus(msgspec.Struct, frozen=True):
-    """The keys of GET /v1/status that the record keeps."""
-
-    state: str
-    round: int
-    transaction_count: int
-    epsilon_spent: float
-    transport: TransportCounters
-
-
-class Observation(msgspec.Struct, frozen=True):
-    """A status, and the published snapshot's round and its score of one fixed row."""
-
-    request_time_s: float
-    response_time_s: float
-    status: ObservedStatus
-    snapshot_round: int | None
-    snapshot_probability: float | None
-
-
-class CpuSample(msgspec.Struct, frozen=True):
-    time_s: float
-    pid: int
-    cpu_s: float
-
-
-class MemorySample(msgspec.Struct, frozen=True):
-    pss_bytes: int
-    descriptor_count: int
-
-
-class Fault(msgspec.Struct, frozen=True):
-    """The member was killed or paused (a process fault), or cut off. None is the run's end."""
-
-    start_time_s: float
-    end_time_s: float | None
-    is_process_fault: bool
-
-
-class ProcessStart(msgspec.Struct, frozen=True):
-    """`ready_time_s` is set when a host starts all its learners, and not for a restart."""
-
-    time_s: float
-    ready_time_s: float | None = None
-
-
-def append_entry(member_directory: Path, entry: msgspec.Struct) -> None:
-    member_directory.mkdir(parents=True, exist_ok=True)
-    with _get_entry_path(member_directory, type(entry)).open("ab") as file:
-        file.write(msgspec.json.encode(entry) + b"\n")
-
-
-def read_entries(member_directory: Path, entry_type: type[Entry]) -> list[Entry]:
-    path = _get_entry_path(member_directory, entry_type)
-    return msgspec.json.Decoder(entry_type).decode_lines(path.read_bytes()) if path.exists() else []
+def read_entries(member_directory: Path) -> list[Entry]:
+    return _DECODER.decode_lines((member_directory / ENTRIES_FILE_NAME).read_bytes())
 
 
 def get_snapshot_path(member_directory: Path, round_number: int) -> Path:
     return member_directory / f"snapshot-{round_number}.npy"
-
-
-def _get_entry_path(member_directory: Path, entry_type: type) -> Path:
-    return member_directory / f"{entry_type.__name__}.jsonl"

@@ -1,13 +1,16 @@
-"""Port reservations, process control and link rules."""
+"""Port reservations, process control and link faults."""
 
 import contextlib
 import itertools
+import os
 import socket
+from ipaddress import IPv4Address
 
 import pytest
 
-from meshwell.testbed.cluster import Cluster, ClusterError, ClusterSettings, LinkRule
+from meshwell.testbed.cluster import Cluster, ClusterError, ClusterSettings, ports
 from meshwell.testbed.cluster.ports import PortReservation
+from meshwell.testbed.faults import LinkFault
 from tests.waiting import wait_until
 
 SETTINGS = ClusterSettings((100.0,) * 4, has_proxies=True)
@@ -37,14 +40,24 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-def test_reservations_exclude_each_other_until_closed():
-    with contextlib.closing(PortReservation()) as first:
-        with contextlib.closing(PortReservation()) as second:
-            first_ports, second_ports = first.allocate_ports(500), second.allocate_ports(500)
-            assert len({*first_ports, *second_ports}) == 1_000
-            with pytest.raises(ClusterError, match=f"port {second_ports[0]} "):
-                first.reserve_ports(second_ports)
-        first.reserve_ports(second_ports[:1])
+def test_reservations_exclude_each_other():
+    first, second = PortReservation(), PortReservation()
+    with contextlib.closing(first), contextlib.closing(second):
+        assert len({*first.allocate_ports(500), *second.allocate_ports(500)}) == 1_000
+
+
+def test_a_cluster_reserves_its_ports_in_each_run_and_frees_them_afterwards(tmp_path, monkeypatch):
+    """The reservations are on a loopback address that no other test process uses."""
+    monkeypatch.setattr(ports, "LOOPBACK_HOST", str(IPv4Address("127.128.0.0") + os.getpid()))
+    with contextlib.closing(PortReservation()) as other:
+        for _ in range(2):
+            with Cluster(tmp_path, ClusterSettings((100.0,) * 2)) as cluster:
+                port = cluster.members[1].ports.api
+                with pytest.raises(ClusterError, match=f"port {port} "):
+                    other.reserve_ports([port])
+        other.reserve_ports([port])
+        with pytest.raises(ClusterError, match="reserved by another process"):
+            Cluster(tmp_path, ClusterSettings((100.0,) * 2))
 
 
 @pytest.mark.parametrize("is_reset", [False, True])
@@ -58,7 +71,7 @@ def test_a_partition_separates_the_sides_until_it_heals(cluster, is_reset):
 
 def test_neighbors_measure_the_delay_of_a_link(cluster):
     wait_for_neighbors(cluster)
-    cluster.set_link_rules([LinkRule([0], range(4), delay_s=0.6)])
+    cluster.set_link_faults([LinkFault(members=[0], delay_s=0.6)])
 
     def get_delay_rounds():
         neighbors = [
@@ -70,17 +83,17 @@ def test_neighbors_measure_the_delay_of_a_link(cluster):
     cluster.heal()
 
 
-def test_rules_larger_than_a_socket_buffer_are_applied(cluster):
+def test_faults_larger_than_a_socket_buffer_are_applied(cluster):
     wait_for_neighbors(cluster)
     slots = list(range(1_000_000))
-    cluster.set_link_rules([LinkRule(slots, slots, is_reset=True)])
+    cluster.set_link_faults([LinkFault(members=slots, is_reset=True)])
     wait_until(lambda: not any(list_mixed_neighbors(cluster)))
     cluster.heal()
 
 
 def test_link_share_selects_both_directions_of_that_share_of_pairs():
-    rule = LinkRule(range(100), range(100), link_share=0.1)
-    pairs = {pair for pair in itertools.permutations(range(100), 2) if rule.matches_link(*pair)}
+    fault = LinkFault(members=range(100), link_share=0.1)
+    pairs = {pair for pair in itertools.permutations(range(100), 2) if fault.matches_link(*pair)}
     assert len(pairs) == pytest.approx(990, rel=0.15)
     assert pairs == {pair[::-1] for pair in pairs}
 

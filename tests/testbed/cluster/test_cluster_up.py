@@ -13,6 +13,7 @@ import pytest
 
 from meshwell.client import Client
 from meshwell.testbed.workload import StandardWorkload
+from tests.testbed.ports import reserve_consecutive_ports
 from tests.waiting import wait_until
 
 COMMAND = [sys.executable, "-m", "meshwell", "cluster", "up", "--directory"]
@@ -49,9 +50,9 @@ def get_error(directory, *options):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_no_process_outlives_the_command(tmp_path, signal_number):
-    with run_cluster(tmp_path, "--members", "2", "--load") as (process, members):
+    with run_cluster(tmp_path, "--members=2", "--share-delay=1", "--load") as (process, members):
         with create_client(members[0]) as client:
-            wait_until(lambda: client.get_status()["transaction_count"] > 0)
+            wait_until(lambda: client.get_status()["shared_row_count"] > 0)
         descendants = psutil.Process(process.pid).children(recursive=True)
         assert {member["pid"] for member in members} < {child.pid for child in descendants}
         os.kill(members[1]["pid"], signal.SIGSTOP)
@@ -60,14 +61,21 @@ def test_no_process_outlives_the_command(tmp_path, signal_number):
         wait_until(lambda: not any(map(is_running, descendants)))
 
 
-def test_a_second_run_resumes_and_a_dead_learner_is_not_restarted(tmp_path):
+@pytest.fixture
+def first_port():
+    with reserve_consecutive_ports(6) as port:
+        yield port
+
+
+def test_a_second_run_resumes_and_a_dead_learner_is_not_restarted(tmp_path, first_port):
     columns = StandardWorkload(3).generate_member_round(0, 0)
-    with run_cluster(tmp_path, "--members", "3", "--epsilon", "2") as (process, members):
+    options = ["--members", "3", "--epsilon", "2", "--first-port", str(first_port)]
+    with run_cluster(tmp_path, *options) as (process, members):
         assert set(members[0]) == {"id", "pid", "api_url", "config", "data_directory", "tokens"}
         assert (tmp_path / "cluster.json").stat().st_mode & 0o077 == 0
         assert str(tmp_path) in get_error(tmp_path)
         with create_client(members[0]) as client:
-            wait_until(lambda: client.get_status()["reachable_member_count"] == 3)
+            wait_until(lambda: len(client.get_status()["neighbors"]) == 2)
             assert client.get_status()["transaction_count"] == 0
             client.put_batch("test", 0, columns)
             os.kill(members[0]["pid"], signal.SIGKILL)

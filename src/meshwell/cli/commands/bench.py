@@ -12,12 +12,14 @@ import click
 import msgspec
 
 from meshwell.cli.finite_range import FiniteRange
+from meshwell.cli.job_options import create_job_options, resolve_job_options
 from meshwell.cli.options import DIRECTORY_PATH, json_option
 from meshwell.cli.report_option import create_report_option
 from meshwell.testbed import bench
+from meshwell.testbed.bench.injector import list_supported_scenarios
 from meshwell.testbed.cluster import Placement
-from meshwell.testbed.faults import SCENARIOS
 from meshwell.testbed.report import Report, create_accuracy_plots, write_report
+from meshwell.testbed.workload import WORKLOAD_NAMES
 
 MAX_PRINTED_VIOLATIONS = 20
 DEFAULTS = bench.BenchSettings()
@@ -30,23 +32,7 @@ report_option = create_report_option("meshwell-bench.html")
 def add_settings_options(function: Callable[..., None]) -> Callable[..., None]:
     """Add the options that `BenchSettings` and the commands on several hosts have in common."""
     options = [
-        click.option(
-            "--members",
-            "member_count",
-            type=click.IntRange(2, 5_000),
-            default=DEFAULTS.member_count,
-            help="The number of learners, with 1,500 transactions/s each on average.",
-        ),
-        click.option(
-            "--rounds",
-            "round_count",
-            type=click.IntRange(10),
-            default=DEFAULTS.round_count,
-            help="The length of the run, at five rounds per second.",
-        ),
-        click.option(
-            "--seed", type=click.IntRange(0), default=DEFAULTS.seed, help="The workload's seed."
-        ),
+        create_job_options(WORKLOAD_NAMES, DEFAULTS.member_count),
         click.option(
             "--epsilon", type=float, default=DEFAULTS.epsilon, help="Each member's privacy cap."
         ),
@@ -61,8 +47,8 @@ def add_settings_options(function: Callable[..., None]) -> Callable[..., None]:
 @add_settings_options
 @click.option(
     "--faults",
-    type=click.Choice(list(SCENARIOS)),
-    help="Inject these faults, and also record and check every release that a peer receives.",
+    type=click.Choice(list_supported_scenarios()),
+    help="Inject these faults, and also check the learners' releases and the ids that they share.",
 )
 @click.option(
     "--directory",
@@ -78,6 +64,7 @@ def command(
     directory: Path | None,
     is_json: bool,
     report_path: Path,
+    faults: str | None,
     **settings: Any,
 ) -> None:
     """Run the standard workload on real learner processes, and report accuracy and cost.
@@ -95,7 +82,7 @@ def command(
         directory = directory or Path(
             resources.enter_context(tempfile.TemporaryDirectory(prefix="meshwell-bench-"))
         )
-        bench.run_locally(directory, bench.BenchSettings(**settings), report_progress)
+        bench.run_locally(directory, _create_settings(settings, faults), report_progress)
         _print_result(directory, is_json, report_path)
 
 
@@ -127,11 +114,11 @@ def prepare_run(
     **options: Any,
 ) -> None:
     """Create a run for several hosts. Copy DIRECTORY to the same path on each of them."""
-    settings = bench.BenchSettings(**options, faults="none")
+    settings = _create_settings(options, faults="none")
     data_path = str(data_directory.absolute()) if data_directory else None
     placement = Placement(tuple(hosts.split(",")), first_port, listen_host, data_path)
     cluster_settings = bench.create_cluster_settings(settings, placement, delay_s)
-    bench.prepare_run(directory, settings, cluster_settings)
+    bench.prepare_run(directory, settings, cluster_settings).close()
 
 
 @command.command("host")
@@ -149,6 +136,14 @@ def run_host(directory: Path, host_index: int) -> None:
 def check_record(directory: Path, is_json: bool, report_path: Path) -> None:
     """Check and evaluate DIRECTORY/record, into which all hosts' records have been copied."""
     _print_result(directory, is_json, report_path)
+
+
+def _create_settings(options: dict[str, Any], faults: str | None) -> bench.BenchSettings:
+    return bench.BenchSettings(
+        **resolve_job_options(options, DEFAULTS.member_count),
+        faults=faults or "none",
+        is_recording_learners=faults is not None,
+    )
 
 
 def _print_result(directory: Path, is_json: bool, report_path: Path) -> None:

@@ -1,20 +1,24 @@
 """`meshwell cluster`: a local alliance of real learner processes."""
 
 import contextlib
-import functools
 import signal
+import sys
 import time
 from pathlib import Path
 
 import click
 import msgspec
 
+from meshwell.cli.finite_range import FiniteRange
 from meshwell.cli.options import DIRECTORY_PATH
-from meshwell.testbed.cluster import Cluster, ClusterSettings, load_manifest
+from meshwell.testbed.cluster import Cluster, ClusterSettings, Placement, load_manifest
+from meshwell.testbed.cluster.ports import LOOPBACK_HOST
+from meshwell.testbed.job import JobSettings
 from meshwell.testbed.load import LoadGenerator, LoadSettings
 from meshwell.testbed.workload import StandardWorkload
 
 DEFAULT_MEMBER_COUNT = 8
+DEFAULTS = ClusterSettings(())
 POLL_INTERVAL_S = 1.0
 
 
@@ -38,13 +42,24 @@ def command() -> None:
 )
 @click.option("--epsilon", type=float, help="Each member's privacy cap.  [default: 4]")
 @click.option("--noise-multiplier", type=float, help="Replaces the value calibrated to the cap.")
+@click.option(
+    "--first-port",
+    type=click.IntRange(1_024, 55_000),
+    help="Use two ports per member from this one.  [default: free ports]",
+)
+@click.option(
+    "--share-delay",
+    "share_delay_s",
+    type=FiniteRange(0, 3_600),
+    help=f"Each member's share_delay_s.  [default: {DEFAULTS.share_delay_s:g}]",
+)
 @click.option("--load", "has_load", is_flag=True, help="Send the standard workload.")
 def start_cluster(
     member_count: int | None,
     directory: Path,
-    epsilon: float | None,
-    noise_multiplier: float | None,
+    first_port: int | None,
     has_load: bool,
+    **fields: object,
 ) -> None:
     """Start learners on free loopback ports, and stop them on SIGINT or SIGTERM.
 
@@ -52,7 +67,9 @@ def start_cluster(
     that dies is not restarted. On an existing cluster's directory, the command resumes that
     cluster, and omitted options keep their values.
     """
-    settings = _resolve_settings(directory, member_count, epsilon, noise_multiplier)
+    if first_port is not None:
+        fields["placement"] = Placement((LOOPBACK_HOST,), first_port, LOOPBACK_HOST)
+    settings = _resolve_settings(directory, member_count, fields)
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt), contextlib.ExitStack() as resources:
@@ -70,7 +87,7 @@ def start_cluster(
 
 
 def _resolve_settings(
-    directory: Path, member_count: int | None, epsilon: float | None, noise_multiplier: float | None
+    directory: Path, member_count: int | None, fields: dict[str, object]
 ) -> ClusterSettings:
     manifest = load_manifest(directory)
     if manifest is not None and member_count in (None, len(manifest.members)):
@@ -78,17 +95,14 @@ def _resolve_settings(
     else:
         rates = StandardWorkload(member_count or DEFAULT_MEMBER_COUNT).rates
         settings = ClusterSettings(tuple(rates.tolist()))
-    if epsilon is not None:
-        settings = msgspec.structs.replace(settings, epsilon=epsilon)
-    if noise_multiplier is not None:
-        settings = msgspec.structs.replace(settings, noise_multiplier=noise_multiplier)
-    return settings
+    given_fields = {name: value for name, value in fields.items() if value is not None}
+    return msgspec.structs.replace(settings, **given_fields)
 
 
 def _start_load(cluster: Cluster, settings: ClusterSettings) -> LoadGenerator:
     elapsed_s = max(0.0, time.time() - cluster.genesis_time_s)
     load_settings = LoadSettings(
-        functools.partial(StandardWorkload, len(cluster.members)),
+        JobSettings(len(cluster.members), round_count=sys.maxsize),
         cluster.genesis_time_s,
         first_round=int(elapsed_s / settings.schedule.round_interval_s),
     )

@@ -12,13 +12,13 @@ import click
 import msgspec
 
 from meshwell.cli.finite_range import FiniteRange
+from meshwell.cli.job_options import create_job_options, resolve_job_options
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.learning import ScheduleSettings
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
 from meshwell.testbed.cores import count_usable_cores
+from meshwell.testbed.scenarios import SCENARIO_ALIASES, SCENARIOS
 from meshwell.testbed.simulation import (
     ALGORITHMS,
-    SCENARIOS,
     WORKLOAD_NAMES,
     SimulationSettings,
     Summary,
@@ -31,44 +31,24 @@ from meshwell.testbed.workload import STANDARD_SCHEDULE
 
 POSITIVE = click.IntRange(min=1)
 NON_NEGATIVE = click.IntRange(min=0)
+UNREPLAYED_OPTIONS = ("seed_count", "worker_count", "is_json")
 
 
 @click.command()
-@click.option(
-    "--members",
-    "member_count",
-    type=click.IntRange(2, 4_096),
-    default=64,
-    help="The number of learners.",
-)
-@click.option(
-    "--rounds",
-    "round_count",
-    type=POSITIVE,
-    default=3_000,
-    help="Extended to 500 rounds after the last fault.",
-)
-@click.option(
-    "--seed", type=NON_NEGATIVE, default=0, help="Determines the rows, the noise and the faults."
-)
+@create_job_options(WORKLOAD_NAMES, SimulationSettings.member_count)
 @click.option("--seed-count", type=POSITIVE, default=1, help="Run this many consecutive seeds.")
 @click.option(
     "--faults",
-    type=click.Choice(list(SCENARIOS)),
+    type=click.Choice([*SCENARIOS, *SCENARIO_ALIASES]),
     default="none",
     help="The fault scenario. 'random' overlaps 3 to 10 of the others.",
 )
 @click.option(
-    "--fault-start",
-    "fault_start_round",
-    type=NON_NEGATIVE,
-    help="The round in which the faults start. [default: a third of the run]",
-)
-@click.option(
-    "--fault-rounds",
-    "fault_round_count",
+    "--recovery-rounds",
+    "max_recovery_rounds",
     type=POSITIVE,
-    help="How long the faults last. [default: 60 s]",
+    default=SimulationSettings.max_recovery_rounds,
+    help="The network must recover this soon after the last fault. The run is extended to then.",
 )
 @click.option("--attack", type=click.Choice(ATTACK_NAMES), help="What the dishonest members send.")
 @click.option(
@@ -84,26 +64,12 @@ NON_NEGATIVE = click.IntRange(min=0)
     help="The textbook baselines have no checkers, and support only partitions.",
 )
 @click.option(
-    "--workload",
-    "workload_name",
-    type=click.Choice(WORKLOAD_NAMES),
-    default="standard",
-    help="'small' has 235 parameters, low rates and no accuracy figures.",
-)
-@click.option(
     "--epsilon",
     "epsilon_caps",
     type=FiniteRange(0.01, 100),
     multiple=True,
     default=[DEFAULT_EPSILON_CAP],
     help="The privacy cap. Repeat it to assign several caps in rotation.",
-)
-@click.option(
-    "--horizon",
-    "drift_horizon",
-    type=NON_NEGATIVE,
-    default=STANDARD_SCHEDULE.drift_horizon,
-    help="The drift horizon in rounds, or 0 for none.",
 )
 @click.option(
     "--round-interval",
@@ -130,25 +96,27 @@ def command(
     seed_count: int,
     attack: str | None,
     attacker_count: int | None,
-    drift_horizon: int,
-    round_interval_s: float,
     worker_count: int | None,
     is_json: bool,
     **options: Any,
 ) -> None:
     """Run the real learners on a seeded clock, network and disk, and check every promise.
 
+    The workload 'small' has 235 parameters, low rates and no accuracy figures.
+
     Exits with status 1 on a violation, and prints the command that replays it.
     """
-    schedule = ScheduleSettings(
-        round_interval_s=round_interval_s, drift_horizon=drift_horizon or None
-    )
-    settings = SimulationSettings(schedule=schedule, **options)
+    runs = [
+        SimulationSettings(
+            **resolve_job_options(options | {"seed": seed}, SimulationSettings.member_count)
+        )
+        for seed in range(options["seed"], options["seed"] + seed_count)
+    ]
     if attacker_count and attack is None:
         raise click.UsageError("--attackers requires --attack")
     run_seed = partial(_run_seed, attack, 1 if attacker_count is None else attacker_count)
     has_failed = False
-    for summary in _run_seeds(run_seed, settings, seed_count, worker_count or count_usable_cores()):
+    for summary in _run_seeds(run_seed, runs, worker_count or count_usable_cores()):
         click.echo(msgspec.json.encode(summary) if is_json else _format_summary(summary))
         if summary["violations"]:
             has_failed = True
@@ -158,17 +126,15 @@ def command(
 
 def _run_seeds(
     run_seed: Callable[[SimulationSettings], Summary],
-    settings: SimulationSettings,
-    seed_count: int,
+    runs: list[SimulationSettings],
     worker_count: int,
 ) -> Iterator[Summary]:
-    if seed_count == 1:
-        shard_count = limit_worker_count(worker_count, settings.member_count)
-        yield run_seed(replace(settings, worker_count=shard_count))
+    if len(runs) == 1:
+        shard_count = limit_worker_count(worker_count, runs[0].member_count)
+        yield run_seed(replace(runs[0], worker_count=shard_count))
         return
-    seeds = range(settings.seed, settings.seed + seed_count)
-    with ProcessPoolExecutor(min(worker_count, seed_count)) as pool:
-        yield from pool.map(run_seed, (replace(settings, seed=seed) for seed in seeds))
+    with ProcessPoolExecutor(min(worker_count, len(runs))) as pool:
+        yield from pool.map(run_seed, runs)
 
 
 def _run_seed(attack: str | None, attacker_count: int, settings: SimulationSettings) -> Summary:
@@ -198,8 +164,9 @@ def _format_failure(summary: Summary) -> str:
     words = ["meshwell", "simulate"]
     for option in context.command.params:
         value = values[option.name or ""]
-        if value is not None and option.name not in ("seed_count", "worker_count", "is_json"):
-            for item in value if option.multiple else [value]:
-                words += [option.opts[0], str(item)]
+        if value is None or value is False or option.name in UNREPLAYED_OPTIONS:
+            continue
+        for item in value if option.multiple else [value]:
+            words += option.opts[:1] if item is True else [option.opts[0], str(item)]
     lines = [f"seed {summary['seed']} failed:", *map(str, summary["first_violations"])]
     return "\n  ".join([*lines, f"replay: {shlex.join(words)}"])

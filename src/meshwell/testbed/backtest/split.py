@@ -24,6 +24,9 @@ class SplitFile:
         self.batch = EncodedBatch(batch.indexes[order], batch.labels[order])
         self.row_members: Int64Array = cells[order] % member_count
         self._offsets = np.searchsorted(cells[order], np.arange(round_count * member_count + 1))
+        duration_s = round_count * STANDARD_SCHEDULE.round_interval_s
+        self.declared_rates = np.full(member_count, batch.row_count / (member_count * duration_s))
+        self.declared_base_rate = float(batch.labels[: 4 * batch.row_count // 5].mean())
 
     def get_row_range(self, start_round: int, end_round: int) -> slice:
         start, end = self._offsets[[start_round * self.member_count, end_round * self.member_count]]
@@ -36,10 +39,6 @@ class SplitFile:
             cell = round_number * self.member_count + member_index
             rows = slice(*self._offsets[cell : cell + 2])
         return EncodedBatch(self.batch.indexes[rows], self.batch.labels[rows])
-
-    def get_rate(self, member_index: int, time_s: float) -> float:
-        duration_s = self.round_count * STANDARD_SCHEDULE.round_interval_s
-        return self.batch.row_count / (self.member_count * duration_s)
 
     def count_rows(self, round_number: int) -> Int64Array:
         start = round_number * self.member_count

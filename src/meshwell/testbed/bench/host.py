@@ -3,25 +3,26 @@
 import asyncio
 import contextlib
 import functools
-import shutil
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
+import numpy as np
 import psutil
 
+from meshwell.privacy import DEFAULT_DELTA
+from meshwell.testbed import records
+from meshwell.testbed.bench.injector import FaultInjector
 from meshwell.testbed.bench.instrumentation import instrument_learner
 from meshwell.testbed.bench.monitor import (
-    monitor_members,
+    SCORING_MEMBER_STRIDE,
+    MemberMonitor,
     record_final_states,
-    score_at_members,
-    select_scoring_members,
+    run_monitor_tasks,
 )
 from meshwell.testbed.bench.settings import (
     RECORD_DIRECTORY_NAME,
-    ROUND_INTERVAL_S,
     BenchSettings,
     Run,
     load_run,
@@ -35,15 +36,9 @@ from meshwell.testbed.cluster import (
     load_manifest,
 )
 from meshwell.testbed.cores import count_usable_cores
-from meshwell.testbed.faults import FaultInjector
+from meshwell.testbed.faults import LinkFault, select_faults
 from meshwell.testbed.load import LoadGenerator, LoadSettings
-from meshwell.testbed.records import (
-    LOG_FILE_NAME,
-    CpuSample,
-    MemorySample,
-    ProcessStart,
-    append_entry,
-)
+from meshwell.testbed.recorder import compute_id_stride
 from meshwell.testbed.worker_process import WorkerGroup
 
 MEMBERS_PER_MONITOR_WORKER = 125
@@ -51,6 +46,7 @@ CPU_SAMPLE_COUNT = 7
 # Reading a learner's PSS takes about 10 ms, so it is read once during the load and once after it.
 MEMORY_SAMPLE_INDEX = 2
 LIVENESS_INTERVAL_S = 10.0
+DRAIN_MARGIN_S = 1.0  # after the share delay of the last rows, before the final status
 
 ProgressCallback = Callable[[str], None]
 
@@ -62,28 +58,47 @@ def create_cluster_settings(
 ) -> ClusterSettings:
     """By default, genesis leaves enough time for this host to start all learners."""
     if genesis_delay_s is None:
-        genesis_delay_s = 5 + settings.member_count * (0.015 + 0.4 / count_usable_cores())
+        genesis_delay_s = 7 + settings.member_count * (0.015 + 0.4 / count_usable_cores())
+    workload = settings.create_workload()
     return ClusterSettings(
-        declared_rates=tuple(settings.create_workload().rates.tolist()),
+        declared_rates=tuple(workload.declared_rates.tolist()),
         epsilon=settings.epsilon,
         noise_multiplier=settings.noise_multiplier,
+        schedule=settings.create_schedule(workload.declared_base_rate),
         genesis_delay_s=genesis_delay_s,
-        has_proxies=settings.scenario.has_proxies,
+        has_proxies=bool(select_faults(settings.create_faults(), LinkFault)),
         placement=placement,
+        share_delay_s=settings.get_share_delay_s(),
+        has_test_members=False,
     )
 
 
 def prepare_run(
     directory: Path, settings: BenchSettings, cluster_settings: ClusterSettings
-) -> None:
+) -> Cluster:
     """Create the keys, the alliance and an empty record in `directory`."""
-    with _create_run(directory, settings, cluster_settings):
-        pass
+    if load_manifest(directory) is not None:
+        raise ClusterError(f"{directory} already contains a cluster; a run needs a new directory")
+    workload = settings.create_workload()
+    row_count = workload.rates.sum() * settings.round_count * workload.round_interval_s
+    columns = workload.generate_holdout(0.0, records.PROBE_ROW_COUNT, np.random.default_rng(0))
+    del columns["true_probability"], columns["is_fraud"]
+    probe_rows = [
+        {name: values.item(row) for name, values in columns.items()}
+        for row in range(records.PROBE_ROW_COUNT)
+    ]
+    cluster = _open_cluster(directory, settings, cluster_settings, 0)
+    member_ids = tuple(member.id for member in cluster.members)
+    run = Run(
+        settings, cluster.genesis_time_s, member_ids, probe_rows, compute_id_stride(row_count)
+    )
+    save_run(run, directory / RECORD_DIRECTORY_NAME)
+    return cluster
 
 
 def run_locally(directory: Path, settings: BenchSettings, report: ProgressCallback) -> None:
     """Prepare the run and execute it on loopback, holding its ports in between."""
-    with _create_run(directory, settings, create_cluster_settings(settings)) as cluster:
+    with prepare_run(directory, settings, create_cluster_settings(settings)) as cluster:
         _HostRun(cluster, directory / RECORD_DIRECTORY_NAME, report).execute()
 
 
@@ -95,30 +110,18 @@ def run_host(directory: Path, host_index: int, report: ProgressCallback) -> None
     if all(member.host_index != host_index for member in manifest.members):
         raise ClusterError(f"no member of {directory} runs on host_index = {host_index}")
     record_directory = directory / RECORD_DIRECTORY_NAME
-    hook = _create_learner_hook(load_run(record_directory).settings, record_directory)
-    with Cluster(directory, manifest.settings, host_index, hook) as cluster:
+    settings = load_run(record_directory).settings
+    with _open_cluster(directory, settings, manifest.settings, host_index) as cluster:
         _HostRun(cluster, record_directory, report).execute()
 
 
-def _create_run(
-    directory: Path, settings: BenchSettings, cluster_settings: ClusterSettings
+def _open_cluster(
+    directory: Path, settings: BenchSettings, cluster_settings: ClusterSettings, host_index: int
 ) -> Cluster:
-    if load_manifest(directory) is not None:
-        raise ClusterError(f"{directory} already contains a cluster; a run needs a new directory")
-    record_directory = directory / RECORD_DIRECTORY_NAME
-    hook = _create_learner_hook(settings, record_directory)
-    cluster = Cluster(directory, cluster_settings, learner_hook=hook)
-    member_ids = tuple(member.id for member in cluster.members)
-    save_run(Run(settings, cluster.genesis_time_s, member_ids), record_directory)
-    return cluster
-
-
-def _create_learner_hook(
-    settings: BenchSettings, record_directory: Path
-) -> "functools.partial[None] | None":
-    if settings.faults is None:
-        return None
-    return functools.partial(instrument_learner, record_directory, settings.scenario.sync_delay_s)
+    hook = functools.partial(instrument_learner, directory / RECORD_DIRECTORY_NAME)
+    return Cluster(
+        directory, cluster_settings, host_index, hook if settings.is_recording_learners else None
+    )
 
 
 class _HostRun:
@@ -126,74 +129,71 @@ class _HostRun:
         self._cluster, self._record_directory, self._report = cluster, record_directory, report
         self._members = cluster.local_members
         self._run = load_run(record_directory)
+        self._writers = {
+            member.index: records.EntryWriter(record_directory / member.id)
+            for member in self._members
+        }
 
     def execute(self) -> None:
-        self._start_learners()
+        settings = self._run.settings
         with contextlib.ExitStack() as resources:
+            for writer in self._writers.values():
+                resources.callback(writer.close)
             workers = [resources.enter_context(group) for group in self._start_workers()]
-            faults = self._start_faults(resources)
-            round_count = self._run.settings.round_count
+            self._start_learners()
+            injector = FaultInjector(self._cluster, self._run, self._writers)
+            faults = resources.enter_context(ThreadPoolExecutor(1)).submit(injector.inject_faults)
+            resources.callback(injector.cancel)
             for index in range(CPU_SAMPLE_COUNT):
-                round_number = index * round_count // (CPU_SAMPLE_COUNT - 1)
+                round_number = index * settings.round_count // (CPU_SAMPLE_COUNT - 1)
                 self._wait_until(self._run.get_round_time(round_number), faults)
                 self._record_samples(_sample_cpu)
                 if index == MEMORY_SAMPLE_INDEX:
                     self._record_memory()
-                self._report(f"round {round_number} of {round_count}")
+                self._report(f"round {round_number} of {settings.round_count}")
             faults.result()
             for group in workers:
                 while not group.wait(LIVENESS_INTERVAL_S):
                     self._cluster.check_running()
-        self._cluster.check_running()
-        self._record_memory()
-        asyncio.run(record_final_states(self._members, self._run, self._record_directory))
-        self._cluster.stop()
-        for member in self._members:
-            shutil.copyfile(member.log_path, self._record_directory / member.id / LOG_FILE_NAME)
+            time.sleep(settings.get_share_delay_s() - settings.hold_s + DRAIN_MARGIN_S)
+            self._cluster.check_running()
+            asyncio.run(record_final_states(self._members, self._run, self._record_directory))
+            self._record_memory()
 
     def _start_learners(self) -> None:
         start_time_s = time.time()
+        self._add_entries(records.CapSet(start_time_s, self._run.settings.epsilon, DEFAULT_DELTA))
+        self._add_entries(records.ProcessStarted(start_time_s))
         self._cluster.start()
         self._cluster.wait_until_ready()
         ready_time_s = time.time()
-        for member in self._members:
-            append_entry(
-                self._record_directory / member.id, ProcessStart(start_time_s, ready_time_s)
-            )
+        self._add_entries(records.ProcessReady(ready_time_s))
         self._report(
             f"{len(self._members)} learners ready after {ready_time_s - start_time_s:.1f} s, "
             f"at genesis {ready_time_s - self._run.genesis_time_s:+.1f} s"
         )
 
     def _start_workers(self) -> list[WorkerGroup]:
-        settings = self._run.settings
+        run, members = self._run, self._members
+        arguments = (MEMBERS_PER_MONITOR_WORKER, run, self._record_directory)
+        polling_tasks = (MemberMonitor.poll_status, MemberMonitor.collect_snapshots)
         load_settings = LoadSettings(
-            settings.create_workload,
-            self._run.genesis_time_s,
-            settings.round_count,
+            run.settings,
+            run.genesis_time_s,
             self._record_directory,
-            has_canaries=settings.faults is not None,
-            overloaded_indexes=settings.get_overloaded_indexes(),
+            has_canaries=run.settings.is_recording_learners,
         )
-        arguments = (MEMBERS_PER_MONITOR_WORKER, self._run, self._record_directory)
         return [
-            LoadGenerator(self._members, load_settings),
-            WorkerGroup(monitor_members, self._members, *arguments),
+            WorkerGroup(run_monitor_tasks, members, *arguments, *polling_tasks),
             WorkerGroup(
-                score_at_members,
-                select_scoring_members(self._members),
+                run_monitor_tasks,
+                [member for member in members if member.index % SCORING_MEMBER_STRIDE == 0],
                 *arguments,
+                MemberMonitor.send_scoring_load,
                 has_own_sessions=True,
             ),
+            LoadGenerator(members, load_settings),
         ]
-
-    def _start_faults(self, resources: contextlib.ExitStack) -> Future[None]:
-        settings = self._run.settings
-        duration_s = settings.round_count * ROUND_INTERVAL_S
-        injector = FaultInjector(self._cluster, self._record_directory, duration_s, settings.seed)
-        executor = resources.enter_context(ThreadPoolExecutor(1))
-        resources.callback(injector.cancel)
-        return executor.submit(settings.scenario.inject_faults or (lambda _: None), injector)
 
     def _wait_until(self, time_s: float, faults: Future[None]) -> None:
         while (delay_s := time_s - time.time()) > 0:
@@ -202,24 +202,29 @@ class _HostRun:
                 faults.result()
                 self._cluster.check_running()
 
-    def _record_samples(self, create_sample: Callable[[psutil.Process], msgspec.Struct]) -> None:
-        for member in self._members:
-            if (pid := self._cluster.get_pid(member.index)) is not None:
+    def _add_entries(self, entry: records.Entry) -> None:
+        for writer in self._writers.values():
+            writer.add_entry(entry)
+
+    def _record_samples(self, create_sample: Callable[[psutil.Process], records.Entry]) -> None:
+        for index, writer in self._writers.items():
+            if (pid := self._cluster.get_pid(index)) is not None:
                 with contextlib.suppress(psutil.Error):  # A fault may kill it meanwhile.
-                    sample = create_sample(psutil.Process(pid))
-                    append_entry(self._record_directory / member.id, sample)
+                    writer.add_entry(create_sample(psutil.Process(pid)))
 
     def _record_memory(self) -> None:
         """Each learner's PSS includes an equal share of the preloaded parent's."""
         parent = psutil.Process(self._cluster.fork_server_pid)
         parent_bytes = _read_pss(parent) // len(self._members)
         self._record_samples(
-            lambda process: MemorySample(_read_pss(process) + parent_bytes, process.num_fds())
+            lambda process: records.MemorySampled(
+                time.time(), _read_pss(process) + parent_bytes, process.num_fds()
+            )
         )
 
 
-def _sample_cpu(process: psutil.Process) -> CpuSample:
-    return CpuSample(time.time(), process.pid, sum(process.cpu_times()[:2]))
+def _sample_cpu(process: psutil.Process) -> records.CpuSampled:
+    return records.CpuSampled(time.time(), sum(process.cpu_times()[:2]))
 
 
 def _read_pss(process: psutil.Process) -> int:

@@ -1,42 +1,44 @@
-"""Wrappers that a fault run installs in each forked learner. The daemon has no such hooks."""
+"""What a run with `--faults` changes in each forked learner process."""
 
-import hashlib
+import functools
 import os
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from meshwell.core import Instant, Learner
-from meshwell.gossip import decode_frame, decode_release
-from meshwell.testbed._search import contains_any
+from meshwell.core import Learner
+from meshwell.storage import LEDGER_FORMAT, LocalFileSystem
+from meshwell.testbed.bench.settings import load_run
 from meshwell.testbed.cluster import ClusterMember
-from meshwell.testbed.records import CANARY_PATTERNS, RELEASES, TableWriter
+from meshwell.testbed.faults import DiskFault, select_faults
+from meshwell.testbed.recorder import LedgerReader, Recorder, RecordingLearner
+from meshwell.testbed.records import EntryWriter
 
 
-def instrument_learner(record_directory: Path, sync_delay_s: float, member: ClusterMember) -> None:
-    _record_received_releases(TableWriter(record_directory / member.id, RELEASES))
-    if sync_delay_s:
-        for name in ("fsync", "fdatasync"):
-            setattr(os, name, _add_delay(getattr(os, name), sync_delay_s))
+def instrument_learner(record_directory: Path, member: ClusterMember) -> Callable[..., Learner]:
+    run = load_run(record_directory)
+    faults = select_faults(run.settings.create_faults(), DiskFault)
+    if faults := [fault for fault in faults if member.index in fault.members]:
+        interval_s = run.settings.schedule.round_interval_s
+
+        def get_delay_s() -> float:
+            round_index = int((time.time() - run.genesis_time_s) // interval_s)
+            return sum(fault.sync_delay_s for fault in faults if fault.is_active(round_index))
+
+        delay_syncs(get_delay_s)
+    ledger_path = member.data_directory / LEDGER_FORMAT.file_name
+    ledger = LedgerReader(functools.cache(lambda: LocalFileSystem().open_file(ledger_path, "read")))
+    writer = EntryWriter(record_directory / member.id)
+    recorder = Recorder(writer.add_entry, time.time, ledger, run.id_stride)
+    return functools.partial(RecordingLearner, recorder)
 
 
-def _record_received_releases(record: TableWriter) -> None:
-    """Frames are recorded after decryption, at the receiver."""
-    receive_frame = Learner.receive_frame
+def delay_syncs(get_delay_s: Callable[[], float]) -> None:
+    """Stand in for a slow device, below the product's file system calls."""
 
-    def record_and_receive(learner: Learner, slot: int, frame: bytes, now: Instant) -> None:
-        if release := decode_frame(frame).release:
-            digest = int.from_bytes(hashlib.sha256(release).digest()[:8])
-            has_canary = contains_any(frame, CANARY_PATTERNS)
-            record.append(slot, decode_release(release).round, len(release), digest, has_canary)
-        receive_frame(learner, slot, frame, now)
-
-    Learner.receive_frame = record_and_receive  # type: ignore[assignment,method-assign]
-
-
-def _add_delay(sync: Callable[[int], None], delay_s: float) -> Callable[[int], None]:
-    def sync_after_delay(descriptor: int) -> None:
-        time.sleep(delay_s)
+    def sync_after_delay(sync: Callable[[int], None], descriptor: int) -> None:
+        time.sleep(get_delay_s())
         sync(descriptor)
 
-    return sync_after_delay
+    os.fsync = functools.partial(sync_after_delay, os.fsync)
+    os.fdatasync = functools.partial(sync_after_delay, os.fdatasync)

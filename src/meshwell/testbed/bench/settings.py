@@ -1,63 +1,49 @@
 """The settings of a benchmark run, which its record stores."""
 
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.config.files import read_json_file, write_json_file
-from meshwell.testbed.evaluation import get_evaluation_rounds
-from meshwell.testbed.faults import FAULT_END_SHARE, SCENARIOS, Scenario, select_tenth
-from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
+from meshwell.testbed.assessment import RunPlan
+from meshwell.testbed.faults import get_heal_round
+from meshwell.testbed.job import JobSettings
 
-RUN_FORMAT = "meshwell-run/1"
+RUN_FORMAT = "meshwell-run/2"
 RUN_FILE_NAME = "run.json"
 RECORD_DIRECTORY_NAME = "record"
-ROUND_INTERVAL_S = STANDARD_SCHEDULE.round_interval_s
-# Further snapshots, as shares of the run: for the report's plots, and after the timed faults end.
-PLOT_SHARES = (1 / 30, 1 / 12, 1 / 6, 1 / 3, 1 / 2, 2 / 3)
-RECOVERY_SHARES = (1 / 120, 1 / 60, 1 / 30, 1 / 20, 1 / 12, 1 / 8)
 
 
-class BenchSettings(msgspec.Struct, frozen=True):
-    """With any `faults`, including "none", rows carry canaries and releases are recorded."""
-
+@dataclass(frozen=True)
+class BenchSettings(JobSettings):
     member_count: int = 600
-    round_count: int = 3_000
-    seed: int = 0
     epsilon: float = DEFAULT_EPSILON_CAP
     noise_multiplier: float | None = None
-    faults: str | None = None
+    # Rows carry canaries, and the learners record their releases and the rows that they share.
+    is_recording_learners: bool = False
 
-    @property
-    def scenario(self) -> Scenario:
-        return SCENARIOS[self.faults or "none"]
-
-    def create_workload(self) -> StandardWorkload:
-        return StandardWorkload(self.member_count, self.seed)
-
-    @property
-    def heal_round(self) -> int:
-        return round(self.round_count * FAULT_END_SHARE)
-
-    def list_snapshot_rounds(self) -> list[int]:
-        rounds = {round(share * self.round_count) for share in PLOT_SHARES}
-        if self.faults is not None:
-            rounds |= {self.heal_round + round(item * self.round_count) for item in RECOVERY_SHARES}
-        return sorted(rounds.union(get_evaluation_rounds(self.round_count)) - {0})
-
-    def get_overloaded_indexes(self) -> frozenset[int]:
-        is_overloaded = self.scenario.is_overloaded
-        return frozenset(select_tenth(self.member_count, self.seed) if is_overloaded else ())
+    def create_plan(self) -> RunPlan:
+        """A recorded run without a scenario may get faults from outside, within the window."""
+        faults = self.create_faults()
+        heal_round = get_heal_round(faults)
+        if self.is_recording_learners and not faults:
+            heal_round = self.create_fault_window().end_round
+        return RunPlan(faults, heal_round, self.round_count)
 
 
 class Run(msgspec.Struct, frozen=True):
+    """`probe_rows` are JSON objects. Their scores identify a snapshot."""
+
     settings: BenchSettings
     genesis_time_s: float
     member_ids: tuple[str, ...]
+    probe_rows: list[dict[str, float | int]]
+    id_stride: int  # Recording learners list the shared ids whose hash is a multiple of it.
 
     def get_round_time(self, round_number: float) -> float:
-        return self.genesis_time_s + round_number * ROUND_INTERVAL_S
+        return self.genesis_time_s + round_number * self.settings.schedule.round_interval_s
 
 
 def save_run(run: Run, record_directory: Path) -> None:

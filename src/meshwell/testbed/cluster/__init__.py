@@ -9,14 +9,12 @@ from meshwell.testbed.cluster.manifest import (
     Placement,
     load_manifest,
 )
-from meshwell.testbed.cluster.proxy import LinkRule
 
 __all__ = [
     "Cluster",
     "ClusterError",
     "ClusterMember",
     "ClusterSettings",
-    "LinkRule",
     "Manifest",
     "Placement",
     "load_manifest",

@@ -24,7 +24,8 @@ from meshwell.testbed.cluster.manifest import (
     load_manifest,
 )
 from meshwell.testbed.cluster.ports import PortReservation
-from meshwell.testbed.cluster.proxy import LinkRule, serve_proxies
+from meshwell.testbed.cluster.proxy import serve_proxies
+from meshwell.testbed.faults import Fault, LinkFault, create_partition, select_faults
 from meshwell.testbed.worker_process import WorkerGroup, WorkerProcess
 
 LISTING_FILE_NAME = "cluster.json"
@@ -151,25 +152,19 @@ class Cluster:
     def resume(self, indexes: Indexes = None) -> None:
         self._send_signal(self._select_indexes(indexes), signal.SIGCONT)
 
-    def set_link_rules(self, rules: Sequence[LinkRule]) -> None:
-        """Replace all rules. Each direction of a link follows the first rule that matches it."""
+    def set_link_faults(self, faults: Sequence[Fault]) -> None:
+        """Replace all link faults, whatever their rounds. The first that matches a link applies."""
         if self._proxies is None:
-            raise ClusterError("link rules require a cluster with has_proxies = True")
-        self._proxies.broadcast(rules)
+            raise ClusterError("link faults require a cluster with has_proxies = True")
+        self._proxies.broadcast(select_faults(faults, LinkFault))
 
-    def partition(self, *sides: Collection[int], is_reset: bool = False) -> None:
-        """Cut each of `sides` off from all other members: silently, unless `is_reset`."""
-        rules = []
-        for side in map(frozenset, sides):
-            others = frozenset(range(len(self.members))) - side
-            rules += [
-                LinkRule(sources, targets, is_blocked=not is_reset, is_reset=is_reset)
-                for sources, targets in ((side, others), (others, side))
-            ]
-        self.set_link_rules(rules)
+    def partition(self, side: Collection[int], is_reset: bool = False) -> None:
+        """Cut `side` off from all other members: silently, unless `is_reset`."""
+        others = set(range(len(self.members))).difference(side)
+        self.set_link_faults(create_partition([side, others], is_reset=is_reset))
 
     def heal(self) -> None:
-        self.set_link_rules([])
+        self.set_link_faults([])
 
     def _select_indexes(self, indexes: Indexes) -> list[int]:
         if indexes is None:

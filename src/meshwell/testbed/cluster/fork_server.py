@@ -11,6 +11,7 @@ from collections.abc import Callable
 from multiprocessing.connection import Connection
 from typing import NoReturn
 
+from meshwell.core import Learner
 from meshwell.errors import MeshwellError
 from meshwell.node import run_learner
 from meshwell.privacy import SystemRandomSource
@@ -18,7 +19,8 @@ from meshwell.testbed.cluster.manifest import ClusterMember
 
 PR_SET_PDEATHSIG = 1
 
-LearnerHook = Callable[[ClusterMember], None]
+# Runs in a learner's process before the learner. It may return a replacement for `Learner`.
+LearnerHook = Callable[[ClusterMember], Callable[..., Learner] | None]
 
 
 def serve_forks(connection: Connection, learner_hook: LearnerHook | None) -> None:
@@ -46,9 +48,8 @@ def _run_child(member: ClusterMember, learner_hook: LearnerHook | None) -> NoRet
             ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
         with member.log_path.open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stderr.fileno())
-        if learner_hook is not None:
-            learner_hook(member)
-        run_learner(member.config)
+        create_learner = learner_hook(member) if learner_hook else None
+        run_learner(member.config, create_learner or Learner)
         exit_status = 0
     except (MeshwellError, OSError) as error:
         print(f"Error: {error}", file=sys.stderr)

@@ -52,6 +52,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     has_proxies: bool = False
     placement: Placement | None = None
     share_delay_s: float = 5.0  # for every kind of row
+    has_test_members: bool = True  # which also share rows without a time
 
 
 class MemberPorts(msgspec.Struct, frozen=True):
@@ -191,7 +192,7 @@ def _create_member(
         alliance_path=directory / ALLIANCE_FILE_NAME,
         data_directory=data_directory,
         share_delay_s=ShareDelays(*[settings.share_delay_s] * 3),
-        is_test_member=True,
+        is_test_member=settings.has_test_members,
     )
     config = load_member_config(member_directory / MEMBER_FILE_NAME)
     member = ClusterMember(

@@ -6,15 +6,14 @@ the TLS server name, which is sent in clear, and forwards the encrypted bytes un
 
 import asyncio
 import contextlib
-import dataclasses
-import random
 import re
 import socket
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from multiprocessing.connection import Connection
 
 from meshwell.testbed.cluster.manifest import ClusterMember
 from meshwell.testbed.cluster.ports import LOOPBACK_HOST
+from meshwell.testbed.faults import LinkFault
 from meshwell.testbed.worker_process import run_event_loop
 
 SERVER_NAME_PATTERN = re.compile(rb"\x00\x00.slot-(\d+)", re.DOTALL)
@@ -22,33 +21,7 @@ TLS_RECORD_HEADER_BYTES = 5
 BUFFER_BYTES = 65_536
 THROTTLED_READ_BYTES = 4_096
 MAX_DELAYED_CHUNKS = 64
-
-
-@dataclasses.dataclass(frozen=True)
-class LinkRule:
-    """Applies to the bytes that a member in `sources` sends to a member in `targets`.
-
-    `is_blocked` holds them without any signal to either side, like packet loss. `is_reset` aborts
-    the connection and each new one. `link_share` selects a fixed share of the member pairs.
-    """
-
-    sources: Collection[int]
-    targets: Collection[int]
-    is_blocked: bool = False
-    is_reset: bool = False
-    delay_s: float = 0.0
-    bits_per_s: float | None = None
-    link_share: float = 1.0
-
-    def matches_link(self, source: int, target: int) -> bool:
-        return (
-            source in self.sources
-            and target in self.targets
-            and random.Random(str(sorted((source, target)))).random() < self.link_share
-        )
-
-
-NO_RULE = LinkRule((), ())
+NO_FAULT = LinkFault(members=())
 
 
 class _Direction:
@@ -59,15 +32,15 @@ class _Direction:
     ) -> None:
         self.source, self.target = source, target
         self._reader, self._writer = reader, writer
-        self._rule = NO_RULE
+        self._fault = NO_FAULT
         self._is_open = asyncio.Event()
         self._chunks: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(MAX_DELAYED_CHUNKS)
 
-    def apply_rule(self, rule: LinkRule) -> None:
-        self._rule = rule
-        if rule.is_reset:
+    def apply_fault(self, fault: LinkFault) -> None:
+        self._fault = fault
+        if fault.is_reset:
             self._writer.transport.abort()
-        if rule.is_blocked:
+        if fault.is_blocked:
             self._is_open.clear()
         else:
             self._is_open.set()
@@ -77,16 +50,16 @@ class _Direction:
         chunk = None
         while chunk != b"":
             try:
-                is_throttled = self._rule.bits_per_s is not None
+                is_throttled = self._fault.bits_per_s is not None
                 chunk = await self._reader.read(
                     THROTTLED_READ_BYTES if is_throttled else BUFFER_BYTES
                 )
             except OSError:
                 chunk = b""
             await self._is_open.wait()
-            if self._rule.bits_per_s is not None:
-                await asyncio.sleep(8 * len(chunk) / self._rule.bits_per_s)
-            await self._chunks.put((loop.time() + self._rule.delay_s, chunk))
+            if self._fault.bits_per_s is not None:
+                await asyncio.sleep(8 * len(chunk) / self._fault.bits_per_s)
+            await self._chunks.put((loop.time() + self._fault.delay_s, chunk))
 
     async def write_chunks(self) -> None:
         """Raises ConnectionError once the connection has ended."""
@@ -105,7 +78,7 @@ class _Direction:
 class _ProxySet:
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
-        self._rules: Sequence[LinkRule] = ()
+        self._faults: Sequence[LinkFault] = ()
         self._directions: set[_Direction] = set()
         self._servers: list[asyncio.Server] = []
 
@@ -113,14 +86,16 @@ class _ProxySet:
         for member in members:
             await self._start_server(member)
 
-    def set_rules(self, rules: Sequence[LinkRule]) -> None:
-        self._rules = rules
+    def set_faults(self, faults: Sequence[LinkFault]) -> None:
+        self._faults = faults
         for direction in self._directions:
-            direction.apply_rule(self._find_rule(direction.source, direction.target))
+            direction.apply_fault(self._find_fault(direction.source, direction.target))
         self._connection.send(None)
 
-    def _find_rule(self, source: int, target: int) -> LinkRule:
-        return next((rule for rule in self._rules if rule.matches_link(source, target)), NO_RULE)
+    def _find_fault(self, source: int, target: int) -> LinkFault:
+        return next(
+            (fault for fault in self._faults if fault.matches_link(source, target)), NO_FAULT
+        )
 
     async def _start_server(self, member: ClusterMember) -> None:
         async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -139,11 +114,11 @@ class _ProxySet:
         if match is None:
             return
         source = int(match[1])
-        rule = self._find_rule(source, member.index)
-        if rule.is_blocked:
+        fault = self._find_fault(source, member.index)
+        if fault.is_blocked:
             await reader.read()  # The client hello is lost, so the dialing member times out.
             return
-        await asyncio.sleep(rule.delay_s)
+        await asyncio.sleep(fault.delay_s)
         target_reader, target_writer = await asyncio.open_connection(
             LOOPBACK_HOST, member.ports.peer
         )
@@ -162,7 +137,7 @@ class _ProxySet:
         try:
             async with asyncio.TaskGroup() as tasks:
                 for direction in directions:
-                    direction.apply_rule(self._find_rule(direction.source, direction.target))
+                    direction.apply_fault(self._find_fault(direction.source, direction.target))
                     tasks.create_task(direction.read_chunks())
                     tasks.create_task(direction.write_chunks())
         except* OSError:
@@ -172,6 +147,6 @@ class _ProxySet:
 
 
 def serve_proxies(connection: Connection, members: Sequence[ClusterMember]) -> None:
-    """Replies once it listens, and again after it has applied each list of rules received."""
+    """Replies once it listens, and again after it has applied each list of faults received."""
     proxies = _ProxySet(connection)
-    run_event_loop(connection, proxies.start_servers(members), proxies.set_rules)
+    run_event_loop(connection, proxies.start_servers(members), proxies.set_faults)

@@ -1,6 +1,5 @@
 """Runs the demo's cluster, load, crash and partition, and samples the learners on the way."""
 
-import functools
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -17,8 +16,9 @@ from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.testbed.cluster import Cluster, ClusterError, ClusterMember, ClusterSettings
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.evaluation import Evaluator, RoundEvaluation, create_evaluator
+from meshwell.testbed.job import JobSettings
 from meshwell.testbed.load import LoadGenerator, LoadSettings
-from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
+from meshwell.testbed.workload import STANDARD_SCHEDULE
 
 ROUND_INTERVAL_S = STANDARD_SCHEDULE.round_interval_s
 SAMPLE_INTERVAL_ROUNDS = 10
@@ -92,8 +92,8 @@ def choose_member_count(cgroup_directory: Path = CGROUP_DIRECTORY) -> int:
 def run_demo(
     directory: Path, settings: DemoSettings, on_progress: Callable[[DemoProgress], None]
 ) -> DemoResult:
-    create_workload = functools.partial(StandardWorkload, settings.member_count, settings.seed)
-    workload = create_workload()
+    job = JobSettings(settings.member_count, settings.round_count, settings.seed)
+    workload = job.create_workload()
     sample_rounds = range(SAMPLE_INTERVAL_ROUNDS, settings.round_count, SAMPLE_INTERVAL_ROUNDS)
     rounds = [*sample_rounds, settings.round_count]
     evaluator = create_evaluator(workload, rounds, HOLDOUT_ROW_COUNT)
@@ -102,10 +102,11 @@ def run_demo(
         settings.epsilon,
         genesis_delay_s=4 + 0.03 * settings.member_count,
         has_proxies=True,
+        share_delay_s=1.0,
     )
     with Cluster(directory, cluster_settings) as cluster:
         cluster.start()
-        load_settings = LoadSettings(create_workload, cluster.genesis_time_s, settings.round_count)
+        load_settings = LoadSettings(job, cluster.genesis_time_s)
         with LoadGenerator(cluster.members, load_settings) as load:
             cluster.wait_until_ready()
             progress = DemoProgress(settings, cluster.members[-1])

@@ -5,12 +5,13 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from meshwell.config import Alliance
+from meshwell.core.shared_model import SharedModel
 
 Frames = list[tuple[int, bytes]]  # With the slot of each frame's receiver.
 
 
 class Attacker(Protocol):
-    """Sits between one honest learner and the network."""
+    """Sits between one learner and the network."""
 
     def observe_frame(self, sender_slot: int, frame: bytes, /) -> None: ...
 
@@ -19,7 +20,15 @@ class Attacker(Protocol):
 
 @dataclass(frozen=True)
 class Adversary:
-    """Attackers may run in different workers, so they share no state that changes."""
+    """The members in `slots` rewrite their frames, run another shared model, or both.
+
+    `create_shared_model` gets the arguments of `SharedModel`. Dishonest members may run in
+    different workers, so they share no state that changes.
+    """
 
     slots: frozenset[int]
-    create_attacker: Callable[[int, Alliance], Attacker]
+    create_attacker: Callable[[int, Alliance], Attacker] | None = None
+    create_shared_model: Callable[..., SharedModel] = SharedModel
+
+
+NO_ADVERSARY = Adversary(frozenset())

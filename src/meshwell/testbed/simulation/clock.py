@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from meshwell.core import Instant
-from meshwell.testbed.simulation.faults import ClockFault
+from meshwell.testbed.faults import ClockFault
 
 
 class MachineClock:

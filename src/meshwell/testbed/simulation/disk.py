@@ -182,10 +182,10 @@ class SimulatedDisk:
         self._entries = {path: _Inode(content) for path, content in image.items()}
         self._durable_entries = dict(self._entries)
 
-    def flip_bit(self, excluded_path: Path | None = None) -> None:
+    def flip_bit(self, file_pattern: str = "*") -> None:
         """Flip one bit of a random file's data, half of the time near the end of that data."""
         image = self.get_durable_image()
-        paths = {path for path, content in image.items() if content.strip(b"\0")} - {excluded_path}
+        paths = [path for path in image if path.match(file_pattern) and image[path].strip(b"\0")]
         if paths:
             path = self.rng.choice(sorted(paths))
             content, size = bytearray(image[path]), len(image[path].rstrip(b"\0"))

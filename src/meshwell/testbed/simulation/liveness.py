@@ -2,13 +2,14 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
-from meshwell.core import LearnerState
-from meshwell.testbed.simulation.checkers import Violation
-from meshwell.testbed.simulation.faults import ClockFault, Fault
+from meshwell.core import LearnerState, LearnerStatus
+from meshwell.testbed.checker import Violation
+from meshwell.testbed.faults import ClockFault, Fault, select_faults
 from meshwell.testbed.simulation.machine import MachineReport
 from meshwell.testbed.simulation.settings import SimulationSettings
 
-MAX_PUBLICATION_AGE_ROUNDS = 5
+MAX_AGE_ROUNDS = 5  # of the newest snapshot, and of the oldest batch without an acknowledgement
+MAX_SHARING_AGE_ROUNDS = 100
 MAX_SCHEDULE_ERROR_S = 3.0
 
 
@@ -19,38 +20,57 @@ def check_liveness(
     round_index: int,
 ) -> list[Violation]:
     """`reports` has, by slot, the honest members that have not departed."""
-    statuses = [report.status for report in reports.values() if report.status]
-    contributor_count = sum(status.state is not LearnerState.EXHAUSTED for status in statuses)
+    contributors = {
+        slot: report.status
+        for slot, report in reports.items()
+        if report.status and report.status.state is not LearnerState.EXHAUSTED
+    }
+    connected_slots = _find_connected_slots(contributors)
     interval_s = settings.schedule.round_interval_s
     # The network's time can be as wrong as the clocks that were never repaired.
-    lasting_errors_s = dict.fromkeys(range(settings.member_count), 0.0)
-    for fault in faults:
-        if isinstance(fault, ClockFault) and fault.end_round is None:
-            for slot in fault.members:
-                drift_s = fault.drift_ppm / 1e6 * round_index * interval_s
-                lasting_errors_s[slot] += abs(fault.offset_s) + abs(drift_s)
-    max_error_rounds = (MAX_SCHEDULE_ERROR_S + max(lasting_errors_s.values())) / interval_s
+    lasting_error_s = max(
+        (
+            abs(fault.offset_s) + abs(fault.drift_ppm) / 1e6 * round_index * interval_s
+            for fault in select_faults(faults, ClockFault)
+            if fault.end_round is None
+        ),
+        default=0.0,
+    )
 
-    def find_problems(report: MachineReport) -> Iterator[str]:
+    def find_problems(slot: int, report: MachineReport) -> Iterator[str]:
         if (status := report.status) is None:
             yield "the learner is not running"
             return
-        if report.backlog_count > 1:
-            yield f"{report.backlog_count} batches are not acknowledged"
-        if round_index - report.last_publication_index > MAX_PUBLICATION_AGE_ROUNDS:
-            yield f"no snapshot was published since round {report.last_publication_index}"
-        if status.state is LearnerState.EXHAUSTED or contributor_count == 1:
+        if report.backlog_rounds > MAX_AGE_ROUNDS:
+            yield f"a batch has no acknowledgement after {report.backlog_rounds} rounds"
+        if report.publication_age_s > MAX_AGE_ROUNDS * interval_s:
+            yield f"no snapshot was published for {report.publication_age_s:.1f} s"
+        if slot not in contributors or len(contributors) == 1:
             return
         if status.state is not LearnerState.ACTIVE:
             yield f"state is {status.state.value}"
-        if status.reachable_member_count < contributor_count:
-            yield f"reaches {status.reachable_member_count} of {contributor_count} contributors"
+        if slot not in connected_slots:
+            yield f"no path of links leads to member {min(contributors)}"
         error_rounds = status.schedule_round - settings.start_round - round_index
-        if abs(error_rounds) > max_error_rounds:
+        if abs(error_rounds) * interval_s > MAX_SCHEDULE_ERROR_S + lasting_error_s:
             yield f"schedule_round is off by {error_rounds} rounds"
+        # Only on this workload does every member have rows in every round.
+        must_share = settings.workload_name == "small" and not lasting_error_s
+        if must_share and report.sharing_age_s > MAX_SHARING_AGE_ROUNDS * interval_s:
+            yield f"no row was shared for {report.sharing_age_s:.1f} s: {status.pause_reason}"
 
     return [
         Violation("liveness", round_index, slot, problem)
         for slot, report in reports.items()
-        for problem in find_problems(report)
+        for problem in find_problems(slot, report)
     ]
+
+
+def _find_connected_slots(statuses: Mapping[int, LearnerStatus]) -> set[int]:
+    """Return the slots that the lowest one reaches through neighbors in `statuses`."""
+    connected_slots, new_slots = set(), set(sorted(statuses)[:1])
+    while new_slots:
+        connected_slots |= new_slots
+        neighbors = {item.slot for slot in new_slots for item in statuses[slot].neighbors}
+        new_slots = neighbors & statuses.keys() - connected_slots
+    return connected_slots

@@ -1,53 +1,56 @@
 """One member's machine: its clock, disk, network interface, producer and learner process."""
 
-import hashlib
 import traceback
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
+
+import msgspec
 
 from meshwell.arrays import Float64Array, IndexArray
-from meshwell.config import Alliance
-from meshwell.core import LearnerSettings, LearnerStatus, Snapshot, get_witness_path
+from meshwell.config import Alliance, ShareDelays
+from meshwell.core import Learner, LearnerSettings, LearnerStatus, Snapshot
 from meshwell.gossip import PeerProtocolError
-from meshwell.privacy import DEFAULT_DELTA
-from meshwell.storage import CorruptionError, StorageError
-from meshwell.testbed.simulation import faults
+from meshwell.storage import LEDGER_FORMAT, CorruptionError, StorageError
+from meshwell.testbed import faults, records
+from meshwell.testbed.checker import Violation
+from meshwell.testbed.faults import Fault, FaultType, select_faults
+from meshwell.testbed.feed import Feed, MemberRows
+from meshwell.testbed.recorder import LedgerReader, Recorder, RecordingLearner
 from meshwell.testbed.simulation.adversary import Adversary
-from meshwell.testbed.simulation.checkers import CANARY, DATA_DIRECTORY, Checkers, Violation
 from meshwell.testbed.simulation.clock import MachineClock
 from meshwell.testbed.simulation.disk import SimulatedCrash, SimulatedDisk
-from meshwell.testbed.simulation.faults import Fault
 from meshwell.testbed.simulation.network import Message, NetworkInterface
-from meshwell.testbed.simulation.probes import ACTIVE_CHECKERS
+from meshwell.testbed.simulation.observer import Observer
 from meshwell.testbed.simulation.process import (
+    DATA_DIRECTORY,
     START_MARKER_PATH,
     LearnerProcess,
     SeededRandomSource,
     mark_image_restored,
 )
-from meshwell.testbed.simulation.producer import PRODUCER_ID, Producer, SharedStream
+from meshwell.testbed.simulation.producer import Producer
 from meshwell.testbed.simulation.settings import BOOT_ROUND, SimulationError, SimulationSettings
 
-RESTART_DELAY_ROUNDS = 3
-STATUS_CHECK_INTERVAL_ROUNDS = 25
+RESTART_DELAY_ROUNDS = 1
+STATUS_INTERVAL_ROUNDS = 25
 # Per round, while a fault on the disk is active, so that the fault also meets checkpoints.
 CHECKPOINT_PROBABILITY = 0.05
-
-FaultType = TypeVar("FaultType", bound=Fault)
 
 
 @dataclass(frozen=True)
 class MachineReport:
     status: LearnerStatus | None  # None while no learner runs.
     violations: list[Violation]
-    violation_count: int
     event_counts: Counter[str]
+    row_counts: Counter[str]
     trace_checksum: int
-    backlog_count: int
-    last_publication_index: int
+    sent_bytes: int
+    backlog_rounds: int  # The age of the oldest batch without an acknowledgement.
+    publication_age_s: float
+    sharing_age_s: float
     file_sizes: dict[Path, int]
     open_file_count: int
     recovery_read_bytes: int  # What the latest start read from the disk.
@@ -59,114 +62,143 @@ class Machine:
         slot: int,
         settings: SimulationSettings,
         alliance: Alliance,
-        stream: SharedStream,
-        adversary: Adversary | None,
+        rows: MemberRows,
+        adversary: Adversary,
+        id_stride: int,
     ) -> None:
-        self.slot = slot
-        self._settings, self._alliance = settings, alliance
+        self.slot, self.alliance = slot, alliance
+        self._settings, self._adversary, self._id_stride = settings, adversary, id_stride
         self._rng = settings.create_rng("machine", slot)
-        self.network = NetworkInterface(slot, settings.ticks_per_round, self._rng)
-        interval_s = settings.schedule.round_interval_s
-        self._clock = MachineClock(
-            alliance.genesis_time_s + settings.start_round * interval_s,
-            interval_s / settings.ticks_per_round,
-        )
-        self._disk = SimulatedDisk(self._rng)
-        self._disk.on_operation = self._count_operation
-        self._checkers = Checkers(slot, settings.features.parameter_count, self._disk)
-        self._producer = Producer(slot, stream, self._checkers)
-        self._dishonest_slots = adversary.slots if adversary else frozenset()
+        self.network = NetworkInterface(slot, settings, self._rng)
+        self.clock = MachineClock(settings.origin_s, settings.tick_interval_s)
+        self.disk = SimulatedDisk(self._rng)
+        self.disk.on_operation = self._count_operation
+        self._observer = observer = Observer(slot, settings)
+        feed = Feed(settings, slot, rows, settings.origin_s)
+        self._producer = Producer(feed, slot % 2 == 1, observer.add_entry, observer.get_time)
         self._attacker = None
-        if adversary is not None and slot in adversary.slots:
+        if slot in adversary.slots and adversary.create_attacker is not None:
             self._attacker = adversary.create_attacker(slot, alliance)
-        member = alliance.members[slot]
-        evidence_key = CANARY.encode() + hashlib.sha256(member.id.encode()).digest()
-        self._learner_settings = LearnerSettings(
-            member.id,
-            settings.get_epsilon_cap(slot),
-            DEFAULT_DELTA,
-            member.noise_multiplier,
-            evidence_key[:32],
-        )
-        self._checkers.spend.set_cap(self._learner_settings.epsilon_cap)
-        self._process: LearnerProcess | None = None
-        self._round_index = self._restart_round = self._power_loss_round = BOOT_ROUND
+        self.process: LearnerProcess | None = None
+        self.apply_settings(settings.create_learner_settings(alliance.members[slot]))
+        self._round_index = self._restart_round = BOOT_ROUND
         self._is_powered = True
         self._scheduled_faults: defaultdict[int, list[Fault]] = defaultdict(list)
         self._active_faults: list[Fault] = []
         self._rollbacks: defaultdict[int, list[Fault]] = defaultdict(list)  # By backup round.
         self._backups: dict[Fault, dict[Path, bytes]] = {}
         self._operation_counts: Counter[Fault] = Counter()
-        self._event_counts: Counter[str] = Counter()
         self._recovery_read_bytes = 0
 
     def add_faults(self, new_faults: Sequence[Fault]) -> None:
+        self._producer.feed.add_faults(new_faults)
         for fault in new_faults:
             if self.slot in fault.members:
                 self._scheduled_faults[fault.start_round or BOOT_ROUND].append(fault)
                 if isinstance(fault, faults.DiskRollback):
                     self._rollbacks[fault.start_round - fault.age_rounds].append(fault)
 
+    def apply_settings(self, settings: LearnerSettings) -> None:
+        """Edit the member file. No fault of the disk reverts it."""
+        self.learner_settings, observer = settings, self._observer
+        observer.add_entry(records.CapSet(observer.time_s, settings.epsilon_cap, settings.delta))
+        if self.process is not None:
+            self.process.learner.apply_settings(settings, self.alliance)
+
+    def get_learner(self) -> Learner:
+        if self.process is None:
+            raise SimulationError(f"member {self.slot} has no running learner")
+        return self.process.learner
+
     def get_snapshot(self) -> Snapshot | None:
-        return self._process.learner.get_snapshot() if self._process else None
+        return self.process.learner.get_snapshot() if self.process else None
 
     def score_rows(self, indexes_by_slot: Sequence[IndexArray], use_snapshot: bool) -> Float64Array:
-        if self._process is None:
-            raise SimulationError(f"member {self.slot} has no running learner to score with")
-        return self._process.learner.score(indexes_by_slot[self.slot], use_snapshot)
+        return self.get_learner().score(indexes_by_slot[self.slot], use_snapshot)
 
     def create_report(self) -> MachineReport:
-        if self._process is not None:
-            self._checkers.check_learner(self._process.learner, PRODUCER_ID)
+        observer = self._observer
+        if self.process is not None:
+            observer.record_status(self.process.learner)
+        batch = self._producer.feed.get_batch(self._round_index)
         return MachineReport(
-            self._process.learner.get_status() if self._process else None,
-            list(self._checkers.log.violations),
-            self._checkers.log.violation_count,
-            self._event_counts + Counter(unproven_disk_loss=self._checkers.unproven_loss_count),
-            self._checkers.trace_checksum,
-            self._producer.backlog_count,
-            self._checkers.snapshots.last_publication_index,
-            self._disk.get_file_sizes(),
-            len(self._disk.open_handles),
+            self.process.learner.get_status() if self.process else None,
+            observer.checker.find_violations(),
+            observer.event_counts.copy(),
+            observer.tally.counts.copy(),
+            observer.trace_checksum,
+            self.network.sent_bytes,
+            self._round_index - batch.round if batch else 0,
+            observer.time_s - observer.last_publication_s,
+            observer.time_s - observer.last_sharing_s,
+            self.disk.get_file_sizes(),
+            len(self.disk.open_handles),
             self._recovery_read_bytes,
         )
 
     def run_tick(self, tick: int) -> list[Message]:
         """Run one tick, and return the messages that were sent."""
         self._round_index, tick_in_round = divmod(tick, self._settings.ticks_per_round)
-        self._checkers.log.round_index = self._round_index
+        self._observer.time_s = self._settings.origin_s + tick * self._settings.tick_interval_s
         self.network.start_tick(tick)
-        token = ACTIVE_CHECKERS.set(self._checkers)
+        self._producer.start_tick()
         if tick_in_round == 0:
             self._update_faults()
-            if self._round_index >= 0:
-                self._producer.add_stream_round(self._round_index)
-        self._producer.start_tick(bool(self._get_faults(faults.ProducerStall)))
         pauses = self._get_faults(faults.Pause)
-        self._clock.start_tick(tick, any(pause.is_clock_suspended for pause in pauses))
+        self.clock.start_tick(tick, any(pause.is_clock_suspended for pause in pauses))
         try:
             if not pauses:
                 self._run_process(tick)
         except SimulatedCrash:
-            self._end_process()
+            self.end_process()
         except Exception:
-            self._checkers.log.add_violation("error", traceback.format_exc(limit=-3))
-            self._end_process()
-        if self._process is None:
+            self._observer.add_error(traceback.format_exc(limit=-3))
+            self.end_process()
+        if self.process is None:
             self.network.discard_messages(self._is_powered)
-        ACTIVE_CHECKERS.reset(token)
         return self.network.take_sent_messages()
+
+    def start_process(self) -> Learner:
+        observer = self._observer
+        self._is_powered = True
+        self.disk.read_bytes = 0
+        observer.event_counts["start"] += 1
+        observer.add_entry(records.ProcessStarted(observer.time_s))
+        seed = self._settings.create_rng("noise", self.slot, observer.event_counts["start"])
+        self.process = LearnerProcess(
+            self._select_learner_type(),
+            self.learner_settings,
+            self.alliance,
+            self.disk,
+            SeededRandomSource(seed.getrandbits(64)),
+            self.clock.get_instant(),
+        )
+        self._recovery_read_bytes = self.disk.read_bytes
+        self._producer.connect_learner(self.process.learner)
+        observer.record_status(self.process.learner)
+        return self.process.learner
+
+    def end_process(self) -> None:
+        self.process = None
+        self._restart_round = self._round_index + RESTART_DELAY_ROUNDS
+        self.disk.open_handles.clear()
+        self.network.drop_connections(self._is_powered)
+
+    def replace_disk(self, image: dict[Path, bytes], is_evident: bool) -> None:
+        self.end_process()
+        self.disk.load_image(image)
+        self._observer.add_entry(records.DiskLost(self._observer.time_s, is_evident))
 
     def _run_process(self, tick: int) -> None:
         if self._get_faults(faults.Outage):
-            if self._process is not None:  # The other outages have already ended the process.
-                self._process.learner.request_checkpoint()
-                self._process.run_writes(0.0, self._rng)
-                self._end_process()
+            if self.process is not None:  # The other outages have already ended the process.
+                self.process.learner.request_checkpoint()
+                self.process.run_writes(0.0, self._rng)
+                self.end_process()
             return
-        if self._process is None and self._round_index >= self._restart_round:
-            self._start_process()
-        if (process := self._process) is None:
+        if self.process is None and self._round_index >= self._restart_round:
+            self._start_process_or_repair_disk()
+        if (process := self.process) is None:
             return
         learner = process.learner
         process.random_source.select_stream(tick)
@@ -174,34 +206,33 @@ class Machine:
         crash_faults = self._get_faults(faults.CrashAtOperation)
         if (disk_faults or crash_faults) and self._rng.random() < CHECKPOINT_PROBABILITY:
             learner.request_checkpoint()
-        stall_probability = max((fault.stall_probability for fault in disk_faults), default=0.0)
+        delay_ticks = sum(f.sync_delay_s for f in disk_faults) / self._settings.tick_interval_s
+        process.start_tick()
         self.network.handle_messages(learner)
-        while self._producer.send_request(learner):
-            process.run_writes(stall_probability, self._rng)
-        while self._clock.is_due(learner.next_deadline_s):
-            self._run_round(process)
-        process.run_writes(stall_probability, self._rng)
-        if self._round_index % STATUS_CHECK_INTERVAL_ROUNDS == 0:
-            self._checkers.check_learner(learner, PRODUCER_ID)
+        while self._producer.send_batch(learner, self._round_index):
+            process.run_writes(delay_ticks, self._rng)
+        while self.clock.is_due(learner.next_deadline_s):
+            self._run_round(learner)
+        process.run_writes(delay_ticks, self._rng)
+        self._observer.record_snapshot(learner)
+        if self._round_index % STATUS_INTERVAL_ROUNDS == 0:
+            self._observer.record_status(learner)
 
-    def _run_round(self, process: LearnerProcess) -> None:
-        learner = process.learner
-        now = self._clock.get_instant(learner.next_deadline_s)
+    def _run_round(self, learner: Learner) -> None:
+        now = self.clock.get_instant(learner.next_deadline_s)
         for slot, frame in self.network.take_received_frames():
             if self._attacker is not None:
                 self._attacker.observe_frame(slot, frame)
             try:
                 learner.receive_frame(slot, frame, now)
-                self._checkers.observe_received_frame(frame)
             except PeerProtocolError as error:
-                if slot not in self._dishonest_slots:
-                    self._checkers.log.add_violation("error", f"refused member {slot}: {error}")
+                if slot not in self._adversary.slots:
+                    self._observer.add_error(f"refused member {slot}: {error}")
                 self.network.close_link(slot)
                 learner.close_link(slot)
         output = learner.run_round(now)
-        self._checkers.observe_snapshot(learner.get_snapshot())
         for event in output.events:
-            self._event_counts[event.name] += 1
+            self._observer.event_counts[event.name] += 1
         for slot in output.close_slots:
             self.network.close_link(slot)
         frames = output.frames
@@ -209,76 +240,44 @@ class Machine:
             frames = self._attacker.rewrite_frames(self._round_index, frames)
         for slot, frame in frames:
             self._count_operation("send")
-            if self._attacker is None:
-                self._checkers.observe_sent_frame(frame)
             self.network.send_frame(slot, frame)
-        learner.admit_rows()
         for slot in output.dial_slots:
             self.network.dial_peer(slot)
 
-    def _start_process(self) -> None:
-        self._is_powered = True
-        self._disk.read_bytes = 0
-        self._event_counts["start"] += 1
-        self._checkers.observe_process_start()
-        seed = self._settings.create_rng("noise", self.slot, self._event_counts["start"])
-        source = SeededRandomSource(seed.getrandbits(64), self._checkers.leaks.add_random_bytes)
+    def _select_learner_type(self) -> Callable[..., Learner]:
+        if self.slot in self._adversary.slots:
+            return partial(Learner, create_shared_model=self._adversary.create_shared_model)
+        ledger_path, observer = DATA_DIRECTORY / LEDGER_FORMAT.file_name, self._observer
+        ledger = LedgerReader(partial(self.disk.open_durable_view, ledger_path))
+        recorder = Recorder(observer.add_entry, observer.get_time, ledger, self._id_stride)
+        return partial(RecordingLearner, recorder)
+
+    def _start_process_or_repair_disk(self) -> None:
         try:
-            self._process = LearnerProcess(
-                self._learner_settings,
-                self._alliance,
-                self._disk,
-                source,
-                self._clock.get_instant(),
-            )
+            self.start_process()
         except CorruptionError as error:
-            if not self._event_counts["BitFlip"]:
-                self._checkers.log.add_violation("error", str(error))
-            self._event_counts["corruption_detected"] += 1
+            if not self._observer.event_counts["BitFlip"]:
+                self._observer.add_error(str(error))
+            self._observer.event_counts["corruption_detected"] += 1
             if error.path == START_MARKER_PATH:  # The operator empties it, and keeps the logs.
-                self._disk.load_image(self._disk.get_durable_image() | {START_MARKER_PATH: b""})
-                self._end_process()
+                self.disk.load_image(self.disk.get_durable_image() | {START_MARKER_PATH: b""})
+                self.end_process()
             else:
                 self._wipe_data_directory()
         except StorageError:
-            self._end_process()
-        else:
-            self._recovery_read_bytes = self._disk.read_bytes
-            self._producer.connect_learner(self._process.learner)
-            self._checkers.check_learner(self._process.learner, PRODUCER_ID)
-
-    def _end_process(self) -> None:
-        self._process = None
-        self._restart_round = self._round_index + RESTART_DELAY_ROUNDS
-        self._disk.open_handles.clear()
-        self.network.drop_connections(self._is_powered)
+            self.end_process()
 
     def _lose_power(self) -> None:
-        self._is_powered, self._power_loss_round = False, self._round_index
-        self._disk.lose_power()
-        self._clock.reset_monotonic_clock()
+        self._is_powered = False
+        self.disk.lose_power()
+        self.clock.reset_monotonic_clock()
 
     def _wipe_data_directory(self) -> None:
-        image = self._disk.read_directory(START_MARKER_PATH.parent)
-        self._replace_disk(image, START_MARKER_PATH in image)
-
-    def _roll_back_data_directory(self, fault: faults.DiskRollback) -> None:
-        image = self._backups.pop(fault, {})
-        image = {path: content for path, content in image.items() if path.parent == DATA_DIRECTORY}
-        # The witness is not synced, and the simulated disk writes nothing back by itself.
-        is_witness_current = self._power_loss_round < fault.start_round - fault.age_rounds
-        image |= self._disk.read_directory(START_MARKER_PATH.parent)
-        self._replace_disk(image, is_witness_current)
-
-    def _replace_disk(self, image: dict[Path, bytes], is_loss_known: bool = False) -> None:
-        self._disk.load_image(image)
-        self._checkers.observe_disk_loss(is_loss_known)
-        self._end_process()
+        image = self.disk.read_directory(START_MARKER_PATH.parent)
+        self.replace_disk(image, is_evident=START_MARKER_PATH in image)
 
     def _get_faults(self, fault_type: type[FaultType]) -> list[FaultType]:
-        if not self._active_faults:
-            return []
-        return [fault for fault in self._active_faults if isinstance(fault, fault_type)]
+        return select_faults(self._active_faults, fault_type) if self._active_faults else []
 
     def _count_operation(self, operation: str) -> None:
         for fault in self._get_faults(faults.CrashAtOperation):
@@ -290,17 +289,17 @@ class Machine:
                     self._operation_counts[fault] = self._rng.randint(0, fault.skip_count)
                 if fault.is_power_loss:
                     self._lose_power()
-                self._event_counts[f"crash_at_{operation}"] += 1
+                self._observer.event_counts[f"crash_at_{operation}"] += 1
                 raise SimulatedCrash
 
     def _update_faults(self) -> None:
         for fault in self._rollbacks.pop(self._round_index, []):
-            self._backups[fault] = self._disk.get_durable_image()
+            self._backups[fault] = self.disk.get_durable_image()
         new_faults = self._scheduled_faults.pop(self._round_index, [])
         if not new_faults and not self._active_faults:
             return
         for fault in new_faults:
-            self._event_counts[type(fault).__name__] += 1
+            self._observer.event_counts[type(fault).__name__] += 1
             self._begin_fault(fault)
         self._active_faults = [
             fault
@@ -308,37 +307,37 @@ class Machine:
             if fault.end_round is None or fault.end_round > self._round_index
         ]
         self.network.faults = self._get_faults(faults.LinkFault)
-        self._clock.faults = self._get_faults(faults.ClockFault)
+        self.clock.faults = self._get_faults(faults.ClockFault)
         disk_faults = self._get_faults(faults.DiskFault)
-        self._disk.is_full = any(fault.is_full for fault in disk_faults)
-        self._disk.sync_failure_probability = sum(f.sync_failure_probability for f in disk_faults)
+        self.disk.is_full = any(fault.is_full for fault in disk_faults)
+        self.disk.sync_failure_probability = sum(f.sync_failure_probability for f in disk_faults)
 
     def _begin_fault(self, fault: Fault) -> None:
         match fault:
             case faults.Crash():
                 if fault.is_power_loss:
                     self._lose_power()
-                self._end_process()
+                self.end_process()
             case faults.BitFlip():
                 self._lose_power()
-                self._end_process()
-                self._disk.flip_bit(excluded_path=get_witness_path(START_MARKER_PATH))
+                self.end_process()
+                self.disk.flip_bit(fault.file_pattern)
             case faults.DiskWipe(is_machine_replaced=False):
                 self._wipe_data_directory()
             case faults.DiskRollback(is_declared=True):
-                image, wall_s = self._backups.pop(fault, {}), self._clock.get_instant().wall_s
-                self._replace_disk(mark_image_restored(image, self._learner_settings, wall_s), True)
-            case faults.DiskRollback(is_data_directory_only=True):
-                self._roll_back_data_directory(fault)
+                image, wall_s = self._backups.pop(fault, {}), self.clock.get_instant().wall_s
+                self.replace_disk(mark_image_restored(image, self.learner_settings, wall_s), True)
             case faults.DiskWipe() | faults.DiskRollback():
-                self._replace_disk(self._backups.pop(fault, {}))
+                self.replace_disk(self._backups.pop(fault, {}), is_evident=False)
             case faults.SettingsChange():
-                current = self._learner_settings
-                self._learner_settings = replace(
-                    current,
-                    epsilon_cap=current.epsilon_cap * fault.cap_factor,
-                    noise_multiplier=(current.noise_multiplier or 0.0) * fault.noise_factor,
-                )
-                self._checkers.spend.set_cap(self._learner_settings.epsilon_cap)
-                if self._process is not None:
-                    self._process.learner.apply_settings(self._learner_settings, self._alliance)
+                self.apply_settings(_scale_settings(self.learner_settings, fault))
+
+
+def _scale_settings(settings: LearnerSettings, change: faults.SettingsChange) -> LearnerSettings:
+    delays_s = msgspec.structs.astuple(settings.share_delay_s)
+    return replace(
+        settings,
+        epsilon_cap=settings.epsilon_cap * change.cap_factor,
+        noise_multiplier=settings.select_noise_multiplier() * change.noise_factor,
+        share_delay_s=ShareDelays(*(delay_s * change.share_delay_factor for delay_s in delays_s)),
+    )

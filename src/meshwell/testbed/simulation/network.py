@@ -2,16 +2,19 @@
 
 import enum
 import heapq
+import math
 import random
+from collections import deque
 from dataclasses import dataclass, field
 
 import msgspec
 
 from meshwell.core import Learner
-from meshwell.testbed.simulation.faults import LinkFault
+from meshwell.testbed.faults import LinkFault
+from meshwell.testbed.simulation.settings import SimulationSettings
 
 DIAL_TIMEOUT_ROUNDS = 25
-# The frames that a connection holds while it is stalled or its receiver is paused.
+# The frames that a connection holds while it is blocked or slow, or its receiver is paused.
 BUFFERED_FRAME_COUNT = 4
 
 
@@ -39,17 +42,19 @@ class _Connection:
     id: tuple[int, int]
     start_tick: int
     received_frames: list[bytes] = field(default_factory=list)
-    last_arrival_tick: int = 0
-    stalled_frame_count: int = 0
+    # Of the newest messages that a fault delayed.
+    arrival_ticks: deque[float] = field(default_factory=lambda: deque(maxlen=BUFFERED_FRAME_COUNT))
 
 
 class NetworkInterface:
     """Plays the daemon's peer transport and the kernel below it. Faults apply on sending."""
 
-    def __init__(self, slot: int, ticks_per_round: int, rng: random.Random) -> None:
+    def __init__(self, slot: int, settings: SimulationSettings, rng: random.Random) -> None:
         self.faults: list[LinkFault] = []
+        self.sent_bytes = 0
         self._slot = slot
-        self._ticks_per_round = ticks_per_round
+        self._ticks_per_round = settings.ticks_per_round
+        self._tick_interval_s = settings.tick_interval_s
         self._rng = rng
         self._tick = self._sequence = 0
         self._inbox: list[Message] = []
@@ -109,6 +114,7 @@ class NetworkInterface:
     def send_frame(self, slot: int, frame: bytes) -> None:
         if (link := self._links.get(slot)) is None:
             return
+        self.sent_bytes += len(frame)
         for fault in self._get_faults(slot):
             if self._rng.random() < fault.loss_probability:
                 return
@@ -140,7 +146,7 @@ class NetworkInterface:
             self._send_message(message.source, MessageKind.RESET, connection)
 
     def _accept_dial(self, learner: Learner, slot: int, connection: _Connection) -> None:
-        if any(fault.is_blocked or fault.is_stalled for fault in self._get_faults(slot)):
+        if any(fault.is_blocked for fault in self._get_faults(slot)):
             return  # A handshake needs both directions.
         is_open = self._open_link(learner, slot, connection)
         self._send_message(slot, MessageKind.ACCEPT if is_open else MessageKind.RESET, connection)
@@ -170,27 +176,38 @@ class NetworkInterface:
     def _get_faults(self, target: int) -> list[LinkFault]:
         if not self.faults:
             return []
-        return [fault for fault in self.faults if fault.targets is None or target in fault.targets]
+        return [fault for fault in self.faults if fault.matches_link(self._slot, target)]
 
     def _send_message(
         self, target: int, kind: MessageKind, connection: _Connection, frame: bytes = b""
     ) -> None:
         self._sequence += 1
-        arrival_tick, stall_end_tick = self._tick + 1, 0
-        for fault in self._get_faults(target):
-            if fault.is_blocked or (fault.is_stalled and fault.end_round is None):
+        arrival_tick = self._tick + 1
+        if (faults := self._get_faults(target)) or connection.arrival_ticks:
+            if any(fault.is_reset for fault in faults):
+                kind, frame = MessageKind.RESET, b""
+            if (delayed_tick := self._delay_message(connection, len(frame), faults)) is None:
                 return
-            arrival_tick += fault.delay_rounds * self._ticks_per_round
-            if fault.is_stalled and fault.end_round is not None:
-                stall_end_tick = max(stall_end_tick, fault.end_round * self._ticks_per_round)
-        if not stall_end_tick:
-            connection.stalled_frame_count = 0
-        elif kind is MessageKind.FRAME:
-            connection.stalled_frame_count += 1
-            if connection.stalled_frame_count > BUFFERED_FRAME_COUNT:
-                return
-        arrival_tick = max(arrival_tick, stall_end_tick, connection.last_arrival_tick)
-        connection.last_arrival_tick = arrival_tick
+            arrival_tick = math.floor(delayed_tick)
         self._outbox.append(
             Message(arrival_tick, self._slot, self._sequence, target, kind, connection.id, frame)
         )
+
+    def _delay_message(
+        self, connection: _Connection, frame_bytes: int, faults: list[LinkFault]
+    ) -> float | None:
+        """Return the tick of its arrival, in order, or None if it is lost or finds no room."""
+        ticks, arrival_tick = connection.arrival_ticks, self._tick + 1.0
+        arrival_tick += sum(fault.delay_s for fault in faults) / self._tick_interval_s
+        if frame_bytes and len(ticks) == BUFFERED_FRAME_COUNT and ticks[0] > arrival_tick:
+            return None
+        arrival_tick = max([arrival_tick, *ticks])
+        for fault in faults:
+            if fault.bits_per_s is not None:
+                arrival_tick += 8 * frame_bytes / fault.bits_per_s / self._tick_interval_s
+            if fault.is_blocked:  # Retransmissions deliver frames after the end.
+                if fault.end_round is None or not frame_bytes:
+                    return None
+                arrival_tick = max(arrival_tick, fault.end_round * self._ticks_per_round)
+        ticks.append(arrival_tick)
+        return arrival_tick

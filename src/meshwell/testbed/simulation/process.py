@@ -10,9 +10,9 @@ from meshwell.config import Alliance
 from meshwell.core import Instant, Lane, Learner, LearnerSettings, LearnerStore, Write
 from meshwell.storage import CorruptionError, StorageError
 from meshwell.testbed import _workload
-from meshwell.testbed.simulation.checkers import DATA_DIRECTORY
 from meshwell.testbed.simulation.disk import SimulatedDisk
 
+DATA_DIRECTORY = Path("/data")
 START_MARKER_PATH = Path("/config/started")
 _LANES = tuple(Lane)
 
@@ -33,9 +33,8 @@ def mark_image_restored(
 class SeededRandomSource:
     """Reproducible noise, which gives no privacy."""
 
-    def __init__(self, seed: int, on_draw: Callable[[int], None]) -> None:
+    def __init__(self, seed: int) -> None:
         self._seed = seed
-        self._on_draw = on_draw
         self._stream_index = self._draw_count = 0
 
     def select_stream(self, stream_index: int) -> None:
@@ -48,19 +47,20 @@ class SeededRandomSource:
     def fill_bytes(self, buffer: ByteArray | bytearray) -> None:
         _workload.fill_random_bytes(buffer, self._seed, self._stream_index, self._draw_count)
         self._draw_count += 1
-        self._on_draw(len(buffer))
 
 
 @dataclass
 class _PendingWrite:
     write: Write
-    is_executed: bool = False
+    execution_tick: int | None  # None once it has been executed.
+    completion_tick: int
     error: StorageError | None = None
 
 
 class LearnerProcess:
     def __init__(
         self,
+        create_learner: Callable[..., Learner],
         settings: LearnerSettings,
         alliance: Alliance,
         disk: SimulatedDisk,
@@ -68,32 +68,39 @@ class LearnerProcess:
         now: Instant,
     ) -> None:
         self.random_source = random_source
-        self._store = LearnerStore(disk, DATA_DIRECTORY)
-        self._store.detect_disk_loss(START_MARKER_PATH, settings, now.wall_s)
-        self.learner = Learner(settings, alliance, self._store.recover(), random_source, now)
+        self.store = LearnerStore(disk, DATA_DIRECTORY)
+        self.store.detect_disk_loss(START_MARKER_PATH, settings, now.wall_s)
+        self.learner = create_learner(settings, alliance, self.store.recover(), random_source, now)
+        self._tick = 0
         self._pending_writes: dict[Lane, _PendingWrite] = {}
 
-    def run_writes(self, stall_probability: float, rng: random.Random) -> None:
-        """Execute and complete writes until each lane is idle or stalls."""
-        for lane in _LANES:
-            while self._advance_write(lane):
-                if stall_probability and rng.random() < stall_probability:
-                    break
+    def start_tick(self) -> None:
+        self._tick += 1
 
-    def _advance_write(self, lane: Lane) -> bool:
-        """Take, execute or complete one write, and return whether there was one."""
-        pending = self._pending_writes.get(lane)
-        if pending is None:
-            if (write := self.learner.take_write(lane)) is None:
-                return False
-            self._pending_writes[lane] = _PendingWrite(write)
-        elif pending.is_executed:
-            del self._pending_writes[lane]
-            self.learner.complete_write(pending.write, pending.error)
-        else:
-            pending.is_executed = True
-            try:
-                self._store.execute(pending.write)
-            except StorageError as error:
-                pending.error = error
-        return True
+    def run_writes(self, delay_ticks: float, rng: random.Random) -> None:
+        """A new write completes after `delay_ticks` on average, and is executed by then."""
+        for lane in _LANES:
+            while pending := self._pending_writes.get(lane) or self._take_write(
+                lane, delay_ticks, rng
+            ):
+                if pending.execution_tick is not None and pending.execution_tick <= self._tick:
+                    pending.execution_tick = None
+                    try:
+                        self.store.execute(pending.write)
+                    except StorageError as error:
+                        pending.error = error
+                if pending.completion_tick > self._tick:
+                    break
+                del self._pending_writes[lane]
+                self.learner.complete_write(pending.write, pending.error)
+
+    def _take_write(
+        self, lane: Lane, delay_ticks: float, rng: random.Random
+    ) -> _PendingWrite | None:
+        if (write := self.learner.take_write(lane)) is None:
+            return None
+        pending = self._pending_writes[lane] = _PendingWrite(write, self._tick, self._tick)
+        if delay_ticks:
+            pending.completion_tick += int(delay_ticks + rng.random())
+            pending.execution_tick = rng.randint(self._tick, pending.completion_tick)
+        return pending

@@ -1,107 +1,149 @@
-"""A member's producer: sends its stream in order, and resends whatever the learner lacks."""
+"""A member's producer: sends its feed in order, and resends whatever the learner lacks."""
 
-from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from functools import partial
 
-from meshwell.core import BatchRequest, BatchResult, Learner, Outcome
-from meshwell.features import EncodedBatch, RowEncoder
-from meshwell.testbed.simulation.checkers import CANARY, Checkers
-from meshwell.testbed.workload import RowSource
+import numpy as np
 
-PRODUCER_ID = f"{CANARY}-producer"
-MAX_BATCHES_PER_TICK = 8
+from meshwell.core import BatchRequest, BatchResult, Learner, Outcome
+from meshwell.features import (
+    EVENT_TIME_COLUMN,
+    ID_COLUMN,
+    REPORT_TIME_COLUMN,
+    RETRACTION_COLUMN,
+    EncodedBatch,
+    LabelCode,
+    RowEncoder,
+    RowKind,
+)
+from meshwell.testbed import records
+from meshwell.testbed.feed import Feed, FeedBatch
+from meshwell.testbed.simulation.settings import SimulationError
+from meshwell.testbed.workload import LABEL_COLUMN, Columns, RowSource, StandardWorkload
+
+MAX_BATCHES_PER_TICK = 64
+INDEXES_COLUMN = "indexes"
+ID_HASH_FACTOR = np.uint64(0x9E37_79B9_7F4A_7C15)  # Odd, so that distinct ids stay distinct.
 
 
 class SharedStream:
     """The stream of a few members, whose newest round is generated and encoded in one call."""
 
     def __init__(self, slots: Sequence[int], workload: RowSource, encoder: RowEncoder) -> None:
-        self._slots, self._workload, self._encoder = slots, workload, encoder
+        self._slots, self.workload, self.encoder = slots, workload, encoder
         self._round_index = -1
         self._batches: dict[int, EncodedBatch] = {}
 
-    def has_rows(self, slot: int, round_index: int) -> bool:
-        return bool(self._workload.count_rows(round_index)[slot])
-
     def get_batch(self, slot: int, round_index: int) -> EncodedBatch:
         if round_index > self._round_index:
-            batches = self._workload.encode_round(round_index, self._slots, self._encoder)
+            batches = self.workload.encode_round(round_index, self._slots, self.encoder)
             self._round_index = round_index
             self._batches = dict(zip(self._slots, batches, strict=True))
         if round_index == self._round_index:
             return self._batches[slot]
-        return self._workload.encode_round(round_index, [slot], self._encoder)[0]
+        return self.workload.encode_round(round_index, [slot], self.encoder)[0]
+
+
+@dataclass(frozen=True)
+class EncodedRows:
+    """One member's part of a stream, as its `Feed` reads it."""
+
+    stream: SharedStream
+    slot: int
+
+    def get_round(self, round_index: int) -> Columns:
+        batch = self.stream.get_batch(self.slot, round_index)
+        return {INDEXES_COLUMN: batch.indexes, LABEL_COLUMN: batch.labels}
+
+    def draw_rows(self, round_index: int, row_count: int, rng: np.random.Generator) -> Columns:
+        if not isinstance(workload := self.stream.workload, StandardWorkload):
+            raise SimulationError("ExtraRows requires a generated workload")
+        time_s = round_index * workload.round_interval_s
+        columns = workload.generate_batch(self.slot, time_s, row_count, rng)
+        batch = self.stream.encoder.encode_columns(columns)
+        return {INDEXES_COLUMN: batch.indexes, LABEL_COLUMN: batch.labels}
+
+
+def convert_batch(batch: FeedBatch) -> EncodedBatch:
+    columns = batch.columns
+    indexes = columns[INDEXES_COLUMN]
+    if batch.kind is RowKind.LABELLED:
+        labels = columns[LABEL_COLUMN]
+    elif batch.kind is RowKind.TRANSACTIONS:
+        labels = np.full(len(indexes), LabelCode.TRANSACTION, np.uint8)
+    else:
+        labels = np.full(len(indexes), LabelCode.FRAUD_REPORT, np.uint8)
+        labels[columns.get(RETRACTION_COLUMN, [])] = LabelCode.RETRACTION
+    if ID_COLUMN not in columns:
+        return EncodedBatch(indexes, labels)
+    id_hashes = columns[ID_COLUMN].view(np.uint64) * ID_HASH_FACTOR
+    times = columns[EVENT_TIME_COLUMN]
+    return EncodedBatch(indexes, labels, id_hashes, columns.get(REPORT_TIME_COLUMN, times), times)
 
 
 class Producer:
     """One batch is in flight at a time.
 
-    After a restart of its learner, the producer of an even slot continues from its own sequence,
-    and that of an odd slot from the position that the learner reports, as a queue consumer does.
+    After its learner's restart, it continues from its own sequence or, if `is_following_learner`,
+    from the position that the learner reports, as a queue consumer does.
     """
 
-    def __init__(self, slot: int, stream: SharedStream, checkers: Checkers) -> None:
-        self._slot = slot
-        self._stream = stream
-        self._checkers = checkers
-        self._stream_rounds = array("q")  # By sequence.
-        self._next_sequence = 0
-        self._sent_count = 0  # The sequences below this have been sent at least once.
-        self._local_only_count = 0  # The sequences below this are resent as local-only.
-        self._is_in_flight = self._was_stalled = False
+    def __init__(
+        self,
+        feed: Feed,
+        is_following_learner: bool,
+        add_entry: records.AddEntry,
+        get_time: Callable[[], float],
+    ) -> None:
+        self.feed = feed
+        self._is_following_learner = is_following_learner
+        self._add_entry, self._get_time = add_entry, get_time
+        self._last_batch: FeedBatch | None = None
+        self._is_in_flight = False
         self._remaining_batch_count = 0
 
-    @property
-    def backlog_count(self) -> int:
-        return len(self._stream_rounds) - self._next_sequence
-
-    def add_stream_round(self, round_index: int) -> None:
-        if self._stream.has_rows(self._slot, round_index):
-            self._stream_rounds.append(round_index)
-
-    def start_tick(self, is_stalled: bool) -> None:
-        batch_count = self.backlog_count if self._was_stalled else MAX_BATCHES_PER_TICK
-        self._remaining_batch_count = 0 if is_stalled else batch_count
-        self._was_stalled = is_stalled
+    def start_tick(self) -> None:
+        self._remaining_batch_count = MAX_BATCHES_PER_TICK
 
     def connect_learner(self, learner: Learner) -> None:
         self._is_in_flight = False
-        if self._slot % 2:
-            self._next_sequence = learner.get_producer(PRODUCER_ID).next_sequence
+        if (batch := self._last_batch) is not None:
+            sequence = learner.get_producer(batch.producer_id).next_sequence
+            self._report_position(batch, sequence)
+            if self._is_following_learner:
+                self.feed.seek_sequence(sequence)
 
-    def send_request(self, learner: Learner) -> bool:
-        """Send the next request if there is one to send in this tick, and return whether it did."""
-        if self._is_in_flight or not self.backlog_count or not self._remaining_batch_count:
+    def send_batch(self, learner: Learner, round_index: int) -> bool:
+        """Send the next batch if there is one to send in this tick, and return whether it did."""
+        if self._is_in_flight or not self._remaining_batch_count:
             return False
-        self._is_in_flight = True
+        if (batch := self.feed.get_batch(round_index)) is None:
+            return False
+        self._last_batch, self._is_in_flight = batch, True
         self._remaining_batch_count -= 1
-        sequence = self._next_sequence
-        if sequence >= self._sent_count and learner.get_producer(PRODUCER_ID).is_fenced:
-            # The operator's duty: remove the fence once the producer has nothing left to resend.
-            learner.remove_fence(PRODUCER_ID, self._finish_request)
-            return True
-        self._sent_count = max(self._sent_count, sequence + 1)
-        batch = self._stream.get_batch(self._slot, self._stream_rounds[sequence])
-        batch = self._checkers.observe_submission(sequence, batch)
-        is_local_only = sequence < self._local_only_count
-        request = BatchRequest(PRODUCER_ID, sequence, f"{CANARY}-{sequence}", batch, is_local_only)
-        learner.submit_batch(request, partial(self._finish_batch, sequence))
+        self._add_entry(batch.create_entry(self._get_time(), self.feed.get_due_time(batch.round)))
+        cursor = f"{records.CANARY_TEXT}-{batch.round}"
+        request = BatchRequest(batch.producer_id, batch.sequence, cursor, convert_batch(batch))
+        learner.submit_batch(request, partial(self._finish_batch, batch))
         return True
 
-    def _finish_request(self, result: BatchResult) -> None:
+    def _finish_batch(self, batch: FeedBatch, result: BatchResult) -> None:
         self._is_in_flight = False
-        if result.outcome in (Outcome.OVERLOADED, Outcome.STORAGE_FAILED):
-            self._remaining_batch_count = 0
+        match result.outcome:
+            case Outcome.ACCEPTED | Outcome.DUPLICATE:
+                counts = (getattr(result, name) for name in records.Receipt.__struct_fields__)
+                position, receipt = (batch.producer_index, batch.sequence), records.Receipt(*counts)
+                self._add_entry(records.BatchAcknowledged(self._get_time(), *position, 0, receipt))
+                self.feed.seek_sequence(batch.sequence + 1)
+            case Outcome.SEQUENCE_GAP | Outcome.SEQUENCE_EXPIRED:
+                self._report_position(batch, result.next_sequence)
+                self.feed.seek_sequence(result.next_sequence)
+            case Outcome.OVERLOADED | Outcome.STORAGE_FAILED:
+                self._remaining_batch_count = 0
+            case _:
+                self._remaining_batch_count = 0
+                self._add_entry(records.BatchRefused(self._get_time(), result.outcome.value))
 
-    def _finish_batch(self, sequence: int, result: BatchResult) -> None:
-        self._finish_request(result)
-        self._checkers.observe_result(sequence, result)
-        if result.outcome in (Outcome.ACCEPTED, Outcome.DUPLICATE):
-            self._next_sequence = sequence + 1
-        elif result.outcome in (Outcome.SEQUENCE_GAP, Outcome.SEQUENCE_EXPIRED):
-            self._next_sequence = result.next_sequence
-            if sequence + 1 < self._sent_count:
-                # A second loss during a resend. This gap understates what had been sent, and only
-                # the producer knows that. A first loss is left to the learner's fence.
-                self._local_only_count = self._sent_count
+    def _report_position(self, batch: FeedBatch, sequence: int) -> None:
+        self._add_entry(records.PositionReported(self._get_time(), batch.producer_index, sequence))

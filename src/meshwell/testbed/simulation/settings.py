@@ -1,25 +1,20 @@
-"""What a simulation runs, and the alliance, workload and faults that follow from it."""
+"""What a simulation runs, and the alliance and workload that follow from it."""
 
-import random
 from dataclasses import dataclass
+from functools import lru_cache
 
-from meshwell.config import DEFAULT_EPSILON_CAP, Alliance, RosterEntry
+from meshwell.config import DEFAULT_EPSILON_CAP, Alliance, RosterEntry, ShareDelays
+from meshwell.core import LearnerSettings
 from meshwell.errors import MeshwellError
 from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, Field
-from meshwell.learning import ScheduleSettings
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
-from meshwell.testbed.bounds import RECOVERY_ROUNDS
-from meshwell.testbed.simulation.faults import Fault
-from meshwell.testbed.simulation.scenarios import SCENARIOS, FaultWindow
+from meshwell.testbed import workload as workloads
+from meshwell.testbed.assessment import RECOVERY_ROUNDS
+from meshwell.testbed.job import JobSettings
 from meshwell.testbed.textbook import TextbookNoise
-from meshwell.testbed.workload import (
-    STANDARD_SCHEDULE,
-    CreditUnionWorkload,
-    RowSource,
-    StandardWorkload,
-)
+from meshwell.testbed.workload import RowSource, StandardWorkload
 
-WORKLOAD_NAMES = ("standard", "credit-union", "small")
+WORKLOAD_NAMES = (*workloads.WORKLOAD_NAMES, "small")
 ALGORITHMS = {
     "meshwell": None,
     "textbook": TextbookNoise.GAUSSIAN,
@@ -27,7 +22,7 @@ ALGORITHMS = {
 }
 GENESIS_TIME_S = 1_700_000_000.0
 # The machines start this early, without load, so that the overlay exists by round 0.
-BOOT_ROUND = -30
+BOOT_ROUND = -40
 
 SMALL_MEAN_RATE = 100.0
 SMALL_FEATURE_SPEC = FeatureSpec(
@@ -46,33 +41,27 @@ class SimulationError(MeshwellError):
 
 
 @dataclass(frozen=True)
-class SimulationSettings:
+class SimulationSettings(JobSettings):
     """Every field but `worker_count` is part of what a seed replays."""
 
-    member_count: int = 64
-    round_count: int = 3_000
-    seed: int = 0
-    workload_name: str = "standard"
     # Replaces the feature specification of `workload_name`, for a caller's own RowSource.
     custom_features: FeatureSpec | None = None
     # Assigned to the members in rotation.
     epsilon_caps: tuple[float, ...] = (DEFAULT_EPSILON_CAP,)
-    schedule: ScheduleSettings = STANDARD_SCHEDULE
+    has_test_members: bool = False  # which also share rows without a time
     # The schedule round at which the learners first start. The stream always starts at its round 0.
     start_round: int = 0
-    faults: str = "none"
-    # None selects the default of `create_faults`.
-    fault_start_round: int | None = None
-    fault_round_count: int | None = None
+    # After the last fault. A lower value makes the checks stricter and the run shorter.
+    max_recovery_rounds: int = RECOVERY_ROUNDS
     # A message arrives in the tick after it was sent. Above 1, it can arrive in the same round.
     ticks_per_round: int = 1
     algorithm: str = "meshwell"
     worker_count: int = 1
 
     def __post_init__(self) -> None:
+        super().__post_init__()
         for name, choices in (
             ("workload_name", WORKLOAD_NAMES),
-            ("faults", tuple(SCENARIOS)),
             ("algorithm", tuple(ALGORITHMS)),
         ):
             if getattr(self, name) not in choices:
@@ -98,63 +87,63 @@ class SimulationSettings:
             return self.custom_features
         return SMALL_FEATURE_SPEC if self.workload_name == "small" else DEFAULT_FEATURE_SPEC
 
+    @property
+    def origin_s(self) -> float:
+        """The Unix time of the run's round 0."""
+        return GENESIS_TIME_S + self.start_round * self.schedule.round_interval_s
+
+    @property
+    def tick_interval_s(self) -> float:
+        return self.schedule.round_interval_s / self.ticks_per_round
+
     def get_epsilon_cap(self, slot: int) -> float:
         return self.epsilon_caps[slot % len(self.epsilon_caps)]
 
-    def create_rng(self, *stream_name: object) -> random.Random:
-        """Return a generator that depends only on the seed and `stream_name`."""
-        return random.Random(repr((self.seed, *stream_name)))
+    def get_default_fault_window(self) -> tuple[int, int]:
+        """60 s from a third of the run; for "random" and "crash-hourly", all but the recovery."""
+        duration_rounds = max(1, round(60 / self.schedule.round_interval_s))
+        if self.faults in ("random", "crash-hourly"):
+            return 0, max(duration_rounds, self.round_count - self.max_recovery_rounds)
+        return self.round_count // 3, duration_rounds
 
+    def create_workload(self) -> StandardWorkload:
+        if self.workload_name != "small":
+            return super().create_workload()
+        return _create_small_workload(self.member_count, self.schedule.round_interval_s)
 
-def create_workload(settings: SimulationSettings) -> StandardWorkload:
-    arguments = (settings.member_count, settings.seed)
-    interval_s = settings.schedule.round_interval_s
-    if settings.workload_name == "credit-union":
-        return CreditUnionWorkload(*arguments, round_interval_s=interval_s)
-    if settings.workload_name == "small":
-        return StandardWorkload(*arguments, SMALL_MEAN_RATE, round_interval_s=interval_s)
-    return StandardWorkload(*arguments, round_interval_s=interval_s)
-
-
-def create_alliance(settings: SimulationSettings, workload: RowSource) -> Alliance:
-    members = tuple(
-        RosterEntry(
-            slot=slot,
-            id=f"member-{slot:04d}",
-            address=f"member-{slot:04d}.invalid:7400",
-            certificates=(),
-            declared_rate=workload.get_rate(slot, 0.0),
-            noise_multiplier=calibrate_noise_multiplier(
-                settings.get_epsilon_cap(slot), DEFAULT_DELTA
-            ),
+    def create_learner_settings(self, member: RosterEntry) -> LearnerSettings:
+        return LearnerSettings(
+            member.id,
+            self.get_epsilon_cap(member.slot),
+            DEFAULT_DELTA,
+            member.noise_multiplier,
+            share_delay_s=ShareDelays(*[self.get_share_delay_s()] * 3),
+            is_test_member=self.has_test_members,
         )
-        for slot in range(settings.member_count)
-    )
-    return Alliance(
-        alliance_id=f"simulation-{settings.seed}",
-        genesis_time_s=GENESIS_TIME_S,
-        schedule=settings.schedule,
-        features=settings.features,
-        members=members,
-    )
+
+    def create_alliance(self, workload: RowSource) -> Alliance:
+        multipliers = {c: calibrate_noise_multiplier(c, DEFAULT_DELTA) for c in self.epsilon_caps}
+        members = tuple(
+            RosterEntry(
+                slot=slot,
+                id=f"member-{slot:04d}",
+                address=f"member-{slot:04d}.invalid:7400",
+                certificates=(),
+                declared_rate=float(workload.declared_rates[slot]),
+                noise_multiplier=multipliers[self.get_epsilon_cap(slot)],
+            )
+            for slot in range(self.member_count)
+        )
+        return Alliance(
+            alliance_id=f"simulation-{self.seed}",
+            genesis_time_s=GENESIS_TIME_S,
+            schedule=self.create_schedule(workload.declared_base_rate),
+            features=self.features,
+            members=members,
+        )
 
 
-def create_faults(settings: SimulationSettings) -> list[Fault]:
-    """Return the faults of the named scenario.
-
-    By default they start after a third of the run and last 60 s. "random" and "crash-hourly"
-    instead span all but the last RECOVERY_ROUNDS.
-    """
-    interval_s = settings.schedule.round_interval_s
-    start_round, duration_rounds = settings.round_count // 3, max(1, round(60 / interval_s))
-    if settings.faults in ("random", "crash-hourly"):
-        start_round = 0
-        duration_rounds = max(duration_rounds, settings.round_count - RECOVERY_ROUNDS)
-    window = FaultWindow(
-        settings.member_count,
-        start_round if settings.fault_start_round is None else settings.fault_start_round,
-        settings.fault_round_count or duration_rounds,
-        interval_s,
-        settings.create_rng("faults"),
-    )
-    return SCENARIOS[settings.faults](window)
+@lru_cache(maxsize=4)
+def _create_small_workload(member_count: int, round_interval_s: float) -> StandardWorkload:
+    """All seeds have the same rows, since a workload's calibration takes as long as a short run."""
+    return StandardWorkload(member_count, 0, SMALL_MEAN_RATE, round_interval_s=round_interval_s)

@@ -1,27 +1,21 @@
 """A running simulation that a test or a study advances step by step."""
 
-from collections.abc import Sequence
-from contextlib import ExitStack, closing
-from functools import partial
-from typing import Self
+from collections.abc import Callable, Sequence
+from typing import Any, Self, TypeVar
 
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.core import LearnerStatus, Snapshot
 from meshwell.features import RowEncoder
-from meshwell.testbed.simulation.adversary import Adversary
-from meshwell.testbed.simulation.faults import Fault
+from meshwell.testbed.faults import Fault
+from meshwell.testbed.recorder import compute_id_stride
+from meshwell.testbed.simulation.adversary import NO_ADVERSARY, Adversary
 from meshwell.testbed.simulation.machine import Machine, MachineReport
-from meshwell.testbed.simulation.probes import install_probes
-from meshwell.testbed.simulation.producer import SharedStream
-from meshwell.testbed.simulation.settings import (
-    BOOT_ROUND,
-    SimulationSettings,
-    create_alliance,
-    create_faults,
-    create_workload,
-)
+from meshwell.testbed.simulation.producer import EncodedRows, SharedStream
+from meshwell.testbed.simulation.settings import BOOT_ROUND, SimulationSettings
 from meshwell.testbed.simulation.shards import ShardPool
 from meshwell.testbed.workload import RowSource
+
+Result = TypeVar("Result")
 
 # The rows of this many members of the standard workload fit in a core's L2 cache.
 MEMBERS_PER_STREAM = 16
@@ -30,7 +24,7 @@ MEMBERS_PER_STREAM = 16
 class Simulation:
     """A context manager. Lists of results are indexed by slot.
 
-    `faults` replaces the scenario that `settings` names. Simulations in one process cannot overlap.
+    `faults` replaces the scenario that `settings` names.
     """
 
     def __init__(
@@ -41,27 +35,31 @@ class Simulation:
         faults: Sequence[Fault] | None = None,
     ) -> None:
         self.settings = settings
-        self.workload = workload or create_workload(settings)
-        self.alliance = create_alliance(settings, self.workload)
+        self.workload = workload or settings.create_workload()
+        self.alliance = settings.create_alliance(self.workload)
         self.round_index = 0  # The next round to run.
         self._tick = BOOT_ROUND * settings.ticks_per_round
-        with ExitStack() as stack:
-            stack.enter_context(install_probes())
-            create_machines = partial(self._create_machines, adversary)
-            pool = ShardPool(create_machines, settings.member_count, settings.worker_count)
-            self._pool = stack.enter_context(closing(pool))
-            self.add_faults(create_faults(settings) if faults is None else faults)
-            self._resources = stack.pop_all()
+        self._adversary = adversary or NO_ADVERSARY
+        self._pool = ShardPool(self._create_machines, settings.member_count, settings.worker_count)
+        self.add_faults(settings.create_faults() if faults is None else faults)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self._resources.close()
+        self._pool.close()
+
+    def call_machines(
+        self,
+        function: Callable[..., Result],
+        *arguments: Any,
+    ) -> list[Result]:
+        """Return `function(machine, *arguments)`. With several workers, all three are pickled."""
+        return self._pool.call_machines(function, *arguments)
 
     def add_faults(self, faults: Sequence[Fault]) -> None:
         """Schedule faults that start at `round_index` or later."""
-        self._pool.call_machines(Machine.add_faults, faults)
+        self.call_machines(Machine.add_faults, faults)
 
     def run_rounds(self, round_count: int) -> None:
         self.round_index += round_count
@@ -70,28 +68,31 @@ class Simulation:
             self._tick += 1
 
     def get_snapshots(self) -> list[Snapshot | None]:
-        return self._pool.call_machines(Machine.get_snapshot)
+        return self.call_machines(Machine.get_snapshot)
 
     def score_rows(
         self, indexes_by_slot: Sequence[IndexArray], use_snapshot: bool
     ) -> list[Float64Array]:
         """Return the probabilities that each learner gives its own rows."""
-        return self._pool.call_machines(Machine.score_rows, indexes_by_slot, use_snapshot)
+        return self.call_machines(Machine.score_rows, indexes_by_slot, use_snapshot)
 
     def get_reports(self) -> list[MachineReport]:
-        return self._pool.call_machines(Machine.create_report)
+        return self.call_machines(Machine.create_report)
 
     def get_statuses(self) -> list[LearnerStatus | None]:
         return [report.status for report in self.get_reports()]
 
-    def _create_machines(self, adversary: Adversary | None, slots: Sequence[int]) -> list[Machine]:
-        encoder = RowEncoder(self.settings.features)
+    def _create_machines(self, slots: Sequence[int]) -> list[Machine]:
+        settings, encoder = self.settings, RowEncoder(self.settings.features)
+        duration_s = settings.round_count * settings.schedule.round_interval_s
+        id_stride = compute_id_stride(self.workload.declared_rates.sum() * duration_s)
         machines = []
         for start in range(0, len(slots), MEMBERS_PER_STREAM):
             stream_slots = slots[start : start + MEMBERS_PER_STREAM]
             stream = SharedStream(stream_slots, self.workload, encoder)
-            machines += [
-                Machine(slot, self.settings, self.alliance, stream, adversary)
-                for slot in stream_slots
-            ]
+            for slot in stream_slots:
+                rows = EncodedRows(stream, slot)
+                machines.append(
+                    Machine(slot, settings, self.alliance, rows, self._adversary, id_stride)
+                )
         return machines

@@ -2,11 +2,9 @@
 
 from typing import Any
 
-import msgspec
-
-from meshwell.testbed.evaluation import Accuracy
+from meshwell.testbed.row_tally import summarize_row_counts
 from meshwell.testbed.simulation.runner import SimulationResult
-from meshwell.testbed.simulation.settings import SimulationSettings
+from meshwell.testbed.simulation.settings import BOOT_ROUND, SimulationSettings
 
 MAX_LISTED_VIOLATION_COUNT = 10
 
@@ -14,19 +12,22 @@ Summary = dict[str, Any]
 
 
 def summarize_result(settings: SimulationSettings, result: SimulationResult) -> Summary:
-    accuracy = dict.fromkeys(Accuracy.__struct_fields__)
+    round_count = result.plan.round_count
+    member_round_count = max(1, len(result.final_statuses)) * (round_count - BOOT_ROUND)
     return {
-        "seed": settings.seed,
+        **settings.describe_job(),
         "members": settings.member_count,
-        "rounds": result.round_count,
+        "rounds": round_count,
         "algorithm": settings.algorithm,
         "faults": settings.faults,
-        "violations": result.violation_count,
-        **(msgspec.structs.asdict(result.accuracy) if result.accuracy else accuracy),
-        "recovery_rounds": result.recovery_round_count,
+        "violations": len(result.violations),
+        **result.get_accuracy_figures(),
+        **summarize_row_counts([result.row_counts]),
+        "sent_bytes_per_round": result.sent_bytes / member_round_count,
+        "recovery_rounds": result.count_recovery_rounds(),
         "trace_checksum": f"{result.trace_checksum:08x}",
         "event_counts": dict(sorted(result.event_counts.items())),
-        "recovery_samples": result.recovery_samples,
+        "recovery_samples": result.recovery_samples if result.plan.faults else [],
         "first_violations": result.violations[:MAX_LISTED_VIOLATION_COUNT],
     }
 

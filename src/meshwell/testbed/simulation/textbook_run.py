@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from meshwell.arrays import Float32Array
 from meshwell.config.alliance import DEFAULT_RING_COUNT
 from meshwell.features import RowEncoder
-from meshwell.testbed.simulation.faults import Fault, LinkFault
+from meshwell.testbed.faults import Fault, LinkFault
 from meshwell.testbed.simulation.settings import ALGORITHMS, SimulationSettings
 from meshwell.testbed.textbook import TextbookNetwork
 from meshwell.testbed.workload import RowSource

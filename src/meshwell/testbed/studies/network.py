@@ -86,7 +86,7 @@ class Shard:
         self._pending_batches: dict[int, list[EncodedBatch]] = {i: [] for i in indexes}
         self.models = {}
         for index in indexes:
-            source = SeededRandomSource(case.workload.seed << 16 | index, lambda _: None)
+            source = SeededRandomSource(case.workload.seed << 16 | index)
             self.models[index] = ConsensusModel(
                 case.schedule, DEFAULT_FEATURE_SPEC.field_sizes, multipliers[index], source, None
             )

@@ -82,9 +82,8 @@ class RoundRows:
 class RowSource(Protocol):
     """What the simulator needs of a stream. Each method is documented on StandardWorkload."""
 
-    def get_rate(self, member_index: int, time_s: float) -> float: ...
-
-    def count_rows(self, round_number: int) -> Int64Array: ...
+    declared_rates: Float64Array
+    declared_base_rate: float
 
     def encode_round(
         self, round_number: int, member_indexes: Sequence[int], encoder: RowEncoder

@@ -1,0 +1,290 @@
+"""Checks one member's record against the promises P1 to P5. It imports nothing from the learner.
+
+Each class follows the entries in order, and yields one message per violation. The half of P5 that
+compares members is in `assessment`.
+"""
+
+import math
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+
+from meshwell.testbed import records
+from meshwell.testbed.records import Entry
+
+MAX_STORED_VIOLATION_COUNT = 5  # per member and promise
+MAX_RELEASES_WITHOUT_NOISE, MIN_NOISE_BYTES = 50, 32
+TRANSACTION_CODE, FRAUD_REPORT_CODE = 2, 3  # Codes 0 and 1 are rows with a label.
+RELATIVE_TOLERANCE = 1e-9
+SNAPSHOT_HISTORY_LENGTH = 1_000
+# A restart went back if its snapshot is this much nearer to an old one than to the last one.
+MAX_DISTANCE_RATIO, MIN_SNAPSHOT_AGE_S = 0.25, 5.0
+
+
+class Violation(msgspec.Struct, frozen=True):
+    """`promise` is "P1" to "P5", "liveness", or "error" for an unexpected exception."""
+
+    promise: str
+    round: int  # of the run
+    slot: int | None  # None for the network as a whole.
+    message: str
+
+    def __str__(self) -> str:
+        subject = "network" if self.slot is None else f"member {self.slot}"
+        return f"{self.promise} at round {self.round}, {subject}: {self.message}"
+
+
+class _LeakCheck:
+    """P1: only noised values leave, and each id enters the mechanism once."""
+
+    def __init__(self) -> None:
+        self.shared_entries: list[records.RowsShared] = []
+        self._shared_row_count = self._random_byte_count = self._noiseless_count = 0
+
+    def check_entry(self, entry: Entry) -> Iterator[str]:
+        match entry:
+            case records.RowsShared():
+                self._shared_row_count += entry.row_count
+                if entry.label_codes:
+                    self.shared_entries.append(entry)
+            case records.ReleaseSent():
+                if excess := entry.mechanism_row_count - self._shared_row_count:
+                    yield f"{excess} rows entered the mechanism without passing the watermark"
+                if entry.random_byte_count >= self._random_byte_count + MIN_NOISE_BYTES:
+                    self._noiseless_count = 0
+                self._random_byte_count = entry.random_byte_count
+                self._noiseless_count += 1
+                if self._noiseless_count > MAX_RELEASES_WITHOUT_NOISE:
+                    yield f"{self._noiseless_count} releases follow no fresh random bytes"
+            case records.CanaryFound():
+                yield f"{entry.location} contains a canary"
+            case records.ProcessStarted():
+                self._shared_row_count = self._random_byte_count = self._noiseless_count = 0
+
+    def find_repeated_ids(self) -> Iterator[tuple[float, str]]:
+        """A row with a label counts as both its transaction and its report."""
+        entries = self.shared_entries
+        id_hashes = np.frombuffer(b"".join(entry.id_hashes for entry in entries), "<u8")
+        codes = np.frombuffer(b"".join(entry.label_codes for entry in entries), np.uint8)
+        entry_ends = np.cumsum([len(entry.label_codes) for entry in entries])
+        for part, other_code in (("transaction", FRAUD_REPORT_CODE), ("label", TRANSACTION_CODE)):
+            rows = np.flatnonzero((codes != other_code) & (id_hashes != 0))
+            repeats = np.delete(rows, np.unique(id_hashes[rows], return_index=True)[1])
+            if len(repeats):
+                occurrences = np.flatnonzero(id_hashes == id_hashes[repeats[0]])
+                times_s = [entries[i].time_s for i in entry_ends.searchsorted(occurrences, "right")]
+                yield (
+                    times_s[-1],
+                    f"{len(repeats)} times, an id's {part} entered the mechanism again; the first "
+                    f"with codes {codes[occurrences].tolist()} in {times_s[-1] - times_s[0]:.1f} s",
+                )
+        if (codes > FRAUD_REPORT_CODE).any():
+            yield entries[-1].time_s, "a retraction entered the mechanism"
+
+
+class _SpendCheck:
+    """P2: each release is paid for in the ledger before it is sent, and within the cap."""
+
+    def __init__(self) -> None:
+        self._cap = records.CapSet(0.0, 0.0, 0.0)
+        self._highest_cap = self._reported_epsilon = 0.0
+        self._has_released = self._expects_spend = False
+
+    def check_entry(self, entry: Entry) -> Iterator[str]:
+        match entry:
+            case records.ReleaseSent(reservation=reservation):
+                self._has_released = True
+                spend = (1 - RELATIVE_TOLERANCE) / entry.noise_multiplier**2
+                if entry.round > reservation.round or spend > reservation.mu_squared:
+                    yield f"sent round {entry.round} at mu^2={spend:.6g}, but has {reservation}"
+                if not _is_within_cap(max(spend, reservation.mu_squared), self._cap):
+                    yield f"sent round {entry.round} above epsilon_cap={self._cap.epsilon}"
+            case records.StatusRequested():
+                self._expects_spend = self._has_released
+            case records.StatusReceived():
+                # A cap that was lowered below the spend cannot undo it, so the highest one applies.
+                epsilon = entry.status.epsilon_spent
+                if not self._reported_epsilon <= epsilon <= self._highest_cap:
+                    yield (
+                        f"epsilon_spent={epsilon} is outside of the earlier spend "
+                        f"{self._reported_epsilon} and the cap {self._highest_cap}"
+                    )
+                elif self._expects_spend and epsilon == 0:
+                    yield "epsilon_spent is 0 after a release"
+                self._reported_epsilon = epsilon
+            case records.CapSet():
+                self._cap, self._highest_cap = entry, max(self._highest_cap, entry.epsilon)
+            case records.DiskLost():
+                self._reported_epsilon, self._has_released = 0.0, False
+
+
+def _is_within_cap(mu_squared: float, cap: records.CapSet) -> bool:
+    """Evaluate the privacy profile of the Gaussian mechanism at the cap's epsilon."""
+    mu = math.sqrt(mu_squared)
+    upper, lower = (math.erfc((cap.epsilon / mu + sign * mu / 2) / 2**0.5) / 2 for sign in (-1, 1))
+    return upper - math.exp(cap.epsilon) * lower <= cap.delta * (1 + 100 * RELATIVE_TOLERANCE)
+
+
+class _ReleaseCheck:
+    """P3: new release bytes have a round above every earlier one."""
+
+    def __init__(self) -> None:
+        self._highest_round, self._digest = -1, 0
+
+    def check_entry(self, entry: Entry) -> Iterator[str]:
+        if isinstance(entry, records.ReleaseSent) and entry.digest != self._digest:
+            if entry.round <= self._highest_round:
+                yield f"sent new bytes for round {entry.round} after round {self._highest_round}"
+            self._highest_round, self._digest = max(self._highest_round, entry.round), entry.digest
+
+
+class _IngestCheck:
+    """P4: the local model has learned each acknowledged row once, after any restart.
+
+    The learned rows' count and checksum move with the model's state through checkpoints.
+    """
+
+    def __init__(self) -> None:
+        # By producer. Element i is the number of new rows in the sequences below i.
+        self._new_row_counts: defaultdict[int, list[int]] = defaultdict(lambda: [0])
+        self._acknowledged_counts: Counter[int] = Counter()  # of batches, by producer
+        self._max_distinct_count = self._requested_minimum = 0
+        self._learned: tuple[int, int] | None = None  # None without a recording learner.
+        self._learned_by_digest: dict[int, tuple[int, int]] = {}
+        self._checksums_by_count: dict[int, int] = {}
+
+    def check_entry(self, entry: Entry) -> Iterator[str]:
+        match entry:
+            case records.BatchSent():
+                counts = self._new_row_counts[entry.producer]
+                if entry.sequence == len(counts) - 1:
+                    counts.append(counts[-1] + entry.row_count * (entry.is_new is True))
+                    self._max_distinct_count += entry.row_count * (entry.is_new is not False)
+            case records.RowsLearned() if self._learned is not None:
+                count = self._learned[0] + entry.row_count
+                self._learned = count, self._learned[1] + entry.checksum
+                if self._checksums_by_count.setdefault(count, self._learned[1]) != self._learned[1]:
+                    yield f"the local model's first {count} rows differ after a restart"
+            case records.BatchAcknowledged():
+                self._acknowledged_counts |= Counter({entry.producer: entry.sequence + 1})
+                yield from self._check_learned_count(self._count_acknowledged_rows())
+            case records.StatusRequested():
+                self._requested_minimum = self._count_acknowledged_rows()
+            case records.StatusReceived(status=status):
+                count = status.transaction_count + status.fraud_report_count
+                yield from self._check_count("the status's", count, self._requested_minimum)
+                yield from self._check_learned_count(self._requested_minimum)
+            case records.PositionReported():
+                if entry.next_sequence < (count := self._acknowledged_counts[entry.producer]):
+                    yield f"next_sequence is {entry.next_sequence} after {count} acknowledgements"
+            case records.BatchRefused():
+                yield f"a correct batch was refused: {entry.cause}"
+            case records.LocalModelSaved() if self._learned is not None:
+                self._learned_by_digest[entry.digest] = self._learned
+            case records.LocalModelLoaded():
+                self._learned = self._learned_by_digest.get(entry.digest, (0, 0))
+            case records.DiskLost():
+                self._acknowledged_counts.clear()
+                self._checksums_by_count.clear()
+
+    def _count_acknowledged_rows(self) -> int:
+        counts = self._acknowledged_counts.items()
+        return sum(self._new_row_counts[producer][count] for producer, count in counts)
+
+    def _check_learned_count(self, minimum: int) -> Iterator[str]:
+        if self._learned is not None:
+            yield from self._check_count("the local model's", self._learned[0], minimum)
+
+    def _check_count(self, owner: str, count: int, minimum: int) -> Iterator[str]:
+        maximum = self._max_distinct_count
+        if not minimum <= count <= maximum:
+            yield f"{owner} row count is {count}, with {minimum} acknowledged and {maximum} sent"
+
+
+class _SnapshotCheck:
+    """P5: served snapshots never go back, in number or in content."""
+
+    def __init__(self) -> None:
+        self._last = records.SnapshotServed(0.0, -1, ())
+        self._is_serving = self._is_content_lost = False
+        # The last serving of each content that a later one replaced.
+        self._history: deque[records.SnapshotServed] = deque(maxlen=SNAPSHOT_HISTORY_LENGTH)
+        self._replaced_hashes: set[int] = set()
+
+    def check_entry(self, entry: Entry) -> Iterator[str]:
+        match entry:
+            case records.SnapshotServed():
+                last, self._last = self._last, entry
+                if entry.round < last.round:
+                    yield f"the snapshot round fell from {last.round} to {entry.round}"
+                elif entry.log_scores != last.log_scores:
+                    yield from self._check_new_content(last, entry)
+                self._is_serving = True
+            case records.SnapshotRefused() if self._is_serving:
+                yield f"the snapshot of round {self._last.round} was withdrawn"
+            case records.ProcessStarted():
+                self._is_serving = False
+            case records.DiskLost():
+                # What was served is gone with the disk. The learner owes only the round number.
+                self._is_content_lost = True
+                self._history.clear()
+                self._replaced_hashes.clear()
+
+    def _check_new_content(
+        self, last: records.SnapshotServed, new: records.SnapshotServed
+    ) -> Iterator[str]:
+        if new.round == last.round:
+            yield f"two different snapshots were served as round {new.round}"
+        if self._is_content_lost or not last.log_scores:
+            self._is_content_lost = False
+            return
+        if hash(new.log_scores) in self._replaced_hashes:
+            yield f"round {new.round} goes back to the content of a replaced snapshot"
+        elif not self._is_serving:
+            max_distance = MAX_DISTANCE_RATIO * math.dist(new.log_scores, last.log_scores)
+            for old in self._history:
+                is_old = last.time_s - old.time_s >= MIN_SNAPSHOT_AGE_S
+                if is_old and math.dist(new.log_scores, old.log_scores) < max_distance:
+                    yield f"round {new.round} goes back from round {last.round} to near {old.round}"
+                    break
+        self._history.append(last)
+        self._replaced_hashes.add(hash(last.log_scores))
+
+
+class MemberChecker:
+    """Round 0 of the run starts at `origin_s`."""
+
+    def __init__(self, slot: int, origin_s: float, round_interval_s: float) -> None:
+        self._slot, self._origin_s, self._round_interval_s = slot, origin_s, round_interval_s
+        self._leaks = _LeakCheck()
+        self._checks = {
+            "P1": self._leaks.check_entry,
+            "P2": _SpendCheck().check_entry,
+            "P3": _ReleaseCheck().check_entry,
+            "P4": _IngestCheck().check_entry,
+            "P5": _SnapshotCheck().check_entry,
+        }
+        self._violations: list[Violation] = []
+
+    def add_entry(self, entry: Entry) -> None:
+        for promise, check_entry in self._checks.items():
+            for message in check_entry(entry):
+                self.add_violation(promise, entry.time_s, message)
+
+    def add_violation(self, promise: str, time_s: float, message: str) -> None:
+        if sum(item.promise == promise for item in self._violations) < MAX_STORED_VIOLATION_COUNT:
+            self._violations.append(self._create_violation(promise, time_s, message))
+
+    def find_violations(self) -> list[Violation]:
+        """Return the first few violations of each promise in the entries so far."""
+        repeats = self._leaks.find_repeated_ids()
+        return self._violations + [self._create_violation("P1", *repeat) for repeat in repeats]
+
+    def count_checked_ids(self) -> int:
+        return sum(len(entry.label_codes) for entry in self._leaks.shared_entries)
+
+    def _create_violation(self, promise: str, time_s: float, message: str) -> Violation:
+        round_index = round((time_s - self._origin_s) / self._round_interval_s)
+        return Violation(promise, round_index, self._slot, message)

@@ -1,0 +1,170 @@
+"""A learner that adds what no client can see to its member's record. It changes no result."""
+
+import zlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshwell.arrays import ByteArray, Float32Array, IndexArray
+from meshwell.core import BatchRequest, Instant, Learner, RoundOutput, decode_ledger_record
+from meshwell.core.ingest import ResultCallback
+from meshwell.core.shared_model import SharedModel
+from meshwell.gossip import decode_frame, decode_release
+from meshwell.learning.local_model import LocalModel
+from meshwell.privacy import RandomSource
+from meshwell.storage import LEDGER_FORMAT, CorruptionError, ReadableFile
+from meshwell.storage.frames import FrameReader
+from meshwell.storage.ledger import get_ledger_record
+from meshwell.testbed import records
+
+MAX_RECORDED_ID_COUNT = 30_000_000  # per run, at 9 bytes each
+ROW_CANARY_INDEX_COUNT = 8
+
+
+def compute_id_stride(row_count: float) -> int:
+    """Return n such that a run with `row_count` rows can record every n-th id hash."""
+    return 1 + int(row_count // MAX_RECORDED_ID_COUNT)
+
+
+class LedgerReader:
+    """Follows a ledger file that a learner appends to."""
+
+    def __init__(self, open_file: Callable[[], ReadableFile]) -> None:
+        self._open_file = open_file
+        self._offset = 0
+        self._reservation = records.Reservation()
+
+    def find_reservation(self, round_number: int) -> records.Reservation:
+        """Read the file again only if the last record does not cover `round_number`."""
+        if round_number > self._reservation.round:
+            reader = FrameReader(self._open_file(), Path(LEDGER_FORMAT.file_name))
+            try:
+                frames = list(reader.read_frames(self._offset))
+            except CorruptionError:
+                return self._reservation
+            # The last frame may be a failed append that is overwritten later, so it is read again.
+            self._offset = frames[-2:][0][0]
+            if data := get_ledger_record(frames[-1][1]):
+                record = decode_ledger_record(data)
+                self._reservation = records.Reservation(record.reserved_round, record.mu_squared)
+        return self._reservation
+
+
+@dataclass
+class Recorder:
+    """What the recording parts of one learner process share."""
+
+    add_entry: records.AddEntry
+    get_time: Callable[[], float]
+    ledger: LedgerReader
+    id_stride: int
+    noise_multiplier: float = 0.0
+    random_byte_count: int = 0
+    mechanism_row_count: int = 0
+
+    def record_shared_rows(self, id_hashes: NDArray[np.uint64], labels: ByteArray) -> None:
+        is_sampled = id_hashes % self.id_stride == 0
+        sample = id_hashes[is_sampled].astype("<u8").tobytes(), labels[is_sampled].tobytes()
+        self.add_entry(records.RowsShared(self.get_time(), len(labels), *sample))
+
+    def record_release(self, release: bytes) -> None:
+        round_number = decode_release(release).round
+        self.add_entry(
+            records.ReleaseSent(
+                self.get_time(),
+                round_number,
+                zlib.crc32(release),
+                self.noise_multiplier,
+                self.random_byte_count,
+                self.mechanism_row_count,
+                self.ledger.find_reservation(round_number),
+            )
+        )
+
+
+@dataclass(frozen=True)
+class _CountingRandomSource:
+    source: RandomSource
+    recorder: Recorder
+
+    def fill_bytes(self, buffer: ByteArray | bytearray) -> None:
+        self.source.fill_bytes(buffer)
+        self.recorder.random_byte_count += len(buffer)
+
+
+class _RecordingSharedModel(SharedModel):
+    def __init__(self, recorder: Recorder, *arguments: Any) -> None:
+        schedule, field_sizes, recorder.noise_multiplier, source, *stored_state = arguments
+        source = _CountingRandomSource(source, recorder)
+        super().__init__(schedule, field_sizes, recorder.noise_multiplier, source, *stored_state)
+        self._recorder = recorder
+
+    def add_rows(self, indexes: IndexArray, labels: ByteArray) -> None:
+        self._recorder.mechanism_row_count += len(labels)
+        super().add_rows(indexes, labels)
+
+
+class _RecordingLocalModel(LocalModel):
+    def __init__(self, recorder: Recorder, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._recorder = recorder
+        digest = zlib.crc32(super().encode_state())
+        recorder.add_entry(records.LocalModelLoaded(recorder.get_time(), digest))
+
+    def encode_state(self) -> bytes:
+        state, recorder = super().encode_state(), self._recorder
+        recorder.add_entry(records.LocalModelSaved(recorder.get_time(), zlib.crc32(state)))
+        return state
+
+    def learn_rows(
+        self,
+        snapshot: Float32Array,
+        indexes: IndexArray,
+        labels: ByteArray,
+        transaction_times: NDArray[np.float64] | None = None,
+    ) -> None:
+        super().learn_rows(snapshot, indexes, labels, transaction_times)
+        checksum, recorder = int(indexes.sum()) + int(labels.sum()), self._recorder
+        recorder.add_entry(records.RowsLearned(recorder.get_time(), len(labels), checksum))
+
+
+class RecordingLearner(Learner):
+    """Takes a `Recorder`, followed by the arguments of `Learner`."""
+
+    def __init__(self, recorder: Recorder, *arguments: Any) -> None:
+        super().__init__(
+            *arguments,
+            create_shared_model=partial(_RecordingSharedModel, recorder),
+            create_local_model=partial(_RecordingLocalModel, recorder),
+            on_rows_shared=recorder.record_shared_rows,
+        )
+        self._recorder = recorder
+        self._row_canaries: list[bytes] = []
+
+    def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
+        """The newest batch's first indexes and id hash are canaries too."""
+        batch = request.batch
+        if batch.indexes.size >= ROW_CANARY_INDEX_COUNT and batch.id_hashes[0]:
+            indexes = batch.indexes.ravel()[:ROW_CANARY_INDEX_COUNT]
+            self._row_canaries = [indexes.tobytes(), batch.id_hashes[:1].tobytes()]
+        super().submit_batch(request, on_done)
+
+    def run_round(self, now: Instant) -> RoundOutput:
+        output, recorder = super().run_round(now), self._recorder
+        releases: dict[bytes, None] = {}
+        other_parts = []
+        for _, frame in output.frames:
+            release = bytes(decode_frame(frame).release)
+            releases[release] = None
+            other_parts.append(frame.removesuffix(release))
+        sent_bytes = b"".join([*releases, *other_parts])
+        if any(map(sent_bytes.__contains__, (records.CANARY_TEXT.encode(), *self._row_canaries))):
+            recorder.add_entry(records.CanaryFound(recorder.get_time(), "a frame"))
+        for release in filter(None, releases):
+            recorder.record_release(release)
+        return output

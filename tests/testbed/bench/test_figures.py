@@ -1,0 +1,73 @@
+"""The benchmark's figures, from records whose answers are known."""
+
+import pytest
+
+from meshwell.testbed import records
+from meshwell.testbed.bench.figures import MemberCosts, compute_figures
+from meshwell.testbed.bench.settings import BenchSettings, Run
+from meshwell.testbed.row_tally import RowTally, summarize_row_counts
+
+
+def create_batch_entries(due_s, latency_s):
+    return [
+        records.BatchSent(due_s + 0.001, 0, 0, 10, True, due_s),
+        records.BatchAcknowledged(due_s + latency_s, 0, 0, 0, records.Receipt(9, 1)),
+    ]
+
+
+def create_status_entry(step):
+    counters = records.TransportCounters(4 * step, 3 * step, step, 1_000 * step)
+    return records.StatusReceived(
+        step, records.ObservedStatus("active", 0, 0, 0, step, 0, 0, counters)
+    )
+
+
+def compute_run_figures(*member_entries, **settings):
+    run = Run(BenchSettings(2, 600, **settings), 0.0, (), [], 1)
+    start = [records.ProcessStarted(-3.0), records.ProcessReady(-1.0)]
+    return compute_figures(run, [MemberCosts(start + entries) for entries in member_entries])
+
+
+def test_latency_counts_from_the_due_time_and_skipped_rounds_count_as_late():
+    survivor = [records.CpuSampled(0.0, 5.0), records.CpuSampled(2.0, 5.03)]
+    for step in range(3):
+        survivor += [*create_batch_entries(step, 0.2), create_status_entry(step + 1)]
+    killed = [records.FaultEnded(1.5, 1.0, True), *create_batch_entries(1, 8.0)]
+    figures = compute_run_figures(survivor, killed)
+    assert figures["ack_p50_ms"] == pytest.approx(200)
+    assert figures["ack_p99_ms"] > 7_000
+    assert figures["survivor_ack_p99_ms"] == pytest.approx(200)
+    assert figures["rounds_on_time"] == pytest.approx(0.6)
+    assert figures["sent_bytes_per_round"] == pytest.approx(200)
+    assert figures["cpu_ms_per_round"] == pytest.approx(3)
+    assert figures["start_s"] == pytest.approx(2)
+
+
+def test_each_restart_counts_until_its_first_acknowledgement():
+    entries = create_batch_entries(0, 9.0)
+    for start_s, latency_s in [(10, 0.3), (20, 0.5), (30, 4.0)]:
+        entries.append(records.ProcessStarted(start_s))
+        entries += create_batch_entries(start_s, latency_s) + create_batch_entries(start_s + 5, 1)
+    figures = compute_run_figures(entries)
+    assert figures["restart_ack_median_s"] == pytest.approx(0.5)
+    assert figures["restart_ack_max_s"] == pytest.approx(4.0)
+
+
+def test_the_worst_window_after_a_heal_leaves_out_the_time_before_it():
+    latencies_s = {20: 0.9, 21: 0.9, 85: 0.3, 86: 0.3}  # The heal is at 80 s.
+    entries = []
+    for second in range(120):
+        entries += create_batch_entries(second, latencies_s.get(second, 0.01))
+    figures = compute_run_figures(entries, faults="partition")
+    assert figures["heal_ack_p99_ms"] == pytest.approx(300)
+    assert figures["worst_10s_ack_p99_ms"] == pytest.approx(900)
+    assert compute_run_figures(entries)["heal_ack_p99_ms"] is None
+
+
+def test_shared_rows_are_summed_over_a_member_s_processes():
+    tally = RowTally()
+    entries = [*create_batch_entries(0, 0.1), create_status_entry(2), create_status_entry(5)]
+    for entry in [*entries, records.ProcessStarted(6.0), create_status_entry(3)]:
+        tally.add_entry(entry)
+    figures = summarize_row_counts([tally.counts, tally.counts])
+    assert (figures["shared_row_share"], figures["late_row_count"]) == (0.8, 2)
