@@ -61,3 +61,31 @@ jobs kept the load average above 100. Three alternating runs:
 
 Reading and verifying an 8 MB log took 38 ms. Appends of 1.5 MB took 12.7 ms, or 118 MB/s. Zeroing
 doubles the bytes written.
+
+## Zeros inside the last acknowledged frame
+
+The zero-word rule has a hole. Zeroing 8 bytes inside the last frame made it look torn, and a learner
+started with 100 of 200 acknowledged rows and no warning. A lost sector reads as zeros, so this is
+the likeliest kind of damage. Something written after the sync has to say that the sync happened.
+
+| Option | Outcome |
+| --- | --- |
+| A commit marker and a second sync | Doubles the latency of every acknowledgement |
+| An unsynced marker after the frame | Free, but the zeroed sector that damages the frame's end erases it too |
+| Accept only zero runs that end on a sector boundary | Misses exactly the lost sector |
+| The offset in a separate file | Not atomic with a checkpoint's rename, so it needs file generations |
+| **The confirmed offset in the file header, written after the sync and not synced** | Chosen: container version 2 |
+
+The first table rejected an unsynced marker because a power loss can remove it. That was too strict.
+The next append or the kernel's writeback makes it durable, and until then the zero-word rule still
+applies. What remains needs two faults: a power loss within seconds of the last append, and zeros in
+that frame. The learner then logs `torn_write_discarded`, as it does for every partial frame.
+
+A test zeroes 8, 16 and 512 bytes at every fourth offset of both logs. The second dirty page did not
+show in `measure.py`: a 10 kB append took 120 to 201 us of CPU before, and 115 to 219 after (six runs
+each, alternating, load average 17). The native mask went in the same change. It took 0.4 us per
+10 kB against NumPy's 1.4, under 1% of an append.
+
+`Path.exists()` returns False on any `OSError` from Python 3.14, so one EIO replaced a log with an empty
+one. `meshwell.paths` has strict versions. Ruff's banned-API rule cannot see a method of an instance,
+so a test walks the syntax trees instead.

@@ -1,9 +1,10 @@
+import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
 from meshwell.cli import root_command
 from meshwell.config import load_alliance, save_alliance
-from meshwell.features import DEFAULT_FEATURE_SPEC, format_feature_spec
+from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, Field, format_feature_spec
 from tests.config.support import create_alliance
 
 
@@ -30,6 +31,17 @@ def test_founding_options_reach_the_file_and_later_versions(tmp_path, monkeypatc
         1,
     )
     assert alliance.features == features
+
+
+@pytest.mark.parametrize("column", ["cc_num", "acct_num", "Last Name", "street", "ssn"])
+def test_cardholder_identity_is_refused_as_a_feature(tmp_path, monkeypatch, column):
+    create_alliance(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    features = FeatureSpec("is_fraud", (Field(("channel",), 16), Field(("channel", column), 64)))
+    (tmp_path / "features.toml").write_text(format_feature_spec(features))
+    result = invoke_command("build alder/alder.card.json --output v1.json --features features.toml")
+    assert column in str(result.exception)
+    assert not (tmp_path / "v1.json").exists()
 
 
 def test_refused_or_declined_file_is_not_installed(tmp_path, monkeypatch):

@@ -14,6 +14,7 @@ from meshwell.config import (
     parse_address,
     update_member_file,
 )
+from meshwell.gossip import WIRE_VERSION
 from meshwell.operations import Severity, peer_checks, run_checks
 from meshwell.testbed.cluster.ports import PortReservation
 from tests.config.support import create_card, distribute_alliance, get_config_path
@@ -58,10 +59,10 @@ def serve_once(address, handle_connection):
         thread.join()
 
 
-def create_probe_handler(watcher, clock_offset_s=0):
+def create_probe_handler(watcher, clock_offset_s=0, link_version=WIRE_VERSION):
     def answer_probe(connection):
         with watcher.tls.server_context.wrap_socket(connection, server_side=True) as tls_connection:
-            tls_connection.send(encode_probe_reply(watcher.alliance, time.time() + clock_offset_s))
+            tls_connection.send(encode_probe_reply(watcher.alliance, time.time() + clock_offset_s, link_version))
 
     return answer_probe
 
@@ -98,6 +99,13 @@ def test_wrong_clock_is_diagnosed(tmp_path, watchers):
         message = find_message(tmp_path, Severity.FAILURE, "clock")
     assert "behind" in message
     assert float(message.split()[0]) == pytest.approx(3_600, abs=30)
+
+
+def test_neighbor_on_the_previous_release_is_diagnosed(tmp_path, watchers):
+    birch = watchers["birch"]
+    with serve_once(birch.config.peer_listen_address, create_probe_handler(birch, link_version=1)):
+        message = find_message(tmp_path, Severity.WARNING, "neighbor birch")
+    assert "release 0.2.0" in message and "two networks" in message
 
 
 def test_other_member_at_the_address_is_diagnosed(tmp_path, watchers):

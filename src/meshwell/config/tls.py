@@ -7,7 +7,9 @@ learner therefore parses the certificates of its few neighbors, not those of the
 
 import contextlib
 import functools
+import hmac
 import ssl
+from pathlib import Path
 
 import msgspec
 
@@ -16,6 +18,7 @@ from meshwell.config.files import read_file
 from meshwell.config.member import MemberConfig
 from meshwell.config.validation import ConfigError, parse_address
 from meshwell.errors import MeshwellError
+from meshwell.paths import is_present
 
 PROBE_PROTOCOL = "meshwell-probe/1"
 CONTEXT_CACHE_SIZE = 32
@@ -44,8 +47,10 @@ class PeerTls:
 
     def __init__(self, config: MemberConfig, alliance: Alliance) -> None:
         self._config = config
-        self.server_hostname = f"slot-{get_own_entry(config, alliance).slot}"
-        excluded_ids = {config.member_id, *config.blocked_members}
+        own_entry = get_own_entry(config, alliance)
+        self.own_slot = own_entry.slot
+        self.server_hostname = f"slot-{own_entry.slot}"
+        excluded_ids = set(config.blocked_members)
         self._peers = {
             entry.slot: entry for entry in alliance.members if entry.id not in excluded_ids
         }
@@ -57,6 +62,9 @@ class PeerTls:
         self._get_context = functools.lru_cache(CONTEXT_CACHE_SIZE)(self._create_context)
         self.server_context = self._create_context(ssl.PROTOCOL_TLS_SERVER, None)
         self.server_context.sni_callback = self._select_server_context
+        # A member may use one key in two alliances, whose learners are not copies of each other.
+        key_pem = read_file(_find_oldest_key(config, own_entry))
+        self.claim_key = hmac.digest(key_pem, alliance.alliance_id.encode(), "sha256")
 
     def get_client_context(self, slot: int) -> ssl.SSLContext:
         return self._get_context(ssl.PROTOCOL_TLS_CLIENT, slot)
@@ -126,3 +134,13 @@ def get_own_entry(config: MemberConfig, alliance: Alliance) -> RosterEntry:
             f"for {config.member_id}"
         )
     return entry
+
+
+def _find_oldest_key(config: MemberConfig, own_entry: RosterEntry) -> Path:
+    """Return the key that all copies of the member have, also during a key rotation."""
+    if len(own_entry.certificates) > 1:
+        for path in config.certificate_path.parent.glob("certificate-*.pem"):
+            key_path = path.with_name(path.name.replace("certificate", "key"))
+            if read_file(path) == own_entry.certificates[0].encode() and is_present(key_path):
+                return key_path
+    return config.key_path

@@ -9,6 +9,7 @@ alliance, because a member may use one key in several. It ends with the sender's
 import hashlib
 import socket
 import time
+from collections.abc import Callable
 from typing import NamedTuple
 
 from meshwell.config import (
@@ -21,6 +22,7 @@ from meshwell.config import (
 )
 from meshwell.gossip import WIRE_VERSION, PeerProtocolError
 from meshwell.node.counters import TransportCounters
+from meshwell.node.duplicate_detector import DuplicateDetector
 from meshwell.node.frame_stream import FrameStream, HandshakeThrottle
 
 HELLO_PREFIX = f"meshwell-link/{WIRE_VERSION} ".encode()
@@ -30,21 +32,26 @@ MAX_HELLO_BYTES = 1024
 class PeerConnection(NamedTuple):
     stream: FrameStream
     peer: RosterEntry
-    process_claim: bytes  # from the peer's hello
+    has_foreign_claim: bool  # The hello named another process of our member, which may have ended.
     open_time_s: float
 
 
 class Authenticator:
     """A reload replaces `tls` and `alliance`."""
 
-    def __init__(self, tls: PeerTls, alliance: Alliance, counters: TransportCounters) -> None:
+    def __init__(
+        self,
+        tls: PeerTls,
+        alliance: Alliance,
+        counters: TransportCounters,
+        on_overlap: Callable[[bool], None] = lambda must_stop: None,
+    ) -> None:
         self.tls, self.alliance = tls, alliance
+        self.detector = DuplicateDetector(tls.own_slot, tls.claim_key, time.time(), on_overlap)
         self._counters = counters
         self._throttle = HandshakeThrottle()
 
-    async def authenticate_outbound(
-        self, connection: socket.socket, slot: int, process_claim: bytes = b""
-    ) -> PeerConnection:
+    async def authenticate_outbound(self, connection: socket.socket, slot: int) -> PeerConnection:
         async with self._throttle.run_step():
             context = self.tls.get_client_context(slot)
         stream = FrameStream(connection, context, self.tls.server_hostname, self._counters)
@@ -52,7 +59,7 @@ class Authenticator:
         peer = self.tls.identify_peer(stream.tls)
         if peer.slot != slot:
             raise PeerIdentityError(f"expected the member in slot {slot}, found {peer.id}")
-        self.send_hello(stream, process_claim)
+        self.send_hello(stream)
         return await self._receive_hello(stream)
 
     async def authenticate_inbound(self, connection: socket.socket) -> PeerConnection | None:
@@ -66,7 +73,9 @@ class Authenticator:
             return None
         return await self._receive_hello(stream)
 
-    def send_hello(self, stream: FrameStream, process_claim: bytes = b"") -> None:
+    def send_hello(self, stream: FrameStream) -> None:
+        slot = self.tls.identify_peer(stream.tls).slot
+        process_claim = self.detector.encode_message(slot, time.monotonic())
         stream.write_frame(encode_hello(self.alliance) + process_claim)
         stream.flush_output()
 
@@ -77,7 +86,8 @@ class Authenticator:
             raise PeerProtocolError(f"{peer.id} does not use wire version {WIRE_VERSION}")
         if not hello.startswith(expected := encode_hello(self.alliance)):
             raise PeerIdentityError(f"{peer.id} connected on behalf of another alliance")
-        return PeerConnection(stream, peer, hello.removeprefix(expected), time.monotonic())
+        has_foreign_claim = self.detector.receive_message(peer.slot, hello.removeprefix(expected))
+        return PeerConnection(stream, peer, has_foreign_claim, time.monotonic())
 
 
 def encode_hello(alliance: Alliance) -> bytes:

@@ -30,6 +30,8 @@ RESOLVER_THREAD_COUNT = 16
 MAX_KEY_AGE_S = 3_600.0
 # An honest peer sends one frame per round. A stalled connection delivers its backlog at once.
 MAX_FRAMES_PER_ROUND, FRAME_BURST_COUNT = 3, 48
+# Seconds until the next dial of our own advertised address, by what answered the last one.
+OWN_DIAL_INTERVALS_S = {"this_process": 60.0, "another_process": 0.5, "nothing": 5.0}
 
 
 class PeerNetwork:
@@ -45,7 +47,9 @@ class PeerNetwork:
         self._learner = learner
         self._own_slot = alliance.get_member(member_id).slot
         self._round_interval_s = alliance.schedule.round_interval_s
-        self._authenticator = Authenticator(tls, alliance, counters)
+        self._start_time_s = time.time()
+        self._is_superseded = False
+        self._authenticator = Authenticator(tls, alliance, counters, self._handle_overlap)
         self._counters = counters
         self._log = log
         self._connections: dict[int, PeerConnection] = {}
@@ -59,6 +63,7 @@ class PeerNetwork:
     def apply_roster(self, alliance: Alliance, tls: PeerTls) -> None:
         """Close the links of members that were removed or blocked, or whose key was revoked."""
         self._authenticator.alliance, self._authenticator.tls = alliance, tls
+        self._authenticator.detector.key = tls.claim_key
         for slot, connection in list(self._connections.items()):
             try:
                 tls.identify_peer(connection.stream.tls)
@@ -88,7 +93,7 @@ class PeerNetwork:
                 self._drop_link(slot, error)
 
     def start_dial(self, slot: int) -> None:
-        if slot not in self._dials:
+        if slot not in self._dials and not self._is_superseded:
             dial = self._dial_peer(slot, self._connections.get(slot))
             self._dials[slot] = asyncio.create_task(dial)
 
@@ -106,6 +111,7 @@ class PeerNetwork:
         self._resolver.shutdown(wait=False, cancel_futures=True)
 
     async def accept_connections(self, listener: socket.socket) -> None:
+        self._dials[self._own_slot] = asyncio.create_task(self._dial_own_address())
         bucket = TokenBucket(ACCEPTS_PER_S, ACCEPT_BURST_COUNT)
         while True:
             await wait_until_readable(listener)
@@ -129,9 +135,13 @@ class PeerNetwork:
             try:
                 async with limit_duration("handshake", HANDSHAKE_TIMEOUT_S):
                     connection = await self._authenticator.authenticate_inbound(peer_socket)
-                if connection is not None and self._open_link(connection):
+                if connection is None or self._is_superseded:
+                    return
+                if connection.peer.slot != self._own_slot:
+                    if not self._open_link(connection):
+                        return
                     cleanup.pop_all()
-                    self._authenticator.send_hello(connection.stream)
+                self._authenticator.send_hello(connection.stream)
             except (OSError, MeshwellError) as error:
                 self._counters.rejected_connection_count += 1
                 reason = str(error)
@@ -163,13 +173,34 @@ class PeerNetwork:
                 elif self._connections[slot] is replaced:
                     self._drop_link(slot, TimeoutError("the keys expired and the redial failed"))
 
+    async def _dial_own_address(self) -> None:
+        """Exchange hellos with the copy of this member to which its advertised address leads."""
+        authenticator, slot = self._authenticator, self._own_slot
+        while not self._is_superseded:
+            responder = "nothing"
+            with contextlib.suppress(OSError, UnicodeError, MeshwellError):
+                address = authenticator.tls.get_dial_address(slot)
+                with await connect_socket(*address, self._resolver) as peer_socket:
+                    async with limit_duration("handshake", HANDSHAKE_TIMEOUT_S):
+                        connection = await authenticator.authenticate_outbound(peer_socket, slot)
+                responder = "another_process" if connection.has_foreign_claim else "this_process"
+            await asyncio.sleep(OWN_DIAL_INTERVALS_S[responder])
+
+    def _handle_overlap(self, must_stop: bool) -> None:
+        stopping_copy = "this" if must_stop else "other"
+        self._log.write_event("error", "duplicate_detected", stopping_copy=stopping_copy)
+        if must_stop and not self._is_superseded:
+            self._is_superseded = True
+            for slot in list(self._connections):
+                self._drop_link(slot, ConnectionError("another copy of this member is running"))
+
     def _open_link(self, connection: PeerConnection) -> bool:
         slot = connection.peer.slot
         self._check_ban(slot)
         current = self._connections.get(slot)
         if current is not None and self._has_precedence(current, connection):
             return False
-        if not self._learner.open_link(slot):
+        if self._is_superseded or not self._learner.open_link(slot):
             return False
         if current is not None:
             self._close_connection(slot)

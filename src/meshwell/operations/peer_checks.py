@@ -11,7 +11,7 @@ import msgspec
 
 from meshwell.config import Alliance, MemberConfig, PeerIdentityError, PeerTls, RosterEntry
 from meshwell.config.tls import ProbeReply
-from meshwell.gossip import Overlay
+from meshwell.gossip import WIRE_VERSION, Overlay
 from meshwell.gossip.clock import TOLERANCE_S
 from meshwell.operations.findings import Finding, Severity
 
@@ -60,6 +60,14 @@ def _check_peer(
     if reply.alliance_id != alliance.alliance_id:
         message = "runs another alliance; compare `meshwell alliance fingerprint` with that member"
         return Finding(Severity.FAILURE, subject, message), offset_s
+    if reply.link_version != WIRE_VERSION:
+        release = "release 0.2.0" if reply.link_version == 1 else "a newer release"
+        lagging_party = "you upgrade" if reply.link_version > WIRE_VERSION else "all have upgraded"
+        message = (
+            f"runs {release} (wire version {reply.link_version}, yours is {WIRE_VERSION}); the two "
+            f"versions form two networks, which train separately until {lagging_party}"
+        )
+        return Finding(Severity.WARNING, subject, message), offset_s
     if reply.alliance_version != alliance.version:
         lagging_party = "you" if reply.alliance_version > alliance.version else "that member"
         message = (

@@ -28,7 +28,7 @@ from meshwell.config.application import (
 from meshwell.config.description import describe_changes
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.validation import convert_document
-from meshwell.features import load_feature_spec
+from meshwell.features import check_cardholder_columns, load_feature_spec
 from meshwell.learning import ScheduleSettings
 from meshwell.paths import is_present
 
@@ -82,7 +82,10 @@ def command() -> None:
     f"[default: {DEFAULTS.drift_horizon or 0}]",
 )
 @click.option(
-    "--base-rate", type=float, help=f"The expected fraud rate.  [default: {DEFAULTS.base_rate}]"
+    "--base-rate",
+    type=float,
+    help="The fraud rate at which the model starts. The true one is learned.  "
+    f"[default: {DEFAULTS.base_rate}]",
 )
 def build_file(
     card_paths: tuple[Path, ...],
@@ -112,6 +115,7 @@ def build_file(
         if not cards:
             raise ConfigError("expected at least one CARD, or --base")
         alliance = build_alliance(cards, **resolve_founding_options(None, **founding_options))
+        check_cardholder_columns(alliance.features)
     else:
         settings = resolve_founding_options(current, **founding_options)
         alliance = build_next_version(
