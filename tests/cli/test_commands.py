@@ -1,5 +1,6 @@
 """Conventions that hold for every command: useful help, and one line for a user's error."""
 
+import contextlib
 import re
 import sys
 from pathlib import Path
@@ -9,7 +10,8 @@ import pytest
 from click.testing import CliRunner
 
 from meshwell.cli import main, root_command
-from meshwell.config import load_alliance
+from meshwell.config import load_alliance, update_member_file
+from meshwell.testbed.cluster.ports import PortReservation
 from tests.config.support import create_alliance
 
 
@@ -107,7 +109,10 @@ def run_failing_command(tmp_path, monkeypatch, capsys):
         assert not list((tmp_path / "alder").glob("new*")), arguments
         return error_output
 
-    return run_command
+    with contextlib.closing(PortReservation()) as ports:  # No command may reach a real learner.
+        address = f"127.0.0.1:{ports.allocate_ports(1)[0]}"
+        update_member_file(Path("member.toml"), {"api_listen_address": address})
+        yield run_command
 
 
 @pytest.mark.parametrize("name", COMMANDS)

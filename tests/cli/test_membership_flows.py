@@ -9,6 +9,7 @@ import pytest
 
 from meshwell.client import SequenceError
 from meshwell.config import update_member_file
+from meshwell.operations import audit_ledger
 from tests.cli.members import MemberGroup, generate_batch, wait_for_full_mesh, wait_until
 
 
@@ -101,16 +102,15 @@ def test_own_cap_overrides_the_alliance_file(group):
 
 @pytest.mark.parametrize("is_machine_lost", [False, True])
 def test_backup_restore_and_unfence(group, is_machine_lost):
-    # In an older alliance the spend grows slowly, so the restore's charge is visible.
-    alder, birch = group.start_alliance(
-        "alder", "birch", options=("--genesis", "2020-01-01T00:00Z")
-    )
+    alder, birch = group.start_alliance("alder", "birch")
     backup_directory = group.root / "backup"
     alder.call_api("put_batch", "feed", 0, generate_batch(0))
     alder.run("backup", backup_directory)
     assert "locked" in alder.run("restore", backup_directory, expected_status=1).stderr
     for sequence in (1, 2):
         alder.call_api("put_batch", "feed", sequence, generate_batch(sequence))
+    backup_record_count = audit_ledger(backup_directory / "logs").record_count
+    wait_until(lambda: audit_ledger(alder.config.data_directory).record_count > backup_record_count)
     before = alder.get_status()
     anchor = json.loads(alder.run("audit", "--json").stdout)["anchor"]
     alder.stop(signal.SIGKILL)
@@ -118,23 +118,23 @@ def test_backup_restore_and_unfence(group, is_machine_lost):
     if is_machine_lost:
         shutil.rmtree(alder.directory)
         shutil.copytree(backup_directory / "member", alder.directory)
-    alder.run("restore", backup_directory)
-    if not is_machine_lost:
-        alder.run("audit", "--anchor", anchor)
+    assert "--epsilon" in alder.run("restore", backup_directory, expected_status=1).stderr
+    alder.run("restore", backup_directory, input_text="4\n")
+    assert ("cannot be checked" in alder.run("audit", "--anchor", anchor).stdout) == is_machine_lost
     alder.start()
     wait_for_full_mesh(alder, birch)
     wait_until(lambda: alder.get_status()["state"] == "active")
     after = alder.get_status()
     assert after["transaction_count"] == 50
-    assert before["epsilon_spent"] < 3.999 < after["epsilon_spent"] <= after["epsilon_cap"] == 4
+    assert before["epsilon_spent"] <= after["epsilon_spent"] <= after["epsilon_cap"] == 4
     assert after["round"] > before["round"]
-    assert "warning fences" in alder.run("doctor").stdout
 
-    # The producer that continues its sequence is unfenced once it has resent the lost batches.
+    # Rows without a time stay fenced, however a producer resends them.
     with pytest.raises(SequenceError):
         alder.call_api("put_batch", "feed", 3, generate_batch(3))
     receipts = [alder.call_api("put_batch", "feed", i, generate_batch(i)) for i in (1, 2, 3)]
-    assert [receipt.is_fenced for receipt in receipts] == [True, True, False]
+    assert [receipt.fenced_row_count for receipt in receipts] == [50, 50, 50]
+    assert "150 of 150 rows of kind labelled are not shared" in alder.run("doctor").stdout
 
     alder.run("unfence", "other", input_text="n\n", expected_status=1)
     assert alder.call_api("get_producer", "other").is_fenced
@@ -146,6 +146,7 @@ def test_backup_restore_and_unfence(group, is_machine_lost):
     report = alder.run("audit").stdout
     assert "PASSED" in report
     assert "Disk restored" in report
+    assert "Unfenced producer 'other'" in report and "Unfenced every producer" in report
 
 
 def test_lost_key_is_replaced_only_with_each_members_consent(group):
@@ -166,7 +167,7 @@ def test_lost_key_is_replaced_only_with_each_members_consent(group):
     assert birch.get_status()["transaction_count"] == 50
 
 
-def test_starting_from_a_backup_without_restore_is_fenced(group):
+def test_starting_from_a_backup_without_restore_is_a_known_loss(group):
     alder, birch = group.start_alliance("alder", "birch")
     alder.run("backup", group.root / "backup")
     for member in (alder, birch):  # No neighbor remains to prove the loss.
@@ -175,4 +176,4 @@ def test_starting_from_a_backup_without_restore_is_fenced(group):
     shutil.copytree(group.root / "backup/member", alder.directory)
     alder.start()
     wait_until(alder.get_status)
-    assert alder.call_api("get_producer", "feed").is_fenced
+    assert alder.get_status()["is_rollback_unresolved"] and not alder.call_api("is_ready")

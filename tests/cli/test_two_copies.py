@@ -31,6 +31,22 @@ def test_later_copy_stops_for_good(tmp_path, has_common_neighbor):
         if not has_common_neighbor:
             standby.run("block", "alder")
         standby.start()
-        wait_until(lambda: '"this"' in standby.log_path.read_text())
+        wait_until(lambda: standby.get_status()["state"] == "superseded")
+        assert standby.stop() == 0
+        assert "stopped for good" in standby.run("audit").stdout
         wait_for_full_mesh(alder, birch)
-        print(standby.log_path.read_text())
+        assert "stopped for good" not in birch.run("audit").stdout
+
+        birch.stop()
+        standby.start()
+        wait_until(lambda: standby.get_status()["state"] == "superseded")
+        assert "another copy" in standby.run("doctor", expected_status=1).stdout
+        status = standby.get_status()
+        assert (status["release_count"], status["neighbors"]) == (0, [])
+
+        standby.stop()
+        standby.run("backup", tmp_path / "backup")
+        standby.run("restore", tmp_path / "backup", "--epsilon", 4)
+        update_member_file(standby.config_path, {"blocked_members": []})
+        standby.start()
+        wait_for_full_mesh(alder, standby)

@@ -31,7 +31,7 @@ def test_secrets_are_private_under_any_umask(tmp_path):
         os.umask(previous_umask)
     path = get_config_path(tmp_path, "alder")
     config = update_member_file(path, {"epsilon_cap": 2.0})
-    for secret_path in (path, config.key_path, config.evidence_key_path):
+    for secret_path in (path, config.key_path):
         assert stat.S_IMODE(secret_path.stat().st_mode) == 0o600
     assert stat.S_IMODE(path.parent.stat().st_mode) == 0o700
     assert config.tokens.ingest not in repr(config)
@@ -54,7 +54,6 @@ def test_relative_paths_start_at_the_member_file(config_path, monkeypatch):
     monkeypatch.chdir(config_path.parent.parent)
     config = load_member_config(config_path.relative_to(config_path.parent.parent))
     assert config.data_directory == config_path.parent / "data"
-    assert len(config.read_evidence_key()) == 32
 
 
 @pytest.mark.parametrize(
@@ -76,7 +75,7 @@ def test_relative_paths_start_at_the_member_file(config_path, monkeypatch):
         ("blocked_members = []", 'blocked_members = ["alder"]', "cannot block itself"),
         ("overrides]", 'overrides]\nbirch = "x"', 'peer_address_overrides.birch = "x": expected'),
         ("overrides]", "overrides]\nbirch = 1", "peer_address_overrides: expected `str`"),
-        ("member/1", "member/2", 'format = "meshwell-member/2": expected'),
+        ("member/2", "member/3", 'format = "meshwell-member/3": expected'),
         ("labelled = 60", "labelled = -1", "share_delay_s.labelled = -1.0: expected a number"),
         ("labelled = 60", "labeled = 60", "share_delay_s.labeled = 60: unknown key"),
         ("delta =", 'api_key_path = "a"\ndelta =', "set both or neither"),

@@ -62,7 +62,9 @@ def serve_once(address, handle_connection):
 def create_probe_handler(watcher, clock_offset_s=0, link_version=WIRE_VERSION):
     def answer_probe(connection):
         with watcher.tls.server_context.wrap_socket(connection, server_side=True) as tls_connection:
-            tls_connection.send(encode_probe_reply(watcher.alliance, time.time() + clock_offset_s, link_version))
+            tls_connection.send(
+                encode_probe_reply(watcher.alliance, time.time() + clock_offset_s, link_version)
+            )
 
     return answer_probe
 
@@ -71,11 +73,11 @@ def create_probe_handler(watcher, clock_offset_s=0, link_version=WIRE_VERSION):
     ("changes", "severity", "subject", "expected_text"),
     [
         ({"alliance_path": "absent"}, Severity.FAILURE, "configuration", "alliance apply"),
-        ({"evidence_key_path": "member.toml"}, Severity.FAILURE, "configuration", "32 bytes"),
+        ({"api_listen_address": "0.0.0.0:1"}, Severity.FAILURE, "configuration", "needs TLS"),
         ({"data_directory": "member.toml/data"}, Severity.FAILURE, "disk", "cannot write"),
         ({"blocked_members": ["brich"]}, Severity.WARNING, "configuration", "names brich"),
         ({"epsilon_cap": 2.0}, Severity.WARNING, "card", "meshwell card update"),
-        ({"noise_multiplier": 0.5}, Severity.WARNING, "privacy", "will reach its cap"),
+        ({"noise_multiplier": 0.5}, Severity.WARNING, "privacy", "nothing is shared"),
         ({}, Severity.WARNING, "learner", "meshwell run"),
         ({}, Severity.FAILURE, "neighbor cedar", "connection refused"),
     ],

@@ -3,14 +3,16 @@ import itertools
 import os
 import shutil
 import stat
+import time
 
 import pytest
 
-from meshwell.config import get_start_marker_path, update_member_file
-from meshwell.core import LearnerSettings, LearnerStore
-from meshwell.operations import BackupError, audit_ledger, create_backup, restore_backup
+from meshwell.config import get_start_marker_path, load_member_config
+from meshwell.errors import MeshwellError
+from meshwell.operations import BackupError, audit_ledger, create_backup, restore
 from meshwell.privacy import calibrate_noise_multiplier
-from meshwell.storage import LocalFileSystem, StorageError
+from meshwell.storage import LocalFileSystem, StorageError, write_record_file
+from meshwell.storage.records import encode_record
 from tests.config.support import create_alliance, get_config_path
 from tests.operations.ledgers import (
     NOISE_MULTIPLIER,
@@ -24,6 +26,10 @@ from tests.operations.ledgers import (
 LIMIT = 1 / NOISE_MULTIPLIER**2
 # A later process that ran under a higher cap, and spent more than the backup's settings allow.
 HIGHER_SPEND = {"epsilon_cap": 8.0, "noise_multiplier": 0.9, "mu_squared": 2 * LIMIT}
+
+
+def restore_backup(config_path, backup_directory, epsilon_cap=4.0):
+    return restore.restore_backup(config_path, backup_directory, lambda: epsilon_cap)
 
 
 @pytest.fixture
@@ -57,7 +63,7 @@ def check_restored(data_directory, min_mu_squared, min_reserved_round):
 
 def test_backup_is_private(backup_directory):
     assert stat.S_IMODE(backup_directory.stat().st_mode) == 0o700
-    assert (backup_directory / "member/evidence.key").stat().st_mode & 0o077 == 0
+    assert (backup_directory / "member/member.toml").stat().st_mode & 0o077 == 0
 
 
 def test_newer_ledger_is_kept_and_replaced_batches_are_preserved(
@@ -75,9 +81,10 @@ def test_newer_ledger_is_kept_and_replaced_batches_are_preserved(
 def test_lost_disk_is_charged_under_settings_that_only_the_start_marker_knows(
     config_path, data_directory, backup_directory
 ):
-    settings = LearnerSettings("alder", 6.0, 1e-9, None)
-    with contextlib.closing(LearnerStore(LocalFileSystem(), data_directory)) as store:
-        store.detect_disk_loss(get_start_marker_path(config_path), settings, 0.0)
+    (record,) = create_records(
+        1, epsilon_cap=6.0, noise_multiplier=calibrate_noise_multiplier(6, 1e-9)
+    )
+    write_record_file(LocalFileSystem(), get_start_marker_path(config_path), encode_record(record))
     shutil.rmtree(data_directory)
     restore_backup(config_path, backup_directory)
     check_restored(data_directory, 1 / calibrate_noise_multiplier(6, 1e-9) ** 2, 140)
@@ -87,8 +94,7 @@ def test_lost_disk_is_charged_under_the_current_settings(
     config_path, data_directory, backup_directory
 ):
     shutil.rmtree(data_directory)
-    update_member_file(config_path, {"epsilon_cap": 6.0})
-    assert restore_backup(config_path, backup_directory).replaced_directory is None
+    assert restore_backup(config_path, backup_directory, 6.0).replaced_directory is None
     check_restored(data_directory, 1 / calibrate_noise_multiplier(6, 1e-9) ** 2, 140)
 
 
@@ -122,7 +128,43 @@ def test_damaged_ledger_is_preserved_and_its_readable_spend_counts(
     check_restored(data_directory, 2 * LIMIT, 440)
 
 
-def test_interruption_never_leaves_an_unfenced_old_batch_log(
+def test_lowered_cap_stays_when_all_files_come_from_the_backup(
+    config_path, data_directory, backup_directory
+):
+    shutil.rmtree(data_directory)
+    restore_backup(config_path, backup_directory, 1.0)
+    result = audit_ledger(data_directory)
+    assert (result.epsilon_cap, result.is_exhausted, result.violations) == (1.0, True, [])
+    assert load_member_config(config_path).epsilon_cap == 1.0
+
+
+@pytest.mark.parametrize("epsilon_cap", [4.0, 0.0, float("nan")])
+def test_invalid_cap_or_one_above_the_surviving_ledger_changes_nothing(
+    config_path, data_directory, backup_directory, epsilon_cap
+):
+    append_records(data_directory, create_records(1, first_index=10, epsilon_cap=1.0))
+    contents = {path: path.read_bytes() for path in data_directory.iterdir()}
+    with pytest.raises(MeshwellError, match="cap"):
+        restore_backup(config_path, backup_directory, epsilon_cap)
+    assert contents == {path: path.read_bytes() for path in data_directory.iterdir()}
+
+
+@pytest.mark.parametrize("clock_errors_s", [(0, -3_600), (1e8, 0), (-1e8, -1e9)])
+def test_wrong_clock_changes_no_reservation(
+    config_path, data_directory, backup_directory, clock_errors_s, monkeypatch
+):
+    reservation = {"reserved_round": 9_000, "round_offset": 70, "watermarks_s": (3e9, 2e9, 1e9)}
+    append_records(data_directory, create_records(1, first_index=10, **reservation))
+    now_s = time.time()
+    for error_s in clock_errors_s:
+        monkeypatch.setattr(time, "time", lambda error_s=error_s: now_s + error_s)
+        restore_backup(config_path, backup_directory)
+        record = read_records(data_directory)[-1]
+        assert {name: getattr(record, name) for name in reservation} == reservation
+        assert record.is_state_lost
+
+
+def test_interruption_never_leaves_an_unmarked_old_batch_log(
     tmp_path, config_path, data_directory, backup_directory, monkeypatch
 ):
     shutil.copytree(data_directory, tmp_path / "original")

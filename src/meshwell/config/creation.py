@@ -11,14 +11,12 @@ import tomlkit
 from meshwell.config.api_certificate import generate_api_certificate
 from meshwell.config.card import MemberCard
 from meshwell.config.card_signing import save_card, sign_card
-from meshwell.config.files import SECRET_MODE, write_file
 from meshwell.config.keys import generate_key_files, get_key_paths
 from meshwell.config.member import (
     DEFAULT_API_LISTEN_ADDRESS,
     DEFAULT_EPSILON_CAP,
     DEFAULT_PEER_LISTEN_ADDRESS,
     DEFAULT_SHARE_DELAYS,
-    EVIDENCE_KEY_BYTES,
     MEMBER_FILE_NAME,
     MEMBER_FORMAT,
     ShareDelays,
@@ -31,7 +29,6 @@ from meshwell.config.validation import ConfigError, check_host, is_loopback_host
 from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 
-EVIDENCE_KEY_FILE_NAME = "evidence.key"
 MEMBER_FILE_TEMPLATE = """\
 # Private: this file contains the API tokens. Relative paths start at its directory.
 format = {format}
@@ -53,7 +50,6 @@ minimum_alliance_version = 1
 data_directory = {data_directory}
 key_path = {key_path}
 certificate_path = {certificate_path}
-evidence_key_path = {evidence_key_path}
 
 # Edited by `meshwell block` and `meshwell unblock`.
 blocked_members = []
@@ -113,11 +109,6 @@ def create_member(
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     card = sign_card(card, [generate_key_files(directory)])
     save_card(card, get_card_path(directory, member_id))
-    evidence_key_path = directory / EVIDENCE_KEY_FILE_NAME
-    if not is_present(
-        evidence_key_path
-    ):  # An existing key may be the only evidence of past rounds.
-        write_file(evidence_key_path, secrets.token_bytes(EVIDENCE_KEY_BYTES), SECRET_MODE)
     key_path, certificate_path = get_key_paths(directory, card.certificates[0])
     values: dict[str, str | float] = {
         "format": MEMBER_FORMAT,
@@ -130,7 +121,6 @@ def create_member(
         "data_directory": str(data_directory.absolute()) if data_directory else "data",
         "key_path": key_path.name,
         "certificate_path": certificate_path.name,
-        "evidence_key_path": evidence_key_path.name,
     }
     optional_values: dict[str, object] = {"is_test_member": True} if is_test_member else {}
     if api_hosts or not is_loopback_host(parse_address(api_listen_address)[0]):

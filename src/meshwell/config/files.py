@@ -79,14 +79,16 @@ def lock_file(path: Path) -> Iterator[None]:
                 return
 
 
-def read_json_file(path: Path, struct_type: type[StructType], format_name: str) -> StructType:
-    """Load a JSON file whose `format` key must equal `format_name`."""
+def read_json_file(
+    path: Path, struct_type: type[StructType], format_name: str, *older_names: str
+) -> StructType:
+    """Load a JSON file whose `format` key must be `format_name` or one of `older_names`."""
     content = read_file(path).removeprefix(codecs.BOM_UTF8)
     try:
         # A tree of dictionaries would double the memory that a large roster retains.
         raw_values = msgspec.json.decode(content, type=dict[str, msgspec.Raw])
         actual_format = msgspec.json.decode(raw_values.pop("format", b"null"))
-        if actual_format != format_name:
+        if actual_format not in (format_name, *older_names):
             raise ConfigError(
                 f'{path}: format = {quote_value(actual_format)}: expected "{format_name}"'
             )

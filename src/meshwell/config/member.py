@@ -21,11 +21,11 @@ from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA, is_delta_deliverable
 
 MEMBER_FILE_NAME = "member.toml"
-MEMBER_FORMAT = "meshwell-member/1"
+MEMBER_FORMAT = "meshwell-member/2"
+MEMBER_FORMAT_1 = "meshwell-member/1"
 DEFAULT_EPSILON_CAP = 4.0
 DEFAULT_PEER_LISTEN_ADDRESS = "0.0.0.0:7400"
 DEFAULT_API_LISTEN_ADDRESS = "127.0.0.1:7401"
-EVIDENCE_KEY_BYTES = 32
 TOKEN_PATTERN = re.compile(r"[A-Za-z0-9._~+/=-]{16,256}")
 DAY_S = 86_400
 MAX_SHARE_DELAY_S = 180 * DAY_S
@@ -85,7 +85,6 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     data_directory: Path
     key_path: Path
     certificate_path: Path
-    evidence_key_path: Path
     blocked_members: tuple[str, ...] = ()
     peer_address_overrides: dict[str, str] = msgspec.field(default_factory=dict)
     tokens: Tokens
@@ -116,16 +115,6 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
         scheme = "http" if self.api_certificate_path is None else "https"
         return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
-
-    def read_evidence_key(self) -> bytes:
-        """Return the secret that authenticates this member's own past round numbers."""
-        evidence_key = read_file(self.evidence_key_path)
-        if len(evidence_key) != EVIDENCE_KEY_BYTES:
-            raise ConfigError(
-                f"{self.evidence_key_path}: expected {EVIDENCE_KEY_BYTES} bytes, "
-                f"found {len(evidence_key)}"
-            )
-        return evidence_key
 
 
 def check_privacy_settings(
@@ -189,4 +178,7 @@ def parse_member_config(content: bytes, path: Path) -> MemberConfig:
         document = tomllib.loads(content.decode("utf-8-sig"))
     except (ValueError, RecursionError) as error:
         raise ConfigError(f"{path}: invalid TOML: {error}") from None
+    if document.get("format", MEMBER_FORMAT_1) == MEMBER_FORMAT_1:
+        document["format"] = MEMBER_FORMAT
+        document.pop("evidence_key_path", None)
     return convert_document(document, MemberConfig, path)

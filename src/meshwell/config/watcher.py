@@ -14,7 +14,6 @@ from meshwell.config.validation import ConfigError, create_setting_error
 RESTART_ONLY_KEYS = (
     "member_id",
     "data_directory",
-    "evidence_key_path",
     "peer_listen_address",
     "api_listen_address",
     "api_certificate_path",

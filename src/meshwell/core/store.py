@@ -115,7 +115,14 @@ class LearnerStore:
             noise_multiplier=settings.select_noise_multiplier(),
         )
         records = [self._read_last_record(), settings_record, *other_records]
-        self._ledger.append(encode_record(merge_records(records, secrets.randbits(63) + 1, wall_s)))
+        merged = merge_records(records, secrets.randbits(63) + 1, wall_s)
+        record = msgspec.structs.replace(
+            merged,
+            epsilon_cap=settings.epsilon_cap,
+            delta=settings.delta,
+            is_exhausted=merged.mu_squared > settings_record.compute_mu_squared_cap(),
+        )
+        self._ledger.append(encode_record(record))
 
     def detect_disk_loss(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
         """Mark the ledger as restored if it is empty although the start marker exists.

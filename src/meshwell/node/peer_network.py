@@ -48,7 +48,6 @@ class PeerNetwork:
         self._own_slot = alliance.get_member(member_id).slot
         self._round_interval_s = alliance.schedule.round_interval_s
         self._start_time_s = time.time()
-        self._is_superseded = False
         self._authenticator = Authenticator(tls, alliance, counters, self._handle_overlap)
         self._counters = counters
         self._log = log
@@ -93,7 +92,7 @@ class PeerNetwork:
                 self._drop_link(slot, error)
 
     def start_dial(self, slot: int) -> None:
-        if slot not in self._dials and not self._is_superseded:
+        if slot not in self._dials and not self._learner.is_superseded:
             dial = self._dial_peer(slot, self._connections.get(slot))
             self._dials[slot] = asyncio.create_task(dial)
 
@@ -135,7 +134,7 @@ class PeerNetwork:
             try:
                 async with limit_duration("handshake", HANDSHAKE_TIMEOUT_S):
                     connection = await self._authenticator.authenticate_inbound(peer_socket)
-                if connection is None or self._is_superseded:
+                if connection is None or self._learner.is_superseded:
                     return
                 if connection.peer.slot != self._own_slot:
                     if not self._open_link(connection):
@@ -176,7 +175,7 @@ class PeerNetwork:
     async def _dial_own_address(self) -> None:
         """Exchange hellos with the copy of this member to which its advertised address leads."""
         authenticator, slot = self._authenticator, self._own_slot
-        while not self._is_superseded:
+        while not self._learner.is_superseded:
             responder = "nothing"
             with contextlib.suppress(OSError, UnicodeError, MeshwellError):
                 address = authenticator.tls.get_dial_address(slot)
@@ -189,8 +188,8 @@ class PeerNetwork:
     def _handle_overlap(self, must_stop: bool) -> None:
         stopping_copy = "this" if must_stop else "other"
         self._log.write_event("error", "duplicate_detected", stopping_copy=stopping_copy)
-        if must_stop and not self._is_superseded:
-            self._is_superseded = True
+        if must_stop and not self._learner.is_superseded:
+            self._learner.record_overlap(self._start_time_s)
             for slot in list(self._connections):
                 self._drop_link(slot, ConnectionError("another copy of this member is running"))
 
@@ -200,7 +199,7 @@ class PeerNetwork:
         current = self._connections.get(slot)
         if current is not None and self._has_precedence(current, connection):
             return False
-        if self._is_superseded or not self._learner.open_link(slot):
+        if self._learner.is_superseded or not self._learner.open_link(slot):
             return False
         if current is not None:
             self._close_connection(slot)

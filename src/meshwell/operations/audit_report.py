@@ -7,17 +7,17 @@ from meshwell.operations.audit import AuditResult
 
 CHECKS = (
     "Each record contains the SHA-256 hash of the previous one, and all checksums match.",
-    "The recorded spend and the reserved round numbers never decrease.",
-    "Each release was reserved in an earlier record.",
+    "The recorded spend, the reserved round numbers and the watermarks never decrease.",
+    "Each release was reserved in an earlier record, and none follows a stop as a second copy.",
     "No reservation exceeds the cap in force at its time, and no release follows a reached cap.",
     "The recorded spend is within the limit recomputed from the noise multiplier.",
 )
 MEANING = (
-    "This member's learner sends other members model parameters with random noise added, and "
+    "This member's learner sends other members summed statistics with random noise added, and "
     "never transactions. Epsilon limits what all other members together can infer from "
     "everything it has sent: adding or removing any one transaction changes the probability of "
-    "any outcome by at most a factor of e^epsilon, plus delta. Smaller is more private. The "
-    "spend is that of the most exposed transaction, and approaches the cap by design."
+    "any outcome by at most a factor of e^epsilon, plus delta. Smaller is more private. Each "
+    "transaction is shared once, so the spend equals the cap from the start and does not grow."
 )
 SCOPE = (
     "The limit applies to each transaction, not to a cardholder with many transactions, and not "
@@ -28,7 +28,7 @@ SCOPE = (
 
 
 def format_audit_report(result: AuditResult, subject: str) -> str:
-    sections = {"Result": _format_verdict(result)}
+    sections = {"Result": _format_verdict(result) + textwrap.wrap(result.anchor_note, 94)}
     if result.record_count:
         sections["Figures"] = _format_figures(result)
         sections["History"] = [

@@ -1,4 +1,4 @@
-"""Backups: a directory with both logs, the member's files and a manifest of the logs' hashes.
+"""Backups: the logs and segments, a manifest of their hashes, and the member's files.
 
 The logs are not in the layout of a member directory, so a learner cannot be started on a backup
 without `meshwell restore`, which fences it.
@@ -39,11 +39,14 @@ from meshwell.storage import (
     read_ledger,
 )
 
-BACKUP_FORMAT = "meshwell-backup/1"
+BACKUP_FORMAT = "meshwell-backup/2"
+BACKUP_FORMAT_1 = "meshwell-backup/1"  # has no segments
 MANIFEST_FILE_NAME = "manifest.json"
 LOG_DIRECTORY_NAME = "logs"
 MEMBER_DIRECTORY_NAME = "member"
 LOG_FILE_NAMES = (LEDGER_FORMAT.file_name, BATCH_LOG_FORMAT.file_name)
+SEGMENT_PATTERN = "segment-*.bin"
+FILE_SYSTEM = LocalFileSystem()
 
 
 class BackupError(MeshwellError):
@@ -66,7 +69,6 @@ def create_backup(config_path: Path, backup_directory: Path) -> Manifest:
         raise BackupError(f"{backup_directory} already exists; each backup needs a new directory")
     if not any(is_present(config.data_directory / name) for name in LOG_FILE_NAMES):
         raise BackupError(f"{config.data_directory} contains no logs: the learner has never run")
-    file_system = LocalFileSystem()
     parent = backup_directory.absolute().parent
     parent.mkdir(parents=True, exist_ok=True)
     if not os.access(parent, os.W_OK):
@@ -76,10 +78,10 @@ def create_backup(config_path: Path, backup_directory: Path) -> Manifest:
         log_directory = staging_directory / LOG_DIRECTORY_NAME
         member_directory = staging_directory / MEMBER_DIRECTORY_NAME
         for directory in (staging_directory, log_directory, member_directory):
-            file_system.create_directory(directory)
-        # A ledger newer than the batch log would hide lost rows from rollback detection.
-        copy_ledger(file_system, config.data_directory, log_directory)
-        copy_rows(file_system, config.data_directory, log_directory)
+            FILE_SYSTEM.create_directory(directory)
+        # The ledger is last, so that it reserves every round that the batch log contains.
+        copy_rows(FILE_SYSTEM, config.data_directory, log_directory)
+        copy_ledger(FILE_SYSTEM, config.data_directory, log_directory)
         for path in _list_member_files(config_path, config):
             write_file(member_directory / path.name, read_file(path), SECRET_MODE)
         # A learner started from these files without a restore then knows that its logs are lost.
@@ -90,22 +92,29 @@ def create_backup(config_path: Path, backup_directory: Path) -> Manifest:
             member_id=config.member_id,
             alliance_id=alliance.alliance_id,
             time_s=int(time.time()),
-            ledger_record_count=sum(1 for _ in read_ledger(file_system, log_directory)),
-            log_hashes={name: _hash_file(log_directory / name) for name in LOG_FILE_NAMES},
+            ledger_record_count=sum(1 for _ in read_ledger(FILE_SYSTEM, log_directory)),
+            log_hashes={path.name: _hash_file(path) for path in list_data_files(log_directory)},
         )
         write_json_file(staging_directory / MANIFEST_FILE_NAME, manifest, BACKUP_FORMAT)
         os.rename(staging_directory, backup_directory)
-    file_system.sync_directory(parent)
+    FILE_SYSTEM.sync_directory(parent)
     return manifest
 
 
 def verify_backup(backup_directory: Path) -> Manifest:
-    manifest = read_json_file(backup_directory / MANIFEST_FILE_NAME, Manifest, BACKUP_FORMAT)
-    for name in LOG_FILE_NAMES:
+    manifest = read_json_file(
+        backup_directory / MANIFEST_FILE_NAME, Manifest, BACKUP_FORMAT, BACKUP_FORMAT_1
+    )
+    for name in sorted({*LOG_FILE_NAMES, *manifest.log_hashes}):
         path = backup_directory / LOG_DIRECTORY_NAME / name
         if _hash_file(path) != manifest.log_hashes.get(name):
             raise BackupError(f"{path} is damaged: its SHA-256 differs from the manifest")
     return manifest
+
+
+def list_data_files(directory: Path) -> list[Path]:
+    paths = FILE_SYSTEM.list_files(directory)
+    return [path for path in paths if path.name in LOG_FILE_NAMES or path.match(SEGMENT_PATTERN)]
 
 
 def _list_member_files(config_path: Path, config: MemberConfig) -> set[Path]:
@@ -114,7 +123,7 @@ def _list_member_files(config_path: Path, config: MemberConfig) -> set[Path]:
         config.alliance_path,
         config.key_path,
         config.certificate_path,
-        config.evidence_key_path,
+        *filter(None, (config.api_key_path, config.api_certificate_path)),
     }
     card_path = get_card_path(config_path.parent, config.member_id)
     if is_present(card_path):

@@ -8,16 +8,18 @@ import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 from meshwell.client import ApiError, Client, ClientError
 from meshwell.config import Alliance, ConfigWatcher, MemberConfig, get_card_path, load_card
 from meshwell.config.card_signing import verify_alliance
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.description import format_time
+from meshwell.config.validation import is_loopback_host, parse_address
 from meshwell.errors import MeshwellError
+from meshwell.features import check_cardholder_columns
 from meshwell.node.sockets import create_listener
 from meshwell.operations.findings import Finding, Severity
+from meshwell.operations.learner_checks import check_running_learner
 from meshwell.operations.peer_checks import check_peers, select_neighbors
 from meshwell.paths import is_present
 from meshwell.privacy import calibrate_noise_multiplier
@@ -25,29 +27,28 @@ from meshwell.privacy import calibrate_noise_multiplier
 OK, WARNING, FAILURE = Severity.OK, Severity.WARNING, Severity.FAILURE
 MIN_FREE_BYTES = 1 << 30
 MAX_SYNC_TIME_S = 0.05
-STATE_FINDINGS = {
-    "isolated": (FAILURE, "it hears no neighbor; see the neighbor checks"),
-    "exhausted": (WARNING, "it reached epsilon_cap and sends nothing; see `meshwell audit`"),
-    "storage_failed": (FAILURE, "it cannot write its ledger; free space or repair the disk"),
-}
 
 
 def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator[Finding]:
     try:
         watcher = ConfigWatcher(config_path)
         config, alliance = watcher.config, watcher.alliance
-        config.read_evidence_key()
         verify_alliance(alliance)
     except MeshwellError as error:
         yield Finding(FAILURE, "configuration", str(error))
         return
     yield Finding(OK, "configuration", f"{config_path} is valid for {config.member_id}")
     yield from _check_secret_modes(config_path, config)
+    api_host = parse_address(config.api_listen_address)[0]
+    if config.api_certificate_path is None and not is_loopback_host(api_host):
+        message = "an API off loopback needs TLS; run `meshwell card api-certificate HOST`"
+        yield Finding(FAILURE, "configuration", message)
+        return
     yield from _check_alliance(config_path, config, alliance)
     yield from _check_disk(config.data_directory)
     linked_ids = []
     try:
-        with Client(config.api_url, monitor_token=config.tokens.monitor) as client:
+        with Client.from_config(config) as client:
             status = client.get_status()
     except ApiError as error:
         message = f"{config.api_url}: {error}; check that no other service uses api_listen_address"
@@ -56,14 +57,14 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
         yield from _check_stopped_learner(config)
     else:
         linked_ids = [neighbor["id"] for neighbor in status["neighbors"]]
-        yield from _check_running_learner(config, alliance, status)
+        yield from check_running_learner(config, alliance, status)
     entries = select_neighbors(config, alliance, linked_ids, include_all_members)
     yield from check_peers(watcher.tls, alliance, entries)
 
 
 def _check_secret_modes(config_path: Path, config: MemberConfig) -> Iterator[Finding]:
-    for path in (config_path, config.key_path, config.evidence_key_path, config.data_directory):
-        if is_present(path) and path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
+    for path in (config_path, config.key_path, config.api_key_path, config.data_directory):
+        if path and is_present(path) and path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
             message = f"other users have access to {path}; run `chmod go= {path}`"
             yield Finding(FAILURE, "permissions", message)
 
@@ -79,6 +80,10 @@ def _check_alliance(
     if alliance.genesis_time_s > time.time():
         message = f"training starts at {format_time(alliance.genesis_time_s)}; learners wait for it"
         yield Finding(WARNING, "alliance", message)
+    try:
+        check_cardholder_columns(alliance.features)
+    except MeshwellError as error:
+        yield Finding(FAILURE, "alliance", f"{error}; found a new alliance without that column")
     member_ids = {entry.id for entry in alliance.members}
     for member_id in sorted({*config.blocked_members, *config.peer_address_overrides} - member_ids):
         message = f"{config_path} names {member_id}, which is not a member; correct or remove it"
@@ -97,8 +102,8 @@ def _check_alliance(
         yield Finding(WARNING, "card", message)
     if multiplier < calibrate_noise_multiplier(config.epsilon_cap, config.delta) * (1 - 1e-6):
         message = (
-            f"with noise_multiplier = {multiplier:g} the learner will reach its cap and stop "
-            "sending; remove the key to calibrate the noise"
+            f"with noise_multiplier = {multiplier:g} a release costs more than the cap, so nothing "
+            "is shared; remove the key to calibrate the noise"
         )
         yield Finding(WARNING, "privacy", message)
 
@@ -141,26 +146,3 @@ def _check_stopped_learner(config: MemberConfig) -> Iterator[Finding]:
             create_listener(key, getattr(config, key)).close()
         except MeshwellError as error:
             yield Finding(FAILURE, "learner", f"{error}; free the port or change {key}")
-
-
-def _check_running_learner(
-    config: MemberConfig, alliance: Alliance, status: dict[str, Any]
-) -> Iterator[Finding]:
-    summary = (
-        f"{status['state']}, reaches {status['reachable_member_count']} of "
-        f"{status['member_count']} members, epsilon {status['epsilon_spent']:.3f} of "
-        f"{status['epsilon_cap']:g}"
-    )
-    severity, action = STATE_FINDINGS.get(status["state"], (OK, ""))
-    yield Finding(severity, "learner", f"{summary}; {action}" if action else summary)
-    if (status["alliance_version"], status["epsilon_cap"]) != (
-        alliance.version,
-        config.epsilon_cap,
-    ):
-        message = "it has not loaded the current files; look for reload_failed in its log"
-        yield Finding(WARNING, "learner", message)
-    if status["is_batch_log_failing"]:
-        yield Finding(FAILURE, "learner", "it cannot write batches; free space or repair the disk")
-    if status["is_rollback_unresolved"] or status["fenced_producers"]:
-        message = "some producers train the local model only; see `meshwell unfence --help`"
-        yield Finding(WARNING, "fences", message)

@@ -1,7 +1,7 @@
-"""Restores a backup without lowering the recorded spend and without deleting anything.
+"""Restores a backup without lowering a reservation or raising the cap, and deletes nothing.
 
-The fenced ledger is installed before the older batch log, so no interruption leaves a directory
-from which a learner would release resent rows a second time.
+The confirmed cap and the marked ledger are installed before the older batch log, so no interruption
+leaves a learner that takes the backup's state for its newest.
 """
 
 import collections
@@ -10,6 +10,7 @@ import itertools
 import os
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,7 +19,9 @@ from meshwell.config import (
     get_start_marker_path,
     load_member_alliance,
     load_member_config,
+    update_member_file,
 )
+from meshwell.config.member import check_privacy_settings
 from meshwell.core import (
     LearnerSettings,
     LearnerStore,
@@ -28,24 +31,22 @@ from meshwell.core import (
     read_start_marker,
 )
 from meshwell.operations.backup import (
+    FILE_SYSTEM,
     LOG_DIRECTORY_NAME,
-    LOG_FILE_NAMES,
     BackupError,
     Manifest,
+    list_data_files,
     verify_backup,
 )
 from meshwell.paths import is_present
 from meshwell.storage import (
-    LEDGER_FORMAT,
+    BATCH_LOG_FORMAT,
     CorruptionError,
-    LocalFileSystem,
     copy_ledger,
     lock_directory,
     read_ledger,
     salvage_ledger,
 )
-
-FILE_SYSTEM = LocalFileSystem()
 
 
 class RestoreResult(NamedTuple):
@@ -54,8 +55,14 @@ class RestoreResult(NamedTuple):
     replaced_directory: Path | None  # Holds the logs that the data directory had before.
 
 
-def restore_backup(config_path: Path, backup_directory: Path) -> RestoreResult:
-    """Replace the logs of a stopped learner, charge the full limit and fence every producer."""
+def restore_backup(
+    config_path: Path, backup_directory: Path, request_cap: Callable[[], float]
+) -> RestoreResult:
+    """Replace the state of a stopped learner, and record the loss in its ledger.
+
+    `request_cap` returns the operator's present epsilon cap. No file can be trusted to have it,
+    because the member file may come from the backup too.
+    """
     config = load_member_config(config_path)
     manifest = verify_backup(backup_directory)
     _check_target(config_path, config, manifest)
@@ -64,23 +71,34 @@ def restore_backup(config_path: Path, backup_directory: Path) -> RestoreResult:
         contextlib.closing(lock_directory(FILE_SYSTEM, data_directory)),
         tempfile.TemporaryDirectory(dir=data_directory, prefix=".restore.") as name,
     ):
-        staging_directory = Path(name)
+        staging_directory, epsilon_cap = Path(name), request_cap()
+        check_privacy_settings(epsilon_cap, config.delta, config.noise_multiplier)
         is_kept = _has_records_beyond(data_directory, log_directory)
-        base_directory, other_directory = (
-            (data_directory, log_directory) if is_kept else (log_directory, data_directory)
-        )
-        other_records = _read_newest_records(other_directory)
-        marker_path = get_start_marker_path(config_path)
-        other_records += read_start_marker(FILE_SYSTEM, marker_path)
-        copy_ledger(FILE_SYSTEM, base_directory, staging_directory)
+        records = _read_newest_records(data_directory)
+        if records and 0 < records[0].epsilon_cap < epsilon_cap:
+            raise BackupError(
+                f"the ledger in {data_directory} has the cap {records[0].epsilon_cap:g}, and a "
+                f"restore does not raise it to {epsilon_cap:g}; edit epsilon_cap afterwards"
+            )
+        records += _read_newest_records(log_directory)
+        records += read_start_marker(FILE_SYSTEM, get_start_marker_path(config_path))
+        copy_ledger(FILE_SYSTEM, data_directory if is_kept else log_directory, staging_directory)
+        copy_rows(FILE_SYSTEM, log_directory, staging_directory)
+        if epsilon_cap != config.epsilon_cap:
+            config = update_member_file(config_path, {"epsilon_cap": epsilon_cap})
         with contextlib.closing(LearnerStore(FILE_SYSTEM, staging_directory)) as store:
-            store.mark_restored(LearnerSettings.from_config(config), time.time(), other_records)
-        replaced_directory = _preserve_logs(data_directory)
-        ledger_name = LEDGER_FORMAT.file_name
-        FILE_SYSTEM.replace_file(staging_directory / ledger_name, data_directory / ledger_name)
-        FILE_SYSTEM.sync_directory(data_directory)
-        copy_rows(FILE_SYSTEM, log_directory, data_directory)
+            store.mark_restored(LearnerSettings.from_config(config), time.time(), records)
+        replaced_directory = _preserve_files(data_directory)
+        _install_files(staging_directory, data_directory)
     return RestoreResult(manifest, is_kept, replaced_directory)
+
+
+def _install_files(staging_directory: Path, data_directory: Path) -> None:
+    """The batch log is last, because it names the segments."""
+    paths = list_data_files(staging_directory)
+    for path in sorted(paths, key=lambda path: path.name == BATCH_LOG_FORMAT.file_name):
+        FILE_SYSTEM.replace_file(path, data_directory / path.name)
+        FILE_SYSTEM.sync_directory(data_directory)
 
 
 def _check_target(config_path: Path, config: MemberConfig, manifest: Manifest) -> None:
@@ -115,15 +133,15 @@ def _read_newest_records(directory: Path) -> list[LedgerRecord]:
     return [decode_ledger_record(data) for data in newest_data]
 
 
-def _preserve_logs(data_directory: Path) -> Path | None:
-    """Hard-link the current logs into a new subdirectory. The copies replace them by rename."""
-    names = [name for name in LOG_FILE_NAMES if is_present(data_directory / name)]
-    if not names:
+def _preserve_files(data_directory: Path) -> Path | None:
+    """Hard-link the current files into a new subdirectory. The copies replace them by rename."""
+    paths = list_data_files(data_directory)
+    if not paths:
         return None
     prefix = time.strftime("replaced-%Y%m%dT%H%M%SZ-", time.gmtime())
     directory = Path(tempfile.mkdtemp(dir=data_directory, prefix=prefix))
-    for name in names:
-        os.link(data_directory / name, directory / name)
+    for path in paths:
+        os.link(path, directory / path.name)
     FILE_SYSTEM.sync_directory(directory)
     FILE_SYSTEM.sync_directory(data_directory)
     return directory

@@ -5,27 +5,39 @@ from pathlib import Path
 import click
 
 from meshwell.cli.options import DIRECTORY_PATH, config_option
+from meshwell.config import load_member_config
 from meshwell.config.description import format_time
-from meshwell.operations import restore_backup
+from meshwell.operations import BackupError, restore_backup
 
 
 @click.command()
 @click.argument("directory", type=DIRECTORY_PATH)
 @config_option
-def command(directory: Path, config_path: Path) -> None:
+@click.option("--epsilon", type=float, help="Your present privacy cap.  [default: ask]")
+def command(directory: Path, config_path: Path, epsilon: float | None) -> None:
     """Restore the backup in DIRECTORY while the learner is stopped.
 
-    The recorded spend never decreases, a newer ledger is kept, and replaced files are moved
-    aside. Every producer is then fenced, because rows that it resends may already have been
-    released: see `meshwell unfence --help`.
+    You state your cap, because the backup does not know whether you have lowered it since. The
+    recorded spend never decreases, a newer ledger is kept, and replaced files are moved aside.
+    Rows with a time before the next start are never shared, so producers can safely resend.
 
     On a new machine, first copy the files in DIRECTORY/member into the member directory.
     """
-    result = restore_backup(config_path, directory)
+    result = restore_backup(config_path, directory, lambda: _request_cap(epsilon))
     click.echo(f"Restored the backup of {format_time(result.manifest.time_s)}.")
     if result.is_existing_ledger_kept:
         click.echo("Kept the existing ledger, which has records that the backup lacks.")
     if result.replaced_directory:
         click.echo(f"The previous logs are in {result.replaced_directory}.")
-    click.echo("Charged the full privacy limit and fenced every producer.")
-    click.echo("Next: start the learner, let producers resend, then run `meshwell unfence --all`.")
+    click.echo(f"The cap is epsilon {load_member_config(config_path).epsilon_cap:g}.")
+    click.echo("If the member file is from the backup, repeat later blocks and token changes.")
+    click.echo("Next: start the learner, and let producers resend.")
+
+
+def _request_cap(epsilon: float | None) -> float:
+    if epsilon is not None:
+        return epsilon
+    try:
+        return float(click.prompt("Which epsilon cap was in force before the loss?", type=float))
+    except click.Abort:
+        raise BackupError("nothing was restored: state the cap, or pass --epsilon") from None
