@@ -11,6 +11,7 @@ import click
 from meshwell.cli.options import FILE_PATH, config_option
 from meshwell.client import Client
 from meshwell.config import load_member_config
+from meshwell.config.member import check_alliance_installed
 
 Command = Callable[..., None]
 
@@ -21,7 +22,9 @@ def pass_client(scope: str) -> Callable[[Command], Command]:
 
     def create_client(config_path: Path, api_url: str | None, ca_path: Path | None) -> Client:
         if api_url is None:
-            return Client.from_config(load_member_config(config_path))
+            config = load_member_config(config_path)
+            check_alliance_installed(config)
+            return Client.from_config(config)
         if not (token := os.environ.get(token_variable, "").strip()):
             raise click.UsageError(f"--api-url requires the {scope} token in {token_variable}.")
         tokens: dict[str, Any] = {f"{scope}_token": token}

@@ -157,12 +157,16 @@ def load_member_config(path: Path) -> MemberConfig:
     return parse_member_config(read_file(path), path)
 
 
-def load_member_alliance(config: MemberConfig) -> Alliance:
-    """Load the member's alliance file, and refuse a version older than the last one applied."""
+def check_alliance_installed(config: MemberConfig) -> None:
     if not is_present(config.alliance_path):
         raise UnreadableFileError(
             f"{config.alliance_path}: no alliance file; install one with `meshwell alliance apply`"
         )
+
+
+def load_member_alliance(config: MemberConfig) -> Alliance:
+    """Load the member's alliance file, and refuse a version older than the last one applied."""
+    check_alliance_installed(config)
     alliance = load_alliance(config.alliance_path)
     if alliance.version < config.minimum_alliance_version:
         raise ConfigError(

@@ -16,6 +16,7 @@ from meshwell.features import (
     REPORT_TIME_COLUMN,
     RETRACTION_COLUMN,
 )
+from meshwell.paths import is_present
 from meshwell.testbed.workload import StandardWorkload
 
 Columns = dict[str, NDArray[Any]]
@@ -92,7 +93,7 @@ def write_sample_files(directory: Path, files: dict[str, Columns]) -> None:
     """Write `files` as CSV. An existing file is replaced only if it is a sample too."""
     directory.mkdir(parents=True, exist_ok=True)
     for path in (directory / name for name in files):
-        if path.exists() and not _is_sample_file(path):
+        if is_present(path) and not _is_sample_file(path):
             raise MeshwellError(f"{path} exists and is not a sample; choose another directory")
     for name, columns in files.items():
         with (directory / name).open("w", newline="") as file:

@@ -33,6 +33,7 @@ from meshwell.features import (
 from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.inference import infer_feature_spec
 from meshwell.importer.profile import FileProfile, profile_file
+from meshwell.paths import is_present
 from meshwell.testbed.sample_files import DAY_S, generate_sample_files, write_sample_files
 
 
@@ -145,10 +146,10 @@ def _load_spec(config_path: Path, features_path: Path | None) -> tuple[FeatureSp
     if features_path is not None:
         return load_feature_spec(features_path), str(features_path)
     config_source = click.get_current_context().get_parameter_source("config_path")
-    if config_source is ParameterSource.DEFAULT and not config_path.exists():
+    if config_source is ParameterSource.DEFAULT and not is_present(config_path):
         return DEFAULT_FEATURE_SPEC, "the default"
     alliance_path = load_member_config(config_path).alliance_path
-    if not alliance_path.exists():
+    if not is_present(alliance_path):
         return DEFAULT_FEATURE_SPEC, "the default, because no alliance file is installed"
     return load_alliance(alliance_path).features, str(alliance_path)
 

@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from meshwell.paths import is_present
 from meshwell.testbed import records
 from meshwell.testbed.bench.settings import Run
 from meshwell.testbed.cluster import ClusterMember
@@ -53,7 +54,7 @@ class MemberMonitor:
             path = records.get_snapshot_path(self._directory, round_number)
             deadline_s = self._run.get_round_time(round_number + SNAPSHOT_TIMEOUT_ROUNDS)
             position = round_number + (self._phase - 0.5) * SNAPSHOT_SPREAD_ROUNDS
-            while not path.exists() and time.time() < deadline_s:
+            while not is_present(path) and time.time() < deadline_s:
                 await sleep_until(self._run.get_round_time(position))
                 position += 1
                 if snapshot := await self._get_json("/v1/snapshot?encoding=base64"):

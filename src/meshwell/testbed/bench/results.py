@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
+from meshwell.paths import is_present
 from meshwell.testbed import records
 from meshwell.testbed.assessment import MIN_BOUNDED_EPSILON, Assessment, SnapshotsBySlot
 from meshwell.testbed.bench.figures import MemberCosts, compute_figures
@@ -52,7 +53,7 @@ def evaluate_record(record_directory: Path) -> BenchResult:
     run = load_run(record_directory)
     settings, plan = run.settings, run.settings.create_plan()
     paths = enumerate(record_directory / member_id for member_id in run.member_ids)
-    directories = {slot: path for slot, path in paths if path.exists()}
+    directories = {slot: path for slot, path in paths if is_present(path)}
     if not directories:
         raise ClusterError(f"{record_directory} contains no member's record")
     members = [MemberResult(run, slot, records.read_entries(d)) for slot, d in directories.items()]
@@ -96,7 +97,7 @@ def evaluate_record(record_directory: Path) -> BenchResult:
 
 def _load_snapshots(directories: Mapping[int, Path], round_number: int) -> SnapshotsBySlot:
     paths = {slot: records.get_snapshot_path(d, round_number) for slot, d in directories.items()}
-    return {slot: np.load(path) for slot, path in paths.items() if path.exists()}
+    return {slot: np.load(path) for slot, path in paths.items() if is_present(path)}
 
 
 def _is_bound_stated(settings: BenchSettings) -> bool:

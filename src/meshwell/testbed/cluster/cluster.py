@@ -12,6 +12,7 @@ import msgspec
 import psutil
 
 from meshwell.config.files import SECRET_MODE, write_json_file
+from meshwell.paths import is_present
 from meshwell.storage import LocalFileSystem, lock_directory
 from meshwell.testbed.cluster.errors import ClusterError
 from meshwell.testbed.cluster.fork_server import LearnerHook, serve_forks
@@ -189,7 +190,7 @@ class Cluster:
 
     def _create_exit_error(self, index: int) -> ClusterError:
         member = self.members[index]
-        log_lines = member.log_path.read_text().splitlines() if member.log_path.exists() else []
+        log_lines = member.log_path.read_text().splitlines() if is_present(member.log_path) else []
         last_line = log_lines[-1] if log_lines else "nothing"
         return ClusterError(f"{member.id} exited; {member.log_path} ends with: {last_line}")
 

@@ -21,6 +21,7 @@ from meshwell.config import (
 from meshwell.config.files import SECRET_MODE, read_json_file, write_json_file
 from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec
 from meshwell.learning import ScheduleSettings
+from meshwell.paths import is_present
 from meshwell.testbed.cluster.errors import ClusterError
 from meshwell.testbed.cluster.ports import LOOPBACK_HOST, PortReservation
 from meshwell.testbed.workload import STANDARD_SCHEDULE
@@ -107,7 +108,7 @@ class Manifest(msgspec.Struct, frozen=True):
 
 def load_manifest(directory: Path) -> Manifest | None:
     path = directory / MANIFEST_FILE_NAME
-    if not path.exists():
+    if not is_present(path):
         return None
     manifest = read_json_file(path, Manifest, MANIFEST_FORMAT)
     if manifest.directory_name != str(directory.resolve()):
@@ -177,7 +178,7 @@ def _create_member(
     data_directory = member_directory / "data"
     if placement.data_directory is not None:
         data_directory = Path(placement.data_directory, member_id)
-    if data_directory.exists():
+    if is_present(data_directory):
         raise ClusterError(f"{data_directory} belongs to another cluster; use another directory")
     shutil.rmtree(member_directory, ignore_errors=True)  # Left by an interrupted call.
     card = create_member(

@@ -10,6 +10,7 @@ import socket
 from collections.abc import Iterable
 from pathlib import Path
 
+from meshwell.paths import is_present
 from meshwell.testbed.cluster.errors import ClusterError
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -56,7 +57,7 @@ class PortReservation:
 def _list_block_starts() -> list[int]:
     """Return all blocks in random order, those that overlap the ephemeral range last."""
     block_starts = random.SystemRandom().sample(BLOCK_STARTS, len(BLOCK_STARTS))
-    if EPHEMERAL_RANGE_PATH.exists():
+    if is_present(EPHEMERAL_RANGE_PATH):
         first_port, last_port = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
         block_starts.sort(key=lambda start: first_port - BLOCK_SIZE < start <= last_port)
     return block_starts
