@@ -88,7 +88,7 @@ def test_both_kinds_count_once_across_crashes_and_a_wipe(cluster):
 
         cluster.kill([0])
         shutil.rmtree(member.data_directory)
-        broker.publish_values(generate_transactions(1, seed=2))  # Other partitions stay idle.
+        broker.publish_values([{**transactions[0], "transaction_id": "new"}])  # to one partition
         cluster.start([0])
         cluster.wait_until_ready([0])
         wait_for_count(member, "transaction_count", 5_001)
@@ -103,8 +103,15 @@ def test_offset_reset_repeats_nothing_and_a_recreated_topic_skips_nothing(cluste
         wait_for_count(member, "transaction_count", 100)
         consumer.terminate()
         assert consumer.wait(60) == 0
-    group_settings = {"bootstrap.servers": broker.address, "group.id": "meshwell"}
+    group_settings = {
+        "bootstrap.servers": broker.address,
+        "group.id": "meshwell",
+        "enable.auto.commit": False,
+        **KAFKA_SETTINGS,
+    }
     with closing(confluent_kafka.Consumer(group_settings)) as group:
+        group.subscribe(["transactions"])  # The mock broker takes commits from members only.
+        wait_until(lambda: group.poll(0) or group.assignment())
         partition = confluent_kafka.TopicPartition("transactions", 0, 20)
         assert group.committed([partition], 30)[0].offset == 50
         group.commit(offsets=[partition], asynchronous=False)

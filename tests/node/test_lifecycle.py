@@ -14,7 +14,6 @@ import pytest
 from meshwell.client import ClientError
 from meshwell.config import update_member_file
 from meshwell.core import LearnerStore
-from meshwell.learning import ScheduleSettings
 from meshwell.node.counters import ON_TIME_LIMIT_S
 from meshwell.storage import LocalFileSystem
 from meshwell.testbed.cluster import Cluster, ClusterSettings

@@ -82,7 +82,9 @@ def test_rows_without_a_time_are_shared_only_between_unfence_and_a_restart(clust
     assert producer.is_fenced
 
 
-def test_wiped_learner_ingests_but_serves_no_model_until_it_has_caught_up(cluster, client, tmp_path):
+def test_wiped_learner_ingests_but_serves_no_model_until_it_has_caught_up(
+    cluster, client, tmp_path
+):
     path, rows = tmp_path / "snapshot.json", generate_rows(10)
     run_command(cluster, "snapshot", "export", path)
     exported_content, exported_round = path.read_bytes(), Scorer(path).round

@@ -1,6 +1,5 @@
 """The endpoints of the member API. docs/api.md is their reference."""
 
-import time
 from collections.abc import Callable, Generator
 from functools import partial
 from typing import TypeVar
@@ -201,7 +200,9 @@ class MemberApi:
 
 def _require_ready(value: T | None) -> T:
     if value is None:
-        raise HttpError(503, "not_ready", "the learner has no current model yet: it is starting or catching up")
+        raise HttpError(
+            503, "not_ready", "the learner has no current model yet: it is starting or catching up"
+        )
     return value
 
 
