@@ -125,6 +125,13 @@ def test_damaged_id_is_refused(value):
         encode_body(*create_body([ROW | {"transaction_id": value}], "rows"))
 
 
+@pytest.mark.parametrize("number", [b"1.23457E+15", b"1.2345679e8"])
+def test_json_number_with_an_exponent_is_not_an_id(number):
+    body, _ = create_body([ROW | {"transaction_id": 999}], "rows")
+    with pytest.raises(InvalidInputError, match="rounded"):
+        encode_body(body.replace(b"999", number))
+
+
 @pytest.mark.parametrize("column", ["transaction_id", "event_time", "merchant_id"])
 @pytest.mark.parametrize("create_column", [np.asarray, pd.Series, pl.Series, pa.array])
 def test_float32_column_that_has_lost_digits_is_refused(column, create_column):

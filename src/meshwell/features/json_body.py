@@ -6,7 +6,8 @@ from array import array
 from collections.abc import Generator
 
 from meshwell.features.batch import EncodedBatch
-from meshwell.features.errors import InvalidInputError, format_value
+from meshwell.features.errors import InvalidInputError, InvalidValueError, format_value
+from meshwell.features.rules import Role
 from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value, extend_codes
 from meshwell.native import _encoder
 
@@ -35,7 +36,11 @@ def encode_json_body(schema: RowSchema, body: bytes) -> Generator[None, None, En
             raise InvalidInputError(
                 f"row {row_index + 1}: required columns are absent: {names[column_index]!r}"
             )
-        return convert_value(schema.rules[column_index], row_index, _decode_value(text))
+        rule, value = schema.rules[column_index], _decode_value(text)
+        if rule.role is Role.ID and isinstance(value, float) and b"e" in text.lower():
+            reason = "a number with an exponent may be rounded; send the id as text"
+            raise InvalidValueError(row_index, rule.name, text.decode(), reason)
+        return convert_value(rule, row_index, value)
 
     def find_column(key: bytes) -> int:
         name = _decode_value(key)

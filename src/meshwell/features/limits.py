@@ -5,10 +5,8 @@ from meshwell.features.errors import InputTooLargeError
 # Per request body.
 MAX_ROW_COUNT = 50_000
 MAX_BODY_BYTES = 32 * 2**20
-# For bodies and files. `native/encoder_values.h` has the same values.
+# For bodies and files. `native/encoder_values.h` also limits a row's length and nesting.
 MAX_COLUMN_COUNT = 1_000
-MAX_ROW_BYTES = 2**20
-MAX_JSON_DEPTH = 32
 
 
 def check_row_count(row_count: int) -> None:

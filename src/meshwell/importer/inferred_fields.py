@@ -64,11 +64,13 @@ def find_edges(numbers: Float64Array, labels: Float64Array) -> tuple[float, ...]
     order = np.argsort(numbers)
     numbers, row_count = numbers[order], len(numbers)
     edges = _find_thresholds(numbers, labels[order], MAX_SPLIT_DEPTH)
+    threshold_indexes = np.searchsorted(numbers, list(edges))
     for level in QUANTILE_LEVELS:
         index = int(level * row_count)
         tail_count = min(index, row_count - 1 - index)
-        if tail_count >= min(MIN_BUCKET_ROW_COUNT, row_count // 4):
-            tolerance = min(tail_count // 5, row_count // 100)
+        tolerance = min(tail_count // 5, row_count // 100)
+        is_redundant = (abs(threshold_indexes - index) <= 2 * tolerance).any()
+        if tail_count >= min(MIN_BUCKET_ROW_COUNT, row_count // 4) and not is_redundant:
             edges.add(_round_edge(numbers[index - tolerance], numbers[index + tolerance]))
     # Separates the smallest value from the others even if nearly every row has it.
     second_smallest = numbers[numbers > numbers[0]][0]

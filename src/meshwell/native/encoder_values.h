@@ -220,7 +220,7 @@ static int store_deferred(Conversion *conversion, Py_ssize_t row, Py_ssize_t col
     return !PyErr_Occurred();
 }
 
-/* As in features/limits.py. */
+/* MAX_COLUMN_COUNT is also in features/limits.py. */
 enum { MAX_COLUMN_COUNT = 1000, MAX_ROW_BYTES = 1 << 20, MAX_JSON_DEPTH = 32 };
 
 static const char *raise_limit_error(const char *format, int limit) {
