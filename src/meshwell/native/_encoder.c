@@ -1,5 +1,5 @@
 /* Values to codes, and codes to parameter indexes. _encoder.pyi describes each function, and
- * tests/features/twin.py states the same mapping in Python. journal/feature-encoding.md has the gain
+ * tests/features/twin.py states the same mapping in Python. journal/strict-encoder.md has the gain
  * over library parsers. */
 #include "encoder_csv.h"
 #include "encoder_json.h"
