@@ -80,8 +80,8 @@ def test_merges_bound_the_segments_and_drop_expired_ids(tmp_path, monkeypatch):
         memory.add_flags(ids, flags, stored_values, (hour + 20) * HOUR_S, hour * HOUR_S)
         run_tasks(memory, hour * HOUR_S)
         segments = memory.get_state().segments
-        assert len(segments) <= 4
-        assert sum(segment.entry_count for segment in segments) <= 1.6 * 2_100
+        assert len(segments) <= 6
+        assert sum(segment.entry_count for segment in segments) <= 2 * 2_100 + 300
 
 
 def test_damaged_block_is_an_error_and_not_an_unknown_id(tmp_path):

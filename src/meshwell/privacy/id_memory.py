@@ -27,7 +27,7 @@ FLAG_BITS = 8
 FREEZE_ENTRY_COUNT = 48_000
 MAX_TABLE_LOAD = 0.8
 MAX_FROZEN_ENTRY_COUNT = 1_000_000  # reached if segment writes hang or fail
-MERGE_RATIO = 2  # Each segment is more than this many times as large as all smaller ones together.
+MIN_MERGE_COUNT = 4  # The smallest segments merge once none of them has most of their entries.
 STEPS_PER_TASK = 16  # of a merge, which can take minutes
 KEY_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)  # odd, so distinct ids have distinct keys
 
@@ -123,7 +123,7 @@ class IdMemory:
     def _select_merge_sources(self) -> list[IdSegment]:
         smaller_entry_count = source_count = 0
         for index, segment in enumerate(self._segments):
-            if index and MERGE_RATIO * smaller_entry_count >= segment.entry_count:
+            if index + 1 >= MIN_MERGE_COUNT and smaller_entry_count >= segment.entry_count:
                 source_count = index + 1
             smaller_entry_count += segment.entry_count
         return self._segments[:source_count]

@@ -8,6 +8,7 @@ match is always checked on disk, so no result depends on other keys.
 
 import math
 from collections.abc import Generator, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -16,14 +17,14 @@ from numpy.typing import NDArray
 
 from meshwell.native._hash_table import add_to_filter, find_filter_matches
 from meshwell.storage.records import Count
-from meshwell.storage.segments import SegmentDirectory
+from meshwell.storage.segments import SegmentDirectory, SegmentReader
 
 KeyArray = NDArray[np.uint64]
 ValueArray = NDArray[np.uint32]
 
 BLOCK_CAPACITY, MEAN_BLOCK_ENTRY_COUNT = 170, 144
 BLOCK_DTYPE = np.dtype([("keys", "<u8", BLOCK_CAPACITY), ("values", "<u4", BLOCK_CAPACITY)])
-BLOCK_BYTES = BLOCK_DTYPE.itemsize
+BLOCK_BYTES, VALUES_OFFSET = BLOCK_DTYPE.itemsize, 8 * BLOCK_CAPACITY
 STEP_BLOCK_COUNT = 64  # bounds the memory of a merge, and how long it delays other tasks
 FILTER_ENTRIES_PER_WORD = 4  # gives about 0.1% false matches
 MAX_FILTERED_ENTRY_COUNT = 8_000_000  # A larger segment has no filter, which bounds memory.
@@ -57,62 +58,50 @@ class IdSegmentLayout(msgspec.Struct, array_like=True):
     entry_count: Count = 0
     block_count: Count = 0  # before the filter
 
-    def locate_buckets(self, keys: KeyArray) -> NDArray[np.int64]:
-        shift = np.uint64(32)
-        return ((keys >> shift) * np.uint64(self.bucket_count) >> shift).astype(np.int64)
-
 
 class IdSegment:
     """Every method reads the disk."""
 
     def __init__(self, directory: SegmentDirectory, layout: IdSegmentLayout) -> None:
         self.layout, self.entry_count = layout, layout.entry_count
-        self._directory = directory
+        self._open_reader = partial(directory.open_reader, layout.segment_id, BLOCK_BYTES)
         end = layout.block_count + math.ceil(8 * layout.filter_word_count / BLOCK_BYTES)
-        (data,) = self._read_blocks([range(layout.block_count, end)])
+        with self._open_reader() as reader:
+            data = reader.read_blocks(layout.block_count, end)
         self._filter = np.frombuffer(data, np.uint64, layout.filter_word_count)
 
     def find_values(self, keys: KeyArray, values: ValueArray) -> None:
         """Raise each element of `values` to the value of its key."""
-        matches = find_filter_matches(self._filter, keys) if len(self._filter) else range(len(keys))
-        if not matches:
-            return
-        rows = np.array(matches)
-        buckets = self.layout.locate_buckets(keys[rows])
-        for start in range(0, len(rows), STEP_BLOCK_COUNT):
-            part = slice(start, start + STEP_BLOCK_COUNT)
-            self._search_blocks(keys, values, rows[part], buckets[part])
+        rows = find_filter_matches(self._filter, keys) if len(self._filter) else range(len(keys))
+        if rows:
+            with self._open_reader() as reader:
+                for row in rows:
+                    if (value := self._read_value(reader, keys.item(row))) > values.item(row):
+                        values[row] = value
 
     def read_entries(self) -> Iterator[Entries]:
-        indexes = range(self.layout.block_count)
-        for start in indexes[::STEP_BLOCK_COUNT]:
-            (data,) = self._read_blocks([indexes[start : start + STEP_BLOCK_COUNT]])
-            blocks = np.frombuffer(data, BLOCK_DTYPE)
-            if (is_used := blocks["values"] != 0).any():
-                yield Entries(blocks["keys"][is_used], blocks["values"][is_used])
+        block_count = self.layout.block_count
+        with self._open_reader() as reader:
+            for start in range(0, block_count, STEP_BLOCK_COUNT):
+                data = reader.read_blocks(start, min(start + STEP_BLOCK_COUNT, block_count))
+                blocks = np.frombuffer(data, BLOCK_DTYPE)
+                if (is_used := blocks["values"] != 0).any():
+                    yield Entries(blocks["keys"][is_used], blocks["values"][is_used])
 
-    def _search_blocks(
-        self,
-        keys: KeyArray,
-        values: ValueArray,
-        rows: NDArray[np.int64],
-        block_indexes: NDArray[np.int64],
-    ) -> None:
-        is_pending = block_indexes < self.layout.block_count
-        while len(rows := rows[is_pending]):
-            block_indexes, row_keys = block_indexes[is_pending], keys[rows]
-            ranges = [range(index, index + 1) for index in block_indexes.tolist()]
-            blocks = np.frombuffer(b"".join(self._read_blocks(ranges)), BLOCK_DTYPE)
-            is_equal = blocks["keys"] == row_keys[:, None]
-            found = rows[is_equal.any(axis=1) & (row_keys != 0)]
-            found_values = blocks["values"][is_equal]
-            values[found] = np.maximum(values[found], found_values[found_values != 0])
-            block_indexes += 1
-            is_full = blocks["values"][:, -1] != 0
-            is_pending = is_full & (block_indexes < self.layout.block_count)
-
-    def _read_blocks(self, ranges: list[range]) -> Iterator[bytes]:
-        return self._directory.read_blocks(self.layout.segment_id, BLOCK_BYTES, ranges)
+    def _read_value(self, reader: SegmentReader, key: int) -> int:
+        """Return 0 if `key` is absent."""
+        key_bytes, bucket = key.to_bytes(8, "little"), (key >> 32) * self.layout.bucket_count >> 32
+        for index in range(bucket, self.layout.block_count if key else 0):
+            block = reader.read_blocks(index, index + 1)
+            offset = block.find(key_bytes, 0, VALUES_OFFSET)
+            while offset > 0 and offset % 8:  # a match across two keys
+                offset = block.find(key_bytes, offset + 1, VALUES_OFFSET)
+            if offset >= 0:
+                start = VALUES_OFFSET + offset // 2
+                return int.from_bytes(block[start : start + 4], "little")
+            if block.endswith(bytes(4)):  # not full
+                break
+        return 0
 
 
 def write_id_segment(
@@ -166,12 +155,14 @@ def _encode_blocks(layout: IdSegmentLayout, parts: Iterator[Entries]) -> Iterato
             add_to_filter(filter_words, keys)
         # Each entry takes the first free slot from the start of its bucket.
         ranks = np.arange(len(keys))
-        first_slots = (layout.locate_buckets(keys) - layout.block_count) * BLOCK_CAPACITY
+        buckets = (keys >> np.uint64(32)).view(np.int64) * layout.bucket_count >> 32
+        first_slots = (buckets - layout.block_count) * BLOCK_CAPACITY
         slots = np.maximum.accumulate(np.maximum(first_slots - ranks, used_slot_count)) + ranks
         blocks = np.zeros(slots[-1] // BLOCK_CAPACITY + 1, BLOCK_DTYPE)
-        blocks[:1] = open_block
-        blocks["keys"].put(slots, keys)
-        blocks["values"].put(slots, values)
+        for name, column in (("keys", keys), ("values", values)):
+            elements = np.zeros(len(blocks) * BLOCK_CAPACITY, column.dtype)
+            elements[:BLOCK_CAPACITY], elements[slots] = open_block[name], column
+            blocks[name] = elements.reshape(-1, BLOCK_CAPACITY)
         open_block, used_slot_count = blocks[-1:], slots[-1] % BLOCK_CAPACITY + 1
         layout.entry_count += len(keys)
         layout.block_count += len(blocks) - 1

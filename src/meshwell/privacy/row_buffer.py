@@ -198,7 +198,8 @@ class RowBuffer:
     def _read_blocks(self, ranges: dict[_Cursor, range]) -> Callable[[], None]:
         block_bytes, blocks = BLOCK_ROW_COUNT * self._dtype.itemsize, []
         for cursor, indexes in ranges.items():
-            (data,) = self._directory.read_blocks(cursor.layout.segment_id, block_bytes, [indexes])
+            with self._directory.open_reader(cursor.layout.segment_id, block_bytes) as reader:
+                data = reader.read_blocks(indexes.start, indexes.stop)
             rows = np.frombuffer(data, self._dtype, cursor.count_rows(indexes.start, indexes.stop))
             blocks.append((cursor, indexes, rows))
         return partial(self._add_blocks, blocks)

@@ -6,10 +6,16 @@ the segment is durable. The checksum also covers the segment's id and the block'
 
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import closing, suppress
+from functools import lru_cache
 from pathlib import Path
 from zlib import crc32
 
-from meshwell.storage.errors import CorruptionError, StorageError, convert_os_errors
+from meshwell.storage.errors import (
+    CorruptionError,
+    StorageError,
+    convert_os_errors,
+    create_storage_error,
+)
 from meshwell.storage.file_system import File, FileSystem
 
 # Blocking work for another thread. It returns a function that applies the result, which the thread
@@ -20,8 +26,39 @@ _CHECKSUM_BYTES = 4
 _COPY_BYTES = 1 << 20
 
 
+@lru_cache(maxsize=32)  # Building a path takes longer than reading a block.
+def _get_segment_path(directory: Path, segment_id: int) -> Path:
+    return directory / f"segment-{segment_id:014x}.bin"
+
+
 def _compute_checksum(segment_id: int, block_index: int, block: memoryview) -> bytes:
     return crc32(block, (segment_id + block_index) % 2**32).to_bytes(_CHECKSUM_BYTES, "little")
+
+
+class SegmentReader:
+    def __init__(self, file: File, path: Path, segment_id: int, block_bytes: int) -> None:
+        self._file, self._path = file, path
+        self._segment_id, self._block_bytes = segment_id, block_bytes
+
+    def read_blocks(self, start_index: int, end_index: int) -> bytes:
+        """Return the verified content of these blocks."""
+        block_bytes, stride = self._block_bytes, self._block_bytes + _CHECKSUM_BYTES
+        try:
+            data = memoryview(
+                self._file.read(start_index * stride, (end_index - start_index) * stride)
+            )
+        except OSError as error:
+            raise create_storage_error("read", self._path, error) from error
+        blocks = []
+        for index in range(start_index, end_index):
+            block, checksum, data = data[:block_bytes], data[block_bytes:stride], data[stride:]
+            if checksum != _compute_checksum(self._segment_id, index, block):
+                raise CorruptionError(self._path, f"checksum mismatch in block {index}")
+            blocks.append(block)
+        return b"".join(blocks)
+
+    def close(self) -> None:
+        self._file.close()
 
 
 class SegmentDirectory:
@@ -59,22 +96,9 @@ class SegmentDirectory:
             self.remove_segment(segment_id)
             raise
 
-    def read_blocks(
-        self, segment_id: int, block_bytes: int, block_ranges: Iterable[range]
-    ) -> Iterator[bytes]:
-        """Yield the verified content of each range of block indexes."""
-        path, stride = self._get_path(segment_id), block_bytes + _CHECKSUM_BYTES
-        with convert_os_errors("read", path), closing(self._open_segment(path)) as file:
-            for indexes in block_ranges:
-                data = memoryview(file.read(indexes.start * stride, len(indexes) * stride))
-                blocks = []
-                for index in indexes:
-                    block, checksum = data[:block_bytes], data[block_bytes:stride]
-                    if checksum != _compute_checksum(segment_id, index, block):
-                        raise CorruptionError(path, f"checksum mismatch in block {index}")
-                    blocks.append(block)
-                    data = data[stride:]
-                yield b"".join(blocks)
+    def open_reader(self, segment_id: int, block_bytes: int) -> closing[SegmentReader]:
+        path = self._get_path(segment_id)
+        return closing(SegmentReader(self._open_segment(path), path, segment_id, block_bytes))
 
     def copy_segment(self, segment_id: int, target_directory: Path) -> None:
         path = self._get_path(segment_id)
@@ -105,10 +129,12 @@ class SegmentDirectory:
                     self._file_system.remove_file(path)
 
     def _get_path(self, segment_id: int) -> Path:
-        return self._directory / f"segment-{segment_id:014x}.bin"
+        return _get_segment_path(self._directory, segment_id)
 
     def _open_segment(self, path: Path) -> File:
         try:
             return self._file_system.open_file(path, "read")
         except FileNotFoundError:
             raise CorruptionError(path, "the file is missing") from None
+        except OSError as error:
+            raise create_storage_error("open", path, error) from error
