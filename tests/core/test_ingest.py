@@ -101,3 +101,11 @@ def test_completion_in_steps_trains_each_row_once_before_its_answer(
         assert learner.get_status().transaction_count == answered_count <= len(trained_rows)
     assert [result.outcome for result in results] == [Outcome.ACCEPTED] * len(batches)
     np.testing.assert_array_equal(trained_rows, concatenate_batches(batches).indexes)
+
+
+def test_least_recently_used_producer_is_forgotten(network, monkeypatch):
+    monkeypatch.setattr(producers, "MAX_PRODUCER_COUNT", 3)
+    for producer_id in "abcad":
+        assert network.send_rows(create_batch(0), producer_id) == (0, 0, 20, 0)
+    learner = network.restart_learner(0)
+    assert [learner.get_producer(name).next_sequence for name in "abcd"] == [2, 0, 1, 1]
