@@ -132,11 +132,16 @@ class Network:
             while (slot, lane) not in self.stalled_lanes and (
                 write := self.learners[slot].take_write(lane)
             ):
-                is_failing = (slot, lane) in self.failing_lanes
-                if not is_failing:
-                    self.stores[slot].execute(write)
-                error = StorageError("the disk is full") if is_failing else None
-                self.learners[slot].complete_write(write, error)
+                self.learners[slot].complete_write(write, self._execute_write(slot, write))
+
+    def _execute_write(self, slot, write):
+        if (slot, write.lane) in self.failing_lanes:
+            return StorageError("the disk is full")
+        try:
+            self.stores[slot].execute(write)
+        except StorageError as error:
+            return error
+        return None
 
     def submit_batch(self, slot, sequence, batch, producer_id="producer", is_local_only=False):
         results = []

@@ -253,3 +253,13 @@ def test_slow_ledger_loses_no_row_or_is_reported(network, write_round_count, is_
     assert (LearnerState.STORAGE_FAILED in states) == is_too_slow
     assert (status.shared_row_count < 200) == is_too_slow
     assert status.shared_row_count + status.skipped_row_count + status.waiting_row_count == 200
+
+
+def test_status_has_the_time_since_a_report_was_scheduled(network):
+    skip_time(network, DAY_S)
+    assert get_status(network).report_silence_s == pytest.approx(DAY_S, abs=30)
+    network.send_rows(network.create_rows([1], 10, REPORT))
+    network.restart_learner(0)
+    skip_time(network, 1_000)
+    assert network.send_rows(network.create_rows([2], -100, REPORT)) == (0, 1, 0, 0)
+    assert network.restart_learner(0).get_status().report_silence_s == pytest.approx(1_012)

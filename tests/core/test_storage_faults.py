@@ -113,3 +113,13 @@ def test_version_1_batches_have_the_digests_that_were_stored(tmp_path):
     for record in records:
         rows = record.decode_batch(len(record.indexes) // 2 // len(record.labels)).rows
         assert version_1.compute_digest(rows)[:8] == record.digest
+
+
+@pytest.mark.parametrize("segment_index", range(3))
+def test_damaged_segment_is_not_copied(network, tmp_path, segment_index):
+    send_batches(network, range(2))
+    write_checkpoint(network)
+    path = list_segments(network)[segment_index]
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(CorruptionError, match=path.name):
+        copy_rows(LocalFileSystem(), path.parent, tmp_path)

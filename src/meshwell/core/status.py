@@ -83,5 +83,6 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     waiting_row_count: int = 0  # in the buffer now, including those of earlier processes
     row_counts: dict[str, RowCounts] = {}  # by kind
     max_lateness_s: dict[str, float] = {}  # behind the watermark, by kind
+    report_silence_s: float = 0.0  # since a fraud report was last scheduled, or since the fence
     share_delay_s: dict[str, float] = {}  # by kind
     pause_reason: PauseReason | None = None  # why rows that fall due now are not shared

@@ -63,6 +63,9 @@ def create_status(
         waiting_row_count=logged.scheduler.count_waiting_rows(),
         row_counts=counts,
         max_lateness_s={kind: logged.scheduler.max_lateness_s[kind] for kind in counts},
+        report_silence_s=max(
+            0.0, ledger.wall_s - max(logged.scheduler.last_report_s, ledger.fence_s)
+        ),
         share_delay_s=dict(zip(counts, draft.share_delays_s, strict=True)),
         pause_reason=pause_reason,
     )

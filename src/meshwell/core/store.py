@@ -26,7 +26,7 @@ from meshwell.storage import (
 )
 from meshwell.storage.batch_log import read_checkpoint
 from meshwell.storage.records import decode_record, encode_record
-from meshwell.storage.segments import SegmentDirectory, SegmentTask
+from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 COPY_ATTEMPT_COUNT = 10
 
@@ -78,7 +78,7 @@ class LearnerStore:
     def recover(self) -> StoredState:
         data, encoded_records = self._batch_log.recover()
         checkpoint = _decode_checkpoint(data)
-        self._segments.retain_segments(_list_segment_ids(checkpoint))
+        self._segments.retain_segments([shape.segment_id for shape in _list_segments(checkpoint)])
         records = (
             decode_record(record, LOG_DECODER, version_1.decode_log_record)
             for record in encoded_records
@@ -162,13 +162,13 @@ def read_start_marker(file_system: FileSystem, marker_path: Path) -> list[Ledger
 def copy_rows(file_system: FileSystem, source_directory: Path, target_directory: Path) -> None:
     """Copy the batch log and its segments. Safe beside a running learner, which may remove some."""
     segments = SegmentDirectory(file_system, source_directory)
-    copied_ids: set[int] = set()
+    copied_shapes: set[SegmentShape] = set()
 
     def copy_segments(log_directory: Path) -> None:
         checkpoint = _decode_checkpoint(read_checkpoint(file_system, log_directory))
-        for segment_id in set(_list_segment_ids(checkpoint)) - copied_ids:
-            segments.copy_segment(segment_id, target_directory)
-            copied_ids.add(segment_id)
+        for shape in set(_list_segments(checkpoint)) - copied_shapes:
+            segments.copy_segment(shape, SegmentDirectory(file_system, target_directory))
+            copied_shapes.add(shape)
 
     for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
         try:
@@ -187,5 +187,5 @@ def _decode_checkpoint(data: bytes | None) -> Checkpoint | None:
     return decode_record(data, CHECKPOINT_DECODER, version_1.decode_checkpoint)
 
 
-def _list_segment_ids(checkpoint: Checkpoint | None) -> list[int]:
-    return checkpoint.scheduler.list_segment_ids() if checkpoint else []
+def _list_segments(checkpoint: Checkpoint | None) -> list[SegmentShape]:
+    return checkpoint.scheduler.list_segments() if checkpoint else []

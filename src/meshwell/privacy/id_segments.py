@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from meshwell.native._hash_table import add_to_filter, find_filter_matches
 from meshwell.storage.records import Count
-from meshwell.storage.segments import SegmentDirectory, SegmentReader
+from meshwell.storage.segments import SegmentDirectory, SegmentReader, SegmentShape
 
 KeyArray = NDArray[np.uint64]
 ValueArray = NDArray[np.uint32]
@@ -58,6 +58,10 @@ class IdSegmentLayout(msgspec.Struct, array_like=True):
     entry_count: Count = 0
     block_count: Count = 0  # before the filter
 
+    def get_shape(self) -> SegmentShape:
+        filter_block_count = math.ceil(8 * self.filter_word_count / BLOCK_BYTES)
+        return SegmentShape(self.segment_id, BLOCK_BYTES, self.block_count + filter_block_count)
+
 
 class IdSegment:
     """Every method reads the disk."""
@@ -65,9 +69,8 @@ class IdSegment:
     def __init__(self, directory: SegmentDirectory, layout: IdSegmentLayout) -> None:
         self.layout, self.entry_count = layout, layout.entry_count
         self._open_reader = partial(directory.open_reader, layout.segment_id, BLOCK_BYTES)
-        end = layout.block_count + math.ceil(8 * layout.filter_word_count / BLOCK_BYTES)
         with self._open_reader() as reader:
-            data = reader.read_blocks(layout.block_count, end)
+            data = reader.read_blocks(layout.block_count, layout.get_shape().block_count)
         self._filter = np.frombuffer(data, np.uint64, layout.filter_word_count)
 
     def find_values(self, keys: KeyArray, values: ValueArray) -> None:

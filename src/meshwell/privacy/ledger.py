@@ -26,6 +26,7 @@ class SpendLedger:
         # What the next record will say. It is never behind `durable`.
         self.draft = replace(stored, noise_multiplier=noise_multiplier, unfenced_producers=())
         self.fence_s: float = stored.fence_s
+        self.wall_s = 0.0  # at the latest round, corrected by the neighbors' clocks
         self.last_release_round = stored.last_release_round
         self.has_failed, self.release_count = False, 0
         self._round_interval_s = round_interval_s
@@ -56,6 +57,7 @@ class SpendLedger:
 
     def start_round(self, now: RoundTime, wall_s: float) -> None:
         """Retry a failed write. Fix the fence at this process's start, if the ledger has none."""
+        self.wall_s = wall_s
         self._in_flight_round_count += self._in_flight is not None
         self._is_write_due |= self.has_failed and self._in_flight is None
         if not self.draft.fence_s:

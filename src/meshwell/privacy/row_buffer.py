@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.storage.records import Count, UnixTime
-from meshwell.storage.segments import SegmentDirectory, SegmentTask
+from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 RowArray = NDArray[np.void]
 
@@ -34,7 +34,13 @@ def create_row_dtype(field_count: int) -> np.dtype[np.void]:
 class RowSegmentLayout(msgspec.Struct, frozen=True, array_like=True):
     segment_id: Count
     row_count: Count
+    row_bytes: Count
     times_s: list[UnixTime]  # of each block's first row, then of the last row
+
+    def get_shape(self) -> SegmentShape:
+        return SegmentShape(
+            self.segment_id, BLOCK_ROW_COUNT * self.row_bytes, len(self.times_s) - 1
+        )
 
 
 class RowBufferState(msgspec.Struct, frozen=True, array_like=True):
@@ -218,7 +224,8 @@ class RowBuffer:
         starts = range(0, len(rows), BLOCK_ROW_COUNT)
         blocks = (rows[start : start + BLOCK_ROW_COUNT].tobytes() for start in starts)
         list(self._directory.write_segment(segment_id, BLOCK_ROW_COUNT * rows.itemsize, blocks))
-        layout = RowSegmentLayout(segment_id, len(rows), rows["time"][[*starts, -1]].tolist())
+        times_s = rows["time"][[*starts, -1]].tolist()
+        layout = RowSegmentLayout(segment_id, len(rows), rows.itemsize, times_s)
         return partial(self._replace_chunks, set(rows_by_chunk), _Cursor(layout), rows)
 
     def _replace_chunks(self, chunks: set[_Chunk], cursor: _Cursor, rows: RowArray) -> None:

@@ -24,7 +24,7 @@ from meshwell.privacy.random_source import RandomSource, draw_integer
 from meshwell.privacy.row_buffer import RowArray, RowBuffer, RowBufferState, create_row_dtype
 from meshwell.privacy.watermark import RoundTime, Watermark
 from meshwell.storage.records import UnixTime
-from meshwell.storage.segments import SegmentDirectory, SegmentTask
+from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 DAY_S = 86_400
 MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
@@ -66,10 +66,11 @@ class SchedulerState(msgspec.Struct, frozen=True, array_like=True):
     ids: IdMemoryState = IdMemoryState()
     buffers: dict[RowKind, RowBufferState] = {}
     retractions: dict[int, UnixTime] = {}  # by id hash, an upper bound of the report's time
+    last_report_s: UnixTime = 0.0  # when a fraud report was last scheduled
 
-    def list_segment_ids(self) -> list[int]:
+    def list_segments(self) -> list[SegmentShape]:
         row_segments = [layout for buffer in self.buffers.values() for layout in buffer.segments]
-        return [layout.segment_id for layout in self.ids.segments + row_segments]
+        return [layout.get_shape() for layout in self.ids.segments + row_segments]
 
 
 def get_row_kind(rows: EncodedBatch) -> RowKind:
@@ -102,7 +103,7 @@ class RowScheduler:
             self._buffers[kind] = RowBuffer(
                 buffer_state, self._dtype, start_s, 2 * tolerance_s, directory, create_segment_id
             )
-        self._retractions = dict(state.retractions)
+        self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
         self._counts = {kind: RowCounts() for kind in RowKind}
         self.max_lateness_s: dict[str, float] = dict.fromkeys(RowKind, 0.0)
 
@@ -112,8 +113,8 @@ class RowScheduler:
         return self.ids.is_full or any(buffer.is_full for buffer in self._buffers.values())
 
     def is_behind_watermarks(self, now: RoundTime) -> bool:
-        """Return whether the rows that are due now are given up, as after a restart."""
-        return any(
+        """Return whether all rows that are due now are given up, as after a restart."""
+        return all(
             now.time_s - watermark.delay_s + self._tolerance_s < watermark.used_until_s
             for watermark in self._watermarks.values()
         )
@@ -219,7 +220,8 @@ class RowScheduler:
             key: time_s for key, time_s in self._retractions.items() if time_s > used_until_s
         }
         buffers = {kind: buffer.get_state() for kind, buffer in self._buffers.items()}
-        return SchedulerState(self.ids.get_state(), buffers, self._retractions), obsolete_ids
+        state = SchedulerState(self.ids.get_state(), buffers, self._retractions, self.last_report_s)
+        return state, obsolete_ids
 
     def reset_counts(self) -> None:
         self._counts = {kind: RowCounts() for kind in RowKind}
@@ -262,6 +264,8 @@ class RowScheduler:
         if late_count := int(np.count_nonzero(is_new)) - scheduled_count:
             lateness_s = position_s - batch.share_times[is_new].min().item()
             self.max_lateness_s[kind] = max(self.max_lateness_s[kind], lateness_s)
+        if scheduled_count and kind is RowKind.FRAUD_REPORTS:
+            self.last_report_s = batch.arrival_s
         if scheduled_count:
             rows = np.empty(len(is_new), self._dtype)
             rows["time"], rows["id"] = batch.share_times, batch.rows.id_hashes

@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import closing, suppress
 from functools import lru_cache
 from pathlib import Path
+from typing import NamedTuple
 from zlib import crc32
 
 from meshwell.storage.errors import (
@@ -22,8 +23,15 @@ from meshwell.storage.file_system import File, FileSystem
 # that created the task calls. If it raises StorageError, nothing has changed.
 SegmentTask = Callable[[], Callable[[], None]]
 
+SEGMENT_PATTERN = "segment-*.bin"
 _CHECKSUM_BYTES = 4
 _COPY_BYTES = 1 << 20
+
+
+class SegmentShape(NamedTuple):
+    segment_id: int
+    block_bytes: int
+    block_count: int
 
 
 @lru_cache(maxsize=32)  # Building a path takes longer than reading a block.
@@ -98,19 +106,23 @@ class SegmentDirectory:
 
     def open_reader(self, segment_id: int, block_bytes: int) -> closing[SegmentReader]:
         path = self._get_path(segment_id)
-        return closing(SegmentReader(self._open_segment(path), path, segment_id, block_bytes))
+        try:
+            file = self._file_system.open_file(path, "read")
+        except FileNotFoundError:
+            raise CorruptionError(path, "the file is missing") from None
+        except OSError as error:
+            raise create_storage_error("open", path, error) from error
+        return closing(SegmentReader(file, path, segment_id, block_bytes))
 
-    def copy_segment(self, segment_id: int, target_directory: Path) -> None:
-        path = self._get_path(segment_id)
-        with (
-            convert_os_errors("copy", path),
-            closing(self._open_segment(path)) as source,
-            closing(self._file_system.open_file(target_directory / path.name, "create")) as target,
-        ):
-            for offset in range(0, source.get_size(), _COPY_BYTES):
-                target.write(offset, source.read(offset, _COPY_BYTES))
-            target.sync()
-            self._file_system.sync_directory(target_directory)
+    def copy_segment(self, shape: SegmentShape, target: "SegmentDirectory") -> None:
+        """Verify a segment, and write a durable copy of it."""
+        (segment_id, block_bytes, block_count), step = shape, _COPY_BYTES // shape.block_bytes
+        with self.open_reader(segment_id, block_bytes) as reader:
+            chunks = (
+                reader.read_blocks(start, min(start + step, block_count))
+                for start in range(0, block_count, step)
+            )
+            list(target.write_segment(segment_id, block_bytes, chunks))
 
     def remove_segment(self, segment_id: int) -> None:
         """Ignore a failure: `retain_segments` removes the file at the next start."""
@@ -125,16 +137,8 @@ class SegmentDirectory:
             if missing_paths := expected_paths - paths:
                 raise CorruptionError(min(missing_paths), "the file is missing")
             for path in sorted(paths - expected_paths):
-                if path.match("segment-*.bin"):
+                if path.match(SEGMENT_PATTERN):
                     self._file_system.remove_file(path)
 
     def _get_path(self, segment_id: int) -> Path:
         return _get_segment_path(self._directory, segment_id)
-
-    def _open_segment(self, path: Path) -> File:
-        try:
-            return self._file_system.open_file(path, "read")
-        except FileNotFoundError:
-            raise CorruptionError(path, "the file is missing") from None
-        except OSError as error:
-            raise create_storage_error("open", path, error) from error
