@@ -3,7 +3,6 @@
 import numpy as np
 import pandas as pd
 import pytest
-from meshwell.importer.options import ReadOptions
 
 from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
@@ -13,6 +12,7 @@ from meshwell.features import (
 )
 from meshwell.importer.inference import infer_feature_spec
 from meshwell.importer.inferred_fields import find_edges
+from meshwell.importer.options import ReadOptions
 from tests.features.samples import format_csv, format_json_lines, generate_rows
 from tests.importer.simulated_terminals import generate_transactions
 

@@ -98,11 +98,16 @@ def find_cardholder_columns(samples: Mapping[str, Iterable[object]]) -> dict[str
 
 
 def check_cardholder_columns(
-    spec: FeatureSpec, samples: Mapping[str, Iterable[object]] | None = None
+    spec: FeatureSpec,
+    samples: Mapping[str, Iterable[object]] | None = None,
+    file_columns: Mapping[str, str] | None = None,
 ) -> None:
-    """Raise FeatureSpecError if a feature identifies a cardholder or is not a feature at all."""
-    samples = samples or {}
-    reasons = find_cardholder_columns({name: samples.get(name, ()) for name in spec.column_names})
+    """Refuse a feature that identifies a cardholder by its name, file column or values."""
+    samples, file_columns = samples or {}, file_columns or {}
+    reasons = find_cardholder_columns(
+        {file_columns.get(name, name): () for name in spec.column_names}
+    )
+    reasons |= find_cardholder_columns({name: samples.get(name, ()) for name in spec.column_names})
     if reasons:
         columns = ", ".join(f"{name!r} ({reason})" for name, reason in reasons.items())
         raise FeatureSpecError(

@@ -77,7 +77,8 @@ class FileReader:
         samples = {
             name: self.head.cells[index].to_pylist() for name, index in self.column_indexes.items()
         }
-        check_cardholder_columns(self.spec, samples)
+        file_columns = {name: self.head.header[i] for name, i in self.column_indexes.items()}
+        check_cardholder_columns(self.spec, samples, file_columns)
 
     def _locate_columns(self, header: list[str]) -> None:
         self.column_indexes = indexes = self._options.find_column_indexes(header, list(self.rules))

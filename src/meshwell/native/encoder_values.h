@@ -179,7 +179,7 @@ static uint64_t convert_word(const Column *column, const char *text, Py_ssize_t 
 }
 
 INLINE uint64_t convert_text(const Column *column, const char *text, Py_ssize_t length, int decimal_mark) {
-    Decimal number = parse_decimal(text + (column->role == NUMBER && *text == '$'), decimal_mark);
+    Decimal number = parse_decimal(text, decimal_mark);
     uint64_t code = number.digit_count && number.end == text + length ? convert_decimal(column, number) : DEFERRED_CODE;
     return code == DEFERRED_CODE ? convert_word(column, text, length) : code;
 }
