@@ -33,7 +33,7 @@ def test_regression_combines_features_that_are_weak_alone(shift):
     rng = np.random.default_rng(0)
     labels, frames = rng.random(20_000) < 0.5, rng.normal(10, 1, (20_000, 3, 6, 3))
     frames[labels, :, :, 1:] += shift
-    result = evaluate_trials([TrialRecord(labels, frames, 0.0)])
+    result = evaluate_trials([TrialRecord(labels, frames, 0.0)], rng)
     assert result.is_violation == (shift > 0)
     assert (result.auc > result.best_feature_auc + 0.04) == (shift > 0)
 

@@ -14,7 +14,7 @@ class OverlayNetwork:
     def __init__(self, member_count):
         self.sides = np.zeros(member_count, int)
         self.overlays = [Overlay(slot) for slot in range(member_count)]
-        self.tick, self._lost_dials = 0, []
+        self.tick, self.lost_dials = 0, []
         member_ids = {slot: f"member-{slot}" for slot in range(member_count)}
         for overlay in self.overlays:
             overlay.set_roster("alliance", 3, member_ids)
@@ -22,8 +22,8 @@ class OverlayNetwork:
     def run_ticks(self, count):
         for _ in range(count):
             self.tick += 1
-            while self._lost_dials and self._lost_dials[0][0] <= self.tick:
-                _, slot, other_slot = self._lost_dials.pop(0)
+            while self.lost_dials and self.lost_dials[0][0] <= self.tick:
+                _, slot, other_slot = self.lost_dials.pop(0)
                 self.overlays[slot].close_link(other_slot, self.tick)
             for slot in range(len(self.overlays)):
                 self._run_tick(slot)
@@ -36,7 +36,7 @@ class OverlayNetwork:
                 self.overlays[other_slot].close_link(slot, self.tick)
         for other_slot in changes.dial_slots:
             if self.sides[slot] != self.sides[other_slot]:
-                self._lost_dials.append((self.tick + DIAL_TIMEOUT_TICKS, slot, other_slot))
+                self.lost_dials.append((self.tick + DIAL_TIMEOUT_TICKS, slot, other_slot))
                 continue
             overlay.open_link(other_slot, self.tick)
             self.overlays[other_slot].open_link(slot, self.tick)
@@ -188,3 +188,11 @@ def test_an_absent_neighbor_is_redialed_once_per_interval():
     member.absent_slots = {member.run_ticks(10)[0]}
     member.run_ticks(10)
     assert member.run_ticks(100) == [*member.absent_slots] * 20
+
+
+def test_a_learner_with_enough_neighbors_has_one_dial_in_flight_across_a_partition():
+    network = OverlayNetwork(100)
+    network.run_ticks(20)
+    network.sides[:20] = 1
+    network.run_ticks(75)
+    assert sorted(slot for _, slot, _ in network.lost_dials if slot < 20) == list(range(20))

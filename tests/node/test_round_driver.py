@@ -22,7 +22,7 @@ class ManualDriver:
     def __init__(self, monkeypatch):
         self.time_s = self.timer_expiry_s = 0.0
         self.has_current_settings = True
-        self.counters = TransportCounters()
+        self.counters, self.log = TransportCounters(), mock.Mock()
         self.learner = mock.Mock(run_round=self._run_round)
         self._run_round(None)
         network, loop = mock.Mock(), mock.Mock()
@@ -38,7 +38,7 @@ class ManualDriver:
             writer=mock.Mock(),
             metrics=mock.Mock(),
             counters=self.counters,
-            log=None,
+            log=self.log,
             report_failure=lambda error: pytest.fail(repr(error)),
             has_current_settings=lambda _: self.has_current_settings,
         )
@@ -71,6 +71,8 @@ def test_a_round_counts_its_own_lateness_and_the_rounds_that_it_skips(
     assert driver.counters == TransportCounters(1, on_time_count, skipped_count)
     driver.advance_clock(driver.learner.next_deadline_s + 0.001 - driver.time_s)
     assert driver.counters == TransportCounters(2, on_time_count + 1, skipped_count)
+    logged_counts = [call.kwargs["skipped_count"] for call in driver.log.write_event.mock_calls]
+    assert logged_counts == ([] if on_time_count else [skipped_count])
 
 
 def test_a_postponed_round_runs_as_soon_as_the_settings_are_current(monkeypatch):

@@ -142,8 +142,7 @@ class Overlay:
         self.is_settled = not self._dialing_slots and self._dial_limit == MAX_DIAL_COUNT
         self._select_neighbors(tick)
         self._dial_limit = min(MAX_DIAL_COUNT, self._dial_limit + DIAL_LIMIT_INCREASE_PER_TICK)
-        for slot in heapq.nlargest(MAX_REDIALS_PER_TICK, self._redials, self._redials.__getitem__):
-            self._start_dial(slot, tick)
+        self._start_redials(tick)
         for slot, link in list(self.links.items()):
             link.is_selected = slot in self.selected_slots
             link.is_neighbor = slot in self.neighbor_slots
@@ -220,6 +219,14 @@ class Overlay:
             if pending_count >= min(MAX_SEARCH_WIDTH, 1 + (rank - pending_count + 1) // 2):
                 break
         return None
+
+    def _start_redials(self, tick: int) -> None:
+        """With enough neighbors, redial one at a time: a heal completes all dials in flight."""
+        max_count = MAX_REDIALS_PER_TICK
+        if len(self.neighbor_slots) >= MIN_DEGREE:
+            max_count = 0 if self._dialing_slots else 1
+        for slot in heapq.nlargest(max_count, self._redials, self._redials.__getitem__):
+            self._start_dial(slot, tick)
 
     def _is_slow(self, slot: int, tick: int) -> bool:
         return tick - self._attempt_ticks[slot] >= CONNECT_GRACE_TICKS

@@ -35,14 +35,6 @@ class Frame(NamedTuple):
     release: bytes = b""  # empty, or the result of `encode_release`
     state: bytes | None = None  # answers `needs_state`; empty if the sender has no state
 
-    @property
-    def evidence(self) -> bytes:
-        return b""
-
-    @property
-    def echo(self) -> bytes:
-        return b""
-
 
 class Release(NamedTuple):
     round: int

@@ -85,11 +85,16 @@ class RoundDriver:
         if output.close_slots or output.dial_slots or output.events:
             self._apply_changes(output)
         # A clock correction also moves the schedule, but only lateness skips rounds.
-        if (missing_count := learner.schedule_round - previous_round - 1) > 0:
-            late_count = math.ceil(lateness_s / self._round_interval_s)
-            counters.skipped_round_count += min(missing_count, late_count)
+        missing_count = max(0, learner.schedule_round - previous_round - 1)
+        skipped_count = min(missing_count, math.ceil(lateness_s / self._round_interval_s))
+        counters.skipped_round_count += skipped_count
         counters.round_count += 1
-        counters.on_time_round_count += lateness_s <= ON_TIME_LIMIT_S
+        if lateness_s <= ON_TIME_LIMIT_S:
+            counters.on_time_round_count += 1
+        else:
+            self._log.write_event(
+                "warning", "round_late", lateness_s=lateness_s, skipped_count=skipped_count
+            )
         self._metrics.observe_round(lateness_s, end_s - now.monotonic_s)
 
     def _apply_changes(self, output: RoundOutput) -> None:

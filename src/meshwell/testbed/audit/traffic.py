@@ -36,6 +36,8 @@ OBSERVER_COUNT = 6  # the default degree
 TRIAL_ROUND_COUNT = 3
 MIN_TRIAL_COUNT = 20
 PRODUCER_COUNT = 4  # of the saturating load, each with one request in flight
+# The deviation added to each arrival time, for the paths to six institutions and their clocks.
+NETWORK_JITTER_S = 50e-6
 MAX_AUC = 0.52
 FALSE_ALARM_PROBABILITY = 1e-5
 
@@ -52,6 +54,7 @@ class TrafficResult(msgspec.Struct, frozen=True):
     trial_count: int  # those in which no round was skipped
     learner_cpu_share: float
     auc: float  # of a regression on all features, for trials that it has not seen
+    loopback_auc: float  # the same without NETWORK_JITTER_S
     best_feature: str
     best_feature_auc: float  # biased upward by the selection
     auc_standard_error: float
@@ -73,7 +76,7 @@ def audit_traffic(
         futures = [
             pool.submit(record_trials, settings, learner_hook) for _ in range(settings.run_count)
         ]
-        return evaluate_trials([future.result() for future in futures])
+        return evaluate_trials([future.result() for future in futures], np.random.default_rng())
 
 
 def record_trials(settings: TrafficSettings, learner_hook: LearnerHook | None) -> TrialRecord:
@@ -116,16 +119,12 @@ def record_trials(settings: TrafficSettings, learner_hook: LearnerHook | None) -
     return TrialRecord(has_transaction[is_complete], trials[is_complete], cpu_share)
 
 
-def evaluate_trials(records: list[TrialRecord]) -> TrafficResult:
+def evaluate_trials(records: list[TrialRecord], rng: np.random.Generator) -> TrafficResult:
     labels = np.concatenate([record.has_transaction for record in records])
-    runs = [_extract_features(record.frames) for record in records]
-    features = {
-        name: np.concatenate([_compute_quantiles(run[name], run[name]) - 0.5 for run in runs])
-        for name in runs[0]
-    }
+    features = _rank_features(records, NETWORK_JITTER_S, rng)
     aucs = {name: 0.5 + abs(compute_auc(values, labels) - 0.5) for name, values in features.items()}
     best_feature = max(aucs, key=aucs.__getitem__)
-    auc = compute_auc(_predict_held_out(np.column_stack(list(features.values())), labels), labels)
+    auc = _compute_held_out_auc(features, labels)
     # Hoeffding's bound for a two-sample U-statistic, over each feature in both directions.
     error_probability = FALSE_ALARM_PROBABILITY / (2 * len(aucs) + 1)
     margin = math.sqrt(-math.log(error_probability) / (2 * min(labels.sum(), (~labels).sum())))
@@ -134,6 +133,7 @@ def evaluate_trials(records: list[TrialRecord]) -> TrafficResult:
         trial_count=len(labels),
         learner_cpu_share=sum(record.learner_cpu_share for record in records) / len(records),
         auc=auc,
+        loopback_auc=_compute_held_out_auc(_rank_features(records, 0.0, rng), labels),
         best_feature=best_feature,
         best_feature_auc=aucs[best_feature],
         auc_standard_error=math.sqrt(1 / (3 * len(labels))),
@@ -152,17 +152,32 @@ def _compute_quantiles(values: Float64Array, reference: Float64Array) -> Float64
     return ranks / (2 * len(reference))
 
 
-def _predict_held_out(predictors: Float64Array, labels: BoolArray) -> Float64Array:
+def _compute_held_out_auc(features: dict[str, Float64Array], labels: BoolArray) -> float:
+    predictors = np.column_stack(list(features.values()))
     scores, folds = np.empty(len(labels)), np.arange(len(labels)) % 5
     for is_held_out in (folds == fold for fold in np.unique(folds)):
         weights = np.linalg.lstsq(predictors[~is_held_out], labels[~is_held_out] - 0.5)[0]
         scores[is_held_out] = predictors[is_held_out] @ weights
-    return scores
+    return compute_auc(scores, labels)
 
 
-def _extract_features(frames: Float64Array) -> dict[str, Float64Array]:
+def _rank_features(
+    records: list[TrialRecord], jitter_s: float, rng: np.random.Generator
+) -> dict[str, Float64Array]:
+    """Return each feature's centered quantiles within its run."""
+    runs = [
+        _extract_features(record.frames, rng.normal(0, jitter_s, record.frames.shape[:-1]))
+        for record in records
+    ]
+    return {
+        name: np.concatenate([_compute_quantiles(run[name], run[name]) - 0.5 for run in runs])
+        for name in runs[0]
+    }
+
+
+def _extract_features(frames: Float64Array, jitters_s: Float64Array) -> dict[str, Float64Array]:
     arrivals_s, sizes, unacknowledged_counts = np.moveaxis(frames, -1, 0)
-    gaps_s = np.diff(np.sort(arrivals_s))  # A difference of arrival times is free of the jitter.
+    gaps_s = np.diff(np.sort(arrivals_s + jitters_s))  # free of the round's random deadline
     features = {
         "delay": arrivals_s.min(-1),
         "span": gaps_s.sum(-1),

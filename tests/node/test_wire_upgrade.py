@@ -1,0 +1,65 @@
+"""Upgraded learners form their own network among members that still use wire version 1."""
+
+import contextlib
+import hashlib
+import socket
+import socketserver
+import threading
+
+from meshwell.config import ConfigWatcher
+from tests.node.support import get_status, read_events, run_cluster
+from tests.waiting import wait_until
+
+UPGRADED_COUNT, MEMBER_COUNT = 3, 8
+
+
+@contextlib.contextmanager
+def serve_version_1(member, hellos):
+    """Like release 0.2.0, complete TLS, and close the connection after a hello of version 2."""
+    context = ConfigWatcher(member.config).tls.server_context
+
+    def read_hello(connection, *_):
+        with contextlib.suppress(OSError), context.wrap_socket(connection, True) as stream:
+            hellos.add((member.index, stream.recv(4096)[4:19]))
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+
+    with Server(("127.0.0.1", member.ports.peer), read_hello) as server:
+        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+def send_version_1_hello(member, slot):
+    watcher = ConfigWatcher(member.config)
+    hello = b"meshwell-link/1 " + hashlib.sha256(watcher.alliance.alliance_id.encode()).digest()
+    connection = socket.create_connection(watcher.tls.get_dial_address(slot))
+    context = watcher.tls.get_client_context(slot)
+    with context.wrap_socket(connection, server_hostname=watcher.tls.server_hostname) as stream:
+        stream.sendall(len(hello).to_bytes(4, "little") + hello)
+        return stream.recv(4096)
+
+
+def test_upgraded_learners_link_past_old_ones_and_refuse_their_hello(tmp_path):
+    hellos = set()
+    with run_cluster(tmp_path, MEMBER_COUNT, []) as cluster, contextlib.ExitStack() as servers:
+        upgraded, old = cluster.members[:UPGRADED_COUNT], cluster.members[UPGRADED_COUNT:]
+        for member in old:
+            servers.enter_context(serve_version_1(member, hellos))
+        cluster.start(range(UPGRADED_COUNT))
+        cluster.wait_until_ready(range(UPGRADED_COUNT))
+
+        def get_reachable_counts():
+            return {get_status(member)["reachable_member_count"] for member in upgraded}
+
+        wait_until(lambda: get_reachable_counts() == {UPGRADED_COUNT})
+        wait_until(lambda: hellos >= {(member.index, b"meshwell-link/2") for member in old})
+        assert send_version_1_hello(old[0], 0) == b""
+        expected = f"{old[0].id} does not use wire version 2"
+        wait_until(lambda: expected in str(read_events(upgraded[0], "connection_rejected")))
+        servers.close()
+        cluster.start()
+        wait_until(lambda: get_reachable_counts() == {MEMBER_COUNT})
