@@ -4,9 +4,11 @@ import csv
 import gzip
 import json
 import os
+import random
 import subprocess
 import uuid
 
+import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
@@ -193,11 +195,12 @@ def test_merchant_named_total_is_a_transaction(name, other_cells, write_input):
 
 @pytest.mark.parametrize("format_rows", [format_csv, format_json_lines, format_parquet])
 @pytest.mark.parametrize("label", [None, "Razem", "Total"])
-def test_totals_without_a_leading_label_are_invalid(label, format_rows, write_input):
-    amount = round(sum(row["amount"] for row in ROWS[:20]), 2)
+@pytest.mark.parametrize("row_count", [2, 20])
+def test_totals_without_a_leading_label_are_invalid(row_count, label, format_rows, write_input):
+    amount = round(sum(row["amount"] for row in ROWS[:row_count]), 2)
     totals = {"id": None, "amount": amount, "mcc": None, "merchant_id": label, "is_fraud": 1}
     with pytest.raises(InvalidInputError, match="sum of the rows above"):
-        read_batch(write_input(format_rows([*ROWS[:20], totals])))
+        read_batch(write_input(format_rows([*ROWS[:row_count], totals])))
 
 
 @pytest.mark.parametrize("line", ["1000", "1000,12.5", "1;12.5;5411;Corner Shop;0"])
@@ -260,7 +263,7 @@ def test_parquet_page_checksum_is_verified(write_input):
         (b"\xff", pyarrow.binary()),
         ([1], pyarrow.list_(pyarrow.int8())),
         (None, pyarrow.null()),
-        (1.5, pyarrow.float16()),
+        (np.float16(1.5), pyarrow.float16()),
         (float("inf"), pyarrow.float64()),
     ],
     ids=str,
@@ -316,3 +319,37 @@ def test_extra_columns_are_aligned_with_the_rows(write_input):
     path = write_input(format_csv(rows).replace("\r\n", "\n\n"))
     result = read_file(path, SPEC, ReadOptions(), extra_columns=("card_token", "score"))
     assert result.extra_columns == {"card_token": ["c0", "c1", "c2"]}
+
+
+def test_parquet_without_rows_has_its_columns(write_input):
+    path = write_input("")
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(ROWS)[:0], path)
+    with open_file_reader(path, SPEC, ReadOptions()) as reader:
+        assert [chunk.batch.row_count for chunk in reader.read_chunks()] == [0]
+
+
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+def test_cells_equal_those_that_were_written(quoting, write_input):
+    rng = random.Random(0)
+    memos = ["".join(rng.choices('a ",\n', k=rng.randrange(7))).lstrip(" ") for _ in ROWS]
+    rows = [row | {"memo": memo} for row, memo in zip(ROWS, memos, strict=True)]
+    path = write_input(format_csv(rows, quoting=quoting))
+    assert (
+        read_file(path, SPEC, ReadOptions(), extra_columns=["memo"]).extra_columns["memo"] == memos
+    )
+
+
+@pytest.mark.parametrize("format_rows", [format_csv, format_json_lines, format_parquet])
+def test_damaged_file_raises_only_invalid_input(format_rows, write_input):
+    rng, refusal_count = random.Random(0), 0
+    rows = [row | {"txn_id": row["id"], "event_time": "2026-03-01T09:15Z"} for row in ROWS[:3]]
+    original = write_input(format_rows(rows)).read_bytes()
+    for _ in range(150):
+        content = bytearray(original)
+        for index in rng.sample(range(len(content) - 1), 3):
+            content[index] = rng.choice(b'\0\n\r ",;.:{}[e9\xff')
+        try:
+            read_batch(write_input(content))
+        except InvalidInputError:
+            refusal_count += 1
+    assert refusal_count > 50

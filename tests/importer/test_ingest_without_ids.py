@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 
 from meshwell.client import Producer, TransportError
 from meshwell.features import InvalidInputError
-from meshwell.importer import ingest, text_input
+from meshwell.importer import ingest, parquet_table, text_input
 from meshwell.importer.cursor import ResumeError
 from meshwell.importer.rejects import escape_cell, unescape_cells
 from tests.features.samples import format_csv, format_json_lines, generate_rows
@@ -134,15 +134,15 @@ def test_overlapping_export_is_refused_until_trimmed(driver, first_range, second
 
 
 @pytest.mark.parametrize("repeated_row_count", [1, 23, 40])
-def test_overlap_that_starts_at_the_end_of_a_batch_is_not_sent(
+def test_overlap_that_starts_at_the_end_of_a_chunk_is_not_sent(
     driver, monkeypatch, repeated_row_count
 ):
-    monkeypatch.setattr(ingest, "BATCH_ROW_COUNT", 1_000)
+    monkeypatch.setattr(parquet_table, "CHUNK_ROW_COUNT", 1_000)
     old_rows = driver.rows[2_000 - repeated_row_count :]
     driver.ingest_text(format_csv(old_rows))
     with pytest.raises(ResumeError, match="already ingested"):
-        driver.ingest_text(format_csv(driver.rows))
-    assert driver.count_transactions() - len(old_rows) in (0, 1_000)  # The second batch overlaps.
+        driver.ingest_text(format_parquet(driver.rows))
+    assert driver.count_transactions() - len(old_rows) in (0, 1_000)  # The second chunk overlaps.
 
 
 def test_overlap_is_allowed_for_local_only_rows(driver):

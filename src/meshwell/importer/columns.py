@@ -1,5 +1,6 @@
 """Converts the text columns of a chunk to the canonical values that the learner accepts."""
 
+import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -18,6 +19,7 @@ from meshwell.features import (
     spread_times,
 )
 from meshwell.features.spelling import MISSING_WORDS
+from meshwell.features.summary_rows import SUMMARY_LABEL_PATTERN
 from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL
 from meshwell.importer.options import DateOrder, ReadOptions
 from meshwell.importer.times import extract_hours, find_date_order, parse_times
@@ -78,7 +80,9 @@ class ColumnConverter:
             self._number_sum += numbers.sum()
             self._number_count += int(np.count_nonzero(numbers))
             is_total = np.isclose(2 * numbers[-1:], self._number_sum, 0, 1e-3) & (numbers[-1:] != 0)
-            if is_total.any() and self._number_count > MIN_SUMMED_ROW_COUNT:
+            last_row = [x for column in converted.values() for x in column.values[-1:]]
+            is_sparse = any(x is None or re.match(SUMMARY_LABEL_PATTERN, str(x)) for x in last_row)
+            if is_total.any() and self._number_count > (2 if is_sparse else MIN_SUMMED_ROW_COUNT):
                 errors[len(values) - 1] = ValueError("the sum of the rows above; remove the totals")
 
     def convert_times(

@@ -52,6 +52,8 @@ class Overlap(NamedTuple):
 
 
 class IngestHistory:
+    """One thread at a time may call the methods."""
+
     def __init__(self, connection: sqlite3.Connection, file_name: str) -> None:
         self._connection = connection
         self._file_name = file_name
@@ -60,9 +62,9 @@ class IngestHistory:
         """Return the first of `windows` that another producer has sent."""
         query = (
             "SELECT digest, name FROM windows JOIN files ON id = file_id "
-            f"WHERE digest IN ({','.join('?' * len(windows))}) AND producer_id != ?"
+            f"WHERE digest IN ({','.join(map(str, windows.values()))}) AND producer_id != ?"
         )
-        file_names = dict(self._connection.execute(query, (*windows.values(), producer_id)))
+        file_names = dict(self._connection.execute(query, (producer_id,)))
         for row_index, digest in windows.items():
             if digest in file_names:
                 return Overlap(row_index, file_names[digest])

@@ -7,6 +7,7 @@ ids are recognized here, by the file's cursor and by the history.
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, pairwise
+from multiprocessing.pool import ThreadPool
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -69,29 +70,36 @@ class FileIngest:
     is_unfenced: bool = False
     summary: IngestSummary = field(default_factory=IngestSummary)
 
-    @property
-    def has_ids(self) -> bool:
-        return ID_COLUMN in self.reader.column_indexes
+    def __post_init__(self) -> None:
+        self.has_ids = ID_COLUMN in self.reader.column_indexes
 
     def send_rows(self, on_progress: Callable[[IngestSummary], None]) -> IngestSummary:
-        batches = self._read_batches(on_progress)
-        if (first_rows := next(batches, None)) is None:
+        chunks = self._read_valid_rows(on_progress)
+        if (first_rows := next(chunks, None)) is None:
             return self.summary
         producer, tracker = self._find_producer(first_rows), CursorTracker()
         if self.is_unfenced:
             producer.remove_fence()
-        new_batches = self._skip_ingested_rows(chain([first_rows], batches), producer, tracker)
-        for rows, next_rows in pairwise(chain(new_batches, [first_rows.slice_rows(0, 0)])):
-            self._check_overlap(rows, next_rows, producer.producer_id)
-            if not self.has_ids:
-                tracker.add_rows(rows.cells, rows.batch)
-                # Recorded first, so that a crash cannot leave ingested rows out of the history.
-                self.history.add_windows(sample_windows(rows.batch), producer.producer_id)
-            receipt = self._send_batch(rows, producer, tracker.get_cursor().format_text())
-            self.summary.add_receipt(receipt, rows.batch)
+        new_rows = self._skip_ingested_rows(chain([first_rows], chunks), producer, tracker)
+        # Later rows are parsed while the learner works. The pool's thread is a daemon, so an
+        # interrupt does not wait for its retries.
+        with ThreadPool(1) as pool:
+            pending_send = pool.apply_async(lambda: None)
+            try:
+                for rows, next_rows in pairwise(chain(new_rows, [first_rows.slice_rows(0, 0)])):
+                    pending_send.get()
+                    arguments = (rows, next_rows, producer, tracker)
+                    pending_send = pool.apply_async(self._send_chunk, arguments)
+            except InvalidInputError as error:
+                pending_send.get()
+                raise InvalidInputError(
+                    f"{error}. {self.summary.durable_row_count} rows are ingested; run again to "
+                    "continue"
+                ) from None
+            pending_send.get()
         return self.summary
 
-    def _read_batches(self, on_progress: Callable[[IngestSummary], None]) -> Iterator[ValidRows]:
+    def _read_valid_rows(self, on_progress: Callable[[IngestSummary], None]) -> Iterator[ValidRows]:
         for chunk in self.reader.read_chunks():
             source, is_valid = chunk.source, chunk.is_valid
             self.summary.rejected_row_count += len(chunk.rejections)
@@ -100,14 +108,12 @@ class FileIngest:
             elif chunk.rejections:
                 raise InvalidInputError(
                     f"{self.reader.describe_rejection(chunk, min(chunk.rejections))}. "
-                    f"{self.summary.durable_row_count} rows are ingested; correct the row or pass "
-                    "--rejects FILE, and run again to continue"
+                    "Correct the row or pass --rejects FILE"
                 )
             cells, line_numbers = source.cells.filter(is_valid), source.line_numbers[is_valid]
-            rows = ValidRows(line_numbers, cells, chunk.columns, chunk.batch)
-            for start in range(0, len(line_numbers), BATCH_ROW_COUNT):
-                on_progress(self.summary)
-                yield rows.slice_rows(start, start + BATCH_ROW_COUNT)
+            on_progress(self.summary)
+            if chunk.batch.row_count:
+                yield ValidRows(line_numbers, cells, chunk.columns, chunk.batch)
 
     def _find_producer(self, first_rows: ValidRows) -> Producer:
         """Return the producer of an earlier run over this file, or else a suitable one."""
@@ -124,13 +130,13 @@ class FileIngest:
         return self.client.create_producer(SHARED_PRODUCER_ID if is_shared else file_producer_id)
 
     def _skip_ingested_rows(
-        self, batches: Iterable[ValidRows], producer: Producer, tracker: CursorTracker
+        self, chunks: Iterable[ValidRows], producer: Producer, tracker: CursorTracker
     ) -> Iterator[ValidRows]:
         """Yield the rows after the producer's cursor, once those before it are verified."""
         stored = tracker.get_cursor()
         if producer.next_sequence > 0:
             stored = parse_cursor(producer.cursor, producer.producer_id)
-        for rows in batches:
+        for rows in chunks:
             if (remaining_count := stored.row_count - tracker.row_count) > 0:
                 skipped_rows = rows.slice_rows(0, remaining_count)
                 tracker.add_rows(skipped_rows.cells, skipped_rows.batch)
@@ -142,6 +148,19 @@ class FileIngest:
                 yield rows
         if tracker.row_count < stored.row_count:
             tracker.verify_cursor(stored, producer.producer_id)
+
+    def _send_chunk(
+        self, rows: ValidRows, next_rows: ValidRows, producer: Producer, tracker: CursorTracker
+    ) -> None:
+        self._check_overlap(rows, next_rows, producer.producer_id)
+        for start in range(0, rows.batch.row_count, BATCH_ROW_COUNT):
+            batch_rows = rows.slice_rows(start, start + BATCH_ROW_COUNT)
+            if not self.has_ids:
+                tracker.add_rows(batch_rows.cells, batch_rows.batch)
+                # Recorded first, so that a crash cannot leave ingested rows out of the history.
+                self.history.add_windows(sample_windows(batch_rows.batch), producer.producer_id)
+            receipt = self._send_batch(batch_rows, producer, tracker.get_cursor().format_text())
+            self.summary.add_receipt(receipt, batch_rows.batch)
 
     def _check_overlap(self, rows: ValidRows, next_rows: ValidRows, producer_id: str) -> None:
         """`next_rows` are included, because the start of an overlap may have no sampled window."""

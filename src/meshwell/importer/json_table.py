@@ -47,6 +47,8 @@ def read_json_chunks(blocks: Iterable[str], mark_character: str) -> Iterator[Tab
             yield TableChunk(pa.record_batch(columns, list(names)), line_numbers, defects)
         elif defects:
             raise InvalidInputError(f"line {min(defects)}: {defects[min(defects)]}")
+    if not names:
+        raise InvalidInputError("the file has no columns")
 
 
 def _decode_row(decoder: json.JSONDecoder, line: str) -> dict[str, str]:

@@ -27,12 +27,17 @@ def read_parquet_chunks(stream: BinaryIO, mark_character: str) -> Iterator[Table
         if len(file.schema_arrow) > MAX_COLUMN_COUNT:
             raise InputTooLargeError(f"the file has more than {MAX_COLUMN_COUNT} columns")
         row_count = 0
-        for batch in file.iter_batches(CHUNK_ROW_COUNT, use_threads=False):
+        batches = file.iter_batches(CHUNK_ROW_COUNT, use_threads=False)
+        if file.metadata.num_rows == 0:
+            batches = [pa.RecordBatch.from_pylist([], file.schema_arrow)]
+        for batch in batches:
             columns = [_format_column(column, mark_character).fill_null("") for column in batch]
             row_numbers = np.arange(row_count, row_count + len(batch)) + 1
             yield TableChunk(pa.record_batch(columns, batch.schema.names), row_numbers)
             row_count += len(batch)
-    except (pa.ArrowException, OSError) as error:
+        if row_count != file.metadata.num_rows:
+            raise ValueError(f"{row_count} rows, expected {file.metadata.num_rows}")
+    except (pa.ArrowException, OSError, ValueError) as error:
         raise InvalidInputError(
             f"cannot read the Parquet file, which is damaged or incomplete: {error}"
         ) from None

@@ -139,7 +139,8 @@ def _normalize_cells(cells: pa.Array) -> pa.Array:
 
 
 def _split_times(cells: pa.Array) -> pa.StructArray:
-    return pc.extract_regex(cells, _TIME_PATTERN)
+    encoded_cells = cells.dictionary_encode()
+    return pc.extract_regex(encoded_cells.dictionary, _TIME_PATTERN).take(encoded_cells.indices)
 
 
 def _parse_floats(cells: pa.Array) -> Float64Array:
