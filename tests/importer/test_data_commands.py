@@ -114,3 +114,10 @@ def test_no_output_has_a_card_number_or_ssn(driver, secret):
         assert len(outputs[-1].splitlines()) == 5
     output = "".join([*outputs, driver.member.log_path.read_text()])
     assert [x for x in (secret[:9], secret[-9:], "HOLDER") if x in output] == []
+
+
+def test_ingest_does_not_share_a_feature_that_holds_card_numbers(driver):
+    text = format_csv([driver.rows[0] | {"device": number} for number in CARD_NUMBERS])
+    with pytest.raises(FeatureSpecError, match="card numbers"):
+        driver.ingest_text(text)
+    assert driver.ingest_text(text, "--local-only") == (3, 0, 0)

@@ -74,6 +74,8 @@ class FileIngest:
         self.has_ids = ID_COLUMN in self.reader.column_indexes
 
     def send_rows(self, on_progress: Callable[[IngestSummary], None]) -> IngestSummary:
+        if not self.is_local_only:
+            self.reader.check_cardholder_values()
         chunks = self._read_valid_rows(on_progress)
         if (first_rows := next(chunks, None)) is None:
             return self.summary

@@ -47,7 +47,6 @@ class FileReader:
         self.table, self.spec, self.kind = table, spec, kind
         self.rules = create_column_rules(spec, kind)
         self.head = next(table.chunks)
-        self.summary_row_count = 0
         self._options = options
         self._encoder = RowEncoder(spec)
         self._converter = ColumnConverter(self.rules, options)
@@ -59,13 +58,14 @@ class FileReader:
     def read_chunks(self) -> Iterator[FileChunk]:
         """Yield every chunk from the head on. Call it once."""
         first_line_numbers: list[int] = []
+        summary_row_count = 0
         for source in chain([self.head], self.table.chunks):
-            self.summary_row_count += len(source.summary_line_numbers)
+            summary_row_count += len(source.summary_line_numbers)
             first_line_numbers = first_line_numbers or source.summary_line_numbers
             yield self._encode_chunk(source)
         if first_line_numbers:
             self.table.notes.append(
-                f"Skipped {self.summary_row_count} lines of totals or footers, first line "
+                f"Skipped {summary_row_count} lines of totals or footers, first line "
                 f"{first_line_numbers[0]}."
             )
 
@@ -74,11 +74,16 @@ class FileReader:
 
     def check_cardholder_identity(self) -> None:
         """Raise an error if a feature's name, or its values in the head, identify a cardholder."""
-        samples = {
-            name: self.head.cells[index].to_pylist() for name, index in self.column_indexes.items()
-        }
         file_columns = {name: self.head.header[i] for name, i in self.column_indexes.items()}
-        check_cardholder_columns(self.spec, samples, file_columns)
+        check_cardholder_columns(self.spec, self._list_head_cells(), file_columns)
+
+    def check_cardholder_values(self) -> None:
+        """Check the values only. `doctor` reports an alliance whose features are at fault."""
+        if not find_cardholder_columns(dict.fromkeys(self.spec.column_names, ())):
+            check_cardholder_columns(self.spec, self._list_head_cells())
+
+    def _list_head_cells(self) -> dict[str, list[str]]:
+        return {name: self.head.cells[i].to_pylist() for name, i in self.column_indexes.items()}
 
     def _locate_columns(self, header: list[str]) -> None:
         self.column_indexes = indexes = self._options.find_column_indexes(header, list(self.rules))
