@@ -54,3 +54,25 @@ bound gives the same verdict under calibrated noise, so the records were not enl
 
 A hash chain does not reveal a removed tail or a complete rewrite. The report therefore prints an
 anchor, the record count and a hash of all records, which a later audit verifies.
+
+## With the watermark
+
+Rows no longer need a restore to be detected, so fences per producer, the witness and the evidence key
+went, and the copy order was reversed again: the ledger is copied last, so that it reserves every
+round in the batch log. Two faults remained.
+
+**A lowered cap came back.** A member lowered its cap to 1, lost its machine, restored the member file
+with the rest, and sent again under a cap of 4. No surviving file knows the true cap. Taking the
+minimum of all files fails in exactly this case, and so does a prompt with a default. Guessing from
+the member file's change time was rejected, because an image rollback defeats it. `restore` now
+always asks, even in a script, which breaks 0.2.0's scripts until they pass `--epsilon`. It refuses a
+value above the cap of a surviving ledger.
+
+**The audit reported tampering after an honest restore,** because the anchor's newest records were
+gone. Excusing any ledger with a restore record would make every later anchor uncheckable. Comparing
+times fails with a wrong clock. The anchor now ends with the id of the last restore, and is excused
+only if the ledger has another id at that index. Whoever can rewrite a ledger can also append a
+restore record, so the report says that the anchor was not checked, and gives the restore's date.
+
+Round numbers no longer jump to the Unix time in milliseconds at a restore. With a clock one hour
+behind, a second restore had lowered them by 3.5 million.

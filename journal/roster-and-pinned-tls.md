@@ -64,3 +64,14 @@ is shorter than a list of per-field checks, and also excludes PEM bundles and co
   checks them.
 - Two people can build different files with the same version number. Each learner refuses the
   second, but nothing reconciles them if they gave one slot to different members.
+
+## Loading 10,000 members
+
+The file has 8.5 MB. Decoding it to dictionaries and converting those took 0.18 s and retained 18 MB,
+because the freed dictionaries were interleaved with the strings that stayed. Decoding straight into
+the structs takes 0.07 s and retains 11 MB (one run each). The slow path remains only to name an
+invalid key. About half of what is left is the certificates' PEM text.
+
+A failed reload used to record the files' stamps and never try again, which lost a lowered cap for
+good. The watcher now retries at every poll while a file is unreadable, and the learner releases
+nothing meanwhile. A refused alliance file is not retried until it changes.

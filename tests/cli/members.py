@@ -60,10 +60,10 @@ class Member:
         output = self.run("alliance", "build", *arguments, "--output", output_path).stdout
         return re.search(r"fingerprint: (\S+)", output)[1]
 
-    def start(self):
+    def start(self, command=MESHWELL):
         with self.log_path.open("a") as log:
             self.process = subprocess.Popen(
-                [*MESHWELL, "run", "--config", "member.toml"], cwd=self.directory, stderr=log
+                [*command, "run", "--config", "member.toml"], cwd=self.directory, stderr=log
             )
 
     def stop(self, signal_number=signal.SIGTERM):

@@ -5,8 +5,9 @@ import time
 
 import numpy as np
 
-from meshwell.config import update_member_file
+from meshwell.config import load_member_alliance, update_member_file
 from meshwell.features import RowKind
+from meshwell.operations.learner_checks import check_running_learner
 from tests.cli.members import MemberGroup, generate_batch, wait_until
 
 
@@ -29,3 +30,10 @@ def test_late_rows_and_absent_fraud_reports_are_diagnosed(tmp_path):
         assert "raise share_delay_s.labelled" in report
         assert "50 of 50 rows of kind transactions are shared" in report
         assert "warning fraud reports" in report
+
+        alliance, status = load_member_alliance(alder.config), alder.get_status()
+        for day_count, is_expected in (3, False), (6, True):
+            changes = {"fraud_report_count": 1, "report_silence_s": day_count * 86_400}
+            assert changes.keys() < status.keys()
+            findings = check_running_learner(alder.config, alliance, status | changes)
+            assert ("fraud reports" in [finding.subject for finding in findings]) == is_expected

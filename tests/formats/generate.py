@@ -1,31 +1,29 @@
 """Writes the sample files that test_samples.py opens: `python -m tests.formats.generate`.
 
 Two real learners run for some seconds. The first one is restarted and finally killed, so its batch
-log has a checkpoint and later records. After a release, never regenerate that release's samples:
-they stand for the files that its users have.
+log has a checkpoint and later records. After a release, change SAMPLE_DIRECTORY: that release's
+samples stand for the files that its users have.
 """
 
-import contextlib
 import json
 import random
 import shutil
 import signal
+import sys
 import tempfile
+import time
 from pathlib import Path
 
 import click
 
-from meshwell.client import SequenceError
 from meshwell.client.scorer import save_snapshot
 from meshwell.config import load_member_config, update_member_file
-from meshwell.config.creation import EVIDENCE_KEY_FILE_NAME
-from meshwell.config.member import EVIDENCE_KEY_BYTES
-from meshwell.features import FeatureSpec, Field, format_feature_spec
+from meshwell.features import FeatureSpec, Field, RowKind, format_feature_spec
 from tests.cli.members import MemberGroup, wait_for_full_mesh, wait_until
 from tests.features.samples import format_csv
 
-SAMPLE_DIRECTORY = Path(__file__).parent / "v1"
-FEATURES = FeatureSpec(
+SAMPLE_DIRECTORY = Path(__file__).parent / "v2"
+VERSION_1_FEATURES = FeatureSpec(
     "is_fraud",
     (
         Field(("amount",), edges=(10.0, 100.0, 1_000.0)),
@@ -33,12 +31,33 @@ FEATURES = FeatureSpec(
         Field(("channel", "amount"), 32),
     ),
 )
+FEATURES = FeatureSpec(
+    "is_fraud",
+    (
+        Field(("amount",), edges=(10.0, 100.0, 1_000.0), format="amount"),
+        *VERSION_1_FEATURES.fields[1:],
+    ),
+    version=2,
+)
 FRAUD_RATES = {"chip": 0.01, "online": 0.6}
 PROBE_ROWS = [{"amount": 50, "channel": channel} for channel in FRAUD_RATES]
 # Each batch is (producer_id, sequence, row_count, cursor, local_only).
 CHECKPOINT_BATCHES = [("queue", 0, 300, "offset-300", False), ("history", 0, 2_000, None, True)]
 LOG_BATCHES = [("queue", 1, 200, "offset-500", False)]
 FILE_ROW_COUNT = 200
+# Rows with ids, which wait for their time. The first batch moves to segments, the second stays in
+# the checkpoint, and the third in the log. Each is (kind, ids).
+TIMED_BATCHES = [
+    (RowKind.LABELLED, range(300)),
+    (RowKind.TRANSACTIONS, range(300, 340)),
+    (RowKind.FRAUD_REPORTS, range(300, 304)),
+]
+SMALL_SEGMENT_PROGRAM = """
+from meshwell import cli
+from meshwell.privacy import id_memory, row_buffer
+id_memory.FREEZE_ENTRY_COUNT = row_buffer.FLUSH_ROW_COUNT = 200
+cli.main()
+"""
 KEY_NOTICE = "TEST KEY. It is public and protects nothing. Never use it for a real member.\n"
 
 
@@ -59,10 +78,9 @@ def generate_rows(row_count):
 def mark_secrets(member):
     key_path = member.config.key_path
     key_path.write_text(KEY_NOTICE + key_path.read_text())
-    evidence_key = KEY_NOTICE.encode()[:EVIDENCE_KEY_BYTES]
-    (member.directory / EVIDENCE_KEY_FILE_NAME).write_bytes(evidence_key)
+    delays_s = {kind.value: 86_400 for kind in RowKind}
     tokens = {scope: f"test-only-{scope}-token" for scope in ("ingest", "score", "monitor")}
-    update_member_file(member.config_path, {"tokens": tokens})
+    update_member_file(member.config_path, {"tokens": tokens, "share_delay_s": delays_s})
     member.config = load_member_config(member.config_path)
 
 
@@ -71,18 +89,29 @@ def send_batches(member, batches):
         member.call_api("put_batch", producer_id, sequence, generate_rows(row_count), *options)
 
 
+def send_timed_batch(member, producer_id, kind, ids):
+    rows = []
+    for row, transaction_id in zip(generate_rows(len(ids)), ids, strict=True):
+        if kind is not RowKind.LABELLED:
+            del row["is_fraud"]
+        times = dict.fromkeys(("event_time", "reported_at"), time.time())
+        rows.append(row | times | {"transaction_id": f"t{transaction_id}"})
+    return member.call_api("put_batch", f"{producer_id}-{kind}", 0, rows, None, False, kind)
+
+
 def populate_member(member, neighbor, directory):
+    send_timed_batch(member, "feed", *TIMED_BATCHES[0])
+    send_timed_batch(member, "feed", *TIMED_BATCHES[1])
+    wait_until(lambda: len(list(member.config.data_directory.glob("segment-*"))) == 2)
     send_batches(member, CHECKPOINT_BATCHES)
     member.stop()
     member.start()
     wait_for_full_mesh(member, neighbor)
     send_batches(member, LOG_BATCHES)
+    send_timed_batch(member, "feed", *TIMED_BATCHES[2])
     rows = [{**row, "channel": f"c{i % 13}"} for i, row in enumerate(generate_rows(FILE_ROW_COUNT))]
     (directory / "rows.csv").write_text(format_csv(rows, lineterminator="\n"))
     member.run("ingest", directory / "rows.csv")
-    with contextlib.suppress(SequenceError):  # The gap writes a fence record.
-        member.call_api("put_batch", "fenced", 3, generate_rows(1))
-    wait_until(lambda: member.get_status()["fenced_producers"] == ["fenced"])
     wait_until(lambda: member.call_api("is_ready") and member.get_status()["release_count"] > 10)
 
 
@@ -102,19 +131,22 @@ def generate_samples(group, directory):
     (directory / "features.toml").write_text(format_feature_spec(FEATURES))
     cards = (member.card_path, neighbor.card_path)
     group.apply_next_version(group.members, *cards, "--features", directory / "features.toml")
-    member.start()
+    member.start([sys.executable, "-c", SMALL_SEGMENT_PROGRAM])
     neighbor.start()
     wait_for_full_mesh(member, neighbor)
     populate_member(member, neighbor, directory)
     scores = export_snapshot(member, directory / "snapshot.json")
     member.run("backup", directory / "backup")
     status = member.get_status()
+    local_probabilities = member.call_api("score", PROBE_ROWS).probabilities
     member.stop(signal.SIGKILL)
     expected = {
         "fingerprint": member.run("alliance", "fingerprint", "alliance.json").stdout.strip(),
         "transaction_count": status["transaction_count"],
+        "waiting_row_count": status["waiting_row_count"],
         "snapshot_round": scores.round,
         "snapshot_probabilities": scores.probabilities,
+        "local_probabilities": local_probabilities,
         "last_release_round": status["last_release_round"],
         "audit": json.loads(member.run("audit", "--json").stdout),
     }

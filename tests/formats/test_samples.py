@@ -15,6 +15,8 @@ from meshwell.config import load_member_config, update_member_file
 from meshwell.config.card_signing import load_card
 from meshwell.errors import MeshwellError
 from meshwell.features import load_feature_spec
+from meshwell.node.handshake import HELLO_PREFIX
+from meshwell.operations import audit_ledger
 from meshwell.storage import BatchLog, Ledger, LocalFileSystem
 from meshwell.storage.frames import CONFIRMED_FIELD_OFFSET, encode_file_header
 from tests.cli.members import MemberGroup, wait_until
@@ -25,27 +27,40 @@ from tests.formats.generate import (
     LOG_BATCHES,
     PROBE_ROWS,
     SAMPLE_DIRECTORY,
+    TIMED_BATCHES,
+    VERSION_1_FEATURES,
     generate_rows,
+    send_timed_batch,
 )
 
-EXPECTED = json.loads((SAMPLE_DIRECTORY / "expected.json").read_text())
 BATCHES = CHECKPOINT_BATCHES + LOG_BATCHES
 
 
+@pytest.fixture(params=["v1", "v2"])
+def sample_directory(request):
+    return SAMPLE_DIRECTORY.with_name(request.param)
+
+
 @pytest.fixture
-def member(tmp_path):
+def expected(sample_directory):
+    return json.loads((sample_directory / "expected.json").read_text())
+
+
+@pytest.fixture
+def member(tmp_path, sample_directory):
     """A stopped member in a copy of the samples, on free ports. Its neighbor is absent."""
     group = MemberGroup(tmp_path)
     member = group.create_member("member")
     peer_address, api_address = member.config.peer_listen_address, member.config.api_listen_address
     shutil.rmtree(member.directory)
-    shutil.copytree(SAMPLE_DIRECTORY, tmp_path, dirs_exist_ok=True)
+    shutil.copytree(sample_directory, tmp_path, dirs_exist_ok=True)
     for path in tmp_path.rglob("*"):  # Git does not store these modes.
         path.chmod(0o700 if path.is_dir() else 0o600)
+    unused_address = f"127.0.0.1:{group.ports.allocate_ports(1)[0]}"
     changes = {
         "peer_listen_address": peer_address,
         "api_listen_address": api_address,
-        "peer_address_overrides": {"test-birch": f"127.0.0.1:{group.ports.allocate_ports(1)[0]}"},
+        "peer_address_overrides": {"test-alder": peer_address, "test-birch": unused_address},
     }
     update_member_file(member.config_path, changes)
     member.config = load_member_config(member.config_path)
@@ -53,60 +68,71 @@ def member(tmp_path):
     group.close()
 
 
-def start_and_check_state(member):
+def start_and_check_rows(member, expected):
     member.start()
-    wait_until(lambda: member.get_status()["state"] == "isolated" and member.call_api("is_ready"))
+    wait_until(lambda: member.get_status()["state"] == "isolated")
     status = member.get_status()
     row_count = FILE_ROW_COUNT + sum(batch[2] for batch in BATCHES)
-    assert status["transaction_count"] == EXPECTED["transaction_count"] == row_count
-    assert status["round"] > EXPECTED["snapshot_round"]
+    assert status["transaction_count"] == expected["transaction_count"] >= row_count
     producer = member.call_api("get_producer", "queue")
     assert (producer.next_sequence, producer.cursor) == (2, "offset-500")
     for producer_id, sequence, row_count, *_ in BATCHES:
         receipt = member.call_api("put_batch", producer_id, sequence, generate_rows(row_count))
         assert receipt.is_duplicate
-    # The rates in the rows are 0.01 and 0.6, and the untrained model gives 0.003 for both.
-    chip_probability, online_probability = member.call_api("score", PROBE_ROWS).probabilities
-    assert chip_probability < 0.1 and online_probability > 0.25
+    if "waiting_row_count" in expected:  # Once the samples are a day old, the rows are overdue.
+        stored_row_count = status["waiting_row_count"] + status["skipped_row_count"]
+        assert stored_row_count == sum(len(ids) for _, ids in TIMED_BATCHES)
+        for kind, ids in TIMED_BATCHES:
+            assert send_timed_batch(member, "other", kind, ids).duplicate_row_count == len(ids)
     return status
 
 
-def test_learner_continues_from_the_data_directory(member):
-    status = start_and_check_state(member)
-    assert status["epsilon_spent"] == pytest.approx(EXPECTED["audit"]["epsilon_spent"])
-    assert status["round"] > EXPECTED["last_release_round"]
-    assert (status["fenced_producers"], status["is_rollback_unresolved"]) == (["fenced"], False)
-    assert (
-        f"Ingested 0 rows, skipped {FILE_ROW_COUNT}" in member.run("ingest", "../rows.csv").stdout
-    )
+def test_learner_continues_from_the_data_directory(member, expected):
+    start_and_check_rows(member, expected)
+    wait_until(lambda: member.call_api("is_ready"))
+    probabilities = member.call_api("score", PROBE_ROWS).probabilities
+    if "local_probabilities" in expected:
+        assert probabilities == pytest.approx(expected["local_probabilities"], rel=0.05)
+    else:  # The rates in the rows are 0.01 and 0.6, and the untrained model gives 0.003 for both.
+        assert probabilities[0] < 0.1 and probabilities[1] > 0.25
+    member.run("ingest", "../rows.csv")
     result = member.run("ingest", "../rows.csv", "--producer-id", "other", expected_status=1)
     assert "already ingested from 'rows.csv'" in result.stderr
-    member.run("audit", "--anchor", EXPECTED["audit"]["anchor"])
+    status = member.get_status()
+    assert status["transaction_count"] == expected["transaction_count"]
+    assert status["epsilon_spent"] == pytest.approx(expected["audit"]["epsilon_spent"])
+    assert status["round"] > max(expected["last_release_round"], expected["snapshot_round"])
+    assert not status["is_rollback_unresolved"]
+    member.run("audit", "--anchor", expected["audit"]["anchor"])
 
 
-def test_backup_restores_after_the_loss_of_the_data_directory(member):
+def test_backup_restores_after_the_loss_of_the_data_directory(member, expected):
+    anchor = audit_ledger(member.directory / "../backup/logs").anchor
     shutil.rmtree(member.config.data_directory)
-    member.run("restore", "../backup")
-    status = start_and_check_state(member)
+    member.run("restore", "../backup", "--epsilon", 4)
+    status = start_and_check_rows(member, expected)
     assert status["is_rollback_unresolved"]
-    assert EXPECTED["audit"]["epsilon_spent"] <= status["epsilon_spent"] <= status["epsilon_cap"]
+    assert expected["audit"]["epsilon_spent"] <= status["epsilon_spent"] <= status["epsilon_cap"]
+    result = audit_ledger(member.config.data_directory, anchor)
+    assert (result.violations, result.anchor_note) == ([], "")
 
 
-def test_ledger_passes_the_audit_with_the_same_figures(member):
+def test_ledger_passes_the_audit_with_the_same_figures(member, expected):
     report = json.loads(member.run("audit", "--json").stdout)
     assert report["epsilon_spent"] > 0
     for name in ("record_count", "anchor", "epsilon_spent", "epsilon_cap", "last_release_round"):
-        assert report[name] == pytest.approx(EXPECTED["audit"][name])
+        assert report[name] == pytest.approx(expected["audit"][name])
 
 
-def test_public_files_keep_their_meaning(member):
+def test_public_files_keep_their_meaning(member, sample_directory, expected):
     fingerprint = member.run("alliance", "fingerprint", "alliance.json").stdout.strip()
-    assert fingerprint == EXPECTED["fingerprint"]
+    assert fingerprint == expected["fingerprint"]
     assert load_card(member.directory / "test-alder.card.json").id == "test-alder"
-    assert load_feature_spec(SAMPLE_DIRECTORY / "features.toml") == FEATURES
-    scorer = Scorer(SAMPLE_DIRECTORY / "snapshot.json")
-    assert scorer.round == EXPECTED["snapshot_round"]
-    assert scorer.score(PROBE_ROWS).tolist() == pytest.approx(EXPECTED["snapshot_probabilities"])
+    features = {"v1": VERSION_1_FEATURES, "v2": FEATURES}[sample_directory.name]
+    assert load_feature_spec(sample_directory / "features.toml") == features
+    scorer = Scorer(sample_directory / "snapshot.json")
+    assert scorer.round == expected["snapshot_round"]
+    assert scorer.score(PROBE_ROWS).tolist() == pytest.approx(expected["snapshot_probabilities"])
 
 
 def replace_version(path):
@@ -139,9 +165,12 @@ def replace_checkpoint(path):
         log.write_checkpoint(bytes([99]))
 
 
-def replace_database_version(path):
-    with closing(sqlite3.connect(path)) as connection:
+def test_unknown_ingest_history_version_is_refused(member):
+    with closing(sqlite3.connect(member.directory / "ingest-history.sqlite")) as connection:
         connection.execute("PRAGMA user_version = 99")
+    member.start()
+    wait_until(member.get_status)
+    assert " 99" in member.run("ingest", "../rows.csv", expected_status=1).stderr
 
 
 @pytest.mark.parametrize(
@@ -151,19 +180,18 @@ def replace_database_version(path):
         ("alliance.json", replace_version, "run"),
         ("test-alder.card.json", replace_version, "alliance build test-alder.card.json --output x"),
         ("../features.toml", replace_version, "data check ../rows.csv --features ../features.toml"),
-        ("../backup/manifest.json", replace_version, "restore ../backup"),
+        ("../backup/manifest.json", replace_version, "restore ../backup --epsilon 4"),
         ("data/ledger.log", replace_log_version, "run"),
-        ("data/ledger.log", replace_log_version, "restore ../backup"),
+        ("data/ledger.log", replace_log_version, "restore ../backup --epsilon 4"),
         ("data/batches.log", replace_log_version, "run"),
         ("data/ledger.log", append_ledger_record, "run"),
-        ("data/ledger.log", append_ledger_record, "restore ../backup"),
+        ("data/ledger.log", append_ledger_record, "restore ../backup --epsilon 4"),
         ("data/batches.log", append_batch_record, "run"),
         ("data/batches.log", replace_checkpoint, "run"),
-        ("ingest-history.sqlite", replace_database_version, "ingest ../rows.csv"),
     ],
 )
+@pytest.mark.parametrize("sample_directory", [SAMPLE_DIRECTORY.name], indirect=True)
 def test_unknown_version_is_refused_and_changes_no_log(member, name, set_version, arguments):
-    Ledger(LocalFileSystem(), member.config.data_directory).close()  # Upgrades the container.
     set_version(member.directory / name)
     contents = {path: path.read_bytes() for path in member.config.data_directory.iterdir()}
     error_output = member.run(*arguments.split(), expected_status=1).stderr
@@ -182,4 +210,5 @@ def test_every_named_format_is_documented():
     page = (Path(__file__).parents[2] / "docs" / "formats.md").read_text()
     source = "".join(path.read_text() for path in Path(meshwell.__file__).parent.rglob("*.py"))
     pattern = r"meshwell-[a-z-]+/\d+"
-    assert set(re.findall(pattern, page)) == set(re.findall(pattern, source))
+    names = {*re.findall(pattern, source), HELLO_PREFIX.decode().strip()}
+    assert set(re.findall(pattern, page)) == names

@@ -38,6 +38,7 @@ from meshwell.storage import (
     copy_ledger,
     read_ledger,
 )
+from meshwell.storage.segments import SEGMENT_PATTERN
 
 BACKUP_FORMAT = "meshwell-backup/2"
 BACKUP_FORMAT_1 = "meshwell-backup/1"  # has no segments
@@ -45,7 +46,6 @@ MANIFEST_FILE_NAME = "manifest.json"
 LOG_DIRECTORY_NAME = "logs"
 MEMBER_DIRECTORY_NAME = "member"
 LOG_FILE_NAMES = (LEDGER_FORMAT.file_name, BATCH_LOG_FORMAT.file_name)
-SEGMENT_PATTERN = "segment-*.bin"
 FILE_SYSTEM = LocalFileSystem()
 
 

@@ -5,9 +5,11 @@ from collections.abc import Iterator
 from typing import Any
 
 from meshwell.config import Alliance, MemberConfig
+from meshwell.config.member import DAY_S, FEED_SHARE_DELAYS_S
 from meshwell.operations.findings import Finding, Severity
 
 OK, WARNING, FAILURE = Severity.OK, Severity.WARNING, Severity.FAILURE
+MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office hours.
 STATE_FINDINGS = {
     "isolated": (FAILURE, "it hears no neighbor; see the neighbor checks"),
     "exhausted": (WARNING, "it reached epsilon_cap and sends nothing; see `meshwell audit`"),
@@ -87,6 +89,15 @@ def _explain_cause(cause: str, kind: str, status: dict[str, Any]) -> str:
 
 
 def _check_fraud_reports(status: dict[str, Any]) -> Iterator[Finding]:
-    if status["row_counts"]["transactions"]["shared"] and not status["fraud_report_count"]:
+    counts, silence_s = status["row_counts"]["transactions"], status["report_silence_s"]
+    if not (counts["scheduled"] or counts["shared"]):
+        return
+    if not status["fraud_report_count"]:
         message = "transactions arrive, but no fraud report; send them with `--kind fraud_reports`"
+        yield Finding(WARNING, "fraud reports", message)
+    elif silence_s > max(MAX_REPORT_SILENCE_S, status["share_delay_s"]["fraud_reports"]):
+        message = (
+            f"transactions arrive, but no fraud report was scheduled for {silence_s / DAY_S:.0f} "
+            "days; check the job that loads them, and that they are not late"
+        )
         yield Finding(WARNING, "fraud reports", message)

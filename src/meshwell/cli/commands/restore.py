@@ -19,7 +19,7 @@ def command(directory: Path, config_path: Path, epsilon: float | None) -> None:
 
     You state your cap, because the backup does not know whether you have lowered it since. The
     recorded spend never decreases, a newer ledger is kept, and replaced files are moved aside.
-    Rows with a time before the next start are never shared, so producers can safely resend.
+    Producers can safely resend: rows with a time before the next start are fenced.
 
     On a new machine, first copy the files in DIRECTORY/member into the member directory.
     """
