@@ -21,6 +21,7 @@ from meshwell.features import (
     check_cardholder_columns,
     concatenate_batches,
     create_column_rules,
+    find_cardholder_columns,
     format_value,
 )
 from meshwell.features.spelling import normalize_column_name
