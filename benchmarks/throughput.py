@@ -3,7 +3,6 @@
 The learner has two neighbors and keeps running rounds. Prints the tables of docs/throughput.md.
 """
 
-import contextlib
 import csv
 import io
 import itertools
@@ -14,7 +13,7 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import click
@@ -23,7 +22,7 @@ import psutil
 import pyarrow
 import pyarrow.parquet
 
-from meshwell.client import Body, ClientError, Scorer, encode_body
+from meshwell.client import Body, Scorer, encode_body
 from meshwell.client.scorer import save_snapshot
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder, run_to_completion
 from meshwell.testbed.cluster import Cluster, ClusterSettings
@@ -40,9 +39,10 @@ FORMATS = (
 )
 PRODUCER_COUNT = 4
 DISTINCT_BODY_COUNT = 16
-REPLAYED_ROW_COUNTS = (0, 30_000, 210_000)
+# Each request replaces these, so that its rows are new and on time.
+ID_PREFIX, EVENT_TIME = 987_654_321, 1_234_567_890
 CACHE_FLUSH_BYTES = 96 << 20
-TEXT_COLUMNS = ("merchant_id", "merchant_country", "entry_mode", "card_product", "device_type")
+TEXT_COLUMNS = ("merchant_id", "entry_mode", "card_product", "device_type")
 
 
 def convert_to_rows(columns):
@@ -64,13 +64,14 @@ def create_body(columns, body_format):
         }
     output = io.StringIO()
     csv.writer(output).writerows([columns, *zip(*columns.values(), strict=True)])
-    return Body(output.getvalue().encode(), "text/csv")
+    mark = "comma" if "decimal comma" in body_format else "point"
+    return Body(output.getvalue().encode(), f"text/csv; decimal={mark}")
 
 
 def measure_latency_ms(call, arguments, duration_s):
-    """Return the median time of `call`, cycling through `arguments`."""
+    """Return the median time of `call` on `arguments`, which are endless."""
     samples, deadline_s = [], time.perf_counter() + duration_s
-    for argument in itertools.cycle(arguments):
+    for argument in arguments:
         start_s = time.perf_counter()
         call(argument)
         samples.append(time.perf_counter() - start_s)
@@ -94,13 +95,18 @@ def measure_cold_encoding_us(encoder, body):
     return 1e6 * (time.perf_counter() - start_s)
 
 
-def wait_for_status(member):
-    deadline_s = time.monotonic() + 60
-    while time.monotonic() < deadline_s:
-        with contextlib.suppress(ClientError), member.create_client() as client:
-            return client.get_status()
-        time.sleep(0.001)
-    raise RuntimeError(f"{member.id} does not answer after 60 s")
+def generate_new_bodies(bodies, id_prefixes):
+    for body in itertools.cycle(bodies):
+        data = body.data.replace(b"%d" % ID_PREFIX, b"%d" % next(id_prefixes))
+        yield Body(data.replace(b"%d" % EVENT_TIME, b"%d" % time.time()), body.content_type)
+
+
+def send_bodies(member, producer_number, bodies, duration_s):
+    """Return the median latency and the number of batches."""
+    with member.create_client() as client:
+        producer = client.create_producer(f"benchmark-{producer_number}")
+        new_bodies = generate_new_bodies(bodies, itertools.count(10**8 + producer_number * 10**5))
+        return measure_latency_ms(producer.send, new_bodies, duration_s), producer.next_sequence
 
 
 class Benchmark:
@@ -111,22 +117,25 @@ class Benchmark:
         self._directory, self._duration_s = directory, duration_s
         self._client = member.create_client()
         self._workload, self._rng = StandardWorkload(seed=seed), np.random.default_rng(seed)
+        self._pool = ProcessPoolExecutor(PRODUCER_COUNT)
         self._producer_numbers = itertools.count()
 
-    def generate_columns(self, row_count):
+    def generate_columns(self, row_count, first_id=ID_PREFIX * 10**5, event_time=EVENT_TIME):
         columns = self._workload.generate_batch(0, 0.0, row_count, self._rng)
         del columns["true_probability"]
+        columns["transaction_id"] = first_id + np.arange(row_count)
+        columns["event_time"] = np.full(row_count, event_time)
         return {name: values.tolist() for name, values in columns.items()}
 
     def count_transactions(self):
         return self._client.get_status()["transaction_count"]
 
-    def send_bodies(self, bodies):
-        with self._member.create_client() as client:
-            producer = client.create_producer(f"benchmark-{next(self._producer_numbers)}")
-            return measure_latency_ms(
-                producer.send, bodies, self._duration_s
-            ), producer.next_sequence
+    def run_producers(self, producer_count, bodies):
+        futures = [
+            self._pool.submit(send_bodies, self._member, number, bodies, self._duration_s)
+            for number in itertools.islice(self._producer_numbers, producer_count)
+        ]
+        return [future.result() for future in futures]
 
     def measure_requests(self):
         encoder = RowEncoder(DEFAULT_FEATURE_SPEC)
@@ -137,8 +146,7 @@ class Benchmark:
             ]
             first_count = self.count_transactions()
             start_s, start_cpu_s = time.perf_counter(), sum(self._process.cpu_times()[:2])
-            with ThreadPoolExecutor(PRODUCER_COUNT) as pool:
-                results = list(pool.map(self.send_bodies, [bodies] * PRODUCER_COUNT))
+            results = self.run_producers(PRODUCER_COUNT, bodies)
             elapsed_s = time.perf_counter() - start_s
             cpu_s = sum(self._process.cpu_times()[:2]) - start_cpu_s
             total = row_count * sum(batch_count for _, batch_count in results)
@@ -147,35 +155,16 @@ class Benchmark:
             cell = (body_format, f"{row_count:,}-row")
             yield "Durable rows/s", *cell, total / elapsed_s
             yield "Rows per CPU second", *cell, total / cpu_s
-            yield "Acknowledgement, ms", *cell, self.send_bodies(bodies)[0]
-            yield "Scoring, ms", *cell, measure_latency_ms(self._client.score, bodies, 0.5)
+            yield "Acknowledgement, ms", *cell, self.run_producers(1, bodies)[0][0]
+            yield (
+                "Scoring, ms",
+                *cell,
+                measure_latency_ms(self._client.score, itertools.cycle(bodies), 0.5),
+            )
             steps_ms = [measure_longest_step_ms(encoder, body) for body in bodies]
             yield "Longest encoding step, ms", *cell, np.median(steps_ms)
             times_us = [measure_cold_encoding_us(encoder, body) for body in bodies]
             yield "Encoding with cold caches, us", *cell, np.median(times_us)
-
-    def measure_recovery(self, cluster):
-        """Kill a neighbor of the pinned learner some rows after the checkpoint of a clean stop."""
-        member = cluster.members[1]
-        for row_count in REPLAYED_ROW_COUNTS:
-            bodies = [encode_body(self.generate_columns(300)) for _ in range(row_count // 300)]
-            cluster.stop([1])
-            cluster.start([1])
-            cluster.wait_until_ready()
-            with member.create_client() as client:
-                producer = client.create_producer(f"benchmark-{next(self._producer_numbers)}")
-                for body in bodies:
-                    producer.send(body)
-                expected_count = client.get_status()["transaction_count"]
-            cluster.kill([1])
-            start_s = time.perf_counter()
-            cluster.start([1])
-            if wait_for_status(member)["transaction_count"] != expected_count:
-                raise RuntimeError("transaction_count differs after the restart")
-            cell = ("Recovery after SIGKILL, ms", f"{row_count:,} rows in the log")
-            yield *cell, "until the API answers", 1_000 * (time.perf_counter() - start_s)
-            cluster.wait_until_ready([1])
-            yield *cell, "until ready", 1_000 * (time.perf_counter() - start_s)
 
     def measure_scorer(self):
         path, snapshot = self._directory / "snapshot.json", self._client.get_snapshot()
@@ -187,7 +176,7 @@ class Benchmark:
             "Load it into a Scorer": lambda _: Scorer(path),
         }
         for name, call in calls.items():
-            yield "Snapshot", name, "ms", measure_latency_ms(call, [None], 0.5)
+            yield "Snapshot", name, "ms", measure_latency_ms(call, itertools.repeat(None), 0.5)
         scorer = Scorer(path)
         for row_count in ROW_COUNTS:
             columns = self.generate_columns(row_count)
@@ -196,7 +185,7 @@ class Benchmark:
                 "Scorer, NumPy columns": {name: np.array(x) for name, x in columns.items()},
             }
             for name, batch in batches.items():
-                latency_ms = measure_latency_ms(scorer.score, [batch], 0.5)
+                latency_ms = measure_latency_ms(scorer.score, itertools.repeat(batch), 0.5)
                 yield "Scoring, ms", name, f"{row_count:,}-row", latency_ms
 
     def measure_ingest_command(self, row_count):
@@ -211,7 +200,8 @@ class Benchmark:
             self._member.config,
         ]
         for file_format in ("CSV", "JSON Lines", "Parquet"):
-            columns = self.generate_columns(row_count)
+            first_id = 10**15 + next(self._producer_numbers) * row_count
+            columns = self.generate_columns(row_count, first_id, int(time.time()) + 80_000)
             if file_format == "Parquet":
                 pyarrow.parquet.write_table(pyarrow.table(columns), path)
             elif file_format == "CSV":
@@ -282,7 +272,6 @@ def main(core, repeats, duration_s, file_rows, peer_python, seed):
                 benchmark.measure_requests(),
                 benchmark.measure_peers(peer_python, core) if peer_python else (),
                 benchmark.measure_scorer(),
-                benchmark.measure_recovery(cluster),
                 benchmark.measure_ingest_command(file_rows),
             )
             for table, row, column, value in results:
