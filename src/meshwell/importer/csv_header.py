@@ -98,7 +98,8 @@ def _find_header_line(
     if not ratings:
         raise HeaderNotFoundError(
             f"the file has no header with the columns {', '.join(names)}, separated by commas, "
-            f"semicolons, tabs or bars, in its first {MAX_TITLE_LINE_COUNT + 1} lines"
+            f"semicolons, tabs or bars, in its first {MAX_TITLE_LINE_COUNT + 1} lines, and its "
+            "first line is not a JSON object"
         )
     return max(ratings, key=ratings.__getitem__)
 
