@@ -80,7 +80,8 @@ def print_result(scheduler, directory, batch_count):
 
 def remove_obsolete_segments(scheduler, directory):
     state, _ = scheduler.create_checkpoint()
-    SegmentDirectory(LocalFileSystem(), directory).retain_segments(state.list_segment_ids())
+    segment_ids = [shape.segment_id for shape in state.list_segments()]
+    SegmentDirectory(LocalFileSystem(), directory).retain_segments(segment_ids)
     return state
 
 
