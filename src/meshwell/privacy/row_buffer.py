@@ -21,7 +21,7 @@ from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTas
 
 RowArray = NDArray[np.void]
 
-FLUSH_ROW_COUNT = 64_000
+FLUSH_ROW_COUNT = 32_000
 MAX_UNSTORED_ROW_COUNT = 500_000  # reached if segment writes hang or fail
 BLOCK_ROW_COUNT = 512
 

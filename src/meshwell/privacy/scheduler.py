@@ -127,6 +127,7 @@ class RowScheduler:
         self, rows: EncodedBatch, producer_id: str, is_local_only: bool, wall_s: float
     ) -> TimedBatch:
         kind, times = get_row_kind(rows), rows.event_times
+        wall_s = max(wall_s, self._ledger.draft.agreed_time_s)  # or a slow clock would expire ids
         is_excluded: BoolArray | bool = is_local_only
         oldest_times = times
         if kind is RowKind.FRAUD_REPORTS:
