@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from meshwell.core import Lane
+from meshwell.core import WriteQueue
 from meshwell.core.learner import SharedModel
 from meshwell.features import concatenate_batches
 from meshwell.privacy import id_memory, row_buffer
@@ -25,7 +25,7 @@ def record_entries(directory, load, has_added_transaction):
     network, rng, entries = Network(directory, 2), np.random.default_rng(0), {}
     network.run_rounds(60)
     for index in range(120):
-        network.stalled_lanes = {(0, Lane.LEDGER)} if index in stalled_rounds else set()
+        network.stalled_queues = {(0, WriteQueue.LEDGER)} if index in stalled_rounds else set()
         if index < len(row_counts):
             count, label = row_counts[index], [2, 3, 0, 2, 4, 1][index % 6]
             ids, offsets_s = rng.integers(1, 50_000, count), rng.uniform(-4, 8, count)

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import astuple
 
 from meshwell.config import Alliance, RosterEntry, ShareDelays
-from meshwell.core import BatchRequest, Instant, Lane, Learner, LearnerSettings, LearnerStore
+from meshwell.core import BatchRequest, Instant, Learner, LearnerSettings, LearnerStore, WriteQueue
 from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch
 from meshwell.gossip import decode_frame
 from meshwell.learning import ScheduleSettings
@@ -55,7 +55,7 @@ class Network:
         )
         self.time_s = 0.0
         self.learners, self.stores, self.links = {}, {}, set()
-        self.failing_lanes, self.stalled_lanes = set(), set()  # of (slot, lane)
+        self.failing_queues, self.stalled_queues = set(), set()  # of (slot, queue)
         self.releases = {slot: [] for slot in range(member_count)}
         self.shared_rows = []  # the id and label of each row that entered any mechanism
         self.wall_errors_s = {}  # by slot
@@ -128,14 +128,14 @@ class Network:
         return self.start_learner(slot, **settings)
 
     def execute_writes(self, slot):
-        for lane in Lane:
-            while (slot, lane) not in self.stalled_lanes and (
-                write := self.learners[slot].take_write(lane)
+        for queue in WriteQueue:
+            while (slot, queue) not in self.stalled_queues and (
+                write := self.learners[slot].take_write(queue)
             ):
                 self.learners[slot].complete_write(write, self._execute_write(slot, write))
 
     def _execute_write(self, slot, write):
-        if (slot, write.lane) in self.failing_lanes:
+        if (slot, write.queue) in self.failing_queues:
             return StorageError("the disk is full")
         try:
             self.stores[slot].execute(write)

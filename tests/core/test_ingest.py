@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import astuple
 
-from meshwell.core import BatchRequest, Lane, Outcome, producers
+from meshwell.core import BatchRequest, Outcome, WriteQueue, producers
 from meshwell.core.ingest import MAX_PENDING_ROW_COUNT
 from meshwell.features import concatenate_batches
 from meshwell.learning.local_model import LocalModel
@@ -44,16 +44,16 @@ def test_nothing_is_answered_or_applied_before_it_is_durable(network):
 
 
 def test_failed_write_changes_nothing_and_can_be_retried(network):
-    network.failing_lanes.add((0, Lane.BATCH_LOG))
+    network.failing_queues.add((0, WriteQueue.BATCH_LOG))
     assert astuple(network.submit_batch(0, 0, create_batch(0)))[:2] == (Outcome.STORAGE_FAILED, 0)
     assert network.learners[0].get_status().is_batch_log_failing
-    network.failing_lanes.clear()
+    network.failing_queues.clear()
     assert network.submit_batch(0, 0, create_batch(1)).outcome is Outcome.ACCEPTED
     assert network.learners[0].get_status().transaction_count == 20
 
 
 def test_stalled_batch_log_refuses_input_and_does_not_delay_releases(network):
-    network.stalled_lanes.add((0, Lane.BATCH_LOG))
+    network.stalled_queues.add((0, WriteQueue.BATCH_LOG))
     learner, results = network.learners[0], []
     batch = create_batch(0, MAX_PENDING_ROW_COUNT // 4)
     for sequence in range(5):
@@ -87,13 +87,13 @@ def test_completion_in_steps_trains_each_row_once_before_its_answer(
     batches = [create_batch(seed, row_count) for seed, row_count in enumerate((20, 0, 333, 1))]
     for sequence, batch in enumerate(batches):
         submit_without_writing(learner, sequence, batch, results)
-    write = learner.take_write(Lane.BATCH_LOG)
+    write = learner.take_write(WriteQueue.BATCH_LOG)
     submit_without_writing(learner, len(batches), create_batch(9), results)  # not in `write`
     learner.request_checkpoint()
     network.stores[0].execute(write)
     is_complete = False
     while not is_complete:
-        assert learner.take_write(Lane.BATCH_LOG) is None
+        assert learner.take_write(WriteQueue.BATCH_LOG) is None
         previous_count = len(trained_rows)
         is_complete = learner.complete_write(write, None, max_row_count)
         assert len(trained_rows) - previous_count <= max_row_count

@@ -5,7 +5,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from meshwell.core import Lane, LearnerState
+from meshwell.core import LearnerState, WriteQueue
 from meshwell.errors import MeshwellError
 from meshwell.gossip import decode_release
 from meshwell.privacy import ResidualMechanism, SystemRandomSource
@@ -34,9 +34,9 @@ def test_every_neighbor_gets_the_same_release_of_the_same_size(network):
     assert len({len(release) for release in network.releases[0] + network.releases[1]}) == 1
 
 
-@pytest.mark.parametrize("fault", ["failing_lanes", "stalled_lanes"])
+@pytest.mark.parametrize("fault", ["failing_queues", "stalled_queues"])
 def test_nothing_leaves_past_the_durable_reservation(network, fault):
-    getattr(network, fault).add((0, Lane.LEDGER))
+    getattr(network, fault).add((0, WriteQueue.LEDGER))
     network.run_rounds(80)
     reserved_round = network.stores[0]._read_last_record().reserved_round
     assert decode_release(network.releases[0][-1]).round <= reserved_round

@@ -6,7 +6,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from meshwell.core import Lane, LearnerState, LearnerStore, Outcome
+from meshwell.core import LearnerState, LearnerStore, Outcome, WriteQueue
 from meshwell.gossip import decode_release
 from meshwell.storage import LocalFileSystem
 from tests.core.network import DELAY_S, Network, create_batch
@@ -184,7 +184,7 @@ def test_wipe_with_a_lower_cap_does_not_lower_the_spend(network):
     assert network.releases[0] == []
 
 
-@pytest.mark.parametrize("fault", [None, "failing_lanes", "stalled_lanes"])
+@pytest.mark.parametrize("fault", [None, "failing_queues", "stalled_queues"])
 def test_restart_serves_the_last_snapshot_without_any_neighbor(network, fault):
     for sequence in range(12):
         for slot in network.learners:
@@ -192,10 +192,10 @@ def test_restart_serves_the_last_snapshot_without_any_neighbor(network, fault):
             network.send_rows(network.create_rows(ids, label=sequence % 2), slot=slot)
         network.run_rounds(5)
     if fault:
-        getattr(network, fault).add((0, Lane.BATCH_LOG))
+        getattr(network, fault).add((0, WriteQueue.BATCH_LOG))
     network.run_rounds(23)
     served = network.learners[0].get_snapshot()
-    network.failing_lanes = network.stalled_lanes = set()
+    network.failing_queues = network.stalled_queues = set()
     stop_others(network)
     network.restart_learner(0)
     snapshot = run_until_published(network)

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from meshwell.core import Lane, LearnerState, Outcome, PauseReason, decode_ledger_record
+from meshwell.core import LearnerState, Outcome, PauseReason, WriteQueue, decode_ledger_record
 from meshwell.features import LabelCode
 from meshwell.privacy import id_memory, row_buffer
 from meshwell.storage import LocalFileSystem, read_ledger
@@ -155,10 +155,10 @@ def test_report_is_fenced_if_its_id_may_be_forgotten(network, age_days, expected
 def test_unfence_is_logged_spreads_the_rows_and_lapses_with_the_process(network):
     history = network.create_rows(range(1, 3_001), -DAY_S)
     assert network.send_rows(history) == (0, 0, 3_000, 0)
-    network.failing_lanes.add((0, Lane.LEDGER))
+    network.failing_queues.add((0, WriteQueue.LEDGER))
     assert remove_fence(network, "producer") is Outcome.STORAGE_FAILED
     assert network.learners[0].get_producer("producer").is_fenced
-    network.failing_lanes.clear()
+    network.failing_queues.clear()
     assert remove_fence(network, "producer") is Outcome.ACCEPTED
     assert network.send_rows(create_batch(0), "other") == (0, 0, 20, 0)
     assert network.send_rows(history) == (3_000, 0, 0, 0)
@@ -234,7 +234,7 @@ def test_suspended_learner_releases_nothing(network):
 
 @pytest.mark.parametrize(("write_round_count", "is_too_slow"), [(11, False), (40, True)])
 def test_slow_ledger_loses_no_row_or_is_reported(network, write_round_count, is_too_slow):
-    network.stalled_lanes.add((0, Lane.LEDGER))
+    network.stalled_queues.add((0, WriteQueue.LEDGER))
     learner, write, end_index, states = network.learners[0], None, 0, set()
     for index in range(220):
         if index < 200:
@@ -249,7 +249,7 @@ def test_slow_ledger_loses_no_row_or_is_reported(network, write_round_count, is_
             learner.complete_write(write, None)
             write = None
         if write is None:
-            write, end_index = learner.take_write(Lane.LEDGER), index + write_round_count
+            write, end_index = learner.take_write(WriteQueue.LEDGER), index + write_round_count
     assert (LearnerState.STORAGE_FAILED in states) == is_too_slow
     assert (status.shared_row_count < 200) == is_too_slow
     assert status.shared_row_count + status.skipped_row_count + status.waiting_row_count == 200

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from meshwell.core import Lane, LearnerStore, Outcome, copy_rows, version_1
+from meshwell.core import LearnerStore, Outcome, WriteQueue, copy_rows, version_1
 from meshwell.privacy import id_memory, row_buffer
 from meshwell.storage import BatchLog, CorruptionError, LocalFileSystem, StorageError
 from meshwell.storage.segments import SegmentDirectory
@@ -54,13 +54,13 @@ def test_failed_checkpoint_is_reported_until_a_retry_succeeds(network, monkeypat
     assert not set(paths) <= set(list_segments(network))
 
 
-@pytest.mark.parametrize("fault", ["failing_lanes", "stalled_lanes"])
+@pytest.mark.parametrize("fault", ["failing_queues", "stalled_queues"])
 def test_segment_fault_refuses_batches_and_drops_no_row(network, monkeypatch, fault):
     monkeypatch.setattr(row_buffer, "MAX_UNSTORED_ROW_COUNT", 1_000)
-    getattr(network, fault).add((0, Lane.SEGMENTS))
+    getattr(network, fault).add((0, WriteQueue.SEGMENTS))
     send_batches(network, range(2))
     assert network.submit_batch(0, 2, network.create_rows([1])).outcome is Outcome.OVERLOADED
-    assert network.learners[0].get_status().is_batch_log_failing == (fault == "failing_lanes")
+    assert network.learners[0].get_status().is_batch_log_failing == (fault == "failing_queues")
     getattr(network, fault).clear()
     network.run_rounds(30)
     send_batches(network, [2], offset_s=0)

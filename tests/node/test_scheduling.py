@@ -7,10 +7,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from meshwell.core import Lane, Write
+from meshwell.core import Write, WriteQueue
 from meshwell.features import DEFAULT_FEATURE_SPEC, MAX_ROW_COUNT
 from meshwell.node.api import MemberApi
-from meshwell.node.disk_writer import LaneWriter
+from meshwell.node.disk_writer import QueueWriter
 from meshwell.node.http_messages import Request, Response
 from meshwell.node.jobs import MAX_JOB_COUNT, JobQueue
 from meshwell.storage import StorageError
@@ -72,7 +72,7 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
 
 @pytest.mark.parametrize("error", [None, StorageError("full"), RuntimeError("defect")])
 def test_writes_run_on_the_thread_and_complete_in_steps_on_the_loop(error):
-    writes = [Write(Lane.BATCH_LOG, [bytes([index])]) for index in range(50)]
+    writes = [Write(WriteQueue.BATCH_LOG, [bytes([index])]) for index in range(50)]
     pending, executed, steps, failures = writes[::-1], [], [], []
 
     def execute(write):
@@ -89,7 +89,7 @@ def test_writes_run_on_the_thread_and_complete_in_steps_on_the_loop(error):
             take_write=lambda _: pending.pop() if pending else None, complete_write=complete_write
         )
         store = SimpleNamespace(execute=execute)
-        writer = LaneWriter(Lane.BATCH_LOG, learner, store, failures.append)
+        writer = QueueWriter(WriteQueue.BATCH_LOG, learner, store, failures.append)
         try:
             writer.start_write()
             await run_loop_until(lambda: failures or writer.write is None)
@@ -107,14 +107,14 @@ def test_writes_run_on_the_thread_and_complete_in_steps_on_the_loop(error):
     ]
 
 
-@pytest.mark.parametrize("lane", Lane)
-def test_no_write_starts_after_the_thread_has_stopped(lane):
+@pytest.mark.parametrize("queue", WriteQueue)
+def test_no_write_starts_after_the_thread_has_stopped(queue):
     """A request or a reload can still run while the event loop shuts down."""
-    pending = [Write(lane, [b"record"])]
+    pending = [Write(queue, [b"record"])]
 
     async def start_late_write():
         learner = SimpleNamespace(take_write=lambda _: pending.pop())
-        writer = LaneWriter(lane, learner, SimpleNamespace(execute=None), None)
+        writer = QueueWriter(queue, learner, SimpleNamespace(execute=None), None)
         writer.stop_thread()
         writer.start_write()
 

@@ -18,7 +18,14 @@ from meshwell.core.status import (
     NeighborStatus,
     PauseReason,
 )
-from meshwell.core.store import Lane, LearnerStore, StoredState, Write, copy_rows, read_start_marker
+from meshwell.core.store import (
+    LearnerStore,
+    StoredState,
+    Write,
+    WriteQueue,
+    copy_rows,
+    read_start_marker,
+)
 from meshwell.gossip import Instant
 from meshwell.privacy import LedgerRecord, RowCounts, decode_ledger_record
 
@@ -29,7 +36,6 @@ __all__ = [
     "BatchResult",
     "Event",
     "Instant",
-    "Lane",
     "Learner",
     "LearnerSettings",
     "LearnerState",
@@ -45,6 +51,7 @@ __all__ = [
     "Snapshot",
     "StoredState",
     "Write",
+    "WriteQueue",
     "copy_rows",
     "decode_ledger_record",
     "read_start_marker",

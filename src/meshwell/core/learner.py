@@ -4,8 +4,8 @@ After its constructor it does no I/O, and it reads no clock. One thread drives i
 
 1. At `next_deadline_s`, deliver the frames that have arrived, call `run_round`, send its frames,
    and make its dials. Each dial ends in `open_link` or `close_link`.
-2. After any call, poll `take_write` on every lane. Execute each write with `LearnerStore`, on any
-   thread, and report it to `complete_write`. A batch or a completion need only poll its own lane.
+2. After any call, poll `take_write` on every queue. Execute each write with `LearnerStore`, on any
+   thread, and report it to `complete_write`. A batch or a completion need only poll its own queue.
 """
 
 import sys
@@ -28,7 +28,7 @@ from meshwell.core.settings import LearnerSettings
 from meshwell.core.shared_model import SharedModel
 from meshwell.core.status import Event, LearnerState, LearnerStatus, PauseReason
 from meshwell.core.status_report import create_status
-from meshwell.core.store import Lane, StoredState, Write
+from meshwell.core.store import StoredState, Write, WriteQueue
 from meshwell.core.writes import WriteScheduler
 from meshwell.errors import MeshwellError
 from meshwell.features import compute_probabilities
@@ -214,16 +214,16 @@ class Learner:
         self._writes.request_checkpoint(self._shared.encode_checkpoint())
         self._ledger.request_write()
 
-    def take_write(self, lane: Lane) -> Write | None:
-        """Return the lane's next write, unless its previous one is still in flight."""
-        return self._writes.take_write(lane, self._now.wall_s)
+    def take_write(self, queue: WriteQueue) -> Write | None:
+        """Return the queue's next write, unless its previous one is still in flight."""
+        return self._writes.take_write(queue, self._now.wall_s)
 
     def complete_write(
         self, write: Write, error: StorageError | None, max_row_count: int = sys.maxsize
     ) -> bool:
         """Train on at most `max_row_count` rows. Call again until the result is True."""
         if error is not None and write.operation not in self._writes.failure_ages:
-            self._add_event("error", "write_failed", lane=write.lane.value, cause=str(error))
+            self._add_event("error", "write_failed", queue=write.queue.value, cause=str(error))
         return self._writes.complete_write(write, error is None, max_row_count)
 
     def score(self, indexes: IndexArray, use_snapshot: bool) -> Float64Array:
@@ -249,7 +249,7 @@ class Learner:
             schedule_round=self.schedule_round,
             wall_clock_error_s=self._clock.get_wall_error_s(self._now),
             fenced_producers=list(self._ingest.fenced_producers),
-            is_batch_log_failing=bool(self._writes.failure_ages.keys() - {Lane.LEDGER}),
+            is_batch_log_failing=bool(self._writes.failure_ages.keys() - {WriteQueue.LEDGER}),
         )
 
     def _get_corrected_wall_s(self) -> float:

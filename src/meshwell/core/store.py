@@ -31,7 +31,7 @@ from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTas
 COPY_ATTEMPT_COUNT = 10
 
 
-class Lane(StrEnum):
+class WriteQueue(StrEnum):
     """Independent sequences of writes: spend, ingest and merges never wait for each other."""
 
     LEDGER = "ledger"
@@ -40,7 +40,7 @@ class Lane(StrEnum):
 
 
 class Write(msgspec.Struct):
-    lane: Lane
+    queue: WriteQueue
     records: Sequence[bytes]
     checkpoint: bytes | None = None  # covers all earlier writes; never combined with `records`
     obsolete_segment_ids: Sequence[int] = ()  # once `checkpoint` is durable
@@ -49,7 +49,7 @@ class Write(msgspec.Struct):
 
     @property
     def operation(self) -> str:
-        return self.lane if self.checkpoint is None else "checkpoint"
+        return self.queue if self.checkpoint is None else "checkpoint"
 
 
 class StoredState(NamedTuple):
@@ -88,10 +88,10 @@ class LearnerStore:
         )
 
     def execute(self, write: Write) -> None:
-        """Make `write` durable or raise StorageError. Lanes may run concurrently."""
+        """Make `write` durable or raise StorageError. Queues may run concurrently."""
         if write.task is not None:
             write.apply_result = write.task()
-        if write.lane is Lane.LEDGER:
+        if write.queue is WriteQueue.LEDGER:
             self._ledger.append(*write.records)
             self._update_marker()
         elif write.checkpoint is not None:

@@ -3,7 +3,7 @@
 from meshwell.core.ingest import Ingest
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.publisher import SnapshotPublisher
-from meshwell.core.store import Lane, Write
+from meshwell.core.store import Write, WriteQueue
 from meshwell.privacy import SpendLedger
 from meshwell.storage.records import encode_record
 
@@ -16,7 +16,7 @@ class WriteScheduler:
         self, ledger: SpendLedger, state: LoggedState, ingest: Ingest, publisher: SnapshotPublisher
     ) -> None:
         self._ledger, self._state, self._ingest, self._publisher = ledger, state, ingest, publisher
-        self._busy_lanes: set[Lane] = set()
+        self._busy_queues: set[WriteQueue] = set()
         self._log_bytes = 0
         self._is_checkpoint_due = False
         self._shared_model = b""
@@ -35,18 +35,18 @@ class WriteScheduler:
         for operation in self.failure_ages:
             self.failure_ages[operation] += 1
 
-    def take_write(self, lane: Lane, wall_s: float) -> Write | None:
-        if lane in self._busy_lanes:
+    def take_write(self, queue: WriteQueue, wall_s: float) -> Write | None:
+        if queue in self._busy_queues:
             return None
-        if lane is Lane.LEDGER:
+        if queue is WriteQueue.LEDGER:
             record = self._ledger.take_record(wall_s)
-            write = None if record is None else Write(lane, [encode_record(record)])
-        elif lane is Lane.BATCH_LOG:
+            write = None if record is None else Write(queue, [encode_record(record)])
+        elif queue is WriteQueue.BATCH_LOG:
             write = self._take_checkpoint() or self._take_group_commit()
         else:
             write = self._take_segment_task()
         if write is not None:
-            self._busy_lanes.add(lane)
+            self._busy_queues.add(queue)
         return write
 
     def complete_write(self, write: Write, is_durable: bool, max_row_count: int) -> bool:
@@ -58,7 +58,7 @@ class WriteScheduler:
                 write.apply_result = None
         else:
             self.failure_ages[write.operation] = 0
-        if write.lane is Lane.LEDGER:
+        if write.queue is WriteQueue.LEDGER:
             self._ledger.complete_record(is_durable)
         elif write.checkpoint is not None and not is_durable:
             self._is_checkpoint_due = True
@@ -69,7 +69,7 @@ class WriteScheduler:
                 self._ingest.fail_records()
             elif not self._ingest.apply_durable_records(max_row_count):
                 return False
-        self._busy_lanes.remove(write.lane)
+        self._busy_queues.remove(write.queue)
         return True
 
     def _is_attempt_allowed(self, operation: str) -> bool:
@@ -82,19 +82,19 @@ class WriteScheduler:
         checkpoint, obsolete_ids = self._state.encode_checkpoint(self._shared_model)
         obsolete_ids += self._obsolete_segment_ids
         self._is_checkpoint_due, self._log_bytes, self._obsolete_segment_ids = False, 0, []
-        return Write(Lane.BATCH_LOG, [], checkpoint, obsolete_ids)
+        return Write(WriteQueue.BATCH_LOG, [], checkpoint, obsolete_ids)
 
     def _take_group_commit(self) -> Write | None:
         records, task = self._ingest.take_records()
         if not (records := self._publisher.take_records() + records):
             return None
         self._log_bytes += sum(map(len, records))
-        return Write(Lane.BATCH_LOG, records, task=task)
+        return Write(WriteQueue.BATCH_LOG, records, task=task)
 
     def _take_segment_task(self) -> Write | None:
-        if not self._is_attempt_allowed(Lane.SEGMENTS.value):
+        if not self._is_attempt_allowed(WriteQueue.SEGMENTS.value):
             return None
         if (task := self._state.scheduler.create_task()) is None:
-            self.failure_ages.pop(Lane.SEGMENTS.value, None)
+            self.failure_ages.pop(WriteQueue.SEGMENTS.value, None)
             return None
-        return Write(Lane.SEGMENTS, [], task=task)
+        return Write(WriteQueue.SEGMENTS, [], task=task)

@@ -5,14 +5,14 @@ import threading
 from collections.abc import Callable
 from os import close, eventfd, eventfd_read, eventfd_write
 
-from meshwell.core import Lane, Learner, LearnerStore, Write
+from meshwell.core import Learner, LearnerStore, Write, WriteQueue
 from meshwell.storage import StorageError
 
 TRAINED_ROWS_PER_STEP = 4_000  # About a millisecond of work.
 
 
-class LaneWriter:
-    """Executes one lane's writes on a thread. An eventfd hands each over, in each direction.
+class QueueWriter:
+    """Executes one queue's writes on a thread. An eventfd hands each over, in each direction.
 
     A queue or `call_soon_threadsafe` would wake the other thread while this one holds the GIL, so
     that it would block again at once. A system call releases the GIL first.
@@ -20,26 +20,26 @@ class LaneWriter:
 
     def __init__(
         self,
-        lane: Lane,
+        queue: WriteQueue,
         learner: Learner,
         store: LearnerStore,
         report_failure: Callable[[Exception], None],
     ) -> None:
         self.write: Write | None = None
         self._error: StorageError | None = None
-        self._lane, self._learner = lane, learner
+        self._queue, self._learner = queue, learner
         self._report_failure = report_failure
         self._start_event, self._done_event = eventfd(0), eventfd(0)
         loop = asyncio.get_running_loop()
         loop.add_reader(self._done_event, self._complete_write)
         self._thread = threading.Thread(
-            target=self._execute_writes, args=(store, loop), name=lane.value
+            target=self._execute_writes, args=(store, loop), name=queue.value
         )
         self._thread.start()
 
     def start_write(self) -> None:
         """Call last in a callback: the thread may preempt the caller."""
-        if self.write is None and (write := self._learner.take_write(self._lane)) is not None:
+        if self.write is None and (write := self._learner.take_write(self._queue)) is not None:
             self.write = write
             eventfd_write(self._start_event, 1)
 
@@ -49,7 +49,7 @@ class LaneWriter:
         eventfd_write(self._start_event, 1)
         self._thread.join()
         # This write never completes, so that no later one signals a closed or reused descriptor.
-        self.write = Write(self._lane, [])
+        self.write = Write(self._queue, [])
         close(self._start_event)
         close(self._done_event)
 
@@ -81,20 +81,25 @@ class LaneWriter:
 
 
 class DiskWriter:
-    """One thread per lane, so that a spend reservation never waits for a batch or a checkpoint."""
+    """One thread per queue, so that a spend reservation never waits for a batch or a checkpoint."""
 
     def __init__(
         self, learner: Learner, store: LearnerStore, report_failure: Callable[[Exception], None]
     ) -> None:
-        self._writers = {lane: LaneWriter(lane, learner, store, report_failure) for lane in Lane}
+        self._writers = {
+            queue: QueueWriter(queue, learner, store, report_failure) for queue in WriteQueue
+        }
 
     @property
     def is_idle(self) -> bool:
         """Segment tasks do not count: a restart repeats them, and a merge can take minutes."""
-        return all(self._writers[lane].write is None for lane in (Lane.LEDGER, Lane.BATCH_LOG))
+        return all(
+            self._writers[queue].write is None
+            for queue in (WriteQueue.LEDGER, WriteQueue.BATCH_LOG)
+        )
 
     def start_writes(self) -> None:
-        """Call after every learner method that can produce a write on any lane."""
+        """Call after every learner method that can produce a write on any queue."""
         for writer in self._writers.values():
             writer.start_write()
 

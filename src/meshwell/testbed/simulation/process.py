@@ -7,14 +7,14 @@ from pathlib import Path
 
 from meshwell.arrays import ByteArray
 from meshwell.config import Alliance
-from meshwell.core import Instant, Lane, Learner, LearnerSettings, LearnerStore, Write
+from meshwell.core import Instant, Learner, LearnerSettings, LearnerStore, Write, WriteQueue
 from meshwell.storage import CorruptionError, StorageError
 from meshwell.testbed import _workload
 from meshwell.testbed.simulation.disk import SimulatedDisk
 
 DATA_DIRECTORY = Path("/data")
 START_MARKER_PATH = Path("/config/started")
-_LANES = tuple(Lane)
+_QUEUES = tuple(WriteQueue)
 
 
 def mark_image_restored(
@@ -72,16 +72,16 @@ class LearnerProcess:
         self.store.detect_disk_loss(START_MARKER_PATH, settings, now.wall_s)
         self.learner = create_learner(settings, alliance, self.store.recover(), random_source, now)
         self._tick = 0
-        self._pending_writes: dict[Lane, _PendingWrite] = {}
+        self._pending_writes: dict[WriteQueue, _PendingWrite] = {}
 
     def start_tick(self) -> None:
         self._tick += 1
 
     def run_writes(self, delay_ticks: float, rng: random.Random) -> None:
         """A new write completes after `delay_ticks` on average, and is executed by then."""
-        for lane in _LANES:
-            while pending := self._pending_writes.get(lane) or self._take_write(
-                lane, delay_ticks, rng
+        for queue in _QUEUES:
+            while pending := self._pending_writes.get(queue) or self._take_write(
+                queue, delay_ticks, rng
             ):
                 if pending.execution_tick is not None and pending.execution_tick <= self._tick:
                     pending.execution_tick = None
@@ -91,15 +91,15 @@ class LearnerProcess:
                         pending.error = error
                 if pending.completion_tick > self._tick:
                     break
-                del self._pending_writes[lane]
+                del self._pending_writes[queue]
                 self.learner.complete_write(pending.write, pending.error)
 
     def _take_write(
-        self, lane: Lane, delay_ticks: float, rng: random.Random
+        self, queue: WriteQueue, delay_ticks: float, rng: random.Random
     ) -> _PendingWrite | None:
-        if (write := self.learner.take_write(lane)) is None:
+        if (write := self.learner.take_write(queue)) is None:
             return None
-        pending = self._pending_writes[lane] = _PendingWrite(write, self._tick, self._tick)
+        pending = self._pending_writes[queue] = _PendingWrite(write, self._tick, self._tick)
         if delay_ticks:
             pending.completion_tick += int(delay_ticks + rng.random())
             pending.execution_tick = rng.randint(self._tick, pending.completion_tick)
