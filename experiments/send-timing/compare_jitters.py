@@ -7,7 +7,6 @@ from unittest.mock import patch
 
 import numpy as np
 from meshwell.protocol import jitter
-
 from meshwell.testbed.audit.replay import LatenessTrace, compare_replays
 
 FRAME_COUNT, WINDOW_COUNT = 300, 3_000

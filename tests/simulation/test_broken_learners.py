@@ -8,8 +8,8 @@ from meshwell.core import Learner, LearnerSettings
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.records import BatchRecord
 from meshwell.core.round_numbers import RoundNumbers
-from meshwell.core.shared_model import SharedModel
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
+from meshwell.learning import SharedModel
 from meshwell.privacy import RowScheduler, SpendLedger, id_rules
 from meshwell.privacy.watermark import Watermark
 from meshwell.storage import BatchLog

@@ -25,7 +25,6 @@ from meshwell.core.publisher import Snapshot, SnapshotPublisher
 from meshwell.core.records import Checkpoint, Identity
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.core.settings import LearnerSettings
-from meshwell.core.shared_model import SharedModel
 from meshwell.core.status import Event, LearnerState, LearnerStatus, PauseReason
 from meshwell.core.status_report import create_status
 from meshwell.core.store import StoredState, Write, WriteQueue
@@ -33,6 +32,7 @@ from meshwell.core.writes import WriteScheduler
 from meshwell.errors import MeshwellError
 from meshwell.features import compute_probabilities
 from meshwell.gossip import Instant, Release, encode_release
+from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import (
     ALL_PRODUCERS,

@@ -5,7 +5,6 @@ from collections.abc import Collection
 import numpy as np
 
 from meshwell.config import Alliance
-from meshwell.core.shared_model import SharedModel
 from meshwell.core.status import NeighborStatus
 from meshwell.gossip import (
     HEADER_BYTES,
@@ -20,6 +19,7 @@ from meshwell.gossip import (
     decode_release,
     encode_frame,
 )
+from meshwell.learning import SharedModel
 
 
 class Peers:

@@ -1,30 +1,6 @@
-"""Schedule, step, mixing and snapshot. This package sees noised arrays only."""
+"""The shared model's update rule, which sees noised values only, and the private local model."""
 
-from meshwell.learning.defense import compute_tolerances
-from meshwell.learning.mixing import Mixer, NeighborRelease
-from meshwell.learning.quantization import Quantizer
-from meshwell.learning.schedule import (
-    DRAW_INTERVAL_ROUNDS,
-    FieldSchedule,
-    MemberScale,
-    Schedule,
-    ScheduleSettings,
-    compute_member_scale,
-)
-from meshwell.learning.snapshot import SnapshotAverage
-from meshwell.learning.step import StepRule
+from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
+from meshwell.learning.shared_model import SharedModel
 
-__all__ = [
-    "DRAW_INTERVAL_ROUNDS",
-    "FieldSchedule",
-    "MemberScale",
-    "Mixer",
-    "NeighborRelease",
-    "Quantizer",
-    "Schedule",
-    "ScheduleSettings",
-    "SnapshotAverage",
-    "StepRule",
-    "compute_member_scale",
-    "compute_tolerances",
-]
+__all__ = ["CYCLE_ROUND_COUNT", "ScheduleSettings", "SharedModel"]

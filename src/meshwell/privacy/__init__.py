@@ -1,6 +1,5 @@
 """The only path from rows to anything that a learner sends. The proof is in docs/privacy.md."""
 
-from meshwell.privacy.accountant import Accountant, SpendError
 from meshwell.privacy.gaussian import (
     DEFAULT_DELTA,
     calibrate_noise_multiplier,
@@ -15,27 +14,27 @@ from meshwell.privacy.ledger_record import (
     decode_ledger_record,
     merge_records,
 )
-from meshwell.privacy.mechanism import CURVATURE_GAIN, ResidualMechanism
+from meshwell.privacy.mechanism import COUNT_GAIN, NoisedSums, RowWeighting, WindowMechanism
 from meshwell.privacy.random_source import RandomSource, SystemRandomSource, draw_integer
 from meshwell.privacy.scheduler import RowCounts, RowScheduler, SchedulerState, TimedBatch
 from meshwell.privacy.watermark import RoundTime
 
 __all__ = [
     "ALL_PRODUCERS",
-    "CURVATURE_GAIN",
+    "COUNT_GAIN",
     "DEFAULT_DELTA",
-    "Accountant",
     "LedgerRecord",
+    "NoisedSums",
     "RandomSource",
-    "ResidualMechanism",
     "RoundTime",
     "RowCounts",
     "RowScheduler",
+    "RowWeighting",
     "SchedulerState",
-    "SpendError",
     "SpendLedger",
     "SystemRandomSource",
     "TimedBatch",
+    "WindowMechanism",
     "calibrate_noise_multiplier",
     "compute_epsilon",
     "compute_mu_limit",

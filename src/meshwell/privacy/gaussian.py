@@ -11,8 +11,8 @@ CALIBRATION_MARGIN = 1e-6
 # The conversion's rounding error could report a lower epsilon for a higher mu. So mu is first
 # rounded up to steps that are far above that error, and below MU_LIMIT_MARGIN.
 MU_PRECISION_BITS = 34
-# The Box-Muller transform of a 53-bit uniform gives no pair of normals longer than this.
-SAMPLER_RADIUS = math.sqrt(2 * 53 * math.log(2))
+# The Box-Muller transform of a 128-bit uniform gives no pair of normals longer than this.
+SAMPLER_RADIUS = math.sqrt(2 * 128 * math.log(2))
 MAX_TAIL_SHARE = 0.01  # of delta
 
 

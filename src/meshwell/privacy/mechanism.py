@@ -1,82 +1,99 @@
-"""Draining residuals and the noise that masks them."""
+"""Sums of rows over disjoint windows, and the noise that masks them."""
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, allocate_array
-from meshwell.privacy import _mechanism
-from meshwell.privacy.accountant import Accountant
+from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
+from meshwell.native import _mechanism
 from meshwell.privacy.random_source import RandomSource
 
-# (p - label)^2 + (2.5 p (1 - p))^2 <= 1 for every p in [0, 1] and label in {0, 1}.
-CURVATURE_GAIN = 2.5
-CHANNEL_COUNT = 3
-RANDOM_BYTES_PER_PAIR = 16  # of normals
-MAX_CHUNK_PARAMETER_COUNT = 4_096  # so that the random bytes of a chunk stay in the cache
+# The count's part of the norm that a row's gradient leaves. The curvature has the rest.
+COUNT_GAIN = 0.5
+# A fraud report has norm at most REPORT_GAIN. A transaction's gradient is at most REPORT_GAIN *
+# MAX_EXPOSURE, and its curvature and count take what is left of the pair's unit norm.
+REPORT_GAIN, MAX_EXPOSURE = 0.92, 0.2
+TRANSACTION_SIDE_NORM = math.sqrt(1 - REPORT_GAIN**2 * (1 + MAX_EXPOSURE**2))
+# Outputs are rounded to multiples of z / GRID_RESOLUTION. Their low-order bits would otherwise
+# tell which floating-point sums are possible.
+GRID_RESOLUTION = 16
 
 
-class ResidualMechanism:
-    """Holds each parameter's gradient, curvature and count residuals, in memory only.
+class RowWeighting(NamedTuple):
+    """How rows enter the sums. It must depend on noised values only, but may have any values.
 
-    Nothing returns or stores them. They leave through `draw_noised_residuals` alone.
+    Each array has one element per parameter, and a last one for the intercept that replaces
+    parameter 0 in transactions and fraud reports.
     """
 
+    weights: Float32Array  # the model at which derivatives are taken
+    budgets: Float32Array  # a row's squared norm is split in proportion to their squares
+    curvature_gains: Float32Array
+
+
+class NoisedSums(NamedTuple):
+    """Each element has independent noise whose standard deviation is the noise multiplier."""
+
+    gradients: Float32Array
+    curvatures: Float32Array
+    counts: Float32Array
+
+
+def draw_normals(random_source: RandomSource, count: int) -> Float64Array:
+    """Return standard normals by the Box-Muller transform, with a 128-bit uniform per radius."""
+    random_bytes = np.empty(24 * math.ceil(count / 2), np.uint8)
+    random_source.fill_bytes(random_bytes)
+    high, low, turns = random_bytes.view("<u8").reshape(3, -1) * 2.0**-64
+    radii = np.sqrt(-2 * np.log(np.minimum(1, high + 2.0**-64 * low + 2.0**-128)))
+    angles = 2 * np.pi * turns
+    return np.concatenate([radii * np.cos(angles), radii * np.sin(angles)])[:count]
+
+
+class WindowMechanism:
+    """Holds each parameter's exact sums in memory. They leave through `close_windows` alone."""
+
     def __init__(
-        self,
-        field_sizes: Sequence[int],
-        budget_shares: Float64Array,
-        noise_multiplier: float,
-        random_source: RandomSource,
+        self, field_sizes: Sequence[int], noise_multiplier: float, random_source: RandomSource
     ) -> None:
-        self.accountant = Accountant(budget_shares, noise_multiplier)
+        self._noise_multiplier = noise_multiplier
         self._random_source = random_source
         self._field_offsets = np.cumsum([0, *field_sizes], dtype=np.int64)
-        parameter_count = sum(field_sizes)
-        self._residuals = allocate_array((parameter_count, CHANNEL_COUNT), np.float64)
-        self._noised_residuals = allocate_array((CHANNEL_COUNT, parameter_count), np.float32)
-        chunk_count = math.ceil(parameter_count / MAX_CHUNK_PARAMETER_COUNT)
-        self._chunk_size = math.ceil(parameter_count / chunk_count)
-        pair_count = math.ceil(CHANNEL_COUNT * self._chunk_size / 2)
-        self._random_bytes = allocate_array((RANDOM_BYTES_PER_PAIR * pair_count,), np.uint8)
+        self._sums = np.zeros((sum(field_sizes) + 1, len(NoisedSums._fields)))
 
-    def add_rows(
-        self, consensus: Float32Array, indexes: IndexArray | bytes, labels: ByteArray | bytes
-    ) -> None:
-        """Add each row's derivatives at `consensus`, which must depend on noised values only.
+    def add_rows(self, weighting: RowWeighting, indexes: IndexArray, labels: ByteArray) -> None:
+        """Add each row to the open windows of its parameters.
 
         Raises ValueError, before any change, if a row has an index outside its field or a label
-        other than 0 or 1, because the sensitivity bound would not hold.
+        code above 3, because the sensitivity bound would not hold.
         """
         _mechanism.add_rows(
-            self._residuals, consensus, indexes, labels, self._field_offsets, CURVATURE_GAIN
+            self._sums,
+            weighting.weights,
+            weighting.budgets,
+            weighting.curvature_gains,
+            indexes,
+            labels,
+            self._field_offsets,
+            COUNT_GAIN,
+            REPORT_GAIN,
+            MAX_EXPOSURE,
+            TRANSACTION_SIDE_NORM,
         )
 
-    def discard_rows(self) -> None:
-        self._residuals.fill(0)
+    def discard_rows(self, parameters: slice = slice(None)) -> None:
+        self._sums[parameters] = 0
 
-    def draw_noised_residuals(
-        self, couplings: Float32Array, max_couplings: Float64Array, reserved_mu_squared: float
-    ) -> Float32Array:
-        """Charge one draw, drain the residuals and return them noised, one row per channel.
+    def close_windows(self, parameter_indexes: IntArray) -> NoisedSums:
+        """Return the noised sums of `parameter_indexes`, and reset them to zero.
 
-        `couplings` has one element per parameter and must depend on noised values only. It is
-        clamped in place to its field's element of `max_couplings`, which is what the draw is
-        charged for. The result is valid until the next draw.
+        The indexes must depend on noised values only.
         """
-        min_deviations = self.accountant.charge_draw(max_couplings, reserved_mu_squared)
-        for start in range(0, len(self._residuals), self._chunk_size):
-            self._random_source.fill_bytes(self._random_bytes)
-            _mechanism.mask_and_drain(
-                self._residuals,
-                self._noised_residuals,
-                self._random_bytes,
-                couplings,
-                self._field_offsets,
-                min_deviations,
-                max_couplings,
-                start,
-                start + self._chunk_size,
-            )
-        return self._noised_residuals
+        if (np.diff(parameter_indexes, prepend=-1) <= 0).any():
+            raise ValueError("parameter_indexes must increase, or a window could be released twice")
+        sums = self._sums[parameter_indexes].T
+        self._sums[parameter_indexes] = 0
+        grid_step = self._noise_multiplier / GRID_RESOLUTION
+        noise = GRID_RESOLUTION * draw_normals(self._random_source, sums.size).reshape(sums.shape)
+        return NoisedSums(*(np.rint(sums / grid_step + noise) * grid_step).astype(np.float32))

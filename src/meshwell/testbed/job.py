@@ -74,7 +74,11 @@ class JobSettings:
 
     def create_schedule(self, declared_base_rate: float) -> ScheduleSettings:
         """Return the schedule of the alliance file."""
-        return msgspec.structs.replace(self.schedule, base_rate=declared_base_rate)
+        return msgspec.structs.replace(
+            self.schedule,
+            base_rate=declared_base_rate,
+            label_delay_s=self.label_delay_s or self.schedule.label_delay_s,
+        )
 
     def create_rng(self, *stream_name: object) -> random.Random:
         """Return a generator that depends only on the seed and `stream_name`."""

@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from meshwell.arrays import ByteArray, Float32Array, IndexArray
 from meshwell.core import BatchRequest, Instant, Learner, RoundOutput, decode_ledger_record
 from meshwell.core.ingest import ResultCallback
-from meshwell.core.shared_model import SharedModel
 from meshwell.gossip import decode_frame, decode_release
+from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import RandomSource
 from meshwell.storage import LEDGER_FORMAT, CorruptionError, ReadableFile

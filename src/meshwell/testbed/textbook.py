@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from meshwell.arrays import Float32Array, Float64Array
 from meshwell.features import EncodedBatch, compute_probabilities
-from meshwell.learning import Schedule, ScheduleSettings
+from meshwell.learning import ScheduleSettings
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 from meshwell.testbed.evaluation.measures import compute_logits, create_thread_pool
 
@@ -64,8 +64,8 @@ class TextbookNetwork:
         seed: int,
     ) -> None:
         """`epsilon_caps` has one element per member."""
-        prior = Schedule(settings, field_sizes).create_prior()
-        self.models: Float32Array = np.tile(prior, (len(epsilon_caps), 1))
+        self.models: Float32Array = np.zeros((len(epsilon_caps), sum(field_sizes)), np.float32)
+        self.models[:, 0] = np.log(settings.base_rate / (1 - settings.base_rate))
         self._releases = np.empty_like(self.models)
         self._noise, self._field_count = noise, len(field_sizes)
         self._noise_factors = [

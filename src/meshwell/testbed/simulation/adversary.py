@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from meshwell.config import Alliance
-from meshwell.core.shared_model import SharedModel
+from meshwell.learning import SharedModel
 
 Frames = list[tuple[int, bytes]]  # With the slot of each frame's receiver.
 

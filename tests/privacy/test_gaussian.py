@@ -7,14 +7,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from meshwell.privacy import (
-    Accountant,
-    SpendError,
     calibrate_noise_multiplier,
     compute_epsilon,
     compute_mu_limit,
 )
-
-SHARES = np.array([0.1, 0.3, 0.6])
 
 
 @pytest.mark.parametrize("delta", [1e-5, 1e-9, 1e-12])
@@ -39,23 +35,3 @@ def test_epsilon_never_falls_as_the_spend_approaches_its_limit(epsilon, relative
     epsilons = [compute_epsilon(float(mu), 1e-9) for mu in mus]
     assert epsilons == sorted(epsilons)
     assert epsilons[-1] <= epsilon
-
-
-@given(st.lists(st.floats(1e-6, 0.9), min_size=1, max_size=50))
-def test_spend_is_the_sum_of_the_draws_and_stays_under_the_limit(couplings):
-    accountant, retention, expected = Accountant(SHARES, 2.0), 1.0, 0.0
-    for coupling in couplings:
-        values = np.full(3, coupling)
-        projection = accountant.project_spend(values, 1)
-        assert accountant.project_spend(values, 1) == projection  # reading changes nothing
-        expected += np.sum((retention / accountant.charge_draw(values, math.inf)) ** 2)
-        retention *= 1 - coupling
-        assert projection == pytest.approx(expected, rel=1e-6)
-    assert expected <= 0.25 * (1 + 1e-9)
-
-
-def test_draw_beyond_the_reservation_is_refused_and_not_charged():
-    accountant, couplings = Accountant(SHARES, 1.0), np.full(3, 0.1)
-    with pytest.raises(SpendError):
-        accountant.charge_draw(couplings, 0.18)
-    assert accountant.project_spend(couplings, 0) == 0

@@ -1,0 +1,61 @@
+"""The intercept to publish when frauds are reported late.
+
+The intercept that is trained on transactions and fraud reports follows the *reporting* rate, which
+is zero in a new alliance and low outside office hours. That keeps both effects out of the other
+weights. The published intercept comes from its long-run mean instead.
+"""
+
+import math
+
+from meshwell.learning.state import SharedState
+from meshwell.learning.windows import WindowPlanner
+
+# The other weights' mean is an estimate, so this much of the trained intercept's deviation stays.
+MAX_LOGIT_DEVIATION = 0.15
+
+
+def compute_reported_share(age_cycles: float, label_delay_cycles: float) -> float:
+    """Return the share of frauds reported within `age_cycles`, for a log-normal delay."""
+    return max(1e-9, math.erfc(math.log(label_delay_cycles / age_cycles) / math.sqrt(2)) / 2)
+
+
+class Calibration:
+    """Keeps its numbers in the shared state, so that a joining learner gets them too."""
+
+    def __init__(
+        self, state: SharedState, planner: WindowPlanner, label_delay_cycles: float
+    ) -> None:
+        self._planner = planner
+        self._state, self._label_delay_cycles = state, label_delay_cycles
+
+    @property
+    def age_cycles(self) -> float:
+        """How long most rows have been transactions and fraud reports. It is at least 1."""
+        return math.exp(max(0.0, self._state.calibration.item(1)))
+
+    def advance_cycle(self, time_scale_cycles: float) -> None:
+        state, age_cycles = self._state, self.age_cycles
+        if state.intercept_index == 0:
+            return
+        mean_logit, _, log_mean_volume = state.calibration.tolist()
+        logit = state.weights.item(-1) + self._planner.estimate_mean_logit()
+        # Exposure is proportional to the odds and to the volume of rows.
+        volume, mean_volume = math.exp(state.log_exposures[-1] - logit), math.exp(log_mean_volume)
+        rate = max(2 / (age_cycles + 1), 1 / max(time_scale_cycles, self._label_delay_cycles))
+        mean_volume += rate * (volume - mean_volume)
+        share = min(1.0, rate * volume / mean_volume)
+        mean_odds = (1 - share) * math.exp(mean_logit) + share * math.exp(logit)
+        state.calibration[:] = math.log(mean_odds), math.log1p(age_cycles), math.log(mean_volume)
+
+    def compute_intercept(self) -> float:
+        state = self._state
+        labelled_logit = state.weights.item(0)  # from `base_rate`, if no row was ever labelled
+        if state.intercept_index == 0 or self.age_cycles == 1:
+            return labelled_logit
+        # The true rate lies between the reported rate and that rate over the share reported so far.
+        low = state.calibration.item(0)
+        high = low - math.log(compute_reported_share(self.age_cycles / 2, self._label_delay_cycles))
+        logit = min(high, max(low, labelled_logit))
+        offset = self._planner.estimate_mean_logit()
+        deviation = state.weights.item(-1) + offset - low
+        return logit - offset + min(MAX_LOGIT_DEVIATION, max(-MAX_LOGIT_DEVIATION, deviation))

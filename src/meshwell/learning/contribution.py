@@ -1,0 +1,89 @@
+"""Weights a member's noised sums by how much they can tell. It reads noised values only."""
+
+import math
+
+import numpy as np
+
+from meshwell.arrays import Float32Array, Float64Array
+from meshwell.learning import constants
+from meshwell.learning.limits import scale_weights
+from meshwell.learning.windows import CycleWindows
+from meshwell.privacy import COUNT_GAIN, NoisedSums
+
+# With very little noise, one fraud would otherwise look like proof of a campaign.
+MIN_NOISE_VARIANCE = 0.25
+SIGNIFICANCE_DEVIATIONS = 4.0
+# Of observed to predicted frauds. Weights fall to zero between the two.
+FULL_REPORTING_RATIO, MIN_REPORTING_RATIO = 0.8, 0.3
+MAX_REPORTING_RATIO = 6.0
+MIN_INTERCEPT_FACTOR = 1 / 8
+REPORTING_MEMORY_INFORMATION = 100.0  # gives that ratio a standard error below 0.1
+
+
+class Contribution:
+    def __init__(self, parameter_count: int, noise_multiplier: float) -> None:
+        self._parameter_count, self._noise_multiplier = parameter_count, noise_multiplier
+        # Decaying sums for a least-squares estimate of the member's rows per unit of volume.
+        self._count_sums = np.zeros((2, parameter_count + 1), np.float32)
+        self.reset_reporting()
+
+    def reset_reporting(self) -> None:
+        self._reporting_sums = np.zeros(3)
+
+    def compute_sums(
+        self, noised: NoisedSums, windows: CycleWindows, time_scale_cycles: float
+    ) -> tuple[Float32Array, bool]:
+        """Return each window's (score, curvature, variance), and whether the labels are plausible.
+
+        Far too few or too many frauds mean wrong labels or a wrong intercept. The member then
+        contributes to the intercept alone, with a low weight that cancels if all members do so.
+        """
+        counts = self._estimate_counts(noised.counts / COUNT_GAIN, windows)
+        expected = counts * windows.probabilities * (1 - windows.probabilities)
+        noise_variance = self._noise_multiplier**2
+        weights = expected / (
+            noise_variance + MIN_NOISE_VARIANCE + constants.LABEL_VARIANCE * expected
+        )
+        curvatures = noised.curvatures * windows.curvature_units
+        variances = noise_variance + constants.LABEL_VARIANCE * np.maximum(curvatures, 0)
+        sums = weights * np.stack([noised.gradients, curvatures, weights * variances])
+        if self._are_labels_inverted(noised):
+            return np.zeros_like(sums), False
+        factor = self._compute_reporting_factor(sums.sum(1, dtype=np.float64), time_scale_cycles)
+        if factor < 1:
+            is_intercept = windows.indexes % self._parameter_count == 0
+            scale_weights(sums, np.maximum(factor, MIN_INTERCEPT_FACTOR * is_intercept))
+        return sums, factor > 0
+
+    def _estimate_counts(self, counts: Float32Array, windows: CycleWindows) -> Float32Array:
+        """Return the member's rows in each window, or about 0 where noise could explain them."""
+        volumes = windows.volumes
+        sums = constants.COUNT_RETENTION * self._count_sums.take(windows.indexes, axis=1)
+        sums += volumes * counts, volumes * volumes + 1e-30
+        self._count_sums[:, windows.indexes] = sums
+        gains = volumes / sums[1]
+        estimates = np.maximum(gains * sums[0], 1e-6)
+        variances = (self._noise_multiplier / COUNT_GAIN) ** 2 * gains * volumes
+        return np.asarray(estimates / (1 + constants.COUNT_SHRINKAGE * variances / estimates**2))
+
+    def _are_labels_inverted(self, noised: NoisedSums) -> bool:
+        """Return whether, in many windows, unexpected frauds clearly outnumber all other rows.
+
+        A row adds to the count only as far as the model predicted its label.
+        """
+        excesses = -noised.gradients - 2 / COUNT_GAIN * noised.counts
+        threshold = SIGNIFICANCE_DEVIATIONS * self._noise_multiplier * math.hypot(1, 2 / COUNT_GAIN)
+        inverted_count = np.count_nonzero(excesses > threshold)
+        return bool(inverted_count > 1 + np.count_nonzero(excesses < -threshold) / 4)
+
+    def _compute_reporting_factor(self, totals: Float64Array, time_scale_cycles: float) -> float:
+        score, curvature, variance = totals.tolist()
+        excess = -score - SIGNIFICANCE_DEVIATIONS * math.sqrt(variance)
+        if excess > (MAX_REPORTING_RATIO - 1) * max(curvature, 0):
+            return 0.0
+        decay = variance / REPORTING_MEMORY_INFORMATION + 1 / time_scale_cycles
+        self._reporting_sums = math.exp(-decay) * self._reporting_sums + totals
+        score, curvature, variance = self._reporting_sums.tolist()
+        ratio = 1 - max(0, score - 2 * math.sqrt(variance)) / max(curvature, 1e-9)
+        factor = (ratio - MIN_REPORTING_RATIO) / (FULL_REPORTING_RATIO - MIN_REPORTING_RATIO)
+        return float(min(1.0, max(0.0, factor)))

@@ -1,0 +1,87 @@
+"""How much one member may add to the alliance's sums. docs/dishonest-members.md explains it.
+
+Limits are in units of the sum that the whole alliance is expected to reach, which is public.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from meshwell.arrays import Float32Array, Float64Array, compute_median
+
+# A member may hold this multiple of its nominal share of one parameter's information, because a
+# few members have most of a local merchant's rows. Its score may be this many of its deviations.
+MAX_SHARE_FACTOR, MAX_SCORE_DEVIATIONS = 25.0, 3.0
+# Over all of a cycle's parameters, the mean square may be this multiple of the nominal share.
+MEAN_SQUARE_FACTOR = 2.0
+CHANNEL_WEIGHTS = np.array([[1], [4], [4]], np.float32)  # in that mean square, before squaring
+# By step: the largest part of one member's value that reaches a neighbor, and the variance left.
+STEP_REACHES = (1.0, 0.25, 0.07, 0.03, 0.015, 0.01, 0.01)
+STEP_VARIANCES = (1.0, 0.17, 0.04, 0.01, 0.003, 0.001, 0.001)
+# A limit grows by these multiples of what most sources show: one parameter's interquartile range,
+# and the median of the mean squares. A minority of the sources can raise neither.
+RANGE_FACTOR, MEDIAN_SQUARE_FACTOR = 4.0, 2.0
+MAX_RATIO_TO_MEDIAN = 100.0  # of a member's declared rate over its noise multiplier
+MIN_SCALE, MAX_SCALE = 0.5, 30.0
+# No sum is trusted to have less than this part of its expected variance.
+MIN_VARIANCE_SHARE = 0.03
+
+
+class StepLimits(NamedTuple):
+    deviations: Float32Array  # (channel, source)
+    probe_deviations: Float32Array  # (channel, source)
+    mean_squares: Float32Array  # (source)
+
+
+def compute_scales(expected_amplitudes: Float32Array) -> Float32Array:
+    """Return the (channel, parameter) units of the limits."""
+    amplitudes = np.clip(expected_amplitudes, MIN_SCALE, MAX_SCALE)
+    return np.stack([amplitudes, amplitudes**2, amplitudes**2])
+
+
+class MemberLimits:
+    def __init__(self, declared_rates: Float64Array, noise_multipliers: Float64Array) -> None:
+        """Both arrays are indexed by slot, and are 0 for a former member."""
+        self.is_member = noise_multipliers > 0
+        self.member_count = int(self.is_member.sum())
+        ratios = declared_rates[self.is_member] / noise_multipliers[self.is_member] + 1e-9
+        ratios = np.minimum(ratios, MAX_RATIO_TO_MEDIAN * compute_median(ratios))
+        self.declared_amplitude = float(np.sqrt(ratios @ ratios))  # in rows per second over z
+        # Declarations are estimates, so no member is held below the average share.
+        self._shares = np.full(len(declared_rates), 1 / self.member_count, np.float32)
+        shares = (ratios / self.declared_amplitude) ** 2
+        self._shares[self.is_member] = np.maximum(shares, 1 / self.member_count)
+        self._max_share = float(self._shares.max())
+
+    def compute_step_limits(self, step: int, slots: Sequence[int]) -> StepLimits:
+        """Return the limits of the values that `slots` send in `step`.
+
+        After step 0, a value can carry a part of any member's sums.
+        """
+        reach = STEP_REACHES[step]
+        if step == 0:
+            shares = mean_squares = self._shares[list(slots)]
+        else:
+            shares = np.full(len(slots), self._max_share, np.float32)
+            mean_squares = STEP_VARIANCES[step] / self.member_count + reach**2 / 2 * shares
+        largest = np.minimum(MAX_SHARE_FACTOR * shares, 4)
+        deviations = reach * np.stack([MAX_SCORE_DEVIATIONS * np.sqrt(largest), largest, largest])
+        probe_deviations = np.full_like(deviations, 2 * STEP_VARIANCES[step] ** 0.5)
+        return StepLimits(deviations, probe_deviations, MEAN_SQUARE_FACTOR * mean_squares)
+
+    def fit_own_sums(self, sums: Float32Array, scales: Float32Array, own_slot: int) -> None:
+        """Lower the member's weights until its sums are within the limits, which adds no bias."""
+        limits = self.compute_step_limits(0, [own_slot])
+        score, curvature, variance = np.abs(sums) / (scales * limits.deviations)
+        excess = np.maximum(np.maximum(score, curvature), np.sqrt(np.maximum(variance, 1)))
+        scale_weights(sums, 1 / excess)
+        mean_square = np.square(CHANNEL_WEIGHTS * sums / scales).sum() / sums.shape[1]
+        if mean_square > limits.mean_squares[0]:
+            scale_weights(sums, np.sqrt(limits.mean_squares[0] / mean_square))
+
+
+def scale_weights(sums: Float32Array, factors: Float32Array | float) -> None:
+    """Multiply the weights of (score, curvature, variance) sums by `factors`."""
+    sums *= factors
+    sums[2] *= factors

@@ -1,0 +1,48 @@
+"""The bytes that a learner sends in one round of a cycle. docs/algorithm.md has the layout."""
+
+from typing import Annotated
+
+import msgspec
+import numpy as np
+
+from meshwell.arrays import Float32Array, IntArray
+
+CHANNEL_COUNT = 3
+# A code is one byte. Its values are 14% apart from about CODE_UNIT up to a million.
+CODE_UNIT, CODES_PER_NEPER = 0.03, 7.0
+CODE_VALUES = (CODE_UNIT * np.sinh((np.arange(256) - 128) / CODES_PER_NEPER)).astype(np.float32)
+INDEX_BYTES = 2
+
+
+class Payload(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    codes: Annotated[bytes, msgspec.Meta(min_length=1)]  # (channel, column)
+    # In a cycle's first round only: the parameters of its columns, and a part of the state.
+    indexes: bytes | None = None
+    state: bytes = b""
+
+
+encode_payload = msgspec.msgpack.Encoder().encode
+_decode_payload = msgspec.msgpack.Decoder(Payload).decode
+
+
+def decode_payload(data: bytes) -> Payload:
+    try:
+        return _decode_payload(data)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ValueError(f"malformed payload: {error}") from error
+
+
+def encode_values(values: Float32Array) -> bytes:
+    codes: Float32Array = np.arcsinh(values * (1 / CODE_UNIT)) * CODES_PER_NEPER + 128.5
+    return bytes(codes.clip(0, 255).astype(np.uint8))
+
+
+def encode_indexes(indexes: IntArray) -> bytes:
+    return indexes.astype("<u2").tobytes()
+
+
+def decode_indexes(data: bytes, parameter_count: int) -> IntArray:
+    indexes = np.frombuffer(data, "<u2").astype(np.int64)
+    if len(indexes) and (indexes[-1] >= parameter_count or (indexes[1:] <= indexes[:-1]).any()):
+        raise ValueError(f"parameter indexes must increase and be below {parameter_count}")
+    return indexes

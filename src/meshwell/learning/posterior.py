@@ -1,0 +1,96 @@
+"""What one window's noised sums say about the error of its weight.
+
+The prior has heavy tails: a weight drifts, and now and then it shifts, or a fraud campaign starts
+or ends. A surprising sum therefore moves the weight far and raises its variance, which shortens its
+next window and draws budget. The posterior is integrated numerically.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from meshwell.arrays import Float32Array, IntArray
+from meshwell.learning import constants
+from meshwell.learning.fields import Fields
+from meshwell.learning.windows import CycleWindows
+
+MAX_ERROR = 4.5  # logits
+NODES = np.linspace(-1, 1, 25, dtype=np.float32)[:, None]
+NODE_SPACING = 2 / (len(NODES) - 1)
+MIN_LOG_LIKELIHOOD = -25  # relative to the best node: no single window is trusted more
+
+
+class Observations(NamedTuple):
+    excesses: Float32Array  # observed over predicted frauds, minus 1
+    noise_variances: Float32Array
+
+
+class Prior(NamedTuple):
+    weights: Float32Array  # 0 for an intercept, which has no preferred value
+    variances: Float32Array  # with the drift during the window
+    durations: Float32Array  # of the window, in time scales
+    field_indexes: IntArray
+
+
+def compute_posterior(
+    prior: Prior, observations: Observations, windows: CycleWindows, fields: Fields
+) -> tuple[Float32Array, Float32Array]:
+    """Return the steps that make the predicted fraud rates unbiased, and the new variances."""
+    deviations = np.sqrt(prior.variances)
+    spans = np.arcsinh(MAX_ERROR / deviations)
+    growths = np.exp(NODES * spans)
+    errors = deviations / 2 * (growths - 1 / growths)  # dense near zero, and reaching MAX_ERROR
+    widths = NODE_SPACING / 2 * spans * deviations * (growths + 1 / growths)
+    masses, odds_ratios = widths * _compute_prior_density(errors, prior, fields), np.exp(errors)
+    prior_steps = np.log((masses * odds_ratios).sum(0) / masses.sum(0))
+
+    ratios = odds_ratios * windows.odds_ratios
+    excesses = (ratios - 1) / (1 + windows.probabilities * (ratios - 1))
+    noise_variances = observations.noise_variances
+    interferences = fields.interferences[prior.field_indexes] * np.minimum(prior.variances, 0.3)
+    curvature_variances = constants.CURVATURE_VARIANCE + np.minimum(
+        windows.curvature_units**2 * noise_variances, 1
+    )
+    variances = (
+        noise_variances
+        + ratios * (interferences + constants.MIN_OBSERVATION_VARIANCE)
+        + np.square(ratios * widths) / 12
+        + np.minimum(np.square(excesses), np.square(observations.excesses)) * curvature_variances
+    )
+    exponents = np.square(observations.excesses - excesses) / (-2 * variances)
+    masses *= np.exp(np.maximum(exponents - exponents.max(0), MIN_LOG_LIKELIHOOD))
+    masses /= np.sqrt(variances)
+    masses /= masses.sum(0)
+
+    steps = np.log((masses * odds_ratios).sum(0))
+    # Without this, a weight that gets no information would rise in every window.
+    ignorances = noise_variances / (noise_variances + 1 + prior.variances)
+    steps -= prior_steps * ignorances ** (1 / constants.PRIOR_MEAN_CORRECTION)
+    return steps, (masses * np.square(errors - (masses * errors).sum(0))).sum(0)
+
+
+def _compute_prior_density(errors: Float32Array, prior: Prior, fields: Fields) -> Float32Array:
+    true_weights, field_indexes = prior.weights + errors, prior.field_indexes
+    end_rates = constants.CAMPAIGN_END_RATE / (
+        1 + np.exp(3 * (constants.CAMPAIGN_THRESHOLD - prior.weights))
+    )
+    density = _compute_density(errors + prior.variances / 2, prior.variances, 1)
+    for distances, variances, rates in (
+        (errors, prior.variances + constants.SHIFT_VARIANCE, fields.shift_rates[field_indexes]),
+        (
+            true_weights - constants.CAMPAIGN_WEIGHT,
+            constants.CAMPAIGN_VARIANCE,
+            fields.campaign_rates[field_indexes],
+        ),
+        (true_weights, fields.prior_variances[field_indexes], end_rates),
+    ):
+        density += _compute_density(distances, variances, rates * prior.durations)
+    return density
+
+
+def _compute_density(
+    distances: Float32Array, variances: Float32Array | float, probabilities: Float32Array | float
+) -> Float32Array:
+    """Return a normal density times `probabilities`. The floor avoids slow subnormal numbers."""
+    exponents = np.maximum(np.square(distances) * (-0.5 / variances), -30)
+    return np.asarray(np.exp(exponents) * (probabilities / variances**0.5), np.float32)

@@ -1,0 +1,50 @@
+"""The update rule, apart from the mechanism and the network: a state and its update per cycle."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from meshwell.arrays import Float32Array
+from meshwell.learning.averaging import AllianceSums
+from meshwell.learning.calibration import Calibration
+from meshwell.learning.fields import INTERCEPTS, Fields
+from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
+from meshwell.learning.state import SharedState
+from meshwell.learning.update import StateUpdater
+from meshwell.learning.windows import CycleWindows, WindowPlanner
+
+
+class InformationFilter:
+    def __init__(self, settings: ScheduleSettings, field_sizes: Sequence[int]) -> None:
+        self._settings, fields = settings, Fields(field_sizes)
+        self.state = state = SharedState(sum(field_sizes))
+        state.weights[INTERCEPTS] = math.log(settings.base_rate / (1 - settings.base_rate))
+        state.log_variances[:] = fields.expand_values(np.log(fields.prior_variances))
+        state.log_exposures[:] = fields.expand_values(np.log(fields.initial_exposures))
+        self.planner, self.updater = WindowPlanner(state, fields), StateUpdater(state, fields)
+        self._calibration = Calibration(state, self.planner, settings.label_delay_cycles)
+        self.plan_cycle(0)
+
+    def set_declared_amplitude(self, rows_per_s: float) -> None:
+        """Start the alliance's exposure from the norm of its declared rates over their noise."""
+        cycle_s = CYCLE_ROUND_COUNT * self._settings.round_interval_s
+        exposure = rows_per_s * cycle_s * self._settings.base_rate
+        self.state.log_exposures[INTERCEPTS] = math.log(exposure / 2 + 1e-6)
+
+    def end_cycle(self, windows: CycleWindows, sums: AllianceSums) -> bool:
+        """Apply the sums. Return False if the open windows must be discarded."""
+        # In a young alliance all exposure is new, and the intercept accounts for that.
+        delay_cycles = min(self._settings.label_delay_cycles, self._calibration.age_cycles / 8)
+        is_usable = self.updater.apply_sums(windows, sums, self.time_scale_cycles, delay_cycles)
+        self._calibration.advance_cycle(self.time_scale_cycles)
+        return is_usable
+
+    def plan_cycle(self, cycle: int) -> None:
+        self.time_scale_cycles = self._settings.compute_time_scale_cycles(cycle)
+        self.planner.plan_cycle(cycle, self.time_scale_cycles)
+
+    def compute_snapshot(self) -> Float32Array:
+        snapshot = self.state.weights[:-1].copy()
+        snapshot[0] = self._calibration.compute_intercept()
+        return snapshot

@@ -1,0 +1,195 @@
+"""The shared model of one learner: rows and neighbors' payloads in, payloads and snapshots out."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
+from meshwell.learning import payload
+from meshwell.learning.averaging import Averager, Codes, LinkRecord, list_columns
+from meshwell.learning.contribution import Contribution
+from meshwell.learning.limits import MemberLimits
+from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
+from meshwell.learning.rule import InformationFilter
+from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
+from meshwell.learning.state import StatePart
+from meshwell.learning.state_exchange import StateExchange, list_sent_indexes
+from meshwell.learning.windows import CycleWindows
+from meshwell.privacy import RandomSource, WindowMechanism
+
+MERGE_STEP = CYCLE_ROUND_COUNT - 2  # late, for slow links, and apart from step 0's work
+MIN_REPORTED_LIMITED_SHARE = 0.25
+
+
+@dataclass
+class CycleInbox:
+    """What the neighbors have sent for one cycle, by slot."""
+
+    columns: dict[int, IntArray] = field(default_factory=dict)
+    state_parts: dict[int, StatePart] = field(default_factory=dict)
+    codes: dict[tuple[int, int], Codes] = field(default_factory=dict)  # by slot and step
+
+
+class SharedModel:
+    def __init__(
+        self,
+        settings: ScheduleSettings,
+        field_sizes: Sequence[int],
+        noise_multiplier: float,
+        random_source: RandomSource,
+        snapshot: Float32Array | None,
+        checkpoint: bytes,
+    ) -> None:
+        """`snapshot` is newer than `checkpoint`, which is empty if no state was stored."""
+        self.mechanism = WindowMechanism(field_sizes, noise_multiplier, random_source)
+        self.rule = InformationFilter(settings, field_sizes)
+        state = self.rule.state
+        if checkpoint:
+            state.merge_parts([state.decode_part(checkpoint)], 1, has_vote=False)
+        if snapshot is not None:
+            first_index = 1 if state.intercept_index else 0  # else the intercept is derived
+            state.weights[first_index:-1] = snapshot[first_index:]
+        self.parameters = self.rule.compute_snapshot() if snapshot is None else snapshot
+        self.update_count = 0
+        self.max_state_bytes = state.max_part_bytes
+        self.max_payload_bytes = 2 * state.max_part_bytes + 64
+        self._exchange = StateExchange(state, has_state=snapshot is not None)
+        self._contribution = Contribution(state.parameter_count, noise_multiplier)
+        self._has_exposure = bool(checkpoint)
+        self._roster_key = b""
+        self._inboxes: dict[int, CycleInbox] = {}
+        self._round: int | None = None
+        self._windows: CycleWindows | None = None  # those being averaged
+
+    @property
+    def is_joining(self) -> bool:
+        return self._exchange.is_joining
+
+    @property
+    def needs_state(self) -> bool:
+        return self._exchange.needs_state
+
+    def set_roster(
+        self, declared_rates: Float64Array, noise_multipliers: Float64Array, own_slot: int
+    ) -> None:
+        """Both arrays are indexed by slot, and are 0 for a former member."""
+        roster_key = declared_rates.tobytes() + noise_multipliers.tobytes()
+        if roster_key == self._roster_key:
+            return
+        member_limits = MemberLimits(declared_rates, noise_multipliers)
+        self.averager = Averager(member_limits, own_slot)
+        self._roster_key, self._windows = roster_key, None
+        if not self._has_exposure:
+            self.rule.set_declared_amplitude(member_limits.declared_amplitude)
+            self._has_exposure = True
+
+    def add_rows(self, indexes: IndexArray, labels: ByteArray) -> None:
+        self.mechanism.add_rows(self.rule.planner.weighting, indexes, labels)
+
+    def discard_rows(self) -> None:
+        self.mechanism.discard_rows()
+        self.rule.planner.reset_windows()
+
+    def receive_payload(self, slot: int, data: bytes, schedule_round: int) -> None:
+        """Raises ValueError if `data` is malformed."""
+        cycle, step = divmod(schedule_round, CYCLE_ROUND_COUNT)
+        if (
+            not data
+            or self._round is None
+            or not 0 <= cycle - self._round // CYCLE_ROUND_COUNT <= 1
+        ):
+            return
+        message, state = payload.decode_payload(data), self.rule.state
+        inbox = self._inboxes.get(cycle) or self._inboxes.setdefault(cycle, CycleInbox())
+        if message.indexes is not None:
+            indexes = payload.decode_indexes(message.indexes, state.parameter_count)
+            inbox.columns[slot] = list_columns(indexes, state.parameter_count)
+            inbox.state_parts[slot] = state.decode_part(message.state)
+        if (columns := inbox.columns.get(slot)) is not None:
+            if len(message.codes) != CHANNEL_COUNT * len(columns):
+                raise ValueError(f"got {len(message.codes)} codes for {len(columns)} columns")
+            inbox.codes[slot, step] = Codes(columns, message.codes)
+
+    def receive_state(self, slot: int, data: bytes) -> None:
+        self._exchange.receive_state(slot, data)
+
+    def encode_state(self) -> bytes:
+        return b"" if self.is_joining else self.rule.state.encode_part()
+
+    def encode_checkpoint(self) -> bytes:
+        return self.rule.state.encode_part() if self._exchange.has_state else b""
+
+    def get_neighbor_status(self, slot: int) -> tuple[bool, bool, float]:
+        """Return whether the neighbor is mixed, whether it is limited, and its limited share."""
+        link = self.averager.links.get(slot, LinkRecord())
+        return link.is_mixed, link.limited_share >= MIN_REPORTED_LIMITED_SHARE, link.limited_share
+
+    def run_round(
+        self, schedule_round: int, neighbor_slots: Sequence[int], is_releasing: bool
+    ) -> bytes:
+        """Return the round's payload. It is empty if the learner missed the cycle's first round."""
+        previous_round = schedule_round - 1 if self._round is None else self._round
+        if schedule_round == previous_round:
+            return b""
+        self._round = schedule_round
+        cycle, step = divmod(schedule_round, CYCLE_ROUND_COUNT)
+        if self._exchange.advance_rounds(abs(schedule_round - previous_round), neighbor_slots):
+            self._complete_join(cycle)
+        if not is_releasing or not 0 < schedule_round - previous_round <= CYCLE_ROUND_COUNT:
+            self._windows = None
+        previous_cycle, previous_step = divmod(previous_round, CYCLE_ROUND_COUNT)
+        end_step = step if cycle == previous_cycle else CYCLE_ROUND_COUNT
+        inbox, codes = self._inboxes.get(previous_cycle) or CycleInbox(), b""
+        if cycle != previous_cycle:
+            self._inboxes = {cycle: self._inboxes.get(cycle) or CycleInbox()}
+        if self.is_joining:
+            return b""
+        if previous_step < MERGE_STEP <= end_step:
+            self._exchange.merge_parts(inbox.state_parts, neighbor_slots, self._windows is not None)
+        if self._windows is not None:
+            keys = [key for slot in neighbor_slots if (key := (slot, end_step - 1)) in inbox.codes]
+            codes = self.averager.mix_step(end_step - 1, {key[0]: inbox.codes[key] for key in keys})
+        if cycle == previous_cycle:
+            return encode_payload(Payload(codes)) if codes else b""
+        updated_indexes = self._end_cycle(cycle)
+        return self._start_cycle(cycle, updated_indexes) if is_releasing and step == 0 else b""
+
+    def _complete_join(self, cycle: int) -> None:
+        self.discard_rows()
+        self.rule.updater.reset_maturity()
+        self.rule.plan_cycle(cycle)
+        self._windows = None
+        self._update_snapshot()
+
+    def _end_cycle(self, next_cycle: int) -> IntArray:
+        """Return the parameters that the cycle updated."""
+        windows, self._windows = self._windows, None
+        self.rule.planner.end_cycle()
+        if windows is not None and not self.rule.end_cycle(windows, self.averager.get_sums()):
+            self.discard_rows()
+            self._contribution.reset_reporting()
+        self.rule.plan_cycle(next_cycle)
+        self._update_snapshot()
+        return np.zeros(0, np.int64) if windows is None else windows.indexes
+
+    def _start_cycle(self, cycle: int, updated_indexes: IntArray) -> bytes:
+        state = self.rule.state
+        self._windows = windows = self.rule.planner.close_windows(cycle)
+        due_windows = windows.select_windows(windows.is_due)
+        noised = self.mechanism.close_windows(due_windows.indexes)
+        sums = np.zeros((CHANNEL_COUNT, len(windows.indexes)), np.float32)
+        sums[:, windows.is_due], is_plausible = self._contribution.compute_sums(
+            noised, due_windows, self.rule.time_scale_cycles
+        )
+        if not is_plausible:
+            self.mechanism.discard_rows(slice(1, -1))  # all but the intercepts
+        indexes = windows.indexes[:-1]
+        columns = list_columns(indexes, state.parameter_count)
+        codes = self.averager.start_cycle(columns, sums, windows.amplitudes)
+        part = state.encode_part(list_sent_indexes(updated_indexes, cycle, state.parameter_count))
+        return encode_payload(Payload(codes, payload.encode_indexes(indexes), part))
+
+    def _update_snapshot(self) -> None:
+        self.parameters = self.rule.compute_snapshot()
+        self.update_count += 1

@@ -1,0 +1,86 @@
+"""What the alliance knows about each parameter, and how neighbors keep their copies equal.
+
+Every learner applies the same rule to nearly the same sums. The small differences that remain, and
+the large ones after a restart or a partition, are removed by merging the neighbors' copies.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshwell.arrays import Float32Array, IntArray
+from meshwell.learning.payload import INDEX_BYTES, decode_indexes, encode_indexes
+
+# After the parameters come the intercept of transactions and fraud reports, and a column in which
+# `Calibration` keeps three numbers. Every part of a state includes both.
+EXTRA_COLUMN_COUNT = 2
+CODES_PER_UNIT = np.array([[2048], [1024], [1024]], np.float32)
+COLUMN_BYTES = 2 * len(CODES_PER_UNIT)
+
+
+class StatePart(NamedTuple):
+    columns: IntArray
+    codes: NDArray[np.int16]  # (row, column)
+
+
+class SharedState:
+    def __init__(self, parameter_count: int) -> None:
+        self.parameter_count = parameter_count
+        self._extra_columns = parameter_count + np.arange(EXTRA_COLUMN_COUNT)
+        self._table = np.zeros((3, parameter_count + EXTRA_COLUMN_COUNT), np.float32)
+        self.max_part_bytes = (INDEX_BYTES + COLUMN_BYTES) * self._table.shape[1]
+        # A parameter's exposure is the frauds expected in one cycle over the deviation of the
+        # alliance's noise. Except for the two intercepts, it is relative to their sum.
+        self.weights: Float32Array = self._table[0, :-1]
+        self.log_variances: Float32Array = self._table[1, :-1]
+        self.log_exposures: Float32Array = self._table[2, :-1]
+        self.calibration: Float32Array = self._table[:, -1]
+
+    @property
+    def intercept_index(self) -> int:
+        """The better known intercept: 0 if most rows are labelled, else `parameter_count`."""
+        is_unlabelled = self.log_variances[-1] < self.log_variances[0] - 0.2
+        return self.parameter_count if is_unlabelled else 0
+
+    def encode_part(self, indexes: IntArray | None = None) -> bytes:
+        """Encode the parameters at the increasing `indexes`, or all of them."""
+        indexes = np.arange(self.parameter_count) if indexes is None else indexes
+        codes = self._compute_codes(np.concatenate([indexes, self._extra_columns]))
+        return encode_indexes(indexes) + codes.tobytes()
+
+    def decode_part(self, data: bytes) -> StatePart:
+        """Raises ValueError if `data` is malformed."""
+        index_count, remainder = divmod(
+            len(data) - EXTRA_COLUMN_COUNT * COLUMN_BYTES, INDEX_BYTES + COLUMN_BYTES
+        )
+        if index_count < 0 or remainder:
+            raise ValueError(f"a state of {len(data)} bytes has no whole number of parameters")
+        indexes = decode_indexes(data[: INDEX_BYTES * index_count], self.parameter_count)
+        codes = np.frombuffer(data, "<i2", offset=INDEX_BYTES * index_count).reshape(3, -1)
+        return StatePart(np.concatenate([indexes, self._extra_columns]), codes)
+
+    def merge_parts(self, parts: Sequence[StatePart], quorum: int, has_vote: bool) -> Float32Array:
+        """Move each column that `quorum` parts include to the mean of its middle third of votes.
+
+        With `has_vote`, the present value is one of them. Return the changes of the weights.
+        """
+        counts = np.bincount(np.concatenate([part.columns for part in parts]))
+        columns = np.flatnonzero(counts >= quorum)
+        positions = np.full(len(counts), -1, np.int32)  # other columns go to a spare last position
+        positions[columns] = np.arange(len(columns))
+        own_codes = self._compute_codes(np.append(columns, 0))
+        votes = [own_codes.copy() for _ in range(len(parts) + has_vote)]
+        for vote, part in zip(votes, parts, strict=False):
+            vote[:, positions[part.columns]] = part.codes
+        trimmed_count = len(votes) // 3
+        middle = np.sort(votes, axis=0)[trimmed_count : len(votes) - trimmed_count]
+        changes = (np.rint(middle.mean(0, dtype=np.float32)) - own_codes)[:, :-1] / CODES_PER_UNIT
+        self._table[:, columns] += changes
+        weight_changes: Float32Array = changes[0]
+        return weight_changes
+
+    def _compute_codes(self, columns: IntArray) -> NDArray[np.int16]:
+        codes = np.rint(self._table.take(columns, axis=1) * CODES_PER_UNIT)
+        return np.asarray(np.clip(codes, -32_767, 32_767), "<i2")

@@ -1,0 +1,17 @@
+import numpy as np
+from numpy.typing import NDArray
+
+def add_rows(
+    sums: NDArray[np.float64],
+    weights: NDArray[np.float32],
+    budgets: NDArray[np.float32],
+    curvature_gains: NDArray[np.float32],
+    indexes: NDArray[np.uint16],
+    labels: NDArray[np.uint8],
+    field_offsets: NDArray[np.int64],
+    count_gain: float,
+    report_gain: float,
+    max_exposure: float,
+    transaction_side_norm: float,
+    /,
+) -> None: ...
