@@ -1,5 +1,6 @@
-"""A few learners on an ideal network, with real stores and a manual clock."""
+"""A few learners on the simulator's network, whose clocks, real stores and rows a test controls."""
 
+import random
 import shutil
 
 import numpy as np
@@ -12,10 +13,13 @@ from meshwell.gossip import decode_frame
 from meshwell.learning import ScheduleSettings
 from meshwell.privacy import calibrate_noise_multiplier
 from meshwell.storage import LocalFileSystem, StorageError
+from meshwell.testbed.simulation import SimulationSettings
+from meshwell.testbed.simulation.network import NetworkInterface
 
 GENESIS_TIME_S = 1.8e9
 ROUND_INTERVAL_S = 0.2
 DELAY_S = 3.0
+TICKS_PER_ROUND = 100  # enough to deliver every message in the round in which it is sent
 
 
 class SeededSource:
@@ -54,7 +58,9 @@ class Network:
             ),
         )
         self.time_s = 0.0
-        self.learners, self.stores, self.links = {}, {}, set()
+        self.learners, self.stores, self._tick = {}, {}, 0
+        settings, rng = SimulationSettings(ticks_per_round=TICKS_PER_ROUND), random.Random(0)
+        self._interfaces = [NetworkInterface(slot, settings, rng) for slot in range(member_count)]
         self.failing_queues, self.stalled_queues = set(), set()  # of (slot, queue)
         self.releases = {slot: [] for slot in range(member_count)}
         self.shared_rows = []  # the id and label of each row that entered any mechanism
@@ -110,8 +116,8 @@ class Network:
     def kill_learner(self, slot):
         self.stores.pop(slot).close()
         del self.learners[slot]
-        for other_slot in self.learners:
-            self._close_link(slot, other_slot)
+        self._interfaces[slot].drop_connections(is_machine_on=True)
+        self._deliver_messages()
 
     def restart_learner(self, slot, **settings):
         self.kill_learner(slot)
@@ -154,27 +160,26 @@ class Network:
     def run_rounds(self, round_count):
         for _ in range(round_count):
             self.time_s += ROUND_INTERVAL_S
+            self._tick += TICKS_PER_ROUND
             for slot in self.learners:
                 self._run_round(slot)
 
     def _run_round(self, slot):
-        output = self.learners[slot].run_round(self.read_clock(slot))
-        for other_slot in output.close_slots:
-            self._close_link(slot, other_slot)
-        for other_slot, frame in output.frames:
-            if release := decode_frame(frame).release:
-                self.releases[slot].append(release)
-            self.learners[other_slot].receive_frame(slot, frame, self.now)
-        for other_slot in output.dial_slots:
-            other = self.learners.get(other_slot)
-            if other and other.open_link(slot) and self.learners[slot].open_link(other_slot):
-                self.links.add(frozenset((slot, other_slot)))
-            else:
-                self.learners[slot].close_link(other_slot)
+        output = self._interfaces[slot].run_round(self.learners[slot], self.read_clock(slot))
+        self.releases[slot] += filter(
+            None, (decode_frame(data).release for _, data in output.frames)
+        )
+        self._deliver_messages()
         self.execute_writes(slot)
 
-    def _close_link(self, slot, other_slot):
-        if frozenset((slot, other_slot)) in self.links:
-            self.links.remove(frozenset((slot, other_slot)))
-            if other_slot in self.learners:
-                self.learners[other_slot].close_link(slot)
+    def _deliver_messages(self):
+        while messages := [m for item in self._interfaces for m in item.take_sent_messages()]:
+            self._tick += 1
+            for message in messages:
+                self._interfaces[message.target].enqueue_message(message)
+            for slot, interface in enumerate(self._interfaces):
+                interface.start_tick(self._tick)
+                if slot in self.learners:
+                    interface.handle_messages(self.learners[slot])
+                else:
+                    interface.discard_messages(is_machine_on=True)

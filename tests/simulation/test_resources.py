@@ -24,7 +24,7 @@ def get_product_bytes():
         statistic.size
         for statistic in tracemalloc.take_snapshot().statistics("filename")
         if (name := statistic.traceback[0].filename).startswith(os.path.dirname(arrays.__file__))
-        and "testbed" not in name
+        and "/meshwell/testbed/" not in name
     )
 
 
@@ -59,6 +59,10 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
             sum(sizes.values()) - sizes[ledger_path] - id_bytes
             < 1.1 * BATCH_LOG_FORMAT.growth_bytes
         )
-        assert report.recovery_read_bytes < 2 * BATCH_LOG_FORMAT.growth_bytes
+        reads = report.recovery_read_bytes
+        assert (
+            sum(reads[path] for path in reads if path.match("*.log"))
+            < 2 * BATCH_LOG_FORMAT.growth_bytes
+        )
         assert report.open_file_count == reports[0].open_file_count
     assert max(memory_sizes[1:]) < 1.1 * memory_sizes[0]

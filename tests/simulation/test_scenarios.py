@@ -2,6 +2,7 @@
 
 import json
 import shlex
+from itertools import combinations
 
 import numpy as np
 import pytest
@@ -12,11 +13,19 @@ from meshwell.core import Learner
 from meshwell.core.publisher import SnapshotPublisher
 from meshwell.learning import ScheduleSettings
 from meshwell.testbed.evaluation import Accuracy
-from meshwell.testbed.faults import create_partition, find_disconnected_members
+from meshwell.testbed.faults import (
+    BitFlip,
+    ClockFault,
+    DiskRollback,
+    DiskWipe,
+    create_partition,
+    find_disconnected_members,
+)
 from meshwell.testbed.scenarios import SCENARIOS
 from meshwell.testbed.simulation import SimulationSettings, plan_run, run_simulation
 from meshwell.testbed.simulation.liveness import check_liveness
 from meshwell.testbed.simulation.textbook_run import create_adjacency
+from tests.simulation import random_seeds
 from tests.simulation.support import count_events, get_violations, start_simulation
 
 SMALL_RUN = ["simulate", "--workload", "small", "--members", "4", "--workers", "1", "--json"]
@@ -35,12 +44,25 @@ def test_named_fault_breaks_no_promise(name):
     assert check_liveness(simulation.settings, faults, reports, 230) == []
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(12))
 def test_random_faults_break_no_promise(seed):
-    settings = SimulationSettings(
-        6, 800, seed, "small", faults="random", ticks_per_round=1 + 2 * (seed % 2)
-    )
-    assert run_simulation(settings).violations == []
+    assert random_seeds.run_seed(seed).violations == []
+
+
+def test_random_faults_leave_out_only_what_no_promise_covers():
+    """Each pair of fault types meets at one member, unless it is a lost disk with a wrong clock."""
+    pairs = set()
+    for seed in range(1_000):
+        faults = SimulationSettings(6, 800, seed, faults="random").create_faults()
+        for slot in range(6):
+            types = {
+                type(f) for f in faults if slot in f.members and not getattr(f, "drift_ppm", 0)
+            }
+            pairs.update(map(frozenset, combinations(types, 2)))
+    all_pairs = set(map(frozenset, combinations(frozenset().union(*pairs), 2)))
+    assert len(all_pairs) == 14 * 13 // 2
+    losses = (BitFlip, DiskRollback, DiskWipe)
+    assert all_pairs - pairs == {frozenset((loss, ClockFault)) for loss in losses}
 
 
 @pytest.mark.parametrize("drift_horizon", [3_000, None])

@@ -319,29 +319,30 @@ def _combine_randomly(window: FaultWindow) -> list[Fault]:
 
 
 def _remove_unpromised_combinations(faults: list[Fault]) -> list[Fault]:
-    """No promise covers an undetectable disk loss with a wrong clock, a changed delay or time."""
-    rolled_back: set[int] = set()
+    """No promise covers a lost disk at a member with a wrong clock.
+
+    If no file shows the loss, none covers a changed delay or changed times either.
+    """
+    lost: set[int] = set()
+    undetectably_lost: set[int] = set()
     for fault in faults:
         match fault:
             case DiskRollback(is_declared=False) | DiskWipe(is_machine_replaced=True):
-                rolled_back.update(fault.members)
-    return [
-        replace(fault, members=frozenset(fault.members) - rolled_back)
-        if _is_time_change(fault)
-        else fault
-        for fault in faults
-    ]
+                undetectably_lost.update(fault.members)
+            case DiskRollback() | DiskWipe() | BitFlip():
+                lost.update(fault.members)
 
+    def find_excluded_members(fault: Fault) -> set[int]:
+        match fault:
+            case ClockFault() if fault.offset_s:
+                return lost | undetectably_lost
+            case SettingsChange() if fault.share_delay_factor != 1:
+                return undetectably_lost
+            case Resend(is_retimed=True) | RepeatedReports():
+                return undetectably_lost
+        return set()
 
-def _is_time_change(fault: Fault) -> bool:
-    match fault:
-        case ClockFault():
-            return fault.offset_s != 0
-        case SettingsChange():
-            return fault.share_delay_factor != 1
-        case Resend():
-            return fault.is_retimed
-    return isinstance(fault, RepeatedReports)
+    return [replace(f, members=frozenset(f.members) - find_excluded_members(f)) for f in faults]
 
 
 SCENARIOS: dict[str, Scenario] = {

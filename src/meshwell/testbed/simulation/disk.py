@@ -4,6 +4,7 @@ import errno
 import os
 import random
 import weakref
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
@@ -67,10 +68,10 @@ class _DurableView:
 
 
 class _SimulatedFile:
-    def __init__(self, disk: "SimulatedDisk", inode: _Inode) -> None:
+    def __init__(self, disk: "SimulatedDisk", inode: _Inode, path: Path) -> None:
         # The disk lists its open files. A cycle would keep its contents until a full collection.
         self._disk: SimulatedDisk = weakref.proxy(disk)
-        self._inode = inode
+        self._inode, self._path = inode, path
         disk.open_handles.add(self)
 
     def get_size(self) -> int:
@@ -78,7 +79,7 @@ class _SimulatedFile:
 
     def read(self, offset: int, length: int) -> bytes:
         data = bytes(self._inode.cache[offset : offset + length])
-        self._disk.read_bytes += len(data)
+        self._disk.read_bytes[self._path] += len(data)
         return data
 
     def write(self, offset: int, data: bytes) -> None:
@@ -118,7 +119,7 @@ class SimulatedDisk:
         self.is_full = False
         self.sync_failure_probability = 0.0
         self.open_handles: set[Closeable] = set()
-        self.read_bytes = 0
+        self.read_bytes: Counter[Path] = Counter()
         self.load_image(image or {})
 
     def open_file(self, path: Path, mode: OpenMode) -> File:
@@ -127,7 +128,7 @@ class SimulatedDisk:
             self._entries[path] = _Inode()
         elif path not in self._entries:
             raise _create_os_error(errno.ENOENT)
-        return _SimulatedFile(self, self._entries[path])
+        return _SimulatedFile(self, self._entries[path], path)
 
     def has_file(self, path: Path) -> bool:
         return path in self._entries
@@ -153,7 +154,7 @@ class SimulatedDisk:
         """Do nothing: the simulated disk has a flat namespace."""
 
     def acquire_lock(self, directory: Path) -> Closeable:
-        return _SimulatedFile(self, _Inode())
+        return _SimulatedFile(self, _Inode(), directory)
 
     def draw_sync_failure(self) -> bool:
         probability = self.sync_failure_probability

@@ -56,7 +56,8 @@ def check_liveness(
             yield f"schedule_round is off by {error_rounds} rounds"
         # Only on this workload does every member have rows in every round.
         must_share = settings.workload_name == "small" and not lasting_error_s
-        if must_share and report.sharing_age_s > MAX_SHARING_AGE_ROUNDS * interval_s:
+        max_age_s = MAX_SHARING_AGE_ROUNDS * interval_s + max(status.share_delay_s.values())
+        if must_share and report.sharing_age_s > max_age_s:
             yield f"no row was shared for {report.sharing_age_s:.1f} s: {status.pause_reason}"
 
     return [

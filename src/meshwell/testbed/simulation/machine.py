@@ -12,7 +12,6 @@ import msgspec
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.config import Alliance, ShareDelays
 from meshwell.core import Learner, LearnerSettings, LearnerStatus, Snapshot
-from meshwell.gossip import PeerProtocolError
 from meshwell.storage import LEDGER_FORMAT, CorruptionError, StorageError
 from meshwell.testbed import faults, records
 from meshwell.testbed.checker import Violation
@@ -53,7 +52,7 @@ class MachineReport:
     sharing_age_s: float
     file_sizes: dict[Path, int]
     open_file_count: int
-    recovery_read_bytes: int  # What the latest start read from the disk.
+    recovery_read_bytes: Counter[Path]  # What the latest start read from the disk.
 
 
 class Machine:
@@ -70,15 +69,16 @@ class Machine:
         self._settings, self._adversary, self._id_stride = settings, adversary, id_stride
         self._rng = settings.create_rng("machine", slot)
         self.network = NetworkInterface(slot, settings, self._rng)
-        self.clock = MachineClock(settings.origin_s, settings.tick_interval_s)
+        self._clock = MachineClock(settings.origin_s, settings.tick_interval_s)
         self.disk = SimulatedDisk(self._rng)
         self.disk.on_operation = self._count_operation
         self._observer = observer = Observer(slot, settings)
         feed = Feed(settings, slot, rows, settings.origin_s)
         self._producer = Producer(feed, slot % 2 == 1, observer.add_entry, observer.get_time)
-        self._attacker = None
+        self.network.on_send = partial(self._count_operation, "send")
+        self.network.dishonest_slots = adversary.slots
         if slot in adversary.slots and adversary.create_attacker is not None:
-            self._attacker = adversary.create_attacker(slot, alliance)
+            self.network.attacker = adversary.create_attacker(slot, alliance)
         self.process: LearnerProcess | None = None
         self.apply_settings(settings.create_learner_settings(alliance.members[slot]))
         self._round_index = self._restart_round = BOOT_ROUND
@@ -88,7 +88,7 @@ class Machine:
         self._rollbacks: defaultdict[int, list[Fault]] = defaultdict(list)  # By backup round.
         self._backups: dict[Fault, dict[Path, bytes]] = {}
         self._operation_counts: Counter[Fault] = Counter()
-        self._recovery_read_bytes = 0
+        self._recovery_read_bytes: Counter[Path] = Counter()
 
     def add_faults(self, new_faults: Sequence[Fault]) -> None:
         self._producer.feed.add_faults(new_faults)
@@ -145,23 +145,23 @@ class Machine:
         if tick_in_round == 0:
             self._update_faults()
         pauses = self._get_faults(faults.Pause)
-        self.clock.start_tick(tick, any(pause.is_clock_suspended for pause in pauses))
+        self._clock.start_tick(tick, any(pause.is_clock_suspended for pause in pauses))
         try:
             if not pauses:
                 self._run_process(tick)
         except SimulatedCrash:
-            self.end_process()
+            self._end_process()
         except Exception:
             self._observer.add_error(traceback.format_exc(limit=-3))
-            self.end_process()
+            self._end_process()
         if self.process is None:
             self.network.discard_messages(self._is_powered)
         return self.network.take_sent_messages()
 
-    def start_process(self) -> Learner:
+    def _start_process(self) -> Learner:
         observer = self._observer
         self._is_powered = True
-        self.disk.read_bytes = 0
+        self.disk.read_bytes.clear()
         observer.event_counts["start"] += 1
         observer.add_entry(records.ProcessStarted(observer.time_s))
         seed = self._settings.create_rng("noise", self.slot, observer.event_counts["start"])
@@ -171,21 +171,21 @@ class Machine:
             self.alliance,
             self.disk,
             SeededRandomSource(seed.getrandbits(64)),
-            self.clock.get_instant(),
+            self._clock.get_instant(),
         )
-        self._recovery_read_bytes = self.disk.read_bytes
+        self._recovery_read_bytes = self.disk.read_bytes.copy()
         self._producer.connect_learner(self.process.learner)
         observer.record_status(self.process.learner)
         return self.process.learner
 
-    def end_process(self) -> None:
+    def _end_process(self) -> None:
         self.process = None
         self._restart_round = self._round_index + RESTART_DELAY_ROUNDS
         self.disk.open_handles.clear()
         self.network.drop_connections(self._is_powered)
 
-    def replace_disk(self, image: dict[Path, bytes], is_evident: bool) -> None:
-        self.end_process()
+    def _replace_disk(self, image: dict[Path, bytes], is_evident: bool) -> None:
+        self._end_process()
         self.disk.load_image(image)
         self._observer.add_entry(records.DiskLost(self._observer.time_s, is_evident))
 
@@ -194,7 +194,7 @@ class Machine:
             if self.process is not None:  # The other outages have already ended the process.
                 self.process.learner.request_checkpoint()
                 self.process.run_writes(0.0, self._rng)
-                self.end_process()
+                self._end_process()
             return
         if self.process is None and self._round_index >= self._restart_round:
             self._start_process_or_repair_disk()
@@ -211,38 +211,15 @@ class Machine:
         self.network.handle_messages(learner)
         while self._producer.send_batch(learner, self._round_index):
             process.run_writes(delay_ticks, self._rng)
-        while self.clock.is_due(learner.next_deadline_s):
-            self._run_round(learner)
+        while self._clock.is_due(learner.next_deadline_s):
+            output = self.network.run_round(
+                learner, self._clock.get_instant(learner.next_deadline_s)
+            )
+            self._observer.event_counts.update(event.name for event in output.events)
         process.run_writes(delay_ticks, self._rng)
         self._observer.record_snapshot(learner)
         if self._round_index % STATUS_INTERVAL_ROUNDS == 0:
             self._observer.record_status(learner)
-
-    def _run_round(self, learner: Learner) -> None:
-        now = self.clock.get_instant(learner.next_deadline_s)
-        for slot, frame in self.network.take_received_frames():
-            if self._attacker is not None:
-                self._attacker.observe_frame(slot, frame)
-            try:
-                learner.receive_frame(slot, frame, now)
-            except PeerProtocolError as error:
-                if slot not in self._adversary.slots:
-                    self._observer.add_error(f"refused member {slot}: {error}")
-                self.network.close_link(slot)
-                learner.close_link(slot)
-        output = learner.run_round(now)
-        for event in output.events:
-            self._observer.event_counts[event.name] += 1
-        for slot in output.close_slots:
-            self.network.close_link(slot)
-        frames = output.frames
-        if self._attacker is not None:
-            frames = self._attacker.rewrite_frames(self._round_index, frames)
-        for slot, frame in frames:
-            self._count_operation("send")
-            self.network.send_frame(slot, frame)
-        for slot in output.dial_slots:
-            self.network.dial_peer(slot)
 
     def _select_learner_type(self) -> Callable[..., Learner]:
         if self.slot in self._adversary.slots:
@@ -254,27 +231,27 @@ class Machine:
 
     def _start_process_or_repair_disk(self) -> None:
         try:
-            self.start_process()
+            self._start_process()
         except CorruptionError as error:
             if not self._observer.event_counts["BitFlip"]:
                 self._observer.add_error(str(error))
             self._observer.event_counts["corruption_detected"] += 1
             if error.path == START_MARKER_PATH:  # The operator empties it, and keeps the logs.
                 self.disk.load_image(self.disk.get_durable_image() | {START_MARKER_PATH: b""})
-                self.end_process()
+                self._end_process()
             else:
                 self._wipe_data_directory()
         except StorageError:
-            self.end_process()
+            self._end_process()
 
     def _lose_power(self) -> None:
         self._is_powered = False
         self.disk.lose_power()
-        self.clock.reset_monotonic_clock()
+        self._clock.reset_monotonic_clock()
 
     def _wipe_data_directory(self) -> None:
         image = self.disk.read_directory(START_MARKER_PATH.parent)
-        self.replace_disk(image, is_evident=START_MARKER_PATH in image)
+        self._replace_disk(image, is_evident=START_MARKER_PATH in image)
 
     def _get_faults(self, fault_type: type[FaultType]) -> list[FaultType]:
         return select_faults(self._active_faults, fault_type) if self._active_faults else []
@@ -307,7 +284,7 @@ class Machine:
             if fault.end_round is None or fault.end_round > self._round_index
         ]
         self.network.faults = self._get_faults(faults.LinkFault)
-        self.clock.faults = self._get_faults(faults.ClockFault)
+        self._clock.faults = self._get_faults(faults.ClockFault)
         disk_faults = self._get_faults(faults.DiskFault)
         self.disk.is_full = any(fault.is_full for fault in disk_faults)
         self.disk.sync_failure_probability = sum(f.sync_failure_probability for f in disk_faults)
@@ -317,18 +294,18 @@ class Machine:
             case faults.Crash():
                 if fault.is_power_loss:
                     self._lose_power()
-                self.end_process()
+                self._end_process()
             case faults.BitFlip():
                 self._lose_power()
-                self.end_process()
+                self._end_process()
                 self.disk.flip_bit(fault.file_pattern)
             case faults.DiskWipe(is_machine_replaced=False):
                 self._wipe_data_directory()
             case faults.DiskRollback(is_declared=True):
-                image, wall_s = self._backups.pop(fault, {}), self.clock.get_instant().wall_s
-                self.replace_disk(mark_image_restored(image, self.learner_settings, wall_s), True)
+                image, wall_s = self._backups.pop(fault, {}), self._clock.get_instant().wall_s
+                self._replace_disk(mark_image_restored(image, self.learner_settings, wall_s), True)
             case faults.DiskWipe() | faults.DiskRollback():
-                self.replace_disk(self._backups.pop(fault, {}), is_evident=False)
+                self._replace_disk(self._backups.pop(fault, {}), is_evident=False)
             case faults.SettingsChange():
                 self.apply_settings(_scale_settings(self.learner_settings, fault))
 

@@ -5,12 +5,15 @@ import heapq
 import math
 import random
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import msgspec
 
-from meshwell.core import Learner
+from meshwell.core import Instant, Learner, RoundOutput
+from meshwell.gossip import PeerProtocolError
 from meshwell.testbed.faults import LinkFault
+from meshwell.testbed.simulation.adversary import Attacker
 from meshwell.testbed.simulation.settings import SimulationSettings
 
 DIAL_TIMEOUT_ROUNDS = 25
@@ -51,6 +54,9 @@ class NetworkInterface:
 
     def __init__(self, slot: int, settings: SimulationSettings, rng: random.Random) -> None:
         self.faults: list[LinkFault] = []
+        self.attacker: Attacker | None = None
+        self.on_send: Callable[[], None] = lambda: None
+        self.dishonest_slots: frozenset[int] = frozenset()  # Only their frames may be refused.
         self.sent_bytes = 0
         self._slot = slot
         self._ticks_per_round = settings.ticks_per_round
@@ -99,19 +105,47 @@ class NetworkInterface:
             if is_machine_on:
                 self._refuse_message(message)
 
-    def take_received_frames(self) -> list[tuple[int, bytes]]:
-        frames = []
-        for slot, link in self._links.items():
-            frames += [(slot, frame) for frame in link.received_frames]
-            link.received_frames.clear()
-        return frames
+    def run_round(self, learner: Learner, now: Instant) -> RoundOutput:
+        """Deliver the buffered frames, run the learner's round, and send what it returns."""
+        for slot, link in list(self._links.items()):
+            try:
+                while link.received_frames:
+                    frame = link.received_frames.pop(0)
+                    if self.attacker is not None:
+                        self.attacker.observe_frame(slot, frame)
+                    learner.receive_frame(slot, frame, now)
+            except PeerProtocolError:
+                if slot not in self.dishonest_slots:
+                    raise
+                self._close_link(slot)
+                learner.close_link(slot)
+        output = learner.run_round(now)
+        for slot in output.close_slots:
+            self._close_link(slot)
+        frames = output.frames
+        if self.attacker is not None:
+            frames = self.attacker.rewrite_frames(self._tick // self._ticks_per_round, frames)
+        for slot, frame in frames:
+            self.on_send()
+            self._send_frame(slot, frame)
+        for slot in output.dial_slots:
+            self._dial_peer(slot)
+        return output
 
-    def dial_peer(self, slot: int) -> None:
+    def drop_connections(self, is_machine_on: bool) -> None:
+        """Forget the connections of a process that has ended. A live kernel resets them."""
+        if is_machine_on:
+            for slot, connection in [*self._links.items(), *self._dials.items()]:
+                self._send_message(slot, MessageKind.RESET, connection)
+        self._links.clear()
+        self._dials.clear()
+
+    def _dial_peer(self, slot: int) -> None:
         if slot not in self._dials:
             self._dials[slot] = _Connection((self._slot, self._sequence), self._tick)
             self._send_message(slot, MessageKind.DIAL, self._dials[slot])
 
-    def send_frame(self, slot: int, frame: bytes) -> None:
+    def _send_frame(self, slot: int, frame: bytes) -> None:
         if (link := self._links.get(slot)) is None:
             return
         self.sent_bytes += len(frame)
@@ -122,17 +156,9 @@ class NetworkInterface:
                 self._send_message(slot, MessageKind.FRAME, link, frame)
         self._send_message(slot, MessageKind.FRAME, link, frame)
 
-    def close_link(self, slot: int) -> None:
+    def _close_link(self, slot: int) -> None:
         if (link := self._links.pop(slot, None)) is not None:
             self._send_message(slot, MessageKind.RESET, link)
-
-    def drop_connections(self, is_machine_on: bool) -> None:
-        """Forget the connections of a process that has ended. A live kernel resets them."""
-        if is_machine_on:
-            for slot, connection in [*self._links.items(), *self._dials.items()]:
-                self._send_message(slot, MessageKind.RESET, connection)
-        self._links.clear()
-        self._dials.clear()
 
     def _take_arrived_messages(self) -> list[Message]:
         messages = []
@@ -163,7 +189,7 @@ class NetworkInterface:
             # As in the daemon: of two simultaneous dials, both ends keep the lower slot's.
             if current.id[0] < connection.id[0] and not self._has_timed_out(current):
                 return False
-            self.close_link(slot)
+            self._close_link(slot)
             learner.close_link(slot)
         if not learner.open_link(slot):
             return False
