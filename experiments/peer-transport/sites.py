@@ -9,7 +9,7 @@ import subprocess
 import tempfile
 import time
 
-HOSTS = ("10.77.0.1", "10.77.0.2")
+HOSTS = ("192.0.2.1", "192.0.2.2")  # reserved for documentation
 NAMESPACES = [f"meshwell-{os.getpid()}-{name}" for name in ("east", "west", "link")]
 LINK = 2
 

@@ -56,7 +56,7 @@ def command(
       regret         a stationary stream with no drift horizon
       campaigns      the time to learn a new fraud campaign
 
-    Prints a Markdown table. A run of 600 members for 3,000 rounds takes about 20 CPU-minutes.
+    Prints a Markdown table. The learners run in the simulator of `meshwell simulate`.
     """
     study = STUDIES[name]
     settings = StudySettings(

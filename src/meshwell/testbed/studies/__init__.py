@@ -9,7 +9,6 @@ from meshwell.testbed.studies.credit_union import study_credit_unions
 from meshwell.testbed.studies.curves import study_curves
 from meshwell.testbed.studies.local import study_local_model
 from meshwell.testbed.studies.long_run import study_campaigns, study_regret
-from meshwell.testbed.studies.network import NetworkCase, run_network
 from meshwell.testbed.studies.robustness import study_robustness
 from meshwell.testbed.studies.settings import StudySettings
 
@@ -26,8 +25,8 @@ STUDIES = {
     "robustness": Study(study_robustness, 1_000),
     "credit-unions": Study(study_credit_unions),
     "budgets": Study(study_budgets, 200),
-    "regret": Study(study_regret, 16, 100_000),
+    "regret": Study(study_regret, 16, 30_000),
     "campaigns": Study(study_campaigns),
 }
 
-__all__ = ["STUDIES", "NetworkCase", "StudySettings", "run_network"]
+__all__ = ["STUDIES", "StudySettings"]

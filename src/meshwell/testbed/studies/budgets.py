@@ -1,15 +1,32 @@
 """Unequal privacy caps: does the model lose anything by including the strictest members?"""
 
+from collections.abc import Sequence
+
 import numpy as np
 
+from meshwell.features import EncodedBatch, RowEncoder
 from meshwell.testbed.evaluation import get_evaluation_rounds
 from meshwell.testbed.report import Table
-from meshwell.testbed.studies.measures import compute_true_shares
-from meshwell.testbed.studies.network import NetworkCase, run_network
+from meshwell.testbed.studies.measures import collect_snapshots, compute_true_shares
 from meshwell.testbed.studies.settings import StudySettings
-from meshwell.testbed.workload import StandardWorkload
+from meshwell.testbed.workload import Int64Array, StandardWorkload
 
 EPSILON_CAPS = (0.5, 1.0, 2.0, 4.0, 8.0)
+
+
+class _SelectedMembers:
+    """The stream of an alliance that only `members` of the workload have joined."""
+
+    def __init__(self, workload: StandardWorkload, members: Int64Array) -> None:
+        self._workload, self._members = workload, members
+        self.declared_rates = workload.declared_rates[members]
+        self.declared_base_rate = workload.declared_base_rate
+
+    def encode_round(
+        self, round_number: int, member_indexes: Sequence[int], encoder: RowEncoder
+    ) -> list[EncodedBatch]:
+        members = self._members.take(member_indexes).tolist()
+        return self._workload.encode_round(round_number, members, encoder)
 
 
 def study_budgets(settings: StudySettings) -> Table:
@@ -19,9 +36,10 @@ def study_budgets(settings: StudySettings) -> Table:
     rounds = get_evaluation_rounds(settings.round_count)
     rows = []
     for min_cap in EPSILON_CAPS[:3]:
-        members = np.flatnonzero(caps >= min_cap).tolist()
-        case = NetworkCase(workload, epsilon_caps=EPSILON_CAPS, members=members)
-        snapshots = run_network(case, rounds, settings.worker_count)
+        members = np.flatnonzero(caps >= min_cap)
+        stream, member_caps = _SelectedMembers(workload, members), tuple(caps[members].tolist())
+        with settings.start_simulation(stream, epsilon_caps=member_caps) as simulation:
+            snapshots = collect_snapshots(simulation, rounds)
         shares = compute_true_shares(workload, rounds, snapshots).mean(axis=0)
         rows.append((min_cap, len(members), *np.quantile(shares, [0.5, 0.01]).tolist()))
     return Table(("strictest cap included", "members", "median share", "worst 1%"), rows)

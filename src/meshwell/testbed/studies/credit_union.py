@@ -10,11 +10,11 @@ from meshwell.learning import ScheduleSettings
 from meshwell.testbed.evaluation import evaluate_models, get_evaluation_rounds
 from meshwell.testbed.report import Table
 from meshwell.testbed.studies.measures import (
+    collect_snapshots,
     compute_prior_loss,
     create_member_holdout,
     train_alone,
 )
-from meshwell.testbed.studies.network import NetworkCase, run_network
 from meshwell.testbed.studies.settings import StudySettings
 from meshwell.testbed.workload import CreditUnionWorkload, StandardWorkload
 
@@ -43,7 +43,8 @@ def study_credit_unions(settings: StudySettings) -> Table:
         settings.member_count, settings.seed, round_interval_s=schedule.round_interval_s
     )
     rounds = get_evaluation_rounds(settings.round_count)
-    snapshots = run_network(NetworkCase(workload, schedule), rounds, settings.worker_count)
+    with settings.start_simulation(workload, schedule=schedule) as simulation:
+        snapshots = collect_snapshots(simulation, rounds)
     with ProcessPoolExecutor(settings.worker_count) as pool:
         compare = partial(compare_member, workload, rounds)
         gains = np.array(

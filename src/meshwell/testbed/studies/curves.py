@@ -12,7 +12,7 @@ from meshwell.testbed.evaluation import (
     summarize_evaluations,
 )
 from meshwell.testbed.report import Plot, Table, render_plot
-from meshwell.testbed.studies.network import NetworkCase, run_network
+from meshwell.testbed.studies.measures import collect_snapshots
 from meshwell.testbed.studies.settings import StudySettings
 from meshwell.testbed.workload import StandardWorkload
 
@@ -29,8 +29,9 @@ GAIN_SHARE_LINES = {
 def _evaluate_run(
     settings: StudySettings, evaluator: Evaluator, epsilon: float, rounds: Sequence[int]
 ) -> list[RoundEvaluation]:
-    case = NetworkCase(evaluator.workload, epsilon_caps=(epsilon,))
-    return list(map(evaluator.evaluate, rounds, run_network(case, rounds, settings.worker_count)))
+    with settings.start_simulation(evaluator.workload, epsilon_caps=(epsilon,)) as simulation:
+        snapshots = collect_snapshots(simulation, rounds)
+    return list(map(evaluator.evaluate, rounds, snapshots))
 
 
 def _plot_losses(evaluations: Sequence[RoundEvaluation]) -> Plot:

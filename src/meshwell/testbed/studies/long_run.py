@@ -7,12 +7,10 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
-from meshwell.learning import DRAW_INTERVAL_ROUNDS, Schedule, ScheduleSettings
-from meshwell.privacy import DEFAULT_DELTA, Accountant, compute_epsilon
+from meshwell.learning import ScheduleSettings
 from meshwell.testbed.evaluation import Holdout, evaluate_models
 from meshwell.testbed.report import Table
-from meshwell.testbed.studies.measures import compute_true_shares, train_alone
-from meshwell.testbed.studies.network import NetworkCase, run_network
+from meshwell.testbed.studies.measures import collect_snapshots, compute_true_shares, train_alone
 from meshwell.testbed.studies.settings import StudySettings
 from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload, get_campaign_merchants
 
@@ -23,32 +21,20 @@ CAMPAIGN_SAMPLE_ROUNDS = 10
 CAMPAIGN_HOLDOUT_ROW_COUNT = 2_000_000
 
 
-def _compute_epsilon_spent(case: NetworkCase, round_count: int) -> float:
-    schedule = Schedule(case.schedule, DEFAULT_FEATURE_SPEC.field_sizes)
-    accountant = Accountant(schedule.budget_shares, case.compute_roster()[1][0])
-    for round_index in range(0, round_count, DRAW_INTERVAL_ROUNDS):
-        accountant.charge_draw(schedule.get_values(round_index).max_couplings, math.inf)
-    mu_squared = accountant.project_spend(schedule.get_values(0).max_couplings, 0)
-    return compute_epsilon(math.sqrt(mu_squared), DEFAULT_DELTA)
-
-
 def study_regret(settings: StudySettings) -> Table:
     """Regret is the loss above the true model's, as a share of the base rate's, with no drift."""
     workload = StandardWorkload(settings.member_count, settings.seed, has_drift=False)
-    case = NetworkCase(workload, ScheduleSettings(drift_horizon=None))
+    schedule = ScheduleSettings(drift_horizon=None)
     interval = max(1, settings.round_count // REGRET_SAMPLE_COUNT)
-    rounds = range(interval, interval * REGRET_SAMPLE_COUNT + 1, interval)
-    snapshots = run_network(case, rounds, settings.worker_count, [0, 1])
-    regrets = 1 - compute_true_shares(workload, rounds, snapshots).mean(axis=1)
-    rows = [
-        (
-            rounds[count - 1],
-            float(regrets[count - 1]),
-            float(regrets[:count].mean()),
-            f"{_compute_epsilon_spent(case, rounds[count - 1]):.7f}",
-        )
-        for count in REPORTED_SAMPLE_COUNTS
-    ]
+    regrets, rows = [], []
+    with settings.start_simulation(workload, schedule=schedule) as simulation:
+        for sample_count in range(1, REGRET_SAMPLE_COUNT + 1):
+            rounds = [sample_count * interval]
+            snapshots = collect_snapshots(simulation, rounds)
+            regrets.append(1 - float(compute_true_shares(workload, rounds, snapshots).mean()))
+            if sample_count in REPORTED_SAMPLE_COUNTS:
+                epsilon = max(item.epsilon_spent for item in simulation.get_statuses() if item)
+                rows.append((*rounds, regrets[-1], float(np.mean(regrets)), f"{epsilon:.7f}"))
     return Table(("round", "regret", "average regret", "epsilon spent"), rows)
 
 
@@ -93,8 +79,8 @@ def study_campaigns(settings: StudySettings) -> Table:
     rounds = range(settings.round_count // 3, settings.round_count + 1, CAMPAIGN_SAMPLE_ROUNDS)
     trajectories: dict[str, Float64Array] = {}
     for start_round in (STANDARD_SCHEDULE.drift_horizon or 0, LATE_ROUND):
-        case = NetworkCase(workload, start_round=start_round)
-        snapshots = run_network(case, rounds, settings.worker_count, [0])
+        with settings.start_simulation(workload, start_round=start_round) as simulation:
+            snapshots = collect_snapshots(simulation, rounds, member_count=1)
         trajectories[f"snapshot, from round {start_round:,}"] = snapshots[:, 0].astype(np.float64)
     order = np.argsort(workload.rates)
     for name, member in (("median", order[len(order) // 2]), ("largest", order[-1])):

@@ -15,9 +15,24 @@ from meshwell.testbed.evaluation import (
     evaluate_models,
     get_drift_variances,
 )
+from meshwell.testbed.simulation import Simulation, SimulationError
 from meshwell.testbed.workload import StandardWorkload
 
 HOLDOUT_ROW_COUNT = 200_000
+
+
+def collect_snapshots(
+    simulation: Simulation, rounds: Sequence[int], member_count: int | None = None
+) -> Float32Array:
+    """Run to each of `rounds`, and return by round the first `member_count` members' snapshots."""
+    models = []
+    for round_number in rounds:
+        simulation.run_rounds(round_number - simulation.round_index)
+        snapshots = simulation.get_snapshots()[:member_count]
+        if not all(snapshots):
+            raise SimulationError(f"a member has no snapshot in round {round_number}")
+        models.append([snapshot.parameters.copy() for snapshot in snapshots if snapshot])
+    return np.array(models)
 
 
 def create_member_holdout(

@@ -1,18 +1,16 @@
 """The default schedule far from the workload that it was tuned on."""
 
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
 
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.learning import ScheduleSettings
 from meshwell.testbed.report import Table
-from meshwell.testbed.studies.measures import compute_true_shares
-from meshwell.testbed.studies.network import NetworkCase, run_network
+from meshwell.testbed.studies.measures import collect_snapshots, compute_true_shares
 from meshwell.testbed.studies.settings import StudySettings
-from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
+from meshwell.testbed.workload import StandardWorkload
 
 CHECKED_SHARES_OF_RUN = (0.01, 0.03, 0.1, 0.2, 0.4, 0.7, 1.0)
 LARGE_MEMBER_COUNT = 100  # above it a case uses all the workers, and up to it one
@@ -50,13 +48,10 @@ def run_case(settings: StudySettings, case: RobustnessCase) -> tuple[float, ...]
     """Return the case's fields, the worst share of any member and round, and the worst last one."""
     mean_rate = case.declared_rate * case.actual_per_declared_rate
     workload = StandardWorkload(case.member_count, settings.seed, mean_rate, case.fraud_rate)
-    schedule = ScheduleSettings(
-        drift_horizon=STANDARD_SCHEDULE.drift_horizon, base_rate=case.fraud_rate
-    )
-    network_case = NetworkCase(workload, schedule, (case.epsilon,), case.actual_per_declared_rate)
+    workload.declared_rates = workload.rates / case.actual_per_declared_rate
     rounds = [round(share * settings.round_count) for share in CHECKED_SHARES_OF_RUN]
-    worker_count = settings.worker_count if case.member_count > LARGE_MEMBER_COUNT else 1
-    shares = compute_true_shares(workload, rounds, run_network(network_case, rounds, worker_count))
+    with settings.start_simulation(workload, epsilon_caps=(case.epsilon,)) as simulation:
+        shares = compute_true_shares(workload, rounds, collect_snapshots(simulation, rounds))
     return (*vars(case).values(), float(np.min(shares)), float(np.min(shares[-1])))
 
 
@@ -65,7 +60,7 @@ def study_robustness(settings: StudySettings) -> Table:
     cases = [case for case in CASES if case.member_count <= settings.member_count]
     small_cases = [case for case in cases if case.member_count <= LARGE_MEMBER_COUNT]
     with ProcessPoolExecutor(settings.worker_count) as pool:
-        rows = list(pool.map(partial(run_case, settings), small_cases))
+        rows = list(pool.map(partial(run_case, replace(settings, worker_count=1)), small_cases))
     rows += [run_case(settings, case) for case in cases if case not in small_cases]
     headings = ("members", "epsilon", "fraud rate", "declared rate", "actual / declared")
     return Table((*headings, "worst ever", "worst at the end"), rows)

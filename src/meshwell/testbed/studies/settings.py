@@ -2,6 +2,10 @@
 
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
+
+from meshwell.testbed.simulation import Simulation, SimulationSettings, limit_worker_count
+from meshwell.testbed.workload import RowSource
 
 
 @dataclass(frozen=True)
@@ -11,3 +15,10 @@ class StudySettings:
     seed: int
     worker_count: int
     plot_directory: Path | None = None
+
+    def start_simulation(self, workload: RowSource, **fields: Any) -> Simulation:
+        """Simulate every member of `workload`. `fields` are those of `SimulationSettings`."""
+        member_count = len(workload.declared_rates)
+        fields["worker_count"] = limit_worker_count(self.worker_count, member_count)
+        settings = SimulationSettings(member_count, self.round_count, self.seed, **fields)
+        return Simulation(settings, workload)
