@@ -10,6 +10,7 @@ from meshwell.core.records import BatchRecord
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
 from meshwell.learning import SharedModel
+from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import RowScheduler, SpendLedger, id_rules
 from meshwell.privacy.watermark import Watermark
 from meshwell.storage import BatchLog
@@ -161,11 +162,11 @@ def test_acknowledgement_before_sync(expect_violation):
 
 
 def test_checkpointed_local_model_is_not_loaded(expect_violation):
-    def drop_local_model(initialize, state, checkpoint, *arguments):
-        initialize(state, msgspec.structs.replace(checkpoint, local_model=None), *arguments)
+    def drop_state(initialize, model, *arguments):
+        initialize(model, *arguments[:-1], None)
 
     stop = faults.Shutdown(members=[0], start_round=40, duration_rounds=2)
-    expect_violation("P4", "local model's row", LoggedState, "__init__", drop_local_model, stop)
+    expect_violation("P4", "local model's row", LocalModel, "__init__", drop_state, stop)
 
 
 def test_resent_rows_train_the_local_model_again(expect_violation):

@@ -28,6 +28,10 @@ def get_product_bytes():
     )
 
 
+def sum_log_bytes(bytes_by_path):
+    return sum(count for path, count in bytes_by_path.items() if path.match("*.log"))
+
+
 def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     """The limits are scaled down, so that one period reaches each of them."""
     monkeypatch.setattr(learner, "CHECKPOINT_INTERVAL_TICKS", 50)
@@ -59,10 +63,9 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
             sum(sizes.values()) - sizes[ledger_path] - id_bytes
             < 1.1 * BATCH_LOG_FORMAT.growth_bytes
         )
-        reads = report.recovery_read_bytes
-        assert (
-            sum(reads[path] for path in reads if path.match("*.log"))
-            < 2 * BATCH_LOG_FORMAT.growth_bytes
-        )
+        # Recovery passes over a log twice: for its frames, and for a torn tail.
+        read_bytes = sum_log_bytes(report.recovery_read_bytes)
+        assert read_bytes < 2.01 * sum_log_bytes(sizes)
+        assert read_bytes < 1.1 * sum_log_bytes(reports[0].recovery_read_bytes)
         assert report.open_file_count == reports[0].open_file_count
     assert max(memory_sizes[1:]) < 1.1 * memory_sizes[0]

@@ -60,7 +60,7 @@ def test_random_faults_leave_out_only_what_no_promise_covers():
             }
             pairs.update(map(frozenset, combinations(types, 2)))
     all_pairs = set(map(frozenset, combinations(frozenset().union(*pairs), 2)))
-    assert len(all_pairs) == 14 * 13 // 2
+    assert len(all_pairs) == 15 * 14 // 2
     losses = (BitFlip, DiskRollback, DiskWipe)
     assert all_pairs - pairs == {frozenset((loss, ClockFault)) for loss in losses}
 
