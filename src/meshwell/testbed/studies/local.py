@@ -1,82 +1,90 @@
-"""The local model on a member's own traffic, connected and then isolated for an hour."""
+"""Every member's local model on its own traffic, against the snapshot and training alone."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
-from meshwell.learning import Schedule
+from meshwell.arrays import Float64Array
+from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder, concatenate_batches
 from meshwell.learning.local_model import LocalModel
-from meshwell.testbed.evaluation import (
-    compute_log_loss,
-    evaluate_models,
-    get_evaluation_rounds,
-)
+from meshwell.testbed.evaluation import compute_log_loss, get_evaluation_rounds
 from meshwell.testbed.report import Table
-from meshwell.testbed.studies.measures import (
-    compute_prior_loss,
-    create_member_holdout,
-    train_alone,
-)
-from meshwell.testbed.studies.network import NetworkCase, run_network
+from meshwell.testbed.simulation import Simulation, SimulationSettings, limit_worker_count
+from meshwell.testbed.simulation.machine import Machine
+from meshwell.testbed.studies.measures import create_member_holdout
 from meshwell.testbed.studies.settings import StudySettings
-from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
+from meshwell.testbed.workload import StandardWorkload
 
-SAMPLE_INTERVAL_ROUNDS = 5
-ISOLATION_PER_RUN = {"connected": 0.0, "isolated 5 min": 0.5, "isolated 1 h": 6.0}
+# Workload and faults. A partition lasts from the middle of the run to its end.
+CASES = (
+    ("standard", "none"),
+    ("standard", "partition-tenth"),
+    ("uneven", "none"),
+    ("family", "none"),
+)
+HOLDOUT_ROW_COUNT = 20_000
+TOLERANCE = 0.01
 
 
-def compare_local_model(
-    workload: StandardWorkload, member: int, snapshots: Float32Array, rounds: Sequence[int]
-) -> Float64Array:
-    """Return by round the losses of the base rate, local model, snapshot and each model alone.
+def _measure_learner(
+    machine: Machine, workload: StandardWorkload, round_number: int
+) -> list[float]:
+    """Return the expected losses of the local model and of the snapshot."""
+    holdout = create_member_holdout(workload, machine.slot, round_number, HOLDOUT_ROW_COUNT)
+    scores = np.array(
+        [machine.get_learner().score(holdout.indexes, flag) for flag in (False, True)]
+    )
+    return [compute_log_loss(logits, holdout.targets) for logits in np.log(scores / (1 - scores))]
 
-    `snapshots` are SAMPLE_INTERVAL_ROUNDS apart. After the last, the member is isolated.
-    """
-    schedule = Schedule(STANDARD_SCHEDULE, DEFAULT_FEATURE_SPEC.field_sizes)
-    encoder, model = RowEncoder(DEFAULT_FEATURE_SPEC), LocalModel(snapshots[0], 0.003)
-    snapshot, losses = schedule.create_prior(), []
-    alone_models = train_alone(workload, member, rounds)
-    for start, end, alone in zip([0, *rounds], rounds, alone_models, strict=False):
-        for round_index in range(start, end):
-            batch = workload.encode_member_round(member, round_index, encoder)
-            model.learn_rows(snapshot, batch.indexes, batch.labels)
-            if sample_count := min((round_index + 1) // SAMPLE_INTERVAL_ROUNDS, len(snapshots)):
-                snapshot = snapshots[sample_count - 1]
-        holdout = create_member_holdout(workload, member, end)
-        local_logits = model.compute_logits(snapshot, holdout.indexes)
-        losses.append(
-            [
-                compute_prior_loss(workload, holdout),
-                compute_log_loss(local_logits, holdout.targets),
-                *evaluate_models(np.vstack([snapshot, alone]), holdout)[0],
-            ]
+
+def _measure_alone(machine: Machine, workload: StandardWorkload, rounds: Sequence[int]) -> float:
+    """Return the expected loss of a local model that never gets a snapshot."""
+    spec, base_rate, member = DEFAULT_FEATURE_SPEC, workload.declared_base_rate, machine.slot
+    prior = np.zeros(spec.parameter_count, np.float32)
+    prior[0] = np.log(base_rate / (1 - base_rate))
+    model, encoder, losses = LocalModel(prior, base_rate), RowEncoder(spec), []
+    for start, end in zip([0, *rounds], rounds, strict=False):
+        batch = concatenate_batches(
+            [workload.encode_member_round(member, index, encoder) for index in range(start, end)]
         )
-    return np.array(losses)
+        model.learn_rows(prior, batch.indexes, batch.labels)
+        holdout = create_member_holdout(workload, member, end, HOLDOUT_ROW_COUNT)
+        losses.append(
+            compute_log_loss(model.compute_logits(prior, holdout.indexes), holdout.targets)
+        )
+    return float(np.mean(losses))
+
+
+def compare_local_models(settings: SimulationSettings) -> Float64Array:
+    """Return the losses of the local model, the snapshot and training alone, by active member."""
+    workload, rounds = settings.create_workload(), get_evaluation_rounds(settings.round_count)
+    losses = []
+    with Simulation(settings, workload) as simulation:
+        for round_number in rounds:
+            simulation.run_rounds(round_number - simulation.round_index)
+            losses.append(simulation.call_machines(_measure_learner, workload, round_number))
+        alone_losses = simulation.call_machines(_measure_alone, workload, rounds)
+    return np.vstack([np.mean(losses, axis=0).T, alone_losses])[:, workload.rates > 0]
 
 
 def study_local_model(settings: StudySettings) -> Table:
-    """Gains are relative to the better of the snapshot and training alone, which is 1."""
-    workload = StandardWorkload(settings.member_count, settings.seed)
-    round_count = settings.round_count
-    order = np.argsort(workload.rates).tolist()
-    members = {"largest": order[-1], "median": order[len(order) // 2], "smallest": order[0]}
-    sample_rounds = range(SAMPLE_INTERVAL_ROUNDS, round_count + 1, SAMPLE_INTERVAL_ROUNDS)
-    snapshots = run_network(
-        NetworkCase(workload), sample_rounds, settings.worker_count, [*members.values()]
-    )
-    rounds = [
-        round_number + round(share * round_count)
-        for share in ISOLATION_PER_RUN.values()
-        for round_number in get_evaluation_rounds(round_count)
-    ]
+    """An excess is the local model's loss over the better of the other two, minus 1."""
     rows = []
-    for index, (name, member) in enumerate(members.items()):
-        losses = compare_local_model(workload, member, snapshots[:, index], rounds)
-        phases = np.split(losses, len(ISOLATION_PER_RUN))
-        for phase, phase_losses in zip(ISOLATION_PER_RUN, phases, strict=True):
-            _, local, snapshot, *alone = np.mean(phase_losses[:, :1] - phase_losses, axis=0)
-            best = max(snapshot, *alone)
-            rows.append((name, phase, local / best, snapshot / best, max(alone) / best))
-    return Table(("member", "phase", "local model", "snapshot", "alone"), rows)
+    for workload_name, faults in CASES:
+        local, snapshot, alone = compare_local_models(
+            SimulationSettings(
+                settings.member_count,
+                settings.round_count,
+                settings.seed,
+                workload_name,
+                faults=faults,
+                fault_start_round=settings.round_count // 2,
+                fault_round_count=settings.round_count,
+                worker_count=limit_worker_count(settings.worker_count, settings.member_count),
+            )
+        )
+        excesses = local / np.minimum(snapshot, alone) - 1
+        shares = np.mean([excesses <= TOLERANCE, alone < snapshot], axis=1).tolist()
+        rows.append((workload_name, faults, *shares, *np.quantile(excesses, [0.5, 0.99]).tolist()))
+    headings = ("members within 1%", "members better alone", "median excess", "99th percentile")
+    return Table(("workload", "faults", *headings), rows)
