@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from meshwell.learning import defense
+from meshwell.learning import limits
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
 from meshwell.testbed.simulation import Simulation, SimulationSettings
 from meshwell.testbed.simulation.settings import SimulationError
@@ -55,7 +55,8 @@ def test_attack_has_bounded_effect_and_breaks_no_promise(name, control):
 
 
 def test_targeted_attack_succeeds_without_the_limit(monkeypatch):
-    monkeypatch.setattr(defense, "MIN_SPREAD", 30.0)
+    monkeypatch.setattr(limits, "MAX_SCORE_DEVIATIONS", 1e6)
+    monkeypatch.setattr(limits, "MEAN_SQUARE_FACTOR", 1e12)
     snapshots, _ = run_attack("targeted")
     assert snapshots[:, get_target_index(SETTINGS.features)].mean() < -5
 
