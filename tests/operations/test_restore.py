@@ -116,6 +116,22 @@ def test_diverged_ledgers_give_the_larger_spend_and_round(
     check_restored(data_directory, 2 * LIMIT, 9_000)
 
 
+def test_anchors_pass_when_the_service_restarted_on_an_empty_disk_before_the_restore(
+    config_path, data_directory, backup_directory
+):
+    backup_anchor = audit_ledger(data_directory).anchor
+    shutil.rmtree(data_directory)
+    append_records(data_directory, create_records(3, rollback_id=7))
+    interim_anchor = audit_ledger(data_directory).anchor
+    replaced_directory = restore_backup(config_path, backup_directory).replaced_directory
+    result = audit_ledger(data_directory, backup_anchor)
+    assert (result.violations, result.anchor_note) == ([], "")
+    result = audit_ledger(data_directory, interim_anchor)
+    assert result.violations == [] and "cannot be checked" in result.anchor_note
+    result = audit_ledger(replaced_directory, interim_anchor)
+    assert (result.violations, result.anchor_note) == ([], "")
+
+
 @pytest.mark.parametrize("damaged_offset", [5, 500, 3_000])
 def test_damaged_ledger_is_preserved_and_its_readable_spend_counts(
     config_path, data_directory, backup_directory, damaged_offset

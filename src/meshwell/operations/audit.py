@@ -71,7 +71,7 @@ class _AnchorCheck:
     def add_record(self, index: int, record: LedgerRecord, anchor: str) -> None:
         self._is_verified |= anchor.startswith(self._anchor)  # 0.2.0's anchors have no restore id.
         if index < self._record_count:
-            self._has_other_history = _format_restore_id(record) not in ("", self._restore_id)
+            self._has_other_history = _format_restore_id(record) != self._restore_id
         # A learner that finds its ledger deleted says so in record 0. That is not a declaration.
         if index > 0 and record.rollback_id != self._rollback_id:
             self._restore_time_s = record.wall_s

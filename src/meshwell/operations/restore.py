@@ -6,7 +6,6 @@ leaves a learner that takes the backup's state for its newest.
 
 import collections
 import contextlib
-import itertools
 import os
 import tempfile
 import time
@@ -73,7 +72,8 @@ def restore_backup(
     ):
         staging_directory, epsilon_cap = Path(name), request_cap()
         check_privacy_settings(epsilon_cap, config.delta, config.noise_multiplier)
-        is_kept = _has_records_beyond(data_directory, log_directory)
+        # The short ledger of a learner that restarted on an empty disk must not end the history.
+        is_kept = _count_intact_records(data_directory) > manifest.ledger_record_count
         records = _read_newest_records(data_directory)
         if records and 0 < records[0].epsilon_cap < epsilon_cap:
             raise BackupError(
@@ -116,15 +116,12 @@ def _check_target(config_path: Path, config: MemberConfig, manifest: Manifest) -
         )
 
 
-def _has_records_beyond(directory: Path, other_directory: Path) -> bool:
-    """Return whether `directory` has an intact ledger that is not a prefix of the other one."""
-    pairs = itertools.zip_longest(
-        read_ledger(FILE_SYSTEM, directory), read_ledger(FILE_SYSTEM, other_directory)
-    )
-    try:  # Reads to the end, which verifies the whole chain.
-        return sum(record not in (None, other_record) for record, other_record in pairs) > 0
+def _count_intact_records(directory: Path) -> int:
+    """Return 0 for a damaged or absent ledger."""
+    try:
+        return sum(1 for _ in read_ledger(FILE_SYSTEM, directory))
     except CorruptionError:
-        return False
+        return 0
 
 
 def _read_newest_records(directory: Path) -> list[LedgerRecord]:
