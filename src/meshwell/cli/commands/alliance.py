@@ -30,6 +30,7 @@ from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.validation import convert_document
 from meshwell.features import check_cardholder_columns, load_feature_spec
 from meshwell.learning import ScheduleSettings
+from meshwell.learning.schedule import DEFAULT_LABEL_DELAY_S
 from meshwell.paths import is_present
 
 DEFAULTS = ScheduleSettings()
@@ -86,6 +87,12 @@ def command() -> None:
     type=float,
     help="The fraud rate at which the model starts. The true one is learned.  "
     f"[default: {DEFAULTS.base_rate}]",
+)
+@click.option(
+    "--label-delay",
+    "label_delay_s",
+    type=float,
+    help=f"The median seconds from a fraud to its report.  [default: {DEFAULT_LABEL_DELAY_S:g}]",
 )
 def build_file(
     card_paths: tuple[Path, ...],
@@ -195,7 +202,7 @@ def resolve_founding_options(
     **schedule_options: float | None,
 ) -> dict[str, Any]:
     """Return the Alliance fields for which an option was given."""
-    schedule = msgspec.structs.asdict(base.schedule if base else DEFAULTS)
+    schedule = msgspec.to_builtins(base.schedule if base else DEFAULTS)
     schedule |= {key: value for key, value in schedule_options.items() if value is not None}
     schedule["drift_horizon"] = schedule["drift_horizon"] or None
     settings = {
