@@ -39,7 +39,8 @@ def ingest_batch(sequence, is_new=True):
     ]
 
 
-def serve_snapshot(round_number, *log_scores):
+def serve_snapshot(round_number, intercept, weight_scale):
+    log_scores = tuple(intercept + weight_scale * index for index in range(records.PROBE_ROW_COUNT))
     return records.SnapshotServed(float(round_number), round_number, log_scores)
 
 
@@ -61,6 +62,8 @@ CORRECT_RECORD = [
     serve_snapshot(1, 0.0, 0.0),
     serve_snapshot(10, 1.0, 1.0),
     serve_snapshot(20, 2.0, 2.0),
+    records.SnapshotStored(20.0, 1),
+    records.SnapshotStored(20.0, 2),
 ]
 CORRECT_ENDINGS = {
     "a report of a transaction, in either order": [share_rows({12: 3, 13: 2})],
@@ -70,6 +73,8 @@ CORRECT_ENDINGS = {
     "a batch in flight is not counted": [ingest_batch(2)[0], *poll_status(20)],
     "an acknowledgement overtakes a status": [poll_status()[0], *ingest_batch(2), poll_status()[1]],
     "a restart": [*RESTART, REPLAY, *poll_status(), serve_snapshot(30, 2.1, 1.9)],
+    "an intercept that returns": [*RESTART, serve_snapshot(30, -6.5, 2.0)],
+    "the last stored snapshot": [*RESTART, records.SnapshotLoaded(30.0, 2)],
     "a lost disk": [DISK_LOSS, *RESTART, *poll_status(10, 0.0), serve_snapshot(30, 1.0, 1.0)],
 }
 DEFECTS = [
@@ -106,6 +111,7 @@ DEFECTS = [
     ("P5", "two different snapshots", [DISK_LOSS, serve_snapshot(20, 3.0, 3.0)]),
     ("P5", "was withdrawn", [records.SnapshotRefused(30.0)]),
     ("P5", "content of a replaced snapshot", [serve_snapshot(30, 1.0, 1.0)]),
+    ("P5", "that was replaced", [*RESTART, records.SnapshotLoaded(30.0, 1)]),
     ("P5", "to near 10", [*RESTART, serve_snapshot(30, 1.1, 1.0)]),
 ]
 

@@ -19,8 +19,9 @@ MAX_RELEASES_WITHOUT_NOISE, MIN_NOISE_BYTES = 50, 32
 TRANSACTION_CODE, FRAUD_REPORT_CODE = 2, 3  # Codes 0 and 1 are rows with a label.
 RELATIVE_TOLERANCE = 1e-9
 SNAPSHOT_HISTORY_LENGTH = 1_000
-# A restart went back if its snapshot is this much nearer to an old one than to the last one.
-MAX_DISTANCE_RATIO, MIN_SNAPSHOT_AGE_S = 0.25, 5.0
+# A restart went back if this many probes are this much nearer to an old snapshot than to the last.
+# Fewer can return by chance: a young model moves in one or two weights only.
+MIN_REVERTED_PROBE_COUNT, MAX_DISTANCE_RATIO, MIN_SNAPSHOT_AGE_S = 10, 0.25, 5.0
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -212,6 +213,7 @@ class _SnapshotCheck:
         # The last serving of each content that a later one replaced.
         self._history: deque[records.SnapshotServed] = deque(maxlen=SNAPSHOT_HISTORY_LENGTH)
         self._replaced_hashes: set[int] = set()
+        self._stored_digests: deque[int] = deque(maxlen=SNAPSHOT_HISTORY_LENGTH)
 
     def check_entry(self, entry: Entry) -> Iterator[str]:
         match entry:
@@ -222,6 +224,12 @@ class _SnapshotCheck:
                 elif entry.log_scores != last.log_scores:
                     yield from self._check_new_content(last, entry)
                 self._is_serving = True
+            case records.SnapshotStored():
+                self._stored_digests.append(entry.digest)
+            case records.SnapshotLoaded(digest=digest):
+                if digest in self._stored_digests and digest != self._stored_digests[-1]:
+                    yield "a restart goes back to a stored snapshot that was replaced"
+                self._stored_digests.append(digest)
             case records.SnapshotRefused() if self._is_serving:
                 yield f"the snapshot of round {self._last.round} was withdrawn"
             case records.ProcessStarted():
@@ -231,6 +239,7 @@ class _SnapshotCheck:
                 self._is_content_lost = True
                 self._history.clear()
                 self._replaced_hashes.clear()
+                self._stored_digests.clear()
 
     def _check_new_content(
         self, last: records.SnapshotServed, new: records.SnapshotServed
@@ -243,14 +252,22 @@ class _SnapshotCheck:
         if hash(new.log_scores) in self._replaced_hashes:
             yield f"round {new.round} goes back to the content of a replaced snapshot"
         elif not self._is_serving:
-            max_distance = MAX_DISTANCE_RATIO * math.dist(new.log_scores, last.log_scores)
             for old in self._history:
                 is_old = last.time_s - old.time_s >= MIN_SNAPSHOT_AGE_S
-                if is_old and math.dist(new.log_scores, old.log_scores) < max_distance:
+                if is_old and _count_reverted_probes(old, last, new) >= MIN_REVERTED_PROBE_COUNT:
                     yield f"round {new.round} goes back from round {last.round} to near {old.round}"
                     break
         self._history.append(last)
         self._replaced_hashes.add(hash(last.log_scores))
+
+
+def _count_reverted_probes(*snapshots: records.SnapshotServed) -> int:
+    """The intercept is left out, and probes with equal changes, from one weight, count once."""
+    scores = np.array([snapshot.log_scores for snapshot in snapshots])
+    changes = scores[2] - scores[:2]
+    from_old, from_last = changes - np.median(changes, axis=1, keepdims=True)
+    is_reverted = np.abs(from_old) < MAX_DISTANCE_RATIO * np.abs(from_last)
+    return len(np.unique(from_last[is_reverted].round(4)))
 
 
 class MemberChecker:

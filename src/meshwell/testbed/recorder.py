@@ -66,6 +66,7 @@ class Recorder:
     noise_multiplier: float = 0.0
     random_byte_count: int = 0
     mechanism_row_count: int = 0
+    loaded_digest: int = 0  # of the snapshot from which the shared model starts
 
     def record_shared_rows(self, id_hashes: NDArray[np.uint64], labels: ByteArray) -> None:
         is_sampled = id_hashes % self.id_stride == 0
@@ -102,7 +103,7 @@ class _RecordingSharedModel(SharedModel):
         schedule, field_sizes, recorder.noise_multiplier, source, *stored_state = arguments
         source = _CountingRandomSource(source, recorder)
         super().__init__(schedule, field_sizes, recorder.noise_multiplier, source, *stored_state)
-        self._recorder = recorder
+        self._recorder, recorder.loaded_digest = recorder, zlib.crc32(self.parameters.data)
 
     def add_rows(self, indexes: IndexArray, labels: ByteArray) -> None:
         self._recorder.mechanism_row_count += len(labels)
@@ -145,6 +146,15 @@ class RecordingLearner(Learner):
         )
         self._recorder = recorder
         self._row_canaries: list[bytes] = []
+        recorder.add_entry(records.SnapshotLoaded(recorder.get_time(), recorder.loaded_digest))
+
+    def complete_write(self, *arguments: Any, **keywords: Any) -> bool:
+        previous_round, recorder = self.published_round, self._recorder
+        is_complete = super().complete_write(*arguments, **keywords)
+        if self.published_round != previous_round and (snapshot := self.get_snapshot()):
+            digest = zlib.crc32(snapshot.parameters.data)
+            recorder.add_entry(records.SnapshotStored(recorder.get_time(), digest))
+        return is_complete
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
         """The newest batch's first indexes and id hash are canaries too."""

@@ -103,6 +103,18 @@ class SnapshotRefused(Entry, frozen=True):
     pass
 
 
+class SnapshotStored(Entry, frozen=True):
+    """The learner has made this content durable, and serves it from now on."""
+
+    digest: int
+
+
+class SnapshotLoaded(Entry, frozen=True):
+    """A new process continues from this content."""
+
+    digest: int
+
+
 class ScoreReturned(Entry, frozen=True):
     due_s: float
     is_answered: bool
