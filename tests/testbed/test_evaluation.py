@@ -12,10 +12,12 @@ from meshwell.testbed.evaluation import (
     compute_logits,
     compute_ranking_quality,
     create_evaluator,
+    create_holdout,
     evaluate_models,
     get_evaluation_rounds,
     summarize_evaluations,
 )
+from meshwell.testbed.evaluation.measures import estimate_disagreements, sketch_models
 from meshwell.testbed.workload import StandardWorkload
 
 
@@ -108,3 +110,13 @@ def test_gain_share_is_one_for_the_pooled_model_and_at_most_zero_for_a_constant(
     assert -0.05 < gain_shares[0] <= 0
     assert accuracy.gain_share_p1 < 0.05 < accuracy.gain_share_alone < accuracy.gain_share_median
     assert accuracy.average_precision > 3 * workload.fraud_rate
+
+
+@pytest.mark.parametrize("changed", [slice(0, 1), slice(1, 30), slice(None)])
+def test_sketches_estimate_the_disagreement(changed):
+    holdout = create_holdout(StandardWorkload(4, 0), 10)
+    models = np.zeros((8, DEFAULT_FEATURE_SPEC.parameter_count), np.float32)
+    models[:, 0] = -6
+    models[:, changed] += np.random.default_rng(0).normal(0, 0.05, models[:, changed].shape)
+    estimates = estimate_disagreements(sketch_models(models, holdout.indexes))
+    assert estimates == pytest.approx(evaluate_models(models, holdout)[1], rel=0.15, abs=0.003)

@@ -58,7 +58,7 @@ class RunPlan:
         rounds = {*self.accuracy_rounds, *ONSET_OFFSETS}
         rounds |= {i * self.round_count // EVEN_SAMPLE_COUNT for i in range(EVEN_SAMPLE_COUNT)}
         if self.heal_round:
-            onset_round = min((fault.start_round for fault in self.faults), default=0)
+            onset_round = min(fault.start_round for fault in self.faults)
             rounds |= {onset_round + offset for offset in ONSET_OFFSETS}
             rounds |= {self.heal_round + offset for offset in RECOVERY_OFFSETS}
         return sorted(item for item in rounds if 0 < item <= self.round_count)
@@ -90,6 +90,7 @@ class Assessment:
     evaluations: list[RoundEvaluation] = field(default_factory=list)
     recovery_samples: list[RecoverySample] = field(default_factory=list)
     final_snapshots: Float32Array = field(default_factory=lambda: np.zeros(0, np.float32))
+    _final_evaluations: list[tuple[list[int], RoundEvaluation]] = field(default_factory=list)
 
     def evaluate_snapshots(
         self,
@@ -98,25 +99,36 @@ class Assessment:
         reference: Evaluator | Holdout,
     ) -> None:
         """With a `Holdout` in place of an `Evaluator`, only disagreement is measured."""
-        final_evaluations = []
         for round_index, snapshots in snapshots_by_round:
             present_slots = sorted(snapshots.keys() & slots)
             models = self.final_snapshots = np.array([snapshots[slot] for slot in present_slots])
-            sample = RecoverySample(round_index - self.plan.heal_round, None)
+            is_complete = len(present_slots) == len(slots) > 0
             if isinstance(reference, Evaluator) and present_slots:
-                self.evaluations.append(evaluation := reference.evaluate(round_index, models))
-                accuracy = summarize_evaluations([evaluation])
-                sample.disagreement_max = accuracy.disagreement_max
-                sample.gain_share_p1 = accuracy.gain_share_p1
-                if round_index in self.plan.accuracy_rounds:
-                    final_evaluations.append((present_slots, evaluation))
-            elif isinstance(reference, Holdout) and present_slots:
-                sample.disagreement_max = float(evaluate_models(models, reference, 1)[1].max())
-            if len(present_slots) < len(slots):
-                sample.disagreement_max = None
-            if sample.round_count >= 0:
-                self.recovery_samples.append(sample)
-        self.accuracy = _summarize_common_members(final_evaluations)
+                evaluation = reference.evaluate(round_index, models)
+                self.add_evaluation(evaluation, present_slots, is_complete)
+            elif isinstance(reference, Holdout) and is_complete:
+                disagreements = evaluate_models(models, reference, 1)[1]
+                self.add_recovery_sample(round_index, float(disagreements.max()))
+            else:
+                self.add_recovery_sample(round_index, None)
+
+    def add_evaluation(
+        self, evaluation: RoundEvaluation, slots: list[int], is_complete: bool
+    ) -> None:
+        """Add the next round, in which the members of `slots`, in that order, had a snapshot."""
+        self.evaluations.append(evaluation)
+        accuracy = summarize_evaluations([evaluation])
+        disagreement = accuracy.disagreement_max if is_complete else None
+        self.add_recovery_sample(evaluation.round, disagreement, accuracy.gain_share_p1)
+        if evaluation.round in self.plan.accuracy_rounds:
+            self._final_evaluations.append((slots, evaluation))
+            self.accuracy = _summarize_common_members(self._final_evaluations)
+
+    def add_recovery_sample(
+        self, round_index: int, disagreement: float | None, gain_share: float | None = None
+    ) -> None:
+        if (round_count := round_index - self.plan.heal_round) >= 0:
+            self.recovery_samples.append(RecoverySample(round_count, disagreement, gain_share))
 
     def find_lowest_gain_share(self) -> tuple[float, int] | None:
         """Return the lowest gain share of any snapshot in any measured round, and that round."""
@@ -150,8 +162,10 @@ class Assessment:
 
     def get_accuracy_figures(self) -> dict[str, float | None]:
         gain_share_min, gain_share_min_round = self.find_lowest_gain_share() or (None, None)
+        peaks = [float(item.disagreements.max()) for item in self.evaluations]
         return {
             **{name: getattr(self.accuracy, name, None) for name in Accuracy.__struct_fields__},
+            "disagreement_peak": max(peaks, default=None),
             "gain_share_min": gain_share_min,
             "gain_share_min_round": gain_share_min_round,
         }

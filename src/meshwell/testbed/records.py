@@ -120,6 +120,14 @@ class ScoreReturned(Entry, frozen=True):
     is_answered: bool
 
 
+class HoldoutScored(Entry, frozen=True):
+    """Expected log losses on new rows of the member's own traffic, after the last batch."""
+
+    local_loss: float
+    snapshot_loss: float
+    local_calibration: float  # the mean score over the true fraud rate
+
+
 class Reservation(msgspec.Struct, frozen=True, array_like=True):
     """What the newest record in the ledger file covers."""
 

@@ -19,7 +19,8 @@ SIZE_OPTIONS = ["--members", str(MEMBER_COUNT), "--rounds", str(ROUND_COUNT), "-
 MEASURED_KEYS = """gain_share_p1 gain_share_median gain_share_alone disagreement_max
     cpu_ms_per_round rounds_on_time ack_p99_ms sent_bytes_per_round pss_mb average_precision
     recall_at_alert_rate score_p99_ms scoring_cpu_ms_per_round start_s gain_share_min
-    worst_10s_ack_p99_ms"""
+    worst_10s_ack_p99_ms calibration local_per_snapshot_loss local_per_alone_loss local_excess_p99
+    local_calibration_p1"""
 
 
 @pytest.fixture(autouse=True)
@@ -86,6 +87,7 @@ def test_learners_that_reach_their_cap_stop_sending(tmp_path):
 
 
 def test_a_run_on_two_hosts_continues_after_one_is_killed(tmp_path):
+    summary_paths = [tmp_path / f"summary-{index}" for index in range(2)]
     with contextlib.ExitStack() as resources:
         first_port = resources.enter_context(reserve_consecutive_ports(2 * MEMBER_COUNT))
         host_options = ["--hosts", "127.0.0.1,127.0.0.1", "--listen-host", "127.0.0.1"]
@@ -93,7 +95,8 @@ def test_a_run_on_two_hosts_continues_after_one_is_killed(tmp_path):
         subprocess.run([*COMMAND, "prepare", tmp_path, *SIZE_OPTIONS, *options], check=True)
 
         def start_host(index):
-            process = subprocess.Popen([*COMMAND, "host", tmp_path, "--host-index", str(index)])
+            options = ["--host-index", str(index), "--summary", summary_paths[index]]
+            process = subprocess.Popen([*COMMAND, "host", tmp_path, *options])
             resources.enter_context(process)
             resources.callback(process.kill)
             return process
@@ -112,3 +115,15 @@ def test_a_run_on_two_hosts_continues_after_one_is_killed(tmp_path):
     assert select_entries(entries, records.PositionReported)[1].next_sequence >= 5
     assert figures["transaction_count"] <= count_stream_rows()
     assert figures["restart_ack_median_s"] > 0
+
+    summary_figures = run_bench("check", tmp_path, *summary_paths)
+    for key in ("gain_share_p1", "gain_share_min", "ack_p99_ms", "local_excess_p99", "violations"):
+        assert summary_figures[key] == pytest.approx(figures[key])
+    assert summary_figures["disagreement_peak"] == pytest.approx(
+        figures["disagreement_peak"], rel=0.2, abs=0.003
+    )
+    assert run_bench("check", tmp_path, summary_paths[0])["missing_member_count"] == 2
+    for paths, message in [(summary_paths[:1] * 2, "same member"), ([path], "not a summary")]:
+        result = subprocess.run([*COMMAND, "check", tmp_path, *paths], capture_output=True)
+        assert result.returncode == 1
+        assert message.encode() in result.stderr

@@ -1,11 +1,19 @@
 """The benchmark's figures, from records whose answers are known."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from meshwell.testbed import records
-from meshwell.testbed.bench.figures import MemberCosts, compute_figures
+from meshwell.testbed.bench.figures import compute_figures, summarize_costs
+from meshwell.testbed.bench.results import compute_local_model_figures
 from meshwell.testbed.bench.settings import BenchSettings, Run
 from meshwell.testbed.row_tally import RowTally, summarize_row_counts
+
+
+def approximate(expected):
+    """Latencies are stored as float16."""
+    return pytest.approx(expected, rel=2**-11)
 
 
 def create_batch_entries(due_s, latency_s):
@@ -25,7 +33,7 @@ def create_status_entry(step):
 def compute_run_figures(*member_entries, **settings):
     run = Run(BenchSettings(2, 600, **settings), 0.0, (), [], 1)
     start = [records.ProcessStarted(-3.0), records.ProcessReady(-1.0)]
-    return compute_figures(run, [MemberCosts(start + entries) for entries in member_entries])
+    return compute_figures(run, [summarize_costs(start + entries) for entries in member_entries])
 
 
 def test_latency_counts_from_the_due_time_and_skipped_rounds_count_as_late():
@@ -34,13 +42,13 @@ def test_latency_counts_from_the_due_time_and_skipped_rounds_count_as_late():
         survivor += [*create_batch_entries(step, 0.2), create_status_entry(step + 1)]
     killed = [records.FaultEnded(1.5, 1.0, True), *create_batch_entries(1, 8.0)]
     figures = compute_run_figures(survivor, killed)
-    assert figures["ack_p50_ms"] == pytest.approx(200)
+    assert figures["ack_p50_ms"] == approximate(200)
     assert figures["ack_p99_ms"] > 7_000
-    assert figures["survivor_ack_p99_ms"] == pytest.approx(200)
-    assert figures["rounds_on_time"] == pytest.approx(0.6)
-    assert figures["sent_bytes_per_round"] == pytest.approx(200)
-    assert figures["cpu_ms_per_round"] == pytest.approx(3)
-    assert figures["start_s"] == pytest.approx(2)
+    assert figures["survivor_ack_p99_ms"] == approximate(200)
+    assert figures["rounds_on_time"] == approximate(0.6)
+    assert figures["sent_bytes_per_round"] == approximate(200)
+    assert figures["cpu_ms_per_round"] == approximate(3)
+    assert figures["start_s"] == approximate(2)
 
 
 def test_each_restart_counts_until_its_first_acknowledgement():
@@ -49,8 +57,8 @@ def test_each_restart_counts_until_its_first_acknowledgement():
         entries.append(records.ProcessStarted(start_s))
         entries += create_batch_entries(start_s, latency_s) + create_batch_entries(start_s + 5, 1)
     figures = compute_run_figures(entries)
-    assert figures["restart_ack_median_s"] == pytest.approx(0.5)
-    assert figures["restart_ack_max_s"] == pytest.approx(4.0)
+    assert figures["restart_ack_median_s"] == approximate(0.5)
+    assert figures["restart_ack_max_s"] == approximate(4.0)
 
 
 def test_the_worst_window_after_a_heal_leaves_out_the_time_before_it():
@@ -59,9 +67,21 @@ def test_the_worst_window_after_a_heal_leaves_out_the_time_before_it():
     for second in range(120):
         entries += create_batch_entries(second, latencies_s.get(second, 0.01))
     figures = compute_run_figures(entries, faults="partition")
-    assert figures["heal_ack_p99_ms"] == pytest.approx(300)
-    assert figures["worst_10s_ack_p99_ms"] == pytest.approx(900)
+    assert figures["heal_ack_p99_ms"] == approximate(300)
+    assert figures["worst_10s_ack_p99_ms"] == approximate(900)
     assert compute_run_figures(entries)["heal_ack_p99_ms"] is None
+
+
+def test_the_local_model_is_compared_with_the_better_of_the_other_two():
+    losses = [(1.0, 1.0, 2.0), (1.0, 2.0, 0.995), (1.0, 0.5, 2.0), (1.0, 2.0, 0.5)]
+    members = [
+        SimpleNamespace(scores=records.HoldoutScored(0.0, local, snapshot, 1.1), alone_loss=alone)
+        for local, snapshot, alone in losses
+    ]
+    figures = compute_local_model_figures([*members, SimpleNamespace(scores=None)])
+    assert figures["local_within_1_percent"] == 2 / 5
+    assert figures["local_excess_p99"] == 1.0
+    assert figures["local_per_snapshot_loss"] == 0.75
 
 
 def test_shared_rows_are_summed_over_a_member_s_processes():

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import signal
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -69,7 +69,7 @@ def command(
 ) -> None:
     """Run the standard workload on real learner processes, and report accuracy and cost.
 
-    The defaults need about 32 cores and 12 minutes. The exit status is 1 if the run violated a
+    The defaults need about 16 cores and 13 minutes. The exit status is 1 if the run violated a
     promise. The subcommands split a run into its steps, for several hosts.
     """
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -118,24 +118,45 @@ def prepare_run(
     data_path = str(data_directory.absolute()) if data_directory else None
     placement = Placement(tuple(hosts.split(",")), first_port, listen_host, data_path)
     cluster_settings = bench.create_cluster_settings(settings, placement, delay_s)
-    bench.prepare_run(directory, settings, cluster_settings).close()
+    with bench.prepare_run(directory, settings, cluster_settings) as cluster:
+        click.echo(f"round 0 starts at Unix time {cluster.genesis_time_s:.1f}")
 
 
 @command.command("host")
 @directory_argument
 @click.option("--host-index", type=int, required=True, help="This host's position in --hosts.")
-def run_host(directory: Path, host_index: int) -> None:
+@click.option(
+    "--summary",
+    "summary_path",
+    type=click.Path(dir_okay=False, writable=True, path_type=Path),
+    help="Afterwards, check this host's record and write a summary for `bench check` here.",
+)
+def run_host(directory: Path, host_index: int, summary_path: Path | None) -> None:
     """Run this host's learners, load and recorder. After a crash, run it again to continue."""
-    bench.run_host(directory, host_index, report_progress)
+    if summary_path is not None:
+        summary_path.parent.mkdir(parents=True, exist_ok=True)
+    slots = bench.run_host(directory, host_index, report_progress)
+    if summary_path is not None:
+        summary = bench.summarize_record(directory / bench.RECORD_DIRECTORY_NAME, slots)
+        bench.save_summary(summary, summary_path)
+        report_progress(f"summary: {summary_path}")
 
 
 @command.command("check")
 @directory_argument
+@click.argument(
+    "summary_paths",
+    metavar="[SUMMARY]...",
+    nargs=-1,
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+)
 @json_option
 @report_option
-def check_record(directory: Path, is_json: bool, report_path: Path) -> None:
-    """Check and evaluate DIRECTORY/record, into which all hosts' records have been copied."""
-    _print_result(directory, is_json, report_path)
+def check_record(
+    directory: Path, summary_paths: Sequence[Path], is_json: bool, report_path: Path
+) -> None:
+    """Evaluate the hosts' summaries or, without any, their records copied to DIRECTORY/record."""
+    _print_result(directory, is_json, report_path, summary_paths)
 
 
 def _create_settings(options: dict[str, Any], faults: str | None) -> bench.BenchSettings:
@@ -146,9 +167,15 @@ def _create_settings(options: dict[str, Any], faults: str | None) -> bench.Bench
     )
 
 
-def _print_result(directory: Path, is_json: bool, report_path: Path) -> None:
+def _print_result(
+    directory: Path, is_json: bool, report_path: Path, summary_paths: Sequence[Path] = ()
+) -> None:
     report_progress("checking the record, training the baselines and evaluating the snapshots")
-    result = bench.evaluate_record(directory / bench.RECORD_DIRECTORY_NAME)
+    record_directory = directory / bench.RECORD_DIRECTORY_NAME
+    summaries = list(map(bench.load_summary, summary_paths))
+    result = bench.evaluate_summaries(
+        bench.load_run(record_directory), summaries or [bench.summarize_record(record_directory)]
+    )
     if is_json:
         click.echo(msgspec.json.encode(result.figures))
     else:

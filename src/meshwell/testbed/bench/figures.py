@@ -21,68 +21,92 @@ BYTES_PER_MB = 1e6
 Figures = dict[str, float | None]
 
 
-class MemberCosts:
-    """What one member's entries say about cost. Request arrays have rows of (due, done) times."""
+class MemberCosts(msgspec.Struct, frozen=True):
+    """What one member's entries say about cost. Durations in `bytes` are float16 seconds."""
 
-    def __init__(self, entries: Sequence[records.Entry]) -> None:
-        self.faults = [entry for entry in entries if isinstance(entry, records.FaultEnded)]
-        self.memory = [entry for entry in entries if isinstance(entry, records.MemorySampled)]
-        scores = [entry for entry in entries if isinstance(entry, records.ScoreReturned)]
-        self.scores = _create_requests([(entry.due_s, entry.time_s) for entry in scores])
-        self.totals: Counter[str] = Counter(failed_scores=sum(not s.is_answered for s in scores))
-        self.restart_ack_times_s: list[float] = []
-        self.start_s: float | None = None
-        self._read_requests(entries)
-        self._read_counters(entries)
-        self.is_disturbed = self.totals["starts"] > 1 or any(
-            fault.is_process_fault for fault in self.faults
-        )
+    faults: list[records.FaultEnded]
+    memory: list[records.MemorySampled]
+    totals: dict[str, int]
+    start_s: float | None
+    restart_ack_times_s: list[float]
+    due_steps_ms: list[int]  # Their running sum is the due time of each acknowledged batch.
+    ack_latencies: bytes
+    send_lags: bytes  # sorted, which compresses better
+    score_latencies: bytes  # sorted
 
-    def _read_requests(self, entries: Sequence[records.Entry]) -> None:
-        sends, acknowledgements = [], [(0.0, 0.0)]
-        due_s = start_time_s = 0.0
-        for entry in entries:
-            match entry:
-                case records.BatchSent():
-                    due_s = entry.due_s
-                    # The producer is busy until the previous acknowledgement.
-                    sends.append((max(due_s, acknowledgements[-1][1]), entry.time_s))
-                case records.BatchAcknowledged():
-                    if self.totals["starts"] > 1 and acknowledgements[-1][1] < start_time_s:
-                        self.restart_ack_times_s.append(entry.time_s - start_time_s)
-                    acknowledgements.append((due_s, entry.time_s))
-                    self.totals["retries"] += entry.retry_count
-                case records.ProcessStarted():
-                    start_time_s = entry.time_s
-                    self.totals["starts"] += 1
-                case records.ProcessReady() if self.start_s is None:
-                    self.start_s = entry.time_s - start_time_s
-        self.sends = _create_requests(sends)
-        self.acknowledgements = _create_requests(acknowledgements[1:])
+    @property
+    def is_disturbed(self) -> bool:
+        return self.totals["starts"] > 1 or any(fault.is_process_fault for fault in self.faults)
 
-    def _read_counters(self, entries: Sequence[records.Entry]) -> None:
-        """Sum the increments between the samples of each process."""
-        previous: dict[str, int] = {}
-        for entry in entries:
-            match entry:
-                case records.CpuSampled():
-                    values = {"cpu_us": int(1e6 * entry.cpu_s), "time_us": int(1e6 * entry.time_s)}
-                case records.StatusReceived():
-                    values = msgspec.structs.asdict(entry.status.transport)
-                case records.ProcessStarted():
-                    values = previous = {}
-                case _:
-                    continue
-            self.totals.update({key: n - previous.get(key, n) for key, n in values.items()})
-            previous = previous | values
+    @property
+    def acknowledgements(self) -> Float64Array:
+        """Rows of a due time and a latency."""
+        due_times_s = np.cumsum(self.due_steps_ms) / 1_000
+        return np.column_stack([due_times_s, _decode_durations([self.ack_latencies])])
+
+
+def summarize_costs(entries: Sequence[records.Entry]) -> MemberCosts:
+    totals, start_s, due_s, start_time_s, ack_time_s = _sum_counters(entries), None, 0.0, 0.0, 0.0
+    restart_times_s, due_times_ms, latencies_s, lags_s, score_latencies_s = [], [0], [], [], []
+    totals["starts"] = 0
+    for entry in entries:
+        match entry:
+            case records.BatchSent():
+                due_s = entry.due_s
+                # The producer is busy until the previous acknowledgement.
+                lags_s.append(entry.time_s - max(due_s, ack_time_s))
+            case records.BatchAcknowledged():
+                if totals["starts"] > 1 and ack_time_s < start_time_s:
+                    restart_times_s.append(entry.time_s - start_time_s)
+                ack_time_s = entry.time_s
+                due_times_ms.append(round(1_000 * due_s))
+                latencies_s.append(ack_time_s - due_s)
+                totals["retries"] += entry.retry_count
+            case records.ScoreReturned():
+                score_latencies_s.append(entry.time_s - entry.due_s)
+                totals["failed_scores"] += not entry.is_answered
+            case records.ProcessStarted():
+                start_time_s = entry.time_s
+                totals["starts"] += 1
+            case records.ProcessReady() if start_s is None:
+                start_s = entry.time_s - start_time_s
+    return MemberCosts(
+        [entry for entry in entries if isinstance(entry, records.FaultEnded)],
+        [entry for entry in entries if isinstance(entry, records.MemorySampled)],
+        dict(totals),
+        start_s,
+        restart_times_s,
+        np.diff(due_times_ms).tolist(),
+        *map(_encode_durations, (latencies_s, sorted(lags_s), sorted(score_latencies_s))),
+    )
+
+
+def _sum_counters(entries: Sequence[records.Entry]) -> Counter[str]:
+    """Sum the increments between the samples of each process."""
+    totals: Counter[str] = Counter()
+    previous: dict[str, int] = {}
+    for entry in entries:
+        match entry:
+            case records.CpuSampled():
+                values = {"cpu_us": int(1e6 * entry.cpu_s), "time_us": int(1e6 * entry.time_s)}
+            case records.StatusReceived():
+                values = msgspec.structs.asdict(entry.status.transport)
+            case records.ProcessStarted():
+                values = previous = {}
+            case _:
+                continue
+        totals.update({key: n - previous.get(key, n) for key, n in values.items()})
+        previous = previous | values
+    return totals
 
 
 def compute_figures(run: Run, members: Sequence[MemberCosts]) -> Figures:
     """CPU, round and memory figures leave out killed and paused members, unless those are all."""
     undisturbed = [member for member in members if not member.is_disturbed] or members
-    scoring = [member for member in undisturbed if len(member.scores)]
-    training = [member for member in undisturbed if not len(member.scores)] or undisturbed
-    acknowledgements = _join_requests(member.acknowledgements for member in members)
+    scoring = [member for member in undisturbed if member.score_latencies]
+    training = [member for member in undisturbed if not member.score_latencies] or undisturbed
+    latencies_s = _decode_durations(member.ack_latencies for member in members)
+    requests = np.concatenate([member.acknowledgements for member in undisturbed])
     restart_times_s = [time_s for member in members for time_s in member.restart_ack_times_s]
     totals = _sum_totals(undisturbed)
     round_count = totals["round_count"] + totals["skipped_round_count"]  # Skipped is late.
@@ -91,14 +115,14 @@ def compute_figures(run: Run, members: Sequence[MemberCosts]) -> Figures:
         "scoring_cpu_ms_per_round": _compute_cpu_ms_per_round(run, scoring),
         "rounds_on_time": _compute_ratio(totals["on_time_round_count"], round_count),
         "sent_bytes_per_round": _compute_ratio(totals["sent_bytes"], round_count),
-        "ack_p50_ms": _compute_latency_ms(acknowledgements, 0.5),
-        "ack_p99_ms": _compute_latency_ms(acknowledgements),
-        "send_lag_p99_ms": _compute_latency_ms(_join_requests(m.sends for m in undisturbed)),
-        "survivor_ack_p99_ms": _compute_latency_ms(_select_survivor_requests(members)),
-        **_compute_window_figures(run, _join_requests(m.acknowledgements for m in undisturbed)),
+        "ack_p50_ms": _compute_latency_ms(latencies_s, 0.5),
+        "ack_p99_ms": _compute_latency_ms(latencies_s),
+        "send_lag_p99_ms": _compute_latency_ms(_decode_durations(m.send_lags for m in undisturbed)),
+        "survivor_ack_p99_ms": _compute_latency_ms(_select_survivor_latencies(members, requests)),
+        **_compute_window_figures(run, requests),
         "restart_ack_median_s": statistics.median(restart_times_s) if restart_times_s else None,
         "restart_ack_max_s": max(restart_times_s, default=None),
-        "score_p99_ms": _compute_latency_ms(_join_requests(member.scores for member in scoring)),
+        "score_p99_ms": _compute_latency_ms(_decode_durations(m.score_latencies for m in scoring)),
         "failed_score_count": totals["failed_scores"],
         **_compute_memory_figures([member.memory for member in undisturbed if member.memory]),
         "start_s": max((member.start_s for member in members if member.start_s), default=None),
@@ -106,16 +130,16 @@ def compute_figures(run: Run, members: Sequence[MemberCosts]) -> Figures:
     }
 
 
-def _create_requests(pairs: Sequence[tuple[float, float]]) -> Float64Array:
-    return np.array(pairs, np.float64).reshape(-1, 2)
+def _encode_durations(durations_s: Sequence[float]) -> bytes:
+    return np.array(durations_s, "<f2").tobytes()
 
 
-def _join_requests(arrays: Iterable[Float64Array]) -> Float64Array:
-    return np.concatenate([_create_requests([]), *arrays])
+def _decode_durations(parts: Iterable[bytes]) -> Float64Array:
+    return np.frombuffer(b"".join(parts), "<f2").astype(np.float64)
 
 
 def _sum_totals(members: Sequence[MemberCosts]) -> Counter[str]:
-    return sum((member.totals for member in members), Counter())
+    return sum((Counter(member.totals) for member in members), Counter())
 
 
 def _compute_ratio(numerator: float, denominator: float) -> float | None:
@@ -127,17 +151,19 @@ def _compute_cpu_ms_per_round(run: Run, members: Sequence[MemberCosts]) -> float
     return _compute_ratio(interval_ms * totals["cpu_us"], totals["time_us"])
 
 
-def _compute_latency_ms(requests: Float64Array, quantile: float = 0.99) -> float | None:
-    return float(1_000 * np.quantile(np.diff(requests), quantile)) if len(requests) else None
+def _compute_latency_ms(latencies_s: Float64Array, quantile: float = 0.99) -> float | None:
+    return float(1_000 * np.quantile(latencies_s, quantile)) if len(latencies_s) else None
 
 
-def _select_survivor_requests(members: Sequence[MemberCosts]) -> Float64Array:
-    """Return the undisturbed members' batches that were due while any member had a fault."""
-    requests = _join_requests(item.acknowledgements for item in members if not item.is_disturbed)
+def _select_survivor_latencies(
+    members: Sequence[MemberCosts], requests: Float64Array
+) -> Float64Array:
+    """Of the undisturbed members' `requests`, select those due while any member had a fault."""
     due_s, is_selected = requests[:, 0], np.zeros(len(requests), bool)
-    for fault in {fault for member in members for fault in member.faults}:
-        is_selected |= (due_s >= fault.start_time_s) & (due_s <= fault.time_s + RECOVERY_TIME_S)
-    return requests[is_selected]
+    if not all(member.is_disturbed for member in members):
+        for fault in {fault for member in members for fault in member.faults}:
+            is_selected |= (due_s >= fault.start_time_s) & (due_s <= fault.time_s + RECOVERY_TIME_S)
+    return np.extract(is_selected, requests[:, 1])
 
 
 def _compute_window_figures(run: Run, requests: Float64Array) -> Figures:
@@ -146,11 +172,9 @@ def _compute_window_figures(run: Run, requests: Float64Array) -> Figures:
     end_time_s = run.get_round_time(run.settings.round_count)
     starts_s = np.arange(run.genesis_time_s, max(end_time_s - WINDOW_S, run.genesis_time_s) + 1)
     bounds = np.searchsorted(requests[:, 0], [starts_s, starts_s + WINDOW_S]).T
-    latencies_ms = np.array([_compute_latency_ms(requests[a:b]) or 0.0 for a, b in bounds])
+    latencies_ms = np.array([_compute_latency_ms(requests[a:b, 1]) or 0.0 for a, b in bounds])
     plan = run.settings.create_plan()
     heal_rounds = [f.end_round for f in select_faults(plan.faults, LinkFault) if f.end_round]
-    if plan.heal_round and not plan.faults:
-        heal_rounds = [plan.heal_round]
     is_after_heal = np.zeros(len(starts_s), bool)
     for heal_round in heal_rounds:
         offsets_s = starts_s - run.get_round_time(heal_round)

@@ -102,8 +102,8 @@ def run_locally(directory: Path, settings: BenchSettings, report: ProgressCallba
         _HostRun(cluster, directory / RECORD_DIRECTORY_NAME, report).execute()
 
 
-def run_host(directory: Path, host_index: int, report: ProgressCallback) -> None:
-    """Execute one host's share of a prepared run. After a crash, a second call continues it."""
+def run_host(directory: Path, host_index: int, report: ProgressCallback) -> list[int]:
+    """Execute or, after a crash, continue one host's share of a run. Return its members' slots."""
     manifest = load_manifest(directory)
     if manifest is None:
         raise ClusterError(f"{directory} contains no prepared run; see `meshwell bench prepare`")
@@ -113,6 +113,7 @@ def run_host(directory: Path, host_index: int, report: ProgressCallback) -> None
     settings = load_run(record_directory).settings
     with _open_cluster(directory, settings, manifest.settings, host_index) as cluster:
         _HostRun(cluster, record_directory, report).execute()
+    return [member.index for member in cluster.local_members]
 
 
 def _open_cluster(
@@ -157,8 +158,8 @@ class _HostRun:
                     self._cluster.check_running()
             time.sleep(settings.get_share_delay_s() - settings.hold_s + DRAIN_MARGIN_S)
             self._cluster.check_running()
-            asyncio.run(record_final_states(self._members, self._run, self._record_directory))
             self._record_memory()
+            asyncio.run(record_final_states(self._members, self._run, self._record_directory))
 
     def _start_learners(self) -> None:
         start_time_s = time.time()

@@ -16,13 +16,16 @@ from meshwell.paths import is_present
 from meshwell.testbed import records
 from meshwell.testbed.bench.settings import Run
 from meshwell.testbed.cluster import ClusterMember
+from meshwell.testbed.evaluation import compute_log_loss
+from meshwell.testbed.evaluation.members import generate_member_holdout
 from meshwell.testbed.http_connection import HttpConnection
-from meshwell.testbed.load import get_phase, sleep_until
+from meshwell.testbed.load import encode_columns, get_phase, sleep_until
 from meshwell.testbed.worker_process import run_event_loop
+from meshwell.testbed.workload import LABEL_COLUMN, StandardWorkload
 
 POLL_INTERVAL_ROUNDS = 50
 RECORDING_POLL_INTERVAL_ROUNDS = 5
-SCORING_MEMBER_STRIDE = 50
+SCORING_MEMBER_STRIDE = 53  # A prime, so that the scoring members are on different hosts.
 SCORES_PER_ROUND = 4
 SNAPSHOT_SPREAD_ROUNDS = 4
 SNAPSHOT_TIMEOUT_ROUNDS = 25
@@ -50,15 +53,14 @@ class MemberMonitor:
 
     async def collect_snapshots(self) -> None:
         """Requests are spread around each measured round, so that they delay no other request."""
+        start_time_s = time.time()
         for round_number in self._run.settings.create_plan().measured_rounds:
             path = records.get_snapshot_path(self._directory, round_number)
             deadline_s = self._run.get_round_time(round_number + SNAPSHOT_TIMEOUT_ROUNDS)
-            position = round_number + (self._phase - 0.5) * SNAPSHOT_SPREAD_ROUNDS
-            while not is_present(path) and time.time() < deadline_s:
-                await sleep_until(self._run.get_round_time(position))
-                position += 1
-                if snapshot := await self._get_json("/v1/snapshot?encoding=base64"):
-                    np.save(path, np.frombuffer(base64.b64decode(snapshot["parameters"]), "<f4"))
+            if deadline_s > start_time_s and not is_present(path):
+                offset_rounds = (self._phase - 0.5) * SNAPSHOT_SPREAD_ROUNDS
+                await sleep_until(self._run.get_round_time(round_number + offset_rounds))
+                await self._save_snapshot(path, deadline_s)
 
     async def send_scoring_load(self) -> None:
         """Request times are a Poisson process, so that they do not lock to the round's phase."""
@@ -76,8 +78,9 @@ class MemberMonitor:
                 is_answered = response is not None and response.status == 200
                 self._writer.add_entry(records.ScoreReturned(time.time(), due_s, is_answered))
 
-    async def record_final_state(self) -> None:
+    async def record_final_state(self, workload: StandardWorkload) -> None:
         await self._record_observation()
+        await self._score_holdout(workload)
         token = self._member.tokens.monitor
         metrics = await self._connection.send_request("GET", "/metrics", token)
         texts = {
@@ -89,6 +92,36 @@ class MemberMonitor:
                 self._writer.add_entry(records.CanaryFound(time.time(), location))
         self._connection.close()
         self._writer.close()
+
+    async def _save_snapshot(self, path: Path, deadline_s: float) -> None:
+        """The last attempt follows the deadline, so a stall of this process loses no snapshot."""
+        while True:
+            is_last_attempt = time.time() > deadline_s
+            if snapshot := await self._get_json("/v1/snapshot?encoding=base64"):
+                temporary_path = path.with_suffix(".tmp.npy")
+                parameters = np.frombuffer(base64.b64decode(snapshot["parameters"]), "<f4")
+                np.save(temporary_path, parameters)
+                temporary_path.rename(path)
+            if snapshot or is_last_attempt:
+                return
+            await asyncio.sleep(self._run.settings.schedule.round_interval_s)
+
+    async def _score_holdout(self, workload: StandardWorkload) -> None:
+        round_count = self._run.settings.round_count
+        columns = generate_member_holdout(workload, self._member.index, round_count)
+        targets = columns.pop("true_probability")
+        del columns[LABEL_COLUMN]
+        body, scores = encode_columns(columns), []
+        for model in ("local", "snapshot"):
+            response = await self._connection.send_request(
+                "POST", f"/v1/score?model={model}", self._member.tokens.score, body
+            )
+            if response is None or response.status != 200:
+                return
+            scores.append(np.array(msgspec.json.decode(response.body)["probabilities"]))
+        local, snapshot = (compute_log_loss(np.log(item / (1 - item)), targets) for item in scores)
+        calibration = float(scores[0].mean() / targets.mean())
+        self._writer.add_entry(records.HoldoutScored(time.time(), local, snapshot, calibration))
 
     async def _record_observation(self) -> None:
         self._writer.add_entry(records.StatusRequested(time.time()))
@@ -134,5 +167,6 @@ def run_monitor_tasks(
 async def record_final_states(
     members: Sequence[ClusterMember], run: Run, record_directory: Path
 ) -> None:
+    workload = run.settings.create_workload()
     for member in members:
-        await MemberMonitor(member, run, record_directory).record_final_state()
+        await MemberMonitor(member, run, record_directory).record_final_state(workload)

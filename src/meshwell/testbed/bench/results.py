@@ -1,21 +1,22 @@
-"""The last step of a run: check and evaluate its record, after the learners have stopped."""
+"""The last step of a run: combine the summaries of its record into figures and violations."""
 
 import dataclasses
-from collections.abc import Iterator, Mapping
-from pathlib import Path
+from collections import Counter
+from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.paths import is_present
-from meshwell.testbed import records
-from meshwell.testbed.assessment import MIN_BOUNDED_EPSILON, Assessment, SnapshotsBySlot
-from meshwell.testbed.bench.figures import MemberCosts, compute_figures
-from meshwell.testbed.bench.settings import BenchSettings, Run, load_run
-from meshwell.testbed.checker import MemberChecker, Violation
+from meshwell.testbed.assessment import MIN_BOUNDED_EPSILON, Assessment
+from meshwell.testbed.bench.figures import Figures, compute_figures
+from meshwell.testbed.bench.settings import BenchSettings, Run
+from meshwell.testbed.bench.summary import MemberSummary, RecordSummary, RoundSummary
+from meshwell.testbed.checker import Violation
 from meshwell.testbed.cluster import ClusterError
-from meshwell.testbed.evaluation import RoundEvaluation, create_evaluator
+from meshwell.testbed.evaluation import ModelMeasures, RoundEvaluation, create_evaluator
+from meshwell.testbed.evaluation.measures import estimate_disagreements
+from meshwell.testbed.evaluation.members import MAX_LOCAL_EXCESS
 from meshwell.testbed.faults import find_disconnected_members
-from meshwell.testbed.row_tally import RowTally, summarize_row_counts
+from meshwell.testbed.row_tally import summarize_row_counts
 
 # The disagreement bound is stated for the standard workload from this size on.
 MIN_BOUNDED_MEMBER_COUNT = 64
@@ -28,51 +29,17 @@ class BenchResult:
     evaluations: list[RoundEvaluation]
 
 
-class MemberResult:
-    """What remains of one member's entries, which are too many to keep for all members."""
-
-    def __init__(self, run: Run, slot: int, entries: list[records.Entry]) -> None:
-        checker = MemberChecker(slot, run.genesis_time_s, run.settings.schedule.round_interval_s)
-        tally = RowTally()
-        for entry in entries:
-            checker.add_entry(entry)
-            tally.add_entry(entry)
-        self.row_counts, self.costs = tally.counts, MemberCosts(entries)
-        statuses = [entry for entry in entries if isinstance(entry, records.StatusReceived)]
-        end_time_s = run.get_round_time(run.settings.round_count)
-        if not statuses or statuses[-1].time_s < end_time_s:
-            checker.add_violation("P4", end_time_s, "no status was observed after the last batch")
-        self.violations = checker.find_violations()
-        self.epsilon_spent = max((entry.status.epsilon_spent for entry in statuses), default=0.0)
-        self.release_count = sum(isinstance(entry, records.ReleaseSent) for entry in entries)
-        self.checked_id_count = checker.count_checked_ids()
-
-
-def evaluate_record(record_directory: Path) -> BenchResult:
-    """Members without a directory, such as those of a lost host, are counted and left out."""
-    run = load_run(record_directory)
-    settings, plan = run.settings, run.settings.create_plan()
-    paths = enumerate(record_directory / member_id for member_id in run.member_ids)
-    directories = {slot: path for slot, path in paths if is_present(path)}
-    if not directories:
-        raise ClusterError(f"{record_directory} contains no member's record")
-    members = [MemberResult(run, slot, records.read_entries(d)) for slot, d in directories.items()]
-    violations = [violation for member in members for violation in member.violations]
-    connected_slots = directories.keys() - find_disconnected_members(plan.faults)
-
-    def read_snapshots() -> Iterator[tuple[int, SnapshotsBySlot]]:
-        for round_number in plan.measured_rounds:
-            snapshots = _load_snapshots(directories, round_number)
-            if round_number in plan.accuracy_rounds:
-                for slot in connected_slots - snapshots.keys():
-                    violations.append(Violation("P5", round_number, slot, "served no snapshot"))
-            yield round_number, snapshots
-
-    assessment = Assessment(plan)
-    evaluator = create_evaluator(settings.create_workload(), plan.measured_rounds)
-    assessment.evaluate_snapshots(read_snapshots(), connected_slots, evaluator)
-    if _is_bound_stated(settings):
-        violations += assessment.check_recovery()
+def evaluate_summaries(run: Run, summaries: Sequence[RecordSummary]) -> BenchResult:
+    """Members without a summary, such as those of a lost host, are counted and left out."""
+    settings = run.settings
+    slots = {slot for summary in summaries for slot in summary.members}
+    members = [member for summary in summaries for member in summary.members.values()]
+    if any(summary.genesis_time_s != run.genesis_time_s for summary in summaries):
+        raise ClusterError("a summary is from another run")
+    if len(slots) < len(members):
+        raise ClusterError("two summaries contain the same member")
+    assessment, violations = _assess_snapshots(settings, summaries, slots)
+    violations = [violation for member in members for violation in member.violations] + violations
     figures = {
         "member_count": settings.member_count,
         "round_count": settings.round_count,
@@ -81,8 +48,9 @@ def evaluate_record(record_directory: Path) -> BenchResult:
         "noise_multiplier": settings.noise_multiplier,
         "faults": settings.faults if settings.is_recording_learners else None,
         **assessment.get_accuracy_figures(),
+        **compute_local_model_figures(members),
         **compute_figures(run, [member.costs for member in members]),
-        **(row_counts := summarize_row_counts(member.row_counts for member in members)),
+        **(row_counts := summarize_row_counts(Counter(member.row_counts) for member in members)),
         "transactions_per_s": (row_counts["transaction_count"] or 0)
         / (settings.round_count * settings.schedule.round_interval_s),
         "epsilon_spent_max": max(member.epsilon_spent for member in members),
@@ -95,9 +63,61 @@ def evaluate_record(record_directory: Path) -> BenchResult:
     return BenchResult(figures, violations, assessment.evaluations)
 
 
-def _load_snapshots(directories: Mapping[int, Path], round_number: int) -> SnapshotsBySlot:
-    paths = {slot: records.get_snapshot_path(d, round_number) for slot, d in directories.items()}
-    return {slot: np.load(path) for slot, path in paths.items() if is_present(path)}
+def compute_local_model_figures(members: Sequence[MemberSummary]) -> Figures:
+    """Each is a statistic over the members, of losses on their own traffic at the end."""
+    pairs = [(member.scores, member.alone_loss) for member in members if member.scores]
+    per_snapshot = [scores.local_loss / scores.snapshot_loss for scores, _ in pairs]
+    per_alone = [scores.local_loss / alone_loss for scores, alone_loss in pairs if alone_loss]
+    excesses = (np.maximum(per_snapshot, per_alone or per_snapshot) - 1).tolist()
+    calibrations = [scores.local_calibration for scores, _ in pairs]
+    within_count = sum(excess <= MAX_LOCAL_EXCESS for excess in excesses)
+    return {
+        "local_per_snapshot_loss": _compute_quantile(per_snapshot, 0.5),
+        "local_per_alone_loss": _compute_quantile(per_alone, 0.5),
+        "local_excess_p99": _compute_quantile(excesses, 0.99),
+        "local_within_1_percent": within_count / len(members),
+        "local_calibration_p1": _compute_quantile(calibrations, 0.01),
+        "local_calibration_p99": _compute_quantile(calibrations, 0.99),
+    }
+
+
+def _compute_quantile(values: Sequence[float], quantile: float) -> float | None:
+    return float(np.quantile(values, quantile)) if values else None
+
+
+def _assess_snapshots(
+    settings: BenchSettings, summaries: Sequence[RecordSummary], recorded_slots: set[int]
+) -> tuple[Assessment, list[Violation]]:
+    plan = settings.create_plan()
+    assessment, violations = Assessment(plan), []
+    expected_slots = recorded_slots - find_disconnected_members(plan.faults)
+    evaluator = create_evaluator(settings.create_workload(), plan.measured_rounds)
+    for round_number in plan.measured_rounds:
+        parts = [item.rounds[round_number] for item in summaries if round_number in item.rounds]
+        slots = [slot for part in parts for slot in part.slots]
+        missing_slots = sorted(expected_slots.difference(slots))
+        if parts:
+            evaluation = evaluator.compare_measures(round_number, _merge_measures(parts))
+            assessment.add_evaluation(evaluation, slots, is_complete=not missing_slots)
+        else:
+            assessment.add_recovery_sample(round_number, None)
+        if round_number in plan.accuracy_rounds:
+            for slot in missing_slots:
+                violations.append(Violation("P5", round_number, slot, "served no snapshot"))
+    if _is_bound_stated(settings):
+        violations += assessment.check_recovery()
+    return assessment, violations
+
+
+def _merge_measures(parts: Sequence[RoundSummary]) -> ModelMeasures:
+    """The median model is that of the part with the median of the median losses."""
+    if len(parts) == 1:
+        return parts[0].measures
+    median_part = sorted(parts, key=lambda part: np.median(part.measures.losses))[len(parts) // 2]
+    return median_part.measures._replace(
+        losses=[loss for part in parts for loss in part.measures.losses],
+        disagreements=estimate_disagreements(b"".join(part.sketches for part in parts)).tolist(),
+    )
 
 
 def _is_bound_stated(settings: BenchSettings) -> bool:

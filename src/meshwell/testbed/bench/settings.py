@@ -8,7 +8,7 @@ import msgspec
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.config.files import read_json_file, write_json_file
 from meshwell.testbed.assessment import RunPlan
-from meshwell.testbed.faults import get_heal_round
+from meshwell.testbed.faults import LinkFault, get_heal_round
 from meshwell.testbed.job import JobSettings
 
 RUN_FORMAT = "meshwell-run/2"
@@ -27,10 +27,9 @@ class BenchSettings(JobSettings):
     def create_plan(self) -> RunPlan:
         """A recorded run without a scenario may get faults from outside, within the window."""
         faults = self.create_faults()
-        heal_round = get_heal_round(faults)
         if self.is_recording_learners and not faults:
-            heal_round = self.create_fault_window().end_round
-        return RunPlan(faults, heal_round, self.round_count)
+            faults = [self.create_fault_window().create_fault(LinkFault, members=[])]
+        return RunPlan(faults, get_heal_round(faults), self.round_count)
 
 
 class Run(msgspec.Struct, frozen=True):

@@ -4,12 +4,14 @@ from meshwell.testbed.evaluation.accuracy import (
     HOLDOUT_ROW_COUNT,
     Accuracy,
     Evaluator,
+    ModelMeasures,
     RoundEvaluation,
     compute_gain_shares,
     create_evaluator,
     create_holdout,
     encode_holdout,
     get_evaluation_rounds,
+    measure_models,
     summarize_evaluations,
 )
 from meshwell.testbed.evaluation.baselines import (
@@ -38,6 +40,7 @@ __all__ = [
     "BaselineModels",
     "Evaluator",
     "Holdout",
+    "ModelMeasures",
     "Models",
     "NonPrivateLearner",
     "RoundEvaluation",
@@ -53,5 +56,6 @@ __all__ = [
     "evaluate_models",
     "get_drift_variances",
     "get_evaluation_rounds",
+    "measure_models",
     "summarize_evaluations",
 ]

@@ -2,12 +2,13 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from meshwell.arrays import Float64Array
-from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, RowEncoder
+from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, RowEncoder, compute_probabilities
 from meshwell.testbed.evaluation.baselines import BaselineModels, train_baselines
 from meshwell.testbed.evaluation.measures import (
     Holdout,
@@ -22,12 +23,19 @@ from meshwell.testbed.workload import Columns, StandardWorkload
 HOLDOUT_ROW_COUNT = 400_000
 
 
+class ModelMeasures(NamedTuple):
+    """The lists have one element per model. The rest belong to the model with the median loss."""
+
+    losses: list[float]
+    disagreements: list[float]
+    average_precision: float
+    recall_at_alert_rate: float
+    calibration: float  # the mean score over the true fraud rate
+
+
 @dataclass(frozen=True)
 class RoundEvaluation:
-    """One round's results. Baseline losses have one entry per drift variance.
-
-    `average_precision` and `recall_at_alert_rate` belong to the model with the median loss.
-    """
+    """`ModelMeasures` and the baselines' losses, which have one element per drift variance."""
 
     round: int
     losses: Float64Array
@@ -38,6 +46,7 @@ class RoundEvaluation:
     largest_alone_losses: Float64Array
     average_precision: float
     recall_at_alert_rate: float
+    calibration: float
 
 
 class Accuracy(msgspec.Struct, frozen=True):
@@ -50,6 +59,7 @@ class Accuracy(msgspec.Struct, frozen=True):
     disagreement_max: float
     average_precision: float
     recall_at_alert_rate: float
+    calibration: float
     base_loss: float
     pooled_loss: float
 
@@ -65,12 +75,27 @@ def encode_holdout(columns: Columns, features: FeatureSpec = DEFAULT_FEATURE_SPE
     return Holdout(indexes, columns["true_probability"])
 
 
-def create_holdout(workload: StandardWorkload, round_number: int, row_count: int) -> Holdout:
+def create_holdout(
+    workload: StandardWorkload, round_number: int, row_count: int = HOLDOUT_ROW_COUNT
+) -> Holdout:
     """Draw rows that no learner trains on, at the time of the last round before `round_number`."""
     rng = np.random.default_rng([workload.seed, 8, round_number])
     time_s = max(0, round_number - 1) * workload.round_interval_s
     columns = workload.generate_holdout(time_s, row_count, rng)
     return encode_holdout(columns)
+
+
+def measure_models(
+    models: Models, holdout: Holdout, thread_count: int | None = None
+) -> ModelMeasures:
+    losses, disagreements = evaluate_models(models, holdout, thread_count)
+    logits = compute_logits(models[np.argsort(losses)[len(losses) // 2]], holdout.indexes)
+    return ModelMeasures(
+        losses.tolist(),
+        disagreements.tolist(),
+        *compute_ranking_quality(logits, holdout.targets),
+        float(compute_probabilities(logits).mean() / holdout.targets.mean()),
+    )
 
 
 @dataclass(frozen=True)
@@ -84,22 +109,28 @@ class Evaluator:
 
     def evaluate(self, round_number: int, models: Models) -> RoundEvaluation:
         holdout = create_holdout(self.workload, round_number, self.holdout_row_count)
-        losses, disagreements = evaluate_models(models, holdout, self.thread_count)
+        measures = measure_models(models, holdout, self.thread_count)
+        return self.compare_measures(round_number, measures, holdout)
+
+    def compare_measures(
+        self, round_number: int, measures: ModelMeasures, holdout: Holdout | None = None
+    ) -> RoundEvaluation:
+        holdout = holdout or create_holdout(self.workload, round_number, self.holdout_row_count)
         baselines = self.baselines[round_number]
         baseline_models = [baselines.pooled, baselines.median_alone, baselines.largest_alone]
         baseline_losses, _ = evaluate_models(np.vstack(baseline_models), holdout, self.thread_count)
         pooled_losses, alone_losses, largest_alone_losses = np.split(baseline_losses, 3)
-        median_model = models[np.argsort(losses)[len(losses) // 2]]
-        median_logits = compute_logits(median_model, holdout.indexes)
         return RoundEvaluation(
             round_number,
-            losses,
-            disagreements,
+            np.array(measures.losses),
+            np.array(measures.disagreements),
             compute_base_loss(holdout.targets),
             pooled_losses,
             alone_losses,
             largest_alone_losses,
-            *compute_ranking_quality(median_logits, holdout.targets),
+            measures.average_precision,
+            measures.recall_at_alert_rate,
+            measures.calibration,
         )
 
 
@@ -132,6 +163,7 @@ def summarize_evaluations(evaluations: Sequence[RoundEvaluation]) -> Accuracy:
         disagreement_max=float(np.mean([item.disagreements for item in evaluations], 0).max()),
         average_precision=float(np.mean([item.average_precision for item in evaluations])),
         recall_at_alert_rate=float(np.mean([item.recall_at_alert_rate for item in evaluations])),
+        calibration=float(np.mean([item.calibration for item in evaluations])),
         base_loss=base_loss,
         pooled_loss=pooled_loss,
     )

@@ -14,7 +14,9 @@ from meshwell.testbed import _evaluation
 from meshwell.testbed.cores import count_usable_cores
 
 ALERT_RATE = 0.005
-_LANE_COUNT = 16
+# A distance between sketches has a relative standard error of 1 / sqrt(2 * SKETCH_SIZE).
+SKETCH_SIZE = 400
+_GROUP_SIZE = 16
 
 # Shape (model_count, parameter_count), or (parameter_count,) for one model.
 Models = NDArray[np.floating[Any]]
@@ -71,6 +73,25 @@ def compute_ranking_quality(
     return float(average_precision), float(recall)
 
 
+def sketch_models(models: Models, indexes: IndexArray) -> bytes:
+    """Return a count sketch of each model's logits, which preserves their RMS distances.
+
+    The rows are random, so their order can assign the buckets. The signs have a fixed seed.
+    """
+    row_count, parameter_count = len(indexes), models.shape[1]
+    signs = np.random.default_rng(0).choice([-1.0, 1.0], row_count) / np.sqrt(row_count)
+    cells = indexes + (np.arange(row_count) % SKETCH_SIZE * parameter_count)[:, None]
+    sums = np.bincount(cells.ravel(), signs.repeat(indexes.shape[1]), SKETCH_SIZE * parameter_count)
+    return bytes((models @ sums.reshape(SKETCH_SIZE, -1).T).astype("<f2"))
+
+
+def estimate_disagreements(sketches: bytes) -> Float64Array:
+    """Return each sketched model's RMS logit distance from the mean model."""
+    values = np.frombuffer(sketches, "<f2").astype(np.float64).reshape(-1, SKETCH_SIZE)
+    distances: Float64Array = np.linalg.norm(values - values.mean(axis=0), axis=1)
+    return distances
+
+
 def evaluate_models(
     models: Models, holdout: Holdout, thread_count: int | None = None
 ) -> tuple[Float64Array, Float64Array]:
@@ -84,13 +105,13 @@ def evaluate_models(
     mean_logits = compute_logits(models.mean(axis=0, dtype=np.float64), indexes)
 
     def evaluate_group(start: int) -> Float64Array:
-        group = models[start : start + _LANE_COUNT]
-        table = np.zeros((models.shape[1], _LANE_COUNT), np.float32)
+        group = models[start : start + _GROUP_SIZE]
+        table = np.zeros((models.shape[1], _GROUP_SIZE), np.float32)
         table[:, : len(group)] = group.T
-        sums = np.zeros((2, _LANE_COUNT))
+        sums = np.zeros((2, _GROUP_SIZE))
         _evaluation.sum_losses(table, indexes, targets, mean_logits, indexes.shape[1], sums)
         return sums[:, : len(group)] / len(targets)
 
     with create_thread_pool(thread_count) as pool:
-        means = np.hstack(list(pool.map(evaluate_group, range(0, len(models), _LANE_COUNT))))
+        means = np.hstack(list(pool.map(evaluate_group, range(0, len(models), _GROUP_SIZE))))
     return means[0], np.sqrt(means[1])

@@ -8,18 +8,17 @@ import numpy as np
 from meshwell.arrays import Float32Array, Float64Array
 from meshwell.learning import ScheduleSettings
 from meshwell.testbed.evaluation import evaluate_models, get_evaluation_rounds
+from meshwell.testbed.evaluation.members import create_member_holdout
 from meshwell.testbed.report import Table
 from meshwell.testbed.studies.measures import (
     collect_snapshots,
     compute_prior_loss,
-    create_member_holdout,
     train_alone,
 )
 from meshwell.testbed.studies.settings import StudySettings
 from meshwell.testbed.workload import CreditUnionWorkload, StandardWorkload
 
 DAY_S = 86_400
-MEMBER_HOLDOUT_ROW_COUNT = 30_000
 
 
 def compare_member(
@@ -29,7 +28,7 @@ def compare_member(
     losses = []
     alone_models = train_alone(workload, member, rounds)
     for round_number, snapshot, alone in zip(rounds, snapshots, alone_models, strict=True):
-        holdout = create_member_holdout(workload, member, round_number, MEMBER_HOLDOUT_ROW_COUNT)
+        holdout = create_member_holdout(workload, member, round_number)
         model_losses = evaluate_models(np.vstack([snapshot, alone]), holdout, 1)[0]
         losses.append([compute_prior_loss(workload, holdout), *model_losses])
     prior_loss, snapshot_loss, *alone_losses = np.mean(losses, axis=0)

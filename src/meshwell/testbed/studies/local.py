@@ -5,13 +5,15 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshwell.arrays import Float64Array
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder, concatenate_batches
-from meshwell.learning.local_model import LocalModel
 from meshwell.testbed.evaluation import compute_log_loss, get_evaluation_rounds
+from meshwell.testbed.evaluation.members import (
+    MAX_LOCAL_EXCESS,
+    compute_alone_loss,
+    create_member_holdout,
+)
 from meshwell.testbed.report import Table
 from meshwell.testbed.simulation import Simulation, SimulationSettings, limit_worker_count
 from meshwell.testbed.simulation.machine import Machine
-from meshwell.testbed.studies.measures import create_member_holdout
 from meshwell.testbed.studies.settings import StudySettings
 from meshwell.testbed.workload import StandardWorkload
 
@@ -22,15 +24,13 @@ CASES = (
     ("uneven", "none"),
     ("family", "none"),
 )
-HOLDOUT_ROW_COUNT = 20_000
-TOLERANCE = 0.01
 
 
 def _measure_learner(
     machine: Machine, workload: StandardWorkload, round_number: int
 ) -> list[float]:
     """Return the expected losses of the local model and of the snapshot."""
-    holdout = create_member_holdout(workload, machine.slot, round_number, HOLDOUT_ROW_COUNT)
+    holdout = create_member_holdout(workload, machine.slot, round_number)
     scores = np.array(
         [machine.get_learner().score(holdout.indexes, flag) for flag in (False, True)]
     )
@@ -38,21 +38,7 @@ def _measure_learner(
 
 
 def _measure_alone(machine: Machine, workload: StandardWorkload, rounds: Sequence[int]) -> float:
-    """Return the expected loss of a local model that never gets a snapshot."""
-    spec, base_rate, member = DEFAULT_FEATURE_SPEC, workload.declared_base_rate, machine.slot
-    prior = np.zeros(spec.parameter_count, np.float32)
-    prior[0] = np.log(base_rate / (1 - base_rate))
-    model, encoder, losses = LocalModel(prior, base_rate), RowEncoder(spec), []
-    for start, end in zip([0, *rounds], rounds, strict=False):
-        batch = concatenate_batches(
-            [workload.encode_member_round(member, index, encoder) for index in range(start, end)]
-        )
-        model.learn_rows(prior, batch.indexes, batch.labels)
-        holdout = create_member_holdout(workload, member, end, HOLDOUT_ROW_COUNT)
-        losses.append(
-            compute_log_loss(model.compute_logits(prior, holdout.indexes), holdout.targets)
-        )
-    return float(np.mean(losses))
+    return compute_alone_loss(workload, machine.slot, rounds)
 
 
 def compare_local_models(settings: SimulationSettings) -> Float64Array:
@@ -84,7 +70,7 @@ def study_local_model(settings: StudySettings) -> Table:
             )
         )
         excesses = local / np.minimum(snapshot, alone) - 1
-        shares = np.mean([excesses <= TOLERANCE, alone < snapshot], axis=1).tolist()
+        shares = np.mean([excesses <= MAX_LOCAL_EXCESS, alone < snapshot], axis=1).tolist()
         rows.append((workload_name, faults, *shares, *np.quantile(excesses, [0.5, 0.99]).tolist()))
     headings = ("members within 1%", "members better alone", "median excess", "99th percentile")
     return Table(("workload", "faults", *headings), rows)

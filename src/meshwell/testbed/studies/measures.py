@@ -11,7 +11,6 @@ from meshwell.testbed.evaluation import (
     NonPrivateLearner,
     compute_log_loss,
     create_holdout,
-    encode_holdout,
     evaluate_models,
     get_drift_variances,
 )
@@ -33,16 +32,6 @@ def collect_snapshots(
             raise SimulationError(f"a member has no snapshot in round {round_number}")
         models.append([snapshot.parameters.copy() for snapshot in snapshots if snapshot])
     return np.array(models)
-
-
-def create_member_holdout(
-    workload: StandardWorkload, member: int, round_number: int, row_count: int = HOLDOUT_ROW_COUNT
-) -> Holdout:
-    """Draw rows of one member's own traffic, at the time of the round before `round_number`."""
-    rng = np.random.default_rng([workload.seed, 9, member, round_number])
-    time_s = (round_number - 1) * workload.round_interval_s
-    columns = workload.generate_batch(member, time_s, row_count, rng)
-    return encode_holdout(columns)
 
 
 def compute_prior_loss(workload: StandardWorkload, holdout: Holdout) -> float:
