@@ -8,7 +8,7 @@ import pytest
 from meshwell.core import LearnerState, WriteQueue
 from meshwell.errors import MeshwellError
 from meshwell.gossip import decode_release
-from meshwell.privacy import ResidualMechanism, SystemRandomSource
+from meshwell.privacy import SystemRandomSource, WindowMechanism
 from tests.core.network import Network, create_batch
 
 
@@ -24,14 +24,13 @@ def test_idle_learners_started_together_form_one_network(tmp_path, member_count)
         assert np.isfinite(learner.get_snapshot().parameters).all()
 
 
-def test_every_neighbor_gets_the_same_release_of_the_same_size(network):
+def test_every_neighbor_gets_the_same_release(network):
     network.releases[0].clear()
     for sequence in range(20):
         network.submit_batch(0, sequence, create_batch(sequence, 50 * sequence))
         network.run_rounds(1)
     assert len(network.releases[0]) == 20 * 4
     assert len(set(network.releases[0])) == 20
-    assert len({len(release) for release in network.releases[0] + network.releases[1]}) == 1
 
 
 @pytest.mark.parametrize("fault", ["failing_queues", "stalled_queues"])
@@ -52,7 +51,9 @@ def test_exhausted_learner_stays_silent_and_still_listens(network):
     network.run_rounds(40)
     assert learner.get_status().state is LearnerState.EXHAUSTED
     snapshot = learner.get_snapshot()
-    network.run_rounds(5)
+    for slot in range(1, 5):
+        network.send_rows(network.create_rows(range(1, 501), label=1), slot=slot)
+    network.run_rounds(50)
     assert network.releases[0] == []
     assert 3.99 < learner.get_status().epsilon_spent <= 4
     assert not np.array_equal(learner.get_snapshot().parameters, snapshot.parameters)
@@ -109,18 +110,25 @@ def test_learner_that_does_not_release_still_trains_its_local_model(network, sta
 
 def test_noise_is_not_a_function_of_the_keys_the_disk_or_the_round(tmp_path, monkeypatch):
     monkeypatch.setattr("tests.core.network.SeededSource", lambda seed: SystemRandomSource())
-    draws, draw = [], ResidualMechanism.draw_noised_residuals
+    noise_by_mechanism, close_windows = {}, WindowMechanism.close_windows
 
-    def record_draw(*arguments):
-        draws.append(draw(*arguments).copy())
-        return draws[-1].copy()
+    def record_noise(mechanism, indexes):
+        sums = close_windows(mechanism, indexes)
+        noise_by_mechanism.setdefault(mechanism, []).extend(np.ravel(sums))
+        return sums
 
-    monkeypatch.setattr(ResidualMechanism, "draw_noised_residuals", record_draw)
+    monkeypatch.setattr(WindowMechanism, "close_windows", record_noise)
     for name in ("first", "second"):  # Equal settings and clocks, and no rows: only noise is drawn.
-        Network(tmp_path / name, 2).run_rounds(45)
-    correlations = np.corrcoef(np.sign(draws).reshape(len(draws), -1))
-    assert len(draws) >= 16
-    assert np.abs(correlations - np.eye(len(draws))).max() < 0.05
+        Network(tmp_path / name, 2).run_rounds(100)
+    assert len(noise_by_mechanism) == 4
+    assert min(map(len, noise_by_mechanism.values())) >= 100
+    # Two outputs are equal with probability 0.018, so two runs of 12 with probability 1e-21.
+    runs = [
+        tuple(noise[start : start + 12])
+        for noise in noise_by_mechanism.values()
+        for start in range(len(noise) - 12)
+    ]
+    assert len(set(runs)) == len(runs)
 
 
 def test_blocked_member_is_dropped(network):

@@ -106,6 +106,13 @@ def test_id_is_remembered_for_the_stated_time(network, label, retention_s):
     assert network.send_rows(network.create_rows([1, 2], label=label)) == (1, 0, 0, 1)
 
 
+def test_slow_clock_at_an_isolated_start_does_not_expire_ids(network):
+    network.wall_errors_s[0] = -365 * DAY_S
+    network.restart_learner(0)
+    assert network.send_rows(network.create_rows([1]))[3] == 0
+    assert network.send_rows(network.create_rows([1])) == (0, 0, 0, 1)
+
+
 @pytest.mark.parametrize(
     ("labels", "expected_shared_labels", "expected_counts"),
     [
@@ -141,7 +148,9 @@ def test_retraction_withdraws_a_waiting_report(network, restart_count):
     assert network.shared_rows == [(2, REPORT)]
 
 
-@pytest.mark.parametrize(("age_days", "expected"), [(59, (1, 0, 0, 0)), (61, (0, 0, 1, 0))])
+@pytest.mark.parametrize(
+    ("age_days", "expected"), [(59, (1, 0, 0, 0)), (61, (0, 0, 1, 0)), (np.nan, (0, 0, 1, 0))]
+)
 def test_report_is_fenced_if_its_id_may_be_forgotten(network, age_days, expected):
     report = network.create_rows([1], label=REPORT)
     report.transaction_times = report.event_times - DAY_S  # before the first start

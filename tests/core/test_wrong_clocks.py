@@ -1,8 +1,11 @@
 """Several members can share a wrong clock, through one host or one time server."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from meshwell.core import LearnerState
+from meshwell.core import Instant, LearnerState
+from meshwell.core.agreed_clock import AgreedClock
 from tests.core.network import ROUND_INTERVAL_S, Network
 
 MEMBER_COUNT = 40
@@ -45,3 +48,11 @@ def test_repairing_the_clocks_one_by_one_repairs_every_schedule(tmp_path, error_
         network.run_rounds(10)
     network.run_rounds(20)
     assert list_slots_off_schedule(network) == []
+
+
+@pytest.mark.parametrize("lateness_s", [0, 0.07, 0.19])
+def test_start_time_does_not_depend_on_how_late_a_round_runs(lateness_s):
+    clock = AgreedClock(0, 0.2, 0, Instant(0, 1_000))
+    round_clock = SimpleNamespace(get_agreed_wall_s=lambda now: now.wall_s)
+    time = clock.read_time(round_clock, Instant(3 + lateness_s, 1_003 + lateness_s))
+    assert time == pytest.approx((1_003, True, 3))

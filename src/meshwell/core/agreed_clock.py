@@ -32,4 +32,5 @@ class AgreedClock:
         # Rounded down to the start of a round, because how late a round runs depends on the load.
         # Votes are in whole milliseconds.
         round_count = math.floor((agreed_s + 1e-3 - self._genesis_time_s) / self.round_interval_s)
-        return RoundTime(self._genesis_time_s + round_count * self.round_interval_s, True, uptime_s)
+        time_s = self._genesis_time_s + round_count * self.round_interval_s
+        return RoundTime(time_s, True, uptime_s - (agreed_s - time_s))

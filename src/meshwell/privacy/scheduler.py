@@ -131,7 +131,7 @@ class RowScheduler:
         is_excluded: BoolArray | bool = is_local_only
         oldest_times = times
         if kind is RowKind.FRAUD_REPORTS:
-            oldest_times = np.fmin(times, rows.transaction_times)
+            oldest_times = np.minimum(times, rows.transaction_times)
             is_too_old = times - oldest_times > MAX_REPORT_DELAY_S
             is_excluded = is_too_old | (rows.labels == LabelCode.RETRACTION) | is_local_only
         is_identified = np.logical_and(rows.id_hashes, times <= wall_s + MAX_FUTURE_S)
