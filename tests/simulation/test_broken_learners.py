@@ -120,7 +120,7 @@ def test_noise_from_a_fixed_seed(expect_violation):
     def use_own_source(initialize, model, *arguments):
         initialize(model, *arguments[:3], SeededRandomSource(0), *arguments[4:])
 
-    expect_violation("P1", "no fresh random bytes", SharedModel, "__init__", use_own_source)
+    expect_violation("P1", "0 fresh random bytes", SharedModel, "__init__", use_own_source)
 
 
 def test_send_before_sync(expect_violation):

@@ -21,8 +21,8 @@ def share_rows(codes_by_id):
 
 
 def send_release(round_number, **fields):
-    reservation = records.Reservation(100, NOISE_MULTIPLIER**-2)
-    release = records.ReleaseSent(1.0, round_number, round_number, 1.5, 80, 4, reservation)
+    reservation = records.Reservation(2_000, NOISE_MULTIPLIER**-2)
+    release = records.ReleaseSent(1.0, round_number, round_number, 1.5, 80, 10, 4, reservation)
     return replace(release, **fields)
 
 
@@ -40,8 +40,8 @@ def ingest_batch(sequence, is_new=True):
 
 
 def serve_snapshot(round_number, intercept, weight_scale):
-    log_scores = tuple(intercept + weight_scale * index for index in range(records.PROBE_ROW_COUNT))
-    return records.SnapshotServed(float(round_number), round_number, log_scores)
+    logits = tuple(intercept + weight_scale * index for index in range(records.PROBE_ROW_COUNT))
+    return records.SnapshotServed(float(round_number), round_number, logits)
 
 
 RESTART = [records.ProcessStarted(1.0), records.LocalModelLoaded(1.0, 77)]
@@ -74,13 +74,15 @@ CORRECT_ENDINGS = {
     "an acknowledgement overtakes a status": [poll_status()[0], *ingest_batch(2), poll_status()[1]],
     "a restart": [*RESTART, REPLAY, *poll_status(), serve_snapshot(30, 2.1, 1.9)],
     "an intercept that returns": [*RESTART, serve_snapshot(30, -6.5, 2.0)],
+    "a clamped intercept": [serve_snapshot(30, 3.0, 2.0), serve_snapshot(40, 2.0, 2.0)],
     "the last stored snapshot": [*RESTART, records.SnapshotLoaded(30.0, 2)],
     "a lost disk": [DISK_LOSS, *RESTART, *poll_status(10, 0.0), serve_snapshot(30, 1.0, 1.0)],
 }
 DEFECTS = [
     ("P1", "a frame contains a canary", [records.CanaryFound(1.0, "a frame")]),
     ("P1", "1 rows entered the mechanism without", [send_release(3, mechanism_row_count=5)]),
-    ("P1", "follow no fresh random bytes", [send_release(index) for index in range(3, 52)]),
+    ("P1", "follow no output", [send_release(index) for index in range(3, 1_003)]),
+    ("P1", "with 7 fresh", [send_release(3, random_byte_count=87, noised_value_count=11)]),
     ("P1", "codes [2, 2]", [share_rows({12: 2})]),
     ("P1", "codes [2, 2]", [DISK_LOSS, *RESTART, share_rows({12: 2})]),
     ("P1", "codes [2, 0]", [share_rows({12: 0})]),
@@ -89,7 +91,7 @@ DEFECTS = [
     ("P1", "codes [0, 3]", [share_rows({10: 3})]),
     ("P1", "codes [3, 1]", [share_rows({13: 1})]),
     ("P1", "a retraction entered", [share_rows({14: 4})]),
-    ("P2", "sent round 101", [send_release(101)]),
+    ("P2", "sent round 2001", [send_release(2_001)]),
     ("P2", "but has", [send_release(3, reservation=records.Reservation(100, 0.44))]),
     ("P2", "above epsilon_cap=1", [records.CapSet(1.0, 1.0, 1e-9), send_release(3)]),
     ("P2", "epsilon_spent=4.01", poll_status(epsilon_spent=4.01)),

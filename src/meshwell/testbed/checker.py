@@ -15,13 +15,16 @@ from meshwell.testbed import records
 from meshwell.testbed.records import Entry
 
 MAX_STORED_VIOLATION_COUNT = 5  # per member and promise
-MAX_RELEASES_WITHOUT_NOISE, MIN_NOISE_BYTES = 50, 32
+MIN_RANDOM_BYTES_PER_VALUE = 8
+MAX_RELEASES_WITHOUT_NOISE = 1_000  # two of the intercept's longest windows
 TRANSACTION_CODE, FRAUD_REPORT_CODE = 2, 3  # Codes 0 and 1 are rows with a label.
 RELATIVE_TOLERANCE = 1e-9
 SNAPSHOT_HISTORY_LENGTH = 1_000
 # A restart went back if this many probes are this much nearer to an old snapshot than to the last.
 # Fewer can return by chance: a young model moves in one or two weights only.
 MIN_REVERTED_PROBE_COUNT, MAX_DISTANCE_RATIO, MIN_SNAPSHOT_AGE_S = 10, 0.25, 5.0
+# The intercept alone may return to an earlier value, at which the update rule clamps it.
+MIN_WEIGHT_CHANGE = 1e-4
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -42,7 +45,11 @@ class _LeakCheck:
 
     def __init__(self) -> None:
         self.shared_entries: list[records.RowsShared] = []
-        self._shared_row_count = self._random_byte_count = self._noiseless_count = 0
+        self._reset_counts()
+
+    def _reset_counts(self) -> None:
+        self._shared_row_count = self._noiseless_count = 0
+        self._random_byte_count = self._noised_value_count = 0
 
     def check_entry(self, entry: Entry) -> Iterator[str]:
         match entry:
@@ -53,16 +60,22 @@ class _LeakCheck:
             case records.ReleaseSent():
                 if excess := entry.mechanism_row_count - self._shared_row_count:
                     yield f"{excess} rows entered the mechanism without passing the watermark"
-                if entry.random_byte_count >= self._random_byte_count + MIN_NOISE_BYTES:
-                    self._noiseless_count = 0
-                self._random_byte_count = entry.random_byte_count
-                self._noiseless_count += 1
-                if self._noiseless_count > MAX_RELEASES_WITHOUT_NOISE:
-                    yield f"{self._noiseless_count} releases follow no fresh random bytes"
+                yield from self._check_noise(entry)
             case records.CanaryFound():
                 yield f"{entry.location} contains a canary"
             case records.ProcessStarted():
-                self._shared_row_count = self._random_byte_count = self._noiseless_count = 0
+                self._reset_counts()
+
+    def _check_noise(self, release: records.ReleaseSent) -> Iterator[str]:
+        byte_count = release.random_byte_count - self._random_byte_count
+        value_count = release.noised_value_count - self._noised_value_count
+        self._random_byte_count += byte_count
+        self._noised_value_count += value_count
+        self._noiseless_count = 0 if value_count else self._noiseless_count + 1
+        if byte_count < MIN_RANDOM_BYTES_PER_VALUE * value_count:
+            yield f"{value_count} values left the mechanism with {byte_count} fresh random bytes"
+        if self._noiseless_count > MAX_RELEASES_WITHOUT_NOISE:
+            yield f"{self._noiseless_count} releases follow no output of the mechanism"
 
     def find_repeated_ids(self) -> Iterator[tuple[float, str]]:
         """A row with a label counts as both its transaction and its report."""
@@ -221,7 +234,7 @@ class _SnapshotCheck:
                 last, self._last = self._last, entry
                 if entry.round < last.round:
                     yield f"the snapshot round fell from {last.round} to {entry.round}"
-                elif entry.log_scores != last.log_scores:
+                elif entry.logits != last.logits:
                     yield from self._check_new_content(last, entry)
                 self._is_serving = True
             case records.SnapshotStored():
@@ -246,10 +259,11 @@ class _SnapshotCheck:
     ) -> Iterator[str]:
         if new.round == last.round:
             yield f"two different snapshots were served as round {new.round}"
-        if self._is_content_lost or not last.log_scores:
+        if self._is_content_lost or not last.logits:
             self._is_content_lost = False
             return
-        if hash(new.log_scores) in self._replaced_hashes:
+        is_replaced = hash(new.logits) in self._replaced_hashes
+        if is_replaced and np.ptp(np.subtract(new.logits, last.logits)) > MIN_WEIGHT_CHANGE:
             yield f"round {new.round} goes back to the content of a replaced snapshot"
         elif not self._is_serving:
             for old in self._history:
@@ -258,12 +272,12 @@ class _SnapshotCheck:
                     yield f"round {new.round} goes back from round {last.round} to near {old.round}"
                     break
         self._history.append(last)
-        self._replaced_hashes.add(hash(last.log_scores))
+        self._replaced_hashes.add(hash(last.logits))
 
 
 def _count_reverted_probes(*snapshots: records.SnapshotServed) -> int:
     """The intercept is left out, and probes with equal changes, from one weight, count once."""
-    scores = np.array([snapshot.log_scores for snapshot in snapshots])
+    scores = np.array([snapshot.logits for snapshot in snapshots])
     changes = scores[2] - scores[:2]
     from_old, from_last = changes - np.median(changes, axis=1, keepdims=True)
     is_reverted = np.abs(from_old) < MAX_DISTANCE_RATIO * np.abs(from_last)

@@ -5,18 +5,19 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import ByteArray, Float32Array, IndexArray
+from meshwell.arrays import ByteArray, Float32Array, IndexArray, IntArray
 from meshwell.core import BatchRequest, Instant, Learner, RoundOutput, decode_ledger_record
 from meshwell.core.ingest import ResultCallback
 from meshwell.gossip import decode_frame, decode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import RandomSource
+from meshwell.privacy.mechanism import NoisedSums, WindowMechanism
 from meshwell.storage import LEDGER_FORMAT, CorruptionError, ReadableFile
 from meshwell.storage.frames import FrameReader
 from meshwell.storage.ledger import get_ledger_record
@@ -65,6 +66,7 @@ class Recorder:
     id_stride: int
     noise_multiplier: float = 0.0
     random_byte_count: int = 0
+    noised_value_count: int = 0
     mechanism_row_count: int = 0
     loaded_digest: int = 0  # of the snapshot from which the shared model starts
 
@@ -82,6 +84,7 @@ class Recorder:
                 zlib.crc32(release),
                 self.noise_multiplier,
                 self.random_byte_count,
+                self.noised_value_count,
                 self.mechanism_row_count,
                 self.ledger.find_reservation(round_number),
             )
@@ -98,12 +101,26 @@ class _CountingRandomSource:
         self.recorder.random_byte_count += len(buffer)
 
 
+class _CountingMechanism:
+    def __init__(self, mechanism: WindowMechanism, recorder: Recorder) -> None:
+        self._mechanism, self._recorder = mechanism, recorder
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._mechanism, name)
+
+    def close_windows(self, parameter_indexes: IntArray) -> NoisedSums:
+        sums = self._mechanism.close_windows(parameter_indexes)
+        self._recorder.noised_value_count += sum(map(len, sums))
+        return sums
+
+
 class _RecordingSharedModel(SharedModel):
     def __init__(self, recorder: Recorder, *arguments: Any) -> None:
         schedule, field_sizes, recorder.noise_multiplier, source, *stored_state = arguments
         source = _CountingRandomSource(source, recorder)
         super().__init__(schedule, field_sizes, recorder.noise_multiplier, source, *stored_state)
         self._recorder, recorder.loaded_digest = recorder, zlib.crc32(self.parameters.data)
+        self.mechanism = cast(WindowMechanism, _CountingMechanism(self.mechanism, recorder))
 
     def add_rows(self, indexes: IndexArray, labels: ByteArray) -> None:
         self._recorder.mechanism_row_count += len(labels)

@@ -93,10 +93,10 @@ class StatusReceived(Entry, frozen=True):
 
 
 class SnapshotServed(Entry, frozen=True):
-    """The logarithms of its scores for PROBE_ROW_COUNT fixed rows stand for its content."""
+    """Its logits for PROBE_ROW_COUNT fixed rows stand for its content."""
 
     round: int
-    log_scores: tuple[float, ...]
+    logits: tuple[float, ...]
 
 
 class SnapshotRefused(Entry, frozen=True):
@@ -142,6 +142,7 @@ class ReleaseSent(Entry, frozen=True):
     digest: int
     noise_multiplier: float
     random_byte_count: int
+    noised_value_count: int  # that have left the mechanism
     mechanism_row_count: int
     reservation: Reservation
 
@@ -231,7 +232,7 @@ class EntryWriter:
 def create_snapshot_entry(
     time_s: float, round_number: int, probabilities: Iterable[float]
 ) -> SnapshotServed:
-    return SnapshotServed(time_s, round_number, tuple(map(math.log, probabilities)))
+    return SnapshotServed(time_s, round_number, tuple(math.log(p / (1 - p)) for p in probabilities))
 
 
 def read_entries(member_directory: Path) -> list[Entry]:

@@ -1,8 +1,10 @@
 """What must be true of every member once the faults have ended and the recovery time has passed."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from itertools import combinations
 
 from meshwell.core import LearnerState, LearnerStatus
+from meshwell.core.status import PauseReason
 from meshwell.testbed.checker import Violation
 from meshwell.testbed.faults import ClockFault, Fault, select_faults
 from meshwell.testbed.simulation.machine import MachineReport
@@ -26,6 +28,7 @@ def check_liveness(
         if report.status and report.status.state is not LearnerState.EXHAUSTED
     }
     connected_slots = _find_connected_slots(contributors)
+    advanced_slots = _find_jointly_advanced_slots(faults)
     interval_s = settings.schedule.round_interval_s
     # The network's time can be as wrong as the clocks that were never repaired.
     lasting_error_s = max(
@@ -56,6 +59,8 @@ def check_liveness(
             yield f"schedule_round is off by {error_rounds} rounds"
         # Only on this workload does every member have rows in every round.
         must_share = settings.workload_name == "small" and not lasting_error_s
+        if status.pause_reason is PauseReason.CLOCK_BEHIND_LEDGER and slot in advanced_slots:
+            return
         max_age_s = MAX_SHARING_AGE_ROUNDS * interval_s + max(status.share_delay_s.values())
         if must_share and report.sharing_age_s > max_age_s:
             yield f"no row was shared for {report.sharing_age_s:.1f} s: {status.pause_reason}"
@@ -65,6 +70,18 @@ def check_liveness(
         for slot, report in reports.items()
         for problem in find_problems(slot, report)
     ]
+
+
+def _find_jointly_advanced_slots(faults: Sequence[Fault]) -> set[int]:
+    """Members whose clocks are ahead together can confirm, and so use up, a future time."""
+    advances = [f for f in select_faults(faults, ClockFault) if f.offset_s > 0 and f.members]
+    return {
+        slot
+        for first, second in combinations(advances, 2)
+        if first.offset_s == second.offset_s and first.members != second.members
+        if first.is_active(second.start_round) or second.is_active(first.start_round)
+        for slot in (*first.members, *second.members)
+    }
 
 
 def _find_connected_slots(statuses: Mapping[int, LearnerStatus]) -> set[int]:
