@@ -7,11 +7,7 @@ import pytest
 
 from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
-    FeatureSpec,
-    FeatureSpecError,
-    Field,
     InvalidInputError,
-    check_cardholder_columns,
     find_cardholder_columns,
     format_value,
 )
@@ -42,15 +38,14 @@ def test_names_that_identify_a_cardholder():
     ("values", "reason"),
     [
         ([*CARD_NUMBERS, None, ""], "card numbers"),
+        (["411111******1111", "XXXX-XXXX-XXXX-4444"], "masked card numbers"),
         (["000-12-3456", "000-65-4321"], "Social Security"),
         (["a@example.com", "b@example.org"], "email"),
         (["192.0.2.1", "192.0.2.2"], "IP addresses"),
     ],
 )
 def test_values_that_identify_a_cardholder(values, reason):
-    spec = FeatureSpec("label", (Field(("reference",), 100),))
-    with pytest.raises(FeatureSpecError, match=f"'reference' .its values are {reason}"):
-        check_cardholder_columns(spec, {"reference": values})
+    assert f"its values are {reason}" in find_cardholder_columns({"reference": values})["reference"]
 
 
 @pytest.mark.parametrize("row_count", [1, 3, 1_000])

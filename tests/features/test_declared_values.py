@@ -15,6 +15,7 @@ from meshwell.features import (
     format_feature_spec,
     load_feature_spec,
 )
+from meshwell.features.rules import DEFERRED_CODE
 from tests.features.samples import ROW, SPEC, encode_default_field
 
 
@@ -22,6 +23,7 @@ from tests.features.samples import ROW, SPEC, encode_default_field
     ("name", "spellings"),
     [
         ("mcc", [742, '="0742"', "'0742", "0742", 742.0]),
+        ("mcc", [5411, "5,411", "5,411.00", "5 411"]),
         ("hour", [9, "09", "09:00", "9 AM", "9:59:59 a.m.", "2026-03-01T09:15:00-05:00"]),
         ("hour", [21, "9 PM", "9pm", "21:15:00.123Z", "3/1/2026 9:15 PM", "01.03.2026 21:15"]),
         ("hour", [0, "12 AM", "00:30"]),
@@ -57,6 +59,7 @@ def test_markers_for_a_missing_value(name):
             "whole hour",
         ),
         ("mcc", [-1, 10_000, "grocery", 54.11], "range, 0 to 9999"),
+        ("mcc", ["5,000"], "ambiguous"),
         ("merchant_country", ["XY", "U", 1_000, -1, 8.4, "yes", True], "ISO 3166"),
         ("amount", ["000000001250", "-0001250", "0001250+", "01250 CR"], "implied decimals"),
         ("distance_km", [-1, -999], "outside the declared range"),
@@ -86,8 +89,7 @@ def test_major_countries_and_small_integers_have_distinct_parameters():
 def test_country_table_has_every_two_letter_code():
     rule = create_column_rules(DEFAULT_FEATURE_SPEC, None)["merchant_country"]
     pairs = [a + b for a in string.ascii_uppercase for b in string.ascii_uppercase]
-    _, reasons = rule.normalize_values(pairs)
-    assert len(pairs) - len(reasons) == 249 + len(["UK", "XK"])
+    assert (rule.convert_plain_values(pairs) != DEFERRED_CODE).sum() == 249 + len(["UK", "XK"])
 
 
 def test_code_list_gives_each_entry_a_parameter(tmp_path):

@@ -5,6 +5,7 @@ import datetime
 import random
 
 import numpy as np
+import pyarrow
 import pytest
 from msgspec.structs import replace
 
@@ -13,12 +14,15 @@ from meshwell.features import (
     DecimalMark,
     Field,
     InvalidInputError,
+    Role,
     RowEncoder,
     RowKind,
     create_column_rules,
     run_to_completion,
 )
 from meshwell.features.spelling import LABEL_WORDS, RESERVED_WORDS
+from meshwell.importer import ReadOptions
+from meshwell.importer.columns import ColumnConverter
 from tests.features import twin
 from tests.features.samples import SPEC, create_body, format_csv, generate_rows
 
@@ -78,6 +82,19 @@ def encode_natively(spec, rows, body=None):
         return [value for array in arrays for value in array.tolist()]
 
 
+def assert_file_cell_matches(spec, row, rule, mark, expected):
+    """The value that `meshwell ingest` sends for a cell, and the code that it reports."""
+    cell = row[rule.name]
+    converter = ColumnConverter({rule.name: rule}, ReadOptions())
+    [column] = converter.convert_columns({rule.name: pyarrow.array([cell])}, mark, []).values()
+    if column.errors:
+        assert expected is None or "the id is missing" in str(column.errors[0]), cell
+    else:
+        body = create_body([row | {rule.name: column.distinct_values[0]}], "rows")
+        assert encode_natively(spec, [], body) == expected, cell
+        assert column.codes[0] == rule.compute_code(rule.parse_value(cell, mark)), cell
+
+
 @pytest.mark.parametrize(
     ("spec", "column"),
     [
@@ -101,9 +118,8 @@ def test_every_input_format_matches_the_twin(spec, column):
         body = format_csv([row], delimiter=";").encode(), content_type
         expected = encode_with_twin(spec, row, mark)
         assert encode_natively(spec, [row], body) == expected, row[column]
-        (value,), reasons = rule.normalize_values([row[column]], mark)
-        body = create_body([row | {column: value}], "rows")
-        assert (None if reasons else encode_natively(spec, [], body)) == expected, row[column]
+        if rule.role is not Role.TIME:  # A file may spell a time in more ways than a body.
+            assert_file_cell_matches(spec, row, rule, mark, expected)
     assert valid_count >= 20
 
 

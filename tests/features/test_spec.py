@@ -1,12 +1,14 @@
 """The feature specification and its file."""
 
 import string
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
 from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
+    DecimalMark,
     FeatureSpecError,
     Field,
     create_column_rules,
@@ -56,8 +58,12 @@ def test_no_value_shares_the_default_parameter_of_a_missing_value(field):
             f"{letter}-{number}" for letter in string.ascii_uppercase for number in range(99)
         ]
     rule = create_column_rules(DEFAULT_FEATURE_SPEC, None)[field.name]
-    values = [value for value in rule.normalize_values(values)[0] if value is not None]
-    missing_index, *indexes = encode_default_field(field.name, [None, *values])
+    valid_values = []
+    for value in values:
+        with suppress(ValueError):
+            rule.parse_value(value, DecimalMark.POINT)
+            valid_values.append(value)
+    missing_index, *indexes = encode_default_field(field.name, [None, *valid_values])
     assert missing_index not in indexes
     assert len(set(indexes)) == field.parameter_count - 1
 
@@ -113,7 +119,6 @@ def test_hash_changes_with_the_mapping():
         ('{columns = ["a", "label"], size = 4}', "'label' is empty or used twice"),
         ('{columns = ["a\\n"], size = 4}', "control character"),
         ('{columns = ["a"], edges = [1], has_missing_parameter = true}', "one categorical"),
-        ('{columns = ["a"], codes = [1, 2]}', "need `version = 2`"),
         ('{columns = ["a"], codes = [1, ["x", "01"]]}', "'01' of 'a' is used twice"),
         ('{columns = ["a"], codes = ["n/a"]}', "marks a missing value"),
         ('{columns = ["a"], codes = [1], size = 5}', "cannot have a size"),
@@ -128,4 +133,15 @@ def test_invalid_file_names_the_cause(fields, message, tmp_path):
     path = tmp_path / "features.toml"
     path.write_text(f'label_column = "label"\nfields = [{fields}]')
     with pytest.raises(FeatureSpecError, match=message):
+        load_feature_spec(path)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig"])
+def test_file_without_a_version_has_version_2(encoding, tmp_path):
+    path = tmp_path / "features.toml"
+    text = 'label_column = "label"\nfields = [{columns = ["a"], codes = [1, 2]}]'
+    path.write_text(text, encoding)
+    assert load_feature_spec(path).version == 2
+    path.write_text(f"version = 1\n{text}", encoding)
+    with pytest.raises(FeatureSpecError, match="need `version = 2`"):
         load_feature_spec(path)

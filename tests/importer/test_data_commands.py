@@ -2,11 +2,13 @@
 
 import json
 import os
+import re
 
 import pytest
 
 from meshwell.errors import MeshwellError
 from meshwell.features import FeatureSpecError, InvalidInputError
+from meshwell.importer import text_input
 from tests.features.samples import format_csv, format_json_lines
 from tests.importer.support import run_command, run_process
 
@@ -78,13 +80,71 @@ def test_output_in_a_narrow_encoding(driver, encoding):
     assert "1 valid rows" in result.stdout
 
 
+@pytest.mark.parametrize("command", [("data", "check"), ("ingest",)], ids=" ".join)
 @pytest.mark.parametrize(
     ("name", "values"), [("other", CARD_NUMBERS), ("other", [SSN]), ("acct_num", [1, 2])]
 )
-def test_data_check_refuses_a_feature_that_identifies_a_cardholder(driver, name, values):
+def test_feature_that_identifies_a_cardholder_is_refused(driver, command, name, values):
     driver.path.write_text(format_csv([driver.rows[0] | {name: value} for value in values]))
-    with pytest.raises(FeatureSpecError, match="identify a cardholder"):
-        driver.run_command("data", "check", driver.path, "--column", f"device={name}")
+    with pytest.raises(MeshwellError, match="identify a cardholder"):
+        driver.run_command(*command, driver.path, "--column", f"device={name}")
+    assert driver.count_transactions() == 0
+
+
+def check_values(directory, name, values, *options, size=5_000):
+    """Run `data check` on one feature, and return its column's profile."""
+    spec_path, path = directory / "features.toml", directory / "rows.csv"
+    spec_path.write_text(f'label_column = "y"\nfields = [{{columns = ["{name}"], size = {size}}}]')
+    path.write_text(format_csv([{name: value, "y": 0} for value in values]))
+    result = run_command("data", "check", path, "--features", spec_path, "--json", *options)
+    return json.loads(result.output)["columns"][0]
+
+
+@pytest.mark.parametrize("template", ["tok_{:x}", "{}"])
+@pytest.mark.parametrize("block_length", [300, 2**21])
+def test_tokens_under_a_neutral_name_are_refused(tmp_path, monkeypatch, template, block_length):
+    monkeypatch.setattr(text_input, "BLOCK_LENGTH", block_length)
+    tokens = [template.format(index // 3) for index in range(900)]
+    with pytest.raises(FeatureSpecError, match="--anonymous-column ref"):
+        check_values(tmp_path, "ref", tokens)
+    for profile in (
+        check_values(tmp_path, "ref", tokens, "--anonymous-column", "ref"),
+        check_values(tmp_path, "ref", tokens, size=20),
+        check_values(tmp_path, "terminal", tokens),
+    ):
+        assert profile["distinct_count"] == 300
+
+
+def test_card_numbers_after_the_first_chunk_are_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(text_input, "BLOCK_LENGTH", 300)
+    with pytest.raises(FeatureSpecError, match="card numbers"):
+        check_values(tmp_path, "ref", [""] * 500 + CARD_NUMBERS)
+
+
+def test_cardholder_feature_of_an_existing_alliance_can_be_left_empty(tmp_path):
+    with pytest.raises(FeatureSpecError, match="--column NAME="):
+        check_values(tmp_path, "cc_num", [1, 2])
+    assert check_values(tmp_path, "cc_num", [1, 2], "--column", "cc_num=")["missing_count"] == 2
+    assert check_values(tmp_path, "cc_num", ["", "NULL"])["missing_count"] == 2
+
+
+@pytest.mark.parametrize("column", ["transaction_id", "event_time", "amount", "mcc", "merchant_id"])
+def test_no_spelling_of_a_card_number_is_written(driver, column):
+    spellings = [
+        *(separator.join(["4012", "8888", "8888", "1881"]) for separator in ("", *" -._/", " - ")),
+        *("4,012,888,888,881,881", "4012888888881881.0", "4.012888888881881e15"),
+        *("4012 8888 8888 1881 12/30", "40128888888818813012", "0004012888888881881"),
+    ]
+    row = driver.rows[0] | {"transaction_id": driver.seed, "event_time": 1_800_000_000}
+    rows = [row | {column: text, "is_fraud": label} for label in (0, "?") for text in spellings]
+    other_rows = [row | {column: 1_800_000_000 + index} for index in range(30)]
+    driver.ingest_text(format_csv(rows + other_rows), "--rejects", driver.rejects_path)
+    outputs = [*driver.output_lines, driver.rejects_path.read_text()]
+    assert len(outputs[-1].splitlines()) > len(spellings)
+    for arguments in (("check", "--json", "--config", driver.member.config), ("infer",)):
+        result = run_process("data", *arguments, driver.path)
+        outputs += [result.stdout, result.stderr]
+    assert "888888881" not in re.sub(r"\D", "", "".join(outputs))
 
 
 @pytest.mark.parametrize("secret", [*CARD_NUMBERS, SSN])
@@ -121,3 +181,8 @@ def test_ingest_does_not_share_a_feature_that_holds_card_numbers(driver):
     with pytest.raises(FeatureSpecError, match="card numbers"):
         driver.ingest_text(text)
     assert driver.ingest_text(text, "--local-only") == (3, 0, 0)
+
+
+def test_ingest_can_leave_a_required_feature_empty(driver):
+    text = format_csv([driver.rows[0] | {"mcc": number} for number in CARD_NUMBERS])
+    assert driver.ingest_text(text, "--column", "mcc=") == (3, 0, 0)

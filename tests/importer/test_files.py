@@ -15,6 +15,7 @@ import pytest
 
 from meshwell.features import DecimalMark, InvalidInputError
 from meshwell.importer import ReadOptions, open_file_reader, read_file, text_input
+from meshwell.importer.chunk import format_json_columns
 from tests.features.samples import (
     ENCODER,
     SPEC,
@@ -78,7 +79,7 @@ def test_csv_variant_gives_the_clean_result(variant, write_input):
     assert_batch_matches(read_batch(path), ROWS)
     with open_file_reader(path, SPEC, ReadOptions()) as reader:
         [chunk] = reader.read_chunks()
-    assert_batch_matches(encode_body(json.dumps(chunk.columns)), ROWS)
+    assert_batch_matches(encode_body(format_json_columns(chunk.columns)), ROWS)
 
 
 def test_json_lines_and_parquet_give_the_clean_result(write_input):

@@ -130,3 +130,15 @@ def test_default_specification_is_preferred_if_the_values_fit(infer_spec):
     assert infer_spec(format_csv([row])) == DEFAULT_FEATURE_SPEC
     rows = [row | {"mcc": name} for name in ("fuel", "food")]
     assert infer_spec(format_csv(rows)).column_names == ("mcc",)
+
+
+def test_card_number_in_a_numeric_column_does_not_become_an_edge(infer_spec):
+    rows = [row | {"amount": 4012888888881881} for row in ROWS[:50]] + ROWS[50:200]
+    assert "amount" not in infer_spec(format_csv(rows)).column_names
+
+
+def test_anonymous_column_is_kept_despite_many_categories(infer_spec):
+    text = format_csv([row | {"browser": f"b{row['id'] % 150}"} for row in ROWS])
+    assert "browser" not in infer_spec(text).column_names
+    options = ReadOptions(anonymous_columns=["browser"])
+    assert "browser" in infer_spec(text, options=options).column_names

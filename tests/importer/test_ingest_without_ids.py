@@ -2,6 +2,7 @@
 
 import csv
 import itertools
+import json
 import os
 import random
 import re
@@ -63,9 +64,9 @@ def test_run_continues_after_an_interruption(driver, batch_count, monkeypatch):
     send, row_counts = Producer.send, []
     driver.rows = generate_rows(3 * ROW_COUNT, driver.seed)
 
-    def send_and_interrupt(producer, columns, *arguments):
-        receipt = send(producer, columns, *arguments)
-        row_counts.append(len(columns["mcc"]))
+    def send_and_interrupt(producer, *arguments):
+        receipt = send(producer, *arguments)
+        row_counts.append(len(json.loads(arguments[0].data)["mcc"]))
         if producer.next_sequence == batch_count:
             raise TransportError("interrupted before the acknowledgement")
         return receipt

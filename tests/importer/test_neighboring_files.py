@@ -2,7 +2,6 @@
 
 import csv
 import io
-import json
 import random
 from contextlib import suppress
 from itertools import combinations, product
@@ -11,6 +10,7 @@ import pytest
 
 from meshwell.features import DecimalMark, InvalidInputError
 from meshwell.importer import ReadOptions, open_file_reader
+from meshwell.importer.chunk import format_json_columns
 from tests.features.samples import (
     ROW,
     SPEC,
@@ -77,7 +77,7 @@ def read_rows(text, path):
     results = []
     with suppress(InvalidInputError), open_file_reader(path, SPEC, ReadOptions()) as reader:
         for chunk in reader.read_chunks():
-            encoded_rows = list_encoded_rows(encode_body(json.dumps(chunk.columns)))
+            encoded_rows = list_encoded_rows(encode_body(format_json_columns(chunk.columns)))
             line_numbers = chunk.source.line_numbers[chunk.is_valid]
             rows = dict(zip(line_numbers, encoded_rows, strict=True))
             results += map(rows.get, sorted([*rows, *chunk.rejections]))

@@ -118,6 +118,13 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
         type=click.Choice(list(RESOLUTIONS_S)),
         help="The times are truncated to this unit, so spread the rows over it.",
     )
+    @click.option(
+        "--anonymous-column",
+        "anonymous_columns",
+        metavar="NAME",
+        multiple=True,
+        help="State that the many categories of NAME identify no cardholder. Repeatable.",
+    )
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
         decimal_mark = arguments.pop("decimal_mark")
@@ -130,6 +137,7 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
             time_zone=arguments.pop("time_zone"),
             date_order=arguments.pop("date_order"),
             time_resolution_s=RESOLUTIONS_S.get(arguments.pop("time_resolution"), 0),
+            anonymous_columns=arguments.pop("anonymous_columns"),
         )
         command(read_options=read_options, **arguments)
 

@@ -5,16 +5,18 @@ snapshot would show other members whether that card had fraud.
 """
 
 import re
+import unicodedata
 from collections.abc import Iterable, Mapping
-from itertools import islice
+from itertools import accumulate, islice
 
-from meshwell.features.errors import FeatureSpecError
+from meshwell.features.errors import FeatureSpecError, format_value
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import unwrap_text_cell
 
-MAX_SAMPLE_SIZE = 2_000
+MAX_SAMPLE_SIZE = 200
 MIN_MATCHING_SHARE = 0.5  # A random number has a valid check digit with probability 0.1.
 MIN_MERCHANT_MATCH_COUNT = 8
+MAX_ANONYMOUS_CATEGORY_COUNT = 100  # More categories may be opaque tokens of cards.
 
 # These match the words of a name, joined by single spaces.
 _PERSON = (
@@ -40,8 +42,10 @@ _MERCHANT_NAME_PATTERN = re.compile(
     r"\b(?:merch\w*|terminal\w*|term|store|shop|atm|pos|acquirer|acceptor|vendor|seller|retailer"
     r"|mid|tid)\b"
 )
+_PUBLIC_CODE_NAME_PATTERN = re.compile(r"\b(?:mcc|sic|bin|category|country|region|currency)\b")
 _VALUE_PATTERNS = {
     "Social Security numbers": re.compile(r"\d{3}[- ]\d\d[- ]\d{4}"),
+    "masked card numbers": re.compile(r"(?i)[-\d ]{0,10}(?:[*x][- ]?){4,}\d{4}"),
     "email addresses": re.compile(r"[^@\s]+@[^@\s]+\.\w+"),
     "bank account numbers": re.compile(r"[A-Z]{2}\d\d(?: ?[A-Z\d]){11,30}"),
     "IP addresses": re.compile(r"\d{1,3}(?:\.\d{1,3}){3}"),
@@ -59,14 +63,29 @@ def is_merchant_column(name: str) -> bool:
     return _MERCHANT_NAME_PATTERN.search(split_words(name)) is not None
 
 
+def is_public_column(name: str) -> bool:
+    """Return whether `name` explains many categories, as a merchant's attribute or a code list."""
+    return is_merchant_column(name) or bool(_PUBLIC_CODE_NAME_PATTERN.search(split_words(name)))
+
+
 def is_cardholder_key(name: str) -> bool:
     """Return whether `name` is that of a card's, an account's or a customer's identifier."""
     return not is_merchant_column(name) and _KEY_NAME_PATTERN.search(split_words(name)) is not None
 
 
-def is_card_number(text: str) -> bool:
-    """Return whether `text` has a card number's first digit, length and Luhn check digit."""
-    digits = re.sub(r"[- ]|\.0$", "", text)
+def has_card_number(text: str) -> bool:
+    """Return whether adjacent groups of digits in `text` are a card number, or start with one."""
+    for number in re.findall(r"\d(?:[\W_]{0,3}\d){12,}", text):
+        groups = re.findall(r"\d+", unicodedata.normalize("NFKC", number))
+        for start in range(len(groups)):
+            candidates = (x.lstrip("0") for x in accumulate(groups[start : start + 19]))
+            if any(_is_card_number(x) or _is_card_number(x[:16]) for x in candidates):
+                return True
+    return False
+
+
+def _is_card_number(digits: str) -> bool:
+    """Check the first digit, the length and the Luhn check digit."""
     if not _CARD_NUMBER_PATTERN.fullmatch(digits):
         return False
     terms = (int(digit) * (1 + index % 2) for index, digit in enumerate(reversed(digits)))
@@ -80,7 +99,9 @@ def _find_reason(name: str, values: Iterable[object]) -> str | None:
         return "its name is that of a cardholder's identifier"
     sample = islice((value for value in values if value not in (None, "")), MAX_SAMPLE_SIZE)
     texts = {unwrap_text_cell(str(value)[:128].strip()) for value in sample}
-    match_counts = {"card numbers": sum(map(is_card_number, texts))}
+    match_counts = {
+        "card numbers": sum(_is_card_number(re.sub(r"^0+|[- ]|\.0$", "", x)) for x in texts)
+    }
     for description, pattern in _VALUE_PATTERNS.items():
         if not is_merchant or description.startswith("Social"):  # A merchant can have the others.
             match_counts[description] = sum(bool(pattern.fullmatch(text)) for text in texts)
@@ -97,20 +118,15 @@ def find_cardholder_columns(samples: Mapping[str, Iterable[object]]) -> dict[str
     return {name: reason for name, reason in reasons.items() if reason}
 
 
-def check_cardholder_columns(
-    spec: FeatureSpec,
-    samples: Mapping[str, Iterable[object]] | None = None,
-    file_columns: Mapping[str, str] | None = None,
-) -> None:
-    """Refuse a feature that identifies a cardholder by its name, file column or values."""
-    samples, file_columns = samples or {}, file_columns or {}
-    reasons = find_cardholder_columns(
-        {file_columns.get(name, name): () for name in spec.column_names}
-    )
-    reasons |= find_cardholder_columns({name: samples.get(name, ()) for name in spec.column_names})
-    if reasons:
-        columns = ", ".join(f"{name!r} ({reason})" for name, reason in reasons.items())
+def describe_cardholder_columns(reasons: Mapping[str, str]) -> str:
+    columns = ", ".join(f"{format_value(name)} ({reason})" for name, reason in reasons.items())
+    return f"features identify a cardholder, whose fraud the snapshot would reveal: {columns}"
+
+
+def check_cardholder_columns(spec: FeatureSpec) -> None:
+    """Refuse a feature whose name identifies a cardholder."""
+    if reasons := find_cardholder_columns(dict.fromkeys(spec.column_names, ())):
         raise FeatureSpecError(
-            f"features identify a cardholder, whose fraud the snapshot would reveal: {columns}. "
-            "Remove them, or start the name with 'merchant_' if a column describes the merchant"
+            f"{describe_cardholder_columns(reasons)}. Remove them, or start the name with "
+            "'merchant_' if a column describes the merchant"
         )

@@ -17,6 +17,8 @@ MAJOR_COUNTRY_COUNT = 64
 COUNTRY_PARAMETER_COUNT = 126
 
 _DAMAGED_CELL_PATTERN = re.compile(r"#{3,}|#(spill|calc)!|[0-9][.,][0-9]{1,9}e\+?[1-9][0-9]")
+# With a decimal comma this would be no integer, so it has only one valid reading.
+_GROUPED_CODE_PATTERN = re.compile(r" *[0-9]{1,3},(?!000)[0-9]{3} *")
 _TIME_OF_DAY_PATTERN = re.compile(
     r"(?:[0-9]{1,4}[-/.]\w{1,3}[-/.][0-9]{1,4}(?:t|,? )(?=[0-9]+:))?"
     r"(?P<hour>[0-9]{1,2})(?::[0-5][0-9](?::[0-6][0-9](?:[.,][0-9]+)?)?)?"
@@ -70,6 +72,9 @@ class IntegerRule(CategoryRule):
         self._plain_range = code_range
 
     def parse_value(self, value: object, decimal_mark: DecimalMark) -> int | None:
+        is_grouped = isinstance(value, str) and _GROUPED_CODE_PATTERN.fullmatch(value)
+        if is_grouped and decimal_mark is not DecimalMark.COMMA:
+            decimal_mark = DecimalMark.POINT
         code, (low, high) = super().parse_value(value, decimal_mark), self._plain_range
         if code is None:
             return None

@@ -20,8 +20,8 @@ from meshwell.features.errors import (
 )
 from meshwell.features.json_body import START_PATTERN, encode_json_body
 from meshwell.features.limits import MAX_BODY_BYTES
-from meshwell.features.rules import ColumnRule, Role
-from meshwell.features.schema import Codes, RowSchema, convert_value, get_row_schema
+from meshwell.features.rules import Codes, ColumnRule, Role
+from meshwell.features.schema import RowSchema, convert_value, get_row_schema
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import DecimalMark
 from meshwell.features.transactions import IdRule

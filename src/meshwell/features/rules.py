@@ -16,9 +16,10 @@ from functools import cached_property
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshwell.features import spelling
-from meshwell.features.columns import ColumnValues, convert_column
+from meshwell.features.columns import ColumnValues
 from meshwell.features.spec import Field, FieldFormat
 from meshwell.features.spelling import CanonicalValue, DecimalMark
 from meshwell.native import _encoder
@@ -33,6 +34,8 @@ NATIVE_DECIMAL_MARKS = {
     DecimalMark.UNKNOWN: -1,
 }
 ZERO_PADDED_PATTERN = re.compile(r"[^0-9.,]*0+[1-9][0-9]*[^0-9.,]*")
+
+Codes = NDArray[np.uint64]
 
 
 class Role(enum.StrEnum):
@@ -66,34 +69,13 @@ class ColumnRule(ABC):
     def compute_code(self, value: Any) -> int:
         """Return the code of a canonical value."""
 
-    def normalize(
-        self, value: object, decimal_mark: DecimalMark = DecimalMark.ASSUMED_POINT
-    ) -> CanonicalValue:
-        """Return a value that has the same code when it is sent as JSON."""
-        result = self.parse_value(value, decimal_mark)
-        # Case folding can turn a category into a reserved word, as "NAN" into "nan".
-        return str(value) if isinstance(result, str) and self.role is Role.CATEGORY else result
-
-    def normalize_values(
-        self, values: ColumnValues, decimal_mark: DecimalMark = DecimalMark.ASSUMED_POINT
-    ) -> tuple[list[Any], dict[int, str]]:
-        """Return the values spelled for JSON, and the reason by index for each invalid one."""
-        source = convert_column(self.name, values, self.role is not Role.NUMBER)
-        results = source.tolist() if isinstance(source, np.ndarray) else list(source)
-        reasons = {}
-
-        def convert_deferred(row_index: int, _: int, value: object) -> int:
-            try:
-                results[row_index] = self.normalize(value, decimal_mark)
-            except ValueError as error:
-                results[row_index], reasons[row_index] = None, str(error)
-            return 0
-
-        # JSON has no decimal comma, so every number with one must be rewritten.
-        mark = -1 if decimal_mark is DecimalMark.COMMA else NATIVE_DECIMAL_MARKS[decimal_mark]
-        codes = np.empty(len(source), np.uint64)
-        _encoder.convert_columns((self.native_column,), codes, convert_deferred, (source,), mark)
-        return results, reasons
+    def convert_plain_values(self, values: ColumnValues, decimal_mark: int = ord(".")) -> Codes:
+        """Return the code of each plainly spelled value, and DEFERRED_CODE for the others."""
+        codes = np.empty(len(values), np.uint64)
+        _encoder.convert_columns(
+            (self.native_column,), codes, lambda *_: DEFERRED_CODE, (values,), decimal_mark
+        )
+        return codes
 
     @cached_property
     def native_column(self) -> object:
@@ -118,12 +100,12 @@ class ColumnRule(ABC):
 
     def _compute_table_code(self, word: str) -> int:
         """The table ignores letter case, so it defers a word whose code depends on case."""
-        cases = (word, word.upper(), word.title())
         try:
-            (code,) = {self.compute_code(self.parse_value(x, DecimalMark.UNKNOWN)) for x in cases}
+            value = self.parse_value(word, DecimalMark.UNKNOWN)
         except ValueError:
             return DEFERRED_CODE
-        return code
+        is_case_sensitive = word in spelling.NON_FINITE_WORDS or (self.role is Role.ID and value)
+        return DEFERRED_CODE if is_case_sensitive else self.compute_code(value)
 
 
 class NumberRule(ColumnRule):

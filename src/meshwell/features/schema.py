@@ -5,7 +5,6 @@ from array import array
 from collections.abc import Container, Generator, Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from meshwell.features import categories
 from meshwell.features.batch import (
@@ -20,7 +19,7 @@ from meshwell.features.batch import (
 )
 from meshwell.features.errors import InvalidInputError, InvalidValueError
 from meshwell.features.limits import MAX_ROW_COUNT, check_row_count
-from meshwell.features.rules import ColumnRule, LabelRule, NumberRule
+from meshwell.features.rules import Codes, ColumnRule, LabelRule, NumberRule
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import DecimalMark
 from meshwell.features.transactions import IdRule, TimeRule
@@ -30,8 +29,6 @@ from meshwell.native import _encoder
 STEP_BYTES = 192 * 1024
 STEP_ROW_COUNT = 8_192
 TYPICAL_MIN_ROW_BYTES = 20
-
-Codes = NDArray[np.uint64]  # Indexed by column, then by row.
 
 
 @functools.lru_cache(maxsize=512)
@@ -91,7 +88,10 @@ def convert_value(
 
 
 class RowSchema:
-    """A specification compiled for one kind of row, or for scoring if `kind` is None."""
+    """A specification compiled for one kind of row, or for scoring if `kind` is None.
+
+    Its `Codes` are indexed by column, then by row.
+    """
 
     def __init__(self, spec: FeatureSpec, kind: RowKind | None) -> None:
         self._kind = kind

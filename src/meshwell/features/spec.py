@@ -139,7 +139,7 @@ class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Maps rows to parameters. Field 0 is the bias; `fields` follow it in order.
 
     A column in `optional_columns` may be absent from the input, and then counts as missing.
-    A specification that states no `version` predates version 2, and keeps its mapping.
+    An alliance file that states no `version` predates version 2, and keeps its mapping.
     """
 
     label_column: str
@@ -223,9 +223,10 @@ def _require_distinct_names(kind: str, names: tuple[str, ...]) -> None:
 
 
 def load_feature_spec(path: Path) -> FeatureSpec:
-    """Read a specification from a TOML file."""
+    """Read a specification from a TOML file. One that states no `version` has version 2."""
     try:
-        return msgspec.toml.decode(path.read_bytes(), type=FeatureSpec)
+        document = msgspec.toml.decode(path.read_text("utf-8-sig"))
+        return msgspec.convert({"version": 2} | document, FeatureSpec)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise FeatureSpecError(f"{path}: {error}") from error
 

@@ -38,10 +38,11 @@ LABEL_WORDS = {
 }
 # Matched by case, as programs print them, because "NAN" and "INF" can be real codes.
 _NON_FINITE_SPELLINGS = {"NaN", "nan", "inf", "-inf", "Inf", "-Inf", "Infinity", "-Infinity"}
+NON_FINITE_WORDS = set(map(str.lower, _NON_FINITE_SPELLINGS))
 _SPREADSHEET_ERRORS = {"#div/0!", "#name?", "#null!", "#num!", "#ref!", "#value!"}
 # The native encoder must not hash these as ordinary text.
 RESERVED_WORDS = MISSING_WORDS.union(
-    LABEL_WORDS, SUMMARY_WORDS, _SPREADSHEET_ERRORS, map(str.lower, _NON_FINITE_SPELLINGS)
+    LABEL_WORDS, SUMMARY_WORDS, _SPREADSHEET_ERRORS, NON_FINITE_WORDS
 )
 
 _CURRENCY = r"(?:[a-z]{0,2}[$\u00a2-\u00a5\u20a0-\u20bf]|usd|eur|gbp|chf|cad|aud|jpy|inr)"

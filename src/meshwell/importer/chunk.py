@@ -1,13 +1,16 @@
 """Consecutive rows of a file: as columns of text, whatever the format, and then encoded."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from meshwell.features import DecimalMark, EncodedBatch
+from meshwell.features import EncodedBatch
+from meshwell.features.rules import Codes
 
 LineNumbers = NDArray[np.int64]
 
@@ -35,23 +38,48 @@ class TableChunk:
         return list(self.cells.schema.names)
 
 
+class ConvertedColumn(NamedTuple):
+    """A column in which row `i` has entry `indexes[i]` of each of the `distinct_` arrays.
+
+    A value, as JSON, encodes to its code. `errors` has the invalid entries, whose value is None.
+    """
+
+    indexes: NDArray[np.integer[Any]]
+    distinct_cells: pa.Array
+    distinct_values: NDArray[np.object_]
+    distinct_codes: Codes
+    errors: dict[int, ValueError]
+
+    @property
+    def codes(self) -> Codes:
+        return self.distinct_codes.take(self.indexes)
+
+    @property
+    def is_missing(self) -> NDArray[np.bool_]:
+        return np.asarray(np.equal(self.distinct_values, np.array(None)).take(self.indexes))
+
+    def select_rows(self, rows: slice | NDArray[np.bool_]) -> "ConvertedColumn":
+        return self._replace(indexes=self.indexes[rows])
+
+
+def format_json_columns(columns: Mapping[str, ConvertedColumn]) -> bytes:
+    """Return a request body."""
+    return msgspec.json.encode(
+        {name: column.distinct_values[column.indexes].tolist() for name, column in columns.items()}
+    )
+
+
 @dataclass(frozen=True)
 class FileChunk:
     """Consecutive rows of a file.
 
     `rejections` maps the line number of each invalid row to its first defect, in order. `columns`
-    and `batch` hold the rows of `source` for which `is_valid`: as JSON, the first encodes to the
-    second.
+    and `batch` hold the rows of `source` for which `is_valid`.
     """
 
     source: TableChunk
     rejections: dict[int, str]
     invalid_cells: set[str]
     is_valid: NDArray[np.bool_]
-    columns: dict[str, list[Any]]
+    columns: dict[str, ConvertedColumn]
     batch: EncodedBatch
-
-
-def get_mark_character(decimal_mark: DecimalMark | None) -> str:
-    """Return the decimal mark for typed numbers, which must match that of the file's text cells."""
-    return "," if decimal_mark is DecimalMark.COMMA else "."

@@ -2,44 +2,35 @@
 
 import re
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import NDArray
 
+from meshwell.arrays import Float64Array
 from meshwell.features import (
     ID_COLUMN,
     ColumnRule,
     DecimalMark,
     InvalidInputError,
     Role,
-    hash_transaction_ids,
     spread_times,
 )
-from meshwell.features.spelling import MISSING_WORDS
+from meshwell.features.rules import DEFERRED_CODE
 from meshwell.features.summary_rows import SUMMARY_LABEL_PATTERN
-from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL
+from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL, ConvertedColumn
 from meshwell.importer.options import DateOrder, ReadOptions
 from meshwell.importer.times import extract_hours, find_date_order, parse_times
 
 # A spreadsheet keeps 15 digits of a number. So many longer ids end in 0 by chance once in 1e6.
 MIN_ROUNDED_ID_COUNT = 6
 MIN_SUMMED_ROW_COUNT = 8  # Fewer amounts can add up to the next one by chance.
+MIN_PLAIN_TIME_S = 1e9  # A number with fewer than 10 digits is not taken for Unix seconds.
 _PLACEHOLDER_REASONS = {
     UNSUPPORTED_CELL: "expected a number, text or null",
     REDACTED_CELL: "copy the value from the original file",
 }
-
-RowErrors = dict[int, ValueError]
-
-
-class ConvertedColumn(NamedTuple):
-    """`values` is an object array, with an arbitrary entry at each row index in `errors`."""
-
-    values: NDArray[Any]
-    errors: RowErrors
 
 
 class ColumnConverter:
@@ -61,43 +52,47 @@ class ColumnConverter:
             if self._rules[name].role is Role.TIME:
                 converted[name] = self.convert_times(name, cells, converted.get(ID_COLUMN))
             elif name in derived_hour_names:
-                zone, order = self._options.time_zone, self._find_date_order(cells)
-                hours, _, errors = extract_hours(cells, zone, order)
-                values = np.array(np.ma.masked_invalid(hours).tolist(), object)
-                converted[name] = ConvertedColumn(values, errors)
+                converted[name] = self._derive_hours(name, cells)
             else:
                 converted[name] = self._convert_values(name, cells, decimal_mark)
-        if ID_COLUMN not in columns:
-            self._reject_totals(converted)
         return converted
 
-    def _reject_totals(self, converted: Mapping[str, ConvertedColumn]) -> None:
-        """Find a last row of totals that has no known label. Without ids, it looks like data."""
+    def ends_with_totals(self, converted: Mapping[str, ConvertedColumn]) -> bool:
+        """Return whether the last row sums those of all chunks so far, without a known label."""
         names = [name for name in converted if self._rules[name].role is Role.NUMBER]
         for name in names[:1]:
-            values, errors = converted[name]
-            numbers = np.where(values.astype(bool), values, 0).astype(float)
+            column = converted[name]
+            numbers = np.nan_to_num(column.distinct_values.astype(float))[column.indexes]
             self._number_sum += numbers.sum()
             self._number_count += int(np.count_nonzero(numbers))
             is_total = np.isclose(2 * numbers[-1:], self._number_sum, 0, 1e-3) & (numbers[-1:] != 0)
-            last_row = [x for column in converted.values() for x in column.values[-1:]]
+            last_row = [x.distinct_values[i] for x in converted.values() for i in x.indexes[-1:]]
             is_sparse = any(x is None or re.match(SUMMARY_LABEL_PATTERN, str(x)) for x in last_row)
             if is_total.any() and self._number_count > (2 if is_sparse else MIN_SUMMED_ROW_COUNT):
-                errors[len(values) - 1] = ValueError("the sum of the rows above; remove the totals")
+                return True
+        return False
 
     def convert_times(
         self, name: str, cells: pa.Array, ids: ConvertedColumn | None = None
     ) -> ConvertedColumn:
         """Return Unix seconds. A coarse time is spread over its interval by the row's id."""
+        rule, errors = self._rules[name], {}
+        times = rule.convert_plain_values(cells.to_pylist()).view(np.float64)
+        resolutions_s = np.full(len(cells), self._options.time_resolution_s, np.float64)
+        # DEFERRED_CODE is a negative float.
+        if len(rows := np.flatnonzero(times < MIN_PLAIN_TIME_S)):
+            zone, order = self._options.time_zone, self._find_date_order(cells)
+            times[rows], lengths_s, row_errors = parse_times(cells.take(rows), zone, order)
+            resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
+            errors = {int(rows[index]): error for index, error in row_errors.items()}
+        if ids is not None:
+            times = spread_times(times, ids.codes, resolutions_s)
+        return _convert_floats(rule, cells, times, errors)
+
+    def _derive_hours(self, name: str, cells: pa.Array) -> ConvertedColumn:
         zone, order = self._options.time_zone, self._find_date_order(cells)
-        times, resolutions_s, errors = parse_times(cells, zone, order)
-        resolutions_s = np.where(resolutions_s, resolutions_s, self._options.time_resolution_s)
-        if ids is not None and resolutions_s.any():
-            times = spread_times(times, hash_transaction_ids(ids.values.tolist()), resolutions_s)
-        time_list = np.ma.masked_invalid(times).tolist()
-        values, reasons = self._rules[name].normalize_values(time_list, DecimalMark.POINT)
-        range_errors = {index: ValueError(reason) for index, reason in reasons.items()}
-        return ConvertedColumn(np.array(values, object), range_errors | errors)
+        hours, _, errors = extract_hours(cells, zone, order)
+        return _convert_floats(self._rules[name], cells, hours, errors)
 
     def _find_date_order(self, cells: pa.Array) -> DateOrder | None:
         if self._date_order is None and pc.match_substring_regex(cells, r"^\D*\d\d?\D").true_count:
@@ -110,30 +105,55 @@ class ColumnConverter:
         rule, encoded_cells = self._rules[name], cells.dictionary_encode()
         distinct_cells = encoded_cells.dictionary
         if name in self._options.implied_decimals:
-            replacement = rf"\1\3\2e-{self._options.implied_decimals[name]}"
-            distinct_cells = pc.replace_substring_regex(
-                distinct_cells, r"^\s*([-+]?)0*(\d+)([-+]?)\s*$", replacement
-            )
+            distinct_cells = imply_decimals(distinct_cells, self._options.implied_decimals[name])
         if rule.role is not Role.NUMBER:
             _check_rounded_ids(name, distinct_cells)
-        values, reasons = rule.normalize_values(distinct_cells.to_pylist(), decimal_mark)
-        # The rule leaves plain spellings as they are. Later steps need a missing value to be None.
-        is_marker = pc.is_in(pc.ascii_lower(distinct_cells), pa.array(MISSING_WORDS))
-        for index in pc.indices_nonzero(is_marker).to_pylist():
-            values[index] = None if index in reasons else rule.normalize(values[index])
-        for placeholder, reason in _PLACEHOLDER_REASONS.items():
-            if (index := distinct_cells.index(placeholder).as_py()) >= 0:
-                reasons[index] = reason
-        if rule.role is Role.ID:
-            reason = f"the id is missing; to read the file without ids, pass --column {name}="
-            missing_indexes = np.flatnonzero(hash_transaction_ids(values) == 0).tolist()
-            reasons = dict.fromkeys(missing_indexes, reason) | reasons
-        distinct_values = np.array(values, object)
-        distinct_values[list(reasons)] = None
-        indexes = encoded_cells.indices.to_numpy()
-        invalid_rows = np.flatnonzero(np.isin(indexes, list(reasons))).tolist()
-        errors = {row: ValueError(reasons[indexes[row]]) for row in invalid_rows}
-        return ConvertedColumn(distinct_values[indexes], errors)
+        values, errors = distinct_cells.to_numpy(zero_copy_only=False, writable=True), {}
+        # A plain cell is sent as it is. JSON has no decimal comma, so no number with one is plain.
+        has_point = decimal_mark in (DecimalMark.POINT, DecimalMark.ASSUMED_POINT)
+        codes = rule.convert_plain_values(values.tolist(), ord(".") if has_point else -1)
+        missing_code = rule.compute_code(None)
+        for index in np.flatnonzero((codes == DEFERRED_CODE) | (codes == missing_code)).tolist():
+            try:
+                values[index], codes[index] = _convert_cell(rule, values[index], decimal_mark)
+            except ValueError as error:
+                values[index], codes[index], errors[index] = None, missing_code, error
+        indexes = encoded_cells.indices.to_numpy().astype(np.intp)
+        return ConvertedColumn(indexes, encoded_cells.dictionary, values, codes, errors)
+
+
+def imply_decimals(cells: pa.Array, digit_count: int) -> pa.Array:
+    """Give each integer an exponent that makes its last `digit_count` digits the fraction."""
+    replacement = rf"\1\3\2e-{digit_count}"
+    return pc.replace_substring_regex(cells, r"^\s*([-+]?)0*(\d+)([-+]?)\s*$", replacement)
+
+
+@lru_cache(maxsize=2**16)
+def _convert_cell(rule: ColumnRule, cell: str, decimal_mark: DecimalMark) -> tuple[object, int]:
+    """Return the value to send as JSON, and its code."""
+    if cell in _PLACEHOLDER_REASONS:
+        raise ValueError(_PLACEHOLDER_REASONS[cell])
+    value = rule.parse_value(cell, decimal_mark)
+    if value is None and rule.role is Role.ID:
+        raise ValueError(
+            f"the id is missing; to read the file without ids, pass --column {rule.name}="
+        )
+    # Case folding can turn a category into a reserved word, as "NAN" into "nan".
+    return cell if isinstance(value, str) else value, rule.compute_code(value)
+
+
+def _convert_floats(
+    rule: ColumnRule, cells: pa.Array, numbers: Float64Array, errors: dict[int, ValueError]
+) -> ConvertedColumn:
+    """Convert one number per row, which is NaN for a missing value and for a row in `errors`."""
+    codes, values = rule.convert_plain_values(numbers), numbers.astype(object)
+    codes[np.isnan(numbers)], values[np.isnan(numbers)] = rule.compute_code(None), None
+    for index in np.flatnonzero(codes == DEFERRED_CODE).tolist():
+        try:
+            codes[index] = rule.compute_code(rule.parse_value(values[index], DecimalMark.POINT))
+        except ValueError as error:
+            values[index], errors[index] = None, error
+    return ConvertedColumn(np.arange(len(cells)), cells, values, codes, errors)
 
 
 def _check_rounded_ids(name: str, distinct_cells: pa.Array) -> None:

@@ -26,7 +26,7 @@ DIGEST_LENGTH = 32
 SIGNIFICANT_DIGIT_COUNT = 5
 INTEGER_DIGIT_COUNT = 11
 
-_DATE_PATTERN = re.compile(
+DATE_PATTERN = re.compile(
     r"\d{1,4}([-/.])\w{1,3}\1\d{1,4}([ t].*)?$|\d{1,2}:\d\d"
     r"|(\w+, )?(\d{1,2} [a-z]{3,9}|[a-z]{3,9} \d{1,2}),? \d{4}\b"
 )
@@ -119,7 +119,7 @@ def derive_producer_id(first_row: Iterable[str], version: int) -> str:
 
 
 def _reduce_cell(text: str, version: int) -> str:
-    if _DATE_PATTERN.match(text):
+    if DATE_PATTERN.match(text):
         # Year to minute, in any order, without the century and leading zeros.
         parts = (part[-2:].lstrip("0") for part in re.findall(r"\d+|[a-z]{3,}", text)[:5])
         return "" if version == 1 else " ".join(sorted(parts)).strip()

@@ -100,6 +100,6 @@ class DecimalMarkDetector:
     def _read_cell(self, name: str, cell: str, mark: DecimalMark) -> object:
         """Return the canonical value, or the class ValueError if `cell` is invalid."""
         try:
-            return self._rules[name].normalize(cell, mark)
+            return self._rules[name].parse_value(cell, mark)
         except ValueError:
             return ValueError

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -27,10 +28,18 @@ from meshwell.features import (
     find_cardholder_columns,
 )
 from meshwell.features.batch import ROW_COLUMNS
-from meshwell.features.cardholders import is_cardholder_key, is_merchant_column, split_words
+from meshwell.features.cardholders import (
+    MAX_ANONYMOUS_CATEGORY_COUNT,
+    is_cardholder_key,
+    is_public_column,
+    split_words,
+)
 from meshwell.features.errors import HeaderNotFoundError
 from meshwell.features.rules import ZERO_PADDED_PATTERN, NumberRule
 from meshwell.features.spec import LATEST_SPEC_VERSION, MAX_FIELD_COUNT, MAX_PARAMETER_COUNT
+from meshwell.importer.columns import imply_decimals
+from meshwell.importer.cursor import DATE_PATTERN
+from meshwell.importer.identity import describe_many_categories
 from meshwell.importer.inferred_fields import (
     create_categorical_field,
     find_edges,
@@ -47,7 +56,7 @@ SAMPLE_ROW_COUNT = 100_000
 MIN_VALID_SHARE = 0.95  # Beyond it, a column's other values are errors instead of categories.
 MAX_CODE_COUNT = 32  # An integer column with at most this many values is categorical.
 MAX_DISTINCT_SHARE = 0.9  # Beyond it, a categorical column is a row identifier.
-MAX_UNEXPLAINED_CATEGORY_COUNT = 100
+MIN_CARD_NUMBER = 3e12  # Above any time in Unix milliseconds.
 MAX_FIELD_SIZE = 40_000
 # Rank correlations with time beyond which a column is a counter: in general, and if it never
 # falls for one cardholder.
@@ -57,7 +66,6 @@ MIN_TREND_ROW_COUNT = 30
 MAX_EXPOSED_SHARE, MIN_GROUP_SIZE = 0.2, 10
 
 # These match the words of a name.
-_PUBLIC_CODE_PATTERN = re.compile(r"\b(mcc|sic|category|country|region|currency)\b")
 _CODE_PATTERN = re.compile(
     r"\b(id|code|mcc|zip|postal|postcode|bin|no|num|number|country|region|currency|mid|tid)$"
     r"|^(merchant|terminal|store)( name)?$"
@@ -67,10 +75,6 @@ _HOUR_PATTERN = re.compile(r"^(\w+ )?(hour|hr)( of day)?$")
 _CYCLE_PATTERN = re.compile(r"\b(weekday|weekend|night|dow|day of week)\b")
 _GROWING_PATTERN = re.compile(
     r"\b(date|datetime|timestamp|year)$|\b(unix|epoch|cumulative|sequence|seq)\b"
-)
-_DATE_PATTERN = re.compile(
-    r"\d{1,4}([-/.])\w{1,3}\1\d{1,4}([ t].*)?$|\d{1,2}:\d\d"
-    r"|(\w+, )?(\d{1,2} [a-z]{3,9}|[a-z]{3,9} \d{1,2}),? \d{4}\b"
 )
 # The years 2000 to 2049 as spreadsheet day numbers, Unix seconds and Unix milliseconds.
 _DATE_NUMBER_RANGES = ((36_526, 54_789), (9.46e8, 2.53e9), (9.46e11, 2.53e12))
@@ -100,7 +104,9 @@ class _Sample:
         decimal_mark: DecimalMark,
         label_cells: list[str],
         time_cells: list[str],
+        anonymous_columns: Collection[str],
     ) -> None:
+        self._anonymous_columns = anonymous_columns
         self._columns, self._decimal_mark = columns, decimal_mark
         self._rules = create_column_rules(DEFAULT_FEATURE_SPEC, RowKind.LABELLED)
         row_count = len(next(iter(columns.values())))
@@ -161,6 +167,8 @@ class _Sample:
         distinct = np.unique(numbers)
         if len(distinct) < 2:
             return None
+        if abs(distinct).max() >= MIN_CARD_NUMBER:
+            return "some values are as long as a card number, which an edge would reveal"
         if _AMOUNT_PATTERN.search(words):
             if any(map(ZERO_PADDED_PATTERN.fullmatch, self._columns[name])):
                 raise InvalidInputError(
@@ -188,18 +196,15 @@ class _Sample:
         if len(counts) < 2:
             return "it is constant" if counts else "too many of its values are invalid"
         del counts[None]
-        if 2 * sum(bool(_DATE_PATTERN.match(str(value))) for value in counts) > len(counts):
+        if 2 * sum(bool(DATE_PATTERN.match(str(value))) for value in counts) > len(counts):
             return _GROWING_REASON
         if 2 * sum(str(value).startswith(("[", "{")) for value in counts) > len(counts):
             return "its values are nested"
-        if not is_merchant_column(name) and not _PUBLIC_CODE_PATTERN.search(split_words(name)):
+        if not is_public_column(name) and name not in self._anonymous_columns:
             if len(counts) > MAX_DISTINCT_SHARE * len(cells):
                 return "it identifies a row"
-            if len(counts) > MAX_UNEXPLAINED_CATEGORY_COUNT:
-                return (
-                    f"its {len(counts)} values could identify cardholders; if it describes "
-                    f"merchants, pass --column 'merchant_{name}={name}'"
-                )
+            if len(counts) > MAX_ANONYMOUS_CATEGORY_COUNT:
+                return f"it has {describe_many_categories(name)}"
         return fit_categorical_field(name, counts, MAX_FIELD_SIZE)
 
     def _is_growing(self, numbers: Float64Array, rows: NDArray[np.intp]) -> bool:
@@ -262,13 +267,11 @@ def infer_feature_spec(
     for name in set(excluded_columns).difference(excluded):
         raise InvalidInputError(f"cannot exclude {name!r}: the file has no such column")
     for name, file_column in find_columns(options.implied_decimals).items():
-        exponent = -options.implied_decimals[name]
-        columns[file_column] = [
-            re.sub(r"^([-+]?\d+)$", rf"\1e{exponent}", cell) for cell in columns[file_column]
-        ]
+        cells = imply_decimals(pa.array(columns[file_column]), options.implied_decimals[name])
+        columns[file_column] = cells.to_pylist()
     label_cells = columns.get(labels.get(label_name, ""), [])
     time_cells = columns.get(row_columns.get(EVENT_TIME_COLUMN, ""), [])
-    sample = _Sample(columns, mark, label_cells, time_cells)
+    sample = _Sample(columns, mark, label_cells, time_cells, options.anonymous_columns)
     unused_names = {labels.get(label_name), *row_columns.values(), *excluded.values()}
     candidates = {name: cells for name, cells in columns.items() if name not in unused_names}
     reasons = find_cardholder_columns(candidates) | _find_label_copies(candidates, label_cells)

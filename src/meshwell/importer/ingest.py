@@ -8,19 +8,20 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, pairwise
 from multiprocessing.pool import ThreadPool
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import pyarrow as pa
 
-from meshwell.client import BatchReceipt, Client, Producer, SequenceError
+from meshwell.client import BatchReceipt, Body, Client, Producer, SequenceError
 from meshwell.features import (
     ID_COLUMN,
     EncodedBatch,
+    FeatureSpecError,
     InvalidInputError,
     RowKind,
     concatenate_batches,
 )
-from meshwell.importer.chunk import LineNumbers
+from meshwell.importer.chunk import ConvertedColumn, LineNumbers, format_json_columns
 from meshwell.importer.cursor import (
     CURSOR_VERSION,
     READABLE_VERSIONS,
@@ -30,6 +31,7 @@ from meshwell.importer.cursor import (
     parse_cursor,
 )
 from meshwell.importer.history import IngestHistory, sample_windows
+from meshwell.importer.identity import read_anonymous_chunks
 from meshwell.importer.reader import FileReader
 from meshwell.importer.rejects import RejectsWriter
 from meshwell.importer.summary import IngestSummary
@@ -45,12 +47,12 @@ class ValidRows(NamedTuple):
 
     line_numbers: LineNumbers
     cells: pa.RecordBatch
-    columns: dict[str, list[Any]]
+    columns: dict[str, ConvertedColumn]
     batch: EncodedBatch
 
     def slice_rows(self, start: int, stop: int | None) -> "ValidRows":
         rows = slice(start, stop)
-        columns = {name: values[rows] for name, values in self.columns.items()}
+        columns = {name: column.select_rows(rows) for name, column in self.columns.items()}
         return ValidRows(
             self.line_numbers[rows], self.cells[rows], columns, self.batch.select_rows(rows)
         )
@@ -74,8 +76,6 @@ class FileIngest:
         self.has_ids = ID_COLUMN in self.reader.column_indexes
 
     def send_rows(self, on_progress: Callable[[IngestSummary], None]) -> IngestSummary:
-        if not self.is_local_only:
-            self.reader.check_cardholder_values()
         chunks = self._read_valid_rows(on_progress)
         if (first_rows := next(chunks, None)) is None:
             return self.summary
@@ -92,7 +92,7 @@ class FileIngest:
                     pending_send.get()
                     arguments = (rows, next_rows, producer, tracker)
                     pending_send = pool.apply_async(self._send_chunk, arguments)
-            except InvalidInputError as error:
+            except (InvalidInputError, FeatureSpecError) as error:
                 pending_send.get()
                 raise InvalidInputError(
                     f"{error}. {self.summary.durable_row_count} rows are ingested; run again to "
@@ -102,7 +102,8 @@ class FileIngest:
         return self.summary
 
     def _read_valid_rows(self, on_progress: Callable[[IngestSummary], None]) -> Iterator[ValidRows]:
-        for chunk in self.reader.read_chunks():
+        read_chunks = FileReader.read_chunks if self.is_local_only else read_anonymous_chunks
+        for chunk in read_chunks(self.reader):
             source, is_valid = chunk.source, chunk.is_valid
             self.summary.rejected_row_count += len(chunk.rejections)
             if self.rejects is not None:
@@ -181,9 +182,10 @@ class FileIngest:
             )
 
     def _send_batch(self, rows: ValidRows, producer: Producer, cursor: str) -> BatchReceipt:
+        body = Body(format_json_columns(rows.columns))
         while True:
             try:
-                return producer.send(rows.columns, cursor, self.is_local_only, self.reader.kind)
+                return producer.send(body, cursor, self.is_local_only, self.reader.kind)
             except SequenceError as error:
                 # After a gap, the learner may lack earlier rows of this run.
                 if error.code == "sequence_gap" or not self.has_ids:

@@ -12,6 +12,7 @@ from meshwell.features import (
     RETRACTION_COLUMN,
     DecimalMark,
     InvalidInputError,
+    format_value,
 )
 from meshwell.features.spelling import normalize_column_name
 
@@ -49,7 +50,8 @@ class ReadOptions:
 
     `column_mapping` maps a column to its name in the file, or to "" if it is not to be read.
     `implied_decimals` gives the number of fraction digits of a column without a decimal mark.
-    `time_zone` applies to the times that state none.
+    `time_zone` applies to the times that state none. `anonymous_columns` identify no cardholder,
+    however many categories they have.
     """
 
     file_format: FileFormat | None = None
@@ -60,6 +62,7 @@ class ReadOptions:
     time_zone: tzinfo | None = None
     date_order: DateOrder | None = None
     time_resolution_s: float = 0.0
+    anonymous_columns: Sequence[str] = ()
 
     def find_column_indexes(self, header: Sequence[str], names: Sequence[str]) -> dict[str, int]:
         """Map each of `names` that the file has to its index in `header`."""
@@ -73,7 +76,9 @@ class ReadOptions:
                         f"the file has no column {file_column!r} to map to {name!r}"
                     )
             elif keys.count(key) > 1:
-                raise InvalidInputError(f"column {header[keys.index(key)]!r} appears twice")
+                raise InvalidInputError(
+                    f"column {format_value(header[keys.index(key)])} appears twice"
+                )
             else:
                 indexes[name] = keys.index(key)
         return indexes

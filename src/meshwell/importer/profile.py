@@ -1,16 +1,15 @@
 """How a file maps onto a feature specification."""
 
-from collections.abc import Iterable
 from dataclasses import dataclass, field
-from functools import lru_cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshwell.arrays import IndexArray
-from meshwell.features import ColumnRule, DecimalMark, LabelCode, Role, RowEncoder, redact_text
+from meshwell.features import LabelCode, Role, RowEncoder, redact_text
 from meshwell.importer.chunk import FileChunk
+from meshwell.importer.identity import read_anonymous_chunks
 from meshwell.importer.reader import FileReader
-from meshwell.importer.summary import describe_absent_columns
 
 MAX_EXAMPLE_COUNT = 10
 MAX_DISTINCT_COUNT = 100_000
@@ -58,7 +57,7 @@ class FileProfile:
     duplicate_row_count: int = 0  # Rows with the id of an earlier row.
     rejected_row_count: int = 0
     rejections: list[str] = field(default_factory=list)
-    time_range: tuple[float, float] | None = None  # Unix seconds.
+    time_range: tuple[int, int] | None = None  # Unix seconds.
     notes: list[str] = field(default_factory=list)
 
 
@@ -69,18 +68,19 @@ def profile_file(reader: FileReader) -> FileProfile:
         [ColumnProfile(name, _KIND_BY_ROLE[rule.role]) for name, rule in reader.rules.items()]
     )
     is_active = np.zeros(spec.parameter_count, bool)
-    distinct_values: dict[str, set[object]] = {name: set() for name in reader.rules}
+    distinct_codes: dict[str, set[int]] = {name: set() for name in reader.rules}
     missing_row = dict.fromkeys(spec.column_names)
     missing_indexes = RowEncoder(spec).encode_rows([missing_row], None).indexes[0]
-    id_hashes = []
-    for chunk in reader.read_chunks():
+    id_hashes = bytearray()
+    for chunk in read_anonymous_chunks(reader):
         _add_counts(profile, reader, chunk)
         for column in profile.columns:
-            _update_column(column, reader, chunk, missing_indexes, distinct_values[column.name])
+            _update_column(column, reader, chunk, missing_indexes, distinct_codes[column.name])
         batch = chunk.batch
         is_active[batch.indexes] = True
-        id_hashes.append(batch.id_hashes[batch.labels != LabelCode.RETRACTION])
-    sorted_hashes = np.sort(np.concatenate(id_hashes))
+        id_hashes += batch.id_hashes[batch.labels != LabelCode.RETRACTION].tobytes()
+    sorted_hashes = np.frombuffer(id_hashes, np.uint64)
+    sorted_hashes.sort()
     is_duplicate = sorted_hashes[1:] == sorted_hashes[:-1]
     profile.duplicate_row_count = int(np.count_nonzero(sorted_hashes[1:][is_duplicate]))
     field_activity = np.split(is_active, np.cumsum(spec.field_sizes)[:-1])
@@ -88,7 +88,7 @@ def profile_file(reader: FileReader) -> FileProfile:
         FieldProfile(name, len(activity), int(activity.sum()))
         for name, activity in zip(spec.field_names[1:], field_activity[1:], strict=True)
     ]
-    profile.notes = list(filter(None, [*reader.table.notes, describe_absent_columns(reader)]))
+    profile.notes = list(filter(None, [*reader.table.notes, reader.describe_absent_columns()]))
     return profile
 
 
@@ -106,12 +106,7 @@ def _add_counts(profile: FileProfile, reader: FileReader, chunk: FileChunk) -> N
     ]
     times = np.append(chunk.batch.event_times, profile.time_range or ())
     if not np.isnan(times).all():
-        profile.time_range = (float(np.nanmin(times)), float(np.nanmax(times)))
-
-
-@lru_cache(maxsize=MAX_DISTINCT_COUNT)
-def _parse_category(rule: ColumnRule, value: object) -> object:
-    return rule.parse_value(value, DecimalMark.POINT)
+        profile.time_range = (int(np.nanmin(times)), int(np.nanmax(times)))
 
 
 def _update_column(
@@ -119,29 +114,29 @@ def _update_column(
     reader: FileReader,
     chunk: FileChunk,
     missing_indexes: IndexArray,
-    distinct_values: set[object],
+    distinct_codes: set[int],
 ) -> None:
     if column.name not in chunk.columns:
         column.missing_count += chunk.batch.row_count
         return
-    values, column_index = chunk.columns[column.name], reader.column_indexes[column.name]
-    rule = reader.rules[column.name]
-    if rule.role is Role.CATEGORY:
-        if len(distinct_values) < MAX_DISTINCT_COUNT:
-            distinct_values.update(_parse_category(rule, value) for value in set(values))
-        column.distinct_count = len(distinct_values) - (None in distinct_values)
+    converted = chunk.columns[column.name]
+    is_present = ~converted.is_missing
+    if reader.rules[column.name].role is Role.CATEGORY:
+        if len(distinct_codes) < MAX_DISTINCT_COUNT:
+            used_indexes = np.flatnonzero(np.bincount(converted.indexes[is_present]))
+            distinct_codes.update(converted.distinct_codes[used_indexes].tolist())
+        column.distinct_count = len(distinct_codes)
 
-    def find_first_cell(row_indexes: Iterable[int]) -> str | None:
-        for index in row_indexes:
-            if values[index] is not None:
-                cells = chunk.source.cells[column_index].filter(chunk.is_valid)
-                return redact_text(cells[index].as_py())
+    def find_first_cell(is_selected: NDArray[np.bool_]) -> str | None:
+        for index in converted.indexes[is_selected][:1]:
+            return redact_text(converted.distinct_cells[index].as_py())
         return None
 
-    column.file_column = chunk.source.header[column_index]
-    column.missing_count += values.count(None)
-    column.example = column.example or find_first_cell(range(len(values)))
+    if column.name in reader.column_indexes:
+        column.file_column = chunk.source.header[reader.column_indexes[column.name]]
+    column.missing_count += len(is_present) - int(np.count_nonzero(is_present))
+    column.example = column.example or find_first_cell(is_present)
     if column.missing_collision is None and column.name in reader.spec.field_names[1:]:
         field_index = reader.spec.field_names.index(column.name, 1)
         has_missing_parameter = chunk.batch.indexes[:, field_index] == missing_indexes[field_index]
-        column.missing_collision = find_first_cell(np.flatnonzero(has_missing_parameter).tolist())
+        column.missing_collision = find_first_cell(has_missing_parameter & is_present)

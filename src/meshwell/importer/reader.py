@@ -16,14 +16,12 @@ from meshwell.features import (
     FeatureSpec,
     InvalidInputError,
     Role,
-    RowEncoder,
     RowKind,
-    check_cardholder_columns,
     concatenate_batches,
     create_column_rules,
-    find_cardholder_columns,
     format_value,
 )
+from meshwell.features.schema import get_row_schema
 from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import FileChunk, TableChunk
 from meshwell.importer.columns import ColumnConverter
@@ -48,11 +46,12 @@ class FileReader:
         self.table, self.spec, self.kind = table, spec, kind
         self.rules = create_column_rules(spec, kind)
         self.head = next(table.chunks)
-        self._options = options
-        self._encoder = RowEncoder(spec)
+        self.options = options
+        self._schema = get_row_schema(spec, kind)
         self._converter = ColumnConverter(self.rules, options)
         self._detector = DecimalMarkDetector(self.rules, table.decimal_mark, table.delimiter)
         self._is_time_ignored = False
+        self._blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
         self._locate_columns(self.head.header)
         self._drop_unreadable_time_alias()
 
@@ -73,26 +72,25 @@ class FileReader:
     def describe_rejection(self, chunk: FileChunk, line_number: int) -> str:
         return f"{self.table.location_unit} {line_number}, {chunk.rejections[line_number]}"
 
-    def check_cardholder_identity(self) -> None:
-        """Raise an error if a feature's name, or its values in the head, identify a cardholder."""
-        file_columns = {name: self.head.header[i] for name, i in self.column_indexes.items()}
-        check_cardholder_columns(self.spec, self._list_head_cells(), file_columns)
-
-    def check_cardholder_values(self) -> None:
-        """Check the values only. `doctor` reports an alliance whose features are at fault."""
-        if not find_cardholder_columns(dict.fromkeys(self.spec.column_names, ())):
-            check_cardholder_columns(self.spec, self._list_head_cells())
-
-    def _list_head_cells(self) -> dict[str, list[str]]:
-        return {name: self.head.cells[i].to_pylist() for name, i in self.column_indexes.items()}
+    def describe_absent_columns(self) -> str | None:
+        """Return why the file's rows are fenced, if it lacks the id or the time."""
+        names = [name for name in (ID_COLUMN, EVENT_TIME_COLUMN) if name not in self.column_indexes]
+        if not names:
+            return None
+        return (
+            f"Rows without {' and '.join(names)} are not shared: export "
+            f"{'it' if len(names) == 1 else 'them'}, or pass --column {names[0]}=FILE_COLUMN."
+        )
 
     def _locate_columns(self, header: list[str]) -> None:
-        self.column_indexes = indexes = self._options.find_column_indexes(header, list(self.rules))
+        self.column_indexes = indexes = self.options.find_column_indexes(header, list(self.rules))
         self._time_index = indexes.get(EVENT_TIME_COLUMN)
         self._derived_hour_names = [
             name
             for name, rule in self.rules.items()
-            if rule.format == "hour" and name not in indexes and EVENT_TIME_COLUMN in indexes
+            if rule.format == "hour"
+            and name not in (*indexes, *self._blank_names)
+            and EVENT_TIME_COLUMN in indexes
         ]
         for name in self._derived_hour_names:
             indexes[name] = indexes[EVENT_TIME_COLUMN]
@@ -101,7 +99,7 @@ class FileReader:
         absent_names = [
             name
             for name, rule in self.rules.items()
-            if rule.is_required and name not in self.column_indexes
+            if rule.is_required and name not in (*indexes, *self._blank_names)
         ]
         if absent_names:
             file_columns = ", ".join(map(format_value, header[:MAX_LISTED_COLUMN_COUNT]))
@@ -115,14 +113,14 @@ class FileReader:
     def _drop_unreadable_time_alias(self) -> None:
         """Ignore a column that only its name suggests to be the time, if it has no valid one."""
         index = self.column_indexes.get(EVENT_TIME_COLUMN)
-        if index is None or EVENT_TIME_COLUMN in self._options.column_mapping:
+        if index is None or EVENT_TIME_COLUMN in self.options.column_mapping:
             return
         name, cells = self.head.header[index], self.head.cells[index]
         is_alias = normalize_column_name(name) != normalize_column_name(EVENT_TIME_COLUMN)
-        if self._options.time_zone or (ID_COLUMN in self.column_indexes and not is_alias):
+        if self.options.time_zone or (ID_COLUMN in self.column_indexes and not is_alias):
             return
-        times, errors = self._converter.convert_times(EVENT_TIME_COLUMN, cells)
-        if errors and not any(np.delete(times, list(errors))):
+        times = self._converter.convert_times(EVENT_TIME_COLUMN, cells)
+        if (errors := times.errors) and times.is_missing.all():
             self._is_time_ignored = True
             del self.column_indexes[EVENT_TIME_COLUMN]
             self.table.notes.append(
@@ -143,6 +141,7 @@ class FileReader:
         self._locate_columns(source.header)
         source = self._join_time_of_day(source)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
+        cells |= {name: pa.repeat("", len(source.cells)) for name in self._blank_names}
         if source.header[0] == REJECT_COLUMNS[0]:
             cells = {name: unescape_cells(column) for name, column in cells.items()}
         self._detector.scan_chunk(cells, source.line_numbers)
@@ -152,7 +151,8 @@ class FileReader:
         rejections, is_valid = dict(source.defects), np.ones(len(source.cells), bool)
         invalid_cells = set()
         for name, column in converted.items():
-            for row_index, error in column.errors.items():
+            for row_index in np.flatnonzero(np.isin(column.indexes, list(column.errors))).tolist():
+                error = column.errors[column.indexes[row_index]]
                 line_number, cell = int(source.line_numbers[row_index]), cells[name][row_index]
                 invalid_cells.add(cell.as_py())
                 defect = f"column {name!r}, value {format_value(cell.as_py())}: {error}"
@@ -160,8 +160,16 @@ class FileReader:
                     raise InvalidInputError(f"{self.table.location_unit} {line_number}, {defect}")
                 rejections.setdefault(line_number, defect)
                 is_valid[row_index] = False
-        columns = {name: column.values[is_valid].tolist() for name, column in converted.items()}
-        batch = self._encoder.encode_columns(columns, self.kind)
+        if ID_COLUMN not in cells and self._converter.ends_with_totals(converted):
+            rejections[int(source.line_numbers[-1])] = (
+                "the sum of the rows above; remove the totals"
+            )
+            is_valid[-1] = False
+        columns = {name: column.select_rows(is_valid) for name, column in converted.items()}
+        codes = np.empty((len(self.rules), is_valid.sum()), np.uint64)
+        for index, (name, rule) in enumerate(self.rules.items()):
+            codes[index] = columns[name].codes if name in columns else rule.compute_code(None)
+        batch = self._schema.create_batch(codes, 0, codes.shape[1])
         rejections = dict(sorted(rejections.items()))
         return FileChunk(source, rejections, invalid_cells, is_valid, columns, batch)
 

@@ -19,7 +19,7 @@ import pyarrow as pa
 
 from meshwell.config.files import SECRET_MODE
 from meshwell.features import redact_text
-from meshwell.features.cardholders import is_card_number
+from meshwell.features.cardholders import has_card_number
 from meshwell.importer.chunk import REDACTED_CELL, FileChunk
 from meshwell.paths import is_present, is_regular_file
 
@@ -48,8 +48,7 @@ def _redact_cell(cell: str, is_invalid: bool) -> str:
     """A valid cell keeps a long number, such as an id, that is no card number or SSN."""
     if redact_text(cell) == cell:
         return cell
-    numbers = re.findall(r"\d[-\d ]*\d", cell) + re.findall(r"\d+", cell)
-    is_identity = any(map(is_card_number, numbers)) or _SSN_PATTERN.search(cell)
+    is_identity = has_card_number(cell) or _SSN_PATTERN.search(cell)
     return REDACTED_CELL if is_invalid or is_identity else cell
 
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshwell.client import BatchReceipt
-from meshwell.features import EVENT_TIME_COLUMN, ID_COLUMN, EncodedBatch, LabelCode
+from meshwell.features import EncodedBatch, LabelCode
 from meshwell.importer.reader import FileReader
 
 
@@ -55,7 +55,7 @@ class IngestSummary:
             )
         if self.fenced_row_count > self.retraction_count and not is_local_only:
             sentences.append(
-                describe_absent_columns(reader)
+                reader.describe_absent_columns()
                 or "Rows are fenced if their time is missing, over a day ahead, or before the "
                 "learner's first start or a restore. Check --time-zone, or run again with "
                 "--unfence if no earlier installation of this member has received them."
@@ -63,14 +63,3 @@ class IngestSummary:
         elif self.retraction_count:
             sentences.append("Retractions are always fenced.")
         return " ".join(sentences)
-
-
-def describe_absent_columns(reader: FileReader) -> str | None:
-    """Return why the file's rows are fenced, if it lacks the id or the time."""
-    names = [name for name in (ID_COLUMN, EVENT_TIME_COLUMN) if name not in reader.column_indexes]
-    if not names:
-        return None
-    return (
-        f"Rows without {' and '.join(names)} are not shared: export "
-        f"{'it' if len(names) == 1 else 'them'}, or pass --column {names[0]}=FILE_COLUMN."
-    )

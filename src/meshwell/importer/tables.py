@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from meshwell.features import DecimalMark, InvalidInputError
-from meshwell.importer.chunk import TableChunk, get_mark_character
+from meshwell.importer.chunk import TableChunk
 from meshwell.importer.csv_header import find_layout
 from meshwell.importer.csv_table import read_csv_chunks
 from meshwell.importer.json_table import read_json_chunks
@@ -53,7 +53,9 @@ class Table:
         stream: Any = self._file
         if stream.peek(2).startswith(b"\x1f\x8b"):
             stream = gzip.GzipFile(fileobj=stream)
-        first_bytes, mark_character = stream.peek(8), get_mark_character(options.decimal_mark)
+        first_bytes = stream.peek(8)
+        # Typed numbers become text with the decimal mark of the file's text cells.
+        mark_character = "," if options.decimal_mark is DecimalMark.COMMA else "."
         for prefix, advice in _ADVICE_BY_FIRST_BYTES.items():
             if first_bytes.startswith(prefix):
                 raise InvalidInputError(f"the file is {advice}")

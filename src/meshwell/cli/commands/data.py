@@ -69,7 +69,6 @@ def check_file(
     """
     spec, spec_source = _load_spec(config_path, features_path)
     with open_file_reader(input_path, spec, read_options, kind) as reader:
-        reader.check_cardholder_identity()
         profile = profile_file(reader)
     if profile.valid_row_count + profile.rejected_row_count == 0:
         raise InvalidInputError("the file has no rows")
