@@ -11,13 +11,14 @@ from meshwell.node.counters import TransportCounters
 from meshwell.node.peer_network import DIAL_DELAY_LINK_COUNT, PeerNetwork
 
 ROUND_INTERVAL_S = 0.2
-DIAL_SLOTS = range(100, 300)
+OWN_SLOT, DIAL_SLOTS = 299, range(100, 500, 2)
 
 
 def run_dials(monkeypatch, link_count, is_peer_first=False):
     """Return the delays in rounds, the number of connects, and the number of reported failures."""
     learner, alliance, tls, delays = Mock(), Mock(), Mock(), []
     alliance.schedule.round_interval_s = ROUND_INTERVAL_S
+    alliance.get_member.return_value.slot = OWN_SLOT
     tls.get_dial_address.return_value = ("unused", 1)
     connect_socket = AsyncMock(side_effect=ConnectionRefusedError)
     monkeypatch.setattr(peer_network, "connect_socket", connect_socket)
@@ -50,6 +51,7 @@ def test_delays_are_spread_and_end_before_the_overlay_dials_further_members(monk
     delays, connect_count, failure_count = run_dials(monkeypatch, DIAL_DELAY_LINK_COUNT)
     assert connect_count == failure_count == len(DIAL_SLOTS)
     assert min(delays) < 1
+    assert max(delays[100:]) <= min(delays[:100])  # The lower slot of a link dials first.
     assert 2 < max(delays) <= CONNECT_GRACE_TICKS - 2
 
 

@@ -152,7 +152,9 @@ class PeerNetwork:
             try:
                 if len(self._connections) >= DIAL_DELAY_LINK_COUNT:
                     max_delay_s = MAX_DIAL_DELAY_ROUNDS * self._round_interval_s
-                    await asyncio.sleep(random.uniform(0, max_delay_s))
+                    # The lower slot uses the first half, so that few links are dialed twice.
+                    fraction = (random.random() + (slot < self._own_slot)) / 2
+                    await asyncio.sleep(fraction * max_delay_s)
                 if self._connections.get(slot, replaced) is not replaced:  # The peer dialed first.
                     return
                 self._check_ban(slot)
