@@ -82,8 +82,7 @@ class Averager:
         """Mix the codes that the neighbors sent in `step`, by slot. Return the next step's."""
         sources = [self._own_codes, *neighbor_codes.values()]
         values = np.empty((len(sources), *self._scales.shape), np.float32)
-        for row, (columns, data) in zip(values, sources, strict=True):
-            _averaging.decode_columns(row, sources[0].columns, data, columns, CODE_VALUES)
+        _averaging.decode_sources(values, sources, CODE_VALUES)
         medians, factors = self._limit_deviations(values, step, (self._own_slot, *neighbor_codes))
         self._record_links(dict(zip(neighbor_codes, factors[1:], strict=True)))
         # The learner's own value replaces that of each absent neighbor.

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from meshwell.arrays import Float32Array, IntArray
 from meshwell.learning.payload import INDEX_BYTES, decode_indexes, encode_indexes
+from meshwell.native import _averaging
 
 # After the parameters come the intercept of transactions and fraud reports, and a column in which
 # `Calibration` keeps three numbers. Every part of a state includes both.
@@ -48,7 +49,7 @@ class SharedState:
         """Encode the parameters at the increasing `indexes`, or all of them."""
         indexes = np.arange(self.parameter_count) if indexes is None else indexes
         codes = self._compute_codes(np.concatenate([indexes, self._extra_columns]))
-        return encode_indexes(indexes) + codes.tobytes()
+        return encode_indexes(indexes) + codes.astype("<i2").tobytes()
 
     def decode_part(self, data: bytes) -> StatePart:
         """Raises ValueError if `data` is malformed."""
@@ -68,19 +69,15 @@ class SharedState:
         """
         counts = np.bincount(np.concatenate([part.columns for part in parts]))
         columns = np.flatnonzero(counts >= quorum)
-        positions = np.full(len(counts), -1, np.int32)  # other columns go to a spare last position
-        positions[columns] = np.arange(len(columns))
-        own_codes = self._compute_codes(np.append(columns, 0))
-        votes = [own_codes.copy() for _ in range(len(parts) + has_vote)]
-        for vote, part in zip(votes, parts, strict=False):
-            vote[:, positions[part.columns]] = part.codes
-        trimmed_count = len(votes) // 3
-        middle = np.sort(votes, axis=0)[trimmed_count : len(votes) - trimmed_count]
-        changes = (np.rint(middle.mean(0, dtype=np.float32)) - own_codes)[:, :-1] / CODES_PER_UNIT
-        self._table[:, columns] += changes
+        own_codes, vote_count = self._compute_codes(columns), len(parts) + has_vote
+        means = own_codes.copy()
+        _averaging.compute_trimmed_means(means, columns, list(parts), vote_count, vote_count // 3)
+        changes = (np.rint(means) - own_codes) / CODES_PER_UNIT
+        for row, row_changes in zip(self._table, changes, strict=True):
+            row[columns] += row_changes
         weight_changes: Float32Array = changes[0]
         return weight_changes
 
-    def _compute_codes(self, columns: IntArray) -> NDArray[np.int16]:
-        codes = np.rint(self._table.take(columns, axis=1) * CODES_PER_UNIT)
-        return np.asarray(np.clip(codes, -32_767, 32_767), "<i2")
+    def _compute_codes(self, columns: IntArray) -> Float32Array:
+        codes: Float32Array = np.rint(self._table.take(columns, axis=1) * CODES_PER_UNIT)
+        return codes.clip(-32_767, 32_767)

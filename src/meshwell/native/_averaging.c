@@ -1,44 +1,67 @@
-/* The per-round loops of learning.averaging. Matrices are row-major. */
+/* Order statistics across neighbors, for learning.averaging and learning.state.
+ * A matrix is (channel, column). Lists of columns increase. */
 #include "native.h"
 
-#define MAX_SOURCE_COUNT 16
-#define BLOCK_SIZE 64
+enum { CHANNEL_COUNT = 3, MAX_SOURCE_COUNT = 16, BLOCK_SIZE = 64 };
 
-/* Decodes a neighbor's (channel, its column) codes into (channel, own column) values. Both lists of
- * columns increase. A column that the neighbor lacks becomes zero. */
-static PyObject *decode_columns(PyObject *self, PyObject *args) {
-    BUFFER(values); BUFFER(own_columns); BUFFER(codes); BUFFER(code_columns); BUFFER(table);
-    if (!PyArg_ParseTuple(args, "w*y*y*y*y*", &values, &own_columns, &codes, &code_columns, &table))
-        return NULL;
-    Py_ssize_t own_count = COUNT(own_columns, int64_t), code_count = COUNT(code_columns, int64_t);
-    REQUIRE(COUNT(values, float) == 3 * own_count && codes.len == 3 * code_count);
-    REQUIRE(COUNT(table, float) == 256);
-    const int64_t *own = own_columns.buf, *other = code_columns.buf;
-    const uint8_t *source = codes.buf;
-    float *target = values.buf, *decoded = table.buf;
-    for (Py_ssize_t i = 0, k = 0; i < own_count; i++) {
-        while (k < code_count && other[k] < own[i]) k++;
-        int is_present = k < code_count && other[k] == own[i];
-        for (int channel = 0; channel < 3; channel++)
-            target[channel * own_count + i] = is_present ? decoded[source[channel * code_count + k]] : 0;
+typedef float Block[MAX_SOURCE_COUNT][BLOCK_SIZE];
+typedef struct {
+    Py_buffer columns, codes;
+    Py_ssize_t position;
+} Source;
+typedef struct {
+    Source items[MAX_SOURCE_COUNT];
+    int count;
+} Sources;
+
+static void release_sources(Sources *sources) {
+    for (int i = 0; i < sources->count; i++) {
+        PyBuffer_Release(&sources->items[i].columns);
+        PyBuffer_Release(&sources->items[i].codes);
     }
-    Py_RETURN_NONE;
+}
+
+/* Returns whether `list` holds pairs of int64 columns and codes of `code_size` bytes. */
+static int parse_sources(PyObject *list, Py_ssize_t code_size, Sources *sources) {
+    while (sources->count < Py_MIN(PyList_Size(list), MAX_SOURCE_COUNT)) {
+        Source *source = sources->items + sources->count;
+        PyObject *pair = PyList_GetItem(list, sources->count);
+        if (!PyArg_ParseTuple(pair, "y*y*", &source->columns, &source->codes)) return 0;
+        sources->count++;
+        if (source->codes.len != CHANNEL_COUNT * code_size * COUNT(source->columns, int64_t)) return 0;
+    }
+    return sources->count > 0 && sources->count == PyList_Size(list);
+}
+
+/* Sets the positions of `size` further `columns` in `source`, or -1 where it lacks one. */
+INLINE void find_columns(Source *source, const int64_t *columns, int size, int *positions) {
+    const int64_t *other = source->columns.buf;
+    Py_ssize_t k = source->position, count = COUNT(source->columns, int64_t);
+    for (int i = 0; i < size; i++) {
+        while (k < count && other[k] < columns[i]) k++;
+        positions[i] = k < count && other[k] == columns[i] ? k++ : -1;
+    }
+    source->position = k;
+}
+
+INLINE void sort_columns(Block block, int source_count) {
+    for (int end = 1; end < source_count; end++)
+        for (int source = end; source > 0; source--)
+            for (int i = 0; i < BLOCK_SIZE; i++) {
+                float first = block[source - 1][i], second = block[source][i];
+                block[source - 1][i] = first < second ? first : second;
+                block[source][i] = first > second ? first : second;
+            }
 }
 
 /* Replaces `size` columns by their deviations from the column's median, each within its limit. */
 VECTORIZED static void limit_block(float *values, Py_ssize_t stride, int source_count, int size,
                                    float *medians, const float *scales, const float *limits,
                                    float range_factor) {
-    float sorted[MAX_SOURCE_COUNT][BLOCK_SIZE] = {0};
+    Block sorted = {0};
     for (int source = 0; source < source_count; source++)
         memcpy(sorted[source], values + source * stride, size * sizeof(float));
-    for (int end = 1; end < source_count; end++)
-        for (int source = end; source > 0; source--)
-            for (int i = 0; i < BLOCK_SIZE; i++) {
-                float first = sorted[source - 1][i], second = sorted[source][i];
-                sorted[source - 1][i] = first < second ? first : second;
-                sorted[source][i] = first < second ? second : first;
-            }
+    sort_columns(sorted, source_count);
     const float *low = sorted[source_count / 3], *high = sorted[source_count - 1 - source_count / 3];
     for (int i = 0; i < size; i++)
         medians[i] = (sorted[(source_count - 1) / 2][i] + sorted[source_count / 2][i]) / 2;
@@ -51,6 +74,30 @@ VECTORIZED static void limit_block(float *values, Py_ssize_t stride, int source_
         }
 }
 
+static PyObject *decode_sources(PyObject *self, PyObject *args) {
+    BUFFER(values); BUFFER(table);
+    Sources sources __attribute__((cleanup(release_sources))) = {0};
+    PyObject *list;
+    if (!PyArg_ParseTuple(args, "w*O!y*", &values, &PyList_Type, &list, &table)) return NULL;
+    REQUIRE(parse_sources(list, 1, &sources) && COUNT(table, float) == 256);
+    const int64_t *columns = sources.items[0].columns.buf;
+    Py_ssize_t count = COUNT(sources.items[0].columns, int64_t);
+    REQUIRE(COUNT(values, float) == sources.count * CHANNEL_COUNT * count);
+    for (int k = 0; k < sources.count; k++)
+        for (Py_ssize_t start = 0; start < count; start += BLOCK_SIZE) {
+            Source *source = sources.items + k;
+            int positions[BLOCK_SIZE], size = Py_MIN(BLOCK_SIZE, count - start);
+            find_columns(source, columns + start, size, positions);
+            for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+                uint8_t *codes = (uint8_t *)source->codes.buf + channel * COUNT(source->columns, int64_t);
+                float *row = (float *)values.buf + (k * CHANNEL_COUNT + channel) * count + start;
+                for (int i = 0; i < size; i++)
+                    row[i] = positions[i] < 0 ? 0 : ((float *)table.buf)[codes[positions[i]]];
+            }
+        }
+    Py_RETURN_NONE;
+}
+
 static PyObject *limit_deviations(PyObject *self, PyObject *args) {
     BUFFER(values); BUFFER(medians); BUFFER(scales); BUFFER(limits);
     Py_ssize_t start, end;
@@ -58,14 +105,15 @@ static PyObject *limit_deviations(PyObject *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, "w*w*y*y*fnn", &values, &medians, &scales, &limits, &range_factor,
                           &start, &end))
         return NULL;
-    Py_ssize_t column_count = COUNT(scales, float) / 3, source_count = COUNT(limits, float) / 3;
+    Py_ssize_t count = COUNT(scales, float) / CHANNEL_COUNT;
+    Py_ssize_t source_count = COUNT(limits, float) / CHANNEL_COUNT;
     REQUIRE(0 < source_count && source_count <= MAX_SOURCE_COUNT);
-    REQUIRE(0 <= start && end <= column_count && medians.len == scales.len);
-    REQUIRE(COUNT(values, float) == source_count * 3 * column_count);
-    for (int channel = 0; channel < 3; channel++)
+    REQUIRE(0 <= start && end <= count && medians.len == scales.len);
+    REQUIRE(COUNT(values, float) == source_count * CHANNEL_COUNT * count);
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++)
         for (Py_ssize_t column = start; column < end; column += BLOCK_SIZE) {
-            Py_ssize_t offset = channel * column_count + column;
-            limit_block((float *)values.buf + offset, 3 * column_count, source_count,
+            Py_ssize_t offset = channel * count + column;
+            limit_block((float *)values.buf + offset, CHANNEL_COUNT * count, source_count,
                         Py_MIN(BLOCK_SIZE, end - column), (float *)medians.buf + offset,
                         (float *)scales.buf + offset, (float *)limits.buf + channel * source_count,
                         range_factor);
@@ -73,4 +121,44 @@ static PyObject *limit_deviations(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_averaging, METHOD(decode_columns), METHOD(limit_deviations))
+VECTORIZED static void average_block(Block votes, int vote_count, int trimmed_count, int size,
+                                     float *means) {
+    sort_columns(votes, vote_count);
+    for (int vote = trimmed_count + 1; vote < vote_count - trimmed_count; vote++)
+        for (int i = 0; i < BLOCK_SIZE; i++) votes[trimmed_count][i] += votes[vote][i];
+    for (int i = 0; i < size; i++) means[i] = votes[trimmed_count][i] / (vote_count - 2 * trimmed_count);
+}
+
+static PyObject *compute_trimmed_means(PyObject *self, PyObject *args) {
+    BUFFER(values); BUFFER(columns);
+    Sources sources __attribute__((cleanup(release_sources))) = {0};
+    PyObject *list;
+    int vote_count, trimmed_count;
+    if (!PyArg_ParseTuple(args, "w*y*O!ii", &values, &columns, &PyList_Type, &list, &vote_count,
+                          &trimmed_count))
+        return NULL;
+    Py_ssize_t count = COUNT(columns, int64_t);
+    REQUIRE(parse_sources(list, sizeof(int16_t), &sources) && COUNT(values, float) == CHANNEL_COUNT * count);
+    REQUIRE(sources.count <= vote_count && vote_count <= MAX_SOURCE_COUNT);
+    REQUIRE(0 <= trimmed_count && trimmed_count < vote_count - trimmed_count);
+    Block votes[CHANNEL_COUNT] = {0};
+    for (Py_ssize_t start = 0; start < count; start += BLOCK_SIZE) {
+        int positions[BLOCK_SIZE], size = Py_MIN(BLOCK_SIZE, count - start);
+        float *own = (float *)values.buf + start;
+        for (int k = 0; k < vote_count; k++) {
+            Source *source = sources.items + k; /* empty from sources.count on */
+            find_columns(source, (int64_t *)columns.buf + start, size, positions);
+            for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+                Py_ssize_t offset = channel * COUNT(source->columns, int64_t);
+                for (int i = 0; i < size; i++)
+                    votes[channel][k][i] = positions[i] < 0 ? own[channel * count + i]
+                                                            : ((int16_t *)source->codes.buf)[offset + positions[i]];
+            }
+        }
+        for (int channel = 0; channel < CHANNEL_COUNT; channel++)
+            average_block(votes[channel], vote_count, trimmed_count, size, own + channel * count);
+    }
+    Py_RETURN_NONE;
+}
+
+DEFINE_MODULE(_averaging, METHOD(decode_sources), METHOD(limit_deviations), METHOD(compute_trimmed_means))
