@@ -17,6 +17,7 @@ from meshwell.learning.state import StatePart
 from meshwell.learning.state_exchange import StateExchange, list_sent_indexes
 from meshwell.learning.windows import CycleWindows
 from meshwell.privacy import RandomSource, WindowMechanism
+from meshwell.storage.records import RecordError
 
 MERGE_STEP = CYCLE_ROUND_COUNT - 2  # late, for slow links, and apart from step 0's work
 MIN_REPORTED_LIMITED_SHARE = 0.25
@@ -46,7 +47,10 @@ class SharedModel:
         self.rule = InformationFilter(settings, field_sizes)
         state = self.rule.state
         if checkpoint:
-            state.merge_parts([state.decode_part(checkpoint)], 1, has_vote=False)
+            try:
+                state.merge_parts([state.decode_part(checkpoint)], 1, has_vote=False)
+            except ValueError as error:
+                raise RecordError(f"the stored shared model is malformed: {error}") from error
         if snapshot is not None:
             first_index = 1 if state.intercept_index else 0  # else the intercept is derived
             state.weights[first_index:-1] = snapshot[first_index:]
@@ -187,7 +191,7 @@ class SharedModel:
         indexes = windows.indexes[:-1]
         columns = list_columns(indexes, state.parameter_count)
         codes = self.averager.start_cycle(columns, sums, windows.amplitudes)
-        part = state.encode_part(list_sent_indexes(updated_indexes, cycle, state.parameter_count))
+        part = state.encode_part(list_sent_indexes(state, updated_indexes, cycle))
         return encode_payload(Payload(codes, payload.encode_indexes(indexes), part))
 
     def _update_snapshot(self) -> None:

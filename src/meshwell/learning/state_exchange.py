@@ -1,5 +1,6 @@
 """When a learner merges its neighbors' states, and when it asks for all of them."""
 
+import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -8,6 +9,7 @@ from meshwell.arrays import IntArray
 from meshwell.learning.state import SharedState, StatePart
 
 ROTATION_CYCLE_COUNT = 64  # in which every parameter's state is sent at least once
+ALWAYS_SENT_EXPOSURE = 0.1  # One with half as much is sent in every second cycle, and so on.
 ADOPTION_QUORUM = 3
 # Rounds with a neighbor but no quorum before a learner continues with what it has. One without a
 # stored state waits longer, so that after a general restart it is not the one that others adopt.
@@ -18,8 +20,10 @@ DISAGREEMENT_COUNT, DISAGREEMENT_LOGITS = 24, 0.08
 MIN_REQUEST_INTERVAL_CYCLES = 8
 
 
-def list_sent_indexes(updated_indexes: IntArray, cycle: int, parameter_count: int) -> IntArray:
-    is_sent = np.zeros(parameter_count + 1, np.bool_)
+def list_sent_indexes(state: SharedState, updated_indexes: IntArray, cycle: int) -> IntArray:
+    period_cycles = math.gcd(cycle, ROTATION_CYCLE_COUNT // 2)
+    is_sent = state.log_exposures > math.log(ALWAYS_SENT_EXPOSURE / period_cycles)
+    is_sent[0] = True
     is_sent[updated_indexes] = True
     # A window of ROTATION_CYCLE_COUNT cycles or more closes one cycle before its turn.
     is_sent[-cycle % ROTATION_CYCLE_COUNT :: ROTATION_CYCLE_COUNT] = True
