@@ -25,7 +25,8 @@ import httptools
 import numpy as np
 import uvloop
 
-from meshwell.config import MEMBER_FILE_NAME, create_member, load_member_config
+from meshwell.config import MEMBER_FILE_NAME, load_member_config
+from meshwell.config.creation import create_member
 
 INTERVAL_S, ROUND_COUNT, SENDER_COUNT = 0.2, 50, 8
 FRAME, RECORD, LOG_BYTES = bytes(11_400), bytes(4_100), 256 * 1024

@@ -10,14 +10,9 @@ from pathlib import Path
 
 import psutil
 
-from meshwell.config import (
-    PeerTls,
-    build_alliance,
-    create_member,
-    load_alliance,
-    load_member_config,
-    save_alliance,
-)
+from meshwell.config import PeerTls, load_alliance, load_member_config, save_alliance
+from meshwell.config.building import build_alliance
+from meshwell.config.creation import create_member
 from meshwell.config.succession import verify_alliance
 
 

@@ -1,6 +1,7 @@
 """Drives members through the command line only, each in its own directory, as operators do."""
 
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import numpy as np
 
 from meshwell.client import Client, ClientError
 from meshwell.config import load_member_config
+from meshwell.config.member_edits import update_member_file
 from meshwell.testbed.cluster.ports import PortReservation
 from meshwell.testbed.workload import StandardWorkload
 from tests import waiting
@@ -17,9 +19,9 @@ MESHWELL = [sys.executable, "-m", "meshwell"]
 WAIT_TIMEOUT_S = 90
 
 
-def run_meshwell(*arguments, cwd, expected_status=0, input_text=""):
+def run_meshwell(*arguments, cwd, expected_status=0, input_text="", command=MESHWELL):
     result = subprocess.run(
-        [*MESHWELL, *map(str, arguments)], cwd=cwd, input=input_text, capture_output=True, text=True
+        [*command, *map(str, arguments)], cwd=cwd, input=input_text, capture_output=True, text=True
     )
     assert result.returncode == expected_status, result.stdout + result.stderr
     assert "Traceback" not in result.stderr
@@ -36,8 +38,9 @@ def generate_batch(seed, row_count=50):
 
 
 class Member:
-    def __init__(self, root, member_id, ports):
+    def __init__(self, root, member_id, ports, command=MESHWELL):
         self.id, self.directory, self.process = member_id, root / member_id, None
+        self.command = command
         self.directory.mkdir()
         self.card_path = self.directory / f"{member_id}.card.json"
         self.config_path = self.directory / "member.toml"
@@ -53,14 +56,15 @@ class Member:
         self.config = load_member_config(self.config_path)
 
     def run(self, *arguments, **options):
-        return run_meshwell(*arguments, cwd=self.directory, **options)
+        return run_meshwell(*arguments, cwd=self.directory, command=self.command, **options)
 
     def build_alliance(self, output_path, *arguments):
         """Return the fingerprint."""
         output = self.run("alliance", "build", *arguments, "--output", output_path).stdout
         return re.search(r"fingerprint: (\S+)", output)[1]
 
-    def start(self, command=MESHWELL):
+    def start(self, command=None):
+        command = command or self.command
         with self.log_path.open("a") as log:
             self.process = subprocess.Popen(
                 [*command, "run", "--config", "member.toml"], cwd=self.directory, stderr=log
@@ -97,13 +101,36 @@ class Member:
 
 
 class MemberGroup:
-    def __init__(self, root):
-        self.root, self.members, self.version = root, [], 0
+    def __init__(self, root, command=MESHWELL):
+        self.root, self.members, self.version, self.command = root, [], 0, command
         self.ports = PortReservation()
 
     def create_member(self, member_id):
-        self.members.append(Member(self.root, member_id, self.ports.allocate_ports(2)))
+        self.members.append(
+            Member(self.root, member_id, self.ports.allocate_ports(2), self.command)
+        )
         return self.members[-1]
+
+    def copy_members(self, source_directory, *names, absent_ids=()):
+        """Return stopped members in a copy of `source_directory`, that use only reserved ports."""
+        members = [self.create_member(name) for name in names]
+        for member in members:
+            shutil.rmtree(member.directory)
+        shutil.copytree(source_directory, self.root, dirs_exist_ok=True)
+        for path in self.root.rglob("*"):  # Git does not store these modes.
+            path.chmod(0o700 if path.is_dir() else 0o600)
+        overrides = {name: f"127.0.0.1:{self.ports.allocate_ports(1)[0]}" for name in absent_ids}
+        for member in members:
+            member.id = load_member_config(member.config_path).member_id
+            overrides[member.id] = member.config.peer_listen_address
+        for member in members:
+            changes = {
+                "peer_listen_address": member.config.peer_listen_address,
+                "api_listen_address": member.config.api_listen_address,
+                "peer_address_overrides": overrides,
+            }
+            member.config = update_member_file(member.config_path, changes)
+        return members
 
     def get_alliance_path(self, version):
         return self.root / f"v{version}.json"

@@ -1,3 +1,6 @@
+import json
+import shutil
+
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
@@ -6,6 +9,7 @@ from meshwell.cli import root_command
 from meshwell.config import load_alliance, save_alliance
 from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, Field, format_feature_spec
 from tests.config.support import create_alliance
+from tests.formats.previous_release import VERSION_1_DIRECTORY
 
 
 def invoke_command(arguments, input_text=None):
@@ -19,7 +23,8 @@ def test_founding_options_reach_the_file_and_later_versions(tmp_path, monkeypatc
     (tmp_path / "features.toml").write_text(format_feature_spec(features))
     invoke_command(
         "build alder/alder.card.json --output v1.json --features features.toml --ring-count 2 "
-        "--genesis 2030-01-01T01:00+01:00 --drift-horizon 0 --base-rate 0.02 --round-interval 1"
+        "--genesis 2030-01-01T01:00+01:00 --drift-horizon 0 --base-rate 0.02 --round-interval 1 "
+        "--label-delay 3600"
     )
     invoke_command("build birch/birch.card.json --base v1.json --output v2.json")
     alliance = load_alliance(tmp_path / "v2.json")
@@ -30,7 +35,26 @@ def test_founding_options_reach_the_file_and_later_versions(tmp_path, monkeypatc
         0.02,
         1,
     )
-    assert alliance.features == features
+    assert (alliance.features, schedule.label_delay_s) == (features, 3600)
+
+
+@pytest.mark.parametrize("value", ["0", "-1", "nan", "inf"])
+def test_invalid_label_delay_is_refused(tmp_path, monkeypatch, value):
+    create_alliance(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    result = invoke_command(f"build alder/alder.card.json --output v1.json --label-delay {value}")
+    assert "label_delay_s = " in str(result.exception)
+    assert not (tmp_path / "v1.json").exists()
+
+
+def test_next_version_of_a_previous_release_alliance_has_no_new_keys(tmp_path, monkeypatch):
+    """Members that have not upgraded refuse unknown keys, and must get the same fingerprint."""
+    monkeypatch.chdir(tmp_path)
+    shutil.copy(VERSION_1_DIRECTORY / "member/alliance.json", "v1.json")
+    invoke_command("build --base v1.json --remove test-birch --output v2.json")
+    first, second = (json.loads((tmp_path / f"v{index}.json").read_text()) for index in (1, 2))
+    changed_keys = {key for key in first | second if first.get(key) != second.get(key)}
+    assert changed_keys == {"version", "members", "former_members"}
 
 
 @pytest.mark.parametrize("column", ["cc_num", "acct_num", "Last Name", "street", "ssn"])

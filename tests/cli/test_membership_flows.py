@@ -8,7 +8,7 @@ import signal
 import pytest
 
 from meshwell.client import SequenceError
-from meshwell.config import update_member_file
+from meshwell.config.member_edits import update_member_file
 from meshwell.operations import audit_ledger
 from tests.cli.members import MemberGroup, generate_batch, wait_for_full_mesh, wait_until
 

@@ -5,7 +5,8 @@ import time
 
 import numpy as np
 
-from meshwell.config import load_member_alliance, update_member_file
+from meshwell.config import load_member_alliance
+from meshwell.config.member_edits import update_member_file
 from meshwell.features import RowKind
 from meshwell.operations.learner_checks import check_running_learner
 from tests.cli.members import MemberGroup, generate_batch, wait_until

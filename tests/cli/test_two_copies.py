@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from meshwell.config import update_member_file
+from meshwell.config.member_edits import update_member_file
 from tests.cli.members import MemberGroup, wait_for_full_mesh, wait_until
 
 

@@ -1,4 +1,6 @@
-from meshwell.config import MEMBER_FILE_NAME, build_alliance, create_member, save_alliance
+from meshwell.config import MEMBER_FILE_NAME, save_alliance
+from meshwell.config.building import build_alliance
+from meshwell.config.creation import create_member
 
 
 def create_card(root, member_id, **options):

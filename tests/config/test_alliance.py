@@ -10,17 +10,15 @@ from meshwell.config import (
     ConfigError,
     ConfigWatcher,
     PeerIdentityError,
-    build_alliance,
-    build_next_version,
     load_alliance,
-    load_card,
     save_alliance,
-    update_member_file,
 )
 from meshwell.config.application import install_alliance, load_verified_alliance
-from meshwell.config.card_signing import sign_card
+from meshwell.config.building import build_alliance, build_next_version
+from meshwell.config.card_signing import load_card, sign_card
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation, update_card
 from meshwell.config.keys import generate_key_files
+from meshwell.config.member_edits import update_member_file
 from meshwell.config.succession import check_key_continuity, check_succession
 from tests.config.support import create_alliance, create_card, distribute_alliance, get_config_path
 
@@ -174,13 +172,12 @@ def test_changed_feature_specification_is_refused_with_the_reason(alliance):
 def test_older_version_is_refused_while_running_and_at_start(tmp_path, alliance):
     config_path = get_config_path(tmp_path, "alder")
     watcher = ConfigWatcher(config_path)
-    assert not watcher.poll()
+    assert watcher.poll_files() == []
     install_alliance(config_path, build_next_version(alliance, revoked_ids=["cedar"]))
-    assert watcher.poll()
+    assert (watcher.poll_files(), watcher.alliance.version) == ([], 2)
     shutil.copy(tmp_path / "birch/alliance.json", watcher.config.alliance_path)
-    with pytest.raises(ConfigError, match="version 1 is older"):
-        watcher.poll()
-    assert not watcher.poll()
+    assert "version 1 is older" in watcher.poll_files()[0]
+    assert watcher.poll_files() == []
     assert watcher.alliance.version == 2
     with pytest.raises(ConfigError, match="version 1 is older"):
         ConfigWatcher(config_path)
@@ -198,11 +195,9 @@ def test_refused_change_does_not_delay_a_lower_cap(tmp_path, alliance, change, e
     config_path = get_config_path(tmp_path, "alder")
     watcher = ConfigWatcher(config_path)
     update_member_file(config_path, {"epsilon_cap": 1.0, **change})
-    assert watcher.poll()
+    assert expected_message in watcher.poll_files()[0]
     assert (watcher.config.epsilon_cap, watcher.alliance) == (1.0, alliance)
-    with pytest.raises(ConfigError, match=expected_message):
-        watcher.poll()
-    assert not watcher.poll()
+    assert watcher.poll_files() == []
 
 
 @pytest.mark.parametrize("pattern", ["member.toml", "alliance.json", "key-*", "certificate-*"])
@@ -212,10 +207,9 @@ def test_change_applies_after_a_file_was_briefly_absent(tmp_path, alliance, patt
     update_member_file(config_path, {"epsilon_cap": 1.0, "blocked_members": ["birch"]})
     (path,) = config_path.parent.glob(pattern)
     path.rename(tmp_path / "moved")
-    with pytest.raises(ConfigError, match=path.name):
-        while watcher.poll():
-            assert watcher.config.epsilon_cap == 1.0
-    assert not watcher.poll()
+    assert path.name in watcher.poll_files()[0]
+    assert watcher.config.epsilon_cap == (4.0 if path == config_path else 1.0)
+    assert watcher.poll_files() == []
     assert not watcher.is_current and path.name in watcher.error
     (tmp_path / "moved").rename(path)
     check_restrictions_apply(watcher)
@@ -226,18 +220,17 @@ def test_change_applies_after_no_descriptor_was_free(tmp_path, alliance):
     watcher = ConfigWatcher(config_path)
     update_member_file(config_path, {"epsilon_cap": 1.0, "blocked_members": ["birch"]})
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with pytest.raises(ConfigError, match="Too many open files"):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
-        try:
-            watcher.poll()
-        finally:
-            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
-    assert not watcher.is_current
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        (error,) = watcher.poll_files()
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert not watcher.is_current and "Too many open files" in error
     check_restrictions_apply(watcher)
 
 
 def check_restrictions_apply(watcher):
-    assert watcher.poll()
+    assert watcher.poll_files() == []
     assert (watcher.is_current, watcher.error, watcher.config.epsilon_cap) == (True, None, 1.0)
     with pytest.raises(PeerIdentityError, match="blocked"):
         watcher.tls.get_client_context(watcher.alliance.get_member("birch").slot)

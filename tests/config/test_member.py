@@ -6,13 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from meshwell.config import (
-    ConfigError,
-    load_member_config,
-    parse_address,
-    set_member_blocked,
-    update_member_file,
-)
+from meshwell.config import ConfigError, load_member_config, parse_address
+from meshwell.config.member_edits import set_member_blocked, update_member_file
 from meshwell.privacy import calibrate_noise_multiplier
 from tests.config.support import create_card, get_config_path
 

@@ -7,14 +7,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
-from meshwell.config import (
-    PROBE_PROTOCOL,
-    ConfigError,
-    ConfigWatcher,
-    PeerIdentityError,
-    build_next_version,
-    update_member_file,
-)
+from meshwell.config import PROBE_PROTOCOL, ConfigError, ConfigWatcher, PeerIdentityError
+from meshwell.config.building import build_next_version
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation
 from meshwell.config.keys import (
     NOT_VALID_AFTER,
@@ -24,6 +18,7 @@ from meshwell.config.keys import (
     load_private_key,
     parse_certificate,
 )
+from meshwell.config.member_edits import update_member_file
 from tests.config.support import create_alliance, distribute_alliance, get_config_path
 
 ALDER, BIRCH, CEDAR = range(3)

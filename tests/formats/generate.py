@@ -17,7 +17,8 @@ from pathlib import Path
 import click
 
 from meshwell.client.scorer import save_snapshot
-from meshwell.config import load_member_config, update_member_file
+from meshwell.config import load_member_config
+from meshwell.config.member_edits import update_member_file
 from meshwell.features import FeatureSpec, Field, RowKind, format_feature_spec
 from tests.cli.members import MemberGroup, wait_for_full_mesh, wait_until
 from tests.features.samples import format_csv
@@ -58,6 +59,7 @@ from meshwell.privacy import id_memory, row_buffer
 id_memory.FREEZE_ENTRY_COUNT = row_buffer.FLUSH_ROW_COUNT = 200
 cli.main()
 """
+TEST_TOKENS = {scope: f"test-only-{scope}-token" for scope in ("ingest", "score", "monitor")}
 KEY_NOTICE = "TEST KEY. It is public and protects nothing. Never use it for a real member.\n"
 
 
@@ -79,8 +81,7 @@ def mark_secrets(member):
     key_path = member.config.key_path
     key_path.write_text(KEY_NOTICE + key_path.read_text())
     delays_s = {kind.value: 86_400 for kind in RowKind}
-    tokens = {scope: f"test-only-{scope}-token" for scope in ("ingest", "score", "monitor")}
-    update_member_file(member.config_path, {"tokens": tokens, "share_delay_s": delays_s})
+    update_member_file(member.config_path, {"tokens": TEST_TOKENS, "share_delay_s": delays_s})
     member.config = load_member_config(member.config_path)
 
 

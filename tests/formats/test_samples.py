@@ -11,7 +11,6 @@ import pytest
 
 import meshwell
 from meshwell.client import Scorer
-from meshwell.config import load_member_config, update_member_file
 from meshwell.config.card_signing import load_card
 from meshwell.errors import MeshwellError
 from meshwell.features import load_feature_spec
@@ -50,21 +49,7 @@ def expected(sample_directory):
 def member(tmp_path, sample_directory):
     """A stopped member in a copy of the samples, on free ports. Its neighbor is absent."""
     group = MemberGroup(tmp_path)
-    member = group.create_member("member")
-    peer_address, api_address = member.config.peer_listen_address, member.config.api_listen_address
-    shutil.rmtree(member.directory)
-    shutil.copytree(sample_directory, tmp_path, dirs_exist_ok=True)
-    for path in tmp_path.rglob("*"):  # Git does not store these modes.
-        path.chmod(0o700 if path.is_dir() else 0o600)
-    unused_address = f"127.0.0.1:{group.ports.allocate_ports(1)[0]}"
-    changes = {
-        "peer_listen_address": peer_address,
-        "api_listen_address": api_address,
-        "peer_address_overrides": {"test-alder": peer_address, "test-birch": unused_address},
-    }
-    update_member_file(member.config_path, changes)
-    member.config = load_member_config(member.config_path)
-    yield member
+    yield from group.copy_members(sample_directory, "member", absent_ids=["test-birch"])
     group.close()
 
 

@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from meshwell.cli import root_command
 from meshwell.client import AsyncClient, Client, ClientError, Scorer, TransportError
-from meshwell.config import ConfigError, load_member_config, update_member_file
+from meshwell.config import ConfigError, load_member_config
 from meshwell.config.api_certificate import generate_api_certificate
+from meshwell.config.member_edits import update_member_file
 from meshwell.features import MAX_BODY_BYTES, MAX_ROW_COUNT
 from meshwell.node.api_tls import create_api_tls_context
 from meshwell.node.http_connection import HEAD_TIMEOUT_S

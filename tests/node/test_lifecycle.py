@@ -12,7 +12,7 @@ import time
 import pytest
 
 from meshwell.client import ClientError
-from meshwell.config import update_member_file
+from meshwell.config.member_edits import update_member_file
 from meshwell.core import LearnerStore
 from meshwell.node.counters import ON_TIME_LIMIT_S
 from meshwell.storage import LocalFileSystem

@@ -8,8 +8,9 @@ import msgspec
 import pytest
 
 from meshwell.client import Client
-from meshwell.config import ConfigWatcher, load_member_config, update_member_file
+from meshwell.config import ConfigWatcher, load_member_config
 from meshwell.config.files import SECRET_MODE, write_file
+from meshwell.config.member_edits import update_member_file
 from meshwell.core import Learner, LearnerStore
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import get_status, read_events, run_cluster
@@ -53,7 +54,7 @@ def delay_reloads(member):
 def delay_polls(member):
     """After a pause, the round then always precedes the poll."""
     record_rounds(member)
-    delay_method(ConfigWatcher, "poll", 0.05)
+    delay_method(ConfigWatcher, "poll_files", 0.05)
 
 
 def lower_cap(member):

@@ -7,13 +7,9 @@ import time
 
 import pytest
 
-from meshwell.config import (
-    ConfigWatcher,
-    build_alliance,
-    encode_probe_reply,
-    parse_address,
-    update_member_file,
-)
+from meshwell.config import ConfigWatcher, encode_probe_reply, parse_address
+from meshwell.config.building import build_alliance
+from meshwell.config.member_edits import update_member_file
 from meshwell.gossip import WIRE_VERSION
 from meshwell.operations import Severity, peer_checks, run_checks
 from meshwell.testbed.cluster.ports import PortReservation

@@ -9,16 +9,14 @@ from meshwell.config.member import MemberConfig, load_member_config
 from meshwell.config.member_edits import update_member_file
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.tls import get_own_entry
-from meshwell.config.validation import ConfigError
+from meshwell.config.validation import ConfigError, prefix_errors
 from meshwell.paths import is_present
 
 
 def load_verified_alliance(path: Path) -> Alliance:
     alliance = load_alliance(path)
-    try:
+    with prefix_errors(path):
         verify_alliance(alliance)
-    except ConfigError as error:
-        raise ConfigError(f"{path}: {error}") from None
     return alliance
 
 

@@ -11,9 +11,7 @@ from meshwell.config.alliance import Alliance
 from meshwell.config.card import MemberCard
 from meshwell.config.files import read_json_file, write_json_file
 from meshwell.config.keys import create_certificate, parse_certificate
-from meshwell.config.validation import (
-    ConfigError,
-)
+from meshwell.config.validation import ConfigError, prefix_errors
 
 CARD_FORMAT = "meshwell-card/1"
 
@@ -57,10 +55,8 @@ def verify_alliance(alliance: Alliance) -> None:
 def load_card(path: Path) -> MemberCard:
     """Load a card and verify its signatures."""
     card = read_json_file(path, MemberCard, CARD_FORMAT)
-    try:
+    with prefix_errors(path):
         verify_card(card)
-    except ConfigError as error:
-        raise ConfigError(f"{path}: {error}") from None
     return card
 
 

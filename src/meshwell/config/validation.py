@@ -1,9 +1,10 @@
 """Checks of single settings, and one-line errors that name the file, the key and the value."""
 
+import contextlib
 import ipaddress
 import json
-import math
 import re
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -35,6 +36,15 @@ def create_setting_error(key: str, value: object, problem: str) -> ConfigError:
     return ConfigError(f"{key} = {quote_value(value)}: {problem}")
 
 
+@contextlib.contextmanager
+def prefix_errors(subject: object) -> Iterator[None]:
+    """Name `subject` at the start of each ConfigError's message."""
+    try:
+        yield
+    except ConfigError as error:
+        raise ConfigError(f"{subject}: {error}") from None
+
+
 def check_member_id(key: str, member_id: str) -> None:
     if not MEMBER_ID_PATTERN.fullmatch(member_id):
         raise create_setting_error(
@@ -46,7 +56,7 @@ def check_member_id(key: str, member_id: str) -> None:
 
 
 def check_range(key: str, value: float, minimum: float, maximum: float) -> None:
-    if math.isnan(value) or not minimum <= value <= maximum:
+    if not minimum <= value <= maximum:
         raise create_setting_error(key, value, f"expected a number from {minimum:g} to {maximum:g}")
 
 

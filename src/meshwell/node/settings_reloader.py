@@ -48,13 +48,9 @@ class SettingsReloader:
 
     def poll_files(self) -> None:
         """Call off the event loop, because reading a large roster takes longer than a round."""
-        while True:
-            expiry_s = time.monotonic() + MAX_SETTINGS_AGE_S
-            try:
-                self._watcher.poll()
-                break
-            except MeshwellError as error:  # The watcher raises each error once.
-                self._loop.call_soon_threadsafe(self._log_failure, error)
+        expiry_s = time.monotonic() + MAX_SETTINGS_AGE_S
+        for reason in self._watcher.poll_files():
+            self._loop.call_soon_threadsafe(self._log_failure, reason)
         if (loaded := self._get_loaded_settings()) != self._loaded:
             self._loaded = loaded
             self._loop.call_soon_threadsafe(self._apply_settings, loaded)
@@ -80,7 +76,7 @@ class SettingsReloader:
             )
         except MeshwellError as error:  # Only another edit can change this result.
             self.error = str(error)
-            self._log_failure(error)
+            self._log_failure(self.error)
             return
         self._apply_roster(loaded.alliance, loaded.tls)
         if loaded.is_current:
@@ -88,6 +84,6 @@ class SettingsReloader:
             version = loaded.alliance.version
             self._log.write_event("info", "settings_reloaded", alliance_version=version)
 
-    def _log_failure(self, error: Exception) -> None:
+    def _log_failure(self, reason: str) -> None:
         self._counters.reload_failure_count += 1
-        self._log.write_event("error", "reload_failed", reason=str(error))
+        self._log.write_event("error", "reload_failed", reason=reason)

@@ -16,10 +16,10 @@ from meshwell.config import (
     MemberConfig,
     get_card_path,
     get_start_marker_path,
-    load_card,
     load_member_alliance,
     load_member_config,
 )
+from meshwell.config.card_signing import load_card
 from meshwell.config.files import (
     SECRET_MODE,
     read_file,

@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from meshwell.client import ApiError, Client, ClientError
-from meshwell.config import Alliance, ConfigWatcher, MemberConfig, get_card_path, load_card
-from meshwell.config.card_signing import verify_alliance
+from meshwell.config import Alliance, ConfigWatcher, MemberConfig, get_card_path
+from meshwell.config.card_signing import load_card, verify_alliance
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.description import format_time
 from meshwell.config.validation import is_loopback_host, parse_address

@@ -18,9 +18,9 @@ from meshwell.config import (
     get_start_marker_path,
     load_member_alliance,
     load_member_config,
-    update_member_file,
 )
 from meshwell.config.member import check_privacy_settings
+from meshwell.config.member_edits import update_member_file
 from meshwell.core import (
     LearnerSettings,
     LearnerStore,

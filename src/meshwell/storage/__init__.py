@@ -4,8 +4,7 @@ Every call blocks. Whatever opening returns is durable. After a failed append a 
 and once a later append succeeds the failed records never reappear.
 """
 
-from meshwell.storage.backup import copy_batch_log, copy_ledger
-from meshwell.storage.batch_log import BATCH_LOG_FORMAT, BatchLog
+from meshwell.storage.batch_log import BATCH_LOG_FORMAT, BatchLog, copy_batch_log
 from meshwell.storage.errors import CorruptionError, StorageError, convert_os_errors
 from meshwell.storage.file_system import (
     Closeable,
@@ -16,7 +15,7 @@ from meshwell.storage.file_system import (
     ReadableFile,
     lock_directory,
 )
-from meshwell.storage.ledger import LEDGER_FORMAT, Ledger, read_ledger, salvage_ledger
+from meshwell.storage.ledger import LEDGER_FORMAT, Ledger, copy_ledger, read_ledger, salvage_ledger
 from meshwell.storage.record_file import read_record_file, write_record_file
 
 __all__ = [

@@ -28,6 +28,10 @@ def read_checkpoint(file_system: FileSystem, directory: Path) -> bytes | None:
         return _get_checkpoint(next(reader.read_frames())[1])
 
 
+def copy_batch_log(file_system: FileSystem, source_directory: Path, target_directory: Path) -> None:
+    LogFile(file_system, source_directory, BATCH_LOG_FORMAT).copy_to(target_directory)
+
+
 class BatchLog:
     def __init__(self, file_system: FileSystem, directory: Path) -> None:
         self._log = LogFile(file_system, directory, BATCH_LOG_FORMAT)

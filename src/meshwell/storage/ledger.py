@@ -84,6 +84,10 @@ def read_ledger(file_system: FileSystem, directory: Path) -> Iterator[bytes]:
         yield from _verify_chain(log.path, (payload for _, payload in reader.read_frames()))
 
 
+def copy_ledger(file_system: FileSystem, source_directory: Path, target_directory: Path) -> None:
+    LogFile(file_system, source_directory, LEDGER_FORMAT).copy_to(target_directory)
+
+
 def salvage_ledger(file_system: FileSystem, directory: Path) -> Iterator[bytes]:
     """Yield, in order, each record of a damaged or absent ledger whose checksums are valid."""
     log = LogFile(file_system, directory, LEDGER_FORMAT)

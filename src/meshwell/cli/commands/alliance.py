@@ -9,15 +9,7 @@ import click
 import msgspec
 
 from meshwell.cli.options import FILE_PATH, config_option
-from meshwell.config import (
-    Alliance,
-    ConfigError,
-    build_alliance,
-    build_next_version,
-    load_card,
-    load_member_config,
-    save_alliance,
-)
+from meshwell.config import Alliance, ConfigError, load_member_config, save_alliance
 from meshwell.config.alliance import DEFAULT_RING_COUNT
 from meshwell.config.application import (
     check_proposal,
@@ -25,9 +17,11 @@ from meshwell.config.application import (
     load_installed_alliance,
     load_verified_alliance,
 )
+from meshwell.config.building import build_alliance, build_next_version
+from meshwell.config.card_signing import load_card
 from meshwell.config.description import describe_changes
 from meshwell.config.succession import check_key_continuity, check_succession
-from meshwell.config.validation import convert_document
+from meshwell.config.validation import convert_document, prefix_errors
 from meshwell.features import check_cardholder_columns, load_feature_spec
 from meshwell.learning import ScheduleSettings
 from meshwell.learning.schedule import DEFAULT_LABEL_DELAY_S
@@ -133,7 +127,9 @@ def build_file(
             revoked_ids=revoke,
             new_key_member_ids=new_key_member_ids,
         )
-    save_output(alliance, output)
+    if is_present(output):  # It may be the file that a learner runs, or a card.
+        raise ConfigError(f"{output} already exists; choose another --output")
+    save_alliance(alliance, output)
     print_changes(current, alliance)
 
 
@@ -183,10 +179,8 @@ def apply_file(
     actual_digits = actual_fingerprint.replace("-", "")
     if fingerprint is not None and re.sub(r"[\s-]", "", fingerprint.lower()) != actual_digits:
         raise ConfigError(f"{path}: the fingerprint is {actual_fingerprint}, not {fingerprint!r}")
-    try:
+    with prefix_errors(path):
         check_proposal(config, proposed, new_key_member_ids)
-    except ConfigError as error:
-        raise ConfigError(f"{path}: {error}") from None
     print_changes(load_installed_alliance(config), proposed)
     if fingerprint is None:
         click.confirm("Do the other members have the same fingerprint?", abort=True)
@@ -212,13 +206,6 @@ def resolve_founding_options(
         "schedule": convert_document(schedule, ScheduleSettings, Path("schedule")),
     }
     return {key: value for key, value in settings.items() if value is not None}
-
-
-def save_output(alliance: Alliance, output: Path) -> None:
-    """Refuse to overwrite: `output` may be the file that a learner runs, or a card."""
-    if is_present(output):
-        raise ConfigError(f"{output} already exists; choose another --output")
-    save_alliance(alliance, output)
 
 
 def print_changes(current: Alliance | None, proposed: Alliance) -> None:

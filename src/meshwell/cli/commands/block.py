@@ -5,7 +5,8 @@ from pathlib import Path
 import click
 
 from meshwell.cli.options import config_option
-from meshwell.config import load_member_alliance, load_member_config, set_member_blocked
+from meshwell.config import load_member_alliance, load_member_config
+from meshwell.config.member_edits import set_member_blocked
 
 
 @click.command()

@@ -5,10 +5,11 @@ from pathlib import Path
 import click
 
 from meshwell.cli.options import config_option
-from meshwell.config import MemberCard, get_card_path, load_member_config, update_member_file
+from meshwell.config import MemberCard, get_card_path, load_member_config
 from meshwell.config.api_certificate import generate_api_certificate
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation, update_card
 from meshwell.config.keys import compute_key_id
+from meshwell.config.member_edits import update_member_file
 
 
 @click.group()

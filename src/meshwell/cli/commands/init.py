@@ -10,10 +10,10 @@ from meshwell.config import (
     DEFAULT_EPSILON_CAP,
     MEMBER_FILE_NAME,
     ShareDelays,
-    create_member,
     get_card_path,
     parse_address,
 )
+from meshwell.config.creation import create_member
 from meshwell.config.keys import compute_key_id
 from meshwell.config.member import DEFAULT_API_LISTEN_ADDRESS, FEED_SHARE_DELAYS_S
 from meshwell.privacy import DEFAULT_DELTA

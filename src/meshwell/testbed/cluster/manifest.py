@@ -13,11 +13,11 @@ from meshwell.config import (
     MemberCard,
     ShareDelays,
     Tokens,
-    build_alliance,
-    create_member,
     load_member_config,
     save_alliance,
 )
+from meshwell.config.building import build_alliance
+from meshwell.config.creation import create_member
 from meshwell.config.files import SECRET_MODE, read_json_file, write_json_file
 from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec
 from meshwell.learning import ScheduleSettings
