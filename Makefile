@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 NATIVE_SOURCES := $(wildcard src/meshwell/*/_*.c src/meshwell/*/*.h)
 
-.PHONY: install demo test lint
+.PHONY: install demo test test-lowest lint samples
 
 install: .venv/native.stamp
 
@@ -11,6 +11,17 @@ demo: install
 
 test: install
 	$(BIN)/pytest --numprocesses auto --maxprocesses 12
+
+# The tests, with each dependency at the lower bound in pyproject.toml.
+test-lowest: install
+	$(PYTHON) -m venv --clear build/lowest
+	build/lowest/bin/pip install --quiet --editable '.[dev]' \
+		$$(sed -En '/^dependencies/,/^]/s/"(.*)>=(.*)",/\1==\2/p' pyproject.toml)
+	build/lowest/bin/pytest --numprocesses auto --maxprocesses 12
+
+# Replaces the samples of the unreleased formats; see docs/formats.md.
+samples: install
+	$(BIN)/python -m tests.formats.generate
 
 lint: install
 	$(BIN)/ruff check .
