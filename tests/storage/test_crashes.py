@@ -85,10 +85,10 @@ def test_opening_a_long_ledger_reads_only_its_tail():
     ledger = Ledger(disk, DIRECTORY)
     for record_index in range(20_000):
         ledger.append(b"%80d" % record_index)
-    disk.read_bytes = 0
+    disk.read_bytes.clear()
     reopened = Ledger(disk, DIRECTORY)
     assert (reopened.record_count, int(reopened.last_record)) == (20_000, 19_999)
-    assert disk.read_bytes < 400_000 < disk.get_file_sizes()[DIRECTORY / "ledger.log"] / 5
+    assert disk.read_bytes.total() < 400_000 < disk.get_file_sizes()[DIRECTORY / "ledger.log"] / 5
 
 
 @settings(max_examples=400, derandomize=True, deadline=None)
@@ -114,7 +114,7 @@ def test_fuzzed_files_are_read_or_refused_with_bounded_reads(payloads, mutations
         disk = SimulatedDisk(random.Random(0), {DIRECTORY / file_name: content})
         with suppress(CorruptionError):
             open_log(disk)
-        assert disk.read_bytes <= 10 * len(content)
+        assert disk.read_bytes.total() <= 10 * len(content)
 
 
 def test_an_append_after_a_checkpoint_needs_one_sync_and_no_growth():
