@@ -58,7 +58,7 @@ def send_rows(scheduler, rows, time_s):
     with measure_cpu("assign"):
         batch = scheduler.assign_times(rows, "producer", False, time_s)
     with measure_cpu("look_up"):
-        stored_values = scheduler.ids.create_reader()(rows.id_hashes)
+        stored_values = scheduler.ids.create_reader()(batch.id_hashes)
     with measure_cpu("add"):
         scheduler.add_batch(batch, stored_values)
     with measure_cpu("take"):

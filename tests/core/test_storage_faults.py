@@ -111,7 +111,7 @@ def test_version_1_batches_have_the_digests_that_were_stored(tmp_path):
         records = list(store.recover().log_records)
     assert records
     for record in records:
-        rows = record.decode_batch(len(record.indexes) // 2 // len(record.labels)).rows
+        rows = record.decode_rows(len(record.indexes) // 2 // len(record.labels))
         assert version_1.compute_digest(rows)[:8] == record.digest
 
 

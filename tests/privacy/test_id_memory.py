@@ -8,12 +8,13 @@ import pytest
 
 from meshwell.native._hash_table import add_to_filter, find_filter_matches, merge_entries
 from meshwell.privacy import id_memory, id_segments
-from meshwell.privacy.id_memory import KEY_MULTIPLIER, IdMemory, IdMemoryState
+from meshwell.privacy.id_memory import IdMemory, IdMemoryState
+from meshwell.privacy.id_segments import KEY_MULTIPLIER
 from meshwell.storage import CorruptionError, LocalFileSystem
 from meshwell.storage.segments import SegmentDirectory
 
 HOUR_S = 3_600
-INVERSE_MULTIPLIER = np.uint64(pow(int(KEY_MULTIPLIER), -1, 2**64))
+INVERSE_MULTIPLIER = np.uint64(pow(KEY_MULTIPLIER, -1, 2**64))
 
 
 def create_memory(tmp_path, segment_ids, state=None):
@@ -21,9 +22,9 @@ def create_memory(tmp_path, segment_ids, state=None):
     return IdMemory(state or IdMemoryState(), directory, segment_ids.__next__)
 
 
-def add_ids(memory, ids):
-    flags = np.ones(len(ids), np.uint32)
-    return memory.add_flags(ids, flags, memory.create_reader()(ids), HOUR_S, 0)
+def add_ids(memory, ids, expiry_s=HOUR_S, time_s=0):
+    stored_values = memory.create_reader()(ids.tobytes())
+    return memory.add_flags(ids.tobytes(), b"\1" * len(ids), stored_values, expiry_s, time_s)
 
 
 def run_tasks(memory, time_s=0, max_count=None):
@@ -53,18 +54,20 @@ def test_flags_equal_those_of_a_dictionary(tmp_path, monkeypatch, distribution, 
     for hour in range(1, 120):
         ids = rng.choice(all_ids, rng.integers(400))
         flags, expiry_hour = (
-            1 << rng.integers(8, size=len(ids), dtype="u4"),
+            1 << rng.integers(8, size=len(ids), dtype="u1"),
             hour + rng.integers(60),
         )
-        stored_values = memory.create_reader()(ids)
+        stored_values = memory.create_reader()(ids.tobytes())
         run_tasks(memory, hour * HOUR_S, rng.integers(5))
-        actual = memory.add_flags(ids, flags, stored_values, expiry_hour * HOUR_S, hour * HOUR_S)
+        actual = memory.add_flags(
+            ids.tobytes(), flags.tobytes(), stored_values, expiry_hour * HOUR_S, hour * HOUR_S
+        )
         expected = []
         for key, flag in zip(ids.tolist(), flags.tolist(), strict=True):
             old_hour, old_flags = entries.get(key, (0, 0))
             expected.append(old_flags if key and old_hour >= hour else 0)
             entries[key] = max(old_hour, expiry_hour), expected[-1] | flag
-        assert actual.tolist() == expected
+        assert list(actual) == expected
         if hour % 25 == 0:
             data = msgspec.msgpack.encode(memory.get_state())
             state = msgspec.msgpack.decode(data, type=IdMemoryState)
@@ -76,12 +79,23 @@ def test_merges_bound_the_segments_and_drop_expired_ids(tmp_path, monkeypatch):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 100)
     memory = create_memory(tmp_path, itertools.count())
     for hour, ids in enumerate(np.arange(1, 30_001, dtype="u8").reshape(-1, 100)):
-        flags, stored_values = np.ones(100, "u4"), memory.create_reader()(ids)
-        memory.add_flags(ids, flags, stored_values, (hour + 20) * HOUR_S, hour * HOUR_S)
+        add_ids(memory, ids, (hour + 20) * HOUR_S, hour * HOUR_S)
         run_tasks(memory, hour * HOUR_S)
         segments = memory.get_state().segments
         assert len(segments) <= 6
         assert sum(segment.entry_count for segment in segments) <= 2 * 2_100 + 300
+
+
+def test_few_segments_lack_a_filter_and_the_filters_are_bounded(tmp_path, monkeypatch):
+    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 100)
+    monkeypatch.setattr(id_segments, "MAX_FILTERED_ENTRY_COUNT", 2_000)
+    memory = create_memory(tmp_path, itertools.count())
+    for ids in np.arange(1, 100_001, dtype="u8").reshape(-1, 100):
+        add_ids(memory, ids)
+        run_tasks(memory)
+        segments = memory.get_state().segments
+        assert sum(not segment.filter_word_count for segment in segments) <= 3
+        assert sum(item.entry_count for item in segments if item.filter_word_count) <= 2 * 2_000
 
 
 def test_damaged_block_is_an_error_and_not_an_unknown_id(tmp_path):
@@ -99,12 +113,12 @@ def test_filter_matches_every_added_key_and_few_others():
     keys = np.arange(1, 400_001, dtype="u8") * KEY_MULTIPLIER
     words = np.zeros(200_000 // id_segments.FILTER_ENTRIES_PER_WORD, np.uint64)
     add_to_filter(words, keys[:200_000])
-    matches = find_filter_matches(words, keys)
+    matches = find_filter_matches(words, keys.tobytes(), 1)
     assert matches[:200_000] == list(range(200_000))
-    assert len(matches) < 200_000 * 1.002
+    assert len(matches) < 200_000 * 1.0005
 
 
 def test_full_table_is_an_error():
     keys, values = np.arange(1, 4, dtype="u8"), np.ones(3, "u4")
     with pytest.raises(ValueError, match="first_slot"):
-        merge_entries(np.zeros(2, "u8"), np.zeros(2, "u4"), keys, values, values.copy(), 0)
+        merge_entries(np.zeros(2, "u8"), np.zeros(2, "u4"), keys, 1, values, bytearray(3), 0, 0)

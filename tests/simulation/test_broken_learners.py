@@ -82,7 +82,7 @@ def test_replay_into_the_mechanism(expect_violation):
         initialize(learner, settings, alliance, stored, *arguments, **keywords)
         for record in records:
             if isinstance(record, BatchRecord):
-                rows = record.decode_batch(len(alliance.features.field_sizes)).rows
+                rows = record.decode_rows(len(alliance.features.field_sizes))
                 learner._shared.add_rows(rows.indexes, rows.labels)
 
     message = "without passing the watermark"
@@ -111,7 +111,7 @@ def test_watermark_that_trusts_the_disk(expect_violation):
     ],
 )
 def test_ids_are_not_remembered(expect_violation, part, claim_flags, fault):
-    flags = np.array(claim_flags, id_rules.CLAIM_FLAGS.dtype)
+    flags = dict(enumerate(claim_flags))
     message = f"{part} entered the mechanism again"
     expect_violation("P1", message, id_rules, "CLAIM_FLAGS", flags, fault)
 
@@ -170,7 +170,8 @@ def test_checkpointed_local_model_is_not_loaded(expect_violation):
 
 
 def test_resent_rows_train_the_local_model_again(expect_violation):
-    flags, resend = 0 * id_rules.SEEN_FLAGS, faults.Resend(members=[0], start_round=9, age_rounds=5)
+    flags = dict.fromkeys(id_rules.SEEN_FLAGS, 0)
+    resend = faults.Resend(members=[0], start_round=9, age_rounds=5)
     expect_violation("P4", "local model's row", id_rules, "SEEN_FLAGS", flags, resend)
 
 

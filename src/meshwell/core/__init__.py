@@ -1,12 +1,6 @@
 """The learner's state machine and its recovery. Only `LearnerStore` does I/O."""
 
-from meshwell.core.ingest import (
-    ACCEPTED,
-    BatchRequest,
-    BatchResult,
-    Outcome,
-    ProducerStatus,
-)
+from meshwell.core.ingest import BatchRequest, BatchResult, Outcome, ProducerStatus
 from meshwell.core.learner import Learner, RoundOutput
 from meshwell.core.producers import DIGEST_WINDOW
 from meshwell.core.publisher import Snapshot
@@ -30,7 +24,6 @@ from meshwell.gossip import Instant
 from meshwell.privacy import LedgerRecord, RowCounts, decode_ledger_record
 
 __all__ = [
-    "ACCEPTED",
     "DIGEST_WINDOW",
     "BatchRequest",
     "BatchResult",

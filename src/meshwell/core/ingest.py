@@ -17,8 +17,7 @@ from meshwell.core.logged_state import LoggedState
 from meshwell.core.producers import DIGEST_BYTES
 from meshwell.core.records import BatchRecord
 from meshwell.features import EncodedBatch
-from meshwell.privacy import RowCounts, SpendLedger, TimedBatch
-from meshwell.privacy.id_segments import KeyArray, ValueArray
+from meshwell.privacy import RowCounts, SpendLedger, TimedBatch, ValueArray
 from meshwell.storage.records import encode_record
 from meshwell.storage.segments import SegmentTask
 
@@ -37,9 +36,6 @@ class Outcome(Enum):
     SEQUENCE_EXPIRED = "sequence_expired"  # used, but too old to compare the content
     OVERLOADED = "overloaded"
     STORAGE_FAILED = "storage_failed"
-
-
-ACCEPTED = Outcome.ACCEPTED
 
 
 class BatchRequest(Struct, frozen=True, gc=False):
@@ -72,10 +68,18 @@ ResultCallback = Callable[[BatchResult], object]
 
 class _PendingBatch(Struct):
     record: BatchRecord
-    batch: TimedBatch
+    rows: EncodedBatch
     waiters: list[tuple[ResultCallback, Outcome]]
-    result: tuple[RowCounts, EncodedBatch] | None = None  # of `RowScheduler.add_batch`
+    result: tuple[RowCounts, EncodedBatch] | None = None  # of `LoggedState.start_batch`
     trained_row_count: int = 0
+
+
+def _create_record(request: BatchRequest, digest: bytes, batch: TimedBatch) -> BatchRecord:
+    header = request.producer_id, request.sequence, request.cursor, digest
+    columns = batch.indexes, batch.labels, batch.id_hashes, batch.share_times
+    if (transaction_times := request.batch.transaction_times.tobytes()) == batch.share_times:
+        transaction_times = b""
+    return BatchRecord(*header, *columns, transaction_times, batch.arrival_s, batch.expiry_limit_s)
 
 
 class Ingest:
@@ -109,7 +113,7 @@ class Ingest:
         if not self._unwritten:
             return [], None
         self._in_flight, self._unwritten = deque(self._unwritten), []
-        id_hashes = [pending.batch.rows.id_hashes for pending in self._in_flight]
+        id_hashes = [pending.record.id_hashes for pending in self._in_flight]
         task = partial(self._look_up_ids, self._state.scheduler.ids.create_reader(), id_hashes)
         return [encode_record(pending.record) for pending in self._in_flight], task
 
@@ -121,7 +125,9 @@ class Ingest:
             pending = self._in_flight[0]
             if pending.result is None:
                 stored_values = self._stored_id_values.popleft()
-                pending.result = self._state.scheduler.add_batch(pending.batch, stored_values)
+                pending.result = self._state.start_batch(
+                    pending.record, pending.rows, stored_values
+                )
             (counts, rows), start = pending.result, pending.trained_row_count
             pending.trained_row_count = end = start + max_row_count
             is_split = start or end < rows.row_count
@@ -171,8 +177,9 @@ class Ingest:
             pending.waiters.append((on_done, outcome))
         elif sequence == next_sequence or (producer_id, sequence - 1) in self._pending:
             batch = scheduler.assign_times(rows, producer_id, request.is_local_only, wall_s)
-            record = BatchRecord.from_batch(producer_id, sequence, request.cursor, digest, batch)
-            pending = _PendingBatch(record, batch, [(on_done, Outcome.ACCEPTED)])
+            pending = _PendingBatch(
+                _create_record(request, digest, batch), rows, [(on_done, Outcome.ACCEPTED)]
+            )
             self._pending[producer_id, sequence] = pending
             self._unwritten.append(pending)
             self._pending_row_count += rows.row_count
@@ -182,7 +189,7 @@ class Ingest:
         return None
 
     def _look_up_ids(
-        self, read_values: Callable[[KeyArray], ValueArray], id_hashes: list[KeyArray]
+        self, read_values: Callable[[bytes], ValueArray], id_hashes: list[bytes]
     ) -> Callable[[], None]:
         return partial(self._stored_id_values.extend, list(map(read_values, id_hashes)))
 

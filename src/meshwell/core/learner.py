@@ -36,13 +36,13 @@ from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import (
     ALL_PRODUCERS,
+    KeyArray,
     RandomSource,
     RoundTime,
     RowScheduler,
     SpendLedger,
     draw_integer,
 )
-from meshwell.privacy.id_segments import KeyArray
 from meshwell.storage import StorageError
 
 JOIN_TIMEOUT_TICKS = 15  # without any neighbor, before the stored snapshot is published

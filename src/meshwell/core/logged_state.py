@@ -10,7 +10,7 @@ from meshwell.core.producers import ProducerTable
 from meshwell.core.records import BatchRecord, Checkpoint, Identity, LogRecord, SnapshotRecord
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.learning.local_model import LocalModel
-from meshwell.privacy import RowScheduler
+from meshwell.privacy import NOT_TRAINED, RowCounts, RowScheduler, ValueArray
 from meshwell.storage.records import RecordError, encode_record
 
 
@@ -55,6 +55,17 @@ class LoggedState:
     def apply_snapshot(self, record: SnapshotRecord) -> None:
         self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")
 
+    def start_batch(
+        self, record: BatchRecord, rows: EncodedBatch, stored_values: ValueArray
+    ) -> tuple[RowCounts, EncodedBatch]:
+        """Schedule the record's `rows`, and return those that the local model lacks."""
+        counts, label_bytes = self.scheduler.add_batch(record.get_timed_batch(), stored_values)
+        if label_bytes != record.labels:
+            labels = np.frombuffer(label_bytes, np.uint8)
+            rows = rows.select_rows(labels != NOT_TRAINED)
+            rows.labels = labels[labels != NOT_TRAINED]
+        return counts, rows
+
     def learn_rows(self, rows: EncodedBatch) -> None:
         self.local_model.learn_rows(
             self.snapshot, rows.indexes, rows.labels, rows.transaction_times
@@ -83,8 +94,7 @@ class LoggedState:
         return encode_record(checkpoint), obsolete_segment_ids
 
     def _replay_batch(self, record: BatchRecord, field_count: int) -> None:
-        batch = record.decode_batch(field_count)
-        stored_values = self.scheduler.ids.create_reader()(batch.rows.id_hashes)
-        _, new_rows = self.scheduler.add_batch(batch, stored_values)
+        stored_values = self.scheduler.ids.create_reader()(record.id_hashes)
+        _, new_rows = self.start_batch(record, record.decode_rows(field_count), stored_values)
         self.learn_rows(new_rows)
         self.finish_batch(record, new_rows)

@@ -1,7 +1,5 @@
 """The contents of the batch log and its checkpoint. Arrays are little-endian bytes."""
 
-from typing import Self
-
 import msgspec
 import numpy as np
 
@@ -23,38 +21,20 @@ class BatchRecord(msgspec.Struct, frozen=True, array_like=True, tag=0):
     arrival_s: UnixTime = 0.0
     expiry_limit_s: UnixTime = 0.0
 
-    @classmethod
-    def from_batch(
-        cls, producer_id: str, sequence: int, cursor: str | None, digest: bytes, batch: TimedBatch
-    ) -> Self:
-        rows, share_times = batch.rows, batch.share_times.tobytes()
-        transaction_times = rows.transaction_times.tobytes()
-        return cls(
-            producer_id,
-            sequence,
-            cursor,
-            digest,
-            rows.indexes.tobytes(),
-            rows.labels.tobytes(),
-            rows.id_hashes.tobytes(),
-            share_times,
-            b"" if transaction_times == share_times else transaction_times,
-            batch.arrival_s,
-            batch.expiry_limit_s,
-        )
+    def get_timed_batch(self) -> TimedBatch:
+        columns = self.indexes, self.labels, self.id_hashes, self.share_times
+        return TimedBatch(*columns, self.arrival_s, self.expiry_limit_s)
 
-    def decode_batch(self, field_count: int) -> TimedBatch:
+    def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""
         row_count = len(self.labels)
-        share_times = np.frombuffer(self.share_times, "<f8").reshape(row_count)
-        rows = EncodedBatch(
+        return EncodedBatch(
             np.frombuffer(self.indexes, "<u2").reshape(row_count, field_count),
             np.frombuffer(self.labels, np.uint8),
             np.frombuffer(self.id_hashes, "<u8").reshape(row_count),
-            share_times,
+            np.frombuffer(self.share_times, "<f8").reshape(row_count),
             np.frombuffer(self.transaction_times or self.share_times, "<f8").reshape(row_count),
         )
-        return TimedBatch(rows, share_times, self.arrival_s, self.expiry_limit_s)
 
 
 class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):

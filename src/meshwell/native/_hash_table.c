@@ -6,32 +6,38 @@ enum { FLAG_MASK = 0xff, FILTER_BLOCK_WORDS = 8 };
 INLINE Py_ssize_t scale_key(uint64_t key, Py_ssize_t count) { return (key >> 32) * count >> 32; }
 
 static PyObject *merge_entries(PyObject *self, PyObject *args) {
-    BUFFER(table_keys); BUFFER(table_values); BUFFER(keys); BUFFER(values); BUFFER(previous_values);
-    unsigned int min_value;
-    if (!PyArg_ParseTuple(args, "w*w*y*y*w*I", &table_keys, &table_values, &keys, &values,
-                          &previous_values, &min_value))
+    BUFFER(table_keys); BUFFER(table_values); BUFFER(ids); BUFFER(stored_values); BUFFER(flags);
+    unsigned long long multiplier;
+    unsigned int expiry, min_value;
+    if (!PyArg_ParseTuple(args, "w*w*y*Ky*w*II", &table_keys, &table_values, &ids, &multiplier,
+                          &stored_values, &flags, &expiry, &min_value))
         return NULL;
-    Py_ssize_t size = COUNT(table_keys, uint64_t), count = COUNT(keys, uint64_t), added_count = 0;
+    Py_ssize_t size = COUNT(table_keys, uint64_t), count = COUNT(ids, uint64_t), added_count = 0;
     REQUIRE(size > 0 && size <= UINT32_MAX && COUNT(table_values, uint32_t) == size);
-    REQUIRE(COUNT(values, uint32_t) == count && COUNT(previous_values, uint32_t) == count);
-    uint64_t *slot_keys = table_keys.buf, *key = keys.buf;
-    uint32_t *slot_values = table_values.buf, *value = values.buf, *previous = previous_values.buf;
+    REQUIRE(COUNT(stored_values, uint32_t) == count && flags.len == count);
+    uint64_t *slot_keys = table_keys.buf, *id = ids.buf;
+    uint32_t *slot_values = table_values.buf, *stored = stored_values.buf;
+    uint8_t *flag = flags.buf;
     for (Py_ssize_t i = 0; i < count; i++) {
-        __builtin_prefetch(slot_keys + scale_key(key[i], size));
-        __builtin_prefetch(slot_values + scale_key(key[i], size));
+        __builtin_prefetch(slot_keys + scale_key(id[i] * multiplier, size));
+        __builtin_prefetch(slot_values + scale_key(id[i] * multiplier, size));
     }
     for (Py_ssize_t i = 0; i < count; i++) {
-        if (!key[i]) continue;
-        Py_ssize_t first_slot = scale_key(key[i], size), slot = first_slot;
-        while (slot_keys[slot] && slot_keys[slot] != key[i]) {
-            slot = slot + 1 < size ? slot + 1 : 0;
-            REQUIRE(slot != first_slot);
+        uint64_t key = id[i] * multiplier;
+        uint32_t previous = 0;
+        if (key) {
+            Py_ssize_t first_slot = scale_key(key, size), slot = first_slot;
+            while (slot_keys[slot] && slot_keys[slot] != key) {
+                slot = slot + 1 < size ? slot + 1 : 0;
+                REQUIRE(slot != first_slot);
+            }
+            added_count += !slot_keys[slot];
+            previous = Py_MAX(stored[i], slot_values[slot]);
+            if (previous < min_value) previous = 0;
+            slot_keys[slot] = key;
+            slot_values[slot] = Py_MAX(previous, expiry) | (previous & FLAG_MASK) | flag[i];
         }
-        added_count += !slot_keys[slot];
-        uint32_t old = Py_MAX(previous[i], slot_values[slot]);
-        previous[i] = old = old < min_value ? 0 : old;
-        slot_keys[slot] = key[i];
-        slot_values[slot] = Py_MAX(old, value[i]) | ((old | value[i]) & FLAG_MASK);
+        flag[i] = previous & FLAG_MASK;
     }
     return PyLong_FromSsize_t(added_count);
 }
@@ -58,17 +64,18 @@ static PyObject *add_to_filter(PyObject *self, PyObject *args) {
 }
 
 static PyObject *find_filter_matches(PyObject *self, PyObject *args) {
-    BUFFER(filter); BUFFER(keys);
-    if (!PyArg_ParseTuple(args, "y*y*", &filter, &keys)) return NULL;
+    BUFFER(filter); BUFFER(ids);
+    unsigned long long multiplier;
+    if (!PyArg_ParseTuple(args, "y*y*K", &filter, &ids, &multiplier)) return NULL;
     REQUIRE(COUNT(filter, uint64_t) >= FILTER_BLOCK_WORDS);
-    const uint64_t *key = keys.buf;
-    for (Py_ssize_t i = 0; i < COUNT(keys, uint64_t); i++)
-        __builtin_prefetch(get_filter_block(&filter, key[i]));
+    const uint64_t *id = ids.buf;
+    for (Py_ssize_t i = 0; i < COUNT(ids, uint64_t); i++)
+        __builtin_prefetch(get_filter_block(&filter, id[i] * multiplier));
     PyObject *matches = PyList_New(0);
-    for (Py_ssize_t i = 0; matches && i < COUNT(keys, uint64_t); i++) {
-        const uint64_t *block = get_filter_block(&filter, key[i]);
+    for (Py_ssize_t i = 0; matches && i < COUNT(ids, uint64_t); i++) {
+        const uint64_t key = id[i] * multiplier, *block = get_filter_block(&filter, key);
         int word = 0;
-        while (word < FILTER_BLOCK_WORDS && block[word] & get_filter_bit(key[i], word)) word++;
+        while (word < FILTER_BLOCK_WORDS && block[word] & get_filter_bit(key, word)) word++;
         if (word < FILTER_BLOCK_WORDS) continue;
         PyObject *index = PyLong_FromSsize_t(i);
         if (!index || PyList_Append(matches, index)) Py_CLEAR(matches);

@@ -7,6 +7,8 @@ from meshwell.privacy.gaussian import (
     compute_mu_limit,
     is_delta_deliverable,
 )
+from meshwell.privacy.id_rules import NOT_TRAINED
+from meshwell.privacy.id_segments import KeyArray, ValueArray
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.ledger_record import (
     ALL_PRODUCERS,
@@ -23,6 +25,8 @@ __all__ = [
     "ALL_PRODUCERS",
     "COUNT_GAIN",
     "DEFAULT_DELTA",
+    "NOT_TRAINED",
+    "KeyArray",
     "LedgerRecord",
     "NoisedSums",
     "RandomSource",
@@ -34,6 +38,7 @@ __all__ = [
     "SpendLedger",
     "SystemRandomSource",
     "TimedBatch",
+    "ValueArray",
     "WindowMechanism",
     "calibrate_noise_multiplier",
     "compute_epsilon",

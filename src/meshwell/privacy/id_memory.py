@@ -14,10 +14,10 @@ import numpy as np
 
 from meshwell.native._hash_table import merge_entries
 from meshwell.privacy.id_segments import (
+    KEY_MULTIPLIER,
     Entries,
     IdSegment,
     IdSegmentLayout,
-    KeyArray,
     ValueArray,
     write_id_segment,
 )
@@ -28,8 +28,9 @@ FREEZE_ENTRY_COUNT = 48_000
 MAX_TABLE_LOAD = 0.8
 MAX_FROZEN_ENTRY_COUNT = 1_000_000  # reached if segment writes hang or fail
 MIN_MERGE_COUNT = 4  # The smallest segments merge once none of them has most of their entries.
+# A segment without a filter costs one read per id, so it absorbs the smaller ones sooner.
+UNFILTERED_SIZE_RATIO = 8
 STEPS_PER_TASK = 16  # of a merge, which can take minutes
-KEY_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)  # odd, so distinct ids have distinct keys
 
 
 class IdMemoryState(msgspec.Struct, frozen=True, array_like=True):
@@ -64,7 +65,7 @@ class IdMemory:
     def is_full(self) -> bool:
         return sum(table.entry_count for table in self._frozen) >= MAX_FROZEN_ENTRY_COUNT
 
-    def create_reader(self) -> Callable[[KeyArray], ValueArray]:
+    def create_reader(self) -> Callable[[bytes], ValueArray]:
         """Return a blocking function, for any thread, that finds `stored_values` of id hashes.
 
         Its results are valid for `add_flags` until the next call of this method.
@@ -78,20 +79,20 @@ class IdMemory:
 
     def add_flags(
         self,
-        id_hashes: KeyArray,
-        flags: ValueArray,
+        id_hashes: bytes,
+        flags: bytes,
         stored_values: ValueArray,
         expiry_s: float,
         time_s: float,
-    ) -> ValueArray:
+    ) -> bytes:
         """Set each id's flags, in order, until `expiry_s`. Return those that it had at `time_s`."""
-        if self._entry_count + len(id_hashes) > MAX_TABLE_LOAD * len(self._keys):
-            self._fill_table(self._sort_entries(), len(id_hashes))
-        keys, values = id_hashes * KEY_MULTIPLIER, flags | np.uint32(_encode_hour(expiry_s))
+        if self._entry_count + len(flags) > MAX_TABLE_LOAD * len(self._keys):
+            self._fill_table(self._sort_entries(), len(flags))
+        flag_buffer, hours = bytearray(flags), (_encode_hour(expiry_s), _encode_hour(time_s))
         self._entry_count += merge_entries(
-            self._keys, self._values, keys, values, stored_values, _encode_hour(time_s)
+            self._keys, self._values, id_hashes, KEY_MULTIPLIER, stored_values, flag_buffer, *hours
         )
-        return stored_values & np.uint32(2**FLAG_BITS - 1)
+        return bytes(flag_buffer)
 
     def create_task(self, time_s: float) -> SegmentTask | None:
         """Return the next write. It drops the entries that expired before `time_s`."""
@@ -117,13 +118,16 @@ class IdMemory:
     def _fill_table(self, entries: Entries, extra_count: int) -> None:
         size = 2 ** int((entries.entry_count + extra_count) / MAX_TABLE_LOAD).bit_length()
         self._keys, self._values = np.zeros(size, np.uint64), np.zeros(size, np.uint32)
-        previous_values = np.zeros_like(entries.values)
-        self._entry_count = merge_entries(self._keys, self._values, *entries, previous_values, 0)
+        keys, flags = entries.keys.tobytes(), bytearray(entries.entry_count)
+        self._entry_count = merge_entries(
+            self._keys, self._values, keys, 1, entries.values, flags, 0, 0
+        )
 
     def _select_merge_sources(self) -> list[IdSegment]:
         smaller_entry_count = source_count = 0
         for index, segment in enumerate(self._segments):
-            if index + 1 >= MIN_MERGE_COUNT and smaller_entry_count >= segment.entry_count:
+            ratio = 1 if segment.layout.filter_word_count else UNFILTERED_SIZE_RATIO
+            if index + 1 >= MIN_MERGE_COUNT and ratio * smaller_entry_count >= segment.entry_count:
                 source_count = index + 1
             smaller_entry_count += segment.entry_count
         return self._segments[:source_count]
@@ -162,8 +166,8 @@ class IdMemory:
         self._segments = sorted([*self._segments, merged], key=lambda item: item.entry_count)
 
 
-def _read_values(sources: list[Entries | IdSegment], id_hashes: KeyArray) -> ValueArray:
-    keys, values = id_hashes * KEY_MULTIPLIER, np.zeros(len(id_hashes), np.uint32)
+def _read_values(sources: list[Entries | IdSegment], id_hashes: bytes) -> ValueArray:
+    values = np.zeros(len(id_hashes) // 8, np.uint32)
     for source in sources:
-        source.find_values(keys, values)
+        source.find_values(id_hashes, values)
     return values

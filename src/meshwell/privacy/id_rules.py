@@ -1,54 +1,82 @@
-"""What a row may still do, given the flags that earlier rows with its id have set.
+"""What one row may still do, given the flags that earlier rows with its id have set.
 
-`claim` flags protect privacy: an id is scheduled at most once with label code 0, 1 or 2, at most
+`CLAIMED` flags protect privacy: an id is scheduled at most once with label code 0, 1 or 2, at most
 once with code 3, and never with both code 3 and code 0 or 1. A fenced row claims nothing, so it can
-be sent again after `meshwell unfence`. `trained` flags make each id count once in the local model.
+be sent again after `meshwell unfence`. `TRAINED` flags make each id count once in the local model.
 """
 
-import numpy as np
+from collections.abc import Callable
+from enum import IntEnum
+from itertools import product
 
 from meshwell.features import LabelCode
 
 TRANSACTION_CLAIMED, REPORT_CLAIMED, TRANSACTION_TRAINED, REPORT_TRAINED, RETRACTED = 1, 2, 4, 8, 16
+FLAG_SET_COUNT = 2 * RETRACTED
 NOT_TRAINED = 255
 
-# By label code. A row that is not fenced sets these, and is scheduled only if none was set.
-CLAIM_FLAGS = np.array(
-    [
-        TRANSACTION_CLAIMED | REPORT_CLAIMED,
-        TRANSACTION_CLAIMED | REPORT_CLAIMED,
-        TRANSACTION_CLAIMED,
-        REPORT_CLAIMED,
-        0,
-    ],
-    np.uint32,
-)
-# By label code. Every row sets these. A retraction also cancels a report that arrives after it.
-SEEN_FLAGS = np.array(
-    [
-        TRANSACTION_TRAINED,
-        TRANSACTION_TRAINED | REPORT_TRAINED,
-        TRANSACTION_TRAINED,
-        REPORT_TRAINED,
-        REPORT_TRAINED | REPORT_CLAIMED | RETRACTED,
-    ],
-    np.uint32,
-)
+# A row that is not fenced sets these, and is scheduled only if none was set.
+CLAIM_FLAGS = {
+    LabelCode.LEGITIMATE: TRANSACTION_CLAIMED | REPORT_CLAIMED,
+    LabelCode.FRAUD: TRANSACTION_CLAIMED | REPORT_CLAIMED,
+    LabelCode.TRANSACTION: TRANSACTION_CLAIMED,
+    LabelCode.FRAUD_REPORT: REPORT_CLAIMED,
+    LabelCode.RETRACTION: 0,
+}
+# Every row sets these. A retraction also cancels a report that arrives after it.
+SEEN_FLAGS = {
+    LabelCode.LEGITIMATE: TRANSACTION_TRAINED,
+    LabelCode.FRAUD: TRANSACTION_TRAINED | REPORT_TRAINED,
+    LabelCode.TRANSACTION: TRANSACTION_TRAINED,
+    LabelCode.FRAUD_REPORT: REPORT_TRAINED,
+    LabelCode.RETRACTION: REPORT_TRAINED | REPORT_CLAIMED | RETRACTED,
+}
 
 
-def _select_training_label(label: LabelCode, flags: int) -> int:
+class RowGroup(IntEnum):
+    """As in `RowCounts`. A row's `time_group` is the one that its time alone gives."""
+
+    SCHEDULED = 0
+    LATE = 1
+    FENCED = 2
+    DUPLICATE = 3
+
+
+def get_added_flags(label: LabelCode, time_group: RowGroup) -> int:
+    return SEEN_FLAGS[label] | (0 if time_group is RowGroup.FENCED else CLAIM_FLAGS[label])
+
+
+def select_group(label: LabelCode, time_group: RowGroup, flags: int) -> int:
+    if time_group is RowGroup.FENCED:
+        return time_group if SEEN_FLAGS[label] & ~flags else RowGroup.DUPLICATE
+    return RowGroup.DUPLICATE if CLAIM_FLAGS[label] & flags else time_group
+
+
+def select_training_label(label: LabelCode, _: RowGroup, flags: int) -> int:
     """Return the code of what the row adds to the local model, or NOT_TRAINED."""
     if label is LabelCode.RETRACTION:
         return label if flags & (REPORT_TRAINED | RETRACTED) == REPORT_TRAINED else NOT_TRAINED
-    new_flags = SEEN_FLAGS.item(label) & ~flags
+    new_flags = SEEN_FLAGS[label] & ~flags
     if new_flags == SEEN_FLAGS[label]:
         return label
     halves = {TRANSACTION_TRAINED: LabelCode.TRANSACTION, REPORT_TRAINED: LabelCode.FRAUD_REPORT}
     return halves.get(new_flags, NOT_TRAINED)
 
 
-# By label code and flags.
-TRAINING_LABELS = np.array(
-    [[_select_training_label(code, flags) for flags in range(2 * RETRACTED)] for code in LabelCode],
-    np.uint8,
-)
+class RuleTables:
+    """The functions above, indexed by the result of `classify_rows` and then by the flags."""
+
+    def __init__(self) -> None:
+        row_classes = list(product(LabelCode, (RowGroup.SCHEDULED, RowGroup.LATE, RowGroup.FENCED)))
+
+        def create_table(select_value: Callable[[LabelCode, RowGroup, int], int]) -> bytes:
+            return b"".join(
+                bytes(select_value(*row_class, flags) for flags in range(FLAG_SET_COUNT))
+                * (256 // FLAG_SET_COUNT)
+                for row_class in row_classes
+            )
+
+        added_flags = bytes(get_added_flags(*row_class) for row_class in row_classes)
+        self.added_flags = added_flags.ljust(256, b"\0")
+        self.groups = create_table(select_group)
+        self.training_labels = create_table(select_training_label)

@@ -22,12 +22,13 @@ from meshwell.storage.segments import SegmentDirectory, SegmentReader, SegmentSh
 KeyArray = NDArray[np.uint64]
 ValueArray = NDArray[np.uint32]
 
+KEY_MULTIPLIER = 0x9E3779B97F4A7C15  # odd, so distinct id hashes have distinct keys
 BLOCK_CAPACITY, MEAN_BLOCK_ENTRY_COUNT = 170, 144
 BLOCK_DTYPE = np.dtype([("keys", "<u8", BLOCK_CAPACITY), ("values", "<u4", BLOCK_CAPACITY)])
 BLOCK_BYTES, VALUES_OFFSET = BLOCK_DTYPE.itemsize, 8 * BLOCK_CAPACITY
 STEP_BLOCK_COUNT = 64  # bounds the memory of a merge, and how long it delays other tasks
-FILTER_ENTRIES_PER_WORD = 4  # gives about 0.1% false matches
-MAX_FILTERED_ENTRY_COUNT = 8_000_000  # A larger segment has no filter, which bounds memory.
+FILTER_ENTRIES_PER_WORD = 3  # gives about 0.02% false matches
+MAX_FILTERED_ENTRY_COUNT = 1_000_000  # A larger segment has no filter, which bounds memory.
 
 
 class Entries(NamedTuple):
@@ -40,8 +41,9 @@ class Entries(NamedTuple):
     def entry_count(self) -> int:
         return len(self.keys)
 
-    def find_values(self, keys: KeyArray, values: ValueArray) -> None:
-        """Raise each element of `values` to the value of its key."""
+    def find_values(self, id_hashes: bytes, values: ValueArray) -> None:
+        """Raise each element of `values` to the value of its id."""
+        keys = _compute_keys(id_hashes)
         indexes = np.minimum(self.keys.searchsorted(keys), len(self.keys) - 1)
         np.maximum(values, self.values[indexes] * (self.keys[indexes] == keys), out=values)
 
@@ -73,14 +75,17 @@ class IdSegment:
             data = reader.read_blocks(layout.block_count, layout.get_shape().block_count)
         self._filter = np.frombuffer(data, np.uint64, layout.filter_word_count)
 
-    def find_values(self, keys: KeyArray, values: ValueArray) -> None:
-        """Raise each element of `values` to the value of its key."""
-        rows = find_filter_matches(self._filter, keys) if len(self._filter) else range(len(keys))
+    def find_values(self, id_hashes: bytes, values: ValueArray) -> None:
+        """Raise each element of `values` to the value of its id."""
+        rows: Sequence[int] = range(len(values))
+        if self.layout.filter_word_count:
+            rows = find_filter_matches(self._filter, id_hashes, KEY_MULTIPLIER)
         if rows:
+            keys = _compute_keys(id_hashes).tolist()
             with self._open_reader() as reader:
                 for row in rows:
-                    if (value := self._read_value(reader, keys.item(row))) > values.item(row):
-                        values[row] = value
+                    if value := self._read_value(reader, keys[row]):
+                        values[row] = max(value, values.item(row))
 
     def read_entries(self) -> Iterator[Entries]:
         block_count = self.layout.block_count
@@ -125,6 +130,10 @@ def write_id_segment(
     for _ in directory.write_segment(segment_id, BLOCK_BYTES, chunks):
         yield
     return IdSegment(directory, layout)
+
+
+def _compute_keys(id_hashes: bytes) -> KeyArray:
+    return np.frombuffer(id_hashes, np.uint64) * np.uint64(KEY_MULTIPLIER)
 
 
 def _merge_sources(sources: Sequence[Entries | IdSegment], min_value: int) -> Iterator[Entries]:

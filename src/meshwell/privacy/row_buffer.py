@@ -9,7 +9,7 @@ its time.
 import heapq
 from bisect import bisect_right
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 
 import msgspec
@@ -54,7 +54,7 @@ class _Chunk:
 
     rows: RowArray
     is_stored: bool
-    time_s: float = field(init=False)  # of the first row
+    time_s: float = 0.0  # of the first row
 
     def __lt__(self, other: "_Chunk") -> bool:
         return self.time_s < other.time_s
@@ -103,32 +103,36 @@ class RowBuffer:
         self._update_next_block_time()
         self.row_count = sum(layout.row_count for layout in state.segments)
         self.skipped_row_count = self._unstored_row_count = 0
-        self.add_rows(np.frombuffer(state.rows, dtype))
+        self.add_rows(state.rows, is_sorted=False)
 
     @property
     def is_full(self) -> bool:
         return self._unstored_row_count >= MAX_UNSTORED_ROW_COUNT
 
-    def add_rows(self, rows: RowArray) -> None:
-        if len(rows):
-            self._new_rows.append(rows)
+    def add_rows(self, records: bytes, is_sorted: bool) -> None:
+        if len(rows := np.frombuffer(records, self._dtype)):
+            self._new_rows.append(rows if is_sorted else self._sort_rows([rows]))
             self.row_count += len(rows)
             self._unstored_row_count += len(rows)
 
     def take_rows(self, after_s: float, until_s: float) -> list[RowArray]:
         """Remove the rows with a time up to `until_s`, and return those later than `after_s`."""
-        self._sort_new_rows()
         self._load_until_s = until_s + self._read_ahead_s
+        if not self.row_count:
+            return []
+        self._sort_new_rows()
         if self._next_block_time_s <= after_s:
             self._skip_blocks(after_s)
         chunks, parts = self._chunks, []
         while chunks and chunks[0].time_s <= until_s:
             chunk = heapq.heappop(chunks)
-            bounds = self._start_s, after_s, until_s
-            old_count, start, end = chunk.rows["time"].searchsorted(bounds, "right").tolist()
+            times = chunk.rows["time"]
+            start, end = 0, bisect_right(times, until_s)
+            if chunk.time_s <= after_s:
+                start = bisect_right(times, after_s, hi=end)
+                self.skipped_row_count += start - bisect_right(times, self._start_s, hi=start)
             if start < end:
                 parts.append(chunk.rows[start:end])
-            self.skipped_row_count += max(0, min(start, end) - old_count)
             self.row_count -= end
             self._unstored_row_count -= 0 if chunk.is_stored else end
             chunk.rows = chunk.rows[end:]
@@ -171,8 +175,9 @@ class RowBuffer:
         return rows.take(rows["time"].argsort(kind="stable"))
 
     def _sort_new_rows(self) -> None:
-        if self._new_rows:
-            self._push_chunk(_Chunk(self._sort_rows(self._new_rows), is_stored=False))
+        if parts := self._new_rows:
+            rows = self._sort_rows(parts) if len(parts) > 1 else parts[0]
+            self._push_chunk(_Chunk(rows, is_stored=False))
             self._new_rows = []
 
     def _push_chunk(self, chunk: _Chunk) -> None:

@@ -14,10 +14,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from meshwell.arrays import BoolArray, Float64Array
+from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, LabelCode, RowKind
-from meshwell.privacy import id_rules
+from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
 from meshwell.privacy.id_memory import IdMemory, IdMemoryState
+from meshwell.privacy.id_rules import REPORT_CLAIMED, RowGroup, RuleTables
 from meshwell.privacy.id_segments import ValueArray
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
@@ -40,6 +41,7 @@ LABEL_CODES = {
     RowKind.TRANSACTIONS: bytes([LabelCode.TRANSACTION]),
     RowKind.FRAUD_REPORTS: bytes([LabelCode.FRAUD_REPORT, LabelCode.RETRACTION]),
 }
+ROW_GROUPS = tuple(RowGroup)
 
 
 class RowCounts(msgspec.Struct):
@@ -56,8 +58,10 @@ class RowCounts(msgspec.Struct):
 class TimedBatch(NamedTuple):
     """All that `add_batch` depends on besides earlier batches, so that a replay repeats it."""
 
-    rows: EncodedBatch
-    share_times: Float64Array  # NaN for a fenced row
+    indexes: bytes  # This and the next two are the arrays of `EncodedBatch`.
+    labels: bytes
+    id_hashes: bytes
+    share_times: bytes  # float64; NaN for a fenced row
     arrival_s: float
     expiry_limit_s: float  # Ids that expired before this time count as unknown.
 
@@ -73,8 +77,7 @@ class SchedulerState(msgspec.Struct, frozen=True, array_like=True):
         return [layout.get_shape() for layout in self.ids.segments + row_segments]
 
 
-def get_row_kind(rows: EncodedBatch) -> RowKind:
-    labels = rows.labels.tobytes()
+def _get_row_kind(labels: bytes) -> RowKind:
     for kind, codes in LABEL_CODES.items():
         if not labels.strip(codes):
             return kind
@@ -92,7 +95,8 @@ class RowScheduler:
         random_source: RandomSource,
     ) -> None:
         self._ledger, self._random_source = ledger, random_source
-        self._dtype, self._tolerance_s = create_row_dtype(field_count), tolerance_s
+        self._field_count, self._tolerance_s = field_count, tolerance_s
+        self._rules, dtype = RuleTables(), create_row_dtype(field_count)
         create_segment_id = partial(draw_integer, random_source, 7)
         self.ids = IdMemory(state.ids, directory, create_segment_id)
         self._watermarks: dict[RowKind, Watermark] = {}
@@ -101,7 +105,7 @@ class RowScheduler:
             buffer_state = state.buffers.get(kind, RowBufferState())
             self._watermarks[kind] = Watermark(start_s, tolerance_s)
             self._buffers[kind] = RowBuffer(
-                buffer_state, self._dtype, start_s, 2 * tolerance_s, directory, create_segment_id
+                buffer_state, dtype, start_s, 2 * tolerance_s, directory, create_segment_id
             )
         self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
         self._counts = {kind: RowCounts() for kind in RowKind}
@@ -126,66 +130,58 @@ class RowScheduler:
     def assign_times(
         self, rows: EncodedBatch, producer_id: str, is_local_only: bool, wall_s: float
     ) -> TimedBatch:
-        kind, times = get_row_kind(rows), rows.event_times
-        wall_s = max(wall_s, self._ledger.draft.agreed_time_s)  # or a slow clock would expire ids
-        is_excluded: BoolArray | bool = is_local_only
-        oldest_times = times
-        if kind is RowKind.FRAUD_REPORTS:
-            oldest_times = np.minimum(times, rows.transaction_times)
-            is_too_old = times - oldest_times > MAX_REPORT_DELAY_S
+        labels, id_hashes = rows.labels.tobytes(), rows.id_hashes.tobytes()
+        kind, ledger, event_times = _get_row_kind(labels), self._ledger, rows.event_times.tobytes()
+        wall_s = max(wall_s, ledger.draft.agreed_time_s)  # or a slow clock would expire ids
+        latest_s = wall_s + MAX_FUTURE_S
+        times, fenced_count = mask_times(
+            event_times, rows.transaction_times.tobytes(), id_hashes, ledger.fence_s, latest_s
+        )
+        if fenced_count and ledger.is_unfenced(producer_id):
+            watermark, own_times = self._watermarks[kind], rows.event_times
+            is_ahead = (watermark.position_s < own_times) & (own_times <= latest_s)
+            has_own_time = ~np.isnan(np.frombuffer(times)) | (is_ahead & (rows.id_hashes != 0))
+            random_times = self._draw_times(watermark, len(labels), wall_s)
+            times = np.where(has_own_time, own_times, random_times).tobytes()
+        if is_local_only or kind is RowKind.FRAUD_REPORTS:
+            is_too_old = rows.event_times - rows.transaction_times > MAX_REPORT_DELAY_S
             is_excluded = is_too_old | (rows.labels == LabelCode.RETRACTION) | is_local_only
-        is_identified = np.logical_and(rows.id_hashes, times <= wall_s + MAX_FUTURE_S)
-        is_fenced = ~(is_identified & (oldest_times > self._ledger.fence_s))
-        if is_fenced.any():
-            other_times = np.full_like(times, np.nan)
-            if self._ledger.is_unfenced(producer_id):
-                watermark = self._watermarks[kind]
-                random_times = self._draw_times(watermark, len(times), wall_s)
-                is_timely = is_identified & (times > watermark.position_s)
-                other_times = np.where(is_timely, times, random_times)
-            times = np.where(is_fenced, other_times, times)
-        if is_excluded is not False:
-            times = np.where(is_excluded, np.nan, times)
-        return TimedBatch(rows, times, wall_s, self._get_expiry_limit_s())
+            times = np.where(is_excluded, np.nan, np.frombuffer(times)).tobytes()
+        indexes = rows.indexes.tobytes()
+        return TimedBatch(indexes, labels, id_hashes, times, wall_s, self._get_expiry_limit_s())
 
-    def add_batch(
-        self, batch: TimedBatch, stored_values: ValueArray
-    ) -> tuple[RowCounts, EncodedBatch]:
-        """Schedule a durable batch. Return its counts, and the rows that the local model lacks.
+    def add_batch(self, batch: TimedBatch, stored_values: ValueArray) -> tuple[RowCounts, bytes]:
+        """Schedule a durable batch. Return its counts and each row's `select_training_label`.
 
         `stored_values` is from a reader of `ids`.
         """
-        rows, times = batch.rows, batch.share_times
-        kind, labels = get_row_kind(rows), rows.labels
-        has_time = ~np.isnan(times)
-        claims = id_rules.CLAIM_FLAGS.take(labels) * has_time
-        latest_s = batch.arrival_s + MAX_FUTURE_S
-        flags = self.ids.add_flags(
-            rows.id_hashes,
-            id_rules.SEEN_FLAGS.take(labels) | claims,
-            stored_values,
-            latest_s + ID_RETENTIONS_S[kind],
-            batch.expiry_limit_s,
+        indexes, labels, id_hashes, times, arrival_s, expiry_limit_s = batch
+        kind, rules, latest_s = _get_row_kind(labels), self._rules, arrival_s + MAX_FUTURE_S
+        position_s, expiry_s = self._watermarks[kind].position_s, latest_s + ID_RETENTIONS_S[kind]
+        classes = classify_rows(labels, times, position_s)
+        added_flags = classes.translate(rules.added_flags)
+        flags = self.ids.add_flags(id_hashes, added_flags, stored_values, expiry_s, expiry_limit_s)
+        groups = look_up_pairs(rules.groups, classes, flags)
+        columns = times, id_hashes, indexes, labels
+        self._buffers[kind].add_rows(
+            *pack_rows(*columns, self._field_count, groups, RowGroup.SCHEDULED)
         )
-        is_new, fenced_count = has_time, len(times) - int(np.count_nonzero(has_time))
-        if flags.any() or kind is RowKind.FRAUD_REPORTS:
-            is_new = has_time & (flags & claims == 0)
-            is_seen = id_rules.SEEN_FLAGS[labels] & ~flags == 0
-            fenced_count = int(np.count_nonzero(~has_time & ~is_seen))
-            is_withdrawn = (labels == LabelCode.RETRACTION) & (flags & id_rules.REPORT_CLAIMED != 0)
-            self._retractions |= dict.fromkeys(rows.id_hashes[is_withdrawn].tolist(), latest_s)
-            training_labels = id_rules.TRAINING_LABELS[labels, flags]
-            is_trained = training_labels != id_rules.NOT_TRAINED
-            rows = rows.select_rows(is_trained)
-            rows.labels = training_labels[is_trained]
-        scheduled_count, late_count = self._schedule_rows(kind, batch, is_new)
-        duplicate_count = len(times) - scheduled_count - late_count - fenced_count
-        totals = self._counts[kind]
-        totals.scheduled += scheduled_count
-        totals.late += late_count
-        totals.fenced += fenced_count
-        totals.duplicate += duplicate_count
-        return RowCounts(scheduled_count, late_count, fenced_count, duplicate_count), rows
+        counts, totals = RowCounts(*map(groups.count, ROW_GROUPS)), self._counts[kind]
+        totals.scheduled += counts.scheduled
+        totals.late += counts.late
+        totals.fenced += counts.fenced
+        totals.duplicate += counts.duplicate
+        if counts.late:
+            late_times = np.frombuffer(times)[np.frombuffer(groups, np.uint8) == RowGroup.LATE]
+            lateness_s = position_s - late_times.min().item()
+            self.max_lateness_s[kind] = max(self.max_lateness_s[kind], lateness_s)
+        if kind is RowKind.FRAUD_REPORTS:
+            self.last_report_s = arrival_s if counts.scheduled else self.last_report_s
+            keys = np.frombuffer(id_hashes, np.uint64).tolist()
+            for id_hash, label, id_flags in zip(keys, labels, flags, strict=True):
+                if id_flags & REPORT_CLAIMED and label == LabelCode.RETRACTION:
+                    self._retractions[id_hash] = latest_s
+        return counts, look_up_pairs(rules.training_labels, classes, flags)
 
     def take_due_rows(self, now: RoundTime, is_releasing: bool) -> list[RowArray]:
         """Advance the watermarks, and return the rows that enter the mechanism in this round."""
@@ -206,7 +202,7 @@ class RowScheduler:
         """Return the most urgent read or write of a segment. Run one task at a time."""
         for create_task in (RowBuffer.create_read_task, RowBuffer.create_write_task):
             for buffer in self._buffers.values():
-                if task := create_task(buffer):
+                if buffer.row_count and (task := create_task(buffer)):
                     return task
         # The margin covers batches that were submitted, with their limit, before this call.
         return self.ids.create_task(self._get_expiry_limit_s() - DAY_S)
@@ -254,24 +250,3 @@ class RowScheduler:
         return offsets_s + (
             max(watermark.position_s, wall_s - watermark.delay_s) + self._tolerance_s
         )
-
-    def _schedule_rows(
-        self, kind: RowKind, batch: TimedBatch, is_new: BoolArray
-    ) -> tuple[int, int]:
-        """Put the new rows in the buffer. Return the number of scheduled and of late rows."""
-        position_s = self._watermarks[kind].position_s
-        is_scheduled = is_new & (batch.share_times > position_s)
-        scheduled_count = int(np.count_nonzero(is_scheduled))
-        if late_count := int(np.count_nonzero(is_new)) - scheduled_count:
-            lateness_s = position_s - batch.share_times[is_new].min().item()
-            self.max_lateness_s[kind] = max(self.max_lateness_s[kind], lateness_s)
-        if scheduled_count and kind is RowKind.FRAUD_REPORTS:
-            self.last_report_s = batch.arrival_s
-        if scheduled_count:
-            rows = np.empty(len(is_new), self._dtype)
-            rows["time"], rows["id"] = batch.share_times, batch.rows.id_hashes
-            rows["indexes"], rows["label"] = batch.rows.indexes, batch.rows.labels
-            self._buffers[kind].add_rows(
-                rows if scheduled_count == len(rows) else rows.compress(is_scheduled)
-            )
-        return scheduled_count, late_count

@@ -1,0 +1,27 @@
+"""Times are float64, ids uint64 and indexes uint16. journal/watermark.md has the measured gain."""
+
+def mask_times(
+    times: bytes, start_times: bytes, ids: bytes, after: float, until: float, /
+) -> tuple[bytes, int]:
+    """Return `times` with NaN for the masked rows, and the number of those.
+
+    A row is kept if its id is not 0, `after < start_time` and `after < time <= until`.
+    """
+
+def classify_rows(labels: bytes, times: bytes, limit: float, /) -> bytes:
+    """Return `3 * label`, plus 0 for a time after `limit`, 1 for another time, and 2 for NaN."""
+
+def look_up_pairs(table: bytes, rows: bytes, columns: bytes, /) -> bytes:
+    """Return `table[256 * row + column]` for each pair."""
+
+def pack_rows(
+    times: bytes,
+    ids: bytes,
+    indexes: bytes,
+    labels: bytes,
+    field_count: int,
+    groups: bytes,
+    selected_group: int,
+    /,
+) -> tuple[bytes, bool]:
+    """Return the rows of `selected_group` as packed records, and whether their times are sorted."""

@@ -1,0 +1,51 @@
+"""The native operations on columns against NumPy."""
+
+import numpy as np
+import pytest
+
+from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
+from meshwell.privacy.row_buffer import create_row_dtype
+
+TIMES = [np.nan, -np.inf, 0.5, 1.0, 1.5, 2.0, 2.5, np.inf]
+
+
+@pytest.mark.parametrize("row_count", [0, 1, 2, 3, 1_000])
+def test_kernels_equal_numpy(row_count):
+    rng = np.random.default_rng(row_count)
+    times, start_times = rng.choice(TIMES, (2, row_count))
+    ids = rng.integers(3, size=row_count, dtype="u8") << np.uint64(62)
+    labels, groups = rng.integers(5, size=(2, row_count), dtype="u1")
+    indexes = rng.integers(2**16, size=(row_count, 3), dtype="u2")
+
+    is_kept = (ids != 0) & (start_times > 1) & (times > 1) & (times <= 2)
+    masked_times, masked_count = mask_times(times, start_times, ids, 1, 2)
+    np.testing.assert_array_equal(np.frombuffer(masked_times), np.where(is_kept, times, np.nan))
+    assert masked_count == np.count_nonzero(~is_kept)
+
+    expected_classes = 3 * labels + (times <= 1) + 2 * np.isnan(times)
+    assert list(classify_rows(labels, times, 1)) == expected_classes.tolist()
+
+    table = rng.integers(256, size=(5, 256), dtype="u1")
+    assert look_up_pairs(table, labels, 60 * groups) == table[labels, 60 * groups].tobytes()
+
+    for column in (rng.random(row_count), np.arange(row_count) // 2.0):
+        rows = np.rec.fromarrays([column, ids, indexes, labels], create_row_dtype(3))[groups == 2]
+        expected = rows.tobytes(), (np.diff(rows["time"]) >= 0).all()
+        assert pack_rows(column, ids, indexes, labels, 3, groups, 2) == expected
+
+
+@pytest.mark.parametrize(
+    ("kernel", "arguments"),
+    [
+        (mask_times, [bytes(8), bytes(8), bytes(8), 0, 0]),
+        (classify_rows, [bytes(1), bytes(8), 0]),
+        (look_up_pairs, [bytes(256), bytes(1), bytes(1)]),
+        (pack_rows, [bytes(8), bytes(8), bytes(6), bytes(1), 3, bytes(1), 0]),
+    ],
+)
+def test_each_short_buffer_is_refused(kernel, arguments):
+    kernel(*arguments)
+    for index, argument in enumerate(arguments):
+        if isinstance(argument, bytes):
+            with pytest.raises(ValueError, match="requires"):
+                kernel(*arguments[:index], argument[1:], *arguments[index + 1 :])
