@@ -85,3 +85,8 @@ def encode_default_field(name, values):
     columns = {column: [None] * len(values) for column in spec.column_names} | {name: values}
     indexes = RowEncoder(spec).encode_columns(columns, kind=None).indexes
     return indexes[:, spec.field_names.index(name)].tolist()
+
+
+def hash_transaction_ids(ids):
+    columns = convert_to_columns([ROW] * len(ids)) | {"transaction_id": ids}
+    return ENCODER.encode_columns(columns).id_hashes

@@ -19,11 +19,17 @@ from meshwell.features import (
     RowEncoder,
     RowKind,
     concatenate_batches,
-    hash_transaction_ids,
     run_to_completion,
     spread_times,
 )
-from tests.features.samples import ENCODER, ROW, convert_to_columns, create_body, encode_body
+from tests.features.samples import (
+    ENCODER,
+    ROW,
+    convert_to_columns,
+    create_body,
+    encode_body,
+    hash_transaction_ids,
+)
 
 TIME = datetime.datetime(2026, 3, 1, 14, 15, tzinfo=datetime.UTC)
 TIME_S = 1_772_374_500

@@ -354,3 +354,10 @@ def test_damaged_file_raises_only_invalid_input(format_rows, write_input):
         except InvalidInputError:
             refusal_count += 1
     assert refusal_count > 50
+
+
+def test_json_keys_may_be_absent_and_in_any_order(write_input):
+    rng = random.Random(0)
+    rows = [row | {"device": i, "flag": True} if i % 3 == 2 else row for i, row in enumerate(ROWS)]
+    rows = [dict(rng.sample(list(row.items()), len(row))) for row in rows]
+    assert_batch_matches(read_batch(write_input(format_json_lines(rows))), rows)

@@ -12,7 +12,7 @@ from meshwell.features.batch import (
 )
 from meshwell.features.cardholders import check_cardholder_columns, find_cardholder_columns
 from meshwell.features.columns import Columns, convert_column
-from meshwell.features.encoder import RowEncoder, hash_transaction_ids, run_to_completion
+from meshwell.features.encoder import RowEncoder, run_to_completion
 from meshwell.features.errors import (
     FeatureSpecError,
     InputTooLargeError,
@@ -69,7 +69,6 @@ __all__ = [
     "find_top_contributions",
     "format_feature_spec",
     "format_value",
-    "hash_transaction_ids",
     "load_feature_spec",
     "normalize_column_name",
     "redact_text",

@@ -66,14 +66,6 @@ class EncodedBatch:
     def row_count(self) -> int:
         return len(self.indexes)
 
-    @property
-    def index_buffer(self) -> IndexArray:
-        return self.indexes
-
-    @property
-    def label_buffer(self) -> ByteArray:
-        return self.labels
-
     def select_rows(self, rows: slice | NDArray[Any]) -> "EncodedBatch":
         """Return the rows that a slice, a mask or an index array selects."""
         return EncodedBatch(

@@ -8,16 +8,21 @@ from collections.abc import Generator
 from typing import NamedTuple
 
 from meshwell.features.batch import EncodedBatch
+from meshwell.features.csv_layout import (
+    DELIMITERS,
+    MAX_TITLE_LINE_COUNT,
+    check_title_rows,
+    count_numeric_cells,
+    describe_joined_rows,
+    is_summary_row,
+)
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
 from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_ROW_COUNT
 from meshwell.features.rules import NATIVE_DECIMAL_MARKS
 from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value, extend_codes
 from meshwell.features.spelling import DecimalMark, normalize_column_name
-from meshwell.features.summary_rows import is_summary_row
 from meshwell.native import _encoder
 
-DELIMITERS = ",;\t|"
-MAX_TITLE_LINE_COUNT = 30
 MAX_SKIPPED_ROW_COUNT = 3 * MAX_ROW_COUNT
 
 # A line under any of the delimiters. A short quoted cell can continue it.
@@ -41,10 +46,6 @@ def _decode_cells(cells: list[bytes]) -> list[str]:
     while texts and not texts[-1]:
         texts.pop()
     return texts
-
-
-def _count_numbers(cells: list[str]) -> int:
-    return sum(cell[:1].isdigit() for cell in cells)
 
 
 def _split_line(line: bytes, delimiter: str) -> list[str]:
@@ -80,9 +81,9 @@ def _find_header(schema: RowSchema, body: bytes) -> Generator[None, None, tuple[
     for match in _LINE_PATTERN.finditer(body):
         header = _parse_header(match[0], schema.column_names)
         if header.positions and required_names <= header.positions.keys():
-            _check_title_lines(title_lines, header)
+            check_title_rows([_split_line(x, header.delimiter) for x in title_lines], header.cells)
             lines = header.delimiter.join(header.cells).splitlines()
-            if any(_count_numbers(line.split(header.delimiter)) > 1 for line in lines[1:]):
+            if any(count_numeric_cells(line.split(header.delimiter)) > 1 for line in lines[1:]):
                 raise ValueError(match.start())  # Stray quotation marks join rows to the header.
             return header, match.start()
         most_positions = max(most_positions, header.positions, key=len)
@@ -96,18 +97,6 @@ def _find_header(schema: RowSchema, body: bytes) -> Generator[None, None, tuple[
         f"the CSV body has no header with the columns {', '.join(sorted(required_names))}, "
         "separated by commas, semicolons, tabs or bars"
     )
-
-
-def _check_title_lines(lines: list[bytes], header: _Header) -> None:
-    """Refuse a data row above the header, as after sorting a sheet with its header."""
-    for line_number, line in enumerate(lines, 1):
-        cells = _split_line(line, header.delimiter)
-        is_filled = 2 * sum(map(bool, cells)) > len(header.cells)
-        if is_filled and _count_numbers(cells) > _count_numbers(header.cells):
-            raise InvalidInputError(
-                f"line {line_number}: a data row precedes the header in line {len(lines) + 1}; "
-                "move the header to the first line, and delete any titles"
-            )
 
 
 def _find_line_number(body: bytes, offset: int) -> int:
@@ -135,17 +124,12 @@ class _RecordChecker:
         # last, empty cell after an unquoted delimiter has shifted the others.
         fits_header = len(record) >= len(header.cells) and len(cells) <= self._header_width
         lines = re.split("[\r\n]", header.delimiter.join(cells))
-        width = min(line.count(header.delimiter) + 1 for line in (lines[0], lines[-1]))
+        defect = describe_joined_rows(lines, header.delimiter, len(header.cells))
         if not fits_header or self.row_width not in (0, len(record)):
             expected_width = self.row_width if fits_header else len(header.cells)
             defect = f"{len(record)} cells, expected {expected_width}"
             defect += "; check the quotation marks" if len(lines) > 1 else ""
-        elif len(lines) > 1 and width >= len(header.cells):
-            defect = (
-                "a quoted cell joins lines that each have the delimiters of a whole row; "
-                "check the quotation marks, or remove the cell's line breaks"
-            )
-        else:
+        if defect is None:
             self.row_width = len(record)
             return True
         line_number = _find_line_number(self._body, offset)
@@ -209,7 +193,7 @@ def _encode_records(
             array("H", positions).tobytes(),
             len(header_record),
             checker.row_width,
-            _count_numbers(header.cells),
+            count_numeric_cells(header.cells),
             checker.is_data_record,
             offset,
             row_count,

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from meshwell.features.batch import ID_COLUMN, EncodedBatch, RowKind, concatenate_batches
+from meshwell.features.batch import EncodedBatch, RowKind, concatenate_batches
 from meshwell.features.columns import Columns, ColumnValues, convert_column
 from meshwell.features.csv_body import encode_csv_body
 from meshwell.features.errors import (
@@ -20,18 +20,16 @@ from meshwell.features.errors import (
 )
 from meshwell.features.json_body import START_PATTERN, encode_json_body
 from meshwell.features.limits import MAX_BODY_BYTES
-from meshwell.features.rules import Codes, ColumnRule, Role
+from meshwell.features.rules import Role
 from meshwell.features.schema import RowSchema, convert_value, get_row_schema
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import DecimalMark
-from meshwell.features.transactions import IdRule
 from meshwell.native import _encoder
 
 BLOCK_ROW_COUNT = 16_384  # Bounds the memory for codes.
 # curl and urllib send the second one for any body unless the caller sets the header.
 _UNDECLARED_MEDIA_TYPES = ("", "application/x-www-form-urlencoded")
 _CSV_CHARSETS = ("utf-8", "us-ascii", "utf-16", "iso-8859-1", "windows-1252")
-_ID_RULE = IdRule(ID_COLUMN, is_required=False)
 
 
 class RowEncoder:
@@ -121,33 +119,17 @@ def _get_parameter(parameters: str, name: str, choices: Collection[str]) -> str 
     return match[1] if match else None
 
 
-def _convert_sources(
-    rules: Sequence[ColumnRule], sources: Sequence[ColumnValues], first_row_index: int = 0
-) -> Codes:
-    def convert_deferred(row_index: int, column_index: int, value: object) -> int:
-        return convert_value(rules[column_index], first_row_index + row_index, value)
-
-    codes = np.empty((len(sources), len(sources[0])), np.uint64)
-    native_columns = tuple([rule.native_column for rule in rules])
-    _encoder.convert_columns(native_columns, codes, convert_deferred, tuple(sources), ord("."))
-    return codes
-
-
 def _encode_sources(schema: RowSchema, sources: Sequence[ColumnValues]) -> EncodedBatch:
-    row_count = len(sources[0])
-    if row_count <= BLOCK_ROW_COUNT:
-        return schema.create_batch(_convert_sources(schema.rules, sources), 0, row_count)
+    def convert_deferred(row_index: int, column_index: int, value: object) -> int:
+        return convert_value(schema.rules[column_index], start + row_index, value)
+
     batches = []
-    for start in range(0, row_count, BLOCK_ROW_COUNT):
-        block = [values[start : start + BLOCK_ROW_COUNT] for values in sources]
-        codes = _convert_sources(schema.rules, block, start)
+    for start in range(0, len(sources[0]) or 1, BLOCK_ROW_COUNT):
+        block = tuple([values[start : start + BLOCK_ROW_COUNT] for values in sources])
+        codes = np.empty((len(block), len(block[0])), np.uint64)
+        _encoder.convert_columns(schema.native_columns, codes, convert_deferred, block, ord("."))
         batches.append(schema.create_batch(codes, 0, codes.shape[1]))
     return concatenate_batches(batches)
-
-
-def hash_transaction_ids(ids: ColumnValues) -> Codes:
-    """Return what `EncodedBatch.id_hashes` is for rows with these ids."""
-    return _convert_sources([_ID_RULE], [convert_column(ID_COLUMN, ids, is_exact=True)]).ravel()
 
 
 def run_to_completion(steps: Generator[None, None, EncodedBatch]) -> EncodedBatch:

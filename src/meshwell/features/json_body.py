@@ -71,8 +71,8 @@ def encode_json_body(schema: RowSchema, body: bytes) -> Generator[None, None, En
     if not has_rows:
         row_count = schema.check_lengths(value_counts)
     if row_count and -1 in value_counts:
-        schema.require_columns([name for i, name in enumerate(names) if value_counts[i] >= 0])
-        for index, rule in enumerate(schema.rules):
-            if value_counts[index] < 0:
-                codes[index, :row_count] = rule.compute_code(None)
+        absent_indexes = [index for index, count in enumerate(value_counts) if count < 0]
+        schema.check_absent_columns([schema.rules[index] for index in absent_indexes])
+        for index in () if has_rows else absent_indexes:  # The scan completes each row itself.
+            codes[index, :row_count] = schema.rules[index].compute_code(None)
     return (yield from schema.create_batch_in_steps(codes, row_count))

@@ -115,7 +115,9 @@ class RowSchema:
 
     def require_columns(self, present_columns: Container[str]) -> None:
         """Raise an error that names every required column that is not in `present_columns`."""
-        absent_rules = [rule for rule in self.rules if rule.name not in present_columns]
+        self.check_absent_columns([rule for rule in self.rules if rule.name not in present_columns])
+
+    def check_absent_columns(self, absent_rules: Sequence[ColumnRule]) -> None:
         if names := [repr(rule.name) for rule in absent_rules if rule.is_required]:
             raise InvalidInputError(f"required columns are absent: {', '.join(names)}")
         if len(absent_rules) == len(self.rules):

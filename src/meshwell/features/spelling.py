@@ -87,7 +87,8 @@ _IDENTIFIER_PATTERN = re.compile(r"[0-9]+e[0-9]+")
 
 def normalize_text(text: str) -> str:
     """Apply Unicode NFKC and case folding, collapse whitespace, and drop trailing periods."""
-    text = unicodedata.normalize("NFKC", text).translate(CHARACTER_MAP)
+    if not (text.isascii() and text.isprintable()):
+        text = unicodedata.normalize("NFKC", text).translate(CHARACTER_MAP)
     return " ".join(text.casefold().split()).rstrip(". ")
 
 

@@ -17,8 +17,8 @@ from meshwell.features import (
     Role,
     spread_times,
 )
+from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN
 from meshwell.features.rules import DEFERRED_CODE
-from meshwell.features.summary_rows import SUMMARY_LABEL_PATTERN
 from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL, ConvertedColumn
 from meshwell.importer.options import DateOrder, ReadOptions
 from meshwell.importer.times import extract_hours, find_date_order, parse_times

@@ -7,14 +7,19 @@ from itertools import islice
 from typing import NamedTuple
 
 from meshwell.features import InputTooLargeError, InvalidInputError
+from meshwell.features.csv_layout import (
+    DELIMITERS,
+    MAX_TITLE_LINE_COUNT,
+    MIN_TABLE_WIDTH,
+    check_title_rows,
+    describe_joined_rows,
+    is_summary_row,
+)
 from meshwell.features.errors import HeaderNotFoundError
 from meshwell.features.limits import MAX_COLUMN_COUNT
 from meshwell.features.spelling import normalize_column_name
-from meshwell.features.summary_rows import MIN_TABLE_WIDTH, is_summary_row
 from meshwell.importer.options import ReadOptions
 
-DELIMITERS = ",;\t|"
-MAX_TITLE_LINE_COUNT = 30
 MAX_HEADER_LENGTH = 65_536
 
 
@@ -47,7 +52,7 @@ def find_layout(text: str, names: Sequence[str], options: ReadOptions) -> CsvLay
         while not header[-1]:
             header.pop()
         check_quoted_line_breaks(lines[index:line_count], index + 1, delimiter, len(header))
-        _check_title_lines(lines[:index], delimiter, header)
+        check_title_rows([split_line(line, delimiter) for line in lines[:index]], header)
         widths = set(islice(_list_row_widths(reader, header, header_width), 2))
     except csv.Error as error:
         raise InvalidInputError(f"malformed CSV ({error}); check the quotation marks") from None
@@ -64,13 +69,8 @@ def find_layout(text: str, names: Sequence[str], options: ReadOptions) -> CsvLay
 def check_quoted_line_breaks(
     lines: Sequence[str], line_number: int, delimiter: str, column_count: int
 ) -> None:
-    """Refuse a record whose `lines` may be several rows between two stray quotation marks."""
-    delimiter_count = min(lines[0].count(delimiter), lines[-1].count(delimiter))
-    if len(lines) > 1 and delimiter_count + 1 >= column_count:
-        raise InvalidInputError(
-            f"line {line_number}: a quoted cell joins lines that each have the delimiters of "
-            "a whole row; check the quotation marks, or remove the cell's line breaks"
-        )
+    if defect := describe_joined_rows(lines, delimiter, column_count):
+        raise InvalidInputError(f"line {line_number}: {defect}")
 
 
 def _find_header_line(
@@ -102,25 +102,6 @@ def _find_header_line(
             "first line is not a JSON object"
         )
     return max(ratings, key=ratings.__getitem__)
-
-
-def _check_title_lines(lines: Sequence[str], delimiter: str, header: Sequence[str]) -> None:
-    """Refuse a data row above the header, as after sorting a sheet with its header."""
-    for line_number, line in enumerate(lines, 1):
-        cells = split_line(line, delimiter)
-        if (
-            len(cells) >= len(header)
-            and 2 * sum(map(bool, cells)) > len(header)
-            and _count_numeric_cells(cells) > _count_numeric_cells(header)
-        ):
-            raise InvalidInputError(
-                f"line {line_number}: a data row precedes the header in line {len(lines) + 1}; "
-                "move the header to the first line, and delete any titles"
-            )
-
-
-def _count_numeric_cells(cells: Sequence[str]) -> int:
-    return sum(cell[:1].isdigit() for cell in cells)
 
 
 def _list_row_widths(

@@ -9,8 +9,8 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from meshwell.features import InvalidInputError
+from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN, is_summary_row
 from meshwell.features.spelling import normalize_column_name
-from meshwell.features.summary_rows import SUMMARY_LABEL_PATTERN, is_summary_row
 from meshwell.importer.chunk import LineNumbers, TableChunk
 from meshwell.importer.csv_header import CsvLayout, check_quoted_line_breaks, split_line
 from meshwell.importer.text_input import MAX_ROW_LENGTH

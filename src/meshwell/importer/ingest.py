@@ -113,10 +113,10 @@ class FileIngest:
                     f"{self.reader.describe_rejection(chunk, min(chunk.rejections))}. "
                     "Correct the row or pass --rejects FILE"
                 )
-            cells, line_numbers = source.cells.filter(is_valid), source.line_numbers[is_valid]
+            cells = source.cells.filter(is_valid) if chunk.rejections else source.cells
             on_progress(self.summary)
             if chunk.batch.row_count:
-                yield ValidRows(line_numbers, cells, chunk.columns, chunk.batch)
+                yield ValidRows(source.line_numbers[is_valid], cells, chunk.columns, chunk.batch)
 
     def _find_producer(self, first_rows: ValidRows) -> Producer:
         """Return the producer of an earlier run over this file, or else a suitable one."""

@@ -4,20 +4,17 @@ from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
-import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshwell.features import DecimalMark, InvalidInputError
 from meshwell.importer.options import ReadOptions
 from meshwell.importer.tables import open_table
 
-_NUMBER_PATTERN = r"^\PN{0,5}\pN[\pN.,'\pZ]*\PN{0,5}$"
-# Three digits after a mark could also be a group of thousands.
+# A number with a fraction. Three digits after a mark could also be a group of thousands.
 _FRACTION_PATTERNS = {
-    DecimalMark.POINT: r"\.(\d\d?|\d{4,})\D*$",
-    DecimalMark.COMMA: r",(\d\d?|\d{4,})\D*$",
+    DecimalMark.POINT: r"^\PN{0,5}\d[\d,'\pZ]*\.(\d\d?|\d{4,})\PN{0,5}$",
+    DecimalMark.COMMA: r"^\PN{0,5}\d[\d.'\pZ]*,(\d\d?|\d{4,})\PN{0,5}$",
 }
-_DATE_OR_ADDRESS_PATTERN = r"\..*\.\d*$"
 
 
 def read_sample(
@@ -34,7 +31,8 @@ def read_sample(
             earlier_row_count, header = len(columns.get(0, ())), chunk.header
             for index, cells in enumerate(chunk.cells[: row_count - earlier_row_count].columns):
                 columns.setdefault(index, [""] * earlier_row_count).extend(cells.to_pylist())
-                mark_counts.update(_count_decimal_marks(cells))
+                for mark, pattern in _FRACTION_PATTERNS.items():
+                    mark_counts[mark] += pc.match_substring_regex(cells, pattern).true_count
             if len(columns[0]) == row_count:
                 break
     if not columns.get(0):
@@ -47,16 +45,3 @@ def read_sample(
     }
     sample = {name: columns[index] for index, name in sorted(names_by_index.items())}
     return sample, table.decimal_mark or mark_counts.most_common(1)[0][0]
-
-
-def _count_decimal_marks(cells: pa.Array) -> dict[DecimalMark, int]:
-    numbers = cells.filter(
-        pc.and_not(
-            pc.match_substring_regex(cells, _NUMBER_PATTERN),
-            pc.match_substring_regex(cells, _DATE_OR_ADDRESS_PATTERN),
-        )
-    )
-    return {
-        mark: pc.match_substring_regex(numbers, pattern).true_count
-        for mark, pattern in _FRACTION_PATTERNS.items()
-    }

@@ -46,7 +46,7 @@ static const char *split_record(PyObject *body, const char *start, int delimiter
     return cursor + (cursor > start && cursor[-1] == '\r' && *cursor == '\n');
 }
 
-/* Whether the first value starts like a label of features/summary_rows.py. */
+/* Whether the first value starts like a label of features/csv_layout.py. */
 static int may_be_summary(const Record *record) {
     static const char PREFIXES[] = "tot sum sub gra ges cou ave tra trl eof num rec row pag dai bat rep ";
     const Cell *cell = record->cells;

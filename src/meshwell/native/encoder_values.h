@@ -50,8 +50,9 @@ static uint64_t hash_text_id(const char *text, Py_ssize_t length) {
     return hash_integer_id(hash);
 }
 
-/* Neither binary search branches on the value. */
+/* Neither binary search branches on the value. Keys that count from 0 are their own index. */
 INLINE uint64_t find_code(const Column *column, uint64_t key, uint64_t default_code) {
+    if (key < (uint64_t)column->key_count && column->keys[key] == key) return column->key_codes[key];
     Py_ssize_t index = 0;
     for (Py_ssize_t count = column->key_count; count > 1; count -= count / 2)
         index += (column->keys[index + count / 2] <= key) * (count / 2);
@@ -59,9 +60,9 @@ INLINE uint64_t find_code(const Column *column, uint64_t key, uint64_t default_c
 }
 
 INLINE uint64_t find_bucket(const Column *column, double value) {
-    Py_ssize_t index = 0;
-    for (Py_ssize_t count = column->edge_count; count > 1; count -= count / 2)
-        index += (column->edges[index + count / 2] <= value) * (count / 2);
+    size_t index = 0;
+    for (size_t count = column->edge_count; count > 1; count -= count / 2)
+        index += -(size_t)(column->edges[index + count / 2] <= value) & count / 2;
     return index + (column->edges[index] <= value);
 }
 

@@ -1,8 +1,12 @@
-"""Recognizes the totals and footers that reports and spreadsheets add to a table."""
+"""Titles, totals, footers and stray quotation marks, in CSV files and bodies alike."""
 
 import re
 from collections.abc import Sequence
 
+from meshwell.features.errors import InvalidInputError
+
+DELIMITERS = ",;\t|"
+MAX_TITLE_LINE_COUNT = 30
 # Valid for both `re` and Arrow.
 SUMMARY_LABEL_PATTERN = (
     r"(?i)^[^\w]*(grand |sub-? ?|page |daily |batch |report )?"
@@ -17,6 +21,32 @@ _FOOTER_PATTERN = re.compile(r"#.*|(?=.*[^\W\d_]{3}).*[ :].*", re.DOTALL)
 _UNIT_PATTERN = re.compile(r"(?i)\W*+(usd|eur|gbp|cad|km|mi|miles|days?|h|hours?|utc)?\W*")
 MIN_TABLE_WIDTH = 3
 MAX_CELL_LENGTH = 300
+
+
+def count_numeric_cells(cells: Sequence[str]) -> int:
+    return sum(cell[:1].isdigit() for cell in cells)
+
+
+def check_title_rows(rows: Sequence[Sequence[str]], header: Sequence[str]) -> None:
+    """Refuse a data row above the header, as after sorting a sheet with its header."""
+    for line_number, cells in enumerate(rows, 1):
+        is_filled = 2 * sum(map(bool, cells)) > len(header)
+        if is_filled and count_numeric_cells(cells) > count_numeric_cells(header):
+            raise InvalidInputError(
+                f"line {line_number}: a data row precedes the header in line {len(rows) + 1}; "
+                "move the header to the first line, and delete any titles"
+            )
+
+
+def describe_joined_rows(lines: Sequence[str], delimiter: str, column_count: int) -> str | None:
+    """Return the defect of a record whose `lines` may be rows between two stray quotation marks."""
+    delimiter_count = min(lines[0].count(delimiter), lines[-1].count(delimiter))
+    if len(lines) == 1 or delimiter_count + 1 < column_count:
+        return None
+    return (
+        "a quoted cell joins lines that each have the delimiters of a whole row; "
+        "check the quotation marks, or remove the cell's line breaks"
+    )
 
 
 def is_summary_row(cells: Sequence[str], header: Sequence[str]) -> bool:
