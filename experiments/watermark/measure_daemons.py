@@ -14,7 +14,6 @@ from pathlib import Path
 ROW_PATH_PREFIXES = (
     "Learner.",
     "QueueWriter.",
-    "DiskWriter.",
     "thread ledger",
     "thread batch_log",
     "thread segments",

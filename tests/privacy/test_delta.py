@@ -4,7 +4,7 @@ from meshwell.config import ConfigError
 from meshwell.config.member import check_privacy_settings
 
 
-@pytest.mark.parametrize(("epsilon", "delta"), [(4, 1e-40), (0.1, 1e-40), (1_000, 1e-9)])
+@pytest.mark.parametrize(("epsilon", "delta"), [(20, 1e-30), (100, 1e-12), (1_000, 1e-9)])
 def test_delta_beyond_the_tails_of_the_sampler_is_refused(epsilon, delta):
     with pytest.raises(ConfigError, match="tails are too short"):
         check_privacy_settings(epsilon, delta, None)

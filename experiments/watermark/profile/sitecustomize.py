@@ -10,13 +10,12 @@ from pathlib import Path
 
 FIRST_ROUND = 60
 METHODS = {
-    "core.learner:Learner": "submit_batch take_write complete_write run_round _admit_rows",
+    "core.learner:Learner": "submit_batch complete_write run_round _admit_rows",
     "core.peers:Peers": "start_round create_frames",
     "core.learner:SharedModel": "run_round add_rows",
     "core.learner:LocalModel": "learn_rows",
     "node.api": "_send_batch_result",
-    "node.disk_writer:QueueWriter": "_complete_write",
-    "node.disk_writer:DiskWriter": "start_writes",
+    "node.disk_writer:QueueWriter": "_complete_write start_write",
 } | json.loads(os.environ.get("PROFILE_METHODS", "{}"))
 self_times_ns, stacks, samples = Counter(), {}, []
 

@@ -7,7 +7,7 @@ from meshwell.core.store import Write, WriteQueue
 from meshwell.privacy import SpendLedger
 from meshwell.storage.records import encode_record
 
-CHECKPOINT_LOG_BYTES = 8 << 20
+CHECKPOINT_LOG_BYTES = 10 << 20  # At 1,500 rows/s, the periodic checkpoint comes first.
 RETRY_INTERVAL_ROUNDS = 25  # after a failed checkpoint or segment task
 
 
@@ -92,9 +92,9 @@ class WriteScheduler:
         return Write(WriteQueue.BATCH_LOG, records, task=task)
 
     def _take_segment_task(self) -> Write | None:
-        if not self._is_attempt_allowed(WriteQueue.SEGMENTS.value):
+        if not self._is_attempt_allowed(WriteQueue.SEGMENTS):
             return None
         if (task := self._state.scheduler.create_task()) is None:
-            self.failure_ages.pop(WriteQueue.SEGMENTS.value, None)
+            self.failure_ages.pop(WriteQueue.SEGMENTS, None)
             return None
         return Write(WriteQueue.SEGMENTS, [], task=task)

@@ -107,9 +107,10 @@ class RowScheduler:
             self._buffers[kind] = RowBuffer(
                 buffer_state, dtype, start_s, 2 * tolerance_s, directory, create_segment_id
             )
+        # Ids expire by the slowest watermark, so no wrong clock or raised delay shortens that.
+        self._expiry_limit_s = min(ledger.durable.watermarks_s)
         self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
-        self._counts = {kind: RowCounts() for kind in RowKind}
-        self.max_lateness_s: dict[str, float] = dict.fromkeys(RowKind, 0.0)
+        self.reset_counts()
 
     @property
     def is_full(self) -> bool:
@@ -148,7 +149,7 @@ class RowScheduler:
             is_excluded = is_too_old | (rows.labels == LabelCode.RETRACTION) | is_local_only
             times = np.where(is_excluded, np.nan, np.frombuffer(times)).tobytes()
         indexes = rows.indexes.tobytes()
-        return TimedBatch(indexes, labels, id_hashes, times, wall_s, self._get_expiry_limit_s())
+        return TimedBatch(indexes, labels, id_hashes, times, wall_s, self._expiry_limit_s)
 
     def add_batch(self, batch: TimedBatch, stored_values: ValueArray) -> tuple[RowCounts, bytes]:
         """Schedule a durable batch. Return its counts and each row's `select_training_label`.
@@ -185,17 +186,19 @@ class RowScheduler:
 
     def take_due_rows(self, now: RoundTime, is_releasing: bool) -> list[RowArray]:
         """Advance the watermarks, and return the rows that enter the mechanism in this round."""
-        due_rows = []
+        due_rows, used_times_s = [], []
         reservations_s = self._ledger.durable.watermarks_s
         for (kind, watermark), reserved_s in zip(
             self._watermarks.items(), reservations_s, strict=True
         ):
             interval_s = watermark.take_interval(now, reserved_s if is_releasing else -np.inf)
+            used_times_s.append(watermark.used_until_s)
             for rows in self._buffers[kind].take_rows(*interval_s):
                 kept_rows = self._remove_retracted(rows) if kind is RowKind.FRAUD_REPORTS else rows
                 self._buffers[kind].skipped_row_count += len(rows) - len(kept_rows)
                 self._counts[kind].shared += len(kept_rows)
                 due_rows.append(kept_rows)
+        self._expiry_limit_s = min(used_times_s)
         return due_rows
 
     def create_task(self) -> SegmentTask | None:
@@ -205,7 +208,7 @@ class RowScheduler:
                 if buffer.row_count and (task := create_task(buffer)):
                     return task
         # The margin covers batches that were submitted, with their limit, before this call.
-        return self.ids.create_task(self._get_expiry_limit_s() - DAY_S)
+        return self.ids.create_task(self._expiry_limit_s - DAY_S)
 
     def create_checkpoint(self) -> tuple[SchedulerState, list[int]]:
         """Return the state, and the ids of the segments that only earlier states refer to."""
@@ -222,7 +225,7 @@ class RowScheduler:
 
     def reset_counts(self) -> None:
         self._counts = {kind: RowCounts() for kind in RowKind}
-        self.max_lateness_s = dict.fromkeys(RowKind, 0.0)
+        self.max_lateness_s: dict[str, float] = dict.fromkeys(RowKind, 0.0)
 
     def get_counts(self) -> dict[str, RowCounts]:
         return {
@@ -234,10 +237,6 @@ class RowScheduler:
 
     def count_waiting_rows(self) -> int:
         return sum(buffer.row_count for buffer in self._buffers.values())
-
-    def _get_expiry_limit_s(self) -> float:
-        """Ids expire by the slowest watermark, so no wrong clock or raised delay shortens that."""
-        return min(watermark.used_until_s for watermark in self._watermarks.values())
 
     def _remove_retracted(self, rows: RowArray) -> RowArray:
         return rows.compress([key not in self._retractions for key in rows["id"].tolist()])
