@@ -76,3 +76,9 @@ restore record, so the report says that the anchor was not checked, and gives th
 
 Round numbers no longer jump to the Unix time in milliseconds at a restore. With a clock one hour
 behind, a second restore had lowered them by 3.5 million.
+
+**A restore kept the wrong ledger.** The service manager restarts a learner on the empty disk before the
+operator restores. That learner's few records were "not a prefix of the backup's", so they were kept,
+and no earlier anchor verified again. The second option above is now the rule: it was rejected for
+losing the larger spend, but the appended maximum of both ledgers already prevents that. The shorter
+ledger stays in `replaced-*`, where `audit --directory` verifies its anchors.

@@ -71,7 +71,3 @@ The file has 8.5 MB. Decoding it to dictionaries and converting those took 0.18 
 because the freed dictionaries were interleaved with the strings that stayed. Decoding straight into
 the structs takes 0.07 s and retains 11 MB (one run each). The slow path remains only to name an
 invalid key. About half of what is left is the certificates' PEM text.
-
-A failed reload used to record the files' stamps and never try again, which lost a lowered cap for
-good. The watcher now retries at every poll while a file is unreadable, and the learner releases
-nothing meanwhile. A refused alliance file is not retried until it changes.

@@ -1,10 +1,11 @@
-"""Writes the sample files that test_samples.py opens: `python -m tests.formats.generate`.
+"""Writes the sample files that test_samples.py opens: `make samples`.
 
 Two real learners run for some seconds. The first one is restarted and finally killed, so its batch
 log has a checkpoint and later records. After a release, change SAMPLE_DIRECTORY: that release's
 samples stand for the files that its users have.
 """
 
+import itertools
 import json
 import random
 import shutil
@@ -16,10 +17,12 @@ from pathlib import Path
 
 import click
 
+from meshwell.client import ClientError
 from meshwell.client.scorer import save_snapshot
 from meshwell.config import load_member_config
 from meshwell.config.member_edits import update_member_file
 from meshwell.features import FeatureSpec, Field, RowKind, format_feature_spec
+from tests import waiting
 from tests.cli.members import MemberGroup, wait_for_full_mesh, wait_until
 from tests.features.samples import format_csv
 
@@ -100,7 +103,21 @@ def send_timed_batch(member, producer_id, kind, ids):
     return member.call_api("put_batch", f"{producer_id}-{kind}", 0, rows, None, False, kind)
 
 
+def train_shared_model(member, neighbor):
+    """Move the stored shared model off its prior, so that a reset to the prior is detected."""
+    neighbor.run("unfence", "--all", "--yes")
+    sequences = itertools.count()
+
+    def send_batch_and_check():
+        neighbor.call_api("put_batch", "training", next(sequences), generate_rows(500))
+        chip_score, online_score = member.call_api("score", PROBE_ROWS, "snapshot").probabilities
+        return online_score > 3 * chip_score
+
+    waiting.wait_until(send_batch_and_check, 400, ignored_errors=[ClientError])
+
+
 def populate_member(member, neighbor, directory):
+    train_shared_model(member, neighbor)
     send_timed_batch(member, "feed", *TIMED_BATCHES[0])
     send_timed_batch(member, "feed", *TIMED_BATCHES[1])
     wait_until(lambda: len(list(member.config.data_directory.glob("segment-*"))) == 2)
@@ -129,9 +146,11 @@ def export_snapshot(member, path):
 def generate_samples(group, directory):
     member, neighbor = group.create_member("test-alder"), group.create_member("test-birch")
     mark_secrets(member)
+    update_member_file(neighbor.config_path, {"share_delay_s": {"labelled": 1}})
     (directory / "features.toml").write_text(format_feature_spec(FEATURES))
     cards = (member.card_path, neighbor.card_path)
-    group.apply_next_version(group.members, *cards, "--features", directory / "features.toml")
+    options = "--features", directory / "features.toml", "--base-rate", 0.1, "--label-delay", 3_600
+    group.apply_next_version(group.members, *cards, *options)
     member.start([sys.executable, "-c", SMALL_SEGMENT_PROGRAM])
     neighbor.start()
     wait_for_full_mesh(member, neighbor)

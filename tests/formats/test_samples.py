@@ -78,6 +78,8 @@ def test_learner_continues_from_the_data_directory(member, expected):
     probabilities = member.call_api("score", PROBE_ROWS).probabilities
     if "local_probabilities" in expected:
         assert probabilities == pytest.approx(expected["local_probabilities"], rel=0.05)
+        chip_score, online_score = member.call_api("score", PROBE_ROWS, "snapshot").probabilities
+        assert online_score > 2 * chip_score  # The prior gives equal scores.
     else:  # The rates in the rows are 0.01 and 0.6, and the untrained model gives 0.003 for both.
         assert probabilities[0] < 0.1 and probabilities[1] > 0.25
     member.run("ingest", "../rows.csv")
