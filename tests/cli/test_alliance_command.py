@@ -59,13 +59,19 @@ def test_next_version_of_a_previous_release_alliance_has_no_new_keys(tmp_path, m
 
 @pytest.mark.parametrize("column", ["cc_num", "acct_num", "Last Name", "street", "ssn"])
 def test_cardholder_identity_is_refused_as_a_feature(tmp_path, monkeypatch, column):
-    create_alliance(tmp_path)
+    alliance = create_alliance(tmp_path)
     monkeypatch.chdir(tmp_path)
     features = FeatureSpec("is_fraud", (Field(("channel",), 16), Field(("channel", column), 64)))
     (tmp_path / "features.toml").write_text(format_feature_spec(features))
     result = invoke_command("build alder/alder.card.json --output v1.json --features features.toml")
     assert column in str(result.exception)
     assert not (tmp_path / "v1.json").exists()
+
+    save_alliance(replace(alliance, features=features), tmp_path / "v1.json")  # As 0.2.0 would.
+    (tmp_path / "alder/alliance.json").unlink()
+    result = invoke_command("apply v1.json --config alder/member.toml", "y\n")
+    assert column in str(result.exception)
+    assert not (tmp_path / "alder/alliance.json").exists()
 
 
 def test_refused_or_declined_file_is_not_installed(tmp_path, monkeypatch):

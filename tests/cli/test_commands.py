@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import subprocess
 import sys
 from pathlib import Path
 
@@ -166,3 +167,13 @@ def test_mailed_file_and_dictated_fingerprint_are_accepted(run_failing_command):
     arguments = ["alliance", "apply", "mailed.json", "--fingerprint"]
     result = CliRunner().invoke(root_command, [*arguments, fingerprint.upper().replace("-", " ")])
     assert "Installed version 1" in result.output
+
+
+def test_command_starts_no_blas_threads():
+    code = (
+        "import atexit, os, meshwell.cli;"
+        "atexit.register(lambda: print(len(os.listdir('/proc/self/task'))));"
+        "meshwell.cli.main()"
+    )
+    output = subprocess.check_output([sys.executable, "-c", code, "budget"], env={}, text=True)
+    assert output.split()[-1] == "1"

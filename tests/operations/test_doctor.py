@@ -106,6 +106,15 @@ def test_neighbor_on_the_previous_release_is_diagnosed(tmp_path, watchers):
     assert "release 0.2.0" in message and "two networks" in message
 
 
+def test_learner_that_was_not_restarted_after_the_upgrade_is_diagnosed(tmp_path, watchers):
+    def send_status(connection):
+        connection.recv(4_096)
+        connection.sendall(b'HTTP/1.0 200 OK\r\n\r\n{"state": "active", "neighbors": []}')
+
+    with serve_once(watchers["alder"].config.api_listen_address, send_status):
+        assert "restart it" in find_message(tmp_path, Severity.WARNING, "learner")
+
+
 def test_other_member_at_the_address_is_diagnosed(tmp_path, watchers):
     address = watchers["birch"].config.peer_listen_address
     with serve_once(address, create_probe_handler(watchers["cedar"])):

@@ -2,6 +2,7 @@
 
 import importlib
 import io
+import os
 import pkgutil
 import sys
 from typing import NoReturn
@@ -35,6 +36,8 @@ def root_command() -> None:
 
 def main() -> None:
     """Run the command line. An expected failure prints one line: status 2 for usage, else 1."""
+    # Importing NumPy otherwise starts one busy-waiting thread per core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):  # Its encoding may lack a value's characters.
         sys.stdout.reconfigure(errors="backslashreplace")
     try:

@@ -10,6 +10,7 @@ from meshwell.config.member_edits import update_member_file
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.tls import get_own_entry
 from meshwell.config.validation import ConfigError, prefix_errors
+from meshwell.features import check_cardholder_columns
 from meshwell.paths import is_present
 
 
@@ -29,7 +30,9 @@ def check_proposal(
 ) -> None:
     """Raise unless the verified file `proposed` may replace the member's installed one."""
     current = load_installed_alliance(config)
-    if current is not None:
+    if current is None:  # A member must be able to apply a later version, such as a revocation.
+        check_cardholder_columns(proposed.features)
+    else:
         check_succession(current, proposed)
         check_key_continuity(current, proposed, new_key_member_ids)
     if proposed.version < config.minimum_alliance_version:

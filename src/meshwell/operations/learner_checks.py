@@ -33,6 +33,9 @@ PAUSE_ACTIONS = {
 def check_running_learner(
     config: MemberConfig, alliance: Alliance, status: dict[str, Any]
 ) -> Iterator[Finding]:
+    if "row_counts" not in status:
+        yield Finding(WARNING, "learner", "it still runs release 0.2.0; restart it to upgrade")
+        return
     summary = (
         f"{status['state']}, reaches {status['reachable_member_count']} of "
         f"{status['member_count']} members, "
