@@ -61,6 +61,24 @@ def test_id_counts_once_within_a_file(driver):
     assert driver.ingest_text(format_csv(create_rows(driver, 3_000) * 2)) == (3_000, 3_000, 0)
 
 
+def test_id_counts_once_under_a_new_producer_id(driver):
+    text = format_csv(create_rows(driver, 50))
+    driver.ingest_text(text)
+    assert driver.ingest_text(text, "--producer-id", "other-producer") == (0, 50, 0)
+
+
+def test_rows_fenced_for_lack_of_a_time_zone_are_shared_by_a_second_run(driver):
+    rows = create_rows(driver, 10)
+    for row in rows:
+        row["Txn Date"] = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(row.pop("event_time")))
+    driver.ingest_text(format_csv(rows))
+    assert get_sharing_counts(driver) == (0, 0, 10, 0)
+    assert "--time-zone" in driver.output_lines[1]
+    driver.ingest_text(format_csv(rows), "--time-zone", "UTC")
+    assert get_sharing_counts(driver) == (10, 0, 0, 0)
+    assert driver.count_transactions() == 10
+
+
 def test_id_counts_once_from_another_host(driver, tmp_path):
     rows = create_rows(driver, 200)
     driver.ingest_text(format_csv(rows[:150]))

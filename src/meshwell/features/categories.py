@@ -5,7 +5,7 @@ import functools
 import math
 import re
 import struct
-from importlib.resources import files
+from pathlib import Path
 
 from meshwell.features import spelling
 from meshwell.features.rules import CODE_MASK, MISSING_CODE, ColumnRule, Role
@@ -156,7 +156,7 @@ def _load_country_codes() -> dict[CanonicalValue, int]:
     for number in range(1_000):
         cycle, index = divmod(number, COUNTRY_PARAMETER_COUNT - MAJOR_COUNTRY_COUNT)
         codes[number] = cycle * COUNTRY_PARAMETER_COUNT + MAJOR_COUNTRY_COUNT + index
-    table = files("meshwell.features").joinpath("countries.tsv").read_text("utf-8")
+    table = Path(__file__).with_name("countries.tsv").read_text("utf-8")
     for index, line in enumerate(table.splitlines()):
         digits, *names = line.split("\t")
         if index < MAJOR_COUNTRY_COUNT:
