@@ -115,13 +115,15 @@ def command(
     if attacker_count and attack is None:
         raise click.UsageError("--attackers requires --attack")
     run_seed = partial(_run_seed, attack, 1 if attacker_count is None else attacker_count)
-    has_failed = False
+    failed_count = 0
     for summary in _run_seeds(run_seed, runs, worker_count or count_usable_cores()):
         click.echo(msgspec.json.encode(summary) if is_json else _format_summary(summary))
         if summary["violations"]:
-            has_failed = True
+            failed_count += 1
             click.echo(_format_failure(summary), err=True)
-    sys.exit(int(has_failed))
+    if seed_count > 1:
+        click.echo(f"{failed_count} of {seed_count} seeds had a violation", err=True)
+    sys.exit(int(failed_count > 0))
 
 
 def _run_seeds(

@@ -1,12 +1,13 @@
 """What a simulation runs, and the alliance and workload that follow from it."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
 from meshwell.config import DEFAULT_EPSILON_CAP, Alliance, RosterEntry, ShareDelays
 from meshwell.core import LearnerSettings
 from meshwell.errors import MeshwellError
-from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, Field
+from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, FeatureSpec, Field, RowEncoder
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 from meshwell.testbed import workload as workloads
 from meshwell.testbed.assessment import RECOVERY_ROUNDS
@@ -143,7 +144,23 @@ class SimulationSettings(JobSettings):
         )
 
 
+class _SmallWorkload(StandardWorkload):
+    def encode_round(
+        self, round_number: int, member_indexes: Sequence[int], encoder: RowEncoder
+    ) -> list[EncodedBatch]:
+        batches = _encode_small_round(self, round_number, encoder.spec)
+        return [batches[index] for index in member_indexes]
+
+
+@lru_cache(maxsize=1_024)
+def _encode_small_round(
+    workload: StandardWorkload, round_number: int, features: FeatureSpec
+) -> list[EncodedBatch]:
+    members = range(workload.member_count)
+    return StandardWorkload.encode_round(workload, round_number, members, RowEncoder(features))
+
+
 @lru_cache(maxsize=4)
 def _create_small_workload(member_count: int, round_interval_s: float) -> StandardWorkload:
     """All seeds have the same rows, since a workload's calibration takes as long as a short run."""
-    return StandardWorkload(member_count, 0, SMALL_MEAN_RATE, round_interval_s=round_interval_s)
+    return _SmallWorkload(member_count, 0, SMALL_MEAN_RATE, round_interval_s=round_interval_s)
