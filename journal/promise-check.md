@@ -242,7 +242,7 @@ No check was changed for these reports:
   sequences were right. The reference merchant now has a parameter that no row activates. The defect
   that skips loading the local model is still reported.
 
-Of the four runs with 1,000 learners in [testbed.md](../docs/testbed.md#several-hosts), three went
+Of the four runs with 1,000 learners in [the test bed's runs](test-bed-runs-0.2.0.md#several-hosts), three went
 wrong in their setup. A fault script was replaced before it healed a partition (D). That partition
 kept one site from receiving the next run's files (C). One host's port range included that of the
 file server (B); its log was lost, so that cause is inferred.

@@ -1,6 +1,6 @@
 # What faults on real processes found
 
-The figures of all runs are in docs/testbed.md. P1 to P4 held in every run. Three failures appeared.
+The figures of all runs are in test-bed-runs-0.2.0.md. P1 to P4 held in every run. Three failures appeared.
 
 ## A handshake storm that never ends
 

@@ -138,15 +138,21 @@ def find_learner_pid(member):
 
 
 @contextlib.contextmanager
+def sample_learner(member):
+    """Yield a future of the event loop thread's samples, which completes after the block."""
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        stack.callback(stop_event.set)
+        yield pool.submit(sample_event_loop_thread, find_learner_pid(member), stop_event)
+
+
+@contextlib.contextmanager
 def expect_rounds_on_time(member, min_round_count=10):
     """Require four fifths of the rounds to be on time, on a clock that the machine cannot stall.
 
     That clock stops while the learner could run but gets no core.
     """
-    stop_event = threading.Event()
-    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
-        sampling = pool.submit(sample_event_loop_thread, find_learner_pid(member), stop_event)
-        stack.callback(stop_event.set)
+    with sample_learner(member) as sampling:
         event_count = len(read_events(member, "round_late"))
         before = get_status(member)["transport"]
         yield

@@ -18,12 +18,14 @@ from meshwell.node.counters import ON_TIME_LIMIT_S
 from meshwell.storage import LocalFileSystem
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import (
+    compute_own_lateness_s,
     encode_rows,
     expect_rounds_on_time,
     generate_rows,
     get_status,
     read_events,
     run_cluster,
+    sample_learner,
     send_request,
 )
 from tests.waiting import wait_until
@@ -138,25 +140,30 @@ def test_learner_at_its_cap_sends_no_more_parameters(tmp_path, changes):
 
 
 def check_pause_counts(cluster):
-    """Return the time from the end of a pause until the status includes the next round."""
-    before = get_status(cluster.members[0])
-    cluster.pause([0])
-    time.sleep(2)
-    cluster.resume([0])
-    resume_time_s = time.monotonic()
+    """Return how long the learner computed or waited between the end of a pause and its round."""
+    member = cluster.members[0]
+    before = get_status(member)
 
     # The round after a pause waits for a read of the settings, and a request does not.
-    def get_status_after_next_round():
-        status = get_status(cluster.members[0])
-        return status["schedule_round"] >= before["schedule_round"] + 8 and status
+    def find_round_after_pause():
+        events = read_events(member, "round_late")[event_count:]
+        return next((event for event in events if event["skipped_count"] >= 8), None)
 
-    after = wait_until(get_status_after_next_round, timeout_s=1)
+    event_count = len(read_events(member, "round_late"))
+    with sample_learner(member) as sampling:
+        cluster.pause([0])
+        time.sleep(2)
+        resume_time_s = time.time()
+        cluster.resume([0])
+        event = wait_until(find_round_after_pause)
+    after = get_status(member)
     counts = {name: value - before["transport"][name] for name, value in after["transport"].items()}
     elapsed_count = after["schedule_round"] - before["schedule_round"]
     assert counts["skipped_round_count"] >= 8
     assert counts["round_count"] + counts["skipped_round_count"] == elapsed_count
     assert counts["on_time_round_count"] < counts["round_count"]
-    return time.monotonic() - resume_time_s
+    samples = [sample for sample in sampling.result() if sample.time_s >= resume_time_s]
+    return compute_own_lateness_s(event, samples)
 
 
 def test_rounds_missed_in_a_pause_are_counted_as_skipped(tmp_path):

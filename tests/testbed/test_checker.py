@@ -46,7 +46,7 @@ def serve_snapshot(round_number, intercept, weight_scale):
 
 RESTART = [records.ProcessStarted(1.0), records.LocalModelLoaded(1.0, 77)]
 REPLAY = records.RowsLearned(1.0, 10, 501)
-DISK_LOSS = records.DiskLost(1.0, is_evident=False)
+DISK_LOSS = records.DiskLost(1.0)
 CORRECT_RECORD = [
     records.CapSet(0.0, 4.0, 1e-9),
     records.ProcessStarted(0.0),

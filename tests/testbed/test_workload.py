@@ -104,7 +104,7 @@ def test_family_volume_and_hour_follow_the_day():
     parameters = replace(draw_parameters(100), day_s=240.0, daily_amplitude=0.8, idle_share=0.0)
     workload, rng = FamilyWorkload(8, 100, parameters), np.random.default_rng(0)
     rates = {
-        workload.generate_batch(3, time_s, 1, rng)["hour"][0]: workload.get_rate(3, time_s)
+        workload.generate_batch(3, time_s, 1, rng)["hour"][0]: workload.get_rates(time_s)[3]
         for time_s in range(0, 240, 10)
     }
     assert sorted(rates) == list(range(24))

@@ -188,9 +188,7 @@ class ProcessReady(Entry, frozen=True):
 
 
 class DiskLost(Entry, frozen=True):
-    """With `is_evident`, the remaining files show the loss. Otherwise they look like a crash."""
-
-    is_evident: bool
+    """The member's files were wiped, or returned to an earlier state."""
 
 
 class FaultEnded(Entry, frozen=True):

@@ -19,6 +19,7 @@ from meshwell.testbed.faults import (
     Fault,
     InvertedLabels,
     LinkFault,
+    MissingReports,
     Pause,
     ProducerStall,
     RepeatedReports,
@@ -302,6 +303,7 @@ _LASTING_SCENARIOS: dict[str, Scenario] = {
 # These test the update rule on a large workload, and are in no random combination.
 _DATA_SCENARIOS: dict[str, Scenario] = {
     "backlog": _define_scenario(ExtraRows, 0.1, duration_rounds=1, row_count=500_000),
+    "missing-reports": _define_scenario(MissingReports, 0.3),
     "inverted-labels": _define_scenario(InvertedLabels, 0),
 }
 

@@ -112,7 +112,7 @@ class FaultInjector:
             shutil.rmtree(member.data_directory if is_wipe else directory)
             if not is_wipe:
                 directory.with_suffix(".image").rename(directory)
-        self._add_entries(fault.members, records.DiskLost(time.time(), is_evident=is_wipe))
+        self._add_entries(fault.members, records.DiskLost(time.time()))
 
     def _add_entries(self, indexes: Collection[int], entry: records.Entry) -> None:
         for index in indexes:

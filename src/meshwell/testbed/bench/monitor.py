@@ -7,7 +7,6 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import numpy as np
@@ -19,7 +18,7 @@ from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.evaluation import compute_log_loss
 from meshwell.testbed.evaluation.members import generate_member_holdout
 from meshwell.testbed.http_connection import HttpConnection
-from meshwell.testbed.load import encode_columns, get_phase, sleep_until
+from meshwell.testbed.load import RETRY_TIMEOUT_S, encode_columns, get_phase, sleep_until
 from meshwell.testbed.worker_process import run_event_loop
 from meshwell.testbed.workload import LABEL_COLUMN, StandardWorkload
 
@@ -27,6 +26,7 @@ POLL_INTERVAL_ROUNDS = 50
 RECORDING_POLL_INTERVAL_ROUNDS = 5
 SCORING_MEMBER_STRIDE = 53  # A prime, so that the scoring members are on different hosts.
 SCORES_PER_ROUND = 4
+SNAPSHOT_TARGET = "/v1/snapshot?encoding=base64"
 SNAPSHOT_SPREAD_ROUNDS = 4
 SNAPSHOT_TIMEOUT_ROUNDS = 25
 
@@ -53,14 +53,15 @@ class MemberMonitor:
 
     async def collect_snapshots(self) -> None:
         """Requests are spread around each measured round, so that they delay no other request."""
-        start_time_s = time.time()
-        for round_number in self._run.settings.create_plan().measured_rounds:
+        start_time_s, plan = time.time(), self._run.settings.create_plan()
+        required_rounds = [item for item in plan.accuracy_rounds if item >= plan.heal_round]
+        for round_number in plan.measured_rounds:
             path = records.get_snapshot_path(self._directory, round_number)
             deadline_s = self._run.get_round_time(round_number + SNAPSHOT_TIMEOUT_ROUNDS)
             if deadline_s > start_time_s and not is_present(path):
                 offset_rounds = (self._phase - 0.5) * SNAPSHOT_SPREAD_ROUNDS
                 await sleep_until(self._run.get_round_time(round_number + offset_rounds))
-                await self._save_snapshot(path, deadline_s)
+                await self._save_snapshot(path, deadline_s, round_number in required_rounds)
 
     async def send_scoring_load(self) -> None:
         """Request times are a Poisson process, so that they do not lock to the round's phase."""
@@ -93,17 +94,21 @@ class MemberMonitor:
         self._connection.close()
         self._writer.close()
 
-    async def _save_snapshot(self, path: Path, deadline_s: float) -> None:
-        """The last attempt follows the deadline, so a stall of this process loses no snapshot."""
-        while True:
-            is_last_attempt = time.time() > deadline_s
-            if snapshot := await self._get_json("/v1/snapshot?encoding=base64"):
-                temporary_path = path.with_suffix(".tmp.npy")
-                parameters = np.frombuffer(base64.b64decode(snapshot["parameters"]), "<f4")
-                np.save(temporary_path, parameters)
-                temporary_path.rename(path)
-            if snapshot or is_last_attempt:
+    async def _save_snapshot(self, path: Path, deadline_s: float, is_required: bool) -> None:
+        """A required snapshot is missing after enough refusals, however slow the machine is."""
+        refusal_count, token = 0, self._member.tokens.monitor
+        while time.time() < deadline_s or (
+            is_required
+            and refusal_count < SNAPSHOT_TIMEOUT_ROUNDS
+            and time.time() < deadline_s + RETRY_TIMEOUT_S
+        ):
+            response = await self._connection.send_request("GET", SNAPSHOT_TARGET, token)
+            if response is not None and response.status == 200:
+                data = base64.b64decode(msgspec.json.decode(response.body)["parameters"])
+                np.save(path.with_suffix(".tmp.npy"), np.frombuffer(data, "<f4"))
+                path.with_suffix(".tmp.npy").rename(path)
                 return
+            refusal_count += response is not None
             await asyncio.sleep(self._run.settings.schedule.round_interval_s)
 
     async def _score_holdout(self, workload: StandardWorkload) -> None:
@@ -125,9 +130,11 @@ class MemberMonitor:
 
     async def _record_observation(self) -> None:
         self._writer.add_entry(records.StatusRequested(time.time()))
-        if (values := await self._get_json("/v1/status")) is None:
+        token = self._member.tokens.monitor
+        response = await self._connection.send_request("GET", "/v1/status", token)
+        if response is None or response.status != 200:
             return
-        status = msgspec.convert(values, records.ObservedStatus)
+        status = msgspec.json.decode(response.body, type=records.ObservedStatus)
         self._writer.add_entry(records.StatusReceived(time.time(), status))
         body = msgspec.json.encode(self._run.probe_rows)
         response = await self._connection.send_request(
@@ -140,12 +147,6 @@ class MemberMonitor:
             )
         elif response is not None:
             self._writer.add_entry(records.SnapshotRefused(time.time()))
-
-    async def _get_json(self, target: str) -> Any:
-        response = await self._connection.send_request("GET", target, self._member.tokens.monitor)
-        if response is None or response.status != 200:
-            return None
-        return msgspec.json.decode(response.body)
 
 
 def run_monitor_tasks(

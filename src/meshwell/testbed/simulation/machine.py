@@ -184,10 +184,10 @@ class Machine:
         self.disk.open_handles.clear()
         self.network.drop_connections(self._is_powered)
 
-    def _replace_disk(self, image: dict[Path, bytes], is_evident: bool) -> None:
+    def _replace_disk(self, image: dict[Path, bytes]) -> None:
         self._end_process()
         self.disk.load_image(image)
-        self._observer.add_entry(records.DiskLost(self._observer.time_s, is_evident))
+        self._observer.add_entry(records.DiskLost(self._observer.time_s))
 
     def _run_process(self, tick: int) -> None:
         if self._get_faults(faults.Outage):
@@ -250,8 +250,7 @@ class Machine:
         self._clock.reset_monotonic_clock()
 
     def _wipe_data_directory(self) -> None:
-        image = self.disk.read_directory(START_MARKER_PATH.parent)
-        self._replace_disk(image, is_evident=START_MARKER_PATH in image)
+        self._replace_disk(self.disk.read_directory(START_MARKER_PATH.parent))
 
     def _get_faults(self, fault_type: type[FaultType]) -> list[FaultType]:
         return select_faults(self._active_faults, fault_type) if self._active_faults else []
@@ -303,9 +302,9 @@ class Machine:
                 self._wipe_data_directory()
             case faults.DiskRollback(is_declared=True):
                 image, wall_s = self._backups.pop(fault, {}), self._clock.get_instant().wall_s
-                self._replace_disk(mark_image_restored(image, self.learner_settings, wall_s), True)
+                self._replace_disk(mark_image_restored(image, self.learner_settings, wall_s))
             case faults.DiskWipe() | faults.DiskRollback():
-                self._replace_disk(self._backups.pop(fault, {}), is_evident=False)
+                self._replace_disk(self._backups.pop(fault, {}))
             case faults.SettingsChange():
                 self.apply_settings(_scale_settings(self.learner_settings, fault))
 

@@ -187,9 +187,6 @@ class StandardWorkload:
         """Return every member's transactions per second at `time_s`."""
         return self.rates
 
-    def get_rate(self, member_index: int, time_s: float) -> float:
-        return float(self.get_rates(time_s)[member_index])
-
     def generate_batch(
         self, member_index: int, time_s: float, row_count: int, rng: np.random.Generator
     ) -> Columns:
