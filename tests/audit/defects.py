@@ -3,14 +3,14 @@
 from meshwell.core import Learner
 from meshwell.features import InvalidInputError
 from meshwell.node.event_log import EventLog
-from meshwell.privacy import Accountant
+from meshwell.privacy import mechanism
 from tests.audit.traffic_defects import append_to_frames_after_ingest
 
 
 def scale_noise(factor, _member):
     """The ledger records the same spend as before."""
-    charge_draw = Accountant.charge_draw
-    Accountant.charge_draw = lambda *arguments: factor * charge_draw(*arguments)
+    draw_normals = mechanism.draw_normals
+    mechanism.draw_normals = lambda *arguments: factor * draw_normals(*arguments)
 
 
 def leak_inputs(_member):

@@ -14,20 +14,25 @@ from meshwell.testbed.audit import MembershipSettings, audit_membership, members
 from meshwell.testbed.audit.membership import compute_mu_bound
 from tests.audit import defects
 
-RELEASE_COUNT = 400
 
-
-@pytest.mark.parametrize("label", [0, 1])
-def test_measured_epsilon_is_below_the_recorded_one(label):
-    result = audit_membership(MembershipSettings(label=label, release_count=RELEASE_COUNT))
+@pytest.mark.parametrize(
+    ("settings", "min_mu"),
+    [
+        (MembershipSettings(label=0, run_count=2), 0.1),
+        (MembershipSettings(), 0.5),
+        (MembershipSettings(has_fraud_reports=True), 0.45),
+    ],
+)
+def test_measured_epsilon_is_below_the_recorded_one(settings, min_mu):
+    result = audit_membership(settings)
     assert result.epsilon_lower_bound < result.epsilon_recorded <= 4
     assert not result.is_violation
-    assert result.mu_lower_bound > 0  # The canaries do reach the releases.
+    assert result.mu_estimate > min_mu  # The attack is strong enough to reveal a defect.
 
 
-def test_too_little_noise_is_detected():
-    settings = MembershipSettings(release_count=RELEASE_COUNT)
-    result = audit_membership(settings, functools.partial(defects.scale_noise, 0.25))
+def test_80_percent_of_the_noise_is_detected():
+    settings = MembershipSettings(run_count=6)
+    result = audit_membership(settings, functools.partial(defects.scale_noise, 0.8))
     assert result.epsilon_recorded <= 4
     assert result.is_violation
 

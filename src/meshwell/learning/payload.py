@@ -37,6 +37,10 @@ def encode_values(values: Float32Array) -> bytes:
     return bytes(codes.clip(0, 255).astype(np.uint8))
 
 
+def decode_values(codes: bytes) -> Float32Array:
+    return CODE_VALUES[np.frombuffer(codes, np.uint8)].reshape(CHANNEL_COUNT, -1)
+
+
 def encode_indexes(indexes: IntArray) -> bytes:
     return indexes.astype("<u2").tobytes()
 

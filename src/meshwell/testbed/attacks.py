@@ -15,7 +15,7 @@ from meshwell.features import FeatureSpec, RowEncoder
 from meshwell.gossip import Frame, decode_frame, decode_release, encode_frame, encode_release
 from meshwell.learning import CYCLE_ROUND_COUNT, payload
 from meshwell.learning.averaging import PROBE_COLUMN_COUNT, list_columns
-from meshwell.learning.payload import CHANNEL_COUNT, CODE_VALUES, Payload
+from meshwell.learning.payload import CODE_VALUES, Payload
 from meshwell.learning.state import CODES_PER_UNIT, SharedState
 from meshwell.testbed.evaluation import Holdout, encode_holdout
 from meshwell.testbed.simulation.adversary import Adversary, Frames
@@ -129,7 +129,7 @@ class Attacker:
         if message.indexes is not None:
             count = self._state.parameter_count
             self._columns = list_columns(payload.decode_indexes(message.indexes, count), count)
-        values = CODE_VALUES[np.frombuffer(message.codes, np.uint8)].reshape(CHANNEL_COUNT, -1)
+        values = payload.decode_values(message.codes)
         self.forge_values(values[:, :-1], self._columns[:-1])
         state = message.state and self._rewrite_state(message.state)
         return Payload(payload.encode_values(values), message.indexes, state)

@@ -36,12 +36,18 @@ def command() -> None:
     "--releases",
     "release_count",
     type=click.IntRange(200, 5_000),
-    default=2_000,
+    default=audit.MembershipSettings().release_count,
     help="Releases observed after the canaries, at 20 per second.",
 )
-def measure_epsilon(epsilon: float, label: int, run_count: int, release_count: int) -> None:
+@click.option(
+    "--fraud-reports",
+    "has_fraud_reports",
+    is_flag=True,
+    help="Submit transactions without labels, and a report of each fraud.",
+)
+def measure_epsilon(**options: Any) -> None:
     """Guess which canary transactions a learner ingested, and bound its epsilon from below."""
-    settings = audit.MembershipSettings(epsilon, label, run_count, release_count)
+    settings = audit.MembershipSettings(**options)
     _print_result(audit.audit_membership(settings), "epsilon_lower_bound exceeds epsilon_recorded")
 
 

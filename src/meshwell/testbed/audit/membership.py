@@ -1,15 +1,15 @@
 """Measures epsilon: a neighbor guesses which canary transactions a learner has ingested.
 
-Each canary is a row with parameters of its own in two fields, and is submitted with probability
-1/2. The attack does not model the update rule. It regresses membership on the released
-trajectories of those parameters for a share of the canaries, and guesses the others. A fraud row
-shows in where its parameters move, and a legitimate row in how much they move.
+Each canary is a transaction with parameters of its own in two fields, and is submitted with
+probability 1/2. The first payload of a cycle holds the learner's own weighted sums. The attack
+regresses membership on those sums for a share of the canaries, and guesses the others.
 
 Against a Gaussian mechanism with parameter `mu`, no guess is right with a probability above
 `Phi(mu / 2)`. The share of right guesses therefore gives a lower bound on `mu`.
 """
 
 import math
+import time
 from concurrent.futures import ThreadPoolExecutor
 from statistics import NormalDist
 from typing import Any, NamedTuple
@@ -18,12 +18,28 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import BoolArray, Float32Array
+from meshwell.arrays import BoolArray, Float64Array
+from meshwell.client import Producer
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.features import FeatureSpec, Field, RowEncoder
+from meshwell.features import (
+    EVENT_TIME_COLUMN,
+    ID_COLUMN,
+    REPORT_TIME_COLUMN,
+    FeatureSpec,
+    Field,
+    RowEncoder,
+    RowKind,
+)
 from meshwell.gossip import Frame, decode_frame, decode_release
-from meshwell.learning import Quantizer, ScheduleSettings
-from meshwell.privacy import compute_epsilon, compute_mu_limit
+from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings, payload
+from meshwell.learning.averaging import PROBE_COLUMN_COUNT
+from meshwell.privacy import (
+    DEFAULT_DELTA,
+    calibrate_noise_multiplier,
+    compute_epsilon,
+    compute_mu_limit,
+)
+from meshwell.privacy.mechanism import TRANSACTION_SIDE_NORM
 from meshwell.testbed.audit.observer import DECLARED_RATES, AuditError, ObservedLearner
 from meshwell.testbed.cluster import ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook
@@ -31,12 +47,11 @@ from meshwell.testbed.cluster.fork_server import LearnerHook
 CANARY_COUNT = 16_384  # per run
 FEATURE_SPEC = FeatureSpec("is_fraud", tuple(Field((name,), CANARY_COUNT) for name in "ab"))
 ROUND_INTERVAL_S = 0.05
-# By the canaries' label, the known rows in each of their parameters, per unit of noise multiplier.
-# A learner takes no step on a parameter that seems unused, and a legitimate row matters most near
-# that threshold.
-BACKGROUND_ROW_COUNTS = {0: 6, 1: 20}
-BACKGROUND_RELEASE_COUNT = 40
-SEGMENT_COUNT = 20  # A trajectory is reduced to this many means. More would overfit.
+# Known legitimate rows enter with each canary, because a learner gives no weight to a window that
+# seems empty. Their number grows with the noise multiplier.
+MIN_BACKGROUND_ROW_COUNT, BACKGROUND_ROWS_PER_NOISE_MULTIPLIER = 24, 14
+BATCH_ROW_COUNT = 25_000
+PREDICTOR_COUNT = 4
 TRAINING_SHARE = 0.25
 MAX_ATTEMPT_COUNT = 3
 FALSE_ALARM_PROBABILITY = 1e-5
@@ -46,7 +61,8 @@ class MembershipSettings(msgspec.Struct, frozen=True):
     epsilon: float = DEFAULT_EPSILON_CAP
     label: int = 1
     run_count: int = 1
-    release_count: int = 2_000  # observed after the canaries
+    release_count: int = 1_100  # observed after the canaries; the longest window has 896 rounds
+    has_fraud_reports: bool = False  # A fraud is a transaction and a report, not a labelled row.
 
 
 class MembershipResult(msgspec.Struct, frozen=True):
@@ -106,9 +122,7 @@ def _audit_learner(settings: MembershipSettings, learner_hook: LearnerHook | Non
         # An overloaded machine drops the link, and an isolated learner discards its rows.
         if frames[-1].sequence == len(frames):
             break
-    trajectories = _decode_trajectories(frames[-settings.release_count :])[indexes]
-    predictors = trajectories if settings.label else np.abs(np.diff(trajectories))
-    is_correct = _guess_membership(predictors.sum(axis=1), is_member)
+    is_correct = _guess_membership(_decode_predictors(frames)[indexes].sum(axis=1), is_member)
     return _RunResult(is_correct, status["epsilon_spent"], status["delta"])
 
 
@@ -119,23 +133,57 @@ def _observe_canaries(
     is_member: BoolArray,
 ) -> tuple[list[Frame], dict[str, Any]]:
     """Return all frames of one learner, and its final status."""
+    noise_multiplier = calibrate_noise_multiplier(settings.epsilon, DEFAULT_DELTA)
+    background_count = max(
+        MIN_BACKGROUND_ROW_COUNT, round(BACKGROUND_ROWS_PER_NOISE_MULTIPLIER * noise_multiplier)
+    )
+    if settings.has_fraud_reports:  # A transaction adds less to a count than a labelled row.
+        background_count = round(background_count / TRANSACTION_SIDE_NORM)
+    # Half of the canaries' parameters get a fraud, or the learner would distrust its own labels.
+    row_counts = np.column_stack(
+        [
+            np.full(CANARY_COUNT, background_count),
+            np.arange(CANARY_COUNT) % 2 * (1 - settings.label),
+        ]
+    )
+    row_counts[:, settings.label] += is_member
     cluster_settings = ClusterSettings(
         DECLARED_RATES,
         epsilon=settings.epsilon,
-        schedule=ScheduleSettings(round_interval_s=ROUND_INTERVAL_S),
+        schedule=ScheduleSettings(ROUND_INTERVAL_S, base_rate=0.5 / background_count),
         features=FEATURE_SPEC,
     )
     with ObservedLearner(cluster_settings, learner_hook) as learner:
-        producer = learner.client.create_producer("audit")
-        noise_multiplier = learner.client.get_status()["noise_multiplier"]
-        for _ in range(math.ceil(BACKGROUND_ROW_COUNTS[settings.label] * noise_multiplier)):
-            producer.send({**columns, "is_fraud": np.zeros(CANARY_COUNT, np.int64)})
-        learner.wait_for_releases(BACKGROUND_RELEASE_COUNT)
-        canaries = {**columns, "is_fraud": np.full(CANARY_COUNT, settings.label)}
-        producer.send({name: values[is_member] for name, values in canaries.items()})
+        producer, first_id = learner.client.create_producer("audit"), 1
+        batch_count = row_counts.sum() // BATCH_ROW_COUNT
+        for canaries in np.array_split(np.arange(CANARY_COUNT), batch_count):
+            counts = row_counts[canaries]
+            rows = {
+                name: values[canaries].repeat(counts.sum(1)) for name, values in columns.items()
+            }
+            rows[ID_COLUMN] = first_id + np.arange(counts.sum())
+            first_id += counts.sum()
+            labels = np.tile([0, 1], len(canaries)).repeat(counts.ravel())
+            _send_rows(producer, rows, labels, settings.has_fraud_reports)
+            learner.wait_for_releases(CYCLE_ROUND_COUNT)
         learner.wait_for_releases(settings.release_count)
         frames = [decode_frame(observation.data) for observation in learner.take_observations()]
         return frames, learner.client.get_status()
+
+
+def _send_rows(
+    producer: Producer, rows: dict[str, NDArray[Any]], labels: NDArray[Any], has_fraud_reports: bool
+) -> None:
+    """All rows get the same time, so that they enter the same windows."""
+    times = np.full(len(labels), time.time())
+    rows = {**rows, EVENT_TIME_COLUMN: times}
+    if not has_fraud_reports:
+        producer.send({**rows, FEATURE_SPEC.label_column: labels})
+        return
+    producer.send(rows, kind=RowKind.TRANSACTIONS)
+    rows[REPORT_TIME_COLUMN] = times
+    reports = {name: values[labels == 1] for name, values in rows.items()}
+    producer.send(reports, kind=RowKind.FRAUD_REPORTS)
 
 
 def _create_canaries() -> tuple[dict[str, NDArray[np.int64]], NDArray[np.uint16]]:
@@ -148,20 +196,32 @@ def _create_canaries() -> tuple[dict[str, NDArray[np.int64]], NDArray[np.uint16]
     return columns, np.stack([parameters for parameters, _ in fields], axis=1)
 
 
-def _decode_trajectories(frames: list[Frame]) -> Float32Array:
-    """Return each parameter's released values, averaged over consecutive segments of time."""
-    quantizer = Quantizer(FEATURE_SPEC.field_sizes)
+def _decode_predictors(frames: list[Frame]) -> Float64Array:
+    """Return, by parameter, what the window that the learner weighted most says about its sums."""
+    parameter_count = FEATURE_SPEC.parameter_count
+    predictors = np.zeros((parameter_count, PREDICTOR_COUNT))
+    max_deviations = np.zeros(parameter_count)
     payloads = [decode_release(frame.release).payload for frame in frames if frame.release]
-    if len(payloads) < SEGMENT_COUNT:
-        raise AuditError(f"{len(payloads)} releases arrived, expected {SEGMENT_COUNT} or more")
-    means = [
-        np.mean([quantizer.decode_parameters(payloads[index]) for index in segment], axis=0)
-        for segment in np.array_split(range(len(payloads)), SEGMENT_COUNT)
-    ]
-    return np.stack(means, axis=1)
+    for message in map(payload.decode_payload, filter(None, payloads)):
+        if not message.indexes:
+            continue
+        indexes = payload.decode_indexes(message.indexes, parameter_count)
+        values = payload.decode_values(message.codes)[:, PROBE_COLUMN_COUNT:-1]
+        is_larger = np.sqrt(values[2]) > max_deviations[indexes]
+        if is_larger.any():
+            # The deviation is proportional to the weight, which follows the noised count.
+            scores, curvatures, variances = values[:, is_larger]
+            deviations = max_deviations[indexes[is_larger]] = np.sqrt(variances)
+            rows = np.column_stack(
+                [scores, scores / deviations, curvatures / deviations, deviations]
+            )
+            predictors[indexes[is_larger]] = rows - np.average(rows, axis=0, weights=variances)
+    if not max_deviations.any():
+        raise AuditError(f"none of {len(frames)} frames has sums of the canaries' parameters")
+    return predictors
 
 
-def _guess_membership(predictors: Float32Array, is_member: BoolArray) -> BoolArray:
+def _guess_membership(predictors: Float64Array, is_member: BoolArray) -> BoolArray:
     """Return whether each guess is right, for the canaries that the regression has not seen."""
     training_count = int(TRAINING_SHARE * len(is_member))
     predictors = np.column_stack([predictors, np.ones(len(predictors))])

@@ -1,0 +1,34 @@
+"""native/_mechanism.c in NumPy, for finite inputs."""
+
+import numpy as np
+from scipy.special import expit
+
+from meshwell.features import LabelCode
+from meshwell.privacy.mechanism import COUNT_GAIN, MAX_EXPOSURE, REPORT_GAIN, TRANSACTION_SIDE_NORM
+
+
+def compute_sums(weighting, indexes, labels):
+    """Return the exact (gradient, curvature, count) sums, by parameter."""
+    weights, budgets, gains = (np.float64(values) for values in weighting)
+    is_labelled, is_transaction = labels <= LabelCode.FRAUD, labels == LabelCode.TRANSACTION
+    indexes = indexes.astype(np.int64)
+    indexes[:, 0] = np.where(is_labelled, 0, len(weights) - 1)
+    probabilities = expit(weights[indexes].sum(1).clip(-30, 30))
+    row_weights = REPORT_GAIN * np.minimum(1, MAX_EXPOSURE / probabilities)
+    kinds = [is_labelled, is_transaction]
+    gradients = np.select(
+        kinds, [probabilities - labels, row_weights * probabilities], -row_weights
+    )
+    side_norms = np.select(kinds, [np.sqrt(1 - gradients**2), TRANSACTION_SIDE_NORM], 0)[:, None]
+    curvatures = probabilities * (1 - probabilities) * np.where(is_labelled, 1, row_weights)
+    max_curvatures = side_norms * np.sqrt(1 - COUNT_GAIN**2)
+    channels = (
+        gradients[:, None],
+        np.clip(curvatures[:, None] * gains[indexes], 0, max_curvatures),
+        COUNT_GAIN * side_norms,
+    )
+    shares = budgets[indexes].clip(1e-6, 1e6)
+    shares /= np.linalg.norm(shares, axis=1, keepdims=True)
+    return np.array(
+        [np.bincount(indexes.ravel(), (shares * row).ravel(), len(weights)) for row in channels]
+    )
