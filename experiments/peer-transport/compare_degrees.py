@@ -24,4 +24,6 @@ for count in (6, 4):
         for share in np.arange(0.7, 1.01, 0.05).tolist()
         for momentum in np.arange(0, 0.35, 0.025).tolist()
     )
-    print(f"{count}: plain {compute_error(count, 1 / (1 + count), 0):.4f}, best {error:.4f}", setting)
+    print(
+        f"{count}: plain {compute_error(count, 1 / (1 + count), 0):.4f}, best {error:.4f}", setting
+    )

@@ -5,15 +5,21 @@ import socket
 import threading
 import time
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from meshwell.config import ConfigWatcher, encode_probe_reply, parse_address
 from meshwell.config.building import build_alliance
 from meshwell.config.member_edits import update_member_file
+from meshwell.core import PauseReason, RowCounts
+from meshwell.features import FeatureSpec, Field
 from meshwell.gossip import WIRE_VERSION
 from meshwell.operations import Severity, peer_checks, run_checks
+from meshwell.operations.learner_checks import check_running_learner
 from meshwell.testbed.cluster.ports import PortReservation
 from tests.config.support import create_card, distribute_alliance, get_config_path
+from tests.node.sample_status import STATUS
 
 
 @pytest.fixture
@@ -113,6 +119,38 @@ def test_learner_that_was_not_restarted_after_the_upgrade_is_diagnosed(tmp_path,
 
     with serve_once(watchers["alder"].config.api_listen_address, send_status):
         assert "restart it" in find_message(tmp_path, Severity.WARNING, "learner")
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_text"),
+    [
+        *(
+            ({"pause_reason": reason}, "paused: ")
+            for reason in PauseReason
+            if reason is not PauseReason.NOT_ACTIVE
+        ),
+        ({"row_counts": {"labelled": RowCounts(scheduled=4, late=5)}}, "up to 360 s after"),
+        ({"row_counts": {"labelled": RowCounts(scheduled=4, fenced=5)}}, "send transaction_id"),
+        ({"row_counts": {"labelled": RowCounts(shared=4, skipped=5)}}, "5 of 9 rows"),
+        ({"state": "storage_failed"}, "cannot write its ledger"),
+        ({"is_batch_log_failing": True}, "cannot write batches"),
+        ({"is_rollback_unresolved": True}, "lost its model"),
+        ({"epsilon_cap": 8.0}, "has not loaded"),
+        ({"settings_error": "data_directory applies after a restart"}, "after a restart"),
+    ],
+)
+def test_each_problem_in_the_status_gives_one_finding(watchers, changes, expected_text):
+    status = msgspec.to_builtins(STATUS) | {"settings_error": None} | msgspec.to_builtins(changes)
+    status["row_counts"]["transactions"] = msgspec.to_builtins(RowCounts())
+    findings = check_running_learner(watchers["alder"].config, watchers["alder"].alliance, status)
+    (message,) = (finding.message for finding in findings if finding.severity is not Severity.OK)
+    assert expected_text in message
+
+
+def test_installed_alliance_with_a_cardholder_feature_is_diagnosed(tmp_path, watchers):
+    features = FeatureSpec("is_fraud", (Field(("cc_num",), 64),))
+    distribute_alliance(tmp_path, replace(watchers["alder"].alliance, features=features))
+    assert "cc_num" in find_message(tmp_path, Severity.FAILURE, "alliance")
 
 
 def test_other_member_at_the_address_is_diagnosed(tmp_path, watchers):

@@ -1,7 +1,6 @@
 """Each test breaks the product in one way, and expects the checker to report it."""
 
 import msgspec
-import numpy as np
 import pytest
 
 from meshwell.core import Learner, LearnerSettings

@@ -1,6 +1,7 @@
 """Checks a member's configuration, disk, learner, neighbors and clock. Changes nothing."""
 
 import os
+import shlex
 import shutil
 import stat
 import statistics
@@ -18,13 +19,12 @@ from meshwell.config.validation import is_loopback_host, parse_address
 from meshwell.errors import MeshwellError
 from meshwell.features import check_cardholder_columns
 from meshwell.node.sockets import create_listener
-from meshwell.operations.findings import Finding, Severity
+from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
 from meshwell.operations.learner_checks import check_running_learner
 from meshwell.operations.peer_checks import check_peers, select_neighbors
 from meshwell.paths import is_present
 from meshwell.privacy import calibrate_noise_multiplier
 
-OK, WARNING, FAILURE = Severity.OK, Severity.WARNING, Severity.FAILURE
 MIN_FREE_BYTES = 1 << 30
 MAX_SYNC_TIME_S = 0.05
 
@@ -65,7 +65,7 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
 def _check_secret_modes(config_path: Path, config: MemberConfig) -> Iterator[Finding]:
     for path in (config_path, config.key_path, config.api_key_path, config.data_directory):
         if path and is_present(path) and path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
-            message = f"other users have access to {path}; run `chmod go= {path}`"
+            message = f"other users have access to {path}; run `chmod go= {shlex.quote(str(path))}`"
             yield Finding(FAILURE, "permissions", message)
 
 

@@ -10,6 +10,9 @@ class Severity(StrEnum):
     FAILURE = "failure"
 
 
+OK, WARNING, FAILURE = Severity.OK, Severity.WARNING, Severity.FAILURE
+
+
 class Finding(NamedTuple):
     severity: Severity
     subject: str

@@ -6,9 +6,8 @@ from typing import Any
 
 from meshwell.config import Alliance, MemberConfig
 from meshwell.config.member import DAY_S, FEED_SHARE_DELAYS_S
-from meshwell.operations.findings import Finding, Severity
+from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
 
-OK, WARNING, FAILURE = Severity.OK, Severity.WARNING, Severity.FAILURE
 MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office hours.
 STATE_FINDINGS = {
     "isolated": (FAILURE, "it hears no neighbor; see the neighbor checks"),
@@ -44,7 +43,9 @@ def check_running_learner(
     severity, action = STATE_FINDINGS.get(status["state"], (OK, ""))
     yield Finding(severity, "learner", f"{summary}; {action}" if action else summary)
     loaded_values = status["alliance_version"], status["epsilon_cap"]
-    if loaded_values != (alliance.version, config.epsilon_cap):
+    if status["settings_error"]:
+        yield Finding(WARNING, "learner", f"a change is not applied: {status['settings_error']}")
+    elif loaded_values != (alliance.version, config.epsilon_cap):
         message = "it has not loaded the current files; look for reload_failed in its log"
         yield Finding(WARNING, "learner", message)
     if status["is_batch_log_failing"]:

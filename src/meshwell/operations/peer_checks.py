@@ -13,7 +13,7 @@ from meshwell.config import Alliance, MemberConfig, PeerIdentityError, PeerTls, 
 from meshwell.config.tls import ProbeReply
 from meshwell.gossip import WIRE_VERSION, Overlay
 from meshwell.gossip.clock import TOLERANCE_S
-from meshwell.operations.findings import Finding, Severity
+from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
 
 PROBE_TIMEOUT_S = 5.0
 PROBE_THREAD_COUNT = 16
@@ -55,11 +55,11 @@ def _check_peer(
     try:
         reply, round_trip_s = _send_probe(tls, entry)
     except (OSError, PeerIdentityError, msgspec.DecodeError, UnicodeDecodeError) as error:
-        return Finding(Severity.FAILURE, subject, f"{host}:{port}: {_explain_error(error)}"), None
+        return Finding(FAILURE, subject, f"{host}:{port}: {_explain_error(error)}"), None
     offset_s = time.time() - reply.wall_time_s
     if reply.alliance_id != alliance.alliance_id:
         message = "runs another alliance; compare `meshwell alliance fingerprint` with that member"
-        return Finding(Severity.FAILURE, subject, message), offset_s
+        return Finding(FAILURE, subject, message), offset_s
     if reply.link_version != WIRE_VERSION:
         release = "release 0.2.0" if reply.link_version == 1 else "a newer release"
         lagging_party = "you upgrade" if reply.link_version > WIRE_VERSION else "all have upgraded"
@@ -67,16 +67,16 @@ def _check_peer(
             f"runs {release} (wire version {reply.link_version}, yours is {WIRE_VERSION}); the two "
             f"versions form two networks, which train separately until {lagging_party}"
         )
-        return Finding(Severity.WARNING, subject, message), offset_s
+        return Finding(WARNING, subject, message), offset_s
     if reply.alliance_version != alliance.version:
         lagging_party = "you" if reply.alliance_version > alliance.version else "that member"
         message = (
             f"runs alliance version {reply.alliance_version} and you run {alliance.version}; "
             f"{lagging_party} should apply the newer one"
         )
-        return Finding(Severity.WARNING, subject, message), offset_s
+        return Finding(WARNING, subject, message), offset_s
     message = f"{host}:{port}: mutual TLS in {round_trip_s * 1e3:.0f} ms"
-    return Finding(Severity.OK, subject, message), offset_s
+    return Finding(OK, subject, message), offset_s
 
 
 def _send_probe(tls: PeerTls, entry: RosterEntry) -> tuple[ProbeReply, float]:
@@ -118,10 +118,10 @@ def _explain_error(error: Exception) -> str:
 
 def _check_clock(offsets_s: list[float]) -> Finding:
     if not offsets_s:
-        return Finding(Severity.WARNING, "clock", "not checked, because no neighbor answered")
+        return Finding(WARNING, "clock", "not checked, because no neighbor answered")
     offset_s = statistics.median(offsets_s)
     direction = "ahead of" if offset_s > 0 else "behind"
     message = f"{abs(offset_s):.1f} s {direction} the median of {len(offsets_s)} neighbors"
     if abs(offset_s) > TOLERANCE_S:
-        return Finding(Severity.FAILURE, "clock", f"{message}; enable NTP")
-    return Finding(Severity.OK, "clock", message)
+        return Finding(FAILURE, "clock", f"{message}; enable NTP")
+    return Finding(OK, "clock", message)
