@@ -74,6 +74,26 @@ def test_resent_rows_are_shared_once_after_two_lost_disks(network, kind, clock_e
     assert rounds == sorted(set(rounds))
 
 
+@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize("kind", ["wipe", "restore"])
+def test_resend_from_sequence_zero_after_a_gap_shares_nothing_twice(network, kind, has_ids):
+    network.restart_learner(0, is_test_member=True)
+    network.run_rounds(40)
+    copy = network.copy_disk(0)
+    batches = [
+        network.create_rows(1 + 20 * index + np.arange(20)) if has_ids else create_batch(index)
+        for index in range(20)
+    ]
+    for _ in range(3):
+        for sequence, batch in enumerate(batches):
+            assert network.submit_batch(0, sequence, batch).outcome is Outcome.ACCEPTED
+        network.run_rounds(60)
+        assert len(network.shared_rows) == network.learners[0].get_status().transaction_count == 400
+        lose_disk(network, kind, copy, is_test_member=True)
+        network.run_rounds(40)
+        assert network.submit_batch(0, 10, batches[10]).outcome is Outcome.SEQUENCE_GAP
+
+
 def test_rollback_of_every_member_shares_nothing_twice(network):
     copies = {slot: network.copy_disk(slot) for slot in network.learners}
     rows = network.create_rows(range(1, 5_001))
@@ -201,6 +221,31 @@ def test_restart_serves_the_last_snapshot_without_any_neighbor(network, fault):
     snapshot = run_until_published(network)
     assert snapshot.round > served.round
     np.testing.assert_array_equal(snapshot.parameters, served.parameters)
+
+
+def test_restart_of_every_learner_continues_from_the_last_snapshot(network):
+    """The checkpoints are from the start, and the model has since moved far from them."""
+    first_parameters = network.learners[0].get_snapshot().parameters
+    for index in range(40):
+        for slot in network.learners:
+            rows = network.create_rows(np.arange(1, 201) + 1_000 * index)
+            rows.labels[:] = np.random.default_rng([index, slot]).random(200) < 0.02
+            network.send_rows(rows, slot=slot)
+        network.run_rounds(5)
+
+    def compute_logits(parameters):
+        return parameters[rows.indexes].sum(1)
+
+    served_logits = compute_logits(network.learners[0].get_snapshot().parameters)
+    progress = np.abs(served_logits - compute_logits(first_parameters)).mean()
+    assert progress > 0.5
+    for slot in range(5):
+        network.restart_learner(slot)
+    run_until_published(network)
+    for _ in range(30):
+        logits = compute_logits(network.learners[0].get_snapshot().parameters)
+        assert np.abs(logits - served_logits).mean() < 0.2 * progress
+        network.run_rounds(1)
 
 
 def test_superseded_copy_never_releases_again(network):

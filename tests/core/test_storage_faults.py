@@ -9,6 +9,7 @@ import pytest
 
 from meshwell.core import LearnerStore, Outcome, WriteQueue, copy_rows, version_1
 from meshwell.privacy import id_memory, row_buffer
+from meshwell.privacy.id_segments import IdSegment
 from meshwell.storage import BatchLog, CorruptionError, LocalFileSystem, StorageError
 from meshwell.storage.segments import SegmentDirectory
 
@@ -76,6 +77,15 @@ def test_segments_of_shared_rows_are_removed(network, monkeypatch):
     assert len(list_segments(network)) == 3
     write_checkpoint(network)
     assert list_segments(network) == []
+
+
+def test_replay_looks_up_no_id_and_still_knows_the_duplicates(network, monkeypatch):
+    send_batches(network, range(3))
+    write_checkpoint(network)
+    assert network.send_rows(network.create_rows([1, 10**6], 20)) == (1, 0, 0, 1)
+    monkeypatch.delattr(IdSegment, "find_values")
+    status = network.restart_learner(0).get_status()
+    assert status.transaction_count == status.waiting_row_count == 1_501
 
 
 def test_missing_segment_stops_the_start(network):

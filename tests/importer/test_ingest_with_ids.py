@@ -54,6 +54,7 @@ def test_each_id_counts_once(driver, export, offset_s):
     first_rows = [row for index, row in enumerate(rows) if index % 21 < 20]
     assert driver.ingest_text(format_csv(first_rows)) == (2_000, 0, 0)
     assert driver.ingest_text(EXPORTS[export](rows)) == (100, 2_000, 0)
+    assert get_sharing_counts(driver)[0] == 100 * (offset_s > 0)
     assert driver.count_transactions() == 2_100
 
 

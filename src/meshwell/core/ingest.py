@@ -17,9 +17,7 @@ from meshwell.core.logged_state import LoggedState
 from meshwell.core.producers import DIGEST_BYTES
 from meshwell.core.records import BatchRecord
 from meshwell.features import EncodedBatch
-from meshwell.privacy import RowCounts, SpendLedger, TimedBatch, ValueArray
-from meshwell.storage.records import encode_record
-from meshwell.storage.segments import SegmentTask
+from meshwell.privacy import RowCounts, SpendLedger, TimedBatch
 
 MAX_PENDING_ROW_COUNT = 200_000
 MAX_PENDING_REQUEST_COUNT = 1_024
@@ -82,13 +80,17 @@ def _create_record(request: BatchRequest, digest: bytes, batch: TimedBatch) -> B
     return BatchRecord(*header, *columns, transaction_times, batch.arrival_s, batch.expiry_limit_s)
 
 
+def _look_up_ids(read_values: Callable[[bytes], bytes], records: list[BatchRecord]) -> None:
+    for record in records:
+        record.stored_id_values = read_values(record.id_hashes)
+
+
 class Ingest:
     def __init__(self, state: LoggedState, ledger: SpendLedger) -> None:
         self._state, self._producers, self._ledger = state, state.producers, ledger
         self.fenced_producers: dict[str, None] = {}  # an ordered set
         self._unwritten: list[_PendingBatch] = []
         self._in_flight: deque[_PendingBatch] = deque()
-        self._stored_id_values: deque[ValueArray] = deque()  # one element per batch in flight
         self._pending: dict[tuple[str, int], _PendingBatch] = {}  # by producer and sequence
         self._pending_row_count = self._pending_request_count = 0
 
@@ -108,14 +110,13 @@ class Ingest:
         if (outcome := self._queue_request(request, on_done, wall_s)) is not None:
             self._report_outcome(on_done, outcome, request.producer_id, request.batch.row_count)
 
-    def take_records(self) -> tuple[list[bytes], SegmentTask | None]:
+    def take_records(self) -> tuple[list[BatchRecord], Callable[[], None] | None]:
         """Return the records of the next group commit, and the lookup of their ids."""
         if not self._unwritten:
             return [], None
         self._in_flight, self._unwritten = deque(self._unwritten), []
-        id_hashes = [pending.record.id_hashes for pending in self._in_flight]
-        task = partial(self._look_up_ids, self._state.scheduler.ids.create_reader(), id_hashes)
-        return [encode_record(pending.record) for pending in self._in_flight], task
+        records = [pending.record for pending in self._in_flight]
+        return records, partial(_look_up_ids, self._state.scheduler.ids.create_reader(), records)
 
     def apply_durable_records(self, max_row_count: int) -> bool:
         """Apply and answer the records in flight. Return False if `max_row_count` ran out first."""
@@ -124,10 +125,7 @@ class Ingest:
                 return False
             pending = self._in_flight[0]
             if pending.result is None:
-                stored_values = self._stored_id_values.popleft()
-                pending.result = self._state.start_batch(
-                    pending.record, pending.rows, stored_values
-                )
+                pending.result = self._state.start_batch(pending.record, pending.rows)
             (counts, rows), start = pending.result, pending.trained_row_count
             pending.trained_row_count = end = start + max_row_count
             is_split = start or end < rows.row_count
@@ -187,11 +185,6 @@ class Ingest:
             return Outcome.SEQUENCE_GAP
         self._pending_request_count += 1
         return None
-
-    def _look_up_ids(
-        self, read_values: Callable[[bytes], ValueArray], id_hashes: list[bytes]
-    ) -> Callable[[], None]:
-        return partial(self._stored_id_values.extend, list(map(read_values, id_hashes)))
 
     def _answer_batch(self, pending: _PendingBatch, counts: RowCounts) -> None:
         record, producer_id = pending.record, pending.record.producer_id

@@ -10,7 +10,7 @@ from meshwell.core.producers import ProducerTable
 from meshwell.core.records import BatchRecord, Checkpoint, Identity, LogRecord, SnapshotRecord
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.learning.local_model import LocalModel
-from meshwell.privacy import NOT_TRAINED, RowCounts, RowScheduler, ValueArray
+from meshwell.privacy import NOT_TRAINED, RowCounts, RowScheduler
 from meshwell.storage.records import RecordError, encode_record
 
 
@@ -47,7 +47,9 @@ class LoggedState:
                 if isinstance(record, SnapshotRecord):
                     self.apply_snapshot(record)
                 else:
-                    self._replay_batch(record, field_count)
+                    _, rows = self.start_batch(record, record.decode_rows(field_count))
+                    self.learn_rows(rows)
+                    self.finish_batch(record, rows)
         except (ValueError, IndexError) as error:
             raise RecordError(f"a stored record does not fit the features: {error}") from error
         self.scheduler.reset_counts()
@@ -56,10 +58,12 @@ class LoggedState:
         self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")
 
     def start_batch(
-        self, record: BatchRecord, rows: EncodedBatch, stored_values: ValueArray
+        self, record: BatchRecord, rows: EncodedBatch
     ) -> tuple[RowCounts, EncodedBatch]:
         """Schedule the record's `rows`, and return those that the local model lacks."""
-        counts, label_bytes = self.scheduler.add_batch(record.get_timed_batch(), stored_values)
+        counts, label_bytes = self.scheduler.add_batch(
+            record.get_timed_batch(), record.stored_id_values
+        )
         if label_bytes != record.labels:
             labels = np.frombuffer(label_bytes, np.uint8)
             rows = rows.select_rows(labels != NOT_TRAINED)
@@ -92,9 +96,3 @@ class LoggedState:
             scheduler_state,
         )
         return encode_record(checkpoint), obsolete_segment_ids
-
-    def _replay_batch(self, record: BatchRecord, field_count: int) -> None:
-        stored_values = self.scheduler.ids.create_reader()(record.id_hashes)
-        _, new_rows = self.start_batch(record, record.decode_rows(field_count), stored_values)
-        self.learn_rows(new_rows)
-        self.finish_batch(record, new_rows)

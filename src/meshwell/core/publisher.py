@@ -7,7 +7,6 @@ import numpy as np
 from meshwell.arrays import Float32Array
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.records import SnapshotRecord
-from meshwell.storage.records import encode_record
 
 
 class Snapshot(NamedTuple):
@@ -36,11 +35,11 @@ class SnapshotPublisher:
                 return
         self.published_round = snapshot.round
 
-    def take_records(self) -> list[bytes]:
+    def take_records(self) -> list[SnapshotRecord]:
         if self._pending is None:
             return []
         self._is_in_flight = True
-        return [encode_record(self._pending[1])]
+        return [self._pending[1]]
 
     def complete_records(self, is_durable: bool) -> None:
         if self._pending is None or not self._is_in_flight:

@@ -8,7 +8,7 @@ from meshwell.privacy import SchedulerState, TimedBatch
 from meshwell.storage.records import UnixTime
 
 
-class BatchRecord(msgspec.Struct, frozen=True, array_like=True, tag=0):
+class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     producer_id: str
     sequence: int
     cursor: str | None
@@ -16,10 +16,12 @@ class BatchRecord(msgspec.Struct, frozen=True, array_like=True, tag=0):
     indexes: bytes
     labels: bytes
     id_hashes: bytes
-    share_times: bytes  # This and the last two fields are as in `TimedBatch`.
+    share_times: bytes  # This, `arrival_s` and `expiry_limit_s` are as in `TimedBatch`.
     transaction_times: bytes = b""  # empty if equal to `share_times`
     arrival_s: UnixTime = 0.0
     expiry_limit_s: UnixTime = 0.0
+    # What `IdMemory`'s reader found, so that a replay reads no segment. Set just before the write.
+    stored_id_values: bytes = b""
 
     def get_timed_batch(self) -> TimedBatch:
         columns = self.indexes, self.labels, self.id_hashes, self.share_times

@@ -41,11 +41,12 @@ class WriteQueue(StrEnum):
 
 class Write(msgspec.Struct):
     queue: WriteQueue
-    records: Sequence[bytes]
+    records: Sequence[msgspec.Struct]
     checkpoint: bytes | None = None  # covers all earlier writes; never combined with `records`
     obsolete_segment_ids: Sequence[int] = ()  # once `checkpoint` is durable
-    task: SegmentTask | None = None  # runs first
+    task: SegmentTask | Callable[[], None] | None = None  # runs first
     apply_result: Callable[[], None] | None = None  # what `task` returned
+    byte_count: int = 0  # of the encoded `records`, once executed
 
     @property
     def operation(self) -> str:
@@ -91,15 +92,17 @@ class LearnerStore:
         """Make `write` durable or raise StorageError. Queues may run concurrently."""
         if write.task is not None:
             write.apply_result = write.task()
+        records = list(map(encode_record, write.records))
+        write.byte_count = sum(map(len, records))
         if write.queue is WriteQueue.LEDGER:
-            self._ledger.append(*write.records)
+            self._ledger.append(*records)
             self._update_marker()
         elif write.checkpoint is not None:
             self._batch_log.write_checkpoint(write.checkpoint)
             for segment_id in write.obsolete_segment_ids:
                 self._segments.remove_segment(segment_id)
-        elif write.records:
-            self._batch_log.append(write.records)
+        elif records:
+            self._batch_log.append(records)
 
     def mark_restored(
         self, settings: LearnerSettings, wall_s: float, other_records: Sequence[LedgerRecord] = ()

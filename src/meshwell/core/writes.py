@@ -5,7 +5,6 @@ from meshwell.core.logged_state import LoggedState
 from meshwell.core.publisher import SnapshotPublisher
 from meshwell.core.store import Write, WriteQueue
 from meshwell.privacy import SpendLedger
-from meshwell.storage.records import encode_record
 
 CHECKPOINT_LOG_BYTES = 10 << 20  # At 1,500 rows/s, the periodic checkpoint comes first.
 RETRY_INTERVAL_ROUNDS = 25  # after a failed checkpoint or segment task
@@ -40,7 +39,7 @@ class WriteScheduler:
             return None
         if queue is WriteQueue.LEDGER:
             record = self._ledger.take_record(wall_s)
-            write = None if record is None else Write(queue, [encode_record(record)])
+            write = None if record is None else Write(queue, [record])
         elif queue is WriteQueue.BATCH_LOG:
             write = self._take_checkpoint() or self._take_group_commit()
         else:
@@ -64,6 +63,7 @@ class WriteScheduler:
             self._is_checkpoint_due = True
             self._obsolete_segment_ids += write.obsolete_segment_ids
         elif write.records:
+            self._log_bytes += write.byte_count
             self._publisher.complete_records(is_durable)
             if not is_durable:
                 self._ingest.fail_records()
@@ -85,11 +85,9 @@ class WriteScheduler:
         return Write(WriteQueue.BATCH_LOG, [], checkpoint, obsolete_ids)
 
     def _take_group_commit(self) -> Write | None:
-        records, task = self._ingest.take_records()
-        if not (records := self._publisher.take_records() + records):
-            return None
-        self._log_bytes += sum(map(len, records))
-        return Write(WriteQueue.BATCH_LOG, records, task=task)
+        batch_records, task = self._ingest.take_records()
+        records = [*self._publisher.take_records(), *batch_records]
+        return Write(WriteQueue.BATCH_LOG, records, task=task) if records else None
 
     def _take_segment_task(self) -> Write | None:
         if not self._is_attempt_allowed(WriteQueue.SEGMENTS):

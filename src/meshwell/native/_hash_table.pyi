@@ -6,7 +6,7 @@ def merge_entries(
     table_values: NDArray[np.uint32],
     ids: bytes,
     multiplier: int,
-    stored_values: NDArray[np.uint32],
+    stored_values: bytes,
     flags: bytearray,
     expiry: int,
     min_value: int,

@@ -8,7 +8,7 @@ from meshwell.privacy.gaussian import (
     is_delta_deliverable,
 )
 from meshwell.privacy.id_rules import NOT_TRAINED
-from meshwell.privacy.id_segments import KeyArray, ValueArray
+from meshwell.privacy.id_segments import KeyArray
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.ledger_record import (
     ALL_PRODUCERS,
@@ -38,7 +38,6 @@ __all__ = [
     "SpendLedger",
     "SystemRandomSource",
     "TimedBatch",
-    "ValueArray",
     "WindowMechanism",
     "calibrate_noise_multiplier",
     "compute_epsilon",

@@ -18,7 +18,6 @@ from meshwell.privacy.id_segments import (
     Entries,
     IdSegment,
     IdSegmentLayout,
-    ValueArray,
     write_id_segment,
 )
 from meshwell.storage.segments import SegmentDirectory, SegmentTask
@@ -42,6 +41,10 @@ def _encode_hour(time_s: float) -> int:
     return min(max(math.floor(time_s / 3_600), 0), 2 ** (32 - FLAG_BITS) - 1) << FLAG_BITS
 
 
+def _decode_entries(keys: bytes, values: bytes) -> Entries:
+    return Entries(np.frombuffer(keys, "<u8"), np.frombuffer(values, "<u4"))
+
+
 class IdMemory:
     def __init__(
         self,
@@ -52,10 +55,7 @@ class IdMemory:
         self._directory = directory
         self._create_segment_id = create_segment_id
         self._segments = [IdSegment(directory, layout) for layout in state.segments]
-        self._frozen = [
-            Entries(np.frombuffer(keys, "<u8"), np.frombuffer(values, "<u4"))
-            for keys, values in state.tables or [(b"", b"")]
-        ]
+        self._frozen = [_decode_entries(*table) for table in state.tables or [(b"", b"")]]
         self._entry_count = 0
         self._fill_table(self._frozen.pop(), 0)
         self._merge_task: SegmentTask | None = None
@@ -65,29 +65,28 @@ class IdMemory:
     def is_full(self) -> bool:
         return sum(table.entry_count for table in self._frozen) >= MAX_FROZEN_ENTRY_COUNT
 
-    def create_reader(self) -> Callable[[bytes], ValueArray]:
+    def create_reader(self) -> Callable[[bytes], bytes]:
         """Return a blocking function, for any thread, that finds `stored_values` of id hashes.
 
         Its results are valid for `add_flags` until the next call of this method.
         """
         if self._entry_count >= FREEZE_ENTRY_COUNT:
             self._frozen.append(self._sort_entries())
-            self._keys.fill(0)
-            self._values.fill(0)
-            self._entry_count = 0
+            self._fill_table(_decode_entries(b"", b""), FREEZE_ENTRY_COUNT)
         return partial(_read_values, [*self._segments, *self._frozen])
 
     def add_flags(
         self,
         id_hashes: bytes,
         flags: bytes,
-        stored_values: ValueArray,
+        stored_values: bytes,
         expiry_s: float,
         time_s: float,
     ) -> bytes:
         """Set each id's flags, in order, until `expiry_s`. Return those that it had at `time_s`."""
         if self._entry_count + len(flags) > MAX_TABLE_LOAD * len(self._keys):
             self._fill_table(self._sort_entries(), len(flags))
+        stored_values = stored_values or bytes(4 * len(flags))
         flag_buffer, hours = bytearray(flags), (_encode_hour(expiry_s), _encode_hour(time_s))
         self._entry_count += merge_entries(
             self._keys, self._values, id_hashes, KEY_MULTIPLIER, stored_values, flag_buffer, *hours
@@ -120,7 +119,7 @@ class IdMemory:
         self._keys, self._values = np.zeros(size, np.uint64), np.zeros(size, np.uint32)
         keys, flags = entries.keys.tobytes(), bytearray(entries.entry_count)
         self._entry_count = merge_entries(
-            self._keys, self._values, keys, 1, entries.values, flags, 0, 0
+            self._keys, self._values, keys, 1, entries.values.tobytes(), flags, 0, 0
         )
 
     def _select_merge_sources(self) -> list[IdSegment]:
@@ -166,8 +165,10 @@ class IdMemory:
         self._segments = sorted([*self._segments, merged], key=lambda item: item.entry_count)
 
 
-def _read_values(sources: list[Entries | IdSegment], id_hashes: bytes) -> ValueArray:
+def _read_values(sources: list[Entries | IdSegment], id_hashes: bytes) -> bytes:
+    """Return one uint32 per id, or no bytes if all are 0."""
     values = np.zeros(len(id_hashes) // 8, np.uint32)
     for source in sources:
         source.find_values(id_hashes, values)
-    return values
+    data = values.tobytes()
+    return b"" if data == bytes(len(data)) else data

@@ -19,7 +19,6 @@ from meshwell.features import EncodedBatch, LabelCode, RowKind
 from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
 from meshwell.privacy.id_memory import IdMemory, IdMemoryState
 from meshwell.privacy.id_rules import REPORT_CLAIMED, RowGroup, RuleTables
-from meshwell.privacy.id_segments import ValueArray
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
 from meshwell.privacy.row_buffer import RowArray, RowBuffer, RowBufferState, create_row_dtype
@@ -151,7 +150,7 @@ class RowScheduler:
         indexes = rows.indexes.tobytes()
         return TimedBatch(indexes, labels, id_hashes, times, wall_s, self._expiry_limit_s)
 
-    def add_batch(self, batch: TimedBatch, stored_values: ValueArray) -> tuple[RowCounts, bytes]:
+    def add_batch(self, batch: TimedBatch, stored_values: bytes) -> tuple[RowCounts, bytes]:
         """Schedule a durable batch. Return its counts and each row's `select_training_label`.
 
         `stored_values` is from a reader of `ids`.
