@@ -134,3 +134,13 @@ The audits' controls have room. On loaded cores:
 | Share of right guesses, legitimate canaries | 4 | 0.585 to 0.591 | 0.522, at a standard error of 0.0045 |
 | Bound on `mu` with a quarter of the noise | 4 | 2.29 to 2.36 | 0.67 |
 | Bound on the AUC with a load-dependent defect | 6 | 0.65 to 0.68 | 0.55 |
+
+## Changes that await a review
+
+| Test | Change |
+| --- | --- |
+| The benchmark's required snapshots | Missing after 25 refusals by a running learner, or 180 s without one; before, after 5 s. Restart time is a figure of the benchmark. |
+| `test_rounds_missed_in_a_pause_are_counted_as_skipped` | The same 100 ms, on a clock that stops while the learner gets no core. It fails with a sleep of 150 ms before that round. |
+| `test_studies.py` | The tolerance is 0.002 again wherever there is something to learn. With nothing to learn, it is 0.002 in expectation and still 0.01 per run. |
+| The bytes that a recovery reads, in `test_resources.py` | Twice the logs' sizes and flat over time, in place of a constant that left out the ledger |
+| Three checks of the checker, and one of liveness | See [test-bed-checker.md](test-bed-checker.md) |

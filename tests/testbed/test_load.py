@@ -21,7 +21,7 @@ ORIGIN_S = 1.8e9 + 0.0123
 ENCODER = RowEncoder(DEFAULT_FEATURE_SPEC)
 ALL_FEED_FAULTS = [
     faults.ExtraRows(members=[0], start_round=3, duration_rounds=2, rate_factor=2),
-    faults.ExtraRows(members=[0], start_round=4, duration_rounds=1, row_count=9, has_times=False),
+    faults.ExtraRows(members=[0], start_round=4, duration_rounds=1, row_count=9),
     faults.InvertedLabels(members=[0], start_round=6, duration_rounds=2),
     faults.RepeatedReports(members=[0], start_round=5, duration_rounds=20),
     faults.Resend(members=[0], start_round=10, age_rounds=4),

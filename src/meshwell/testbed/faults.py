@@ -152,14 +152,10 @@ class ProducerStall(FeedFault):
 
 @dataclass(frozen=True, kw_only=True, eq=False)
 class ExtraRows(FeedFault):
-    """Each round has `row_count` further rows, plus `rate_factor` times its own number.
-
-    Without `has_times`, they have no id and no time, and only a test member shares them.
-    """
+    """Each round has `row_count` further rows, plus `rate_factor` times its own number."""
 
     row_count: int = 0
     rate_factor: float = 0.0
-    has_times: bool = True
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)

@@ -115,8 +115,7 @@ class Feed:
             for columns in self._create_resent_rows(resend, stream_round):
                 self._enqueue_transactions(columns, is_new=False)
         if stream_round >= self._first_round:
-            for columns in self._create_new_rows(stream_round):
-                self._enqueue_transactions(columns, is_new=True)
+            self._enqueue_transactions(self._create_new_rows(stream_round), is_new=True)
         if reports := self._reports.pop(round_index, None):
             is_new = None if faults.select_faults(self._faults, faults.RepeatedReports) else True
             self._enqueue_rows(RowKind.FRAUD_REPORTS, _concatenate_rows(reports), is_new)
@@ -130,7 +129,7 @@ class Feed:
         if labels.max(initial=0) > LabelCode.FRAUD:
             self._enqueue_replayed_rows(columns, is_new)
             return
-        if not settings.label_delay_s or settings.is_holding_rows or ID_COLUMN not in columns:
+        if not settings.label_delay_s or settings.is_holding_rows:
             self._enqueue_rows(RowKind.LABELLED, columns, is_new)
             return
         fraud_rows = np.flatnonzero(columns.pop(LABEL_COLUMN))
@@ -157,19 +156,16 @@ class Feed:
             self._queue.append(FeedBatch(self._next_round, *position, kind, part, is_new))
             self._next_sequence += 1
 
-    def _create_new_rows(self, stream_round: int) -> Iterator[Columns]:
+    def _create_new_rows(self, stream_round: int) -> Columns:
         columns = self._rows.get_round(stream_round)
         row_count = _count_rows(columns)
         for index, fault in enumerate(self._get_faults(faults.ExtraRows, stream_round)):
             extra_count = fault.row_count + round(fault.rate_factor * row_count)
             extra = self._rows.draw_rows(stream_round, extra_count, self._create_rng(index))
-            if fault.has_times:
-                columns = _concatenate_rows([columns, extra])
-            else:
-                yield extra
+            columns = _concatenate_rows([columns, extra])
         if self._get_faults(faults.InvertedLabels, stream_round):
             columns = columns | {LABEL_COLUMN: 1 - columns[LABEL_COLUMN]}
-        yield self._identify_rows(columns, stream_round)
+        return self._identify_rows(columns, stream_round)
 
     def _identify_rows(self, columns: Columns, stream_round: int) -> Columns:
         """Add ids, and times in milliseconds that fill the interval before the round is due."""

@@ -69,7 +69,7 @@ def command(
 ) -> None:
     """Run the standard workload on real learner processes, and report accuracy and cost.
 
-    The defaults need about 16 cores and 13 minutes. The exit status is 1 if the run violated a
+    The defaults need about 32 cores and 13 minutes. The exit status is 1 if the run violated a
     promise. The subcommands split a run into its steps, for several hosts.
     """
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -1,4 +1,4 @@
-"""Reduces the records of some members, on their own host, to about 40 kB for each."""
+"""Reduces the records of some members, on their own host, to about 20 kB for each."""
 
 import lzma
 from collections import Counter

@@ -75,8 +75,6 @@ def convert_batch(batch: FeedBatch) -> EncodedBatch:
     else:
         labels = np.full(len(indexes), LabelCode.FRAUD_REPORT, np.uint8)
         labels[columns.get(RETRACTION_COLUMN, [])] = LabelCode.RETRACTION
-    if ID_COLUMN not in columns:
-        return EncodedBatch(indexes, labels)
     id_hashes = columns[ID_COLUMN].view(np.uint64) * ID_HASH_FACTOR
     times = columns[EVENT_TIME_COLUMN]
     return EncodedBatch(indexes, labels, id_hashes, columns.get(REPORT_TIME_COLUMN, times), times)

@@ -49,7 +49,6 @@ class SimulationSettings(JobSettings):
     custom_features: FeatureSpec | None = None
     # Assigned to the members in rotation.
     epsilon_caps: tuple[float, ...] = (DEFAULT_EPSILON_CAP,)
-    has_test_members: bool = False  # which also share rows without a time
     # The schedule round at which the learners first start. The stream always starts at its round 0.
     start_round: int = 0
     # After the last fault. A lower value makes the checks stricter and the run shorter.
@@ -119,7 +118,6 @@ class SimulationSettings(JobSettings):
             DEFAULT_DELTA,
             member.noise_multiplier,
             share_delay_s=ShareDelays(*[self.get_share_delay_s()] * 3),
-            is_test_member=self.has_test_members,
         )
 
     def create_alliance(self, workload: RowSource) -> Alliance:
