@@ -186,3 +186,18 @@ def test_ingest_does_not_share_a_feature_that_holds_card_numbers(driver):
 def test_ingest_can_leave_a_required_feature_empty(driver):
     text = format_csv([driver.rows[0] | {"mcc": number} for number in CARD_NUMBERS])
     assert driver.ingest_text(text, "--column", "mcc=") == (3, 0, 0)
+
+
+def test_rejects_file_withholds_account_numbers_of_local_only_rows(driver):
+    text = format_csv([driver.rows[0] | {"acct_num": 900_111_222_333, "amount": "ten"}])
+    options = ("--local-only", "--column", "device=acct_num", "--rejects", driver.rejects_path)
+    assert driver.ingest_text(text, *options) == (0, 0, 1)
+    assert "111222333" not in driver.rejects_path.read_text()
+
+
+def test_infer_does_not_print_a_row_that_it_takes_for_the_header(tmp_path):
+    path = tmp_path / "rows.csv"
+    lines = (f"{9_000_111_222_333_000 + i % 150},{i % 7},fraud\n" for i in range(500))
+    path.write_text("".join(lines))
+    output = run_command("data", "infer", path).output
+    assert "has a header" in output and "111222333" not in output

@@ -26,6 +26,7 @@ from meshwell.features import (
     RowKind,
     create_column_rules,
     find_cardholder_columns,
+    redact_text,
 )
 from meshwell.features.batch import ROW_COLUMNS
 from meshwell.features.cardholders import (
@@ -144,6 +145,8 @@ class _Sample:
     def infer_field(self, name: str) -> Field | str:
         """Return the field for a column, or the reason why it must not have one."""
         words, cells = split_words(name), self._columns[name]
+        if redact_text(name) != name:
+            return "its name may be a card or account number; check that the file has a header"
         if len(set(cells)) < 2:
             return "it is constant"
         if _HOUR_PATTERN.search(words) and self.fits_default_column(name, "hour"):

@@ -19,7 +19,7 @@ import pyarrow as pa
 
 from meshwell.config.files import SECRET_MODE
 from meshwell.features import redact_text
-from meshwell.features.cardholders import has_card_number
+from meshwell.features.cardholders import has_card_number, is_cardholder_key
 from meshwell.importer.chunk import REDACTED_CELL, FileChunk
 from meshwell.paths import is_present, is_regular_file
 
@@ -44,11 +44,13 @@ def unescape_cells(cells: pa.Array) -> pa.Array:
     return pa.array([pattern.sub(r"\1", cell) for cell in cells.to_pylist()], pa.string())
 
 
-def _redact_cell(cell: str, is_invalid: bool) -> str:
+def _redact_cell(column_name: str, cell: str, is_invalid: bool) -> str:
     """A valid cell keeps a long number, such as an id, that is no card number or SSN."""
     if redact_text(cell) == cell:
         return cell
-    is_identity = has_card_number(cell) or _SSN_PATTERN.search(cell)
+    is_identity = (
+        is_cardholder_key(column_name) or has_card_number(cell) or _SSN_PATTERN.search(cell)
+    )
     return REDACTED_CELL if is_invalid or is_identity else cell
 
 
@@ -68,7 +70,10 @@ class RejectsWriter:
         rows = dict(zip(source.line_numbers[is_rejected], zip(*columns, strict=True), strict=True))
         for line_number, reason in rejections.items():
             row = rows.get(line_number, [""] * len(self._names_by_index))
-            cells = (_redact_cell(cell, cell in chunk.invalid_cells) for cell in row)
+            cells = (
+                _redact_cell(name, cell, cell in chunk.invalid_cells)
+                for name, cell in zip(self._names_by_index.values(), row, strict=True)
+            )
             self._write_row(self._buffer, [str(line_number), reason, *cells])
 
     def write_file(self, path: Path) -> None:
