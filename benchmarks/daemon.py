@@ -1,10 +1,12 @@
-"""Measure a plain `meshwell run` on one core: restart time, private memory and CPU per score.
+"""Measure real learners: restart time, memory, CPU per request, and acknowledgement latency.
 
-The roster has 1,000 members, of which only the measured one runs.
+Each --python measures the Meshwell that is installed for it, so releases can be compared.
 """
 
 import contextlib
 import itertools
+import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -19,106 +21,176 @@ from meshwell.client import ClientError, encode_body
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from meshwell.testbed.workload import StandardWorkload
 
+WORKLOAD = StandardWorkload(seed=0)
 BATCH_ROW_COUNT = 300
-REPLAYED_BATCH_COUNTS = (0, 300)  # At 1,500 rows/s, the median kill is 300 after a checkpoint.
-SCORE_RATES = (50, 1_000)
-SCORING_DURATION_S = 4
+ROUND_INTERVAL_S = 0.2
+REPLAYED_BATCH_COUNT = 300  # At 1,500 rows/s, the median kill is this long after a checkpoint.
+WARM_UP_CODE = "import meshwell.cli.commands.run, meshwell.node"
+PHASE_COUNT, PHASE_DURATION_S = 6, 2
 
 
-class Daemon:
-    def __init__(self, member, core):
-        self._member, self._core = member, core
-        self._client = member.create_client()
-        self._workload, self._sequences = StandardWorkload(seed=0), itertools.count()
-        self._process = None
+def generate_batch(sequence, row_count=BATCH_ROW_COUNT):
+    columns = WORKLOAD.generate_batch(0, 0.0, row_count, np.random.default_rng(sequence))
+    del columns["true_probability"]
+    columns["transaction_id"] = sequence * row_count + np.arange(row_count) + 1
+    columns["event_time"] = np.full(row_count, round(time.time(), 3))
+    return columns
 
-    def generate_batch(self):
+
+def generate_ticks(interval_s, tick_count):
+    start_s = time.perf_counter()
+    for index in range(tick_count):
+        yield index
+        time.sleep(max(0, start_s + (index + 1) * interval_s - time.perf_counter()))
+
+
+def read_cpu_s(pid):
+    paths = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+
+
+def read_anonymous_mb(pid):
+    """File pages are left out: whether they are private depends on the other processes."""
+    text = Path(f"/proc/{pid}/status").read_text()
+    return int(text.partition("RssAnon:")[2].split()[0]) * 1_024 / 1e6
+
+
+@contextlib.contextmanager
+def run_cluster(member_count, started_indexes):
+    settings = ClusterSettings(declared_rates=(1_500.0,) * member_count)
+    with tempfile.TemporaryDirectory() as name, Cluster(Path(name), settings) as cluster:
+        cluster.start(started_indexes)
+        cluster.wait_until_ready(started_indexes)
+        yield cluster
+
+
+class PlainLearner:
+    """A `meshwell run` process."""
+
+    def __init__(self, member):
+        self._member, self._sequences = member, itertools.count()
+        self.client, self.process = member.create_client(), None
+
+    def send_batches(self, batch_count, interval_s):
+        for _ in generate_ticks(interval_s, batch_count):
+            sequence = next(self._sequences)
+            self.client.put_batch("benchmark", sequence, generate_batch(sequence))
+
+    def close(self):
+        if self.process is not None:
+            self.process.kill()
+            self.process.wait()
+
+    def measure_restart_ms(self, *command_prefix):
+        self.close()
+        command = [*command_prefix, sys.executable, "-m", "meshwell", "run", "--config"]
         sequence = next(self._sequences)
-        rng = np.random.default_rng(sequence)
-        columns = self._workload.generate_batch(0, 0.0, BATCH_ROW_COUNT, rng)
-        del columns["true_probability"]
-        columns["transaction_id"] = sequence * BATCH_ROW_COUNT + np.arange(BATCH_ROW_COUNT) + 1
-        columns["event_time"] = np.full(BATCH_ROW_COUNT, time.time())
-        return sequence, columns
-
-    def send_batches(self, batch_count):
-        for _ in range(batch_count):
-            self._client.put_batch("benchmark", *self.generate_batch())
-
-    def kill(self):
-        if self._process is not None:
-            self._process.kill()
-            self._process.wait()
-
-    def measure_restart_ms(self):
-        self.kill()
-        command = ["taskset", "-c", str(self._core), sys.executable, "-m", "meshwell", "run"]
-        batch, start_s = self.generate_batch(), time.perf_counter()
+        batch, start_s = encode_body(generate_batch(sequence)), time.perf_counter()
         with self._member.log_path.open("w") as log:
-            self._process = subprocess.Popen(
-                [*command, "--config", self._member.config], stderr=log
-            )
-        while self._process.poll() is None:
+            self.process = subprocess.Popen([*command, self._member.config], stderr=log)
+        while self.process.poll() is None:
             with contextlib.suppress(ClientError):
-                self._client.put_batch("benchmark", *batch)
+                self.client.put_batch("benchmark", sequence, batch)
                 return 1_000 * (time.perf_counter() - start_s)
             time.sleep(0.005)
         raise RuntimeError(self._member.log_path.read_text())
 
-    def measure_score_us(self, rate):
-        """Return the CPU time per request at `rate` requests a second, less that of idling."""
-        columns = self._workload.generate_batch(0, 0.0, 1, np.random.default_rng(rate))
-        del columns["true_probability"], columns["is_fraud"]
-        body = encode_body([{name: values[0] for name, values in columns.items()}])
-        request_count, first_cpu_s = rate * SCORING_DURATION_S, self.read_cpu_s()
-        time.sleep(SCORING_DURATION_S)
-        start_s, start_cpu_s = time.perf_counter(), self.read_cpu_s()
-        for index in range(request_count):
-            time.sleep(max(0, start_s + index / rate - time.perf_counter()))
-            self._client.score(body)
-        idle_share = (start_cpu_s - first_cpu_s) / SCORING_DURATION_S
-        cpu_s = self.read_cpu_s() - start_cpu_s - idle_share * (time.perf_counter() - start_s)
-        return 1e6 * cpu_s / request_count
 
-    def read_cpu_s(self):
-        paths = Path(f"/proc/{self._process.pid}/task").glob("*/schedstat")
-        return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+def measure_plain_learner(core):
+    """The roster has 1,000 members, of which six others run."""
+    with (
+        run_cluster(1_000, range(1, 7)) as cluster,
+        contextlib.closing(PlainLearner(cluster.members[0])) as learner,
+    ):
+        learner.measure_restart_ms()
+        yield "CPU of a start on all cores, ms", 1_000 * read_cpu_s(learner.process.pid)
+        learner.send_batches(100, ROUND_INTERVAL_S)
+        learner.client.get_metrics()
+        yield "Private memory, MB", read_anonymous_mb(learner.process.pid)
+        learner.measure_restart_ms()  # Each start writes a checkpoint.
+        learner.send_batches(REPLAYED_BATCH_COUNT, 0)
+        restart_ms = learner.measure_restart_ms("taskset", "-c", str(core))
+        yield "SIGKILL to first acknowledgement on one core, ms", restart_ms
+        yield "CPU of that restart, ms", 1_000 * read_cpu_s(learner.process.pid)
+        learner.send_batches(30, ROUND_INTERVAL_S)
+        learner.client.get_metrics()
+        yield "Private memory after that restart, MB", read_anonymous_mb(learner.process.pid)
 
-    def read_anonymous_mb(self):
-        """File pages are left out: whether they are private depends on the other processes."""
-        text = Path(f"/proc/{self._process.pid}/status").read_text()
-        return int(text.partition("RssAnon:")[2].split()[0]) * 1_024 / 1e6
 
-    def measure_all(self):
-        self.measure_restart_ms()  # Each start writes a checkpoint.
-        for batch_count in REPLAYED_BATCH_COUNTS:
-            self.send_batches(batch_count)
-            name = f"SIGKILL to first acknowledgement, {batch_count} batches replayed, ms"
-            yield name, self.measure_restart_ms()
-            yield f"  of which CPU time, {batch_count} batches, ms", 1_000 * self.read_cpu_s()
-        while not self._client.is_ready():
-            time.sleep(0.1)
-        for rate in SCORE_RATES:
-            yield f"CPU per single-row score at {rate}/s, us", self.measure_score_us(rate)
-        yield "Private memory, MB", self.read_anonymous_mb()
+def measure_request_us(cluster, clients, send_request, rate):
+    """Half of the learners get requests in each phase, and the others give the idle CPU time."""
+    pids, half_count = [cluster.get_pid(index) for index in range(len(clients))], len(clients) // 2
+    request_count, cpu_s = rate * half_count * PHASE_DURATION_S, 0.0
+    for phase in range(PHASE_COUNT):
+        start_cpu_s = np.array([read_cpu_s(pid) for pid in pids])
+        for index in generate_ticks(PHASE_DURATION_S / request_count, request_count):
+            send_request(clients[phase % 2 :: 2][index % half_count])
+        used_cpu_s = [read_cpu_s(pid) for pid in pids] - start_cpu_s
+        cpu_s += 2 * used_cpu_s[phase % 2 :: 2].sum() - used_cpu_s.sum()
+    return 1e6 * cpu_s / (PHASE_COUNT * request_count)
+
+
+def measure_requests(_core):
+    """A repeated batch is parsed, encoded, hashed and acknowledged, but not written or learned."""
+    batch, columns = encode_body(generate_batch(0)), generate_batch(1, row_count=1)
+    del columns["is_fraud"], columns["transaction_id"], columns["event_time"]
+    row = encode_body([{name: values[0] for name, values in columns.items()}])
+    with run_cluster(16, None) as cluster:
+        clients = [member.create_client() for member in cluster.members]
+        for client in clients:
+            client.put_batch("benchmark", 0, batch)
+        for name, send_request, rate, member_count in (
+            ("repeated 300-row batch", lambda item: item.put_batch("benchmark", 0, batch), 5, 16),
+            ("single-row score", lambda item: item.score(row), 20, 16),
+            ("single-row score", lambda item: item.score(row), 1_000, 2),
+        ):
+            cost_us = measure_request_us(cluster, clients[:member_count], send_request, rate)
+            yield f"CPU per {name} at {rate:,}/s, us", cost_us
+
+
+def measure_bench(_core):
+    command = [sys.executable, "-m", "meshwell", "bench", "--members=32", "--rounds=200", "--json"]
+    with tempfile.TemporaryDirectory() as name:
+        output = subprocess.check_output(command, cwd=name, stderr=subprocess.DEVNULL)
+    for key in ("cpu_ms_per_round", "ack_p99_ms", "pss_mb"):
+        yield f"32 forked learners: {key}", json.loads(output)[key]
+
+
+PARTS = {"plain": measure_plain_learner, "requests": measure_requests, "bench": measure_bench}
+
+
+def run_worker(python, part, core):
+    """Learners get cached bytecode, as after `pip install`, and no limit on library threads."""
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if name != "PYTHONDONTWRITEBYTECODE" and not name.endswith("_NUM_THREADS")
+    }
+    with tempfile.TemporaryDirectory() as cache_directory:
+        environment["PYTHONPYCACHEPREFIX"] = cache_directory
+        subprocess.check_call([python, "-c", WARM_UP_CODE], env=environment)
+        command = [python, __file__, "--worker", f"--part={part}", f"--core={core}"]
+        return json.loads(subprocess.check_output(command, env=environment))
 
 
 @click.command(context_settings={"show_default": True})
-@click.option("--core", default=0, help="The core for all threads of the learner.")
+@click.option("--python", "interpreters", multiple=True, default=[sys.executable])
+@click.option("--part", "parts", multiple=True, type=click.Choice(PARTS), default=list(PARTS))
+@click.option("--core", default=0, help="The core for the timed restart.")
 @click.option("--repeats", default=3)
-def main(core, repeats):
-    """Print each figure of each repeat."""
-    results, settings = defaultdict(list), ClusterSettings(declared_rates=(1_500.0,) * 1_000)
-    with tempfile.TemporaryDirectory() as name, Cluster(Path(name), settings) as cluster:
-        daemon = Daemon(cluster.members[0], core)
-        try:
-            for _ in range(repeats):
-                for figure, value in daemon.measure_all():
-                    results[figure].append(f"{value:.1f}")
-        finally:
-            daemon.kill()
-    for figure, values in results.items():
-        print(f"{figure}: {', '.join(values)}")
+@click.option("--worker", "is_worker", is_flag=True, hidden=True)
+def main(interpreters, parts, core, repeats, is_worker):
+    """Measure the interpreters alternately, and print each figure of each repeat."""
+    if is_worker:
+        print(json.dumps(dict(PARTS[parts[0]](core))))
+        return
+    results = defaultdict(lambda: defaultdict(list))
+    for part, _, python in itertools.product(parts, range(repeats), interpreters):
+        for figure, value in run_worker(python, part, core).items():
+            results[figure][python].append(f"{value:.0f}" if value >= 100 else f"{value:.3g}")
+    print(f"| Figure | {' | '.join(interpreters)} |\n|{' --- |' * (1 + len(interpreters))}")
+    for figure, cells in results.items():
+        print(f"| {figure} | {' | '.join(map(', '.join, cells.values()))} |")
 
 
 if __name__ == "__main__":
