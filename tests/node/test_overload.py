@@ -41,6 +41,7 @@ async def run_producers(member, producer_count, refusals):
     )
 
 
+@pytest.mark.usefixtures("export_test_modules")
 @pytest.mark.parametrize(("producer_count", "sync_delay_s"), [(128, 0.0), (24, 0.5)])
 def test_excess_is_refused_with_retry_after_and_rounds_stay_on_time(
     tmp_path, producer_count, sync_delay_s

@@ -13,7 +13,7 @@ from selenium.webdriver.common.keys import Keys
 
 from meshwell.core import PauseReason, RowCounts
 from meshwell.node.counters import TransportCounters
-from meshwell.node.status_page import STATUS_PAGE_HEADERS, get_status_page
+from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from tests.node.sample_status import NEIGHBOR, STATUS
 from tests.node.support import generate_columns, run_cluster
 from tests.programs import find_program
@@ -89,7 +89,7 @@ class StatusHandler(BaseHTTPRequestHandler):
         for name, value in {**STATUS_PAGE_HEADERS, "Content-Type": "text/html"}.items():
             self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(get_status_page() if self.path == "/" else self.server.status_body)
+        self.wfile.write(STATUS_PAGE if self.path == "/" else self.server.status_body)
 
 
 @pytest.fixture

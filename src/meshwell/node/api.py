@@ -37,7 +37,7 @@ from meshwell.node.http_messages import (
 from meshwell.node.jobs import JobQueue
 from meshwell.node.metrics import METRICS_CONTENT_TYPE, Metrics
 from meshwell.node.settings_reloader import SettingsReloader
-from meshwell.node.status_page import STATUS_PAGE_HEADERS, get_status_page
+from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 
 NUMBERS_PER_STEP = 8192
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
@@ -166,7 +166,7 @@ class MemberApi:
     def _get_snapshot(self, request: Request, respond: Responder) -> Job:
         encoding = parse_choice(request, "encoding", ("numbers", "base64"))
         snapshot = _require_ready(self._learner.get_snapshot())
-        parameters: bytes | msgspec.Raw
+        parameters: object
         if encoding == "base64":  # msgspec encodes bytes as base64.
             parameters = snapshot.parameters.astype("<f4", copy=False).tobytes()
         else:
@@ -195,7 +195,7 @@ class MemberApi:
         respond(create_json_response({}))
 
     def _get_status_page(self, _: Request, respond: Responder) -> None:
-        respond(Response(get_status_page(), head_lines=STATUS_PAGE_HEAD_LINES))
+        respond(Response(STATUS_PAGE, head_lines=STATUS_PAGE_HEAD_LINES))
 
 
 def _require_ready(value: T | None) -> T:
@@ -224,7 +224,10 @@ def _send_batch_result(respond: Responder, result: BatchResult) -> None:
         respond(create_error_response(status, outcome.value, message, next_sequence=next_sequence))
 
 
-def _encode_numbers(values: Float64Array) -> Generator[None, None, msgspec.Raw]:
+def _encode_numbers(values: Float64Array) -> Generator[None, None, object]:
+    """Return `values` for a JSON response. A long array is encoded here, in steps."""
+    if len(values) <= NUMBERS_PER_STEP:
+        return values.tolist()
     parts = []
     for start in range(0, len(values), NUMBERS_PER_STEP):
         if start:

@@ -34,7 +34,8 @@ def parse_integer(name: str, text: str) -> int:
 
 def parse_choice(request: Request, name: str, choices: tuple[Choice, ...]) -> Choice:
     """The first choice is the default."""
-    value = request.query.get(name, choices[0])
+    if (value := request.query.get(name)) is None:
+        return choices[0]
     if value not in choices:
         raise _create_parameter_error(name, value, " or ".join(choices))
     return choices[choices.index(value)]

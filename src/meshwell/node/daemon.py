@@ -7,6 +7,7 @@ import socket
 import ssl
 import sys
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -23,6 +24,7 @@ from meshwell.node.event_log import EventLog
 from meshwell.node.http_server import HttpServer
 from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
+from meshwell.node.process_memory import release_free_memory
 from meshwell.node.round_driver import RoundDriver, read_clock
 from meshwell.node.routing import Router
 from meshwell.node.settings_reloader import SettingsReloader
@@ -31,6 +33,7 @@ from meshwell.privacy import SystemRandomSource
 from meshwell.storage import LocalFileSystem
 
 MAINTENANCE_INTERVAL_S = 1.0
+MEMORY_RELEASE_INTERVAL_S = 15.0
 SHUTDOWN_POLL_INTERVAL_S = 0.005
 GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thread.
 
@@ -175,13 +178,17 @@ class Daemon:
 
     def _run_maintenance(self, serving_lock: threading.Lock) -> None:
         """Polls on its own thread, so that the event loop wakes only when there is work."""
-        timeout_s = 0.0
+        # The first release follows the checkpoint that each start writes.
+        timeout_s, release_time_s = 0.0, time.monotonic() + MAINTENANCE_INTERVAL_S
         while not serving_lock.acquire(timeout=timeout_s):
             timeout_s = MAINTENANCE_INTERVAL_S
             try:
                 self._reloader.poll_files()
                 if self._http.find_expired_connections():
                     self._loop.call_soon_threadsafe(self._http.close_expired_connections)
+                if (now_s := time.monotonic()) >= release_time_s:
+                    release_time_s = now_s + MEMORY_RELEASE_INTERVAL_S
+                    release_free_memory()
             except Exception as error:
                 self._loop.call_soon_threadsafe(self._report_failure, error)
 

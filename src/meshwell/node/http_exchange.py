@@ -1,8 +1,9 @@
 """One request of the member API, and the memory that its body takes."""
 
-from dataclasses import dataclass, field
 from io import BytesIO
 from time import monotonic
+
+from msgspec import Struct, field
 
 from meshwell.features import MAX_BODY_BYTES
 from meshwell.node.http_messages import HttpError, Request, Response, create_error_response
@@ -14,8 +15,7 @@ PROGRESS_BYTES = 64 * 1024
 STALL_TIMEOUT_S = 0.5
 
 
-@dataclass(slots=True, eq=False)
-class BodyBudget:
+class BodyBudget(Struct, eq=False):
     """Bounds the bodies of one scope, over all connections. Only bytes that have arrived count."""
 
     free_bytes: int = BUFFERED_BYTES_PER_SCOPE
@@ -33,8 +33,7 @@ class BodyBudget:
             upload.release_body()
 
 
-@dataclass(slots=True, eq=False)
-class Exchange:
+class Exchange(Struct, eq=False):
     """A request, from its first byte until its response is written."""
 
     start_time_s: float

@@ -59,7 +59,7 @@ class Router:
             return Request(
                 route,
                 parameters,
-                _parse_query(query, route.query_names),
+                _parse_query(query, route.query_names) if query else {},
                 headers.get(b"content-type", b"").decode(),
             )
         except UnicodeError:

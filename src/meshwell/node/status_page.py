@@ -2,12 +2,12 @@
 
 import base64
 import hashlib
-from importlib.resources import files
+from pathlib import Path
 from string import Template
 
 
 def _read_asset(suffix: str) -> str:
-    return files("meshwell.node").joinpath(f"status_page.{suffix}").read_text("utf-8")
+    return Path(__file__).with_suffix(f".{suffix}").read_text("utf-8")
 
 
 def _format_hash_source(text: str) -> str:
@@ -15,7 +15,7 @@ def _format_hash_source(text: str) -> str:
 
 
 _STYLE, _SCRIPT = _read_asset("css"), _read_asset("js")
-_PAGE = Template(_read_asset("html")).substitute(style=_STYLE, script=_SCRIPT).encode()
+STATUS_PAGE = Template(_read_asset("html")).substitute(style=_STYLE, script=_SCRIPT).encode()
 
 STATUS_PAGE_HEADERS = {
     "Content-Security-Policy": (
@@ -25,7 +25,3 @@ STATUS_PAGE_HEADERS = {
     ),
     "Referrer-Policy": "no-referrer",
 }
-
-
-def get_status_page() -> bytes:
-    return _PAGE

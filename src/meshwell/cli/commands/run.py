@@ -6,7 +6,7 @@ import click
 
 from meshwell.cli.options import config_option
 from meshwell.node import run_learner
-from meshwell.node.core_dumps import disable_core_dumps
+from meshwell.node.process_memory import disable_core_dumps
 
 
 @click.command()
