@@ -76,6 +76,15 @@ class PlainLearner:
             sequence = next(self._sequences)
             self.client.put_batch("benchmark", sequence, generate_batch(sequence))
 
+    def measure_memory_mb(self):
+        """Return the maximum over 15 s at the standard rate, with a scrape every 3 s."""
+        samples = []
+        for _ in range(7):
+            self.send_batches(15, ROUND_INTERVAL_S)
+            self.client.get_metrics()
+            samples.append(read_anonymous_mb(self.process.pid))
+        return max(samples[2:])
+
     def close(self):
         if self.process is not None:
             self.process.kill()
@@ -104,17 +113,13 @@ def measure_plain_learner(core):
     ):
         learner.measure_restart_ms()
         yield "CPU of a start on all cores, ms", 1_000 * read_cpu_s(learner.process.pid)
-        learner.send_batches(100, ROUND_INTERVAL_S)
-        learner.client.get_metrics()
-        yield "Private memory, MB", read_anonymous_mb(learner.process.pid)
+        yield "Private memory, MB", learner.measure_memory_mb()
         learner.measure_restart_ms()  # Each start writes a checkpoint.
         learner.send_batches(REPLAYED_BATCH_COUNT, 0)
         restart_ms = learner.measure_restart_ms("taskset", "-c", str(core))
         yield "SIGKILL to first acknowledgement on one core, ms", restart_ms
         yield "CPU of that restart, ms", 1_000 * read_cpu_s(learner.process.pid)
-        learner.send_batches(30, ROUND_INTERVAL_S)
-        learner.client.get_metrics()
-        yield "Private memory after that restart, MB", read_anonymous_mb(learner.process.pid)
+        yield "Private memory after that restart, MB", learner.measure_memory_mb()
 
 
 def measure_request_us(cluster, clients, send_request, rate):

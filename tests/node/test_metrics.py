@@ -13,7 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from meshwell.core import LearnerState, RowCounts
 from meshwell.node.counters import TransportCounters
-from meshwell.node.metrics import Metrics
+from meshwell.node.metrics import MAX_PENDING_COUNT, Metrics
 from tests.node.sample_status import NEIGHBOR, STATUS
 from tests.programs import find_program
 
@@ -39,6 +39,19 @@ def test_histograms_are_cumulative_and_include_their_bounds():
     assert counts == [1, 2, 3, 4]
     assert samples[f"{name}_sum",] == pytest.approx(99.21)
     assert samples["meshwell_sent_bytes_total",] == 7
+
+
+@pytest.mark.parametrize("count", [1, MAX_PENDING_COUNT, 3 * MAX_PENDING_COUNT + 1])
+def test_each_scrape_counts_every_observation_once(count):
+    metrics, route = Metrics(), ("route", "score_rows")
+    for expected_count in (count, 2 * count):
+        for _ in range(count):
+            metrics.observe_request("score_rows", 200, 0.001)
+            metrics.observe_round(0.001, 0.001)
+        samples = parse_samples(metrics.render(STATUS, TransportCounters()))
+        assert samples["meshwell_requests_total", route, ("status", "200")] == expected_count
+        assert samples["meshwell_request_duration_seconds_count", route] == expected_count
+        assert samples["meshwell_round_duration_seconds_count",] == expected_count
 
 
 def test_exposition_passes_promtool_and_keeps_labels_as_text():

@@ -1,5 +1,8 @@
+import platform
 import subprocess
 import sys
+
+import pytest
 
 PROGRAM = """
 import ctypes, resource
@@ -12,6 +15,21 @@ def print_limits(config_path):
 run.run_learner = print_limits
 run.command([])
 """
+
+FRAGMENTING_PROGRAM = """
+import psutil
+from meshwell.node.process_memory import release_free_memory
+
+blocks = [b"x" * 50_000 for _ in range(1_000)][99::100]
+resident_bytes = psutil.Process().memory_info().rss
+release_free_memory()
+print(resident_bytes - psutil.Process().memory_info().rss)
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="requires glibc")
+def test_free_memory_between_live_blocks_is_released():
+    assert int(subprocess.check_output([sys.executable, "-c", FRAGMENTING_PROGRAM])) > 25e6
 
 
 def test_run_command_disables_core_dumps_before_it_reads_any_secret():

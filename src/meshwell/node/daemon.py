@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import signal
 import socket
 import ssl
@@ -41,6 +42,7 @@ GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thr
 def run_learner(config_path: Path, create_learner: Callable[..., Learner] = Learner) -> None:
     """Run until SIGTERM or SIGINT. Call on the main thread; safe in a forked child."""
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
+    gc.freeze()  # A full collection would otherwise traverse all modules, and delay requests.
     with contextlib.ExitStack() as resources:
         watcher = ConfigWatcher(config_path)
         config = watcher.config
