@@ -197,7 +197,7 @@ def test_rejects_file_withholds_account_numbers_of_local_only_rows(driver):
 
 def test_infer_does_not_print_a_row_that_it_takes_for_the_header(tmp_path):
     path = tmp_path / "rows.csv"
-    lines = (f"{9_000_111_222_333_000 + i % 150},{i % 7},fraud\n" for i in range(500))
-    path.write_text("".join(lines))
+    lines = (f"{9_000_111_222_333_001 + i % 150},{i % 7},legit\n" for i in range(500))
+    path.write_text("9000111222333000,9,fraud\n" + "".join(lines))
     output = run_command("data", "infer", path).output
     assert "has a header" in output and "111222333" not in output
