@@ -35,10 +35,10 @@ class LabelCode(enum.IntEnum):
 
 
 class EncodedBatch:
-    """Rows as arrays with one entry per row.
+    """Rows as arrays with one entry per row. Rows encoded for scoring have only `indexes`.
 
     indexes: The active parameter of each field.
-    labels: A `LabelCode`. The array is empty if the rows were encoded for scoring.
+    labels: A `LabelCode`.
     id_hashes: A fixed hash of the canonical `transaction_id`, or 0 if the row has none.
     event_times: `event_time` in Unix seconds, or NaN. For a fraud report, `reported_at`.
     transaction_times: `event_time` for every kind of row. Defaults to `event_times`.
@@ -70,7 +70,7 @@ class EncodedBatch:
         """Return the rows that a slice, a mask or an index array selects."""
         return EncodedBatch(
             self.indexes[rows],
-            self.labels[rows] if len(self.labels) else self.labels,
+            self.labels[rows],
             self.id_hashes[rows],
             self.event_times[rows],
             self.transaction_times[rows],

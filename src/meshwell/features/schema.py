@@ -29,6 +29,7 @@ from meshwell.native import _encoder
 STEP_BYTES = 192 * 1024
 STEP_ROW_COUNT = 8_192
 TYPICAL_MIN_ROW_BYTES = 20
+_SCORING_COLUMNS = np.empty(0, np.uint8), np.empty(0, np.uint64), np.empty(0)
 
 
 @functools.lru_cache(maxsize=512)
@@ -148,7 +149,7 @@ class RowSchema:
         indexes = np.empty((stop - start, len(self._native_fields) + 1), np.uint16)
         _encoder.map_codes(self._native_fields, codes, codes.shape[1], start, indexes)
         if self._kind is None:
-            return EncodedBatch(indexes, np.empty(0, np.uint8))
+            return EncodedBatch(indexes, *_SCORING_COLUMNS)
         codes = codes[self._feature_count :, start:stop]
         id_hashes, times = codes[0].copy(), codes[1].view(np.float64).copy()
         if self._kind == RowKind.FRAUD_REPORTS:
@@ -162,8 +163,10 @@ class RowSchema:
     def create_batch_in_steps(
         self, codes: Codes, row_count: int
     ) -> Generator[None, None, EncodedBatch]:
+        if row_count <= STEP_ROW_COUNT:
+            return self.create_batch(codes, 0, row_count)
         check_row_count(row_count)
-        batches = [self.create_batch(codes, 0, min(row_count, STEP_ROW_COUNT))]
+        batches = [self.create_batch(codes, 0, STEP_ROW_COUNT)]
         for start in range(STEP_ROW_COUNT, row_count, STEP_ROW_COUNT):
             yield
             batches.append(self.create_batch(codes, start, min(row_count, start + STEP_ROW_COUNT)))

@@ -6,14 +6,17 @@ import numpy as np
 from meshwell.arrays import Float32Array, Float64Array, IndexArray
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
 from meshwell.features.spec import FeatureSpec
+from meshwell.native import _encoder
 
 MAX_LOGIT = 30.0
 # Bounds the time for which one request holds the event loop.
 MAX_CONTRIBUTION_COUNT = 5_000
 
 
-def compute_probabilities(logits: Float64Array) -> Float64Array:
-    probabilities: Float64Array = 1 / (1 + np.exp(-logits.clip(-MAX_LOGIT, MAX_LOGIT)))
+def compute_probabilities(logits: Float32Array | Float64Array) -> Float64Array:
+    """Native because, with cold caches, five NumPy calls are an eighth of a one-row request."""
+    probabilities = logits.astype(np.float64, "C")
+    _encoder.apply_sigmoid(probabilities, MAX_LOGIT)
     return probabilities
 
 

@@ -160,5 +160,15 @@ static PyObject *compute_id_hash(PyObject *self, PyObject *args) {
     return PyLong_FromUnsignedLongLong(is_integer ? hash_integer_id(number.digits) : hash_text_id(text, length));
 }
 
+static PyObject *apply_sigmoid(PyObject *self, PyObject *args) {
+    BUFFER(logits);
+    double limit;
+    if (!PyArg_ParseTuple(args, "w*d", &logits, &limit)) return NULL;
+    for (double *value = logits.buf, *end = value + COUNT(logits, double); value < end; value++)
+        *value = 1 / (1 + exp(*value > limit ? -limit : *value < -limit ? limit : -*value));
+    Py_RETURN_NONE;
+}
+
 DEFINE_MODULE(_encoder, METHOD(compile_column), METHOD(convert_columns), METHOD(scan_json), METHOD(scan_csv),
-              METHOD(read_csv_record), METHOD(map_codes), METHOD(compute_text_code), METHOD(compute_id_hash))
+              METHOD(read_csv_record), METHOD(map_codes), METHOD(compute_text_code), METHOD(compute_id_hash),
+              METHOD(apply_sigmoid))
