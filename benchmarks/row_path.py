@@ -1,121 +1,87 @@
-"""CPU time and memory of one learner's core per batch, from submission to the mechanism.
+"""A real learner's memory, disk, latency and restart time as it remembers more ids.
 
-Usage: python benchmarks/row_path.py live|export [ROW_COUNT]
+Usage: python benchmarks/row_path.py live|export
 
-`live` sends 300 rows per round with a delay of 5 s, and evicts the CPU's caches between rounds.
-`export` sends a day of unsorted rows in batches of 10,000, then restarts and sends them again.
+Rows are loaded at full speed up to each count. Then the learner gets 300 rows every 200 ms, and is
+killed and restarted. `live` rows are due after 5 s. `export` rows are an unsorted day.
 """
 
-import resource
 import sys
 import tempfile
 import time
-from collections import Counter
-from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
 
-from meshwell.features import EncodedBatch
-from meshwell.privacy import (
-    LedgerRecord,
-    RoundTime,
-    RowScheduler,
-    SchedulerState,
-    SpendLedger,
-    SystemRandomSource,
-)
-from meshwell.storage import LocalFileSystem
-from meshwell.storage.segments import SegmentDirectory
+from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell.testbed.workload import StandardWorkload
 
-START_S, FIELD_COUNT = 1.8e9, 17
-CPU_TIMES_S = Counter()
+ROW_COUNTS = {"live": (0, 1_000_000, 5_000_000, 20_000_000), "export": (5_000_000,)}
+LOAD_BATCH_ROW_COUNT, TIMED_BATCH_COUNT = 5_000, 100
 
 
-@contextmanager
-def measure_cpu(name):
-    start_s = time.process_time()
-    yield
-    CPU_TIMES_S[name] += time.process_time() - start_s
+class Feed:
+    def __init__(self, member, time_span_s):
+        self.client, self.row_count = member.create_client(), 0
+        self._producer = self.client.create_producer("benchmark")
+        self._time_span_s, self._rng = time_span_s, np.random.default_rng(0)
+        workload = StandardWorkload(seed=0)
+        self._columns = workload.generate_batch(0, 0.0, LOAD_BATCH_ROW_COUNT, self._rng)
+        del self._columns["true_probability"]
+
+    def send_rows(self, row_count):
+        """Return the seconds until the acknowledgement, including the client's encoding."""
+        columns = {name: values[:row_count] for name, values in self._columns.items()}
+        columns["transaction_id"] = self.row_count + 1 + np.arange(row_count)
+        columns["event_time"] = time.time() + self._time_span_s * self._rng.random(row_count)
+        self.row_count += row_count
+        start_s = time.perf_counter()
+        self._producer.send(columns)
+        return time.perf_counter() - start_s
 
 
-def create_scheduler(directory, state):
-    ledger = SpendLedger(LedgerRecord(fence_s=1), 1.5, 0.2)
-    segments = SegmentDirectory(LocalFileSystem(), directory)
-    scheduler = RowScheduler(state, ledger, segments, FIELD_COUNT, 2.0, SystemRandomSource())
-    scheduler.set_delays([5.0] * 3)
-    ledger.durable = LedgerRecord(watermarks_s=(1e10,) * 3)
-    return scheduler
+def read_cpu_s(process_id):
+    paths = Path(f"/proc/{process_id}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
-def create_rows(rng, times):
-    indexes = np.zeros((len(times), FIELD_COUNT), np.uint16)
-    ids = rng.integers(2**64, size=len(times), dtype=np.uint64)
-    return EncodedBatch(indexes, np.zeros(len(times), np.uint8), ids, times)
+def measure_learner(cluster, feed):
+    process_id, latencies_s = cluster.get_pid(0), []
+    time.sleep(5)  # for the merges that the load has caused
+    start_cpu_s = read_cpu_s(process_id)
+    for _ in range(TIMED_BATCH_COUNT):
+        latencies_s.append(feed.send_rows(300))
+        time.sleep(max(0, 0.2 - latencies_s[-1]))
+    cpu_ms = 1e3 * (read_cpu_s(process_id) - start_cpu_s) / TIMED_BATCH_COUNT
+    median_ms, p99_ms = 1e3 * np.percentile(latencies_s, [50, 99])
+    memory_kb = Path(f"/proc/{process_id}/status").read_text().partition("RssAnon:")[2].split()[0]
+    disk_bytes = sum(path.stat().st_size for path in cluster.members[0].data_directory.iterdir())
+    waiting_count = feed.client.get_status()["waiting_row_count"]
+    for _ in range(300):  # the median number since a checkpoint
+        feed.send_rows(300)
+    cluster.kill([0])
+    cluster.start([0])
+    feed.send_rows(300)
+    restart_cpu_s = read_cpu_s(cluster.get_pid(0))
+    cluster.wait_until_ready()
+    return (
+        f"{waiting_count:,} waiting, memory {int(memory_kb) * 1_024 / 1e6:.0f} MB, "
+        f"disk {disk_bytes / 1e6:.0f} MB, CPU {cpu_ms:.1f} ms per round, "
+        f"ack median {median_ms:.1f} ms and p99 {p99_ms:.1f} ms, restart CPU {restart_cpu_s:.2f} s"
+    )
 
 
-def send_rows(scheduler, rows, time_s):
-    with measure_cpu("assign"):
-        batch = scheduler.assign_times(rows, "producer", False, time_s)
-    with measure_cpu("look_up"):
-        stored_values = scheduler.ids.create_reader()(batch.id_hashes)
-    with measure_cpu("add"):
-        scheduler.add_batch(batch, stored_values)
-    with measure_cpu("take"):
-        scheduler.take_due_rows(RoundTime(time_s, True, 1e6), True)
-    with measure_cpu("segments"):
-        while task := scheduler.create_task():
-            task()()
-
-
-def print_result(scheduler, directory, batch_count):
-    times_us = {name: round(1e6 * time_s / batch_count) for name, time_s in CPU_TIMES_S.items()}
-    CPU_TIMES_S.clear()
-    disk_bytes = sum(path.stat().st_size for path in directory.iterdir())
-    peak_kb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
-    print(f"{sum(times_us.values())} us per batch: {times_us}")
-    print(f"disk {disk_bytes / 1e6:.0f} MB, peak RSS {peak_kb / 1e3:.0f} MB")
-    print(scheduler.get_counts()["labelled"])
-
-
-def remove_obsolete_segments(scheduler, directory):
-    state, _ = scheduler.create_checkpoint()
-    segment_ids = [shape.segment_id for shape in state.list_segments()]
-    SegmentDirectory(LocalFileSystem(), directory).retain_segments(segment_ids)
-    return state
-
-
-def measure_live(directory, row_count):
-    scheduler, rng = create_scheduler(directory, SchedulerState()), np.random.default_rng(0)
-    other_data = np.zeros(8 << 20, np.uint8)
-    for index in range(row_count // 300):
-        time_s = START_S + 0.2 * index
-        rows = create_rows(rng, time_s + np.linspace(-0.2, 0, 300))
-        other_data += 1
-        send_rows(scheduler, rows, time_s)
-        if index % 600 == 599:
-            remove_obsolete_segments(scheduler, directory)
-    print_result(scheduler, directory, row_count // 300)
-
-
-def measure_export(directory, row_count):
-    state = SchedulerState()
-    for _ in range(2):
-        scheduler, rng = create_scheduler(directory, state), np.random.default_rng(0)
-        for index in range(row_count // 10_000):
-            send_rows(
-                scheduler, create_rows(rng, START_S + rng.uniform(0, 86_400, 10_000)), START_S
-            )
-            if index % 16 == 15:
-                remove_obsolete_segments(scheduler, directory)
-        state = remove_obsolete_segments(scheduler, directory)
-        print_result(scheduler, directory, row_count // 10_000)
+def run_benchmark(mode):
+    settings = ClusterSettings(declared_rates=(1_500.0,) * 2)
+    with tempfile.TemporaryDirectory() as name, Cluster(Path(name), settings) as cluster:
+        cluster.start()
+        cluster.wait_until_ready()
+        feed = Feed(cluster.members[0], 86_400 if mode == "export" else 0)
+        for row_count in ROW_COUNTS[mode]:
+            while feed.row_count < row_count:
+                feed.send_rows(LOAD_BATCH_ROW_COUNT)
+            print(f"{row_count:,} ids: {measure_learner(cluster, feed)}", flush=True)
 
 
 if __name__ == "__main__":
-    measure, default_count = {
-        "live": (measure_live, 900_000),
-        "export": (measure_export, 5_000_000),
-    }[sys.argv[1]]
-    with tempfile.TemporaryDirectory() as name:
-        measure(Path(name), int(sys.argv[2]) if len(sys.argv) > 2 else default_count)
+    run_benchmark(sys.argv[1])
