@@ -6,11 +6,13 @@ import pytest
 
 from meshwell.core import LearnerState, Outcome, PauseReason, WriteQueue, decode_ledger_record
 from meshwell.features import LabelCode
+from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import id_memory, row_buffer
 from meshwell.storage import LocalFileSystem, read_ledger
 from tests.core.network import DELAY_S, ROUND_INTERVAL_S, create_batch
 
 DAY_S = 86_400
+CYCLE_S = CYCLE_ROUND_COUNT * ROUND_INTERVAL_S
 REPORT, RETRACTION = LabelCode.FRAUD_REPORT, LabelCode.RETRACTION
 
 
@@ -54,12 +56,12 @@ def test_receipt_and_status_classify_every_row(network):
 def test_row_enters_when_the_watermark_passes_its_time(network):
     offsets_s = np.random.default_rng(0).uniform(-2, 10, 500)
     network.send_rows(network.create_rows(range(1, 501), offsets_s))
-    for round_count in range(1, 71):
+    for round_count in range(1, 77):
         network.run_rounds(1)
         ages_s = round_count * ROUND_INTERVAL_S - DELAY_S - offsets_s
         is_shared = np.isin(np.arange(1, 501), list_shared_ids(network))
         assert not is_shared[ages_s < 0].any()
-        assert is_shared[ages_s > 2 * ROUND_INTERVAL_S].all()
+        assert is_shared[ages_s > CYCLE_S + ROUND_INTERVAL_S].all()
     assert is_shared.all()
 
 
@@ -88,7 +90,7 @@ def test_restart_loses_only_the_rows_that_fall_due_meanwhile(
     shared_ids = list_shared_ids(network)
     assert len(shared_ids) == len(set(shared_ids))
     is_shared = np.isin(ids, shared_ids)
-    assert is_shared[(offsets_s < 9.5) | (offsets_s > 23)].all()
+    assert is_shared[(offsets_s < 9.7 - CYCLE_S) | (offsets_s > 23)].all()
     assert not is_shared[(offsets_s > 10) & (offsets_s < 20)].any()
     assert (get_status(network).transaction_count, get_status(network).waiting_row_count) == (
         10_000,
@@ -177,7 +179,7 @@ def test_unfence_is_logged_spreads_the_rows_and_lapses_with_the_process(network)
         network.run_rounds(1)
         counts.append(len(network.shared_rows))
     assert list_shared_ids(network) == list(range(1, 3_001))
-    assert np.diff(counts).max() < 2 * 3_000 * ROUND_INTERVAL_S / DELAY_S
+    assert np.diff(counts).max() < 1.2 * 3_000 * CYCLE_S / DELAY_S
     assert get_status(network).transaction_count == 3_020
     records = read_ledger(LocalFileSystem(), network.directory / "0" / "data")
     statements = [decode_ledger_record(record).unfenced_producers for record in records]
@@ -206,7 +208,7 @@ def test_raised_delay_does_not_move_the_watermark_back(network):
     assert get_status(network).pause_reason is PauseReason.CLOCK_BEHIND_LEDGER
     network.run_rounds(70)
     assert network.shared_rows == []
-    network.run_rounds(10)
+    network.run_rounds(7 + CYCLE_ROUND_COUNT)
     assert list_shared_ids(network) == [2]
 
 

@@ -54,7 +54,7 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
         score=lambda *_: np.zeros(1),
         submit_batch=lambda *_: events.append("batch"),
     )
-    writer = SimpleNamespace(start_writes=lambda: None)
+    writer = SimpleNamespace(start_batch_write=lambda _: None)
     api = MemberApi(learner, DEFAULT_FEATURE_SPEC, writer, None, lambda: None, None, None, None)
     batch_route, score_route = api.create_routes()[:2]
     batch = Request(batch_route, ["producer", "0"], {}, "", encode_rows(MAX_ROW_COUNT))

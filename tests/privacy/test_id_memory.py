@@ -37,7 +37,7 @@ def run_tasks(memory, time_s=0, max_count=None):
 def test_flags_equal_those_of_a_dictionary(tmp_path, monkeypatch, distribution, has_filters):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 300)
     monkeypatch.setattr(id_memory, "STEPS_PER_TASK", 3)
-    monkeypatch.setattr(id_segments, "STEP_BLOCK_COUNT", 2)
+    monkeypatch.setattr(id_segments, "STEP_BLOCK_COUNT", 4)
     monkeypatch.setattr(id_segments, "MAX_FILTERED_ENTRY_COUNT", 10**6 * has_filters)
     rng, segment_ids, numbers = (
         np.random.default_rng(0),

@@ -38,10 +38,10 @@ def test_each_row_is_returned_in_its_interval_or_counted_as_skipped(
     for time_s in range(200):
         for _ in range(rng.integers(3) * (time_s < 140)):
             new_times = time_s + np.ceil(rng.uniform(0, 100, rng.integers(80))) / 2
-            buffer.add_rows(create_rows(len(times), new_times), is_sorted=False)
+            buffer.add_rows(create_rows(len(times), new_times))
             times = np.append(times, new_times)
         after_s = time_s + (60 <= time_s < 70)
-        ids = sorted(row for part in buffer.take_rows(after_s, time_s + 1) for row in part["id"])
+        ids = sorted(np.frombuffer(buffer.take_rows(after_s, time_s + 1), DTYPE)["id"])
         expected = np.flatnonzero((after_s < times) & (times <= time_s + 1)).tolist()
         assert ids == (expected if max_task_duration == 1 else sorted({*ids} & {*expected}))
         taken_count += len(ids)
@@ -60,9 +60,7 @@ def test_waiting_rows_are_not_in_memory(tmp_path):
     rng, buffer = np.random.default_rng(0), create_buffer(tmp_path)
     tracemalloc.start()
     for index in range(100):
-        buffer.add_rows(
-            create_rows(10_000 * index, rng.uniform(0, 86_400, 10_000)), is_sorted=False
-        )
+        buffer.add_rows(create_rows(10_000 * index, rng.uniform(0, 86_400, 10_000)))
         buffer.take_rows(-1, 0)
         while task := buffer.create_read_task() or buffer.create_write_task():
             task()()

@@ -28,10 +28,8 @@ def test_kernels_equal_numpy(row_count):
     table = rng.integers(256, size=(5, 256), dtype="u1")
     assert look_up_pairs(table, labels, 60 * groups) == table[labels, 60 * groups].tobytes()
 
-    for column in (rng.random(row_count), np.arange(row_count) // 2.0):
-        rows = np.rec.fromarrays([column, ids, indexes, labels], create_row_dtype(3))[groups == 2]
-        expected = rows.tobytes(), (np.diff(rows["time"]) >= 0).all()
-        assert pack_rows(column, ids, indexes, labels, 3, groups, 2) == expected
+    rows = np.rec.fromarrays([times, ids, indexes, labels], create_row_dtype(3))
+    assert pack_rows(times, ids, indexes, labels, 3, groups, 2) == rows[groups == 2].tobytes()
 
 
 @pytest.mark.parametrize(

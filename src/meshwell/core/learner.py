@@ -34,6 +34,7 @@ from meshwell.features import compute_probabilities
 from meshwell.gossip import Instant, Release, encode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
+from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import (
     ALL_PRODUCERS,
     KeyArray,
@@ -56,6 +57,7 @@ class RoundOutput(msgspec.Struct, frozen=True, gc=False):
     dial_slots: Sequence[int]
     close_slots: Sequence[int]  # already closed in the learner, so no `close_link` follows
     events: list[Event]
+    has_writes: bool = True  # If False, `take_write` need not be polled.
 
 
 class Learner:
@@ -87,6 +89,7 @@ class Learner:
             stored.segments,
             len(field_sizes),
             tolerance_s,
+            CYCLE_ROUND_COUNT * interval_s,
             random_source,
         )
         create_model = partial(
@@ -113,12 +116,13 @@ class Learner:
         self._state = LearnerState.JOINING
         self._pause_reason: PauseReason | None = PauseReason.NOT_ACTIVE
         self._events: list[Event] = []
-        self._checkpoint_phase = draw_integer(random_source, 2)
+        self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
+        self._state_update_tick = 0
         self._start_round = max(record.reserved_round, self.schedule_round + record.round_offset)
         self._has_stored_model = record.reserved_round > 0 and not record.is_state_lost
         self.apply_settings(settings, alliance)
         self.request_checkpoint()  # stores the identity, and bounds replay in a restart loop
-        self._admit_rows(self._read_time(), is_releasing=False)
+        self._admit_rows(self._read_time(0), is_releasing=False)
         if settings.is_test_member and not record.rollback_id:
             ledger.start_unfenced()
 
@@ -171,27 +175,34 @@ class Learner:
     def run_round(self, now: Instant) -> RoundOutput:
         self._now = now
         peers, ledger, clock, shared = self._peers, self._ledger, self._clock, self._shared
-        changes = peers.start_round(now, self.published_round is None)
-        time, neighbor_slots = self._read_time(), peers.overlay.neighbor_slots
-        round_number = self._select_round_number(time, bool(neighbor_slots))
-        is_releasing = self._authorize_release(round_number, time)
-        self._admit_rows(time, is_releasing)
-        payload, release = shared.run_round(self.schedule_round, neighbor_slots, is_releasing), b""
+        next_round = clock.schedule_round + 1
+        changes = peers.start_round(now, self._publisher.published_round is None)
+        schedule_round, neighbor_slots = clock.schedule_round, peers.overlay.neighbor_slots
+        round_number: int | None
+        if (  # Within a cycle no row enters and no window closes, so releases just continue.
+            schedule_round == next_round
+            and schedule_round % CYCLE_ROUND_COUNT
+            and neighbor_slots
+            and not (self._pause_reason or self.is_suspended or shared.is_joining)
+            and ledger.is_release_allowed(self._rounds.current_round + 1)
+        ):
+            round_number, is_releasing = self._rounds.take_next_round(), True
+        else:
+            round_number, is_releasing = self._update_state(bool(neighbor_slots))
+        payload, release = shared.run_round(schedule_round, neighbor_slots, is_releasing), b""
         if round_number is not None:
             if is_releasing:
-                release = encode_release(Release(round_number, self.schedule_round, payload))
+                release = encode_release(Release(round_number, schedule_round, payload))
                 ledger.commit_release(round_number, release)
             self._publish_snapshot(round_number, bool(neighbor_slots))
-        self._writes.advance_round()
-        if (peers.tick + self._checkpoint_phase) % CHECKPOINT_INTERVAL_TICKS == 0:
-            self._writes.request_checkpoint(shared.encode_checkpoint())
         is_contributor = self._state in CONTRIBUTOR_STATES and not self.is_suspended
         frames = peers.create_frames(release, is_contributor)
         self.next_deadline_s = clock.compute_deadline_s(
             draw_integer(self._random_source, 4) / 2**32
         )
         events, self._events = self._events, []
-        return RoundOutput(frames, changes.dial_slots, changes.close_slots, events)
+        has_writes = self._state_update_tick == peers.tick or self._publisher.pending is not None
+        return RoundOutput(frames, changes.dial_slots, changes.close_slots, events, has_writes)
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
         """Call `on_done` exactly once, either now or from `complete_write`."""
@@ -255,12 +266,26 @@ class Learner:
     def _get_corrected_wall_s(self) -> float:
         return self._now.wall_s - self._clock.get_wall_error_s(self._now)
 
-    def _read_time(self) -> RoundTime:
+    def _update_state(self, has_neighbor: bool) -> tuple[int | None, bool]:
+        """Renew the reservation and admit rows. Return the round's number, and if it releases."""
+        tick = self._peers.tick
+        round_count, self._state_update_tick = tick - self._state_update_tick, tick
+        self._writes.advance_rounds(round_count)
+        if tick >= self._checkpoint_tick:
+            self._checkpoint_tick += CHECKPOINT_INTERVAL_TICKS
+            self._writes.request_checkpoint(self._shared.encode_checkpoint())
+        time = self._read_time(round_count)
+        round_number = self._select_round_number(time, has_neighbor)
+        is_releasing = self._authorize_release(round_number, time)
+        self._admit_rows(time, is_releasing)
+        return round_number, is_releasing
+
+    def _read_time(self, round_count: int) -> RoundTime:
         if self._time.detect_jump(self._clock, self._now):
             self._shared.discard_rows()
             self._add_event("warning", "clock_jumped", consequence="unreleased sums are discarded")
         time = self._time.read_time(self._clock, self._now)
-        self._ledger.start_round(time, self._get_corrected_wall_s())
+        self._ledger.advance_time(time, self._get_corrected_wall_s(), round_count)
         return time
 
     def _select_round_number(self, time: RoundTime, has_neighbor: bool) -> int | None:
@@ -326,8 +351,8 @@ class Learner:
                 self._ledger.update_draft(is_state_lost=False)
             elif not has_neighbor and len(self._peers.member_ids) > 1:
                 return
-        snapshot = Snapshot(round_number, self._shared.parameters)
-        self._publisher.publish_snapshot(snapshot, self._shared.update_count)
+        shared = self._shared
+        self._publisher.publish_snapshot(round_number, shared.parameters, shared.update_count)
 
     def _add_event(self, level: str, name: str, **fields: str | int | float) -> None:
         self._events.append(Event(level, name, fields))

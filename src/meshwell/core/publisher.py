@@ -19,34 +19,36 @@ class SnapshotPublisher:
         self._state = state
         self.published_round: int | None = None  # of `state.snapshot`
         self._update_count: int | None = None  # of the published or the pending parameters
-        self._pending: tuple[int, SnapshotRecord] | None = None
+        self.pending: tuple[int, SnapshotRecord] | None = None
         self._is_in_flight = False
 
-    def publish_snapshot(self, snapshot: Snapshot, update_count: int) -> None:
+    def publish_snapshot(
+        self, round_number: int, parameters: Float32Array, update_count: int
+    ) -> None:
         """`update_count` changes whenever the parameters may have."""
-        if self._pending is not None or snapshot.round == self.published_round:
+        if self.pending is not None or round_number == self.published_round:
             return
         if update_count != self._update_count:
             self._update_count = update_count
-            if len(indexes := np.flatnonzero(snapshot.parameters != self._state.snapshot)):
-                values = snapshot.parameters[indexes].astype("<f4").tobytes()
+            if len(indexes := np.flatnonzero(parameters != self._state.snapshot)):
+                values = parameters[indexes].astype("<f4").tobytes()
                 record = SnapshotRecord(indexes.astype("<u2").tobytes(), values)
-                self._pending = snapshot.round, record
+                self.pending = round_number, record
                 return
-        self.published_round = snapshot.round
+        self.published_round = round_number
 
     def take_records(self) -> list[SnapshotRecord]:
-        if self._pending is None:
+        if self.pending is None:
             return []
         self._is_in_flight = True
-        return [self._pending[1]]
+        return [self.pending[1]]
 
     def complete_records(self, is_durable: bool) -> None:
-        if self._pending is None or not self._is_in_flight:
+        if self.pending is None or not self._is_in_flight:
             return
         if is_durable:
-            self.published_round, record = self._pending
+            self.published_round, record = self.pending
             self._state.apply_snapshot(record)
         else:
             self._update_count = None
-        self._pending, self._is_in_flight = None, False
+        self.pending, self._is_in_flight = None, False

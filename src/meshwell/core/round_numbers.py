@@ -16,6 +16,11 @@ class RoundNumbers:
         self._tolerance_rounds = tolerance_rounds
         self._has_started = False
 
+    def take_next_round(self) -> int:
+        """Call only if the previous round's number was unused, and no round was skipped."""
+        self.last_used_round = self.current_round = self.last_used_round + 1
+        return self.current_round
+
     def advance_round(self, schedule_round: int, uptime_rounds: int) -> bool:
         """Set `current_round`, and return whether it is unused. It is 0 until genesis."""
         if not self._has_started:

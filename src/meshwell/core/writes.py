@@ -30,9 +30,9 @@ class WriteScheduler:
         """
         self._is_checkpoint_due, self._shared_model = True, shared_model
 
-    def advance_round(self) -> None:
+    def advance_rounds(self, round_count: int) -> None:
         for operation in self.failure_ages:
-            self.failure_ages[operation] += 1
+            self.failure_ages[operation] += round_count
 
     def take_write(self, queue: WriteQueue, wall_s: float) -> Write | None:
         if queue in self._busy_queues:

@@ -60,19 +60,15 @@ static PyObject *pack_rows(PyObject *self, PyObject *args) {
     PyObject *result = PyBytes_FromStringAndSize(NULL, count * row_bytes);
     if (!result) return NULL;
     char *row = PyBytes_AS_STRING(result);
-    double previous_time = -INFINITY, *time = times.buf;
-    int is_sorted = 1;
     for (Py_ssize_t i = 0; i < groups.len; i++) {
         if (group[i] != selected_group) continue;
-        memcpy(row, time + i, 8);
+        memcpy(row, (double *)times.buf + i, 8);
         memcpy(row + 8, (uint64_t *)ids.buf + i, 8);
         memcpy(row + 16, (char *)indexes.buf + i * index_bytes, index_bytes);
         row[16 + index_bytes] = ((char *)labels.buf)[i];
         row += row_bytes;
-        is_sorted &= previous_time <= time[i];
-        previous_time = time[i];
     }
-    return Py_BuildValue("NN", result, PyBool_FromLong(is_sorted));
+    return result;
 }
 
 DEFINE_MODULE(_rows, METHOD(mask_times), METHOD(classify_rows), METHOD(look_up_pairs), METHOD(pack_rows))

@@ -23,5 +23,5 @@ def pack_rows(
     groups: bytes,
     selected_group: int,
     /,
-) -> tuple[bytes, bool]:
-    """Return the rows of `selected_group` as packed records, and whether their times are sorted."""
+) -> bytes:
+    """Return the rows of `selected_group` as packed records."""

@@ -133,7 +133,7 @@ class MemberApi:
             BatchRequest(producer_id, sequence, cursor, batch, is_local_only),
             partial(_send_batch_result, respond),
         )
-        self._writer.start_writes()
+        self._writer.start_batch_write(batch.row_count)
 
     def _get_producer(self, request: Request, respond: Responder) -> None:
         producer = self._learner.get_producer(parse_producer_id(request))

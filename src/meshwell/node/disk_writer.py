@@ -9,6 +9,7 @@ from meshwell.core import Learner, LearnerStore, Write, WriteQueue
 from meshwell.storage import StorageError
 
 TRAINED_ROWS_PER_STEP = 4_000  # About a millisecond of work.
+SEGMENT_POLL_ROW_COUNT = 8_000  # A bulk load cannot wait for the polls of the rounds.
 
 
 class QueueWriter:
@@ -86,6 +87,7 @@ class DiskWriter:
     def __init__(
         self, learner: Learner, store: LearnerStore, report_failure: Callable[[Exception], None]
     ) -> None:
+        self._submitted_row_count = 0
         self._writers = {
             queue: QueueWriter(queue, learner, store, report_failure) for queue in WriteQueue
         }
@@ -102,6 +104,14 @@ class DiskWriter:
         """Call after every learner method that can produce a write on any queue."""
         for writer in self._writers.values():
             writer.start_write()
+
+    def start_batch_write(self, row_count: int) -> None:
+        """Call after `submit_batch`."""
+        self._submitted_row_count += row_count
+        if self._submitted_row_count >= SEGMENT_POLL_ROW_COUNT:
+            self._submitted_row_count = 0
+            self._writers[WriteQueue.SEGMENTS].start_write()
+        self._writers[WriteQueue.BATCH_LOG].start_write()
 
     def stop_threads(self) -> None:
         for writer in self._writers.values():

@@ -81,7 +81,8 @@ class RoundDriver:
         self._network.send_frames(output.frames)
         end_s = time.monotonic()
         lateness_s = end_s - deadline_s
-        self._writer.start_writes()
+        if output.has_writes:
+            self._writer.start_writes()
         if output.close_slots or output.dial_slots or output.events:
             self._apply_changes(output)
         # A clock correction also moves the schedule, but only lateness skips rounds.

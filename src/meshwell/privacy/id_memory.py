@@ -25,7 +25,7 @@ from meshwell.storage.segments import SegmentDirectory, SegmentTask
 FLAG_BITS = 8
 FREEZE_ENTRY_COUNT = 48_000
 MAX_TABLE_LOAD = 0.8
-MAX_FROZEN_ENTRY_COUNT = 1_000_000  # reached if segment writes hang or fail
+MAX_FROZEN_TABLE_COUNT = 20  # reached if segment writes hang or fail
 MIN_MERGE_COUNT = 4  # The smallest segments merge once none of them has most of their entries.
 # A segment without a filter costs one read per id, so it absorbs the smaller ones sooner.
 UNFILTERED_SIZE_RATIO = 8
@@ -63,7 +63,7 @@ class IdMemory:
 
     @property
     def is_full(self) -> bool:
-        return sum(table.entry_count for table in self._frozen) >= MAX_FROZEN_ENTRY_COUNT
+        return len(self._frozen) >= MAX_FROZEN_TABLE_COUNT
 
     def create_reader(self) -> Callable[[bytes], bytes]:
         """Return a blocking function, for any thread, that finds `stored_values` of id hashes.
@@ -167,8 +167,9 @@ class IdMemory:
 
 def _read_values(sources: list[Entries | IdSegment], id_hashes: bytes) -> bytes:
     """Return one uint32 per id, or no bytes if all are 0."""
-    values = np.zeros(len(id_hashes) // 8, np.uint32)
-    for source in sources:
-        source.find_values(id_hashes, values)
-    data = values.tobytes()
-    return b"" if data == bytes(len(data)) else data
+    matches = [match for source in sources for match in source.find_values(id_hashes)]
+    if not matches:
+        return b""
+    values, (rows, found_values) = np.zeros(len(id_hashes) // 8, "<u4"), np.array(matches, "<u4").T
+    np.maximum.at(values, rows, found_values)
+    return values.tobytes()

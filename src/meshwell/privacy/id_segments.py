@@ -23,10 +23,10 @@ KeyArray = NDArray[np.uint64]
 ValueArray = NDArray[np.uint32]
 
 KEY_MULTIPLIER = 0x9E3779B97F4A7C15  # odd, so distinct id hashes have distinct keys
-BLOCK_CAPACITY, MEAN_BLOCK_ENTRY_COUNT = 170, 144
+BLOCK_CAPACITY, MEAN_BLOCK_ENTRY_COUNT = 85, 68
 BLOCK_DTYPE = np.dtype([("keys", "<u8", BLOCK_CAPACITY), ("values", "<u4", BLOCK_CAPACITY)])
 BLOCK_BYTES, VALUES_OFFSET = BLOCK_DTYPE.itemsize, 8 * BLOCK_CAPACITY
-STEP_BLOCK_COUNT = 64  # bounds the memory of a merge, and how long it delays other tasks
+STEP_BLOCK_COUNT = 128  # bounds the memory of a merge, and how long it delays other tasks
 FILTER_ENTRIES_PER_WORD = 3  # gives about 0.02% false matches
 MAX_FILTERED_ENTRY_COUNT = 1_000_000  # A larger segment has no filter, which bounds memory.
 
@@ -41,11 +41,12 @@ class Entries(NamedTuple):
     def entry_count(self) -> int:
         return len(self.keys)
 
-    def find_values(self, id_hashes: bytes, values: ValueArray) -> None:
-        """Raise each element of `values` to the value of its id."""
+    def find_values(self, id_hashes: bytes) -> list[tuple[int, int]]:
+        """Return the index and the value of each id that is present."""
         keys = _compute_keys(id_hashes)
         indexes = np.minimum(self.keys.searchsorted(keys), len(self.keys) - 1)
-        np.maximum(values, self.values[indexes] * (self.keys[indexes] == keys), out=values)
+        rows = np.flatnonzero(self.keys[indexes] == keys)
+        return list(zip(rows.tolist(), self.values[indexes[rows]].tolist(), strict=True))
 
     def read_entries(self) -> Iterator["Entries"]:
         step = STEP_BLOCK_COUNT * MEAN_BLOCK_ENTRY_COUNT
@@ -75,17 +76,16 @@ class IdSegment:
             data = reader.read_blocks(layout.block_count, layout.get_shape().block_count)
         self._filter = np.frombuffer(data, np.uint64, layout.filter_word_count)
 
-    def find_values(self, id_hashes: bytes, values: ValueArray) -> None:
-        """Raise each element of `values` to the value of its id."""
-        rows: Sequence[int] = range(len(values))
+    def find_values(self, id_hashes: bytes) -> list[tuple[int, int]]:
+        """Return the index and the value of each id that is present."""
+        rows: Sequence[int] = range(len(id_hashes) // 8)
         if self.layout.filter_word_count:
             rows = find_filter_matches(self._filter, id_hashes, KEY_MULTIPLIER)
-        if rows:
-            keys = _compute_keys(id_hashes).tolist()
-            with self._open_reader() as reader:
-                for row in rows:
-                    if value := self._read_value(reader, keys[row]):
-                        values[row] = max(value, values.item(row))
+        if not rows:
+            return []
+        keys = _compute_keys(id_hashes).tolist()
+        with self._open_reader() as reader:
+            return [(row, value) for row in rows if (value := self._read_value(reader, keys[row]))]
 
     def read_entries(self) -> Iterator[Entries]:
         block_count = self.layout.block_count

@@ -13,8 +13,8 @@ from meshwell.privacy.ledger_record import ALL_PRODUCERS, LedgerRecord
 from meshwell.privacy.watermark import RoundTime
 
 # A restarted learner waits for the end of the reservation, so it is short.
-RESERVED_ROUND_COUNT = 25
-RENEWAL_INTERVAL_ROUNDS = 10
+RESERVED_ROUND_COUNT = 29
+RENEWAL_INTERVAL_ROUNDS = 14
 MAX_UNFENCE_COUNT_PER_RECORD = 8  # keeps a record within its size limit
 
 
@@ -55,10 +55,10 @@ class SpendLedger:
         mu_squared = max(self.draft.mu_squared, self._release_cost)
         self.update_draft(is_exhausted=mu_squared > self.draft.compute_mu_squared_cap())
 
-    def start_round(self, now: RoundTime, wall_s: float) -> None:
+    def advance_time(self, now: RoundTime, wall_s: float, round_count: int) -> None:
         """Retry a failed write. Fix the fence at this process's start, if the ledger has none."""
         self.wall_s = wall_s
-        self._in_flight_round_count += self._in_flight is not None
+        self._in_flight_round_count += round_count * (self._in_flight is not None)
         self._is_write_due |= self.has_failed and self._in_flight is None
         if not self.draft.fence_s:
             self.fence_s = max(1, int(wall_s - now.uptime_s))

@@ -97,29 +97,29 @@ class RowBuffer:
         self._start_s = self._load_until_s = start_s
         self._directory = directory
         self._create_segment_id = create_segment_id
-        self._new_rows: list[RowArray] = []  # joined once per round, since batches may be tiny
+        self._new_rows: list[bytes] = []  # not yet sorted
         self._chunks: list[_Chunk] = []  # a heap
         self._cursors = [_Cursor(layout) for layout in state.segments]
         self._update_next_block_time()
         self.row_count = sum(layout.row_count for layout in state.segments)
         self.skipped_row_count = self._unstored_row_count = 0
-        self.add_rows(state.rows, is_sorted=False)
+        self.add_rows(state.rows)
 
     @property
     def is_full(self) -> bool:
         return self._unstored_row_count >= MAX_UNSTORED_ROW_COUNT
 
-    def add_rows(self, records: bytes, is_sorted: bool) -> None:
-        if len(rows := np.frombuffer(records, self._dtype)):
-            self._new_rows.append(rows if is_sorted else self._sort_rows([rows]))
-            self.row_count += len(rows)
-            self._unstored_row_count += len(rows)
+    def add_rows(self, records: bytes) -> None:
+        if row_count := len(records) // self._dtype.itemsize:
+            self._new_rows.append(records)
+            self.row_count += row_count
+            self._unstored_row_count += row_count
 
-    def take_rows(self, after_s: float, until_s: float) -> list[RowArray]:
+    def take_rows(self, after_s: float, until_s: float) -> bytes:
         """Remove the rows with a time up to `until_s`, and return those later than `after_s`."""
         self._load_until_s = until_s + self._read_ahead_s
         if not self.row_count:
-            return []
+            return b""
         self._sort_new_rows()
         if self._next_block_time_s <= after_s:
             self._skip_blocks(after_s)
@@ -132,12 +132,12 @@ class RowBuffer:
                 start = bisect_right(times, after_s, hi=end)
                 self.skipped_row_count += start - bisect_right(times, self._start_s, hi=start)
             if start < end:
-                parts.append(chunk.rows[start:end])
+                parts.append(chunk.rows[start:end].tobytes())
             self.row_count -= end
             self._unstored_row_count -= 0 if chunk.is_stored else end
             chunk.rows = chunk.rows[end:]
             self._push_chunk(chunk)
-        return parts
+        return b"".join(parts)
 
     def create_read_task(self) -> SegmentTask | None:
         if self._next_block_time_s > (until_s := self._load_until_s):
@@ -164,20 +164,17 @@ class RowBuffer:
         return [cursor.layout.segment_id for cursor in ended]
 
     def get_state(self) -> RowBufferState:
-        parts = self._new_rows + [chunk.rows for chunk in self._chunks if not chunk.is_stored]
-        rows = b"".join(part.tobytes() for part in parts)
+        parts = [chunk.rows.tobytes() for chunk in self._chunks if not chunk.is_stored]
+        rows = b"".join(self._new_rows + parts)
         return RowBufferState([cursor.layout for cursor in self._cursors], rows)
 
-    def _sort_rows(self, parts: list[RowArray]) -> RowArray:
-        rows = parts[0]
-        if len(parts) > 1:  # As bytes, because NumPy concatenates records one field at a time.
-            rows = np.concatenate([part.view(np.uint8) for part in parts]).view(self._dtype)
+    def _sort_rows(self, parts: list[bytes]) -> RowArray:
+        rows = np.frombuffer(b"".join(parts), self._dtype)
         return rows.take(rows["time"].argsort(kind="stable"))
 
     def _sort_new_rows(self) -> None:
-        if parts := self._new_rows:
-            rows = self._sort_rows(parts) if len(parts) > 1 else parts[0]
-            self._push_chunk(_Chunk(rows, is_stored=False))
+        if self._new_rows:
+            self._push_chunk(_Chunk(self._sort_rows(self._new_rows), is_stored=False))
             self._new_rows = []
 
     def _push_chunk(self, chunk: _Chunk) -> None:
@@ -225,7 +222,7 @@ class RowBuffer:
     def _write_segment(
         self, segment_id: int, rows_by_chunk: dict[_Chunk, RowArray]
     ) -> Callable[[], None]:
-        rows = self._sort_rows(list(rows_by_chunk.values()))
+        rows = self._sort_rows([part.tobytes() for part in rows_by_chunk.values()])
         starts = range(0, len(rows), BLOCK_ROW_COUNT)
         blocks = (rows[start : start + BLOCK_ROW_COUNT].tobytes() for start in starts)
         list(self._directory.write_segment(segment_id, BLOCK_ROW_COUNT * rows.itemsize, blocks))

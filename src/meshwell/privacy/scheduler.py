@@ -2,7 +2,7 @@
 
 1. `assign_times` fences the row or gives it the time at which it is due. Both are logged with it.
 2. Once it is durable, `add_batch` checks its id and the watermark, and puts it in the buffer.
-3. `take_due_rows` returns it in the round in which the watermark passes its time, or never.
+3. `take_due_rows` returns it when the watermark passes its time, or never.
 
 Each decision reads only the row itself, earlier rows with its id, the clocks and the settings.
 """
@@ -91,30 +91,29 @@ class RowScheduler:
         directory: SegmentDirectory,
         field_count: int,
         tolerance_s: float,
+        step_s: float,
         random_source: RandomSource,
     ) -> None:
         self._ledger, self._random_source = ledger, random_source
         self._field_count, self._tolerance_s = field_count, tolerance_s
-        self._rules, dtype = RuleTables(), create_row_dtype(field_count)
+        self._rules, self._dtype = RuleTables(), create_row_dtype(field_count)
         create_segment_id = partial(draw_integer, random_source, 7)
         self.ids = IdMemory(state.ids, directory, create_segment_id)
+        read_ahead_s = 2 * (step_s + tolerance_s)
         self._watermarks: dict[RowKind, Watermark] = {}
         self._buffers: dict[RowKind, RowBuffer] = {}
         for kind, start_s in zip(RowKind, ledger.durable.watermarks_s, strict=True):
             buffer_state = state.buffers.get(kind, RowBufferState())
-            self._watermarks[kind] = Watermark(start_s, tolerance_s)
+            self._watermarks[kind] = Watermark(start_s, tolerance_s, step_s)
             self._buffers[kind] = RowBuffer(
-                buffer_state, dtype, start_s, 2 * tolerance_s, directory, create_segment_id
+                buffer_state, self._dtype, start_s, read_ahead_s, directory, create_segment_id
             )
         # Ids expire by the slowest watermark, so no wrong clock or raised delay shortens that.
         self._expiry_limit_s = min(ledger.durable.watermarks_s)
         self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
         self.reset_counts()
-
-    @property
-    def is_full(self) -> bool:
-        """Whether new batches must be refused. No accepted row is dropped for lack of memory."""
-        return self.ids.is_full or any(buffer.is_full for buffer in self._buffers.values())
+        # Whether new batches must be refused. No accepted row is dropped for lack of memory.
+        self.is_full = False
 
     def is_behind_watermarks(self, now: RoundTime) -> bool:
         """Return whether all rows that are due now are given up, as after a restart."""
@@ -164,8 +163,9 @@ class RowScheduler:
         groups = look_up_pairs(rules.groups, classes, flags)
         columns = times, id_hashes, indexes, labels
         self._buffers[kind].add_rows(
-            *pack_rows(*columns, self._field_count, groups, RowGroup.SCHEDULED)
+            pack_rows(*columns, self._field_count, groups, RowGroup.SCHEDULED)
         )
+        self.is_full |= self._buffers[kind].is_full or self.ids.is_full
         counts, totals = RowCounts(*map(groups.count, ROW_GROUPS)), self._counts[kind]
         totals.scheduled += counts.scheduled
         totals.late += counts.late
@@ -173,7 +173,8 @@ class RowScheduler:
         totals.duplicate += counts.duplicate
         if counts.late:
             late_times = np.frombuffer(times)[np.frombuffer(groups, np.uint8) == RowGroup.LATE]
-            lateness_s = position_s - late_times.min().item()
+            due_s = max(position_s, arrival_s - self._watermarks[kind].delay_s)
+            lateness_s = due_s - late_times.min().item()
             self.max_lateness_s[kind] = max(self.max_lateness_s[kind], lateness_s)
         if kind is RowKind.FRAUD_REPORTS:
             self.last_report_s = arrival_s if counts.scheduled else self.last_report_s
@@ -192,7 +193,8 @@ class RowScheduler:
         ):
             interval_s = watermark.take_interval(now, reserved_s if is_releasing else -np.inf)
             used_times_s.append(watermark.used_until_s)
-            for rows in self._buffers[kind].take_rows(*interval_s):
+            if records := self._buffers[kind].take_rows(*interval_s):
+                rows = np.frombuffer(records, self._dtype)
                 kept_rows = self._remove_retracted(rows) if kind is RowKind.FRAUD_REPORTS else rows
                 self._buffers[kind].skipped_row_count += len(rows) - len(kept_rows)
                 self._counts[kind].shared += len(kept_rows)
@@ -202,6 +204,7 @@ class RowScheduler:
 
     def create_task(self) -> SegmentTask | None:
         """Return the most urgent read or write of a segment. Run one task at a time."""
+        self.is_full = self.ids.is_full or any(item.is_full for item in self._buffers.values())
         for create_task in (RowBuffer.create_read_task, RowBuffer.create_write_task):
             for buffer in self._buffers.values():
                 if buffer.row_count and (task := create_task(buffer)):

@@ -16,10 +16,10 @@ class RoundTime(NamedTuple):
 
 
 class Watermark:
-    def __init__(self, reserved_s: float, tolerance_s: float) -> None:
-        """Clocks that agree differ by at most `tolerance_s`. A row may be shared that much late."""
+    def __init__(self, reserved_s: float, tolerance_s: float, step_s: float) -> None:
+        """Clocks that agree differ by at most `tolerance_s`. Intervals are taken every `step_s`."""
         self.delay_s = 0.0
-        self._tolerance_s = tolerance_s
+        self._tolerance_s, self._max_interval_s = tolerance_s, step_s + tolerance_s
         self.used_until_s = reserved_s  # Never decreases, and follows agreed times only.
         self.position_s = reserved_s  # Rows up to this time are late or skipped.
 
@@ -30,7 +30,7 @@ class Watermark:
         """
         due_s = now.time_s - self.delay_s
         start_s = due_s - now.uptime_s + self._tolerance_s
-        after_s = self.position_s = max(self.used_until_s, start_s, due_s - self._tolerance_s)
+        after_s = self.position_s = max(self.used_until_s, start_s, due_s - self._max_interval_s)
         if now.is_agreed:
             self.position_s = self.used_until_s = max(after_s, min(due_s, reserved_s))
         return after_s, self.position_s
