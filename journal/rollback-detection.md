@@ -1,5 +1,7 @@
 # Detecting a restored disk
 
+Replaced by [the watermark](watermark.md).
+
 ## Problem
 
 A row that is resent after a restore may already have been released. A second release turns
