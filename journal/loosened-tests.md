@@ -144,3 +144,4 @@ The audits' controls have room. On loaded cores:
 | `test_studies.py` | The tolerance is 0.002 again wherever there is something to learn. With nothing to learn, it is 0.002 in expectation and still 0.01 per run. |
 | The bytes that a recovery reads, in `test_resources.py` | Twice the logs' sizes and flat over time, in place of a constant that left out the ledger |
 | Three checks of the checker, and one of liveness | See [test-bed-checker.md](test-bed-checker.md) |
+| The memory in `test_resources.py` | The same 10%, on the mean of six samples per period. Single samples varied by 10% with the phases of cycles and merges. |

@@ -2,18 +2,21 @@
 
 import gc
 import os
+import pickle
 import tracemalloc
-from dataclasses import replace
 
 from meshwell import arrays
 from meshwell.core import learner, producers
+from meshwell.features import RowEncoder
 from meshwell.privacy import id_memory, id_segments
 from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT
+from meshwell.testbed import checker
 from meshwell.testbed.faults import Crash
+from meshwell.testbed.simulation import SimulationSettings
 from meshwell.testbed.simulation.process import DATA_DIRECTORY
 from tests.simulation.support import get_violations, start_simulation
 
-PERIOD_ROUNDS = 150
+PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
 
 
@@ -28,6 +31,15 @@ def get_product_bytes():
     )
 
 
+def run_period(simulation):
+    """Return the mean memory. One sample would depend on the phases of cycles and merges."""
+    sizes = []
+    for _ in range(SAMPLES_PER_PERIOD):
+        simulation.run_rounds(PERIOD_ROUNDS // SAMPLES_PER_PERIOD)
+        sizes.append(get_product_bytes())
+    return sum(sizes) / len(sizes)
+
+
 def sum_log_bytes(bytes_by_path):
     return sum(count for path, count in bytes_by_path.items() if path.match("*.log"))
 
@@ -38,19 +50,23 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
     monkeypatch.setattr(id_segments, "MAX_FILTERED_ENTRY_COUNT", 1_000)
+    monkeypatch.setattr(checker, "SNAPSHOT_HISTORY_LENGTH", 10)  # It retains round numbers.
     crashes = [
         Crash(members=[0], start_round=PERIOD_ROUNDS * period - 40, duration_rounds=1)
         for period in range(1, 11)
     ]
     memory_sizes, reports = [], []
+    # The test bed caches the rows, which the product's encoder allocates.
+    settings = SimulationSettings(3, workload_name="small")
+    for round_index in range(10 * PERIOD_ROUNDS):
+        settings.create_workload().encode_round(round_index, [], RowEncoder(settings.features))
     tracemalloc.start()
     try:
         with start_simulation(3, crashes) as simulation:
             for _ in range(10):
-                simulation.run_rounds(PERIOD_ROUNDS)
-                memory_sizes.append(get_product_bytes())
-                # A retained status would count as the product's memory.
-                reports.append(replace(simulation.get_reports()[0], status=None))
+                memory_sizes.append(run_period(simulation))
+                # The report's own objects would count as the product's memory.
+                reports.append(pickle.loads(pickle.dumps(simulation.get_reports()[0])))
             assert get_violations(simulation) == []
     finally:
         tracemalloc.stop()

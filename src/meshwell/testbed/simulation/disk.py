@@ -79,7 +79,8 @@ class _SimulatedFile:
 
     def read(self, offset: int, length: int) -> bytes:
         data = bytes(self._inode.cache[offset : offset + length])
-        self._disk.read_bytes[self._path] += len(data)
+        if self._path.suffix == ".log":  # Other files are too many to count each.
+            self._disk.read_bytes[self._path] += len(data)
         return data
 
     def write(self, offset: int, data: bytes) -> None:

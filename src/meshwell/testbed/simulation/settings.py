@@ -150,7 +150,7 @@ class _SmallWorkload(StandardWorkload):
         return [batches[index] for index in member_indexes]
 
 
-@lru_cache(maxsize=1_024)
+@lru_cache(maxsize=2_048)
 def _encode_small_round(
     workload: StandardWorkload, round_number: int, features: FeatureSpec
 ) -> list[EncodedBatch]:
