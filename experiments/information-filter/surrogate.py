@@ -3,7 +3,7 @@
 Members' weights are a compiled copy of `learning.contribution`, without its limits. A member's
 count is drawn around its expected value, because the cached rows are thinned.
 
-Usage: python surrogate.py STREAM_DIRECTORY[@NOISE_MULTIPLIER]... -- [NAME=VALUE,...]...
+Usage: python surrogate.py STREAM_DIRECTORY[@NOISE_MULTIPLIER[@LABEL_DELAY_S]]... -- [NAME=VALUE,...]
 """
 
 import multiprocessing
@@ -19,19 +19,24 @@ from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.contribution import MIN_NOISE_VARIANCE
 from meshwell.learning.limits import MIN_VARIANCE_SHARE, compute_scales
 from meshwell.learning.rule import InformationFilter
-from meshwell.privacy import COUNT_GAIN
+from meshwell.privacy.mechanism import COUNT_GAIN, MAX_EXPOSURE, REPORT_GAIN, TRANSACTION_SIDE_NORM
 
 FIELD_SIZES = (1, 17, 13, 11, 11, 25, 33, 12, 13, 33, 24, 66, 128, 442, 1500, 3000, 14671)
 EVALUATION_CYCLES = (3, 6, 12, 20, 39, 71, 143, 215, 260, 300, 330, 357, 371, 386, 400, 414, 429)
+COLUMN_NAMES = ("indexes", "labels", "weights", "owners")
 NORMALS = np.random.default_rng(0).standard_normal(1 << 18).astype(np.float32)
 DEFAULTS = {name: value for name, value in vars(constants).items() if name.isupper()}
 
 
 @numba.njit(cache=True, fastmath=True)
 def add_rows(indexes, labels, row_weights, owners, table, sums, budget_sums):
+    row_indexes = np.zeros(len(FIELD_SIZES), np.uint16)
     for row in range(len(labels)):
         logit = squared_budget = np.float32(0)
-        for j in indexes[row]:
+        row_indexes[:] = indexes[row]
+        if labels[row] > 1:
+            row_indexes[0] = len(table) - 1
+        for j in row_indexes:
             logit += table[j, 0]
             squared_budget += table[j, 1] ** 2
         probability = 1 / (1 + np.exp(-logit))
@@ -39,8 +44,13 @@ def add_rows(indexes, labels, row_weights, owners, table, sums, budget_sums):
         curvature = np.float32(probability * (1 - probability))
         scale = np.float32(row_weights[row] / np.sqrt(squared_budget))
         side = np.float32(np.sqrt(max(0.0, (1 - gradient**2) * (1 - COUNT_GAIN**2))))
+        if labels[row] > 1:
+            gain = REPORT_GAIN * min(1.0, MAX_EXPOSURE / (probability + 1e-20))
+            gradient = np.float32(gain * probability if labels[row] == 2 else -gain)
+            curvature = np.float32(gain * curvature * (labels[row] == 2))
+            side = np.float32(TRANSACTION_SIDE_NORM * np.sqrt(1 - COUNT_GAIN**2))
         member_sums = sums[owners[row]]
-        for j in indexes[row]:
+        for j in row_indexes:
             share = scale * table[j, 1]
             member_sums[j, 0] += share * gradient
             member_sums[j, 1] += share * min(curvature * table[j, 2], side)
@@ -53,8 +63,8 @@ def close_windows(
     windows, sums, budget_sums, shares, row_counts, counts, z, member_constants, noise
 ):
     indexes, cycle_counts, volumes, units, curvatures = windows
-    shrinkage, retention, label_variance = member_constants
-    member_count, count_variance = len(sums), (z / COUNT_GAIN) ** 2
+    shrinkage, retention, label_variance, count_gain = member_constants
+    member_count, count_variance = len(sums), (z / count_gain) ** 2
     totals = np.zeros((3, len(indexes)), np.float32)
     for k, j in enumerate(indexes):
         budget = budget_sums[j, 0] / budget_sums[j, 1] if budget_sums[j, 1] > 1e-9 else 0.6
@@ -101,13 +111,14 @@ def set_constants(overrides):
 def run_surrogate(stream_name, overrides, seed=0):
     """Return gain shares (lowest; rounds 273; 1,000; from 1,800; from 2,500), and windows/cycle."""
     set_constants(overrides)
-    directory, _, noise_multiplier = stream_name.partition("@")
-    stream, z, rng = (
-        load_stream(directory),
-        float(noise_multiplier or 1.49),
-        np.random.default_rng(seed),
-    )
-    rule = InformationFilter(ScheduleSettings(0.2, 3_000, float(stream["base_rate"])), FIELD_SIZES)
+    directory, *options = stream_name.split("@")
+    z, delay_s = *map(float, options), *(1.49, 0)[len(options) :]
+    stream, rng = load_stream(directory), np.random.default_rng(seed)
+    frauds = np.flatnonzero(stream["labels"]) if delay_s else np.zeros(0, int)
+    delays = delay_s / 1.4 * np.minimum(6, rng.lognormal(0, 1, len(frauds)))
+    report_cycles = np.int16(stream["offsets"].searchsorted(frauds, "right") + delays + 0.5)
+    settings = ScheduleSettings(0.2, 3_000, float(stream["base_rate"]), delay_s or 1e6)
+    rule = InformationFilter(settings, FIELD_SIZES)
     rule.set_declared_amplitude(np.linalg.norm(stream["declared_rates"]) / z)
     rule.plan_cycle(0)
     member_count, size = len(stream["declared_rates"]), sum(FIELD_SIZES) + 1
@@ -117,16 +128,24 @@ def run_surrogate(stream_name, overrides, seed=0):
     )
     counts = np.zeros((size, member_count + 1), np.float32)
     shares = np.vstack([stream["shares"], np.zeros(member_count, np.float32)])
+    if delay_s:
+        shares[[0, -1]] = shares[[-1, 0]]
     member_constants = (
         constants.COUNT_SHRINKAGE,
         min(1.0, constants.COUNT_RETENTION),
         constants.LABEL_VARIANCE,
+        COUNT_GAIN * (TRANSACTION_SIDE_NORM if delay_s else 1),
     )
     pending, losses, window_count = None, [], 0
     for cycle in range(1, EVALUATION_CYCLES[-1] + 1):
         rows = slice(*stream["offsets"][cycle - 1 : cycle + 1])
-        columns = [stream[name][rows] for name in ("indexes", "labels", "weights", "owners")]
-        add_rows(*columns, np.stack(rule.planner.weighting, axis=1), sums, budget_sums)
+        columns = [stream[name][rows] for name in COLUMN_NAMES]
+        table = np.stack(rule.planner.weighting, axis=1)
+        if delay_s:
+            reports = [stream[name][frauds[report_cycles == cycle]] for name in COLUMN_NAMES]
+            columns[1], reports[1] = np.full_like(columns[1], 2), np.full_like(reports[1], 3)
+            add_rows(*reports, table, sums, budget_sums)
+        add_rows(*columns, table, sums, budget_sums)
         rule.planner.end_cycle()
         if pending and not rule.end_cycle(*pending):
             sums[:] = 0
@@ -135,7 +154,7 @@ def run_surrogate(stream_name, overrides, seed=0):
         windows = rule.planner.close_windows(cycle)
         due = windows.select_windows(windows.is_due)
         curvatures = due.probabilities * (1 - due.probabilities)
-        arrays = due.indexes, due.cycle_counts, due.volumes, due.curvature_units, curvatures
+        arrays = due.indexes, due.cycle_counts, due.budget_sums, due.curvature_units, curvatures
         starts = rng.integers(len(NORMALS) - 2_000, size=len(due.indexes))
         totals = np.zeros((3, len(windows.indexes)), np.float32)
         totals[:, windows.is_due] = close_windows(
@@ -157,14 +176,21 @@ def run_surrogate(stream_name, overrides, seed=0):
         if cycle in EVALUATION_CYCLES:
             index = EVALUATION_CYCLES.index(cycle)
             logits = rule.compute_snapshot()[stream["holdout_indexes"][index]].sum(1, dtype=float)
+            if overrides.get("TRACE"):
+                calibration = np.exp(logits).mean() / stream["holdout_targets"][index].mean()
+                print(cycle, calibration, rule.state.weights[[0, -1]], rule.state.calibration)
             losses.append(
                 (np.logaddexp(0, logits) - stream["holdout_targets"][index] * logits).mean()
             )
     gains, pooled = stream["base_losses"] - losses, stream["base_losses"] - stream["pooled_losses"]
+    if overrides.get("TRACE"):
+        print((gains / pooled).round(2))
     shares = [
         gains[part].sum() / pooled[part].sum() for part in (4, 6, slice(8, None), slice(11, None))
     ]
-    return np.array([(gains / pooled[-1]).min(), *shares, window_count / cycle])
+    return np.array(
+        [(gains / np.maximum(pooled, pooled[-1] / 3)).min(), *shares, window_count / cycle]
+    )
 
 
 def parse_overrides(text):

@@ -11,7 +11,8 @@ from meshwell.learning.state import SharedState
 from meshwell.learning.windows import WindowPlanner
 
 # The other weights' mean is an estimate, so this much of the trained intercept's deviation stays.
-MAX_LOGIT_DEVIATION = 0.15
+MAX_LOGIT_DEVIATION = 0.18
+MAX_INTERCEPT_LAG_CYCLES = 15  # behind the rising reporting rate of a new alliance
 
 
 def compute_reported_share(age_cycles: float, label_delay_cycles: float) -> float:
@@ -25,7 +26,8 @@ class Calibration:
     def __init__(
         self, state: SharedState, planner: WindowPlanner, label_delay_cycles: float
     ) -> None:
-        self._planner = planner
+        self._planner, self._declared_logit = planner, state.weights.item(0)
+        state.calibration[0] = self._declared_logit
         self._state, self._label_delay_cycles = state, label_delay_cycles
 
     @property
@@ -49,13 +51,14 @@ class Calibration:
 
     def compute_intercept(self) -> float:
         state = self._state
-        labelled_logit = state.weights.item(0)  # from `base_rate`, if no row was ever labelled
         if state.intercept_index == 0 or self.age_cycles == 1:
-            return labelled_logit
+            return state.weights.item(0)
         # The true rate lies between the reported rate and that rate over the share reported so far.
         low = state.calibration.item(0)
         high = low - math.log(compute_reported_share(self.age_cycles / 2, self._label_delay_cycles))
-        logit = min(high, max(low, labelled_logit))
+        high += MAX_INTERCEPT_LAG_CYCLES / self.age_cycles
+        logit = min(high, max(low, self._declared_logit))
         offset = self._planner.estimate_mean_logit()
         deviation = state.weights.item(-1) + offset - low
-        return logit - offset + min(MAX_LOGIT_DEVIATION, max(-MAX_LOGIT_DEVIATION, deviation))
+        max_deviation = MAX_LOGIT_DEVIATION * math.exp(low - high)
+        return logit - offset + min(max_deviation, max(-max_deviation, deviation))

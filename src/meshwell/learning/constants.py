@@ -16,12 +16,15 @@ CAMPAIGN_THRESHOLD = 1.65  # a weight above it is likely to be a campaign
 SHIFT_RATE = 0.08
 SHIFT_VARIANCE = 0.06
 INTERCEPT_PRIOR_VARIANCE = 1.0
+INTERCEPT_CORE_VARIANCE = 0.05  # A higher variance is the chance of a large error.
+INTERCEPT_ERROR_VARIANCE = 1.8  # of such an error
 INTERCEPT_DRIFT_VARIANCE = 0.025
 INTERCEPT_SHIFT_RATE = 1.0
 
 # Errors of an observation, besides the noise.
 INTERFERENCE = (0.032, -0.37)  # from other weights' errors, relative to the weight's own variance
 INTERCEPT_INTERFERENCE = 0.6
+COMMON_ERROR_FACTOR = 4.0  # times the squared error of the intercept
 MIN_OBSERVATION_VARIANCE = 0.002
 CURVATURE_VARIANCE = 0.08  # relative
 PRIOR_MEAN_CORRECTION = 0.7
@@ -34,7 +37,7 @@ GAIN_NOISE_DEVIATIONS = 3.5
 MAX_COMMON_GAIN = 0.3
 INTERCEPT_MAX_STEP = 0.15
 INTERCEPT_MAX_GAIN = 1.0
-INTERCEPT_RESET_STEP = 1.0  # beyond it, open windows were summed at too wrong a model
+INTERCEPT_RESET_STEP = 0.25  # beyond it, open windows were summed at too wrong a model
 REFUSED_STEP_VARIANCE = 0.48
 MAX_VARIANCE_GROWTH = 6.0
 MAX_VARIANCE = 1.2
@@ -44,7 +47,8 @@ COUPLING = (8.0, 0.2)
 COUPLING_EXPONENT = 0.68
 MIN_COUPLING = 4.5
 INTERCEPT_COUPLING = 25.0
-YOUNG_COUPLING = 0.73  # times the age in cycles
+YOUNG_COUPLING = 0.73  # over the age in cycles
+MAX_YOUNG_COUPLING = 0.1
 INITIAL_EXPOSURE = (0.0018, -0.74)
 EXPOSURE_SMOOTHING = 0.32
 EXPOSURE_NOISE_DEVIATIONS = 0.25
@@ -57,6 +61,7 @@ LEARNABILITY = 1.1
 MIN_LEARNABILITY = 0.56
 INTERCEPT_BUDGET = 0.17
 INTERCEPT_BUDGET_SHARE = 0.0086
+INTERCEPT_BUDGET_PER_VARIANCE = 2.0
 
 # A member's weights.
 CURVATURE_CLIP = 16.0  # times a parameter's typical curvature

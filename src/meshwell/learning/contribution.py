@@ -16,7 +16,7 @@ SIGNIFICANCE_DEVIATIONS = 4.0
 # Of observed to predicted frauds. Weights fall to zero between the two.
 FULL_REPORTING_RATIO, MIN_REPORTING_RATIO = 0.8, 0.3
 MAX_REPORTING_RATIO = 6.0
-MIN_INTERCEPT_FACTOR = 1 / 8
+MIN_INTERCEPT_FACTOR = 1 / 4
 REPORTING_MEMORY_INFORMATION = 100.0  # gives that ratio a standard error below 0.1
 
 
@@ -57,7 +57,7 @@ class Contribution:
 
     def _estimate_counts(self, counts: Float32Array, windows: CycleWindows) -> Float32Array:
         """Return the member's rows in each window, or about 0 where noise could explain them."""
-        volumes = windows.volumes
+        volumes = windows.budget_sums
         sums = constants.COUNT_RETENTION * self._count_sums.take(windows.indexes, axis=1)
         sums += volumes * counts, volumes * volumes + 1e-30
         self._count_sums[:, windows.indexes] = sums

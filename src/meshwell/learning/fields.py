@@ -18,6 +18,7 @@ class Fields:
         self.offsets = self.sizes.cumsum() - self.sizes
         scale = self._scale_by_size
         self.prior_variances = scale(constants.PRIOR_VARIANCE, constants.INTERCEPT_PRIOR_VARIANCE)
+        self.reset_variances = scale(constants.PRIOR_VARIANCE, constants.INTERCEPT_ERROR_VARIANCE)
         self.drift_variances = scale(constants.DRIFT_VARIANCE, constants.INTERCEPT_DRIFT_VARIANCE)
         self.campaign_rates = scale(constants.CAMPAIGN_RATE, 0)
         self.shift_rates = scale((constants.SHIFT_RATE, 0), constants.INTERCEPT_SHIFT_RATE)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, IntArray
+from meshwell.arrays import BoolArray, Float32Array, IntArray
 from meshwell.learning import constants
 from meshwell.learning.fields import Fields
 from meshwell.learning.windows import CycleWindows
@@ -30,6 +30,7 @@ class Prior(NamedTuple):
     variances: Float32Array  # with the drift during the window
     durations: Float32Array  # of the window, in time scales
     field_indexes: IntArray
+    is_intercept: BoolArray
 
 
 def compute_posterior(
@@ -66,7 +67,8 @@ def compute_posterior(
     # Without this, a weight that gets no information would rise in every window.
     ignorances = noise_variances / (noise_variances + 1 + prior.variances)
     steps -= prior_steps * ignorances ** (1 / constants.PRIOR_MEAN_CORRECTION)
-    return steps, (masses * np.square(errors - (masses * errors).sum(0))).sum(0)
+    means = (masses * errors).sum(0)
+    return np.where(prior.is_intercept, means, steps), (masses * np.square(errors - means)).sum(0)
 
 
 def _compute_prior_density(errors: Float32Array, prior: Prior, fields: Fields) -> Float32Array:
@@ -74,17 +76,33 @@ def _compute_prior_density(errors: Float32Array, prior: Prior, fields: Fields) -
     end_rates = constants.CAMPAIGN_END_RATE / (
         1 + np.exp(3 * (constants.CAMPAIGN_THRESHOLD - prior.weights))
     )
-    density = _compute_density(errors + prior.variances / 2, prior.variances, 1)
-    for distances, variances, rates in (
-        (errors, prior.variances + constants.SHIFT_VARIANCE, fields.shift_rates[field_indexes]),
+    excess_variances = prior.is_intercept * np.maximum(
+        prior.variances - constants.INTERCEPT_CORE_VARIANCE, 0
+    )
+    error_probabilities = excess_variances / constants.INTERCEPT_ERROR_VARIANCE
+    density = _compute_density(
+        errors + prior.variances / 2 * ~prior.is_intercept,
+        prior.variances - excess_variances,
+        1 - error_probabilities,
+    )
+    for distances, variances, probabilities in (
+        (
+            errors,
+            prior.variances + constants.SHIFT_VARIANCE,
+            fields.shift_rates[field_indexes] * prior.durations,
+        ),
         (
             true_weights - constants.CAMPAIGN_WEIGHT,
             constants.CAMPAIGN_VARIANCE,
-            fields.campaign_rates[field_indexes],
+            fields.campaign_rates[field_indexes] * prior.durations,
         ),
-        (true_weights, fields.prior_variances[field_indexes], end_rates),
+        (
+            true_weights,
+            fields.reset_variances[field_indexes],
+            end_rates * prior.durations + error_probabilities,
+        ),
     ):
-        density += _compute_density(distances, variances, rates * prior.durations)
+        density += _compute_density(distances, variances, probabilities)
     return density
 
 

@@ -20,7 +20,6 @@ class InformationFilter:
         self._settings, fields = settings, Fields(field_sizes)
         self.state = state = SharedState(sum(field_sizes))
         state.weights[INTERCEPTS] = math.log(settings.base_rate / (1 - settings.base_rate))
-        state.calibration[0] = state.weights[0]
         state.log_variances[:] = fields.expand_values(np.log(fields.prior_variances))
         state.log_exposures[:] = fields.expand_values(np.log(fields.initial_exposures))
         self.planner, self.updater = WindowPlanner(state, fields), StateUpdater(state, fields)

@@ -8,7 +8,7 @@ from meshwell.arrays import Float32Array, IntArray
 from meshwell.learning import constants
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.fields import INTERCEPTS, Fields
-from meshwell.learning.posterior import Observations, Prior, compute_posterior
+from meshwell.learning.posterior import MAX_ERROR, Observations, Prior, compute_posterior
 from meshwell.learning.state import SharedState
 from meshwell.learning.windows import CycleWindows
 
@@ -25,7 +25,7 @@ class StateUpdater:
 
     def reset_maturity(self) -> None:
         """Take the present exposures to be old enough for their frauds to have been reported."""
-        self._mature_log_exposures = self._state.log_exposures.copy()
+        self._mature_log_exposures = self._state.log_exposures - self._state.weights
 
     def apply_sums(
         self,
@@ -48,16 +48,26 @@ class StateUpdater:
         # A score is predicted minus observed frauds, so it bounds a curvature that was clipped.
         curvatures = np.maximum(sums.curvatures[has_sums], scores - 2 * deviations)
         curvatures = np.maximum(curvatures, (np.abs(scores) + deviations) / MAX_EXCESS)
-        observations = Observations(-scores / curvatures, np.square(deviations / curvatures))
+        excesses, noise_variances = -scores / curvatures, np.square(deviations / curvatures)
+        # While the intercept is clearly wrong, every other window shows its error too.
+        error_squares = (excesses**2 - 4 * noise_variances)[indexes == state.intercept_index]
+        common_square = min(1.0, max(0.0, float(error_squares.sum())))
+        noise_variances[~is_intercept] += constants.COMMON_ERROR_FACTOR * common_square
+        observations = Observations(excesses, noise_variances)
         field_indexes = fields.offsets.searchsorted(indexes, "right") - 1
         durations = np.minimum(windows.cycle_counts / time_scale_cycles, 1)
         variances = np.minimum(np.exp(state.log_variances[indexes]), constants.MAX_VARIANCE)
         variances += fields.drift_variances[field_indexes] * durations
         weights = state.weights[indexes]
-        prior = Prior(weights * ~is_intercept, variances, durations, field_indexes)
+        prior = Prior(weights * ~is_intercept, variances, durations, field_indexes, is_intercept)
 
         full_steps, variances = compute_posterior(prior, observations, windows, fields)
         max_steps = self._compute_max_steps(prior, observations, windows)
+        is_reset = is_intercept & (
+            np.abs(full_steps) - 2 * np.sqrt(variances) > constants.INTERCEPT_RESET_STEP
+        )
+        is_reset &= prior.variances > constants.INTERCEPT_CORE_VARIANCE
+        max_steps[is_reset] = MAX_ERROR
         steps = np.clip(full_steps, -max_steps, max_steps)
         refused_steps = np.minimum(np.abs(full_steps - steps), max_steps)
         variances += constants.REFUSED_STEP_VARIANCE * refused_steps**2
@@ -66,13 +76,15 @@ class StateUpdater:
         variances = np.clip(
             variances, MIN_VARIANCE, np.minimum(max_variances, constants.MAX_VARIANCE)
         )
-        is_usable = not (np.abs(steps[is_intercept]) > constants.INTERCEPT_RESET_STEP).any()
+        variances[is_reset] = constants.INTERCEPT_PRIOR_VARIANCE
+        is_usable = not is_reset.any()
         steps -= self._compute_common_steps(steps, prior, observations, windows)
         steps -= constants.WEIGHT_DECAY * durations * prior.weights
         is_applied = is_intercept | is_usable
         weights = np.clip(weights + steps, MIN_WEIGHT, MAX_WEIGHT)
         state.weights[indexes[is_applied]] = weights[is_applied]
         state.log_variances[indexes[is_applied]] = np.log(variances[is_applied])
+        state.log_exposures[indexes] += steps * (is_applied & ~is_intercept)
         return is_usable
 
     def _update_exposures(
@@ -82,8 +94,8 @@ class StateUpdater:
         log_exposures, noises = self._state.log_exposures, windows.curvature_units
         amplitudes = np.maximum(amplitudes, 0)
         upper_bounds = np.hypot(amplitudes, constants.EXPOSURE_NOISE_DEVIATIONS * noises)
-        log_ratios = np.log(upper_bounds / windows.volumes) - log_exposures[windows.indexes]
-        log_ratios += is_intercept * np.logaddexp(*log_exposures[INTERCEPTS])
+        volumes = np.where(is_intercept, windows.budget_sums, windows.volumes) / windows.odds_ratios
+        log_ratios = np.log(upper_bounds / volumes) - log_exposures[windows.indexes]
         signals = np.square(np.maximum(windows.amplitudes, amplitudes))
         gains = 1 - (1 - constants.EXPOSURE_SMOOTHING) / (1 + np.square(log_ratios))
         gains *= windows.is_due * signals / (signals + np.square(noises))
@@ -93,7 +105,9 @@ class StateUpdater:
 
     def _update_maturities(self, windows: CycleWindows, label_delay_cycles: float) -> Float32Array:
         """Return the share of each exposure whose frauds are reported: low at a new merchant."""
-        log_exposures = self._state.log_exposures[windows.indexes]
+        log_exposures = (
+            self._state.log_exposures[windows.indexes] - self._state.weights[windows.indexes]
+        )
         shares = np.exp(np.minimum(self._mature_log_exposures[windows.indexes] - log_exposures, 3))
         retentions = np.exp(windows.cycle_counts / (-2 * label_delay_cycles))  # per half window
         shares = 1 + (shares - 1) * retentions + 1e-6

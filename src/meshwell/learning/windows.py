@@ -18,7 +18,7 @@ from meshwell.privacy import RowWeighting
 # A learner relays the sums of every window that is nearly due, in case others find it due.
 DUE_THRESHOLD, RELAY_THRESHOLD = 0.75, 0.66
 MAX_CLOSING_COUNT = 500  # per cycle, apart from the windows that reach their greatest length
-MAX_INTERCEPT_WINDOW_CYCLES = MIN_YOUNG_WINDOW_CYCLES = 64
+MAX_INTERCEPT_WINDOW_CYCLES = 64
 MAX_CURVATURE_CLIP = 0.3
 
 
@@ -29,6 +29,7 @@ class CycleWindows(NamedTuple):
     is_due: BoolArray
     cycle_counts: Float32Array
     volumes: Float32Array  # the amplitude per unit of relative exposure
+    budget_sums: Float32Array  # the count that one row per cycle gives
     amplitudes: Float32Array  # expected
     curvature_units: Float32Array  # the curvature per unit of the mechanism's sum
     odds_ratios: Float32Array  # of the present weight to its mean in the window
@@ -53,7 +54,7 @@ class WindowPlanner:
     def end_cycle(self) -> None:
         """Record that the open windows have summed one more cycle's rows at `weighting`."""
         self._cycle_counts += 1
-        self._volumes += self._cycle_volumes
+        self._volumes += self._total_exposure * self._budgets
         self._odds_sums += self._odds
         self._gain_sums += self._odds * self.weighting.curvature_gains
 
@@ -69,14 +70,14 @@ class WindowPlanner:
         ratios = variances * np.square(exposures * min(1e9, total_exposure * time_scale_cycles))
         demands, other_demands = self._compute_demands(variances, ratios)
         budget_shares = demands / (demands + fields.expand_values(other_demands))
-        self._cycle_volumes = total_exposure * np.sqrt(budget_shares)
+        self._budgets, self._total_exposure = np.sqrt(budget_shares), total_exposure
         self._couplings = self._compute_couplings(ratios * budget_shares, cycle, time_scale_cycles)
         self._odds = np.exp(state.weights)
         clips = (
             constants.CURVATURE_CLIP * math.exp(state.weights[state.intercept_index]) * self._odds
         )
         clips[INTERCEPTS] = constants.CURVATURE_CLIP * self._odds[INTERCEPTS]
-        amplitudes = exposures * self._cycle_volumes / self._couplings
+        amplitudes = total_exposure * exposures * self._budgets / self._couplings
         clips += constants.CURVATURE_CLIP_PER_AMPLITUDE * amplitudes
         # A transaction has a third of a labelled row's norm for its curvature.
         gains = (1 / 3 if state.intercept_index else 1) / np.minimum(clips, MAX_CURVATURE_CLIP)
@@ -108,6 +109,7 @@ class WindowPlanner:
             is_due,
             cycle_counts,
             volumes,
+            cycle_counts * self._budgets[indexes],
             volumes * self._exposures[indexes],
             odds_sums / gain_sums,
             np.where(cycle_counts >= 1, cycle_counts * odds / odds_sums, 1),
@@ -130,8 +132,10 @@ class WindowPlanner:
         field_demands = self._fields.sum_values(demands * self._exposures) / self._field_exposures
         field_demands[INTERCEPTS] = field_demands[INTERCEPTS].min()
         row_demand = field_demands[1:].sum()  # A row has one of the two intercepts.
-        demands[INTERCEPTS] += constants.INTERCEPT_BUDGET_SHARE * row_demand
-        return demands, row_demand - field_demands
+        extra_share = constants.INTERCEPT_BUDGET_PER_VARIANCE * variances[INTERCEPTS].min()
+        demands[INTERCEPTS] += (constants.INTERCEPT_BUDGET_SHARE + extra_share) * row_demand
+        field_demands[INTERCEPTS] = demands[INTERCEPTS].min()
+        return demands, field_demands[1:].sum() - field_demands
 
     def _compute_couplings(
         self, ratios: Float32Array, cycle: int, time_scale_cycles: float
@@ -143,7 +147,7 @@ class WindowPlanner:
             if closing_count <= MAX_CLOSING_COUNT:
                 break
             couplings *= MAX_CLOSING_COUNT / closing_count
-        young_coupling = min(constants.YOUNG_COUPLING / max(1, cycle), 1 / MIN_YOUNG_WINDOW_CYCLES)
+        young_coupling = min(constants.YOUNG_COUPLING / max(1, cycle), constants.MAX_YOUNG_COUPLING)
         min_coupling = max(constants.MIN_COUPLING / time_scale_cycles, young_coupling)
         couplings[INTERCEPTS] += 1 / MAX_INTERCEPT_WINDOW_CYCLES
         return np.asarray(couplings.clip(min_coupling, 1))

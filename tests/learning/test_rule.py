@@ -1,0 +1,145 @@
+"""The update rule on sums that the test chooses, without a mechanism or a network."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings
+from meshwell.learning.averaging import AllianceSums
+from meshwell.learning.payload import CODE_VALUES
+from meshwell.learning.rule import InformationFilter
+from meshwell.learning.state import StatePart
+from meshwell.learning.windows import MAX_CLOSING_COUNT
+
+FIELD_SIZE = 4_000
+ROW_SHARES = 1 / np.arange(5, FIELD_SIZE + 5) / np.log(FIELD_SIZE / 4.5)
+BASE_RATE, ROWS_PER_CYCLE = 0.003, 100_000
+
+
+class PoissonStream:
+    """One field. Fraud counts are Poisson, and each window's sums have noise of deviation 1."""
+
+    def __init__(self, seed, drift_horizon=3_000, declared_base_rate=BASE_RATE):
+        schedule = ScheduleSettings(0.2, drift_horizon, declared_base_rate)
+        self.rule, self.rng = (
+            InformationFilter(schedule, (1, FIELD_SIZE)),
+            np.random.default_rng(seed),
+        )
+        self.rule.set_declared_amplitude(ROWS_PER_CYCLE / (0.2 * CYCLE_ROUND_COUNT))
+        self.rule.plan_cycle(0)
+        self.true_rates = BASE_RATE * np.exp(self.rng.normal(-0.125, 0.5, FIELD_SIZE))
+        self.row_counts = ROWS_PER_CYCLE * ROW_SHARES
+        self.cycle, self.closed_indexes = 0, []
+        self._sums = np.zeros((2, FIELD_SIZE + 2))
+
+    def get_rates(self):
+        snapshot = self.rule.compute_snapshot()
+        return np.exp(snapshot[0] + snapshot[1:])
+
+    def compute_regret(self):
+        ratios = self.get_rates() / self.true_rates
+        return np.average(ratios - 1 - np.log(ratios), weights=ROW_SHARES * self.true_rates)
+
+    def run_cycles(self, cycle_count):
+        for _ in range(cycle_count):
+            self.cycle += 1
+            frauds = self.rng.poisson(self.row_counts * self.true_rates)
+            counts = np.array([self.row_counts * self.get_rates(), frauds])
+            self._sums[:, :-1] += np.column_stack([counts.sum(1), counts])
+            self.rule.planner.end_cycle()
+            windows = self.rule.planner.close_windows(self.cycle)
+            predicted, observed = self._sums[:, windows.indexes]
+            self.closed_indexes.append(windows.indexes[windows.is_due])
+            self._sums[:, self.closed_indexes[-1]] = 0
+            scores = predicted - observed + self.rng.normal(size=len(predicted))
+            sums = np.float32([scores, predicted, 1 + predicted]) * windows.is_due
+            sums[2] = np.maximum(sums[2], 1)
+            if not self.rule.end_cycle(windows, AllianceSums(*sums, 1.0)):
+                self._sums.fill(0)
+                self.rule.planner.reset_windows()
+            self.rule.plan_cycle(self.cycle)
+
+    def count_windows(self, index, cycle_count):
+        return sum(index in indexes for indexes in self.closed_indexes[-cycle_count:])
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_steps_couplings_and_regret_decay_on_a_stationary_stream(seed):
+    stream, measures = PoissonStream(seed, drift_horizon=None), []
+    for end_cycle in (300, 1_200, 4_800):
+        stream.run_cycles(end_cycle - 256 - stream.cycle)
+        steps = []
+        for _ in range(256):
+            previous_rates = stream.get_rates()
+            stream.run_cycles(1)
+            steps.append(ROW_SHARES @ np.abs(np.log(stream.get_rates() / previous_rates)))
+        window_count = sum(map(len, stream.closed_indexes[-256:]))
+        measures.append((np.mean(steps), window_count, stream.compute_regret()))
+    assert (np.diff(measures, axis=0) < 0).all(), measures
+
+
+def test_time_scale_grows_with_age_up_to_the_horizon():
+    bounded, unbounded = ScheduleSettings(0.2, 70_000), ScheduleSettings(0.2, None)
+    cycles = (1_000, 10_000, 100_000)
+    assert [bounded.compute_time_scale_cycles(cycle) for cycle in cycles] == [1_000, 10_000, 10_000]
+    assert tuple(map(unbounded.compute_time_scale_cycles, cycles)) == cycles
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_campaign_is_learned_and_forgotten_and_shortens_its_window(seed):
+    stream, rank = PoissonStream(seed), 30
+    stream.run_cycles(200)
+    quiet_window_count, quiet_rate = stream.count_windows(1 + rank, 64), stream.true_rates[rank]
+    stream.true_rates[rank] *= 20
+    stream.run_cycles(64)
+    assert stream.get_rates()[rank] / quiet_rate == pytest.approx(20, rel=0.4)
+    assert stream.count_windows(1 + rank, 64) > quiet_window_count
+    stream.true_rates[rank] = quiet_rate
+    stream.run_cycles(32)
+    assert stream.get_rates()[rank] / quiet_rate < 3
+
+
+@pytest.mark.parametrize("factor", [0.01, 0.1, 10, 100])
+def test_wrong_base_rate_is_learned_within_200_rounds(factor):
+    stream = PoissonStream(0, declared_base_rate=factor * BASE_RATE)
+    stream.run_cycles(200 // CYCLE_ROUND_COUNT)
+    assert ROW_SHARES @ stream.get_rates() == pytest.approx(
+        ROW_SHARES @ stream.true_rates, rel=0.25
+    )
+
+
+def test_noise_alone_leaves_a_trained_model_nearly_unchanged():
+    stream = PoissonStream(0, drift_horizon=None)
+    initial_regret = stream.compute_regret()
+    stream.run_cycles(500)
+    trained_regret = stream.compute_regret()
+    stream.row_counts = np.zeros(FIELD_SIZE)
+    stream.run_cycles(500)
+    assert stream.compute_regret() - trained_regret < 0.05 * (initial_regret - trained_regret)
+
+
+def test_windows_per_cycle_are_limited_at_any_volume():
+    rule = InformationFilter(ScheduleSettings(), (1, 65_535))
+    rule.set_declared_amplitude(1e12)
+    rule.plan_cycle(10**6)
+    counts = [len(rule.planner.close_windows(10**6 + cycle).indexes) for cycle in range(50)]
+    assert MAX_CLOSING_COUNT / 2 < max(counts) < 2 * MAX_CLOSING_COUNT
+
+
+@settings(max_examples=40)
+@given(st.integers(0, 2**32), st.sampled_from([100, 8_000, 32_767]), st.sampled_from([1.0, 1e6]))
+@pytest.mark.filterwarnings("error")
+def test_any_state_and_sums_that_a_frame_can_hold_give_finite_results(seed, max_code, inflation):
+    rng, rule = np.random.default_rng(seed), InformationFilter(ScheduleSettings(), (1, 3, 60))
+    codes = rng.integers(-max_code, max_code, (3, 66), np.int16)
+    rule.state.merge_parts([StatePart(np.arange(66), codes)], 1, has_vote=False)
+    for cycle in range(1, 20):
+        rule.plan_cycle(cycle)
+        rule.planner.end_cycle()
+        windows = rule.planner.close_windows(cycle)
+        scores, curvatures, variances = rng.choice(CODE_VALUES, (3, len(windows.indexes)))
+        sums = AllianceSums(scores, curvatures, np.maximum(variances, 1e-6), inflation)
+        rule.end_cycle(windows, sums)
+        assert np.isfinite(rule.compute_snapshot()).all()
+        assert np.isfinite(rule.planner.weighting).all()

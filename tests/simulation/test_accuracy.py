@@ -1,0 +1,83 @@
+"""Accuracy through disturbances. A share is 0 for the base rate, and 1 for the true probabilities."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from meshwell.features import compute_probabilities
+from meshwell.testbed.evaluation import create_holdout
+from meshwell.testbed.faults import ExtraRows, InvertedLabels, MissingReports, create_partition
+from meshwell.testbed.simulation import Simulation, SimulationSettings
+from meshwell.testbed.studies.measures import collect_snapshots, compute_true_shares
+from meshwell.testbed.workload import StandardWorkload
+
+SEED = 3
+MIN_SHARE = -0.02
+
+
+def run_alliance(workload, rounds, faults=(), **fields):
+    """Return the shares by round and member, and the last snapshots."""
+    settings = SimulationSettings(workload.member_count, rounds[-1], SEED, **fields)
+    with Simulation(settings, workload, faults=faults) as simulation:
+        snapshots = collect_snapshots(simulation, rounds)
+    return compute_true_shares(workload, rounds, snapshots), snapshots[-1]
+
+
+@cache
+def compute_undisturbed_share(member_count, round_count, **fields):
+    return run_alliance(StandardWorkload(member_count, SEED), [round_count], **fields)[0].min()
+
+
+@pytest.mark.parametrize("island_size", [1, 2, 4])
+def test_island_keeps_its_accuracy(island_size):
+    workload, rounds = StandardWorkload(12, SEED), [700, 725, 775, 850, 1_000]
+    faults = create_partition([range(island_size), range(island_size, 12)], rounds[0])
+    with Simulation(SimulationSettings(12, 1_000, SEED), workload, faults=faults) as simulation:
+        snapshots = collect_snapshots(simulation, rounds, island_size)
+    kept_shares = compute_true_shares(workload, rounds, snapshots[[0] * len(rounds)])
+    assert (compute_true_shares(workload, rounds, snapshots) - kept_shares).min() > -0.03
+
+
+@pytest.mark.parametrize("later_rate", [20.0, 1e-6])
+def test_backlog_leaves_a_useful_model(later_rate):
+    workload = StandardWorkload(8, SEED, later_rate)
+    workload.declared_rates = np.full(8, 20.0)
+    backlog = ExtraRows(members=range(8), start_round=20, duration_rounds=50, row_count=10_000)
+    shares, _ = run_alliance(workload, [50, 75, 100, 200, 400, 800], [backlog])
+    assert shares.min() > MIN_SHARE
+    assert shares[-1].min() > 0.15
+
+
+def test_inverted_labels_at_one_of_three_members_cost_only_its_rows():
+    fault = InvertedLabels(members=[0], start_round=400, duration_rounds=900)
+    shares, _ = run_alliance(StandardWorkload(3, SEED), [425, 500, 800, 1_300, 1_800], [fault])
+    assert shares.min() > 0.1
+    assert shares[-1].min() > 0.85 * compute_undisturbed_share(3, 1_800)
+
+
+@pytest.mark.parametrize("factor", [0.01, 100])
+def test_wrong_base_rate_is_recovered_from_within_500_rounds(factor):
+    workload = StandardWorkload(8, SEED)
+    workload.declared_base_rate *= factor
+    shares, _ = run_alliance(workload, [150, 500])
+    assert shares[0].min() > MIN_SHARE
+    assert shares[1].min() > 0.75 * compute_undisturbed_share(8, 500)
+
+
+@pytest.mark.parametrize("label_delay_s", [2, 20, 200])
+def test_new_alliance_waits_for_its_reports_and_stays_calibrated(label_delay_s):
+    workload, rounds = StandardWorkload(8, SEED), [50, 100, 200, 400, 800, 1_500]
+    shares, snapshots = run_alliance(workload, rounds, label_delay_s=label_delay_s)
+    assert shares.min() > MIN_SHARE
+    assert shares[-1].min() > 0.2
+    holdout = create_holdout(workload, rounds[-1], 100_000)
+    scores = compute_probabilities(snapshots[0][holdout.indexes].sum(1, dtype=float))
+    assert scores.mean() == pytest.approx(holdout.targets.mean(), rel=0.2)
+
+
+@pytest.mark.parametrize("reported_share", [0.0, 0.7])
+def test_members_that_report_too_little_do_little_harm(reported_share):
+    fault = MissingReports(members=range(2), reported_share=reported_share)
+    shares, _ = run_alliance(StandardWorkload(8, SEED), [1_500], [fault], label_delay_s=2)
+    assert shares.min() > 0.88 * compute_undisturbed_share(8, 1_500, label_delay_s=2)
