@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from meshwell.core import LearnerState, LearnerStore, Outcome, WriteQueue
+from meshwell.features import LabelCode
 from meshwell.gossip import decode_release
 from meshwell.storage import LocalFileSystem
 from tests.core.network import DELAY_S, Network, create_batch
@@ -223,29 +224,71 @@ def test_restart_serves_the_last_snapshot_without_any_neighbor(network, fault):
     np.testing.assert_array_equal(snapshot.parameters, served.parameters)
 
 
-def test_restart_of_every_learner_continues_from_the_last_snapshot(network):
-    """The checkpoints are from the start, and the model has since moved far from them."""
-    first_parameters = network.learners[0].get_snapshot().parameters
+def compute_logits(network):
+    return network.learners[0].get_snapshot().parameters[create_batch(0, 200).indexes].sum(1)
+
+
+def train_model(network, has_late_labels=False):
+    """Move the model far from the checkpoints. Return its logits, and how far they moved."""
+    first_logits = compute_logits(network)
     for index in range(40):
         for slot in network.learners:
             rows = network.create_rows(np.arange(1, 201) + 1_000 * index)
-            rows.labels[:] = np.random.default_rng([index, slot]).random(200) < 0.02
+            is_fraud = np.random.default_rng([index, slot]).random(200) < 0.02
+            rows.labels[:] = LabelCode.TRANSACTION if has_late_labels else is_fraud
             network.send_rows(rows, slot=slot)
+            if has_late_labels:
+                reports = rows.select_rows(is_fraud)
+                reports.labels[:] = LabelCode.FRAUD_REPORT
+                network.send_rows(reports, slot=slot)
         network.run_rounds(5)
-
-    def compute_logits(parameters):
-        return parameters[rows.indexes].sum(1)
-
-    served_logits = compute_logits(network.learners[0].get_snapshot().parameters)
-    progress = np.abs(served_logits - compute_logits(first_parameters)).mean()
+    progress = np.abs(compute_logits(network) - first_logits).mean()
     assert progress > 0.5
-    for slot in range(5):
-        network.restart_learner(slot)
+    return compute_logits(network), progress
+
+
+def check_next_snapshots(network, served_logits, progress):
     run_until_published(network)
     for _ in range(30):
-        logits = compute_logits(network.learners[0].get_snapshot().parameters)
-        assert np.abs(logits - served_logits).mean() < 0.2 * progress
+        assert np.abs(compute_logits(network) - served_logits).mean() < 0.2 * progress
         network.run_rounds(1)
+
+
+@pytest.mark.parametrize("has_late_labels", [False, True])
+def test_restart_of_every_learner_continues_from_the_last_snapshot(network, has_late_labels):
+    served_logits, progress = train_model(network, has_late_labels)
+    for slot in range(5):
+        network.restart_learner(slot)
+    check_next_snapshots(network, served_logits, progress)
+
+
+@pytest.mark.parametrize("neighbor_count", [1, 2, 4])
+@pytest.mark.parametrize("restart_count", [0, 1])
+@pytest.mark.parametrize("kind", ["wipe", "restore"])
+def test_first_snapshot_after_a_known_loss_is_the_neighbors_model(
+    network, kind, restart_count, neighbor_count
+):
+    copy = network.copy_disk(0)
+    served_logits, progress = train_model(network)
+    stop_others(network)
+    lose_disk(network, kind, copy)
+    for _ in range(restart_count):
+        network.run_rounds(30)
+        network.restart_learner(0)
+    network.run_rounds(30)
+    for slot in range(1, 1 + neighbor_count):
+        network.start_learner(slot)
+    check_next_snapshots(network, served_logits, progress)
+
+
+def test_restore_of_every_member_continues_from_the_backups(network):
+    served_logits, progress = train_model(network)
+    for slot in range(5):
+        network.stores[slot].mark_restored(network.create_settings(slot), network.now.wall_s)
+        network.restart_learner(slot)
+    network.run_rounds(35)
+    assert network.learners[0].get_snapshot() is None
+    check_next_snapshots(network, served_logits, progress)
 
 
 def test_superseded_copy_never_releases_again(network):

@@ -104,6 +104,8 @@ class Learner:
         logged.replay_records(stored.log_records, len(field_sizes))
         if model is None or not np.array_equal(logged.snapshot, snapshot):
             model = create_model(logged.snapshot.copy(), checkpoint.shared_model)
+        if record.is_state_lost:
+            model.mark_state_lost()
         self._shared, self._on_rows_shared = model, on_rows_shared
         self._ingest, self._publisher = Ingest(logged, ledger), SnapshotPublisher(logged)
         self._writes = WriteScheduler(ledger, logged, self._ingest, self._publisher)

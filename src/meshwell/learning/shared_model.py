@@ -74,6 +74,10 @@ class SharedModel:
     def needs_state(self) -> bool:
         return self._exchange.needs_state
 
+    def mark_state_lost(self) -> None:
+        """The stored state is older than one that was published, so the neighbors' replaces it."""
+        self._exchange.is_state_lost = True
+
     def set_roster(
         self, declared_rates: Float64Array, noise_multipliers: Float64Array, own_slot: int
     ) -> None:

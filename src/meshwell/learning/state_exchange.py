@@ -14,6 +14,8 @@ ADOPTION_QUORUM = 3
 # Rounds with a neighbor but no quorum before a learner continues with what it has. One without a
 # stored state waits longer, so that after a general restart it is not the one that others adopt.
 ADOPTION_TIMEOUT_ROUNDS, STATELESS_ADOPTION_TIMEOUT_ROUNDS = 8, 14
+# One that lost its disk continues without adopting only after this. Every member may have lost it.
+LOST_STATE_TIMEOUT_ROUNDS = 40
 MAX_ISOLATED_ROUNDS = 25  # after this the state counts as old
 # A merge that moves this many weights this far shows that the other weights differ too.
 DISAGREEMENT_COUNT, DISAGREEMENT_LOGITS = 24, 0.08
@@ -34,6 +36,7 @@ class StateExchange:
     def __init__(self, state: SharedState, has_state: bool) -> None:
         self._state, self.has_state = state, has_state
         self.is_joining = self.needs_state = True
+        self.is_state_lost = False
         self._full_states: dict[int, StatePart] = {}
         self._waiting_round_count = self._isolated_round_count = self._cycles_until_request = 0
 
@@ -75,14 +78,17 @@ class StateExchange:
         has_quorum = len(votes) == len(neighbor_slots) or (
             has_majority and len(votes) >= ADOPTION_QUORUM and self._waiting_round_count > 3
         )
-        timeout = ADOPTION_TIMEOUT_ROUNDS if self.has_state else STATELESS_ADOPTION_TIMEOUT_ROUNDS
+        is_current = self.has_state and not self.is_state_lost
+        timeout = ADOPTION_TIMEOUT_ROUNDS if is_current else STATELESS_ADOPTION_TIMEOUT_ROUNDS
         if (not has_quorum or len(votes) < ADOPTION_QUORUM) and self._waiting_round_count < timeout:
             return
         if has_majority:
-            is_replaced = self.is_joining and (len(votes) >= ADOPTION_QUORUM or not self.has_state)
+            is_replaced = self.is_joining and (len(votes) >= ADOPTION_QUORUM or not is_current)
             self._state.merge_parts(votes, len(votes) // 2 + 1, has_vote=not is_replaced)
-        elif len(votes) >= 2 and not self.has_state:  # many new members join a few trained ones
+        elif len(votes) >= 2 and not is_current:  # many new members join a few trained ones
             self._state.merge_parts(votes, 2, has_vote=True)
-        self.is_joining = self.needs_state = False
+        elif self.is_state_lost and self._waiting_round_count < LOST_STATE_TIMEOUT_ROUNDS:
+            return
+        self.is_joining = self.needs_state = self.is_state_lost = False
         self.has_state, self._waiting_round_count, self._full_states = True, 0, {}
         self._cycles_until_request = MIN_REQUEST_INTERVAL_CYCLES
