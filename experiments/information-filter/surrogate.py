@@ -3,7 +3,7 @@
 Members' weights are a compiled copy of `learning.contribution`, without its limits. A member's
 count is drawn around its expected value, because the cached rows are thinned.
 
-Usage: python surrogate.py STREAM_DIRECTORY[@NOISE_MULTIPLIER[@LABEL_DELAY_S]]... -- [NAME=VALUE,...]
+Usage: python surrogate.py DIRECTORY[@NOISE_MULTIPLIER[@LABEL_DELAY_S]]... -- [NAME=VALUE,...]
 """
 
 import multiprocessing

@@ -1,4 +1,4 @@
-"""Accuracy through disturbances. A share is 0 for the base rate, and 1 for the true probabilities."""
+"""Accuracy through disturbances. A share is 0 for the base rate, and 1 for the true model."""
 
 from functools import cache
 

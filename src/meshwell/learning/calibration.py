@@ -12,7 +12,8 @@ from meshwell.learning.windows import WindowPlanner
 
 # The other weights' mean is an estimate, so this much of the trained intercept's deviation stays.
 MAX_LOGIT_DEVIATION = 0.18
-MAX_INTERCEPT_LAG_CYCLES = 15  # behind the rising reporting rate of a new alliance
+MIN_LOGIT = -30.0
+MAX_INTERCEPT_LAG_CYCLES = 10  # behind the rising reporting rate of a new alliance
 
 
 def compute_reported_share(age_cycles: float, label_delay_cycles: float) -> float:
@@ -42,9 +43,10 @@ class Calibration:
         mean_logit, _, log_mean_volume = state.calibration.tolist()
         logit = state.weights.item(-1) + self._planner.estimate_mean_logit()
         # Exposure is proportional to the odds and to the volume of rows.
+        logit = min(-MIN_LOGIT, max(MIN_LOGIT, logit))
         volume, mean_volume = math.exp(state.log_exposures[-1] - logit), math.exp(log_mean_volume)
         rate = max(2 / (age_cycles + 1), 1 / max(time_scale_cycles, self._label_delay_cycles))
-        mean_volume += rate * (volume - mean_volume)
+        mean_volume = (1 - rate) * mean_volume + rate * volume
         share = min(1.0, rate * volume / mean_volume)
         mean_odds = (1 - share) * math.exp(mean_logit) + share * math.exp(logit)
         state.calibration[:] = math.log(mean_odds), math.log1p(age_cycles), math.log(mean_volume)
@@ -55,7 +57,9 @@ class Calibration:
             return state.weights.item(0)
         # The true rate lies between the reported rate and that rate over the share reported so far.
         low = state.calibration.item(0)
-        high = low - math.log(compute_reported_share(self.age_cycles / 2, self._label_delay_cycles))
+        high = low - math.log(
+            compute_reported_share(self.age_cycles * 2 / 3, self._label_delay_cycles)
+        )
         high += MAX_INTERCEPT_LAG_CYCLES / self.age_cycles
         logit = min(high, max(low, self._declared_logit))
         offset = self._planner.estimate_mean_logit()

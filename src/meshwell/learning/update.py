@@ -49,6 +49,10 @@ class StateUpdater:
         curvatures = np.maximum(sums.curvatures[has_sums], scores - 2 * deviations)
         curvatures = np.maximum(curvatures, (np.abs(scores) + deviations) / MAX_EXCESS)
         excesses, noise_variances = -scores / curvatures, np.square(deviations / curvatures)
+        # A curvature within three deviations of its own noise may be from no rows at all.
+        noise_variances *= 1 + np.square(
+            np.minimum(9 * windows.curvature_units**2 * noise_variances, 30)
+        )
         # While the intercept is clearly wrong, every other window shows its error too.
         error_squares = (excesses**2 - 4 * noise_variances)[indexes == state.intercept_index]
         common_square = min(1.0, max(0.0, float(error_squares.sum())))

@@ -67,7 +67,9 @@ class WindowPlanner:
         self._exposures, self._field_exposures = exposures, fields.sum_values(exposures)
         self._field_exposures[INTERCEPTS] = 1
         # The variance of a weight over that of one observation which spans the time scale.
-        ratios = variances * np.square(exposures * min(1e9, total_exposure * time_scale_cycles))
+        ratios = variances * np.square(
+            np.minimum(exposures * (total_exposure * time_scale_cycles), 1e9)
+        )
         demands, other_demands = self._compute_demands(variances, ratios)
         budget_shares = demands / (demands + fields.expand_values(other_demands))
         self._budgets, self._total_exposure = np.sqrt(budget_shares), total_exposure
