@@ -1,5 +1,7 @@
 """Which rows enter the mechanism, when, and what the member is told."""
 
+from unittest.mock import Mock
+
 import msgspec
 import numpy as np
 import pytest
@@ -223,6 +225,19 @@ def test_wrong_clocks_pause_sharing_only_while_they_last(network, wrong_slots, e
     network.run_rounds(100)
     assert list_shared_ids(network) == [2]
     assert (get_status(network).skipped_row_count, get_status(network).pause_reason) == (1, None)
+
+
+@pytest.mark.parametrize("step", range(CYCLE_ROUND_COUNT))
+def test_clock_jump_in_any_round_discards_the_sums_before_a_window_closes(
+    network, monkeypatch, step
+):
+    network.run_rounds(30 + step)
+    shared = network.learners[0]._shared
+    monkeypatch.setattr(shared, "mechanism", Mock(wraps=shared.mechanism))
+    network.wall_errors_s[0] = 60
+    network.run_rounds(CYCLE_ROUND_COUNT)
+    names = [name for name, *_ in shared.mechanism.method_calls]
+    assert names.index("discard_rows") < names.index("close_windows")
 
 
 def test_paused_time_is_skipped(network):

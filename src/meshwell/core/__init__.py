@@ -14,7 +14,6 @@ from meshwell.core.status import (
 )
 from meshwell.core.store import (
     LearnerStore,
-    StoredState,
     Write,
     WriteQueue,
     copy_rows,
@@ -42,7 +41,6 @@ __all__ = [
     "RoundOutput",
     "RowCounts",
     "Snapshot",
-    "StoredState",
     "Write",
     "WriteQueue",
     "copy_rows",

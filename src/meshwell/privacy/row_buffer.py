@@ -7,7 +7,7 @@ its time.
 """
 
 import heapq
-from bisect import bisect_right
+from bisect import bisect_right, insort
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -67,6 +67,9 @@ class _Cursor:
     layout: RowSegmentLayout
     block_index: int = 0
 
+    def get_first_time_s(self) -> float:
+        return self.layout.times_s[0]
+
     def count_rows(self, start_index: int, end_index: int) -> int:
         return len(
             range(self.layout.row_count)[
@@ -99,8 +102,7 @@ class RowBuffer:
         self._create_segment_id = create_segment_id
         self._new_rows: list[bytes] = []  # not yet sorted
         self._chunks: list[_Chunk] = []  # a heap
-        self._cursors = [_Cursor(layout) for layout in state.segments]
-        self._update_next_block_time()
+        self._cursors = [_Cursor(layout) for layout in state.segments]  # by their first time
         self.row_count = sum(layout.row_count for layout in state.segments)
         self.skipped_row_count = self._unstored_row_count = 0
         self.add_rows(state.rows)
@@ -121,8 +123,7 @@ class RowBuffer:
         if not self.row_count:
             return b""
         self._sort_new_rows()
-        if self._next_block_time_s <= after_s:
-            self._skip_blocks(after_s)
+        self._skip_blocks(after_s)
         chunks, parts = self._chunks, []
         while chunks and chunks[0].time_s <= until_s:
             chunk = heapq.heappop(chunks)
@@ -140,14 +141,13 @@ class RowBuffer:
         return b"".join(parts)
 
     def create_read_task(self) -> SegmentTask | None:
-        if self._next_block_time_s > (until_s := self._load_until_s):
-            return None
+        until_s = self._load_until_s
         ranges = {
             cursor: indexes
-            for cursor in self._cursors
+            for cursor in self._list_started_cursors(until_s)
             if (indexes := range(cursor.block_index, cursor.count_started_blocks(until_s)))
         }
-        return partial(self._read_blocks, ranges)
+        return partial(self._read_blocks, ranges) if ranges else None
 
     def create_write_task(self) -> SegmentTask | None:
         if self._unstored_row_count < FLUSH_ROW_COUNT:
@@ -184,24 +184,17 @@ class RowBuffer:
             chunk.time_s = rows["time"].item(0)
             heapq.heappush(self._chunks, chunk)
 
-    def _update_next_block_time(self) -> None:
-        self._next_block_time_s = min(
-            (
-                cursor.layout.times_s[cursor.block_index]
-                for cursor in self._cursors
-                if cursor.block_index < len(cursor.layout.times_s) - 1
-            ),
-            default=np.inf,
-        )
+    def _list_started_cursors(self, time_s: float) -> list[_Cursor]:
+        return self._cursors[: bisect_right(self._cursors, time_s, key=_Cursor.get_first_time_s)]
 
     def _skip_blocks(self, until_s: float) -> None:
-        for cursor in self._cursors:
-            end_index = cursor.count_ended_blocks(until_s)
+        for cursor in self._list_started_cursors(until_s):
+            if (end_index := cursor.count_ended_blocks(until_s)) == cursor.block_index:
+                continue
             new_index = cursor.count_started_blocks(self._start_s)
             self.skipped_row_count += cursor.count_rows(new_index, end_index)
             self.row_count -= cursor.count_rows(cursor.block_index, end_index)
             cursor.block_index = end_index
-        self._update_next_block_time()
 
     def _read_blocks(self, ranges: dict[_Cursor, range]) -> Callable[[], None]:
         block_bytes, blocks = BLOCK_ROW_COUNT * self._dtype.itemsize, []
@@ -217,7 +210,6 @@ class RowBuffer:
             skipped_count = cursor.count_rows(indexes.start, cursor.block_index)  # during the read
             self._push_chunk(_Chunk(rows[skipped_count:], is_stored=True))
             cursor.block_index = max(cursor.block_index, indexes.stop)
-        self._update_next_block_time()
 
     def _write_segment(
         self, segment_id: int, rows_by_chunk: dict[_Chunk, RowArray]
@@ -235,8 +227,7 @@ class RowBuffer:
         remaining_count = sum(len(chunk.rows) for chunk in chunks)
         self._unstored_row_count -= remaining_count
         self._chunks = sorted(chunk for chunk in self._chunks if chunk not in chunks)
-        self._cursors.append(cursor)
+        insort(self._cursors, cursor, key=_Cursor.get_first_time_s)
         cursor.block_index = cursor.count_started_blocks(self._load_until_s)
         loaded_rows = rows[len(rows) - remaining_count : cursor.block_index * BLOCK_ROW_COUNT]
         self._push_chunk(_Chunk(loaded_rows, is_stored=True))
-        self._update_next_block_time()
