@@ -5,9 +5,11 @@ import time
 
 import numpy as np
 
-from meshwell.config import load_member_alliance
+from meshwell.config import load_member_alliance, save_alliance
+from meshwell.config.building import build_alliance
+from meshwell.config.card_signing import load_card
 from meshwell.config.member_edits import update_member_file
-from meshwell.features import RowKind
+from meshwell.features import FeatureSpec, Field, RowKind
 from meshwell.operations.learner_checks import check_running_learner
 from tests.cli.members import MemberGroup, generate_batch, wait_until
 
@@ -38,3 +40,28 @@ def test_late_rows_and_absent_fraud_reports_are_diagnosed(tmp_path):
             assert changes.keys() < status.keys()
             findings = check_running_learner(alder.config, alliance, status | changes)
             assert ("fraud reports" in [finding.subject for finding in findings]) == is_expected
+
+
+def test_alliance_with_a_cardholder_feature_ingests_and_scores_but_shares_nothing(tmp_path):
+    with contextlib.closing(MemberGroup(tmp_path)) as group:
+        members = alder, _ = [group.create_member(name) for name in ("alder", "birch")]
+        features = FeatureSpec("is_fraud", (Field(("cc_num",), 64),))
+        alliance = build_alliance([load_card(m.card_path) for m in members], features=features)
+        for member in members:
+            save_alliance(alliance, member.config.alliance_path)
+            update_member_file(member.config_path, {"share_delay_s": {"labelled": 2}})
+            member.start()
+        wait_until(lambda: alder.call_api("is_ready"))
+        for sequence in range(2):  # Before and after a reload.
+            row = {"cc_num": "a", "is_fraud": 1, "transaction_id": sequence}
+            alder.call_api("put_batch", "feed", sequence, [row | {"event_time": time.time()}])
+            end_round = alder.get_status()["schedule_round"] + 40
+            wait_until(lambda end=end_round: alder.get_status()["schedule_round"] > end)
+            update_member_file(alder.config_path, {"epsilon_cap": 5.0})
+            wait_until(lambda: alder.get_status()["epsilon_cap"] == 5)
+        status = alder.get_status()
+        assert (status["shared_row_count"], status["release_count"]) == (0, 0)
+        assert status["transaction_count"] == 2 and alder.call_api("score", [row]).probabilities
+        report = alder.run("doctor", expected_status=1).stdout
+        for text in (status["settings_error"], alder.log_path.read_text(), report):
+            assert "no row is shared" in text and "cc_num" in text

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from meshwell.config import Alliance, ConfigWatcher, MemberConfig, PeerTls, Tokens
 from meshwell.core import Learner, LearnerSettings
 from meshwell.errors import MeshwellError
+from meshwell.features import check_cardholder_columns
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 
@@ -45,6 +46,7 @@ class SettingsReloader:
         self._expiry_s = -math.inf  # The files may have changed during the start.
         self._loaded = self._applied = self._get_loaded_settings()
         self.error: str | None = None  # Why the files' present content is not fully applied.
+        self._check_features()
 
     def poll_files(self) -> None:
         """Call off the event loop, because reading a large roster takes longer than a round."""
@@ -83,6 +85,16 @@ class SettingsReloader:
             self._learner.is_suspended = False
             version = loaded.alliance.version
             self._log.write_event("info", "settings_reloaded", alliance_version=version)
+        self._check_features()
+
+    def _check_features(self) -> None:
+        """Release 0.2.0 built alliances with features that identify a cardholder."""
+        try:
+            check_cardholder_columns(self._applied.alliance.features)
+        except MeshwellError as error:
+            self._learner.is_suspended = True
+            self.error = f"no row is shared until you found a new alliance: {error}"
+            self._log_failure(self.error)
 
     def _log_failure(self, reason: str) -> None:
         self._counters.reload_failure_count += 1

@@ -21,7 +21,7 @@ const STATE_WARNINGS = {
   superseded: "Another copy of this member ran, so this one stopped sharing. Run meshwell audit.",
 };
 const PAUSE_WARNINGS = {
-  settings_unreadable: "Sharing is paused until the member file and the alliance file can be read.",
+  settings_unreadable: "Sharing is paused until the member file and the alliance file are usable.",
   ledger_behind: "Sharing is paused, because ledger writes are too slow. Check the disk.",
   clock_disagrees: "Sharing is paused, because the clock differs from the neighbors'.",
   clock_behind_ledger: "Sharing is paused until the watermark passes the ledger's, after a restart or a raised share_delay_s.",

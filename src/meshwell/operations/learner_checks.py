@@ -22,7 +22,7 @@ STATE_FINDINGS = {
 PAUSE_ACTIONS = {
     None: "the learner was starting, stopped or isolated then; see its log",
     "not_active": "the learner is not active; see the learner check",
-    "settings_unreadable": "the learner cannot read its settings; see reload_failed in its log",
+    "settings_unreadable": "its settings are unreadable or refused; see reload_failed in its log",
     "ledger_behind": "ledger writes are too slow; use a faster disk",
     "clock_disagrees": "the clock differs from the neighbors' median; enable NTP",
     "clock_behind_ledger": "the ledger has reserved the present time; check the clock, or wait",
