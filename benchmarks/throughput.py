@@ -1,6 +1,6 @@
 """Time each data interface through a real learner that is pinned to one core.
 
-The learner has two neighbors and keeps running rounds. Prints the tables of docs/throughput.md.
+The learner has two neighbors and keeps running rounds. docs/throughput.md has the results.
 """
 
 import csv
@@ -24,7 +24,7 @@ import pyarrow.parquet
 
 from meshwell.client import Body, Scorer, encode_body
 from meshwell.client.scorer import save_snapshot
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder, run_to_completion
+from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from meshwell.testbed.workload import StandardWorkload
 
@@ -41,7 +41,6 @@ PRODUCER_COUNT = 4
 DISTINCT_BODY_COUNT = 16
 # Each request replaces these, so that its rows are new and on time.
 ID_PREFIX, EVENT_TIME = 987_654_321, 1_234_567_890
-CACHE_FLUSH_BYTES = 96 << 20
 TEXT_COLUMNS = ("merchant_id", "entry_mode", "card_product", "device_type")
 
 
@@ -85,14 +84,6 @@ def measure_longest_step_ms(encoder, body):
     times_s = [time.thread_time()]
     times_s += [time.thread_time() for _ in encoder.encode_body(body.data, body.content_type)]
     return 1_000 * np.diff([*times_s, time.thread_time()]).max()
-
-
-def measure_cold_encoding_us(encoder, body):
-    """Return the time of encoding a copy of `body` after other work has evicted the caches."""
-    np.ones(CACHE_FLUSH_BYTES // 8).sum()
-    data, start_s = bytes(bytearray(body.data)), time.perf_counter()
-    run_to_completion(encoder.encode_body(data, body.content_type))
-    return 1e6 * (time.perf_counter() - start_s)
 
 
 def generate_new_bodies(bodies, id_prefixes):
@@ -163,8 +154,6 @@ class Benchmark:
             )
             steps_ms = [measure_longest_step_ms(encoder, body) for body in bodies]
             yield "Longest encoding step, ms", *cell, np.median(steps_ms)
-            times_us = [measure_cold_encoding_us(encoder, body) for body in bodies]
-            yield "Encoding with cold caches, us", *cell, np.median(times_us)
 
     def measure_scorer(self):
         path, snapshot = self._directory / "snapshot.json", self._client.get_snapshot()

@@ -1,6 +1,7 @@
 """The contract of the member API, on real sockets."""
 
 import csv
+import gzip
 import io
 import json
 import socket
@@ -89,6 +90,25 @@ def test_gap_and_conflict_are_distinct(member):
         reply = put_batch(member, f"order/batches/{sequence}", encode_rows(5, seed=1))
         check_error(reply, 409, code)
         assert reply.decode_json()["next_sequence"] == 1
+
+
+@pytest.mark.parametrize(
+    ("convert_body", "status", "expected_text"),
+    [
+        (gzip.compress, 415, "gzip file"),
+        (lambda body: b"PK\x03\x04" + body, 415, "ZIP or Excel file"),
+        (lambda body: body.replace(b"}", b', "is_\\u0066raud": 1}'), 400, "appears twice"),
+        (
+            lambda _: b'{"amount":[%b0]}' % ((b"[" * 21 + b"]" * 21 + b",") * 740_000),
+            400,
+            "row 1, column 'amount'",
+        ),
+    ],
+)
+def test_refused_body_has_its_cause_named(unchanged_member, convert_body, status, expected_text):
+    reply = put_batch(unchanged_member, "unused/batches/0", convert_body(encode_rows(1)))
+    assert reply.status == status
+    assert expected_text in reply.decode_json()["message"]
 
 
 def test_invalid_value_is_named_and_never_logged(unchanged_member):

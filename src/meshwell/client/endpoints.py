@@ -112,7 +112,8 @@ class Endpoints:
         yield from self._request("DELETE", f"/v1{owner}/fence", "ingest")
 
     def _score(self, batch: Batch, model: ModelName = "local") -> Call[Scores]:
-        body = yield from self._request("POST", "/v1/score", "score", {"model": model}, batch)
+        query = {"model": None if model == "local" else model}
+        body = yield from self._request("POST", "/v1/score", "score", query, batch)
         return _decode_json(body, Scores)
 
     def _get_snapshot(self) -> Call[Snapshot]:

@@ -9,6 +9,7 @@ import msgspec
 from meshwell.arrays import Float64Array
 from meshwell.core import BatchRequest, BatchResult, Learner, Outcome
 from meshwell.features import (
+    EncodedBatch,
     FeatureSpec,
     InputTooLargeError,
     InvalidInputError,
@@ -42,6 +43,7 @@ from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 NUMBERS_PER_STEP = 8192
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
 STATUS_PAGE_HEAD_LINES = encode_head_lines(200, "text/html; charset=utf-8", STATUS_PAGE_HEADERS)
+FILE_SIGNATURES = {b"\x1f\x8b\x08": "gzip", b"PK\x03": "ZIP or Excel"}
 ROW_KINDS = tuple(RowKind)
 REFUSALS = {
     Outcome.SEQUENCE_GAP: (
@@ -122,13 +124,22 @@ class MemberApi:
         self._log.write_exception("request_failed", error)
         return create_error_response(500, "internal_error", "see the learner's log")
 
+    def _encode_rows(
+        self, request: Request, kind: RowKind | None
+    ) -> Generator[None, None, EncodedBatch]:
+        if file_format := FILE_SIGNATURES.get(request.body[:3]):
+            raise UnsupportedMediaTypeError(
+                f"the body is a {file_format} file: send uncompressed JSON or CSV"
+            )
+        return self._encoder.encode_body(request.body, request.content_type, kind)
+
     def _put_batch(self, request: Request, respond: Responder) -> Job:
         producer_id = parse_producer_id(request)
         sequence = parse_integer("sequence", request.path_parameters[1])
         cursor = parse_cursor(request)
         is_local_only = parse_choice(request, "local_only", ("false", "true")) == "true"
         kind = parse_choice(request, "kind", ROW_KINDS)
-        batch = yield from self._encoder.encode_body(request.body, request.content_type, kind)
+        batch = yield from self._encode_rows(request, kind)
         self._learner.submit_batch(
             BatchRequest(producer_id, sequence, cursor, batch, is_local_only),
             partial(_send_batch_result, respond),
@@ -149,7 +160,7 @@ class MemberApi:
         explain = request.query.get("explain")
         if explain is not None and not use_snapshot:
             raise HttpError(400, "invalid_request", "explain requires model=snapshot")
-        batch = yield from self._encoder.encode_body(request.body, request.content_type, kind=None)
+        batch = yield from self._encode_rows(request, kind=None)
         learner = self._learner
         round_number = learner.published_round if use_snapshot else learner.scoring_round
         result: dict[str, object] = {"round": _require_ready(round_number)}

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import signal
 import socket
 import ssl
@@ -25,7 +24,7 @@ from meshwell.node.event_log import EventLog
 from meshwell.node.http_server import HttpServer
 from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
-from meshwell.node.process_memory import release_free_memory
+from meshwell.node.process_memory import configure_allocation, release_free_memory
 from meshwell.node.round_driver import RoundDriver, read_clock
 from meshwell.node.routing import Router
 from meshwell.node.settings_reloader import SettingsReloader
@@ -42,7 +41,7 @@ GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thr
 def run_learner(config_path: Path, create_learner: Callable[..., Learner] = Learner) -> None:
     """Run until SIGTERM or SIGINT. Call on the main thread; safe in a forked child."""
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
-    gc.freeze()  # A full collection would otherwise traverse all modules, and delay requests.
+    configure_allocation()
     with contextlib.ExitStack() as resources:
         watcher = ConfigWatcher(config_path)
         config = watcher.config
