@@ -77,7 +77,7 @@ def run_group(scenario, directory, index, start_s):
 
 def measure_heal(python, scenario):
     group_sites, switch_times_s = SCENARIOS[scenario]
-    with sites.create_sites(40, 1), tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+    with sites.create_sites(40, 1), tempfile.TemporaryDirectory() as directory:
         start_s = time.time() + START_DELAY_S
         processes = [
             subprocess.Popen(

@@ -58,7 +58,7 @@ def measure_epsilon(**options: Any) -> None:
     "trial_count",
     type=click.IntRange(50, 100_000),
     default=100,
-    help="Trials per learner. Each takes three rounds.",
+    help="Trials per learner. Each takes seven rounds.",
 )
 @click.option(
     "--runs", "run_count", type=click.IntRange(1, 64), default=1, help="Learners, run in parallel."

@@ -1,7 +1,8 @@
 """Measures whether the times, sizes and headers of frames reveal one transaction.
 
 At the start of each trial, a request with one transaction is sent with probability 1/2. Its row
-falls due within the trial. Six neighbors know when trials start, and compare their arrival times.
+enters the mechanism in the trial's last round, which is the first of a cycle. Six neighbors know
+when trials start, and compare their arrival times.
 """
 
 import contextlib
@@ -20,7 +21,7 @@ from meshwell.arrays import BoolArray, Float64Array
 from meshwell.client import encode_body
 from meshwell.features import EVENT_TIME_COLUMN, ID_COLUMN
 from meshwell.gossip import decode_frame
-from meshwell.learning import ScheduleSettings
+from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.testbed.audit.observer import (
     DECLARED_RATES,
     LEARNER_SLOT,
@@ -33,7 +34,8 @@ from meshwell.testbed.cluster.fork_server import LearnerHook
 from meshwell.testbed.workload import StandardWorkload
 
 OBSERVER_COUNT = 6  # the default degree
-TRIAL_ROUND_COUNT = 3
+TRIAL_ROUND_COUNT = CYCLE_ROUND_COUNT
+DUE_ROUND_INDEX = 3  # leaves time for the request before it, and for the watermark's lag after it
 MIN_TRIAL_COUNT = 20
 PRODUCER_COUNT = 4  # of the saturating load, each with one request in flight
 # The deviation added to each arrival time, for the paths to six institutions and their clocks.
@@ -53,6 +55,7 @@ class TrafficSettings(msgspec.Struct, frozen=True):
 class TrafficResult(msgspec.Struct, frozen=True):
     trial_count: int  # those in which no round was skipped
     learner_cpu_share: float
+    late_transaction_count: int  # arrived behind the watermark, so only their requests were tested
     auc: float  # of a regression on all features, for trials that it has not seen
     loopback_auc: float  # the same without NETWORK_JITTER_S
     best_feature: str
@@ -67,6 +70,7 @@ class TrialRecord(NamedTuple):
     # By trial, round and neighbor: arrival time in the round, size, and unacknowledged frames.
     frames: Float64Array
     learner_cpu_share: float
+    late_transaction_count: int = 0
 
 
 def audit_traffic(
@@ -95,10 +99,11 @@ def record_trials(settings: TrafficSettings, learner_hook: LearnerHook | None) -
         process = psutil.Process(learner.cluster.get_pid(LEARNER_SLOT))
         process.cpu_percent()
         first_round = math.ceil((time.time() - learner.cluster.genesis_time_s) / interval_s)
+        first_round += (1 - first_round) % CYCLE_ROUND_COUNT
         first_start_s = learner.cluster.genesis_time_s + first_round * interval_s
         for trial_index in np.flatnonzero(has_transaction).tolist():
             start_s = first_start_s + trial_index * TRIAL_ROUND_COUNT * interval_s
-            event_time_s = start_s - cluster_settings.share_delay_s + interval_s / 2
+            event_time_s = start_s - cluster_settings.share_delay_s + DUE_ROUND_INDEX * interval_s
             time.sleep(max(0.0, start_s - time.time()))
             producer.send({**row, ID_COLUMN: [trial_index], EVENT_TIME_COLUMN: [event_time_s]})
         time.sleep(max(0.0, first_start_s + (round_count + 1) * interval_s - time.time()))
@@ -112,11 +117,12 @@ def record_trials(settings: TrafficSettings, learner_hook: LearnerHook | None) -
                         frame.sequence - frame.acknowledged_sequence,
                     )
         cpu_share = process.cpu_percent() / 100
+        late_count = learner.client.get_status()["late_row_count"]
     trials = frames.reshape(settings.trial_count, TRIAL_ROUND_COUNT, OBSERVER_COUNT, -1)
     is_complete = np.isfinite(trials).all((1, 2, 3))
     if is_complete.sum() < MIN_TRIAL_COUNT:
         raise AuditError(f"{is_complete.sum()} trials are complete, expected {MIN_TRIAL_COUNT}")
-    return TrialRecord(has_transaction[is_complete], trials[is_complete], cpu_share)
+    return TrialRecord(has_transaction[is_complete], trials[is_complete], cpu_share, late_count)
 
 
 def evaluate_trials(records: list[TrialRecord], rng: np.random.Generator) -> TrafficResult:
@@ -132,6 +138,7 @@ def evaluate_trials(records: list[TrialRecord], rng: np.random.Generator) -> Tra
     return TrafficResult(
         trial_count=len(labels),
         learner_cpu_share=sum(record.learner_cpu_share for record in records) / len(records),
+        late_transaction_count=sum(record.late_transaction_count for record in records),
         auc=auc,
         loopback_auc=_compute_held_out_auc(_rank_features(records, 0.0, rng), labels),
         best_feature=best_feature,
