@@ -18,7 +18,7 @@ def create_extension(source: Path) -> Extension:
         include_dirs=["src/meshwell/native"],
         depends=["src/meshwell/native/native.h", *map(str, source.parent.glob("*.h"))],
         libraries=["m"],
-        extra_compile_args=["-O3", "-Wall", float_flag],
+        extra_compile_args=["-O3", "-Wall", "-fopenmp-simd", float_flag],
     )
 
 

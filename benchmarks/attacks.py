@@ -11,7 +11,7 @@ from unittest import mock
 
 import click
 
-from meshwell.learning import defense
+from meshwell.learning import limits
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.evaluation import create_evaluator, get_evaluation_rounds
@@ -21,7 +21,9 @@ from meshwell.testbed.workload import StandardWorkload
 
 CONTROL, UNLIMITED = "none", "unlimited"
 DEFAULT_CASES = (UNLIMITED, *(f"{name}:{count}" for name in ATTACK_NAMES for count in (1, 6)))
-UNREACHABLE_LIMITS = {"MIN_SPREAD": 30.0, "MAX_OFFSET": 15.6}  # the largest that 16 bits allow
+UNREACHABLE_LIMITS = dict.fromkeys(
+    ("RANGE_FACTOR", "AVERAGE_ENERGY_FACTOR", "MAX_LONG_FLOW_DEVIATIONS", "MEAN_SQUARE_FACTOR"), 1e6
+) | {"MAX_SHARE_FACTOR": 1e6, "MAX_SCORE_DEVIATIONS": 1e6}
 COLUMNS = (
     *("Case", "Gain share, worst 1%", "Median", "Cost", "Target shift", "Spend difference"),
     *("Attackers' links reported", "Honest links reported", "Violations"),
@@ -33,8 +35,8 @@ def run_case(settings, evaluator, case):
     adversary = None
     if count:
         adversary = create_adversary(name, int(count), settings.member_count, settings.seed)
-    limits = mock.patch.multiple(defense, **UNREACHABLE_LIMITS)
-    with limits if name == UNLIMITED else nullcontext():
+    patch = mock.patch.multiple(limits, **UNREACHABLE_LIMITS)
+    with patch if name == UNLIMITED else nullcontext():
         # The empty control stands in for the shared one, which runs at the same time.
         result = run_simulation(
             settings, evaluator.workload, evaluator, adversary, SimulationResult(0)

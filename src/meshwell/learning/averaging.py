@@ -16,6 +16,7 @@ import numpy as np
 
 from meshwell.arrays import Float32Array, IntArray
 from meshwell.learning import limits
+from meshwell.learning.flows import LinkFlows
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, CODE_VALUES, encode_values
 from meshwell.native import _averaging
@@ -25,6 +26,7 @@ PROBE_COLUMNS = np.arange(-PROBE_COLUMN_COUNT, 0)
 NOMINAL_DEGREE = 6
 MOMENTUM = 1 / (NOMINAL_DEGREE - 1)
 LIMITED_SHARE_SMOOTHING = 1 / 32
+MIN_REPORTED_ENERGY_RATIO = 3.0  # Pulls of an ordinary size are often limited by chance.
 
 
 class Codes(NamedTuple):
@@ -44,7 +46,7 @@ class AllianceSums(NamedTuple):
 @dataclass
 class LinkRecord:
     is_mixed: bool = False  # in the last step
-    limited_share: float = 0.0  # the part of its deviations that was removed, recently
+    limited_share: float = 0.0  # the part of its pulls that was refused, recently
 
 
 def list_columns(indexes: IntArray, parameter_count: int) -> IntArray:
@@ -53,9 +55,10 @@ def list_columns(indexes: IntArray, parameter_count: int) -> IntArray:
 
 
 class Averager:
-    def __init__(self, member_limits: MemberLimits, own_slot: int) -> None:
+    def __init__(self, member_limits: MemberLimits, own_slot: int, parameter_count: int) -> None:
         self._limits, self._own_slot = member_limits, own_slot
         self._get_step_limits = lru_cache(32)(member_limits.compute_step_limits)
+        self._flows = LinkFlows(member_limits, parameter_count)
         is_member = member_limits.is_member
         random_bytes = shake_128(b"probes").digest(len(is_member) * CHANNEL_COUNT)
         bits = np.unpackbits(np.frombuffer(random_bytes, np.uint8)).reshape(
@@ -64,15 +67,23 @@ class Averager:
         self._probes = 2 * PROBE_AMPLITUDE * (bits[own_slot] - bits[is_member].mean(0))
         self.links: dict[int, LinkRecord] = {}
 
-    def start_cycle(self, columns: IntArray, sums: Float32Array, amplitudes: Float32Array) -> bytes:
-        """Return the codes of step 0. `amplitudes` are the expected signal-to-noise ratios."""
+    def start_cycle(
+        self,
+        columns: IntArray,
+        sums: Float32Array,
+        amplitudes: Float32Array,
+        durations: Float32Array,
+    ) -> bytes:
+        """Return the codes of step 0.
+
+        The windows' `amplitudes` are expected signal-to-noise ratios, and `durations` time scales.
+        """
         scales, member_count = limits.compute_scales(amplitudes), self._limits.member_count
         self._limits.fit_own_sums(sums, scales, self._own_slot)
         self._min_variances = limits.MIN_VARIANCE_SHARE * scales[2]
         probe_scales = np.full_like(self._probes, PROBE_AMPLITUDE)
         self._scales = np.hstack([probe_scales, member_count * scales], dtype=np.float32)
-        self._square_weights = (limits.CHANNEL_WEIGHTS / self._scales) ** 2 / len(amplitudes)
-        self._square_weights[:, :PROBE_COLUMN_COUNT] = 0
+        self._flows.start_cycle(columns[PROBE_COLUMN_COUNT:], self._scales, amplitudes, durations)
         self._values = np.hstack([self._probes, member_count * sums], dtype=np.float32)
         self._own_codes = Codes(columns, encode_values(self._values))
         self._earlier_step, self._earlier_values = -2, self._values
@@ -80,20 +91,21 @@ class Averager:
 
     def mix_step(self, step: int, neighbor_codes: Mapping[int, Codes]) -> bytes:
         """Mix the codes that the neighbors sent in `step`, by slot. Return the next step's."""
-        sources = [self._own_codes, *neighbor_codes.values()]
+        slots, sources = tuple(neighbor_codes), [self._own_codes, *neighbor_codes.values()]
         values = np.empty((len(sources), *self._scales.shape), np.float32)
         _averaging.decode_sources(values, sources, CODE_VALUES)
-        medians, factors = self._limit_deviations(values, step, (self._own_slot, *neighbor_codes))
-        self._record_links(dict(zip(neighbor_codes, factors[1:], strict=True)))
-        # The learner's own value replaces that of each absent neighbor.
-        degree = max(NOMINAL_DEGREE, len(neighbor_codes))
-        weights = np.array([factors[0] * (degree - len(neighbor_codes)), *factors[1:]], np.float32)
-        mixed = (
-            medians + (weights @ values.reshape(len(sources), -1)).reshape(medians.shape) / degree
-        )
+        own_values = self._limit_deviations(values, step, (self._own_slot, *slots))
+        own_values += values[0]
+        factors, energy_ratios = self._flows.admit_pulls(values, slots, step)
+        refused_shares = (1 - factors) * (energy_ratios > MIN_REPORTED_ENERGY_RATIO)
+        self._record_links(dict(zip(slots, refused_shares.tolist(), strict=True)))
+        # An absent neighbor has no pull.
+        factors /= max(NOMINAL_DEGREE, len(neighbor_codes))
+        pulls = values.reshape(len(sources), -1)[1:]
+        mixed = own_values + (factors @ pulls).reshape(own_values.shape)
         if self._earlier_step == step - 1:
             mixed += MOMENTUM * (mixed - self._earlier_values)
-        self._earlier_step, self._earlier_values = step, medians + factors[0] * values[0]
+        self._earlier_step, self._earlier_values = step, own_values
         self._values, self._own_codes = mixed, Codes(sources[0].columns, encode_values(mixed))
         return self._own_codes.data
 
@@ -107,32 +119,21 @@ class Averager:
 
     def _limit_deviations(
         self, values: Float32Array, step: int, slots: tuple[int, ...]
-    ) -> tuple[Float32Array, list[float]]:
-        """Replace `values` by their limited deviations from the sources' medians.
-
-        Return the medians, and the factor that brings each source's mean square within its limit.
-        """
+    ) -> Float32Array:
+        """Return the sources' medians, and replace `values` by their limited deviations."""
+        variances = values[:, 2, PROBE_COLUMN_COUNT:]
+        np.maximum(variances, 0, out=variances)
         step_limits, medians = self._get_step_limits(step, slots), np.empty_like(self._scales)
-        for deviations, start, end in (
-            (step_limits.probe_deviations, 0, PROBE_COLUMN_COUNT),
-            (step_limits.deviations, PROBE_COLUMN_COUNT, medians.shape[1]),
+        for arguments in (
+            (step_limits.probe_deviations, limits.PROBE_RANGE_FACTOR, 0, PROBE_COLUMN_COUNT),
+            (step_limits.deviations, limits.RANGE_FACTOR, PROBE_COLUMN_COUNT, medians.shape[1]),
         ):
-            _averaging.limit_deviations(
-                values, medians, self._scales, deviations, limits.RANGE_FACTOR, start, end
-            )
-        squares = (
-            np.square(values).reshape(len(slots), -1) @ self._square_weights.ravel()
-        ).tolist()
-        margin = limits.MEDIAN_SQUARE_FACTOR * sorted(squares)[len(slots) // 2]
-        factors = [
-            ((limit + margin) / max(square, limit + margin)) ** 0.5
-            for square, limit in zip(squares, step_limits.mean_squares.tolist(), strict=True)
-        ]
-        return medians, factors
+            _averaging.limit_deviations(values, medians, self._scales, *arguments)
+        return medians
 
-    def _record_links(self, factors: Mapping[int, float]) -> None:
-        for slot, factor in factors.items():
+    def _record_links(self, refused_shares: Mapping[int, float]) -> None:
+        for slot, refused_share in refused_shares.items():
             link = self.links.get(slot) or self.links.setdefault(slot, LinkRecord())
-            link.limited_share += LIMITED_SHARE_SMOOTHING * (1 - factor - link.limited_share)
+            link.limited_share += LIMITED_SHARE_SMOOTHING * (refused_share - link.limited_share)
         for slot, link in self.links.items():
-            link.is_mixed = slot in factors
+            link.is_mixed = slot in refused_shares

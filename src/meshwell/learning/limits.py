@@ -19,9 +19,17 @@ CHANNEL_WEIGHTS = np.array([[1], [4], [4]], np.float32)  # in that mean square, 
 # By step: the largest part of one member's value that reaches a neighbor, and the variance left.
 STEP_REACHES = (1.0, 0.25, 0.07, 0.03, 0.015, 0.01, 0.01)
 STEP_VARIANCES = (1.0, 0.17, 0.04, 0.01, 0.003, 0.001, 0.001)
-# A limit grows by these multiples of what most sources show: one parameter's interquartile range,
-# and the median of the mean squares. A minority of the sources can raise neither.
-RANGE_FACTOR, MEDIAN_SQUARE_FACTOR = 4.0, 2.0
+# A limit grows by this multiple of the range of the middle third of the sources' values.
+RANGE_FACTOR, PROBE_RANGE_FACTOR = 4.0, 0.0
+# A flow's energy may exceed the median link's by these multiples of: the average share, the
+# member's share above the average, and the largest share, of which any link may relay a part.
+AVERAGE_ENERGY_FACTOR, EXCESS_ENERGY_FACTOR, RELAYED_ENERGY_FACTOR = 0.3, 1.0, 0.02
+# By step. They rise, so that a link at its limit still takes part in the last, small steps.
+MEDIAN_ENERGY_FACTORS = (1.0, 1.0, 1.05, 1.1, 1.13, 1.15, 1.17)
+FLOW_WEIGHTS = np.square(CHANNEL_WEIGHTS[[0, 1, 2, 0]])
+FULL_WEIGHT_AMPLITUDE = 1.0  # A window with less has little effect, and counts less in an energy.
+MAX_LONG_FLOW_DEVIATIONS = 6.0  # of one parameter, at the member's nominal share
+LONG_FLOW_TIME_SCALES = 0.5
 MAX_RATIO_TO_MEDIAN = 100.0  # of a member's declared rate over its noise multiplier
 MIN_SCALE, MAX_SCALE = 0.5, 30.0
 # No sum is trusted to have less than this part of its expected variance.
@@ -31,13 +39,18 @@ MIN_VARIANCE_SHARE = 0.03
 class StepLimits(NamedTuple):
     deviations: Float32Array  # (channel, source)
     probe_deviations: Float32Array  # (channel, source)
-    mean_squares: Float32Array  # (source)
 
 
 def compute_scales(expected_amplitudes: Float32Array) -> Float32Array:
     """Return the (channel, parameter) units of the limits."""
     amplitudes = np.clip(expected_amplitudes, MIN_SCALE, MAX_SCALE)
     return np.stack([amplitudes, amplitudes**2, amplitudes**2])
+
+
+def compute_energy_weights(expected_amplitudes: Float32Array) -> Float32Array:
+    """Return the (flow, parameter) weights of the squares of flows, in units of their scales."""
+    weights = np.square(np.minimum(expected_amplitudes, FULL_WEIGHT_AMPLITUDE) + 1e-3)
+    return np.asarray(FLOW_WEIGHTS * (weights / weights.sum()))
 
 
 class MemberLimits:
@@ -60,15 +73,21 @@ class MemberLimits:
         After step 0, a value can carry a part of any member's sums.
         """
         reach = STEP_REACHES[step]
-        if step == 0:
-            shares = mean_squares = self._shares[list(slots)]
-        else:
-            shares = np.full(len(slots), self._max_share, np.float32)
-            mean_squares = STEP_VARIANCES[step] / self.member_count + reach**2 / 2 * shares
+        shares = self._shares[list(slots)]
+        if step > 0:
+            shares.fill(self._max_share)
         largest = np.minimum(MAX_SHARE_FACTOR * shares, 4)
         deviations = reach * np.stack([MAX_SCORE_DEVIATIONS * np.sqrt(largest), largest, largest])
         probe_deviations = np.full_like(deviations, 2 * STEP_VARIANCES[step] ** 0.5)
-        return StepLimits(deviations, probe_deviations, MEAN_SQUARE_FACTOR * mean_squares)
+        return StepLimits(deviations, probe_deviations)
+
+    def compute_flow_limits(self, slots: Sequence[int]) -> Float32Array:
+        """Return the links' energies above the median link's, and their peak long flows."""
+        shares, average_share = self._shares[list(slots)], 1 / self.member_count
+        relayed_share = RELAYED_ENERGY_FACTOR * self._max_share
+        energies = EXCESS_ENERGY_FACTOR * (shares - average_share)
+        energies += AVERAGE_ENERGY_FACTOR * average_share + relayed_share
+        return np.stack([energies, MAX_LONG_FLOW_DEVIATIONS * np.sqrt(shares + relayed_share)])
 
     def fit_own_sums(self, sums: Float32Array, scales: Float32Array, own_slot: int) -> None:
         """Lower the member's weights until its sums are within the limits, which adds no bias."""
@@ -77,8 +96,8 @@ class MemberLimits:
         excess = np.maximum(np.maximum(score, curvature), np.sqrt(np.maximum(variance, 1)))
         scale_weights(sums, 1 / excess)
         mean_square = np.square(CHANNEL_WEIGHTS * sums / scales).sum() / sums.shape[1]
-        if mean_square > limits.mean_squares[0]:
-            scale_weights(sums, np.sqrt(limits.mean_squares[0] / mean_square))
+        if mean_square > (max_mean_square := MEAN_SQUARE_FACTOR * self._shares[own_slot]):
+            scale_weights(sums, np.sqrt(max_mean_square / mean_square))
 
 
 def scale_weights(sums: Float32Array, factors: Float32Array | float) -> None:

@@ -86,7 +86,7 @@ class SharedModel:
         if roster_key == self._roster_key:
             return
         member_limits = MemberLimits(declared_rates, noise_multipliers)
-        self.averager = Averager(member_limits, own_slot)
+        self.averager = Averager(member_limits, own_slot, self.rule.state.parameter_count)
         self._roster_key, self._windows = roster_key, None
         if not self._has_exposure:
             self.rule.set_declared_amplitude(member_limits.declared_amplitude)
@@ -194,7 +194,8 @@ class SharedModel:
             self.mechanism.discard_rows(slice(1, -1))  # all but the intercepts
         indexes = windows.indexes[:-1]
         columns = list_columns(indexes, state.parameter_count)
-        codes = self.averager.start_cycle(columns, sums, windows.amplitudes)
+        durations = windows.cycle_counts / self.rule.time_scale_cycles
+        codes = self.averager.start_cycle(columns, sums, windows.amplitudes, durations)
         part = state.encode_part(list_sent_indexes(state, updated_indexes, cycle))
         return encode_payload(Payload(codes, payload.encode_indexes(indexes), part))
 
