@@ -11,7 +11,7 @@ from meshwell.testbed.simulation import Simulation, SimulationSettings
 from meshwell.testbed.simulation.settings import SimulationError
 
 SETTINGS = SimulationSettings(member_count=12, round_count=200, workload_name="small")
-REPORTED_ATTACKS = ("extreme", "equivocate", "targeted", "adaptive", "oscillate")
+REPORTED_ATTACKS = ("extreme", "equivocate", "adaptive", "oscillate", "overconfident", "masks")
 
 
 def run_attack(name=None, settings=SETTINGS):
@@ -40,8 +40,8 @@ def test_nobody_is_reported_without_an_attacker(control):
 def test_attack_has_bounded_effect_and_breaks_no_promise(name, control):
     snapshots, reports = run_attack(name)
     shifts = snapshots - control[0]
-    assert np.sqrt(np.mean(shifts**2, axis=1)).max() < 0.75
-    assert abs(shifts).max() < 3
+    assert np.sqrt(np.mean(shifts**2, axis=1)).max() < 0.15
+    assert abs(shifts).max() < 1.5
     for report, control_report in zip(reports, control[1], strict=True):
         status, expected = report.status, control_report.status
         assert report.violations == []

@@ -20,6 +20,7 @@ MAX_LINK_COUNT = 16  # whose flows are kept, so that reconnecting does not reset
 
 class LinkFlows:
     def __init__(self, member_limits: MemberLimits, parameter_count: int) -> None:
+        self._limits = member_limits
         self._get_limits = lru_cache(8)(member_limits.compute_flow_limits)
         self._rows: dict[int, int] = {}  # by slot, least recently mixed first
         self._long_flows = np.zeros((MAX_LINK_COUNT, parameter_count + 1), np.float32)
@@ -51,7 +52,7 @@ class LinkFlows:
         variances[-1] += self._long_variances[indexes] * np.square(retentions)
         self._long_variances[indexes] = variances[-1]
         self._weights = np.zeros(self._flows.shape[1:], np.float32)
-        self._weights[:, self._limited] = limits.compute_energy_weights(amplitudes) / variances
+        self._weights[:, self._limited] = self._limits.compute_energy_weights(amplitudes) / variances
         self._peaks = np.full(scales.shape[1], np.inf, np.float32)
         self._peaks[self._limited] = np.sqrt(variances[-1])
 

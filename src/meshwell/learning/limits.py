@@ -26,7 +26,10 @@ RANGE_FACTOR, PROBE_RANGE_FACTOR = 4.0, 0.0
 AVERAGE_ENERGY_FACTOR, EXCESS_ENERGY_FACTOR, RELAYED_ENERGY_FACTOR = 0.3, 1.0, 0.02
 # By step. They rise, so that a link at its limit still takes part in the last, small steps.
 MEDIAN_ENERGY_FACTORS = (1.0, 1.0, 1.05, 1.1, 1.13, 1.15, 1.17)
-FLOW_WEIGHTS = np.square(CHANNEL_WEIGHTS[[0, 1, 2, 0]])
+# An energy is a mean over at least this many windows, since one honest fraud can dominate a few.
+MIN_ENERGY_WINDOW_COUNT = 64.0
+# A member's curvatures and variances grow with its share, but its scores with the share's root.
+INFORMATION_ENERGY_FACTOR, MAX_INFORMATION_ENERGY_WEIGHT = 0.25, 16.0
 FULL_WEIGHT_AMPLITUDE = 1.0  # A window with less has little effect, and counts less in an energy.
 MAX_LONG_FLOW_DEVIATIONS = 6.0  # of one parameter, at the member's nominal share
 LONG_FLOW_TIME_SCALES = 0.5
@@ -47,12 +50,6 @@ def compute_scales(expected_amplitudes: Float32Array) -> Float32Array:
     return np.stack([amplitudes, amplitudes**2, amplitudes**2])
 
 
-def compute_energy_weights(expected_amplitudes: Float32Array) -> Float32Array:
-    """Return the (flow, parameter) weights of the squares of flows, in units of their scales."""
-    weights = np.square(np.minimum(expected_amplitudes, FULL_WEIGHT_AMPLITUDE) + 1e-3)
-    return np.asarray(FLOW_WEIGHTS * (weights / weights.sum()))
-
-
 class MemberLimits:
     def __init__(self, declared_rates: Float64Array, noise_multipliers: Float64Array) -> None:
         """Both arrays are indexed by slot, and are 0 for a former member."""
@@ -66,6 +63,8 @@ class MemberLimits:
         shares = (ratios / self.declared_amplitude) ** 2
         self._shares[self.is_member] = np.maximum(shares, 1 / self.member_count)
         self._max_share = float(self._shares.max())
+        weight = min(INFORMATION_ENERGY_FACTOR / self._max_share, MAX_INFORMATION_ENERGY_WEIGHT)
+        self._flow_weights = np.array([[1], [weight], [weight], [1]], np.float32)
 
     def compute_step_limits(self, step: int, slots: Sequence[int]) -> StepLimits:
         """Return the limits of the values that `slots` send in `step`.
@@ -88,6 +87,12 @@ class MemberLimits:
         energies = EXCESS_ENERGY_FACTOR * (shares - average_share)
         energies += AVERAGE_ENERGY_FACTOR * average_share + relayed_share
         return np.stack([energies, MAX_LONG_FLOW_DEVIATIONS * np.sqrt(shares + relayed_share)])
+
+    def compute_energy_weights(self, expected_amplitudes: Float32Array) -> Float32Array:
+        """Return the (flow, parameter) weights of the squares of flows, in units of their scales."""
+        weights = np.square(np.minimum(expected_amplitudes, FULL_WEIGHT_AMPLITUDE) + 1e-3)
+        weights /= max(weights.sum(), MIN_ENERGY_WINDOW_COUNT)
+        return np.asarray(self._flow_weights * weights)
 
     def fit_own_sums(self, sums: Float32Array, scales: Float32Array, own_slot: int) -> None:
         """Lower the member's weights until its sums are within the limits, which adds no bias."""

@@ -18,6 +18,10 @@ from meshwell.native import _averaging
 # `Calibration` keeps three numbers. Every part of a state includes both.
 EXTRA_COLUMN_COUNT = 2
 CODES_PER_UNIT = np.array([[2048], [1024], [1024]], np.float32)
+# Whatever the neighbors send, a merge stays within ranges in which the update rule is finite.
+# By row, for: a parameter, an intercept, and the column of `Calibration`.
+MIN_CODES = CODES_PER_UNIT * np.array([[-14, -14, -16], [-14, -14, 0], [-20, -20, -30]], np.float32)
+MAX_CODES = CODES_PER_UNIT * np.array([[8, 8, 8], [1, 1, 30], [6, 14, 30]], np.float32)
 COLUMN_BYTES = 2 * len(CODES_PER_UNIT)
 
 
@@ -72,6 +76,9 @@ class SharedState:
         own_codes, vote_count = self._compute_codes(columns), len(parts) + has_vote
         means = own_codes.copy()
         _averaging.compute_trimmed_means(means, columns, list(parts), vote_count, vote_count // 3)
+        kinds = np.zeros(len(columns), np.int64)
+        kinds[0], kinds[-2:] = columns[0] == 0, (1, 2)
+        means = means.clip(MIN_CODES.take(kinds, axis=1), MAX_CODES.take(kinds, axis=1))
         changes = (np.rint(means) - own_codes) / CODES_PER_UNIT
         for row, row_changes in zip(self._table, changes, strict=True):
             row[columns] += row_changes

@@ -83,7 +83,9 @@ class StateExchange:
         if (not has_quorum or len(votes) < ADOPTION_QUORUM) and self._waiting_round_count < timeout:
             return
         if has_majority:
-            is_replaced = self.is_joining and (len(votes) >= ADOPTION_QUORUM or not is_current)
+            # Between two votes the learner's own decides, or either could choose the result.
+            is_sole_source = len(votes) == 1 and not is_current
+            is_replaced = self.is_joining and (len(votes) >= ADOPTION_QUORUM or is_sole_source)
             self._state.merge_parts(votes, len(votes) // 2 + 1, has_vote=not is_replaced)
         elif len(votes) >= 2 and not is_current:  # many new members join a few trained ones
             self._state.merge_parts(votes, 2, has_vote=True)
