@@ -128,7 +128,7 @@ def mix_step(
     flow_factors,
     tapers,
 ):
-    """Values are (member, channel, column), in scales. Return the mixed and the limited own values."""
+    """Values are (member, channel, column), in scales. Return the mixed and limited ones."""
     size = own.shape[2]
     mixed, limited = np.empty_like(own), np.empty_like(own)
     deviations, ordered = np.empty((7, 3, size), np.float32), np.empty((7, size), np.float32)

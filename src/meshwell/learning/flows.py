@@ -5,7 +5,7 @@ Honest pulls are mostly noise, so their flows grow with the square root of their
 persistent lie soon exceeds them. A flow's *energy* is its weighted mean square over the columns.
 """
 
-from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,22 +13,35 @@ from meshwell.arrays import Float32Array, IntArray
 from meshwell.learning import limits
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT
-from meshwell.native import _flows
 
 MAX_LINK_COUNT = 16  # whose flows are kept, so that reconnecting does not reset them
+LIMITED_SHARE_SMOOTHING = 1 / 32
+MIN_REPORTED_ENERGY_RATIO = 3.0  # to the median pull's. Smaller pulls are often limited by chance.
+
+
+class FlowArguments(NamedTuple):
+    flows: Float32Array  # (row, flow, column): each channel's in this cycle, then the long one
+    limited_shares: Float32Array  # (row): the part of the pulls that was refused, recently
+    rows: bytes  # (link)
+    energy_weights: Float32Array  # (flow, column)
+    peaks: Float32Array  # (column): of the long flow
+    energy_limits: Float32Array  # (link)
+    peak_factors: Float32Array  # (link)
+    min_reported_energy_ratio: float = MIN_REPORTED_ENERGY_RATIO
+    limited_share_smoothing: float = LIMITED_SHARE_SMOOTHING
 
 
 class LinkFlows:
     def __init__(self, member_limits: MemberLimits, parameter_count: int) -> None:
         self._limits = member_limits
-        self._get_limits = lru_cache(8)(member_limits.compute_flow_limits)
+        self._limited_shares = np.zeros(MAX_LINK_COUNT, np.float32)
         self._rows: dict[int, int] = {}  # by slot, least recently mixed first
         self._long_flows = np.zeros((MAX_LINK_COUNT, parameter_count + 1), np.float32)
         self._long_variances = np.zeros(parameter_count + 1, np.float32)
         self._indexes = np.zeros(0, np.int64)
-        # By row: this cycle's flow of each channel, then the long flow of the scores.
         self._flows = np.zeros((0, CHANNEL_COUNT + 1, 0), np.float32)
-        self._limited = slice(0, None)
+        self._columns = slice(0, None)
+        self._select_links(())
 
     def start_cycle(
         self,
@@ -42,39 +55,43 @@ class LinkFlows:
         `durations` are the windows' lengths in time scales.
         """
         long_flows = self._long_flows[: len(self._rows)]
-        for row, row_flows in zip(long_flows, self._flows[:, -1, self._limited], strict=True):
+        for row, row_flows in zip(long_flows, self._flows[:, -1, self._columns], strict=True):
             row[self._indexes] = row_flows
-        self._indexes, self._limited = indexes, slice(-len(indexes), None)
+        self._indexes, self._columns = indexes, slice(-len(indexes), None)
         retentions = np.exp(durations * (-1 / limits.LONG_FLOW_TIME_SCALES))
         self._flows = np.zeros((len(long_flows), CHANNEL_COUNT + 1, scales.shape[1]), np.float32)
-        self._flows[:, -1, self._limited] = long_flows.take(indexes, axis=1) * retentions
-        variances = np.square(scales[[0, 1, 2, 0], self._limited])
+        self._flows[:, -1, self._columns] = long_flows.take(indexes, axis=1) * retentions
+        variances = np.square(scales[[0, 1, 2, 0], self._columns])
         variances[-1] += self._long_variances[indexes] * np.square(retentions)
         self._long_variances[indexes] = variances[-1]
         self._weights = np.zeros(self._flows.shape[1:], np.float32)
-        self._weights[:, self._limited] = self._limits.compute_energy_weights(amplitudes) / variances
-        self._peaks = np.full(scales.shape[1], np.inf, np.float32)
-        self._peaks[self._limited] = np.sqrt(variances[-1])
-
-    def admit_pulls(
-        self, deviations: Float32Array, slots: tuple[int, ...], step: int
-    ) -> Float32Array:
-        """Replace the links' deviations, which follow the learner's own, by their pulls.
-
-        Return, by link, the admitted part of the pulls, and their energy over the median link's.
-        """
-        rows, factors = bytes(map(self._assign_row, slots)), np.empty((2, len(slots)), np.float32)
-        step_limits = self._get_limits(slots), limits.MEDIAN_ENERGY_FACTORS[step]
-        _flows.admit_pulls(
-            deviations, factors, self._flows, rows, self._weights, self._peaks, *step_limits
+        self._weights[:, self._columns] = (
+            self._limits.compute_energy_weights(amplitudes) / variances
         )
-        return factors
+        self._peaks = np.full(scales.shape[1], np.inf, np.float32)
+        self._peaks[self._columns] = np.sqrt(variances[-1])
+
+    def get_arguments(self, slots: tuple[int, ...]) -> FlowArguments:
+        if slots != self.mixed_slots:
+            self._select_links(slots)
+        rows, energies, factors = self._link_arguments
+        return FlowArguments(
+            self._flows, self._limited_shares, rows, self._weights, self._peaks, energies, factors
+        )
+
+    def get_limited_share(self, slot: int) -> float:
+        return self._limited_shares.item(self._rows[slot]) if slot in self._rows else 0.0
+
+    def _select_links(self, slots: tuple[int, ...]) -> None:
+        self.mixed_slots = slots
+        energies, peak_factors = self._limits.compute_flow_limits(slots)
+        self._link_arguments = bytes(map(self._assign_row, slots)), energies, peak_factors
 
     def _assign_row(self, slot: int) -> int:
         row = self._rows.pop(slot, None)
         if row is None and len(self._rows) == MAX_LINK_COUNT:
             row = self._rows.pop(next(iter(self._rows)))
-            self._long_flows[row] = self._flows[row] = 0
+            self._long_flows[row] = self._flows[row] = self._limited_shares[row] = 0
         elif row is None:
             row = len(self._rows)
             self._flows = np.insert(self._flows, row, 0, axis=0)

@@ -4,6 +4,7 @@ Limits are in units of the sum that the whole alliance is expected to reach, whi
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -19,8 +20,8 @@ CHANNEL_WEIGHTS = np.array([[1], [4], [4]], np.float32)  # in that mean square, 
 # By step: the largest part of one member's value that reaches a neighbor, and the variance left.
 STEP_REACHES = (1.0, 0.25, 0.07, 0.03, 0.015, 0.01, 0.01)
 STEP_VARIANCES = (1.0, 0.17, 0.04, 0.01, 0.003, 0.001, 0.001)
-# A limit grows by this multiple of the range of the middle third of the sources' values.
-RANGE_FACTOR, PROBE_RANGE_FACTOR = 4.0, 0.0
+# A parameter's limit grows by this multiple of the range of the middle third of its values.
+RANGE_FACTOR = 4.0
 # A flow's energy may exceed the median link's by these multiples of: the average share, the
 # member's share above the average, and the largest share, of which any link may relay a part.
 AVERAGE_ENERGY_FACTOR, EXCESS_ENERGY_FACTOR, RELAYED_ENERGY_FACTOR = 0.3, 1.0, 0.02
@@ -40,8 +41,9 @@ MIN_VARIANCE_SHARE = 0.03
 
 
 class StepLimits(NamedTuple):
-    deviations: Float32Array  # (channel, source)
-    probe_deviations: Float32Array  # (channel, source)
+    deviations: Float32Array  # from the median, by (parameters or probes, channel, source)
+    range_factor: float
+    median_energy_factor: float
 
 
 def compute_scales(expected_amplitudes: Float32Array) -> Float32Array:
@@ -63,10 +65,11 @@ class MemberLimits:
         shares = (ratios / self.declared_amplitude) ** 2
         self._shares[self.is_member] = np.maximum(shares, 1 / self.member_count)
         self._max_share = float(self._shares.max())
+        self.get_step_limits = lru_cache(32)(self._compute_step_limits)
         weight = min(INFORMATION_ENERGY_FACTOR / self._max_share, MAX_INFORMATION_ENERGY_WEIGHT)
         self._flow_weights = np.array([[1], [weight], [weight], [1]], np.float32)
 
-    def compute_step_limits(self, step: int, slots: Sequence[int]) -> StepLimits:
+    def _compute_step_limits(self, step: int, slots: Sequence[int]) -> StepLimits:
         """Return the limits of the values that `slots` send in `step`.
 
         After step 0, a value can carry a part of any member's sums.
@@ -78,7 +81,8 @@ class MemberLimits:
         largest = np.minimum(MAX_SHARE_FACTOR * shares, 4)
         deviations = reach * np.stack([MAX_SCORE_DEVIATIONS * np.sqrt(largest), largest, largest])
         probe_deviations = np.full_like(deviations, 2 * STEP_VARIANCES[step] ** 0.5)
-        return StepLimits(deviations, probe_deviations)
+        deviations = np.stack([deviations, probe_deviations])
+        return StepLimits(deviations, RANGE_FACTOR, MEDIAN_ENERGY_FACTORS[step])
 
     def compute_flow_limits(self, slots: Sequence[int]) -> Float32Array:
         """Return the links' energies above the median link's, and their peak long flows."""
@@ -89,15 +93,15 @@ class MemberLimits:
         return np.stack([energies, MAX_LONG_FLOW_DEVIATIONS * np.sqrt(shares + relayed_share)])
 
     def compute_energy_weights(self, expected_amplitudes: Float32Array) -> Float32Array:
-        """Return the (flow, parameter) weights of the squares of flows, in units of their scales."""
+        """Return the (flow, parameter) weights of squared flows, in units of their scales."""
         weights = np.square(np.minimum(expected_amplitudes, FULL_WEIGHT_AMPLITUDE) + 1e-3)
         weights /= max(weights.sum(), MIN_ENERGY_WINDOW_COUNT)
         return np.asarray(self._flow_weights * weights)
 
     def fit_own_sums(self, sums: Float32Array, scales: Float32Array, own_slot: int) -> None:
         """Lower the member's weights until its sums are within the limits, which adds no bias."""
-        limits = self.compute_step_limits(0, [own_slot])
-        score, curvature, variance = np.abs(sums) / (scales * limits.deviations)
+        limits = self.get_step_limits(0, (own_slot,))
+        score, curvature, variance = np.abs(sums) / (scales * limits.deviations[0])
         excess = np.maximum(np.maximum(score, curvature), np.sqrt(np.maximum(variance, 1)))
         scale_weights(sums, 1 / excess)
         mean_square = np.square(CHANNEL_WEIGHTS * sums / scales).sum() / sums.shape[1]

@@ -11,6 +11,7 @@ CHANNEL_COUNT = 3
 # A code is one byte. Its values are 14% apart from about CODE_UNIT up to a million.
 CODE_UNIT, CODES_PER_NEPER = 0.03, 7.0
 CODE_VALUES = (CODE_UNIT * np.sinh((np.arange(256) - 128) / CODES_PER_NEPER)).astype(np.float32)
+CODE_FORMAT = CODE_VALUES, CODE_UNIT, CODES_PER_NEPER
 INDEX_BYTES = 2
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.learning import payload
-from meshwell.learning.averaging import Averager, Codes, LinkRecord, list_columns
+from meshwell.learning.averaging import Averager, Codes, list_columns
 from meshwell.learning.contribution import Contribution
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
@@ -130,8 +130,8 @@ class SharedModel:
 
     def get_neighbor_status(self, slot: int) -> tuple[bool, bool, float]:
         """Return whether the neighbor is mixed, whether it is limited, and its limited share."""
-        link = self.averager.links.get(slot, LinkRecord())
-        return link.is_mixed, link.limited_share >= MIN_REPORTED_LIMITED_SHARE, link.limited_share
+        share = self.averager.flows.get_limited_share(slot)
+        return slot in self.averager.flows.mixed_slots, share >= MIN_REPORTED_LIMITED_SHARE, share
 
     def run_round(
         self, schedule_round: int, neighbor_slots: Sequence[int], is_releasing: bool

@@ -1,8 +1,8 @@
-/* Order statistics across neighbors, for learning.averaging and learning.state.
+/* Robust means across neighbors, for learning.averaging and learning.state.
  * A matrix is (channel, column). Lists of columns increase. */
-#include "native.h"
+#include "averaging_flows.h"
 
-enum { CHANNEL_COUNT = 3, MAX_SOURCE_COUNT = 16, BLOCK_SIZE = 64 };
+enum { MAX_SOURCE_COUNT = 16, BLOCK_SIZE = 64 };
 
 typedef float Block[MAX_SOURCE_COUNT][BLOCK_SIZE];
 typedef struct {
@@ -74,51 +74,85 @@ VECTORIZED static void limit_block(float *values, Py_ssize_t stride, int source_
         }
 }
 
-static PyObject *decode_sources(PyObject *self, PyObject *args) {
-    BUFFER(values); BUFFER(table);
-    Sources sources __attribute__((cleanup(release_sources))) = {0};
-    PyObject *list;
-    if (!PyArg_ParseTuple(args, "w*O!y*", &values, &PyList_Type, &list, &table)) return NULL;
-    REQUIRE(parse_sources(list, 1, &sources) && COUNT(table, float) == 256);
-    const int64_t *columns = sources.items[0].columns.buf;
-    Py_ssize_t count = COUNT(sources.items[0].columns, int64_t);
-    REQUIRE(COUNT(values, float) == sources.count * CHANNEL_COUNT * count);
-    for (int k = 0; k < sources.count; k++)
+/* Decodes each source into the first one's columns. A column that it lacks becomes zero, and so
+ * does a negative variance. */
+static void decode_sources(float *values, Sources *sources, const float *table, Py_ssize_t probe_count) {
+    const int64_t *columns = sources->items[0].columns.buf;
+    Py_ssize_t count = COUNT(sources->items[0].columns, int64_t);
+    for (int k = 0; k < sources->count; k++, values += CHANNEL_COUNT * count) {
+        Source *source = sources->items + k;
         for (Py_ssize_t start = 0; start < count; start += BLOCK_SIZE) {
-            Source *source = sources.items + k;
             int positions[BLOCK_SIZE], size = Py_MIN(BLOCK_SIZE, count - start);
             find_columns(source, columns + start, size, positions);
             for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
                 uint8_t *codes = (uint8_t *)source->codes.buf + channel * COUNT(source->columns, int64_t);
-                float *row = (float *)values.buf + (k * CHANNEL_COUNT + channel) * count + start;
-                for (int i = 0; i < size; i++)
-                    row[i] = positions[i] < 0 ? 0 : ((float *)table.buf)[codes[positions[i]]];
+                float *row = values + channel * count + start;
+                for (int i = 0; i < size; i++) row[i] = positions[i] < 0 ? 0 : table[codes[positions[i]]];
             }
         }
-    Py_RETURN_NONE;
+        float *variances = values + 2 * count;
+        for (Py_ssize_t i = probe_count; i < count; i++) variances[i] = variances[i] > 0 ? variances[i] : 0;
+    }
 }
 
-static PyObject *limit_deviations(PyObject *self, PyObject *args) {
-    BUFFER(values); BUFFER(medians); BUFFER(scales); BUFFER(limits);
-    Py_ssize_t start, end;
-    float range_factor;
-    if (!PyArg_ParseTuple(args, "w*w*y*y*fnn", &values, &medians, &scales, &limits, &range_factor,
-                          &start, &end))
+/* As learning.payload.encode_values. */
+VECTORIZED static void encode_values(uint8_t *codes, const float *values, Py_ssize_t count, float unit,
+                                     float codes_per_neper) {
+    for (Py_ssize_t i = 0; i < count; i++) {
+        float size = fabsf(values[i]) / unit;
+        float steps = compute_log2(size + sqrtf(size * size + 1)) * (float)M_LN2 * codes_per_neper;
+        steps = steps < 128 ? steps : 128;
+        float code = copysignf(steps, values[i]) + 128.5f;
+        codes[i] = code < 255 ? code : 255;
+    }
+}
+
+static PyObject *mix_step(PyObject *self, PyObject *args) {
+    BUFFER(mixed_buffer); BUFFER(earlier_buffer); BUFFER(scales); BUFFER(table); BUFFER(limits);
+    Sources sources __attribute__((cleanup(release_sources))) = {0};
+    Flows flows __attribute__((cleanup(release_flows))) = {0};
+    PyObject *list;
+    Py_ssize_t probe_count;
+    float degree, momentum, unit, codes_per_neper, range_factor, median_factor;
+    if (!PyArg_ParseTuple(args, "w*w*y*O!nff" "y*ff" "y*ff" "w*w*y*y*y*y*y*ff", &mixed_buffer, &earlier_buffer,
+                          &scales, &PyList_Type, &list, &probe_count, &degree, &momentum, &table, &unit,
+                          &codes_per_neper, &limits, &range_factor, &median_factor, &flows.flows,
+                          &flows.limited_shares, &flows.rows, &flows.weights, &flows.peaks,
+                          &flows.energy_limits, &flows.peak_factors, &flows.min_reported_ratio,
+                          &flows.smoothing))
         return NULL;
-    Py_ssize_t count = COUNT(scales, float) / CHANNEL_COUNT;
-    Py_ssize_t source_count = COUNT(limits, float) / CHANNEL_COUNT;
-    REQUIRE(0 < source_count && source_count <= MAX_SOURCE_COUNT);
-    REQUIRE(0 <= start && end <= count && medians.len == scales.len);
-    REQUIRE(COUNT(values, float) == source_count * CHANNEL_COUNT * count);
-    for (int channel = 0; channel < CHANNEL_COUNT; channel++)
-        for (Py_ssize_t column = start; column < end; column += BLOCK_SIZE) {
-            Py_ssize_t offset = channel * count + column;
-            limit_block((float *)values.buf + offset, CHANNEL_COUNT * count, source_count,
-                        Py_MIN(BLOCK_SIZE, end - column), (float *)medians.buf + offset,
-                        (float *)scales.buf + offset, (float *)limits.buf + channel * source_count,
-                        range_factor);
+    REQUIRE(parse_sources(list, 1, &sources) && COUNT(table, float) == 256);
+    Py_ssize_t count = COUNT(sources.items[0].columns, int64_t), size = CHANNEL_COUNT * count;
+    REQUIRE(COUNT(scales, float) == size && mixed_buffer.len == scales.len && earlier_buffer.len == scales.len);
+    REQUIRE(0 <= probe_count && probe_count <= count && are_flows_valid(&flows, sources.count - 1, count));
+    REQUIRE(COUNT(limits, float) == 2 * CHANNEL_COUNT * sources.count);
+    float *values = PyMem_New(float, sources.count * size), factors[MAX_LINK_COUNT];
+    if (!values) return PyErr_NoMemory();
+    float *mixed = mixed_buffer.buf, *earlier = earlier_buffer.buf;
+
+    decode_sources(values, &sources, table.buf, probe_count);
+    for (Py_ssize_t start = 0, end; start < count; start = end) {
+        int is_probe = start < probe_count;
+        end = Py_MIN(start + BLOCK_SIZE, is_probe ? probe_count : count);
+        for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+            Py_ssize_t offset = channel * count + start;
+            float *source_limits = (float *)limits.buf + (is_probe * CHANNEL_COUNT + channel) * sources.count;
+            limit_block(values + offset, size, sources.count, end - start, mixed + offset,
+                        (float *)scales.buf + offset, source_limits, is_probe ? 0 : range_factor);
         }
-    Py_RETURN_NONE;
+    }
+    admit_pulls(values, factors, &flows, median_factor, sources.count - 1, count);
+    for (Py_ssize_t i = 0; i < size; i++) {
+        float own = mixed[i] + values[i]; /* the median and the learner's own deviation */
+        mixed[i] = own + momentum * (own - earlier[i]);
+        earlier[i] = own;
+    }
+    for (int k = 1; k < sources.count; k++)
+        add_multiple(mixed, values + k * size, factors[k - 1] * (1 + momentum) / degree, size);
+    PyMem_Free(values);
+    PyObject *codes = PyBytes_FromStringAndSize(NULL, size);
+    if (codes) encode_values((uint8_t *)PyBytes_AsString(codes), mixed, size, unit, codes_per_neper);
+    return codes;
 }
 
 VECTORIZED static void average_block(Block votes, int vote_count, int trimmed_count, int size,
@@ -161,4 +195,4 @@ static PyObject *compute_trimmed_means(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_averaging, METHOD(decode_sources), METHOD(limit_deviations), METHOD(compute_trimmed_means))
+DEFINE_MODULE(_averaging, METHOD(mix_step), METHOD(compute_trimmed_means))

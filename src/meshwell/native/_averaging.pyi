@@ -3,23 +3,18 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-# Decodes each source's (columns, codes) into the first source's columns. One that it lacks is zero.
-def decode_sources(
-    values: NDArray[np.float32],  # (source, channel, column)
-    sources: Sequence[tuple[NDArray[np.int64], bytes]],  # a list
-    table: NDArray[np.float32],
+# Returns the codes of `mixed`. tests/learning/averaging_twin.py states the arithmetic.
+def mix_step(
+    mixed: NDArray[np.float32],  # (channel, column), overwritten
+    earlier: NDArray[np.float32],  # the learner's own limited values, replaced by this step's
+    scales: NDArray[np.float32],
+    sources: Sequence[tuple[NDArray[np.int64], bytes]],  # a list of columns and codes, own first
+    probe_count: int,
+    degree: float,
+    momentum: float,
     /,
-) -> None: ...
-def limit_deviations(
-    values: NDArray[np.float32],  # (source, channel, column)
-    medians: NDArray[np.float32],  # (channel, column)
-    scales: NDArray[np.float32],  # (channel, column)
-    limits: NDArray[np.float32],  # (channel, source)
-    range_factor: float,
-    start_column: int,
-    end_column: int,
-    /,
-) -> None: ...
+    *fields: object,  # of payload.CODE_FORMAT, limits.StepLimits and flows.FlowArguments
+) -> bytes: ...
 
 # Replaces each of `values`, which also stands in for the votes that `parts` lack.
 def compute_trimmed_means(

@@ -1,8 +1,32 @@
-/* The per-round loop of learning.flows, which states the limits. */
+/* The limits on flows, which learning.flows describes. */
 #include "native.h"
 
 /* A link has a flow for each channel in this cycle, and then the long flow of its scores. */
 enum { CHANNEL_COUNT = 3, FLOW_COUNT = 4, MAX_LINK_COUNT = 16 };
+
+/* The fields of learning.flows.FlowArguments. */
+typedef struct {
+    Py_buffer flows, limited_shares, rows, weights, peaks, energy_limits, peak_factors;
+    float min_reported_ratio, smoothing;
+} Flows;
+
+static void release_flows(Flows *flows) {
+    Py_buffer *buffers[] = {&flows->flows, &flows->limited_shares, &flows->rows, &flows->weights,
+                            &flows->peaks, &flows->energy_limits, &flows->peak_factors};
+    for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++) PyBuffer_Release(buffers[i]);
+}
+
+static int are_flows_valid(const Flows *flows, int link_count, Py_ssize_t count) {
+    int is_valid = flows->rows.len == link_count && COUNT(flows->energy_limits, float) == link_count &&
+                   COUNT(flows->peak_factors, float) == link_count && COUNT(flows->peaks, float) == count &&
+                   COUNT(flows->weights, float) == FLOW_COUNT * count;
+    for (int link = 0; link < flows->rows.len; link++) {
+        int row = ((uint8_t *)flows->rows.buf)[link];
+        is_valid &= (row + 1) * FLOW_COUNT * count <= COUNT(flows->flows, float);
+        is_valid &= row < COUNT(flows->limited_shares, float);
+    }
+    return is_valid;
+}
 
 /* Once `factor` of a pull is added, a flow's energy is a * factor^2 + 2 * b * factor + c. */
 typedef struct { float a, b, c; } Energy;
@@ -52,49 +76,40 @@ static double solve_factor(Energy energy, double limit) {
     return a > 0 ? (sqrt(b * b + a * fmax(0, limit - energy.c)) - b) / a : 1;
 }
 
-static PyObject *admit_pulls(PyObject *self, PyObject *args) {
-    BUFFER(values); BUFFER(factors); BUFFER(flows); BUFFER(rows); BUFFER(weights); BUFFER(peaks);
-    BUFFER(limits);
-    float median_factor;
-    if (!PyArg_ParseTuple(args, "w*w*w*y*y*y*y*f", &values, &factors, &flows, &rows, &weights, &peaks,
-                          &limits, &median_factor))
-        return NULL;
-    Py_ssize_t count = COUNT(peaks, float), link_count = rows.len;
-    REQUIRE(link_count <= MAX_LINK_COUNT && COUNT(weights, float) == FLOW_COUNT * count);
-    REQUIRE(factors.len == limits.len && COUNT(limits, float) == 2 * link_count);
-    REQUIRE(COUNT(values, float) == (1 + link_count) * CHANNEL_COUNT * count);
-    float *pulls[MAX_LINK_COUNT], *link_flows[MAX_LINK_COUNT], *factor = factors.buf, *limit = limits.buf;
-    for (int link = 0; link < link_count; link++) {
-        int row = ((uint8_t *)rows.buf)[link];
-        REQUIRE((row + 1) * FLOW_COUNT * count <= COUNT(flows, float));
-        pulls[link] = (float *)values.buf + (1 + link) * CHANNEL_COUNT * count;
-        link_flows[link] = (float *)flows.buf + row * FLOW_COUNT * count;
-        compute_pulls(pulls[link], values.buf, link_flows[link] + CHANNEL_COUNT * count, peaks.buf,
-                      limit[link_count + link], count);
-        factor[link] = 1;
-    }
+/* Replaces the links' deviations, which follow the learner's `own`, by their pulls. Sets the
+ * `factors` at which they are admitted, and adds them to the flows. */
+static void admit_pulls(float *own, float *factors, const Flows *flows, float median_factor,
+                        int link_count, Py_ssize_t count) {
+    const uint8_t *rows = flows->rows.buf;
+    const float *energy_limits = flows->energy_limits.buf, *peak_factors = flows->peak_factors.buf;
+    float *pulls[MAX_LINK_COUNT], *link_flows[MAX_LINK_COUNT];
     float sizes[MAX_LINK_COUNT] = {0}, requests[MAX_LINK_COUNT];
+    for (int link = 0; link < link_count; link++) {
+        pulls[link] = own + (1 + link) * CHANNEL_COUNT * count;
+        link_flows[link] = (float *)flows->flows.buf + rows[link] * FLOW_COUNT * count;
+        compute_pulls(pulls[link], own, link_flows[link] + CHANNEL_COUNT * count, flows->peaks.buf,
+                      peak_factors[link], count);
+        factors[link] = 1;
+    }
     for (int flow = 0; flow < FLOW_COUNT; flow++) {
         Energy energies[MAX_LINK_COUNT];
         for (int link = 0; link < link_count; link++) {
             Energy energy = energies[link] =
                 compute_energy(pulls[link] + flow % CHANNEL_COUNT * count, link_flows[link] + flow * count,
-                               (float *)weights.buf + flow * count, count);
+                               (float *)flows->weights.buf + flow * count, count);
             requests[link] = energy.a + 2 * energy.b + energy.c;
             sizes[link] += energy.a;
         }
         float margin = median_factor * select_median(requests, link_count);
         for (int link = 0; link < link_count; link++)
-            factor[link] = fmin(factor[link], solve_factor(energies[link], limit[link] + margin));
+            factors[link] = fmin(factors[link], solve_factor(energies[link], energy_limits[link] + margin));
     }
-    float median_size = select_median(sizes, link_count) + 1e-12;
+    float min_reported_size = flows->min_reported_ratio * select_median(sizes, link_count);
     for (int link = 0; link < link_count; link++) {
-        factor[link_count + link] = sizes[link] / median_size;
+        float *share = (float *)flows->limited_shares.buf + rows[link];
+        *share += flows->smoothing * ((sizes[link] > min_reported_size) * (1 - factors[link]) - *share);
         for (int flow = 0; flow < FLOW_COUNT; flow++)
             add_multiple(link_flows[link] + flow * count, pulls[link] + flow % CHANNEL_COUNT * count,
-                         factor[link], count);
+                         factors[link], count);
     }
-    Py_RETURN_NONE;
 }
-
-DEFINE_MODULE(_flows, METHOD(admit_pulls))

@@ -1,0 +1,58 @@
+"""`mix_step` of native/_averaging.c in NumPy. It searches for each factor on a grid."""
+
+import numpy as np
+
+from meshwell.learning.payload import decode_values
+
+CANDIDATE_FACTORS = np.linspace(0, 1, 1_001)
+
+
+def decode_sources(sources, probe_count):
+    values = np.array(
+        [
+            decode_values(data) @ np.equal.outer(columns, sources[0].columns)
+            for columns, data in sources
+        ]
+    )
+    values[:, 2, probe_count:] = values[:, 2, probe_count:].clip(0)
+    return values
+
+
+def limit_deviations(values, scales, probe_count, step_limits):
+    """Return the medians and the deviations."""
+    ordered, trimmed_count = np.sort(values, axis=0), len(values) // 3
+    ranges = step_limits.range_factor * (ordered[~trimmed_count] - ordered[trimmed_count])
+    limits, probe_limits = step_limits.deviations.swapaxes(1, 2)[..., None] * scales
+    limits = np.where(np.arange(scales.shape[1]) < probe_count, probe_limits, limits + ranges)
+    medians = np.median(values, axis=0)
+    return medians, (values - medians).clip(-limits, limits)
+
+
+def admit_pulls(deviations, arguments, median_factor):
+    """Return the pulls, the factors and the new flows, by link."""
+    pulls, to_median = np.float64(deviations[1:] - deviations[0]), -deviations[0, 0]
+    flows = arguments.flows[list(arguments.rows)]
+    peaks = np.outer(arguments.peak_factors, arguments.peaks)
+    pulls[:, 0] = pulls[:, 0].clip(
+        np.minimum(-peaks - flows[:, -1], np.minimum(to_median, 0)),
+        np.maximum(peaks - flows[:, -1], np.maximum(to_median, 0)),
+    )
+    changes = pulls[:, [0, 1, 2, 0]]
+    candidates = flows + np.multiply.outer(CANDIDATE_FACTORS, changes)
+    energies = (arguments.energy_weights * candidates**2).sum(-1)  # (candidate, link, flow)
+    medians = np.sort(energies[-1], axis=0)[len(pulls) // 2]
+    max_energies = np.maximum(
+        arguments.energy_limits[:, None] + median_factor * medians, energies[0]
+    )
+    factors = (CANDIDATE_FACTORS[:, None] * (energies <= max_energies).all(-1)).max(0)
+    return pulls, factors, flows + factors[:, None, None] * changes
+
+
+def mix_step(earlier, scales, sources, probe_count, degree, momentum, step_limits, arguments):
+    """Return the mixed values, the learner's own limited values, and the links' new flows."""
+    values = decode_sources(sources, probe_count)
+    medians, deviations = limit_deviations(values, scales, probe_count, step_limits)
+    pulls, factors, flows = admit_pulls(deviations, arguments, step_limits.median_energy_factor)
+    own = medians + deviations[0]
+    mixed = own + np.tensordot(factors, pulls, 1) / degree
+    return mixed + momentum * (mixed - earlier), own, flows

@@ -1,0 +1,127 @@
+"""The alliance's sums, and what one member can change in them."""
+
+import numpy as np
+import pytest
+
+from meshwell.learning import CYCLE_ROUND_COUNT, limits
+from meshwell.learning.averaging import PROBE_COLUMN_COUNT, Averager, Codes, list_columns
+from meshwell.learning.flows import MAX_LINK_COUNT, FlowArguments
+from meshwell.learning.limits import MemberLimits
+from meshwell.learning.payload import CODE_FORMAT, decode_values, encode_values
+from meshwell.native import _averaging
+from tests.learning import averaging_twin
+
+MEMBER_COUNT, PARAMETER_COUNT, CYCLE_COUNT = 20, 100, 40
+COLUMNS = list_columns(np.arange(PARAMETER_COUNT), PARAMETER_COUNT)
+ONES = np.ones(PARAMETER_COUNT + 1, np.float32)
+MEMBER_LIMITS = MemberLimits(np.ones(MEMBER_COUNT), np.ones(MEMBER_COUNT))
+NEIGHBOR_SLOTS = (np.add.outer(range(MEMBER_COUNT), [1, -1, 4, -4, 7, -7]) % MEMBER_COUNT).tolist()
+
+
+def mix_all(averagers, neighbor_slots, step, sent):
+    return [
+        averager.mix_step(step, {slot: Codes(COLUMNS, sent[slot]) for slot in slots})
+        for averager, slots in zip(averagers, neighbor_slots, strict=True)
+    ]
+
+
+def run_cycles(offsets=0.0):
+    """Return the mean sums by cycle, when slot 0 adds `offsets`. Honest scores have variance 1."""
+    rng, results = np.random.default_rng(0), []
+    averagers = [Averager(MEMBER_LIMITS, slot, PARAMETER_COUNT) for slot in range(MEMBER_COUNT)]
+    for _ in range(CYCLE_COUNT):
+        sums = np.full((MEMBER_COUNT, 3, len(ONES)), 1 / MEMBER_COUNT, np.float32)
+        sums[:, 0] = rng.normal(0, MEMBER_COUNT**-0.5, sums[:, 0].shape)
+        sent = [
+            averager.start_cycle(COLUMNS, own_sums, ONES, ONES / 400)
+            for averager, own_sums in zip(averagers, sums, strict=True)
+        ]
+        for step in range(CYCLE_ROUND_COUNT):
+            sent[0] = encode_values(decode_values(sent[0]) + offsets)
+            sent = mix_all(averagers, NEIGHBOR_SLOTS, step, sent)
+        results.append(np.mean([averager.get_sums()[:3] for averager in averagers[1:]], axis=0))
+    return np.array(results)
+
+
+def test_honest_sums_pass_the_limits():
+    scores, curvatures, variances = run_cycles().swapaxes(0, 1)
+    weight = curvatures.mean()  # All members lower their weights alike, which changes no step.
+    assert scores.std() == pytest.approx(weight, rel=0.1)
+    np.testing.assert_allclose([curvatures, np.sqrt(variances)], weight, rtol=0.14)  # one code
+
+
+@pytest.mark.parametrize("offset", [10, 100, 1e6])
+@pytest.mark.parametrize(("count", "max_bias"), [(1, 0.55), (PARAMETER_COUNT, 0.2)])
+def test_persistent_offset_is_limited_by_the_long_flow(monkeypatch, offset, count, max_bias):
+    offsets = np.outer([offset, 0, 0], np.isin(COLUMNS, range(count)))
+    expected = run_cycles()
+    assert (run_cycles(offsets) - expected)[:, 0, :count].mean() < max_bias
+    monkeypatch.setattr(limits, "LONG_FLOW_TIME_SCALES", 1e-6)
+    assert (run_cycles(offsets) - expected)[:, 0, :count].mean() > 1.5 * max_bias
+
+
+def test_negative_variance_counts_as_zero():
+    offsets = np.zeros((3, len(COLUMNS)))
+    offsets[2, PROBE_COLUMN_COUNT] = -1e6
+    assert run_cycles(offsets)[:, 2, 0].min() > 0.5 * run_cycles()[:, 2, 0].min()
+
+
+def test_flows_survive_an_absence_and_only_the_oldest_link_is_forgotten():
+    averager = Averager(MEMBER_LIMITS, MEMBER_COUNT - 1, PARAMETER_COUNT)
+    zeros, offsets = (
+        Codes(COLUMNS, encode_values(np.outer([size, 0, 0], COLUMNS >= 0))) for size in (0, 100)
+    )
+
+    def admit_offset(slot):
+        averager.start_cycle(COLUMNS, np.zeros((3, len(ONES)), np.float32), ONES, 0 * ONES)
+        averager.mix_step(0, {slot: offsets, 1: zeros, 2: zeros})
+        return averager.get_sums().scores.mean()
+
+    first_score = admit_offset(0)
+    admit_offset(3)
+    assert admit_offset(0) == pytest.approx((3**0.5 - 1) * first_score, rel=1e-3)
+    for slot in range(3, MAX_LINK_COUNT + 1):
+        admit_offset(slot)
+    assert admit_offset(0) == pytest.approx(first_score)
+
+
+@pytest.mark.parametrize(("covered_count", "expected"), [(600, 1), (300, 2), (20, 30), (1, 600)])
+def test_inflation_is_the_member_count_over_the_members_covered(covered_count, expected):
+    rng, member_limits = np.random.default_rng(0), MemberLimits(np.ones(600), np.ones(600))
+    rings = [rng.permutation(covered_count) for _ in range(3)]
+    neighbors = [np.roll(ring, shift)[ring.argsort()] for ring in rings for shift in (1, -1)]
+    averagers = [Averager(member_limits, slot, PARAMETER_COUNT) for slot in range(covered_count)]
+    zeros = np.zeros((3, len(ONES)), np.float32)
+    sent = [averager.start_cycle(COLUMNS, zeros, ONES, ONES) for averager in averagers]
+    for step in range(CYCLE_ROUND_COUNT):
+        sent = mix_all(averagers, np.transpose(neighbors).tolist(), step, sent)
+    inflation = np.median([averager.get_sums().inflation for averager in averagers])
+    # The excess is the mean of 24 squares. The rounding of the codes adds a little.
+    assert 0.3 * (expected - 1) <= inflation - 1 <= 2.2 * (expected - 1) + 0.15
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_kernel_equals_its_twin(seed):
+    rng = np.random.default_rng(seed)
+    link_count, sources = rng.integers(1, 9), []
+    for _ in range(1 + link_count):
+        columns = list_columns(np.flatnonzero(rng.random(3 * seed) < 0.9), 3 * seed)
+        values = rng.normal(0, rng.lognormal(), (3, len(columns)))
+        sources.append(Codes(columns, encode_values(values)))
+    count, rows = len(sources[0].columns), rng.permutation(10)[:link_count]
+    mixed, earlier, scales = rng.random((3, 3, count), "f")
+    arguments = earlier, scales, sources, PROBE_COLUMN_COUNT, 7, 0.2
+    step_limits = limits.StepLimits(rng.random((2, 3, 1 + link_count), "f"), 1.5, 1.1)
+    flow_arguments = FlowArguments(
+        *(rng.standard_normal((10, 4, count), "f"), np.zeros(10, "f"), bytes(rows.tolist())),
+        *(rng.random((4, count), "f") / count, 9 * rng.random(count, "f")),
+        *rng.random((2, link_count), "f") / 3,
+    )
+    expected = averaging_twin.mix_step(*arguments, step_limits, flow_arguments)
+    codes = _averaging.mix_step(mixed, *arguments, *CODE_FORMAT, *step_limits, *flow_arguments)
+    for actual, values in zip((mixed, earlier, flow_arguments.flows[rows]), expected, strict=True):
+        np.testing.assert_allclose(actual, values, atol=3e-3 * np.abs(values).max())
+    low, high = (
+        decode_values(encode_values(mixed + error * abs(mixed))) for error in (-1e-4, 1e-4)
+    )
+    assert np.all((low <= decode_values(codes)) & (decode_values(codes) <= high))
