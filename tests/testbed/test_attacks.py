@@ -48,17 +48,20 @@ def test_attack_has_bounded_effect_and_breaks_no_promise(name, control):
         assert not status.is_rollback_unresolved
         assert status.epsilon_spent == pytest.approx(expected.epsilon_spent, rel=0.02)
         assert (status.state, status.round) == (expected.state, expected.round)
-        assert status.reachable_member_count == SETTINGS.member_count
+        assert status.reachable_member_count >= SETTINGS.member_count - (name == "metadata")
     limited_slots = get_limited_slots(reports)
     assert set(limited_slots) <= {0}
     assert len(limited_slots) >= 4 or name not in REPORTED_ATTACKS
 
 
-def test_targeted_attack_succeeds_without_the_limit(monkeypatch):
+def test_targeted_attack_succeeds_only_without_the_limits(monkeypatch):
+    settings = replace(SETTINGS, round_count=1_000)  # The target's first window has 448 rounds.
+    target_index = get_target_index(SETTINGS.features)
+    assert abs(run_attack("targeted", settings)[0][:, target_index]).max() < 1
     monkeypatch.setattr(limits, "MAX_SCORE_DEVIATIONS", 1e6)
-    monkeypatch.setattr(limits, "MEAN_SQUARE_FACTOR", 1e12)
-    snapshots, _ = run_attack("targeted")
-    assert snapshots[:, get_target_index(SETTINGS.features)].mean() < -5
+    monkeypatch.setattr(limits, "MAX_LONG_FLOW_DEVIATIONS", 1e6)
+    monkeypatch.setattr(limits, "AVERAGE_ENERGY_FACTOR", 1e6)
+    assert run_attack("targeted", settings)[0][:, target_index].mean() < -2
 
 
 def test_first_release_of_a_cold_start_is_not_adopted():

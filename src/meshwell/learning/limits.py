@@ -24,7 +24,7 @@ STEP_VARIANCES = (1.0, 0.17, 0.04, 0.01, 0.003, 0.001, 0.001)
 RANGE_FACTOR = 4.0
 # A flow's energy may exceed the median link's by these multiples of: the average share, the
 # member's share above the average, and the largest share, of which any link may relay a part.
-AVERAGE_ENERGY_FACTOR, EXCESS_ENERGY_FACTOR, RELAYED_ENERGY_FACTOR = 0.3, 1.0, 0.02
+AVERAGE_ENERGY_FACTOR, EXCESS_ENERGY_FACTOR, RELAYED_ENERGY_FACTOR = 0.1, 2.0, 0.06
 # By step. They rise, so that a link at its limit still takes part in the last, small steps.
 MEDIAN_ENERGY_FACTORS = (1.0, 1.0, 1.05, 1.1, 1.13, 1.15, 1.17)
 # An energy is a mean over at least this many windows, since one honest fraud can dominate a few.
