@@ -23,7 +23,7 @@ STEP_VARIANCES = (1.0, 0.17, 0.04, 0.01, 0.003, 0.001, 0.001)
 # A parameter's limit grows by this multiple of the range of the middle third of its values.
 RANGE_FACTOR = 4.0
 # A flow's energy may exceed the median link's by these multiples of: the average share, the
-# member's share above the average, and the largest share, of which any link may relay a part.
+# member's share above twice that, and the largest share, of which any link may relay a part.
 AVERAGE_ENERGY_FACTOR, EXCESS_ENERGY_FACTOR, RELAYED_ENERGY_FACTOR = 0.1, 2.0, 0.06
 # By step. They rise, so that a link at its limit still takes part in the last, small steps.
 MEDIAN_ENERGY_FACTORS = (1.0, 1.0, 1.05, 1.1, 1.13, 1.15, 1.17)
@@ -88,7 +88,7 @@ class MemberLimits:
         """Return the links' energies above the median link's, and their peak long flows."""
         shares, average_share = self._shares[list(slots)], 1 / self.member_count
         relayed_share = RELAYED_ENERGY_FACTOR * self._max_share
-        energies = EXCESS_ENERGY_FACTOR * (shares - average_share)
+        energies = EXCESS_ENERGY_FACTOR * np.maximum(shares - 2 * average_share, 0)
         energies += AVERAGE_ENERGY_FACTOR * average_share + relayed_share
         return np.stack([energies, MAX_LONG_FLOW_DEVIATIONS * np.sqrt(shares + relayed_share)])
 

@@ -47,9 +47,10 @@ from meshwell.testbed.cluster.fork_server import LearnerHook
 CANARY_COUNT = 16_384  # per run
 FEATURE_SPEC = FeatureSpec("is_fraud", tuple(Field((name,), CANARY_COUNT) for name in "ab"))
 ROUND_INTERVAL_S = 0.05
-# Known legitimate rows enter with each canary, because a learner gives no weight to a window that
-# seems empty. Their number grows with the noise multiplier.
+# Known rows enter with each canary, because a learner gives no weight to a window that seems
+# empty. Their number grows with the noise multiplier.
 MIN_BACKGROUND_ROW_COUNT, BACKGROUND_ROWS_PER_NOISE_MULTIPLIER = 24, 14
+BACKGROUND_FRAUD_RATE = 0.015
 BATCH_ROW_COUNT = 25_000
 PREDICTOR_COUNT = 4
 TRAINING_SHARE = 0.25
@@ -133,24 +134,13 @@ def _observe_canaries(
     is_member: BoolArray,
 ) -> tuple[list[Frame], dict[str, Any]]:
     """Return all frames of one learner, and its final status."""
-    noise_multiplier = calibrate_noise_multiplier(settings.epsilon, DEFAULT_DELTA)
-    background_count = max(
-        MIN_BACKGROUND_ROW_COUNT, round(BACKGROUND_ROWS_PER_NOISE_MULTIPLIER * noise_multiplier)
-    )
-    if settings.has_fraud_reports:  # A transaction adds less to a count than a labelled row.
-        background_count = round(background_count / TRANSACTION_SIDE_NORM)
-    # Half of the canaries' parameters get a fraud, or the learner would distrust its own labels.
-    row_counts = np.column_stack(
-        [
-            np.full(CANARY_COUNT, background_count),
-            np.arange(CANARY_COUNT) % 2 * (1 - settings.label),
-        ]
-    )
-    row_counts[:, settings.label] += is_member
+    row_counts = _count_rows(settings, is_member)
     cluster_settings = ClusterSettings(
         DECLARED_RATES,
         epsilon=settings.epsilon,
-        schedule=ScheduleSettings(ROUND_INTERVAL_S, base_rate=0.5 / background_count),
+        schedule=ScheduleSettings(
+            ROUND_INTERVAL_S, base_rate=float(row_counts[:, 1].sum() / row_counts.sum())
+        ),
         features=FEATURE_SPEC,
     )
     with ObservedLearner(cluster_settings, learner_hook) as learner:
@@ -169,6 +159,20 @@ def _observe_canaries(
         learner.wait_for_releases(settings.release_count)
         frames = [decode_frame(observation.data) for observation in learner.take_observations()]
         return frames, learner.client.get_status()
+
+
+def _count_rows(settings: MembershipSettings, is_member: BoolArray) -> NDArray[np.int64]:
+    """Return the numbers of legitimate and of fraudulent rows with each canary's features."""
+    noise_multiplier = calibrate_noise_multiplier(settings.epsilon, DEFAULT_DELTA)
+    background_count = max(
+        MIN_BACKGROUND_ROW_COUNT, round(BACKGROUND_ROWS_PER_NOISE_MULTIPLIER * noise_multiplier)
+    )
+    if settings.has_fraud_reports:  # A transaction adds less to a count than a labelled row.
+        background_count = round(background_count / TRANSACTION_SIDE_NORM)
+    fraud_totals = np.int64(BACKGROUND_FRAUD_RATE * background_count * np.arange(CANARY_COUNT + 1))
+    row_counts = np.column_stack([np.full(CANARY_COUNT, background_count), np.diff(fraud_totals)])
+    row_counts[:, settings.label] += is_member
+    return row_counts
 
 
 def _send_rows(
