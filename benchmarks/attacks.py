@@ -14,9 +14,9 @@ import click
 from meshwell.learning import limits
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
 from meshwell.testbed.cores import count_usable_cores
-from meshwell.testbed.evaluation import create_evaluator, get_evaluation_rounds
+from meshwell.testbed.evaluation import create_evaluator
 from meshwell.testbed.simulation import SimulationSettings, run_simulation, summarize_attack
-from meshwell.testbed.simulation.runner import SimulationResult
+from meshwell.testbed.simulation.runner import SimulationResult, plan_run
 from meshwell.testbed.workload import StandardWorkload
 
 CONTROL, UNLIMITED = "none", "unlimited"
@@ -80,7 +80,7 @@ def measure_attacks(member_count, round_count, seed, worker_count, cases):
         member_count=member_count, round_count=round_count, seed=seed, worker_count=worker_count
     )
     workload = StandardWorkload(member_count, seed)
-    evaluator = create_evaluator(workload, get_evaluation_rounds(settings.round_count))
+    evaluator = create_evaluator(workload, plan_run(settings).measured_rounds)
     cases, control = (CONTROL, *(cases or DEFAULT_CASES)), None
     click.echo(f"| {' | '.join(COLUMNS)} |")
     process_count = max(1, count_usable_cores() // worker_count)

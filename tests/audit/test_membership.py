@@ -31,7 +31,7 @@ def test_measured_epsilon_is_below_the_recorded_one(settings, min_mu):
 
 
 def test_80_percent_of_the_noise_is_detected():
-    settings = MembershipSettings(run_count=6)
+    settings = MembershipSettings(run_count=8)
     result = audit_membership(settings, functools.partial(defects.scale_noise, 0.8))
     assert result.epsilon_recorded <= 4
     assert result.is_violation

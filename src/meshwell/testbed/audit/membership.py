@@ -52,6 +52,8 @@ ROUND_INTERVAL_S = 0.05
 MIN_BACKGROUND_ROW_COUNT, BACKGROUND_ROWS_PER_NOISE_MULTIPLIER = 24, 14
 BACKGROUND_FRAUD_RATE = 0.015
 BATCH_ROW_COUNT = 25_000
+# Sent slowly: until the intercept is known, it takes much of each row's norm.
+WARM_UP_ROW_COUNT = 140_000
 PREDICTOR_COUNT = 4
 TRAINING_SHARE = 0.25
 MAX_ATTEMPT_COUNT = 3
@@ -155,7 +157,8 @@ def _observe_canaries(
             first_id += counts.sum()
             labels = np.tile([0, 1], len(canaries)).repeat(counts.ravel())
             _send_rows(producer, rows, labels, settings.has_fraud_reports)
-            learner.wait_for_releases(CYCLE_ROUND_COUNT)
+            if first_id < WARM_UP_ROW_COUNT:
+                learner.wait_for_releases(3 * CYCLE_ROUND_COUNT)
         learner.wait_for_releases(settings.release_count)
         frames = [decode_frame(observation.data) for observation in learner.take_observations()]
         return frames, learner.client.get_status()
@@ -169,8 +172,8 @@ def _count_rows(settings: MembershipSettings, is_member: BoolArray) -> NDArray[n
     )
     if settings.has_fraud_reports:  # A transaction adds less to a count than a labelled row.
         background_count = round(background_count / TRANSACTION_SIDE_NORM)
-    fraud_totals = np.int64(BACKGROUND_FRAUD_RATE * background_count * np.arange(CANARY_COUNT + 1))
-    row_counts = np.column_stack([np.full(CANARY_COUNT, background_count), np.diff(fraud_totals)])
+    fraud_count = max(1 - settings.label, round(BACKGROUND_FRAUD_RATE * background_count))
+    row_counts = np.tile([background_count, fraud_count], (CANARY_COUNT, 1))
     row_counts[:, settings.label] += is_member
     return row_counts
 
