@@ -36,5 +36,6 @@ def summarize_row_counts(member_counts: Iterable[Counter[str]]) -> dict[str, flo
     row_count = counts["transaction_count"] - counts["waiting_row_count"]
     return {
         **{name: counts[name] for name in names},
+        "waiting_row_count": counts["waiting_row_count"],
         "shared_row_share": counts["shared_row_count"] / row_count if row_count else None,
     }

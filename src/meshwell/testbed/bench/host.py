@@ -46,7 +46,7 @@ CPU_SAMPLE_COUNT = 7
 # Reading a learner's PSS takes about 10 ms, so it is read once during the load and once after it.
 MEMORY_SAMPLE_INDEX = 2
 LIVENESS_INTERVAL_S = 10.0
-DRAIN_MARGIN_S = 1.0  # after the share delay of the last rows, before the final status
+DRAIN_MARGIN_S = 3.0  # Two cycles between the share delay of the last rows and the final status.
 
 ProgressCallback = Callable[[str], None]
 
