@@ -7,6 +7,7 @@ weights. The published intercept comes from its long-run mean instead.
 
 import math
 
+from meshwell.learning import constants
 from meshwell.learning.state import SharedState
 from meshwell.learning.windows import WindowPlanner
 
@@ -14,11 +15,6 @@ from meshwell.learning.windows import WindowPlanner
 MAX_LOGIT_DEVIATION = 0.18
 MIN_LOGIT = -30.0
 MAX_INTERCEPT_LAG_CYCLES = 10  # behind the rising reporting rate of a new alliance
-
-
-def compute_reported_share(age_cycles: float, label_delay_cycles: float) -> float:
-    """Return the share of frauds reported within `age_cycles`, for a log-normal delay."""
-    return max(1e-9, math.erfc(math.log(label_delay_cycles / age_cycles) / math.sqrt(2)) / 2)
 
 
 class Calibration:
@@ -50,19 +46,30 @@ class Calibration:
         share = min(1.0, rate * volume / mean_volume)
         mean_odds = (1 - share) * math.exp(mean_logit) + share * math.exp(logit)
         state.calibration[:] = math.log(mean_odds), math.log1p(age_cycles), math.log(mean_volume)
+        # Follow the expected rise of the reporting rate, or the other weights would absorb it.
+        old, new = (self._compute_log_reported_share(age_cycles + step) for step in (0, 1))
+        state.weights[-1] += min(new - old, max(0.0, self._declared_logit + new - logit))
 
     def compute_intercept(self) -> float:
         state = self._state
         if state.intercept_index == 0 or self.age_cycles == 1:
-            return state.weights.item(0)
+            # The declared rate stands until the evidence against it exceeds its uncertainty.
+            change = state.weights.item(0) - self._declared_logit
+            variance = max(
+                0.0, math.exp(state.log_variances[0]) - 2 * constants.INTERCEPT_CORE_VARIANCE
+            )
+            return state.weights.item(0) - change * variance / (variance + 2 * change**2 + 1e-12)
         # The true rate lies between the reported rate and that rate over the share reported so far.
         low = state.calibration.item(0)
-        high = low - math.log(
-            compute_reported_share(self.age_cycles * 2 / 3, self._label_delay_cycles)
-        )
+        high = low - self._compute_log_reported_share(self.age_cycles * 2 / 3)
         high += MAX_INTERCEPT_LAG_CYCLES / self.age_cycles
         logit = min(high, max(low, self._declared_logit))
         offset = self._planner.estimate_mean_logit()
         deviation = state.weights.item(-1) + offset - low
         max_deviation = MAX_LOGIT_DEVIATION * math.exp(low - high)
         return logit - offset + min(max_deviation, max(-max_deviation, deviation))
+
+    def _compute_log_reported_share(self, age_cycles: float) -> float:
+        """Return the log of the share of frauds that a log-normal delay reports by `age_cycles`."""
+        deviations = math.log(self._label_delay_cycles / age_cycles)
+        return math.log(max(1e-9, math.erfc(deviations / math.sqrt(2)) / 2))

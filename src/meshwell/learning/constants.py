@@ -5,67 +5,67 @@ field's relative size). An *amplitude* is a window's expected frauds over its no
 """
 
 # How weights are assumed to change.
-PRIOR_VARIANCE = (0.12, 0.15)
-DRIFT_VARIANCE = (0.11, 0.15)
-WEIGHT_DECAY = 0.083
-CAMPAIGN_RATE = (0.005, 0.72)
-CAMPAIGN_WEIGHT = 3.1
-CAMPAIGN_VARIANCE = 1.3
-CAMPAIGN_END_RATE = 0.53
-CAMPAIGN_THRESHOLD = 1.65  # a weight above it is likely to be a campaign
-SHIFT_RATE = 0.08
-SHIFT_VARIANCE = 0.06
+PRIOR_VARIANCE = (0.11, 0.14)
+DRIFT_VARIANCE = (0.14, 0.17)
+WEIGHT_DECAY = 0.12
+CAMPAIGN_RATE = (0.0073, 0.71)
+CAMPAIGN_WEIGHT = 3.0
+CAMPAIGN_VARIANCE = 1.4
+CAMPAIGN_END_RATE = 0.56
+CAMPAIGN_THRESHOLD = 1.6  # a weight above it is likely to be a campaign
+SHIFT_RATE = 0.095
+SHIFT_VARIANCE = 0.081
 INTERCEPT_PRIOR_VARIANCE = 1.0
-INTERCEPT_CORE_VARIANCE = 0.05  # A higher variance is the chance of a large error.
+INTERCEPT_CORE_VARIANCE = 0.049  # A higher variance is the chance of a large error.
 INTERCEPT_ERROR_VARIANCE = 1.8  # of such an error
-INTERCEPT_DRIFT_VARIANCE = 0.025
-INTERCEPT_SHIFT_RATE = 1.0
+INTERCEPT_DRIFT_VARIANCE = 0.022
+INTERCEPT_SHIFT_RATE = 1.7
 
 # Errors of an observation, besides the noise.
-INTERFERENCE = (0.032, -0.37)  # from other weights' errors, relative to the weight's own variance
-INTERCEPT_INTERFERENCE = 0.6
-COMMON_ERROR_FACTOR = 4.0  # times the squared error of the intercept
+INTERFERENCE = (0.025, -0.32)  # from other weights' errors, relative to the weight's own variance
+INTERCEPT_INTERFERENCE = 0.7
+COMMON_ERROR_FACTOR = 4.3  # times the squared error of the intercept
 MIN_OBSERVATION_VARIANCE = 0.002
-CURVATURE_VARIANCE = 0.08  # relative
-PRIOR_MEAN_CORRECTION = 0.7
+CURVATURE_VARIANCE = 0.067  # relative
+PRIOR_MEAN_CORRECTION = 0.5
 
 # Limits of a step, because the fields of a row respond to the same error.
-MAX_STEP = (2.9, 1.07)
-MAX_STEP_DEVIATIONS = 1.9
-MAX_GAIN = (1.6, 0.276)
-GAIN_NOISE_DEVIATIONS = 3.5
-MAX_COMMON_GAIN = 0.3
+MAX_STEP = (2.6, 1.0)
+MAX_STEP_DEVIATIONS = 1.4
+MAX_GAIN = (2.5, 0.31)
+GAIN_NOISE_DEVIATIONS = 5.4
+MAX_COMMON_GAIN = 0.9
 INTERCEPT_MAX_STEP = 0.15
 INTERCEPT_MAX_GAIN = 1.0
 INTERCEPT_RESET_STEP = 0.25  # beyond it, open windows were summed at too wrong a model
-REFUSED_STEP_VARIANCE = 0.48
-MAX_VARIANCE_GROWTH = 6.0
-MAX_VARIANCE = 1.2
+REFUSED_STEP_VARIANCE = 0.5
+MAX_VARIANCE_GROWTH = 7.7
+MAX_VARIANCE = 1.5
 
 # Windows.
-COUPLING = (8.0, 0.2)
-COUPLING_EXPONENT = 0.68
-MIN_COUPLING = 4.5
-INTERCEPT_COUPLING = 25.0
-YOUNG_COUPLING = 0.73  # over the age in cycles
-MAX_YOUNG_COUPLING = 0.1
-INITIAL_EXPOSURE = (0.0018, -0.74)
-EXPOSURE_SMOOTHING = 0.32
-EXPOSURE_NOISE_DEVIATIONS = 0.25
+COUPLING = (5.9, 0.18)
+COUPLING_EXPONENT = 0.78
+MIN_COUPLING = 3.3
+INTERCEPT_COUPLING = 16.0
+YOUNG_COUPLING = 0.51  # over the age in cycles
+MAX_YOUNG_COUPLING = 0.14
+INITIAL_EXPOSURE = (0.0012, -0.73)
+EXPOSURE_SMOOTHING = 0.24
+EXPOSURE_NOISE_DEVIATIONS = 0.16
 
 # A row's budget.
-BUDGET = (1.0, 0.245)
-BUDGET_EXPONENT = 1.6
-BUDGET_VARIANCE = 0.037  # at which a parameter's demand is half saturated
-LEARNABILITY = 1.1
-MIN_LEARNABILITY = 0.56
-INTERCEPT_BUDGET = 0.17
-INTERCEPT_BUDGET_SHARE = 0.0086
-INTERCEPT_BUDGET_PER_VARIANCE = 2.0
+BUDGET = (1.0, 0.27)
+BUDGET_EXPONENT = 1.5
+BUDGET_VARIANCE = 0.057  # at which a parameter's demand is half saturated
+LEARNABILITY = 0.46
+MIN_LEARNABILITY = 0.27
+INTERCEPT_BUDGET = 0.12
+INTERCEPT_BUDGET_SHARE = 0.009
+INTERCEPT_BUDGET_PER_VARIANCE = 1.9
 
 # A member's weights.
-CURVATURE_CLIP = 16.0  # times a parameter's typical curvature
-CURVATURE_CLIP_PER_AMPLITUDE = 0.115
-COUNT_SHRINKAGE = 1.0
-COUNT_RETENTION = 0.46
-LABEL_VARIANCE = 0.6  # per unit of curvature
+CURVATURE_CLIP = 13.0  # times a parameter's typical curvature
+CURVATURE_CLIP_PER_AMPLITUDE = 0.081
+COUNT_SHRINKAGE = 1.1
+COUNT_RETENTION = 0.42
+LABEL_VARIANCE = 0.64  # per unit of curvature

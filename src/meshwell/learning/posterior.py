@@ -68,7 +68,10 @@ def compute_posterior(
     ignorances = noise_variances / (noise_variances + 1 + prior.variances)
     steps -= prior_steps * ignorances ** (1 / constants.PRIOR_MEAN_CORRECTION)
     means = (masses * errors).sum(0)
-    return np.where(prior.is_intercept, means, steps), (masses * np.square(errors - means)).sum(0)
+    # The grid cuts off the prior's tails, which must not count as information.
+    min_variances = prior.variances * noise_variances / (noise_variances + 100 * prior.variances)
+    variances = np.maximum((masses * np.square(errors - means)).sum(0), min_variances)
+    return np.where(prior.is_intercept, means, steps), variances
 
 
 def _compute_prior_density(errors: Float32Array, prior: Prior, fields: Fields) -> Float32Array:
@@ -79,7 +82,7 @@ def _compute_prior_density(errors: Float32Array, prior: Prior, fields: Fields) -
     excess_variances = prior.is_intercept * np.maximum(
         prior.variances - constants.INTERCEPT_CORE_VARIANCE, 0
     )
-    error_probabilities = excess_variances / constants.INTERCEPT_ERROR_VARIANCE
+    error_probabilities = np.minimum(excess_variances / constants.INTERCEPT_ERROR_VARIANCE, 0.6)
     density = _compute_density(
         errors + prior.variances / 2 * ~prior.is_intercept,
         prior.variances - excess_variances,

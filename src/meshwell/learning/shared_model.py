@@ -8,6 +8,7 @@ import numpy as np
 from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.learning import payload
 from meshwell.learning.averaging import Averager, Codes, list_columns
+from meshwell.learning.constants import INTERCEPT_CORE_VARIANCE
 from meshwell.learning.contribution import Contribution
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
@@ -51,6 +52,8 @@ class SharedModel:
                 state.merge_parts([state.decode_part(checkpoint)], 1, has_vote=False)
             except ValueError as error:
                 raise RecordError(f"the stored shared model is malformed: {error}") from error
+        elif snapshot is not None:
+            state.log_variances[0] = np.log(INTERCEPT_CORE_VARIANCE)
         if snapshot is not None:
             first_index = 1 if state.intercept_index else 0  # else the intercept is derived
             state.weights[first_index:-1] = snapshot[first_index:]

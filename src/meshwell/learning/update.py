@@ -46,12 +46,12 @@ class StateUpdater:
             windows.odds_ratios[~is_intercept] *= maturities[~is_intercept]
         deviations *= math.sqrt(sums.inflation)
         # A score is predicted minus observed frauds, so it bounds a curvature that was clipped.
-        curvatures = np.maximum(sums.curvatures[has_sums], scores - 2 * deviations)
+        curvatures = np.maximum(sums.curvatures[has_sums], scores - 4 * deviations)
         curvatures = np.maximum(curvatures, (np.abs(scores) + deviations) / MAX_EXCESS)
         excesses, noise_variances = -scores / curvatures, np.square(deviations / curvatures)
-        # A curvature within three deviations of its own noise may be from no rows at all.
+        # A curvature within two deviations of its own noise may be from no rows at all.
         noise_variances *= 1 + np.square(
-            np.minimum(9 * windows.curvature_units**2 * noise_variances, 30)
+            np.minimum(3 * windows.curvature_units**2 * noise_variances, 30)
         )
         # While the intercept is clearly wrong, every other window shows its error too.
         error_squares = (excesses**2 - 4 * noise_variances)[indexes == state.intercept_index]
@@ -100,7 +100,7 @@ class StateUpdater:
         upper_bounds = np.hypot(amplitudes, constants.EXPOSURE_NOISE_DEVIATIONS * noises)
         volumes = np.where(is_intercept, windows.budget_sums, windows.volumes) / windows.odds_ratios
         log_ratios = np.log(upper_bounds / volumes) - log_exposures[windows.indexes]
-        signals = np.square(np.maximum(windows.amplitudes, amplitudes))
+        signals = np.square(np.maximum(np.minimum(windows.amplitudes, 1e6), amplitudes))
         gains = 1 - (1 - constants.EXPOSURE_SMOOTHING) / (1 + np.square(log_ratios))
         gains *= windows.is_due * signals / (signals + np.square(noises))
         log_exposures[windows.indexes] = np.clip(

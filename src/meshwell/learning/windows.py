@@ -4,7 +4,6 @@ A parameter's *coupling* is one over its window's length. Lengths are rounded to
 aligned on the cycle number, so learners with nearly equal states close the same windows together.
 """
 
-import math
 from typing import NamedTuple
 
 import numpy as np
@@ -19,7 +18,7 @@ from meshwell.privacy import RowWeighting
 DUE_THRESHOLD, RELAY_THRESHOLD = 0.75, 0.66
 MAX_CLOSING_COUNT = 500  # per cycle, apart from the windows that reach their greatest length
 MAX_INTERCEPT_WINDOW_CYCLES = 64
-MAX_CURVATURE_CLIP = 0.3
+MAX_CURVATURE_CLIP = 0.4
 
 
 class CycleWindows(NamedTuple):
@@ -75,14 +74,13 @@ class WindowPlanner:
         self._budgets, self._total_exposure = np.sqrt(budget_shares), total_exposure
         self._couplings = self._compute_couplings(ratios * budget_shares, cycle, time_scale_cycles)
         self._odds = np.exp(state.weights)
-        clips = (
-            constants.CURVATURE_CLIP * math.exp(state.weights[state.intercept_index]) * self._odds
-        )
-        clips[INTERCEPTS] = constants.CURVATURE_CLIP * self._odds[INTERCEPTS]
+        row_odds = self._odds * self._odds[state.intercept_index]
+        row_odds[INTERCEPTS] = self._odds[INTERCEPTS]
+        # A transaction has a third of a labelled row's norm for its curvature.
+        clips = (3 if state.intercept_index else 1) * constants.CURVATURE_CLIP * row_odds
         amplitudes = total_exposure * exposures * self._budgets / self._couplings
         clips += constants.CURVATURE_CLIP_PER_AMPLITUDE * amplitudes
-        # A transaction has a third of a labelled row's norm for its curvature.
-        gains = (1 / 3 if state.intercept_index else 1) / np.minimum(clips, MAX_CURVATURE_CLIP)
+        gains = 1 / np.minimum(clips, MAX_CURVATURE_CLIP)
         self.weighting = RowWeighting(state.weights.copy(), np.sqrt(demands), gains)
 
     def estimate_mean_logit(self) -> float:
