@@ -36,3 +36,11 @@ price is no support for HTTP proxies or redirects.
   loss combined with a restart of the producer.
 - A producer does not recover from a sequence gap by itself. Only the caller can rewind the source,
   and continuing silently would lose the rows that the learner lost.
+
+## Replaced by httpx
+
+The hand-written HTTP existed twice and had no TLS. The load generator now has its own small client,
+so the public one no longer has to be cheap. Each call is one generator without I/O, which a blocking
+and an asyncio runner drive over httpx's transports. A one-row score takes about 0.7 ms as the caller
+sees it, against 0.2 before, on different days and loads. `Scorer` is the path for callers who mind.
+The producer's own fence went with the watermark.

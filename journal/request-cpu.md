@@ -1,0 +1,64 @@
+# CPU per request, memory and restart time without the prefetcher
+
+## Problem
+
+With the object prefetcher and huge pages gone, and a stricter encoder, a single-row score cost a third
+more than in 0.2.0, and the target was half (150 µs against 290). A batch's request and acknowledgement
+should cost 350 µs. A plain learner had 41 MB of private memory, and 60 after a replay, against 35.
+
+**These three targets were missed.** The restart target of 1 s was met.
+
+## Method
+
+`experiments/request-cpu/compare_requests.py` interleaves requests to four to six real learners of each
+variant, and takes the median CPU time of the event loop. Each learner gets 20 scores a second, or 5
+repeated batches, which are encoded and acknowledged but not written. The machine, a 32-core AMD EPYC
+virtual machine, had a load average of 12 to 17. There 0.2.0's score costs 520 to 600 µs, twice what it does
+on a quiet machine, so only figures of one run compare. At 1,000 requests a second a score costs about a third
+of this: the rest is cache misses after each wake-up.
+
+## CPU, each change by itself
+
+| Change | Gain per score, µs, of about 790 | Per batch, of about 1,000 | Kept |
+| --- | --- | --- | --- |
+| No histogram call per request (kept as a buffer of 32 observations) | 59, 67 | 59, 16 | Yes |
+| No id and time arrays in a batch for scoring | 61, 67 | | Yes |
+| A sigmoid without NumPy's five calls (measured with `math.exp`, kept as a kernel) | 107, 90 | | Yes |
+| Index an array instead of unpacking it | 58, 45 | | Yes |
+| The four as built | 162, 167 | 7, 28 | |
+| Skip parsing and routing of a repeated head (`repeated-head.patch`) | 128, 122 | none | No |
+| Remove ten small calls from the HTTP layer, with their checks | 23, 39 | 12, 27 | No |
+| No regular expression at the start of JSON | 9, 10 | 6, 32 | No |
+| Debian's optimized Python build | -15 | 37 | |
+
+Two bounds say why more would not meet the targets. A learner that answers 200 without reading the
+request costs 110 to 190 µs per score. One that calls the encoder and the model with no parser, router,
+token, limit or metric costs 539 against 700 per score, and 687 against 921 per batch.
+
+The repeated head is a second path around the token check. It needs the head and the body in one read
+and no header that varies, and a batch's sequence always varies.
+
+`perf` shows no hot spot: half of a batch is in the interpreter, spread over hundreds of symbols, a
+fifth in the kernel and a tenth in the encoder. The wrong guess was that gains add up. Part of each cost is
+the first use of interpreter code, and moves to the next caller.
+
+## Memory and restart
+
+From `benchmarks/daemon.py --part plain`, one run each.
+
+| Change | Gain |
+| --- | --- |
+| `OPENBLAS_NUM_THREADS=1` before NumPy is imported. Its 31 threads spun at each start. | 2.6 s of CPU to 0.5 |
+| `malloc_trim` a second after the start, and then every 15 s | 1.3 MB; 11 MB after a replay |
+| One malloc arena | 0.9 MB; 1.1 MB of PSS when forked |
+| Noise from `os.urandom`, so that `cryptography` is not imported | 1.7 MB, 25 ms |
+| No `importlib.resources` | 0.4 MB, 7 ms |
+| `gc.freeze()` after the imports | 38 ms per full collection |
+| systemd's `RestartSec`, from 2 s to 250 ms | 1.75 s, on paper |
+
+Imports are about 28 MB of what remains: NumPy 6.8, the interpreter 3, click with what it loads 2.6, asyncio 2.1.
+prometheus-client takes 3.4, because it imports an HTTP server and client. Without it the target would
+be about met. A lazy import would only hide that until the first scrape, so the benchmark scrapes.
+
+Under a profiler, a restart spends 0.02 s on a roster of 1,000, which holds no signature check,
+0.07 s on the encoder and 0.1 s on replaying 300 batches. The imports take 0.3 to 0.5 s.
