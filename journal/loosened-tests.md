@@ -145,3 +145,4 @@ The audits' controls have room. On loaded cores:
 | The bytes that a recovery reads, in `test_resources.py` | Twice the logs' sizes and flat over time, in place of a constant that left out the ledger |
 | Three checks of the checker, and one of liveness | See [test-bed-checker.md](test-bed-checker.md) |
 | The memory in `test_resources.py` | The same 10%, on the mean of six samples per period. Single samples varied by 10% with the phases of cycles and merges. |
+| The control for disagreement in `test_broken_learners.py` | One snapshot is shifted by 0.3. Dropping all payloads no longer exceeded the bound. |

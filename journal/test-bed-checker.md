@@ -18,8 +18,8 @@ One seed had two clocks that were both an hour ahead. One of the two members the
 that hour, as designed. The liveness check exempts that case only.
 
 In 200 further seeds, 10 had a disagreement above 0.15. All had a member at its cap, which follows its
-neighbors two cycles late, while the intercept jumped by up to 0.67 in that time. That was left to the
-update rule.
+neighbors two cycles late, while the intercept jumped by up to 0.67 in that time. The bound was kept.
+Once the rule moved a correct intercept more calmly, the same 200 seeds had no violation.
 
 ## Several hosts
 

@@ -197,7 +197,6 @@ def test_restart_returns_to_the_checkpointed_snapshot(expect_violation):
 @pytest.mark.parametrize(
     ("owner", "name", "result", "message"),
     [
-        (SharedModel, "receive_payload", None, "not met"),
         (RowScheduler, "take_due_rows", [], "no row was shared"),
         (Learner, "submit_batch", None, "has no acknowledgement"),
         (Learner, "open_link", False, "no path of links"),
@@ -208,3 +207,16 @@ def test_learner_that_does_not_recover(monkeypatch, owner, name, result, message
     monkeypatch.setattr(owner, name, lambda *_, **__: result)
     settings = SimulationSettings(4, 30, 0, "small", faults="partition-half", fault_round_count=10)
     assert any(message in violation.message for violation in run_simulation(settings).violations)
+
+
+def test_snapshots_that_stay_apart_after_a_heal(monkeypatch):
+    get_snapshot = Learner.get_snapshot
+
+    def shift_one_member(learner):
+        snapshot = get_snapshot(learner)
+        snapshot.parameters[0] += 0.3 * (learner.get_status().member_id == "member-0001")
+        return snapshot
+
+    monkeypatch.setattr(Learner, "get_snapshot", shift_one_member)
+    settings = SimulationSettings(4, 30, 0, "small", faults="partition-half", fault_round_count=10)
+    assert any("not met" in violation.message for violation in run_simulation(settings).violations)
