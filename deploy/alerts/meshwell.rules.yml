@@ -106,6 +106,16 @@ groups:
             fenced: send transaction_id and event_time, or see meshwell unfence.{{ else }}They fell due
             while sharing was paused: meshwell_sharing_paused has the reason.{{ end }}
 
+      - alert: MeshwellFraudReportsStopped
+        expr: meshwell_report_silence_seconds > 5 * 86400
+          > ignoring (kind) meshwell_share_delay_seconds{kind="fraud_reports"}
+          and ignoring (kind, outcome)
+          increase(meshwell_rows_total{kind="transactions",outcome="scheduled"}[1d]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Transactions arrive without fraud reports. Check the job that loads the reports.
+
       - alert: MeshwellStateLost
         expr: meshwell_rollback_unresolved == 1
         for: 5m

@@ -27,7 +27,7 @@ STATUS = LearnerStatus(
     snapshot_loss=0.0177,
     loss_fraud_count=500,
     row_counts={"labelled": RowCounts(scheduled=900, shared=800)},
-    share_delay_s={"labelled": 60.0},
+    share_delay_s={"labelled": 60.0, "transactions": 60.0, "fraud_reports": 60.0},
     max_lateness_s={"labelled": 300.0},
     alone_loss=0.02,
     base_rate_loss=0.025,

@@ -84,7 +84,8 @@ def record_series(scenario):
         for status_code in changes.get("status_codes", [200] * 20 + [429]):
             metrics.observe_request("put_batch", status_code, 0.002)
         status = replace(STATUS, transaction_count=transaction_count, **changes.get("status", {}))
-        status = replace(status, row_counts={"labelled": RowCounts(**row_counts)})
+        kind = scenario.get("kind", "transactions")
+        status = replace(status, row_counts={kind: RowCounts(**row_counts)})
         samples = parse_samples(metrics.render(status, counters, "settings_error" in changes))
         samples["up",], samples["process_start_time_seconds",] = changes.get("up", 1), start_time_s
         for (name, *labels), value in samples.items():
@@ -111,7 +112,9 @@ def check_alerts(tmp_path, input_series, expected_names, minute):
 
 ISOLATION = {"state": LearnerState.ISOLATED, "neighbors": [], "reachable_member_count": 1}
 LIMITED_NEIGHBOR = {"neighbors": [replace(NEIGHBOR, is_limited=True)]}
+NO_REPORTS = {"report_silence_s": 6 * 86_400}
 FAULTS = [
+    ("MeshwellFraudReportsStopped", {"status": NO_REPORTS}),
     ("MeshwellLearnerDown", {"up": 0}),
     ("MeshwellLearnerRestarting", {"restarts": 1}),
     ("MeshwellStorageFailing", {"status": {"is_ledger_failing": True}}),
@@ -136,6 +139,9 @@ FAULTS = [
 ]
 HARMLESS_SCENARIOS = {
     "spend just under the cap": {"status": {"epsilon_spent": 3.999_999}},
+    "labelled rows need no reports": {"kind": "labelled", "status": NO_REPORTS},
+    "weekly reports": {"status": {**NO_REPORTS, "share_delay_s": {"fraud_reports": 864_000}}},
+    "long weekend": {"status": {"report_silence_s": 4 * 86_400}},
     "one restart": {"up": 0, "restarts": 1, "minutes": 1},
     "short partition": {"status": ISOLATION, "minutes": 2},
     "neighbor limited briefly": {"status": LIMITED_NEIGHBOR, "minutes": 5},

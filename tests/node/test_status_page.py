@@ -143,6 +143,10 @@ def test_healthy_status_is_green_and_has_no_placeholder(browser, show_status):
         ({"row_counts": {"labelled": RowCounts(late=9, scheduled=8)}}, "share_delay_s.labelled"),
         ({"row_counts": {"labelled": RowCounts(fenced=9, late=1)}}, "Send transaction_id"),
         ({"row_counts": {"labelled": RowCounts(scheduled=9, skipped=5)}}, "was paused"),
+        (
+            {"row_counts": {"transactions": RowCounts(scheduled=9)}, "report_silence_s": 518_400},
+            "No fraud report was scheduled for 6 d",
+        ),
         *(
             ({"pause_reason": reason}, "Sharing is paused")
             for reason in PauseReason

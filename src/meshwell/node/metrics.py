@@ -25,14 +25,11 @@ _STATUS_GAUGES = (
     ("epsilon_cap", "epsilon_cap", "Declared privacy cap."),
     ("reachable_members", "reachable_member_count", "Members heard recently, with this one."),
     ("waiting_rows", "waiting_row_count", "Scheduled rows that the watermark has yet to pass."),
+    ("report_silence_seconds", "report_silence_s", "Time since a fraud report was scheduled."),
     ("members", "member_count", "Members in the alliance file."),
     ("alliance_version", "alliance_version", "Version of the alliance file in use."),
     ("wall_clock_error_seconds", "wall_clock_error_s", "Wall clock error against the alliance."),
-    (
-        "rollback_unresolved",
-        "is_rollback_unresolved",
-        "1 after a restore or wipe, until caught up.",
-    ),
+    ("rollback_unresolved", "is_rollback_unresolved", "1 after a disk loss, until caught up."),
     ("ledger_failing", "is_ledger_failing", "1 if the last ledger write failed."),
     ("batch_log_failing", "is_batch_log_failing", "1 if the last batch log write failed."),
 )

@@ -6,6 +6,7 @@ const REQUEST_TIMEOUT_MS = 5000;
 const SAMPLE_LIMIT = 300;
 const RATE_SAMPLE_COUNT = 5;
 const CLOCK_ERROR_LIMIT_S = 2;
+const MAX_REPORT_SILENCE_S = 5 * 86400;
 const MIN_REACHABLE_SHARE = 0.9;
 const MIN_VERDICT_FRAUD_COUNT = 30;
 const MODEL_NAMES = {
@@ -166,6 +167,9 @@ function listWarnings(status) {
     ...Object.entries(status.row_counts).map(([kind, counts]) => getUnsharedWarning(kind, counts, status)),
     status.neighbors.length > 0 && status.reachable_member_count < MIN_REACHABLE_SHARE * status.member_count &&
       `${unreachableCount} of ${status.member_count} members are unreachable. Run meshwell doctor.`,
+    status.row_counts.transactions?.scheduled > 0 &&
+      status.report_silence_s > Math.max(MAX_REPORT_SILENCE_S, status.share_delay_s.fraud_reports) &&
+      `No fraud report was scheduled for ${formatDuration(status.report_silence_s)}. Check the job that loads them.`,
     Math.abs(status.wall_clock_error_s) > CLOCK_ERROR_LIMIT_S &&
       `The wall clock differs from the alliance's by ${formatInteger(status.wall_clock_error_s)} s.`,
   ].filter(Boolean);
