@@ -4,21 +4,33 @@ import sys
 
 import numpy as np
 import pytest
+from scipy import stats
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, FeatureSpec, Field, RowEncoder
-from meshwell.testbed.backtest import (
-    BacktestError,
-    BacktestSettings,
-    ModelFigures,
+from meshwell.features import EncodedBatch, FeatureSpec, Field, LabelCode, RowEncoder
+from meshwell.importer import ReadOptions
+from meshwell.testbed.backtest.figures import (
+    compare_losses,
+    compute_auc,
+    compute_card_precision,
     compute_figures,
     describe_verdict,
-    run_backtest,
 )
-from meshwell.testbed.backtest.split import SplitFile
+from meshwell.testbed.backtest.history import (
+    DAY_S,
+    History,
+    HistoryFiles,
+    create_reports,
+    match_reports,
+    read_history,
+)
+from meshwell.testbed.backtest.run import BacktestSettings, Predictions, run_backtest
+from meshwell.testbed.backtest.split import SplitHistory
+
+FEATURES = FeatureSpec("label", (Field(("merchant_id",), 1_000),))
 
 
 def run_command(directory, *arguments):
-    command = [sys.executable, "-m", "meshwell", "backtest", *map(str, arguments)]
+    command = [sys.executable, "-m", "meshwell", *map(str, arguments)]
     return subprocess.run(command, cwd=directory, capture_output=True, text=True)
 
 
@@ -32,43 +44,125 @@ def write_file(path, row_count, is_sorted_by_label=False):
     path.write_text("Row;Channel;<b>Total</b>;Chargeback\n" + "".join(lines))
 
 
-@pytest.mark.parametrize("row_count", [1, 7, 5_000])
-def test_split_gives_every_row_to_one_member_in_time_order(row_count):
-    indexes = np.arange(row_count, dtype=np.uint16)[:, None]
-    batch = EncodedBatch(indexes, (indexes[:, 0] % 2).astype(np.uint8))
-    split, rows = SplitFile(batch, 3, 100, np.random.default_rng(0)), []
-    for round_number in range(100):
-        parts = [split.get_rows(round_number, member_index) for member_index in range(3)]
-        assert [part.row_count for part in parts] == split.count_rows(round_number).tolist()
-        assert all(np.array_equal(part.indexes[:, 0] % 2, part.labels) for part in parts)
-        rows += sorted(int(row) for part in parts for row in part.indexes[:, 0])
-    assert rows == list(range(row_count))
+def create_history(merchants, labels, delay_s=0.0, cards=None):
+    """Rows are one second apart."""
+    batch = RowEncoder(FEATURES).encode_columns({"merchant_id": merchants, "label": labels})
+    batch = EncodedBatch(batch.indexes, batch.labels, None, np.arange(batch.row_count, dtype=float))
+    return History(FEATURES, batch, create_reports(batch, delay_s), cards)
 
 
-def test_no_model_sees_a_label_before_scoring_it():
-    """Each id occurs in a burst of consecutive rows with one random label, within one round."""
-    rng, features = np.random.default_rng(0), FeatureSpec("label", (Field(("id",), 1_000),))
-    columns = {
-        "id": np.repeat(range(1_000), 20),
-        "label": np.repeat(rng.integers(2, size=1_000), 20),
-    }
-    batch = RowEncoder(features).encode_columns(columns)
-    predictions = run_backtest(batch, features, BacktestSettings(2, round_count=100, epsilon=50))
+@pytest.mark.parametrize("row_count", [7, 5_000])
+def test_split_keeps_each_card_at_one_member_and_delays_its_reports(row_count):
+    rows = np.arange(row_count)
+    history = create_history(rows % 9, rows % 2, delay_s=2.5, cards=rows % 5)
+    split = SplitHistory(history, 3, 100, 0.5, np.random.default_rng(0))
+    parts = [split.get_rows(range(100), [member]) for member in range(3)]
+    cards = [card for part in parts for card in set(part.transaction_times % 5)]
+    assert sorted(cards) == list(range(5))
+    batches = [split.get_rows(range(index, index + 1), range(3)) for index in range(100)]
+    times = np.concatenate([batch.event_times for batch in batches])
+    assert times.tolist() == sorted([*rows, *np.arange(3.5, row_count - 1, 2)])
+
+
+def test_reports_and_retractions_determine_the_final_labels():
+    indexes, report, retraction = (
+        np.zeros((7, 1), np.uint16),
+        LabelCode.FRAUD_REPORT,
+        LabelCode.RETRACTION,
+    )
+    transactions = EncodedBatch(
+        indexes[:4], np.uint8([2] * 4), np.uint64([1, 2, 3, 4]), np.arange(4.0)
+    )
+    entries = [
+        (1, retraction, 9),
+        (1, report, 5),
+        (2, report, 6),
+        (2, report, 7),
+        (3, retraction, 8),
+        (4, report, 0),
+        (99, report, 5),
+    ]
+    ids, codes, times = np.transpose(entries)
+    reports = EncodedBatch(indexes, np.uint8(codes), np.uint64(ids), np.float64(times))
+    labelled, matched = match_reports(transactions, reports)
+    assert labelled.labels.tolist() == [0, 1, 0, 1]
+    assert sorted(zip(*matched, strict=True)) == [
+        (0, 5, report),
+        (0, 9, retraction),
+        (1, 6, report),
+        (3, 3, report),
+    ]
+
+
+@pytest.mark.parametrize(("burst_row_count", "delay_s"), [(20, 0), (200, 200)])
+def test_no_model_sees_a_label_before_it_is_known(burst_row_count, delay_s):
+    """Each merchant has one burst of rows with one label. A burst of 200 spans several steps."""
+    merchants = np.arange(20_000) // burst_row_count
+    labels = (np.random.default_rng(0).permutation(1_000) % 5 == 0)[merchants]
+    predictions = run_backtest(create_history(merchants, labels, delay_s), BacktestSettings(2, 200))
     assert len(predictions.labels) == 4_000
-    for name, figures in compute_figures(predictions, 0.1).items():
-        assert figures.log_loss > 0.685, name
-        assert figures.average_precision < 0.62, name
+    for name, figures in compute_figures(predictions, 0.1, 10).items():
+        assert figures.auc < 0.7, name
 
 
-def test_more_rows_than_a_learner_ingests_per_round_are_refused():
-    batch = EncodedBatch(np.zeros((250_000, 1), np.uint16), np.zeros(250_000, np.uint8))
-    with pytest.raises(BacktestError, match="--rounds must be at least 3"):
-        run_backtest(batch, DEFAULT_FEATURE_SPEC, BacktestSettings(2, round_count=2))
+@pytest.mark.parametrize("delay_s", [0, 1_000])
+@pytest.mark.parametrize(
+    ("epsilon", "are_labels_shuffled", "is_helpful"),
+    [(8, False, True), (0.01, False, False), (8, True, False)],
+)
+def test_joining_helps_only_if_the_snapshot_has_information(
+    epsilon, are_labels_shuffled, is_helpful, delay_s
+):
+    rng = np.random.default_rng(0)
+    merchants = rng.integers(200, size=100_000)
+    labels = rng.random(100_000) < np.where(merchants < 60, 0.1, 0.003)
+    history = create_history(
+        merchants, rng.permutation(labels) if are_labels_shuffled else labels, delay_s
+    )
+    predictions = run_backtest(history, BacktestSettings(10, 600, epsilon))
+    assert describe_verdict(predictions).startswith("Joining helps") == is_helpful
+    figures = compute_figures(predictions, 0.1, 10)
+    assert figures["pooled"].loss_change < figures["pooled"].loss_change_margin
+
+
+def test_interval_covers_bursty_fraud():
+    """Both models are equally wrong, in opposite directions. Labels come in bursts of 50."""
+    rng, covered_count = np.random.default_rng(0), 0
+    for _ in range(400):
+        labels = np.repeat(rng.integers(2, size=100), 50).astype(float)
+        change, margin = compare_losses(np.ones(5_000), -np.ones(5_000), labels)
+        covered_count += abs(change) <= margin
+    assert covered_count / 400 == pytest.approx(0.95, abs=0.04)
+
+
+def test_auc_equals_the_rank_statistic():
+    rng = np.random.default_rng(0)
+    labels = rng.integers(2, size=500).astype(float)
+    scores = rng.integers(5, size=500) + labels
+    statistic = stats.mannwhitneyu(scores[labels == 1], scores[labels == 0]).statistic
+    assert compute_auc(scores, labels) == pytest.approx(
+        statistic / labels.sum() / (500 - labels.sum())
+    )
+
+
+def test_card_precision_counts_each_card_once_a_day_and_averages_ties():
+    days, cards = np.array([0, 0, 0, 0, 1, 1, 1, 1]), np.array([1, 1, 2, 3, 1, 2, 3, 4])
+    scores, labels = np.array([9.0, 8, 7, 1, 5, 5, 5, 5]), np.array([0.0, 1, 0, 1, 0, 0, 0, 1])
+    assert compute_card_precision(scores, labels, days, cards, 2) == (1 / 2 + 1 / 4) / 2
 
 
 def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):
     write_file(tmp_path / "export.csv", 60_000)
-    arguments = ("export.csv", "--label-column", "Chargeback", "--members", 4, "--rounds", 400)
+    arguments = (
+        "backtest",
+        "export.csv",
+        "--label-column",
+        "Chargeback",
+        "--members",
+        4,
+        "--rounds",
+        400,
+    )
     result = run_command(tmp_path, *arguments, "--json")
     assert result.returncode == 0, result.stderr
     output = json.loads(result.stdout)
@@ -78,9 +172,44 @@ def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):
         assert models[name]["log_loss"] < 0.9 * models["base rate"]["log_loss"], name
         assert models[name]["average_precision"] > 2.5 * models["base rate"]["average_precision"]
     report = (tmp_path / "meshwell-backtest.html").read_text()
-    assert "&lt;b&gt;" in report
     assert "<b>" not in report
+    assert all(text in report for text in ("&lt;b&gt;", "not your own gain", "<dt>pooled"))
     assert f"{models['snapshot']['log_loss']:.5f}" in run_command(tmp_path, *arguments).stdout
+
+
+def test_command_replays_a_pair_of_files_in_any_row_order(tmp_path):
+    assert run_command(tmp_path, "data", "sample", ".").returncode == 0
+    files = HistoryFiles(
+        tmp_path / "transactions.csv", ReadOptions(), tmp_path / "fraud_reports.csv"
+    )
+    expected = read_history(files, 0)
+    header, *lines = files.path.read_text().splitlines()
+    files.path.write_text("\n".join([header, *reversed(lines), ""]))
+    history = read_history(files, 0)
+    assert np.array_equal(history.transactions.event_times, expected.transactions.event_times)
+    assert np.array_equal(history.reports.times, expected.reports.times)
+    arguments = (
+        "--fraud-reports",
+        files.reports_path,
+        "--members",
+        2,
+        "--rounds",
+        100,
+        "--top-cards",
+        10,
+    )
+    result = run_command(
+        tmp_path, "backtest", files.path, *arguments, "--alert-rate", 0.1, "--json"
+    )
+    assert result.returncode == 0, result.stderr
+    output = json.loads(result.stdout)
+    assert output["label_delay_s"] == pytest.approx(2 * DAY_S, rel=0.3)
+    assert "score" not in output["fields"]
+    present, constant = output["models"]["present score"], output["models"]["base rate"]
+    assert present["auc"] > 0.7 > constant["auc"] == 0.5
+    assert present["card_precision"] > 2 * constant["card_precision"]
+    is_alert = history.present_scores[-output["test_rows"] :] > present["alert_threshold"]
+    assert is_alert.mean() == pytest.approx(0.1, abs=0.002)
 
 
 @pytest.mark.parametrize(
@@ -89,27 +218,36 @@ def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):
         ((), "is_fraud"),
         (("--label-column", "Chargeback"), "--shuffle"),
         (("--label-column", "Channel"), "Channel"),
+        (("--label-column", "Chargeback", "--label-delay", "7d"), "have no time"),
+        (("--label-column", "Chargeback", "--card-column", "pan"), "no column named 'pan'"),
+        (("--label-column", "Chargeback", "--score-column", "Channel"), "score column 'Channel'"),
+        (("--label-delay", "a week"), "such as 7d"),
+        (("--label-delay", "1d", "--shuffle"), "only one of"),
         (("--report", "export.csv"), "would overwrite"),
         (("--report", "missing/report.html"), "cannot write"),
     ],
 )
 def test_unusable_input_is_explained(tmp_path, arguments, message):
     write_file(tmp_path / "export.csv", 500, is_sorted_by_label=True)
-    result = run_command(tmp_path, "export.csv", *arguments)
+    result = run_command(tmp_path, "backtest", "export.csv", *arguments)
     assert result.returncode != 0
     assert message in result.stderr
     assert "Traceback" not in result.stderr
 
 
 @pytest.mark.parametrize(
-    ("local_change", "pooled_change", "expected_text"),
+    ("strengths", "expected_text"),
     [
-        (-2, -3, "Joining helps"),
-        (-0.5, -3, "less than the sampling error. Pooling without privacy does help"),
-        (2, 0, "higher loss than training alone. Pooling without privacy is not"),
+        ((0.5, 1.0, 1.0), "Joining helps"),
+        ((0.5, 0.501, 1.0), "do not differ measurably. Pooling without privacy beats"),
+        ((1.0, 0.5, 1.0), "higher loss than training alone. Pooling without privacy is not"),
+        ((-1.0, -0.5, 0.0), "not measurably better than a constant"),
     ],
 )
-def test_verdict_respects_the_sampling_error(local_change, pooled_change, expected_text):
-    changes = {"local model": local_change, "pooled": pooled_change}
-    figures = {name: ModelFigures(9, change, 1, 0, 0) for name, change in changes.items()}
-    assert expected_text in describe_verdict(figures)
+def test_verdict_requires_a_relevant_gain_over_alone_and_over_a_constant(strengths, expected_text):
+    labels = np.arange(1_000) % 2
+    logits = np.outer(strengths, 2 * labels - 1)
+    models = dict(zip(("alone", "local model", "pooled"), logits, strict=True))
+    assert expected_text in describe_verdict(
+        Predictions(create_history(labels, labels), slice(None), models)
+    )

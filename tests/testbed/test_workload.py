@@ -6,7 +6,6 @@ import pytest
 from scipy import stats
 
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
-from meshwell.testbed import _workload
 from meshwell.testbed.workload import (
     CreditUnionWorkload,
     FamilyWorkload,
@@ -128,19 +127,3 @@ def test_encoding_a_group_of_members_equals_encoding_each(workload):
         expected = workload.encode_member_round(member_index, 17, encoder)
         assert batch.indexes.tolist() == expected.indexes.tolist()
         assert batch.labels.tolist() == expected.labels.tolist()
-
-
-def mix_bits(value):
-    value = (value % 2**64 ^ value % 2**64 >> 30) * 0xBF58476D1CE4E5B9 % 2**64
-    value = (value ^ value >> 27) * 0x94D049BB133111EB % 2**64
-    return value ^ value >> 31
-
-
-@pytest.mark.parametrize("byte_count", [0, 1, 8, 15, 1_003])
-def test_random_bytes_equal_the_plain_twin(byte_count):
-    seed, stream_index, draw_index, gamma = 2**64 - 1, 7, 2, 0x9E3779B97F4A7C15
-    counter = mix_bits(mix_bits(mix_bits(seed + gamma) + stream_index) + draw_index)
-    words = [mix_bits(counter + index * gamma) for index in range(1, byte_count // 8 + 2)]
-    buffer = bytearray(byte_count)
-    _workload.fill_random_bytes(buffer, seed, stream_index, draw_index)
-    assert buffer == np.array(words, np.uint64).tobytes()[:byte_count]

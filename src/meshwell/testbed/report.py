@@ -20,6 +20,7 @@ table { border-collapse: collapse; margin: 1rem 0; font-variant-numeric: tabular
 th, td { padding: .25rem .9rem; border-bottom: 1px solid #dde2e8; text-align: right; }
 th:first-child, td:first-child { text-align: left; padding-left: 0; }
 .plots { display: grid; grid-template-columns: repeat(auto-fill, minmax(min(28rem, 100%), 1fr)); }
+dt { font-weight: 600; }
 img { width: 100%; }
 """
 
@@ -50,6 +51,7 @@ class Report:
     plots: Sequence[Plot] = ()
     notes: Sequence[str] = ()
     tables: Sequence[Table] = ()
+    definitions: Mapping[str, str] = field(default_factory=dict)
 
 
 def format_value(value: object) -> str:
@@ -122,6 +124,10 @@ def render_report(report: Report) -> str:
         f'src="data:image/svg+xml;base64,{base64.b64encode(render_plot(plot)).decode()}">'
         for plot in report.plots
     )
+    definitions = (
+        f"<dt>{escape(term)}</dt><dd>{escape(text)}</dd>"
+        for term, text in report.definitions.items()
+    )
     return "\n".join(
         [
             '<!doctype html><html lang="en"><meta charset="utf-8">',
@@ -131,6 +137,7 @@ def render_report(report: Report) -> str:
             *(f"<p>{escape(note)}</p>" for note in report.notes),
             *map(_render_table, tables[:-1]),
             f'<div class="plots">{"".join(images)}</div>',
+            f"<dl>{''.join(definitions)}</dl>",
             _render_table(tables[-1]),
             "</html>\n",
         ]

@@ -1,5 +1,6 @@
 """`meshwell backtest`."""
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -14,24 +15,50 @@ from meshwell.cli.options import FILE_PATH, json_option
 from meshwell.cli.read_options import add_read_options, exclude_option, label_column_option
 from meshwell.cli.report_option import create_report_option
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.features import load_feature_spec
-from meshwell.importer import ReadOptions, read_file
-from meshwell.importer.inference import infer_feature_spec
-from meshwell.testbed import backtest
+from meshwell.paths import is_present, is_regular_file
+from meshwell.testbed.backtest import summary
+from meshwell.testbed.backtest.figures import compute_figures, describe_verdict
+from meshwell.testbed.backtest.history import DAY_S, HistoryFiles, read_history
+from meshwell.testbed.backtest.run import STEP_COUNT, BacktestSettings, run_backtest
 from meshwell.testbed.evaluation import ALERT_RATE
 from meshwell.testbed.report import Report, Table, write_report
 
+INPUT_PATH = click.Path(exists=True, dir_okay=False, path_type=Path)
+UNIT_SECONDS = {"": 1, "s": 1, "m": 60, "h": 3_600, "d": DAY_S}
+
+
+def _parse_duration(
+    context: click.Context, option: click.Parameter, text: str | None
+) -> float | None:
+    if text is None:
+        return None
+    if match := re.fullmatch(r"(\d{1,10}(?:\.\d*)?) ?([smhd]?)", text.lower()):
+        return float(match[1]) * UNIT_SECONDS[match[2]]
+    raise click.BadParameter("expected a duration such as 7d, 12h, 30m or 90s")
+
 
 @click.command()
-@click.argument(
-    "path", metavar="FILE", type=click.Path(exists=True, dir_okay=False, path_type=Path)
+@click.argument("path", metavar="FILE", type=INPUT_PATH)
+@click.option(
+    "--fraud-reports",
+    "reports_path",
+    type=INPUT_PATH,
+    help="The fraud reports for FILE, which then has no label column.",
+)
+@click.option(
+    "--label-delay",
+    "label_delay_s",
+    metavar="DURATION",
+    callback=_parse_duration,
+    help="When the frauds of a labelled FILE become known: 7d, 12h, or seconds.  "
+    "[default: 7d, at most a tenth of the file's period]",
 )
 @click.option(
     "--members",
     "member_count",
     type=click.IntRange(2, 1_000),
     default=10,
-    help="Split the rows at random among this many members.",
+    help="Split the cards at random among this many members.",
 )
 @click.option(
     "--epsilon", type=FiniteRange(0.01, 100), default=DEFAULT_EPSILON_CAP, help="Each member's cap."
@@ -40,16 +67,29 @@ from meshwell.testbed.report import Report, Table, write_report
     "--rounds",
     "round_count",
     type=click.IntRange(100, 100_000),
-    default=1_000,
+    default=BacktestSettings.round_count,
     help="Spread the rows over this many rounds.",
 )
 @click.option(
     "--alert-rate",
     type=FiniteRange(0, 1, min_open=True),
     default=ALERT_RATE,
-    help="Report recall when this fraction of the rows raises an alert.",
+    help="Report the threshold and recall at which this fraction of the rows raises an alert.",
+)
+@click.option(
+    "--top-cards",
+    "top_card_count",
+    type=click.IntRange(1),
+    default=100,
+    help="Report precision among this many highest-scoring cards of each day.",
 )
 @label_column_option
+@click.option("--card-column", metavar="NAME", help="[default: found by its name]")
+@click.option(
+    "--score-column",
+    metavar="NAME",
+    help="Your present score, higher for fraud.  [default: found by its name]",
+)
 @exclude_option
 @click.option(
     "--features",
@@ -57,83 +97,97 @@ from meshwell.testbed.report import Report, Table, write_report
     type=FILE_PATH,
     help="A feature specification.  [default: inferred, as by `meshwell data infer`]",
 )
-@click.option("--shuffle", "is_shuffled", is_flag=True, help="The file is not in time order.")
+@click.option(
+    "--shuffle", "is_shuffled", is_flag=True, help="Replay in random order, ignoring times."
+)
 @click.option("--seed", type=click.IntRange(0), default=0, help="Seeds the split and the noise.")
 @json_option
 @create_report_option("meshwell-backtest.html")
 @add_read_options
 def command(
-    path: Path,
+    member_count: int,
+    round_count: int,
+    epsilon: float,
+    seed: int,
     alert_rate: float,
-    label_column: str | None,
-    excluded_columns: tuple[str, ...],
-    features_path: Path | None,
+    top_card_count: int,
     is_json: bool,
     report_path: Path,
-    read_options: ReadOptions,
     **options: Any,
 ) -> None:
-    """Compare joining an alliance with training alone, on your own labelled FILE.
+    """Compare joining an alliance with training alone, on your own past transactions.
 
-    FILE is CSV, JSON Lines or Parquet, with any columns, oldest row first. Its rows are split among
-    simulated members that run the real learner, and its last fifth is scored before it is trained
-    on. Nothing leaves this machine.
+    FILE is CSV, JSON Lines or Parquet, with any columns. It is replayed by time through simulated
+    members that run the real learner, and its last fifth is scored before it is trained on.
+    Nothing leaves this machine.
     """
-    if not path.is_file():
-        raise click.UsageError(f"{path} must be a regular file, because it is read twice")
-    if report_path.exists() and report_path.samefile(path):
-        raise click.UsageError(f"--report would overwrite {path}")
-    if features_path is None:
-        features = infer_feature_spec(path, label_column, read_options, excluded_columns)
-    elif label_column or excluded_columns:
-        raise click.UsageError("--features already determines the label and the columns")
-    else:
-        features = load_feature_spec(features_path)
-    batch = read_file(path, features, read_options).batch
-    settings = backtest.BacktestSettings(**options)
+    files = HistoryFiles(**options)
+    _check_options(files, report_path)
+    history = read_history(files, seed)
+    settings = BacktestSettings(member_count, round_count, epsilon, seed)
     console = Console(stderr=True)
     # Without auto_refresh there is no thread at the time that the simulator forks.
     with Progress(
         console=console, auto_refresh=False, transient=True, disable=not console.is_terminal
     ) as progress:
-        task = progress.add_task("Simulating", total=settings.round_count)
-        predictions = backtest.run_backtest(
-            batch, features, settings, lambda: progress.update(task, advance=1, refresh=True)
+        task = progress.add_task("Simulating", total=min(STEP_COUNT, round_count))
+        predictions = run_backtest(
+            history, settings, lambda: progress.update(task, advance=1, refresh=True)
         )
-    figures = backtest.compute_figures(predictions, alert_rate)
+    figures = compute_figures(predictions, alert_rate, top_card_count)
     inputs = {
-        "rows": batch.row_count,
+        "rows": history.transactions.row_count,
         "test_rows": len(predictions.labels),
         "test_fraud_rows": int(predictions.labels.sum()),
-        "members": settings.member_count,
-        "rounds": settings.round_count,
-        "epsilon": settings.epsilon,
-        "label_column": features.label_column,
-        "fields": ", ".join(features.field_names[1:]),
+        "members": member_count,
+        "rounds": round_count,
+        "epsilon": epsilon,
+        "label_delay_s": history.compute_median_delay_s(),
+        "label_column": None if files.reports_path else history.features.label_column,
+        "fields": ", ".join(history.features.field_names[1:]),
     }
-    verdict = backtest.describe_verdict(figures)
-    results = backtest.create_table(figures, alert_rate)
+    verdict, notes = (
+        describe_verdict(predictions),
+        [summary.describe_labels(history), *history.notes],
+    )
+    results = summary.create_table(figures, alert_rate, top_card_count)
     if is_json:
-        click.echo(msgspec.json.encode({**inputs, "models": figures, "verdict": verdict}))
+        click.echo(
+            msgspec.json.encode({**inputs, "models": figures, "verdict": verdict, "notes": notes})
+        )
     else:
-        _print_results(inputs, results, verdict)
-    plots = backtest.create_plots(predictions, alert_rate)
+        _print_results(inputs, notes, results, verdict)
+    plots = summary.create_plots(predictions, alert_rate)
+    paragraphs = [verdict, summary.CAVEAT, " ".join(notes)]
+    title = f"Backtest of {files.path.name}"
     write_report(
-        report_path, Report(f"Backtest of {path.name}", inputs, plots, [verdict], [results])
+        report_path, Report(title, inputs, plots, paragraphs, [results], summary.DEFINITIONS)
     )
     click.echo(f"Report: {report_path}", err=True)
 
 
-def _print_results(inputs: dict[str, Any], results: Table, verdict: str) -> None:
+def _check_options(files: HistoryFiles, report_path: Path) -> None:
+    if not is_regular_file(files.path):
+        raise click.UsageError(f"{files.path} must be a regular file, because it is read twice")
+    for path in filter(None, (files.path, files.reports_path, files.features_path)):
+        if is_present(report_path) and is_present(path) and report_path.samefile(path):
+            raise click.UsageError(f"--report would overwrite {path}")
+    if files.features_path and (files.label_column or files.excluded_columns):
+        raise click.UsageError("--features already determines the label and the columns")
+    if sum([bool(files.reports_path), bool(files.label_delay_s), files.is_shuffled]) > 1:
+        raise click.UsageError("give only one of --fraud-reports, --label-delay and --shuffle")
+
+
+def _print_results(inputs: dict[str, Any], notes: list[str], results: Table, verdict: str) -> None:
     console = Console(markup=False, highlight=False, emoji=False)
+    label = repr(inputs["label_column"]) if inputs["label_column"] else "from the fraud reports"
     console.print(
         f"{inputs['rows']:,} rows among {inputs['members']} members at epsilon "
         f"{inputs['epsilon']:g}. Tested on the last {inputs['test_rows']:,}, of which "
-        f"{inputs['test_fraud_rows']:,} are fraud.\n"
-        f"Label: {inputs['label_column']!r}. Fields: {inputs['fields']!r}."
+        f"{inputs['test_fraud_rows']:,} are fraud. {' '.join(notes)}\n"
+        f"Label: {label}. Fields: {inputs['fields']!r}."
     )
-    grid = table.Table(*results.headings, box=box.SIMPLE, pad_edge=False, collapse_padding=True)
+    grid = table.Table(*results.headings, box=box.SIMPLE, show_edge=False, padding=0)
     for row in results.rows:
         grid.add_row(*map(str, row))
-    console.print(grid)
-    console.print(verdict)
+    console.print("", grid, "", verdict, "", summary.CAVEAT, sep="\n")

@@ -1,39 +1,28 @@
-"""Replays a labelled file through simulated learners and the baselines.
+"""Replays a history through a simulated alliance, and through the same learner without one.
 
-The last fifth of the file is the test period. Every model scores each block of it before training
-on that block, as it would in production.
+The last fifth of the transactions is the test period. Every model scores each step of it before
+training on that step, as it would in production.
 """
 
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
 import numpy as np
 
-from meshwell.arrays import Float64Array
+from meshwell.arrays import Float32Array, Float64Array
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.errors import MeshwellError
-from meshwell.features import MAX_ROW_COUNT, EncodedBatch, FeatureSpec
 from meshwell.learning import ScheduleSettings
-from meshwell.testbed.backtest.split import SplitFile
+from meshwell.learning.local_model import LocalModel
+from meshwell.testbed.backtest.history import BacktestError, History
+from meshwell.testbed.backtest.split import SplitHistory
 from meshwell.testbed.cores import count_usable_cores
-from meshwell.testbed.evaluation import (
-    DRIFT_VARIANCES,
-    NonPrivateLearner,
-    compute_log_loss,
-    compute_logits,
-)
+from meshwell.testbed.evaluation import compute_logits
 from meshwell.testbed.simulation import Simulation, SimulationSettings, limit_worker_count
 
-TEST_FRACTION = 0.2
-TEST_BLOCK_COUNT = 20
+STEP_COUNT, TEST_STEP_COUNT = 200, 40
 MIN_CLASS_ROW_COUNT = 5
-# Each baseline is reported at the best of these on the test period, which favors it.
-BASELINE_DRIFT_VARIANCES = (0.0, *DRIFT_VARIANCES, 1e-3)
-
-
-class BacktestError(MeshwellError):
-    """The file cannot support a backtest."""
 
 
 @dataclass(frozen=True)
@@ -42,136 +31,104 @@ class BacktestSettings:
     round_count: int = 1_000
     epsilon: float = DEFAULT_EPSILON_CAP
     seed: int = 0
-    is_shuffled: bool = False
 
 
 @dataclass(frozen=True)
 class Predictions:
-    """Logits by model name, and labels, for the rows of the test period in time order."""
+    """Logits by model name, for the `rows` of the history that are the test period."""
 
+    history: History
+    rows: slice
     logits: dict[str, Float64Array]
-    labels: Float64Array
+
+    @property
+    def labels(self) -> Float64Array:
+        return self.history.transactions.labels[self.rows].astype(np.float64)
 
 
 def run_backtest(
-    batch: EncodedBatch,
-    features: FeatureSpec,
-    settings: BacktestSettings,
-    on_round: Callable[[], None] = lambda: None,
+    history: History, settings: BacktestSettings, on_step: Callable[[], None] = lambda: None
 ) -> Predictions:
-    min_round_count = -(-batch.row_count // (settings.member_count * MAX_ROW_COUNT))
-    if settings.round_count < min_round_count:
-        raise BacktestError(
-            f"a member ingests at most {MAX_ROW_COUNT} rows per round; for {batch.row_count} rows "
-            f"and {settings.member_count} members, --rounds must be at least {min_round_count}"
-        )
+    bounds = np.linspace(0, settings.round_count, STEP_COUNT + 1).astype(int).tolist()
+    steps = [range(start, end) for start, end in pairwise(bounds) if start < end]
+    test_round, batch = bounds[-1 - TEST_STEP_COUNT], history.transactions
+    test_start = math.ceil(test_round * batch.row_count / settings.round_count)
+    _check_labels(history, test_start)
+    base_rate = float(batch.labels[:test_start].mean())
     rng = np.random.default_rng(settings.seed)
-    if settings.is_shuffled:
-        order = rng.permutation(batch.row_count)
-        batch = EncodedBatch(batch.indexes[order], batch.labels[order])
-    split = SplitFile(batch, settings.member_count, settings.round_count, rng)
-    test_round = round(settings.round_count * (1 - TEST_FRACTION))
-    # The first round of each test block, and the end of the last block.
-    bounds = (
-        np.linspace(test_round, settings.round_count, TEST_BLOCK_COUNT + 1).astype(int).tolist()
-    )
-    training_labels, labels = np.split(
-        split.batch.labels, [split.get_row_range(0, test_round).stop]
-    )
-    _check_labels("first 80%", training_labels.sum(), len(training_labels))
-    _check_labels("last 20%", labels.sum(), len(labels))
-    base_rate, targets = float(training_labels.mean()), labels.astype(np.float64)
-
-    def predict_baseline(member_indexes: Sequence[int | None]) -> Float64Array:
-        candidates = [np.empty(split.batch.row_count) for _ in BASELINE_DRIFT_VARIANCES]
-        for logits, variance in zip(candidates, BASELINE_DRIFT_VARIANCES, strict=True):
-            for member_index in member_indexes:
-                learner = NonPrivateLearner(features.parameter_count, variance, base_rate)
-                _predict_with_baseline(learner, split, member_index, bounds, logits)
-        test_logits = (logits[len(training_labels) :] for logits in candidates)
-        return min(test_logits, key=lambda logits: compute_log_loss(logits, targets))
-
-    schedule = ScheduleSettings(drift_horizon=settings.round_count, base_rate=base_rate)
-    snapshot, local = _predict_with_learners(split, features, schedule, settings, bounds, on_round)
-    logits = {
-        "base rate": np.full(len(labels), _convert_to_logits(np.array(base_rate))),
-        "alone": predict_baseline(range(settings.member_count)),
-        "snapshot": snapshot[len(training_labels) :],
-        "local model": local[len(training_labels) :],
-        "pooled": predict_baseline([None]),
-    }
-    return Predictions(logits, targets)
+    split = SplitHistory(history, settings.member_count, settings.round_count, base_rate, rng)
+    prior = np.zeros(history.features.parameter_count, np.float32)
+    prior[0] = math.log(base_rate / (1 - base_rate))
+    members = range(settings.member_count)
+    joined, alone = ([LocalModel(prior, base_rate) for _ in members] for _ in range(2))
+    pooled = LocalModel(prior, base_rate)
+    names = ("base rate", "alone", "snapshot", "local model", "pooled")
+    logits = np.empty((len(names), batch.row_count - test_start))
+    for rounds, snapshots in zip(
+        steps, _simulate(history, split, settings, steps, prior), strict=True
+    ):
+        rows = np.arange(*split.rounds.searchsorted([max(rounds.start, test_round), rounds.stop]))
+        for member, snapshot in enumerate(snapshots):
+            own_rows = rows[split.members[rows] == member]
+            indexes = batch.indexes[own_rows]
+            logits[:, own_rows - test_start] = (
+                compute_logits(prior, indexes),
+                alone[member].compute_logits(prior, indexes),
+                compute_logits(snapshot, indexes),
+                joined[member].compute_logits(snapshot, indexes),
+                pooled.compute_logits(prior, indexes),
+            )
+            new = split.get_rows(rounds, [member])
+            joined[member].learn_rows(snapshot, new.indexes, new.labels, new.transaction_times)
+            alone[member].learn_rows(prior, new.indexes, new.labels, new.transaction_times)
+        new = split.get_rows(rounds, members)
+        pooled.learn_rows(prior, new.indexes, new.labels, new.transaction_times)
+        on_step()
+    return Predictions(history, slice(test_start, None), dict(zip(names, logits, strict=True)))
 
 
-def _check_labels(part_name: str, fraud_count: int, row_count: int) -> None:
-    if min(fraud_count, row_count - fraud_count) < MIN_CLASS_ROW_COUNT:
+def _check_labels(history: History, test_start: int) -> None:
+    parts = np.split(history.transactions.labels, [test_start])
+    for name, labels in zip(("first 80%", "last 20%"), parts, strict=True):
+        fraud_count = np.count_nonzero(labels)
+        if min(fraud_count, len(labels) - fraud_count) < MIN_CLASS_ROW_COUNT:
+            raise BacktestError(
+                f"the {name} of the file has {len(labels)} rows, {fraud_count} of them fraud, and "
+                f"needs at least {MIN_CLASS_ROW_COUNT} rows of each label; use a longer file, or "
+                "--shuffle if the file is sorted by label"
+            )
+    if (
+        history.reports
+        and history.reports.times.min() > history.transactions.event_times[test_start]
+    ):
         raise BacktestError(
-            f"the {part_name} of the file has {row_count} rows, {fraud_count} of them fraud, and "
-            f"needs at least {MIN_CLASS_ROW_COUNT} rows of each label; use a longer file, or "
-            "--shuffle if the file is sorted by label"
+            "no fraud is reported before the last 20% of the file; use a longer file or a shorter "
+            "--label-delay"
         )
 
 
-def _convert_to_logits(probabilities: Float64Array) -> Float64Array:
-    logits: Float64Array = np.log(probabilities) - np.log1p(-probabilities)
-    return logits
-
-
-def _predict_with_baseline(
-    learner: NonPrivateLearner,
-    split: SplitFile,
-    member_index: int | None,
-    bounds: Sequence[int],
-    logits: Float64Array,
-) -> None:
-    """Fill `logits` at the member's test rows, or with None at all test rows."""
-    for trained_round, (start_round, end_round) in zip(
-        [0, *bounds], pairwise(bounds), strict=False
-    ):
-        for round_number in range(trained_round, start_round):
-            batch = split.get_rows(round_number, member_index)
-            learner.train(batch.indexes, batch.labels)
-        block = split.get_row_range(start_round, end_round)
-        rows = np.arange(block.start, block.stop)
-        if member_index is not None:
-            rows = rows[split.row_members[block] == member_index]
-        logits[rows] = compute_logits(learner.parameters, split.batch.indexes[rows])
-
-
-def _predict_with_learners(
-    split: SplitFile,
-    features: FeatureSpec,
-    schedule: ScheduleSettings,
+def _simulate(
+    history: History,
+    split: SplitHistory,
     settings: BacktestSettings,
-    bounds: Sequence[int],
-    on_round: Callable[[], None],
-) -> tuple[Float64Array, Float64Array]:
-    """Return the snapshot's and the local model's logits, each from the member that has the row."""
+    steps: Sequence[range],
+    prior: Float32Array,
+) -> Iterator[list[Float32Array]]:
+    """Yield every member's snapshot from before each step."""
     simulation_settings = SimulationSettings(
-        member_count=split.member_count,
-        round_count=split.round_count,
+        member_count=settings.member_count,
+        round_count=settings.round_count,
         seed=settings.seed,
         epsilon_caps=(settings.epsilon,),
-        schedule=schedule,
-        custom_features=features,
-        worker_count=limit_worker_count(count_usable_cores(), split.member_count),
+        schedule=ScheduleSettings(drift_horizon=settings.round_count),
+        label_delay_s=split.median_delay_s,
+        custom_features=history.features,
+        worker_count=limit_worker_count(count_usable_cores(), settings.member_count),
     )
-    snapshot_logits, local_logits = np.empty((2, split.batch.row_count))
     with Simulation(simulation_settings, split) as simulation:
-        for start_round, end_round in pairwise(bounds):
-            while simulation.round_index < start_round:
-                simulation.run_rounds(1)
-                on_round()
-            block = split.get_row_range(start_round, end_round)
-            member_rows = [
-                block.start + np.flatnonzero(split.row_members[block] == member_index)
-                for member_index in range(split.member_count)
-            ]
-            member_indexes = [split.batch.indexes[rows] for rows in member_rows]
-            for logits, use_snapshot in ((snapshot_logits, True), (local_logits, False)):
-                probabilities = np.concatenate(simulation.score_rows(member_indexes, use_snapshot))
-                logits[np.concatenate(member_rows)] = _convert_to_logits(probabilities)
+        for rounds in steps:
+            yield [item.parameters if item else prior for item in simulation.get_snapshots()]
+            simulation.run_rounds(len(rounds))
         for report in simulation.get_reports():
             if report.violations:
                 raise BacktestError(f"a simulated learner failed: {report.violations[0]}")
-    return snapshot_logits, local_logits

@@ -1,50 +1,74 @@
-"""A file's rows, divided among simulated members and over rounds."""
+"""A history's rows, divided among simulated members and over rounds."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.features import EncodedBatch, RowEncoder
+from meshwell.features import EncodedBatch, LabelCode, RowEncoder, concatenate_batches
+from meshwell.testbed.backtest.history import History
 from meshwell.testbed.workload import STANDARD_SCHEDULE, Int64Array
 
 
-class SplitFile:
-    """Rounds take consecutive rows. Within a round, each row goes to a member drawn at random.
+class SplitHistory:
+    """Rounds take equally many consecutive transactions, and the reports that arrived meanwhile.
 
-    `batch` holds the rows ordered by round, then by member. This is a row source for the simulator.
+    Each card goes to a member drawn at random. This is a row source for the simulator.
     """
 
     def __init__(
-        self, batch: EncodedBatch, member_count: int, round_count: int, rng: np.random.Generator
+        self,
+        history: History,
+        member_count: int,
+        round_count: int,
+        base_rate: float,
+        rng: np.random.Generator,
     ) -> None:
-        self.member_count, self.round_count = member_count, round_count
-        rounds = np.arange(batch.row_count) * round_count // batch.row_count
-        cells = rounds * member_count + rng.integers(member_count, size=batch.row_count)
+        self.member_count, self.declared_base_rate = member_count, base_rate
+        batch, count = history.transactions, history.transactions.row_count
+        members = rng.integers(member_count, size=count)
+        # By transaction.
+        self.members: Int64Array = members if history.cards is None else members[history.cards]
+        self.rounds: Int64Array = np.arange(count) * round_count // count
+        self.median_delay_s = 0.0
+        members, rounds = self.members, self.rounds
+        if reports := history.reports:
+            times, codes = batch.event_times, np.full_like(batch.labels, LabelCode.TRANSACTION)
+            batch = concatenate_batches(
+                [
+                    EncodedBatch(batch.indexes, codes, None, times),
+                    EncodedBatch(
+                        batch.indexes[reports.rows],
+                        reports.codes,
+                        None,
+                        reports.times,
+                        times[reports.rows],
+                    ),
+                ]
+            )
+            report_rounds = times.searchsorted(reports.times, "right") * round_count // count
+            delay_rounds = np.median(report_rounds - rounds[reports.rows])
+            self.median_delay_s = float(delay_rounds) * STANDARD_SCHEDULE.round_interval_s
+            members, rounds = (
+                np.append(members, members[reports.rows]),
+                np.append(rounds, report_rounds),
+            )
+        cells = rounds * member_count + members
         order = np.argsort(cells, kind="stable")
-        self.batch = EncodedBatch(batch.indexes[order], batch.labels[order])
-        self.row_members: Int64Array = cells[order] % member_count
+        self._batch = batch.select_rows(order)
         self._offsets = np.searchsorted(cells[order], np.arange(round_count * member_count + 1))
         duration_s = round_count * STANDARD_SCHEDULE.round_interval_s
-        self.declared_rates = np.full(member_count, batch.row_count / (member_count * duration_s))
-        self.declared_base_rate = float(batch.labels[: 4 * batch.row_count // 5].mean())
+        self.declared_rates = (np.bincount(self.members, minlength=member_count) + 1) / duration_s
 
-    def get_row_range(self, start_round: int, end_round: int) -> slice:
-        start, end = self._offsets[[start_round * self.member_count, end_round * self.member_count]]
-        return slice(int(start), int(end))
-
-    def get_rows(self, round_number: int, member_index: int | None) -> EncodedBatch:
-        """Return one member's rows of the round, or with None all members' rows."""
-        rows = self.get_row_range(round_number, round_number + 1)
-        if member_index is not None:
-            cell = round_number * self.member_count + member_index
-            rows = slice(*self._offsets[cell : cell + 2])
-        return EncodedBatch(self.batch.indexes[rows], self.batch.labels[rows])
-
-    def count_rows(self, round_number: int) -> Int64Array:
-        start = round_number * self.member_count
-        return np.diff(self._offsets[start : start + self.member_count + 1])
+    def get_rows(self, rounds: range, members: Sequence[int]) -> EncodedBatch:
+        """Return what `members` receive in `rounds`, in the order of arrival."""
+        cells = (index * self.member_count + member for index in rounds for member in members)
+        rows = np.concatenate([np.arange(*self._offsets[cell : cell + 2]) for cell in cells])
+        return self._batch.select_rows(
+            rows[np.argsort(self._batch.event_times[rows], kind="stable")]
+        )
 
     def encode_round(
         self, round_number: int, member_indexes: Sequence[int], encoder: RowEncoder
     ) -> list[EncodedBatch]:
-        return [self.get_rows(round_number, index) for index in member_indexes]
+        rounds = range(round_number, round_number + 1)
+        return [self.get_rows(rounds, [index]) for index in member_indexes]

@@ -1,83 +1,91 @@
-"""Turns a backtest's predictions into figures, a verdict and a report."""
+"""A backtest's table, plots and explanations."""
 
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 
-from meshwell.testbed.backtest.run import Predictions
+from meshwell.testbed.backtest.figures import (
+    BLOCK_COUNT,
+    MIN_RELEVANT_GAIN,
+    ModelFigures,
+    list_scores,
+)
+from meshwell.testbed.backtest.history import DAY_S, History
+from meshwell.testbed.backtest.run import TEST_STEP_COUNT, Predictions
 from meshwell.testbed.evaluation import compute_ranking_quality, compute_row_losses
 from meshwell.testbed.report import Plot, Table
 
-NORMAL_QUANTILE_95 = 1.96
+CAVEAT = (
+    "The simulated alliance has only this file's rows, so each member is a fraction of your size, "
+    'and "pooled" is what you could train today. A real alliance adds rows. This shows how much of '
+    'the distance from "alone" to "pooled" survives the noise at this volume, not your own gain.'
+)
+DEFINITIONS = {
+    "test period": "The last fifth of the transactions. Every model scores each of its "
+    f"{TEST_STEP_COUNT} steps knowing only the labels that arrived before that step.",
+    "base rate": "A constant: the fraud rate before the test period.",
+    "alone": "Each member's local model, on its own rows, without a snapshot.",
+    "snapshot": "The shared model, trained under the privacy cap.",
+    "local model": 'The same learner as "alone", with the snapshot. A member scores with it.',
+    "pooled": 'The same learner as "alone", on all rows, without privacy.',
+    "against alone": "The difference in log loss; lower is better. Its 95% interval comes from "
+    f"{BLOCK_COUNT} consecutive blocks. The verdict counts a difference that is outside the "
+    f"interval and at least {MIN_RELEVANT_GAIN:.1%} of the loss.",
+    "AUC": "The chance that a fraud scores higher than a legitimate transaction.",
+    "AP": "Average precision: the mean, over the frauds, of the precision at each one's score.",
+    "top cards": "The share of a day's highest-scoring cards that had fraud on that day (UTC).",
+    "threshold, recall": "The score above which the chosen share of transactions raises an "
+    "alert, and the share of all frauds that those alerts catch. It differs by model.",
+}
 
 
-class ModelFigures(msgspec.Struct, frozen=True):
-    """`loss_change` is log loss minus that of "alone", with the half-width of its 95% interval."""
-
-    log_loss: float
-    loss_change: float
-    loss_change_margin: float
-    average_precision: float
-    recall_at_alert_rate: float
-
-
-def compute_figures(predictions: Predictions, alert_rate: float) -> dict[str, ModelFigures]:
-    labels = predictions.labels
-    alone_losses = compute_row_losses(predictions.logits["alone"], labels)
-    figures = {}
-    for name, logits in predictions.logits.items():
-        losses = compute_row_losses(logits, labels)
-        changes = losses - alone_losses
-        figures[name] = ModelFigures(
-            float(losses.mean()),
-            float(changes.mean()),
-            float(NORMAL_QUANTILE_95 * changes.std(ddof=1) / np.sqrt(len(labels))),
-            *compute_ranking_quality(logits, labels, alert_rate),
-        )
-    return figures
+def describe_labels(history: History) -> str:
+    if not history.has_times:
+        return "Rows are replayed without times, each with its label at once."
+    if history.reports is None:
+        return "Each label is known at once."
+    day_count = history.compute_median_delay_s() / DAY_S
+    return f"Fraud is reported after a median of {day_count:.3g} days."
 
 
-def describe_verdict(figures: dict[str, ModelFigures]) -> str:
-    """Judge the local model, which is the one that a member scores with."""
-    local, pooled = figures["local model"], figures["pooled"]
-    if local.loss_change < -local.loss_change_margin:
-        return "Joining helps on this file: the local model has a lower loss than training alone."
-    finding = "The local model and training alone differ by less than the sampling error."
-    if local.loss_change > local.loss_change_margin:
-        finding = "The local model has a higher loss than training alone."
-    cause = "Pooling without privacy is not measurably better than training alone either."
-    if pooled.loss_change < -pooled.loss_change_margin:
-        cause = "Pooling without privacy does help. More rows, members or rounds recover more."
-    return f"This file shows no gain from joining. {finding} {cause}"
+def create_table(figures: dict[str, ModelFigures], alert_rate: float, top_card_count: int) -> Table:
+    def format_cell(value: float | None, template: str) -> str:
+        return "" if value is None else template.format(value)
 
-
-def create_table(figures: dict[str, ModelFigures], alert_rate: float) -> Table:
-    headings = ["Model", "Log loss", "Against alone (95%)", "Avg. precision"]
+    alerts = f"at {100 * alert_rate:g}%"
+    headings = ["Model", "Log loss", "Against alone", "AUC", "AP", f"Top {top_card_count} cards"]
     rows = [
         [
             name,
-            f"{item.log_loss:.5f}",
-            f"{item.loss_change:+.5f} ±{item.loss_change_margin:.5f}" if name != "alone" else "",
-            f"{item.average_precision:.4f}",
+            format_cell(item.log_loss, "{:.5f}"),
+            f"{item.loss_change:+.5f} ±{item.loss_change_margin:.5f}" if item.loss_change else "",
+            f"{item.auc:.3f}",
+            f"{item.average_precision:.3f}",
+            format_cell(item.card_precision, "{:.3f}"),
             f"{item.recall_at_alert_rate:.3f}",
+            f"{item.alert_threshold:.4g}",
         ]
         for name, item in figures.items()
     ]
-    return Table([*headings, f"Recall at {100 * alert_rate:g}%"], rows)
+    return Table([*headings, f"Recall {alerts}", f"Threshold {alerts}"], rows)
 
 
 def create_plots(predictions: Predictions, alert_rate: float) -> Sequence[Plot]:
     labels = predictions.labels
-    alert_rates = np.geomspace(min(alert_rate, 1e-3), 1, 25).tolist()
-    sampled_rows = np.unique(np.linspace(0, len(labels) - 1, 400).astype(int))
+    alert_rates = np.geomspace(min(alert_rate, 1e-3), 1, 25)
+    recall_lines = {
+        name: (
+            100 * alert_rates,
+            [compute_ranking_quality(scores, labels, rate)[1] for rate in alert_rates],
+        )
+        for name, scores in list_scores(predictions).items()
+    }
+    rows = np.unique(np.linspace(0, len(labels) - 1, 400).astype(int))
     alone_losses = compute_row_losses(predictions.logits["alone"], labels)
-    recall_lines, loss_lines = {}, {}
-    for name, logits in predictions.logits.items():
-        recalls = [compute_ranking_quality(logits, labels, rate)[1] for rate in alert_rates]
-        recall_lines[name] = (100 * np.array(alert_rates), recalls)
-        savings = np.cumsum(alone_losses - compute_row_losses(logits, labels))
-        loss_lines[name] = (sampled_rows + 1, savings[sampled_rows])
+    loss_lines = {
+        name: (rows + 1, np.cumsum(alone_losses - compute_row_losses(logits, labels))[rows])
+        for name, logits in predictions.logits.items()
+    }
     return [
         Plot(
             "Fraud caught",

@@ -9,7 +9,7 @@ import numpy as np
 
 from meshwell.arrays import ByteArray, Float64Array, IndexArray
 from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder
-from meshwell.testbed import _evaluation
+from meshwell.native import _evaluation
 from meshwell.testbed.evaluation.measures import create_thread_pool
 from meshwell.testbed.workload import STANDARD_SCHEDULE, Int64Array, StandardWorkload
 

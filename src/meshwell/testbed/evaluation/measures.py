@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.errors import MeshwellError
 from meshwell.features.scores import MAX_LOGIT
-from meshwell.testbed import _evaluation
+from meshwell.native import _evaluation
 from meshwell.testbed.cores import count_usable_cores
 
 ALERT_RATE = 0.005

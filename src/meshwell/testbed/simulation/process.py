@@ -5,11 +5,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
+
 from meshwell.arrays import ByteArray
 from meshwell.config import Alliance
 from meshwell.core import Instant, Learner, LearnerSettings, LearnerStore, Write, WriteQueue
 from meshwell.storage import CorruptionError, StorageError
-from meshwell.testbed import _workload
 from meshwell.testbed.simulation.disk import SimulatedDisk
 
 DATA_DIRECTORY = Path("/data")
@@ -45,7 +46,8 @@ class SeededRandomSource:
         self._stream_index, self._draw_count = 1 + stream_index % 2**32, 0
 
     def fill_bytes(self, buffer: ByteArray | bytearray) -> None:
-        _workload.fill_random_bytes(buffer, self._seed, self._stream_index, self._draw_count)
+        rng = np.random.default_rng([self._seed, self._stream_index, self._draw_count])
+        np.frombuffer(buffer, np.uint8)[:] = np.frombuffer(rng.bytes(len(buffer)), np.uint8)
         self._draw_count += 1
 
 

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, RowEncoder
 from meshwell.learning import ScheduleSettings
-from meshwell.testbed import _workload
+from meshwell.native import _workload
 
 Columns = dict[str, NDArray[Any]]
 Int64Array = NDArray[np.int64]

@@ -1,7 +1,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import ByteArray, Float64Array
+from meshwell.arrays import Float64Array
 
 def generate_rows(
     weights: Float64Array,
@@ -17,7 +17,4 @@ def generate_rows(
     integers: NDArray[np.int64],
     floats: Float64Array,
     /,
-) -> None: ...
-def fill_random_bytes(
-    buffer: ByteArray | bytearray, seed: int, stream_index: int, draw_index: int, /
 ) -> None: ...

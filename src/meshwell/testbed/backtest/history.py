@@ -1,0 +1,209 @@
+"""A member's past transactions, with the time at which each fraud became known."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from meshwell.arrays import ByteArray, Float64Array
+from meshwell.errors import MeshwellError
+from meshwell.features import (
+    ID_COLUMN,
+    DecimalMark,
+    EncodedBatch,
+    FeatureSpec,
+    LabelCode,
+    RowKind,
+    format_value,
+    load_feature_spec,
+)
+from meshwell.features.cardholders import is_cardholder_key
+from meshwell.features.spelling import normalize_number
+from meshwell.importer import FileRows, ReadOptions, read_file
+from meshwell.importer.inference import LABEL_NAMES, infer_feature_spec
+from meshwell.importer.sample import read_sample
+from meshwell.testbed.workload import Int64Array
+
+DAY_S = 86_400
+DEFAULT_LABEL_DELAY_S, MAX_DEFAULT_DELAY_SHARE = 7 * DAY_S, 0.1  # the latter of the file's period
+SCORE_NAMES = ("present_score", "fraud_score", "risk_score", "score")
+SAMPLE_ROW_COUNT = 1_000
+
+
+class BacktestError(MeshwellError):
+    """The file cannot support a backtest."""
+
+
+@dataclass(frozen=True)
+class HistoryFiles:
+    path: Path
+    read_options: ReadOptions
+    reports_path: Path | None = None
+    features_path: Path | None = None
+    label_column: str | None = None
+    card_column: str | None = None
+    score_column: str | None = None
+    excluded_columns: Sequence[str] = ()
+    label_delay_s: float | None = None
+    is_shuffled: bool = False
+
+
+class Reports(NamedTuple):
+    rows: Int64Array  # of the transactions
+    times: Float64Array
+    codes: ByteArray
+
+
+@dataclass(frozen=True)
+class History:
+    """`transactions` are in the order of their times, and have their final labels.
+
+    Without `reports`, each label is known at once. Without `has_times`, a time is a row's number.
+    """
+
+    features: FeatureSpec
+    transactions: EncodedBatch
+    reports: Reports | None = None
+    cards: Int64Array | None = None
+    present_scores: Float64Array | None = None
+    has_times: bool = True
+    notes: Sequence[str] = ()
+
+    def compute_median_delay_s(self) -> float:
+        if self.reports is None:
+            return 0.0
+        return float(
+            np.median(self.reports.times - self.transactions.event_times[self.reports.rows])
+        )
+
+
+def read_history(files: HistoryFiles, seed: int) -> History:
+    options, features = files.read_options, None
+    header_names = [ID_COLUMN, *([files.label_column] if files.label_column else LABEL_NAMES)]
+    if files.features_path:
+        features = load_feature_spec(files.features_path)
+        header_names = list(features.column_names)
+    sample, decimal_mark = read_sample(files.path, options, header_names, SAMPLE_ROW_COUNT)
+    card_names = sorted(
+        filter(is_cardholder_key, sample), key=lambda name: "card" not in name.lower()
+    )
+    card_column = _find_column(list(sample), files.card_column, card_names)
+    score_column = _find_column(list(sample), files.score_column, SCORE_NAMES)
+    extra_columns = [name for name in (card_column, score_column) if name]
+    if features is None:
+        excluded_columns = [*files.excluded_columns, *extra_columns]
+        features = infer_feature_spec(files.path, files.label_column, options, excluded_columns)
+    kind = RowKind.TRANSACTIONS if files.reports_path else RowKind.LABELLED
+    rows = read_file(files.path, features, options, kind, extra_columns)
+    order, has_times = _order_rows(files, rows, seed)
+    transactions, notes = rows.batch.select_rows(order), list(rows.notes)
+    reports = cards = scores = None
+    if not has_times:
+        transactions = EncodedBatch(
+            transactions.indexes, transactions.labels, None, np.arange(len(order), dtype=float)
+        )
+    elif files.reports_path:
+        all_reports = read_file(files.reports_path, features, options, RowKind.FRAUD_REPORTS).batch
+        transactions, reports = match_reports(transactions, all_reports)
+        if unmatched_count := all_reports.row_count - len(reports.rows):
+            notes.append(f"{unmatched_count:,} reports are repeats or match no {ID_COLUMN}.")
+    else:
+        reports = create_reports(transactions, files.label_delay_s)
+    if card_column:
+        cards = _number_cards(rows.extra_columns[card_column])[order]
+        notes.append(f"Members are split by {card_column!r}.")
+    if score_column:
+        scores = _parse_scores(score_column, rows.extra_columns[score_column], decimal_mark)[order]
+        notes.append(f"The present score is {score_column!r}.")
+    return History(features, transactions, reports, cards, scores, has_times, notes)
+
+
+def create_reports(transactions: EncodedBatch, delay_s: float | None) -> Reports | None:
+    """Report every fraud after `delay_s`."""
+    if delay_s is None:
+        period_s = np.ptp(transactions.event_times)
+        delay_s = min(DEFAULT_LABEL_DELAY_S, MAX_DEFAULT_DELAY_SHARE * period_s)
+    rows = np.flatnonzero(transactions.labels)
+    if delay_s == 0 or len(rows) == 0:
+        return None
+    codes = np.full(len(rows), LabelCode.FRAUD_REPORT, np.uint8)
+    return Reports(rows, transactions.event_times[rows] + delay_s, codes)
+
+
+def match_reports(
+    transactions: EncodedBatch, reports: EncodedBatch
+) -> tuple[EncodedBatch, Reports]:
+    """Return the transactions with their final labels, and the reports that change a label."""
+    reports = reports.select_rows(np.lexsort((reports.labels, reports.event_times)))
+    ids, times = transactions.id_hashes, transactions.event_times
+    candidates = np.flatnonzero(np.isin(ids, reports.id_hashes))
+    rows_by_id = dict(zip(ids[candidates].tolist(), candidates.tolist(), strict=True))
+    labels, matches = np.zeros(transactions.row_count, np.uint8), []
+    for index, id_hash in enumerate(reports.id_hashes.tolist()):
+        row, is_fraud = rows_by_id.get(id_hash), reports.labels[index] == LabelCode.FRAUD_REPORT
+        if row is not None and labels[row] != is_fraud:
+            labels[row] = is_fraud
+            matches.append((index, row))
+    if not matches:
+        raise BacktestError(f"no fraud report has the {ID_COLUMN} of a transaction")
+    indexes, rows = np.transpose(matches)
+    # A report whose time is only a date could otherwise precede its transaction.
+    report_times = np.fmax(reports.event_times[indexes], times[rows])
+    return (
+        EncodedBatch(transactions.indexes, labels, None, times),
+        Reports(rows, report_times, reports.labels[indexes]),
+    )
+
+
+def _order_rows(files: HistoryFiles, rows: FileRows, seed: int) -> tuple[Int64Array, bool]:
+    """Return the order of the replay, and whether it follows the rows' times."""
+    times = rows.batch.event_times
+    missing_count = np.count_nonzero(np.isnan(times))
+    if missing_count == 0 and not files.is_shuffled:
+        return np.argsort(times, kind="stable"), True
+    if (
+        files.reports_path
+        or files.label_delay_s
+        or (missing_count < len(times) and not files.is_shuffled)
+    ):
+        raise BacktestError(
+            f"{missing_count:,} of {len(times):,} rows have no time, which a replay by time needs; "
+            f"name the column with --column event_time=NAME. {' '.join(rows.notes)}"
+        )
+    order = np.arange(len(times))
+    return np.random.default_rng(seed).permutation(order) if files.is_shuffled else order, False
+
+
+def _find_column(
+    header: Sequence[str], name: str | None, default_names: Sequence[str]
+) -> str | None:
+    for index in (
+        ReadOptions().find_column_indexes(header, [name] if name else default_names).values()
+    ):
+        return header[index]
+    if name:
+        raise BacktestError(f"the file has no column named {name!r}")
+    return None
+
+
+def _number_cards(cells: Sequence[str]) -> Int64Array:
+    """Give equal cells one number, and each empty cell its own."""
+    numbers: dict[str | int, int] = {}
+    keys = (cell.strip() or row for row, cell in enumerate(cells))
+    return np.array([numbers.setdefault(key, len(numbers)) for key in keys], np.int64)
+
+
+def _parse_scores(name: str, cells: Sequence[str], decimal_mark: DecimalMark) -> Float64Array:
+    """A missing score ranks last."""
+    scores = {}
+    for cell in dict.fromkeys(cells):
+        try:
+            scores[cell] = normalize_number(cell, decimal_mark)
+        except ValueError as error:
+            raise BacktestError(
+                f"score column {name!r}, value {format_value(cell)}: {error}"
+            ) from error
+    values = np.array([scores[cell] for cell in cells], np.float64)
+    return np.nan_to_num(values, nan=np.nanmin(values, initial=0) - 1)
