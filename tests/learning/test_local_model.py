@@ -36,10 +36,10 @@ def compute_expected_loss(logits, true_logits):
 @pytest.mark.parametrize("bias", [-2, -7, -100, 100])
 @pytest.mark.parametrize("weight_choices", [[1], [1, -1, 0.3, 4]])
 def test_native_filters_match_their_twin(field_count, bias, weight_choices):
-    rng, filters = np.random.default_rng(field_count), Filters(5 * field_count, 0.01)
+    rng, filters = np.random.default_rng(field_count), Filters([5] * field_count, 0.01)
     snapshot = np.float32([bias, *rng.normal(0, 0.3, 5 * field_count - 1)])
     for _ in range(40):
-        twin = SimpleNamespace(**{name: np.float64(array) for name, array in vars(filters).items()})
+        twin = SimpleNamespace(**{name: np.float64(array) for name, array in filters.get_arrays().items()})
         indexes = np.uint16(5 * np.arange(field_count) + rng.integers(0, 5, (6, field_count)))
         indexes[:, 0], labels = 0, np.uint8(rng.random(6) < 0.3)
         weights = np.float32(rng.choice(weight_choices, 6))
@@ -47,7 +47,7 @@ def test_native_filters_match_their_twin(field_count, bias, weight_choices):
         expected = [local_model_twin.learn_row(twin, snapshot, *row) for row in rows]
         actual = filters.run_rows(snapshot, indexes, labels, weights)
         np.testing.assert_allclose(actual.T, expected, atol=1e-3)
-        for name, array in vars(filters).items():
+        for name, array in filters.get_arrays().items():
             # The kernel finds the other fields' odds by a subtraction in float32.
             tolerance = 0.02 if name == "jump_odds" else 0.002
             np.testing.assert_allclose(array, getattr(twin, name), tolerance, 1e-4, err_msg=name)
@@ -58,7 +58,7 @@ def test_index_outside_the_model_is_refused():
         create_prior(0.01),
         np.uint16([[0, 1, 11, 51]] * 99 + [[0, 1, 11, PARAMETER_COUNT]]),
     )
-    model = LocalModel(snapshot, 0.01)
+    model = LocalModel(snapshot, SIZES, 0.01)
     for code in range(5):
         with pytest.raises(ValueError, match="indexes"):
             model.learn_rows(snapshot, indexes, np.uint8([code] * 100))
@@ -73,7 +73,7 @@ def test_loss_is_near_the_better_of_snapshot_and_training_alone(snapshot_kind, r
     for rng in np.random.default_rng(2).spawn(5):
         truth, other = create_truth(rng), create_truth(rng)
         snapshot = {"exact": truth, "prior": create_prior(0.06), "unrelated": other}[snapshot_kind]
-        model = LocalModel(snapshot, 0.06)
+        model = LocalModel(snapshot, SIZES, 0.06)
         # Telling that a snapshot is unrelated takes about a hundred frauds.
         extra_count = 3_000 * (snapshot_kind == "unrelated")
         model.learn_rows(snapshot, *create_rows(rng, truth, row_count + extra_count))
@@ -93,15 +93,24 @@ def test_loss_is_near_the_better_of_snapshot_and_training_alone(snapshot_kind, r
 @pytest.mark.parametrize("declared_rate", [0.0001, 0.5])
 def test_base_rate_is_learned(declared_rate):
     rng, snapshot = np.random.default_rng(3), create_prior(declared_rate)
-    model = LocalModel(snapshot, declared_rate)
+    model = LocalModel(snapshot, SIZES, declared_rate)
     model.learn_rows(snapshot, *create_rows(rng, create_prior(0.01), 50_000))
     indexes, _ = create_rows(rng, snapshot, 10_000)
     assert expit(model.compute_logits(snapshot, indexes)).mean() == pytest.approx(0.01, rel=0.2)
 
 
+def test_strong_effects_are_learned_without_a_snapshot():
+    rng, snapshot = np.random.default_rng(8), create_prior(0.003)
+    truth, model = 3 * create_truth(rng, -2), LocalModel(snapshot, SIZES, 0.003)
+    model.learn_rows(snapshot, *create_rows(rng, truth, 50_000))
+    indexes, _ = create_rows(rng, truth, 20_000)
+    logits, true_logits = model.compute_logits(snapshot, indexes), truth[indexes].sum(1)
+    assert compute_expected_loss(logits, true_logits) < 1.03 * compute_expected_loss(true_logits, true_logits)
+
+
 def test_correction_is_forgotten_when_the_snapshot_learns_the_same():
     rng, wrong, truth = np.random.default_rng(4), create_prior(0.2), create_prior(0.002)
-    model = LocalModel(wrong, 0.2)
+    model = LocalModel(wrong, SIZES, 0.2)
     model.learn_rows(wrong, *create_rows(rng, truth, 3_000))
     indexes, labels = create_rows(rng, truth, 10)
     model.learn_rows(truth, indexes, labels)
@@ -110,7 +119,7 @@ def test_correction_is_forgotten_when_the_snapshot_learns_the_same():
 
 def test_terminal_that_turns_fraudulent_is_learned_and_later_cleared():
     rng = np.random.default_rng(5)
-    truth, model = create_truth(rng, -6), LocalModel(create_prior(0.003), 0.003)
+    truth, model = create_truth(rng, -6), LocalModel(create_prior(0.003), SIZES, 0.003)
     scores = []
     for terminal in range(TERMINAL - 10, TERMINAL):
         for label in [1] * 10 + [0] * 10:
@@ -128,7 +137,7 @@ def test_terminal_that_turns_fraudulent_is_learned_and_later_cleared():
 
 def test_losses_are_those_of_the_scores_before_training():
     rng = np.random.default_rng(6)
-    snapshot, model = create_truth(rng), LocalModel(create_prior(0.05), 0.05)
+    snapshot, model = create_truth(rng), LocalModel(create_prior(0.05), SIZES, 0.05)
     assert model.get_losses() is None
     indexes, labels = create_rows(rng, create_truth(rng), 200)
     logits = []
@@ -150,6 +159,6 @@ def test_version_1_state_keeps_its_scores():
     state = np.vstack([np.hstack([means, np.full_like(means, 0.01)]), [*blend, 0.1, 0.1]])
     snapshot_logits, sums = snapshot[indexes].sum(1), means[indexes].sum(1)
     sums[:, 1] += snapshot[0] - snapshot_logits
-    model = LocalModel(snapshot, 0.01, state.astype("<f4").tobytes())
+    model = LocalModel(snapshot, SIZES, 0.01, state.astype("<f4").tobytes())
     expected = snapshot_logits + sums @ blend
     np.testing.assert_allclose(model.compute_logits(snapshot, indexes), expected, atol=1e-4)

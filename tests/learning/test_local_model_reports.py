@@ -9,6 +9,7 @@ from scipy.special import expit
 from meshwell.features import LabelCode
 from meshwell.learning.local_model import LocalModel
 from tests.learning.test_local_model import (
+    SIZES,
     TERMINAL,
     compute_expected_loss,
     create_prior,
@@ -44,7 +45,7 @@ def stream():
 
 def replay(stream, snapshot, open_periods=range(10), share=1.0, first_period=0, false_count=0):
     """Return the model, and for each day its mean score over the true fraud rate."""
-    rng, model = np.random.default_rng(1), LocalModel(snapshot, 0.003)
+    rng, model = np.random.default_rng(1), LocalModel(snapshot, SIZES, 0.003)
     false_rows = rng.integers(len(stream.times), size=false_count)
     rows = np.append(false_rows, stream.fraud_rows[rng.random(len(stream.fraud_rows)) < share])
     due_times = stream.times[rows] + 6 * rng.lognormal(0, 1, len(rows)).clip(max=6)
@@ -101,7 +102,7 @@ def test_reports_overrule_a_snapshot_that_is_unrelated_and_too_low(stream):
 @pytest.mark.parametrize("order", [1, -1], ids=["transactions-first", "reports-first"])
 def test_history_trains_from_two_whole_files(stream, order):
     snapshot = create_prior(0.003)
-    model = LocalModel(snapshot, 0.003)
+    model = LocalModel(snapshot, SIZES, 0.003)
     files = [(slice(None), LabelCode.TRANSACTION), (stream.fraud_rows, LabelCode.FRAUD_REPORT)]
     for rows, code in files[::order]:
         stream.send_rows(model, snapshot, rows, code)
@@ -117,7 +118,7 @@ def test_history_trains_from_two_whole_files(stream, order):
 
 @pytest.mark.parametrize("code", [LabelCode.TRANSACTION, LabelCode.LEGITIMATE])
 def test_reports_raise_a_terminal_and_retractions_lower_it(stream, code):
-    model, rows = LocalModel(stream.truth, 0.003), stream.indexes[:6].copy()
+    model, rows = LocalModel(stream.truth, SIZES, 0.003), stream.indexes[:6].copy()
     rows[:, -1] = TERMINAL
     stream.send_rows(model, stream.truth, slice(2_000), code)
     logits = [model.compute_logits(stream.truth, rows).mean()]
@@ -129,13 +130,13 @@ def test_reports_raise_a_terminal_and_retractions_lower_it(stream, code):
 
 
 def test_state_is_bounded_and_a_restored_model_continues_identically(stream):
-    model, sizes = LocalModel(stream.truth, 0.003), []
+    model, sizes = LocalModel(stream.truth, SIZES, 0.003), []
     for start in range(0, 300_000, 50_000):
         stream.send_rows(model, stream.truth, slice(start, start + 50_000), LabelCode.TRANSACTION)
         sizes.append(len(model.encode_state()))
     assert max(sizes) < 1.4 * sizes[0]
     stream.send_rows(model, stream.truth, stream.fraud_rows[::2], LabelCode.FRAUD_REPORT)
-    restored = LocalModel(stream.truth, 0.003, model.encode_state())
+    restored = LocalModel(stream.truth, SIZES, 0.003, model.encode_state())
     assert restored.encode_state() == model.encode_state()
     for item in (model, restored):
         stream.send_rows(item, stream.truth, slice(20_000), LabelCode.TRANSACTION)

@@ -5,6 +5,7 @@ year of history trains the same model in a minute as it would have in a year.
 """
 
 import math
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -23,11 +24,13 @@ from meshwell.learning.local_model_filters import ALONE, CORRECTION, Filters
 CHUNK_ROW_COUNT = 2_048
 # One unit of drift is this many frauds, plus a share of all frauds so far.
 DRIFT_FRAUD_COUNT, DRIFT_AGE_SHARE = 3_000, 0.2
-DRIFT_STEP = 0.03
+# Drift is applied, and the priors are fitted, in steps that are smaller while frauds are few.
+DRIFT_STEP, EARLY_STEP_FRAUDS, EARLY_STEP_SHARE = 0.03, 8, 0.2
 # For the correction it is also this mean squared change of the snapshot's logit on probe rows.
 DRIFT_SQUARED_CHANGE = 2.0
 PROBE_ROW_COUNT = 16
 LOSS_WINDOW_FRAUDS = 1_000
+VERSION_1_ALONE_VARIANCE = 0.3
 
 _UNIT_WEIGHTS = np.ones(CHUNK_ROW_COUNT, np.float32)
 
@@ -55,9 +58,9 @@ class LocalModel:
     """Trained without noise. No value of this class may reach the shared model or a peer."""
 
     def __init__(
-        self, snapshot: Float32Array, base_rate: float, state: bytes | None = None
+        self, snapshot: Float32Array, field_sizes: Sequence[int], base_rate: float, state: bytes | None = None
     ) -> None:
-        self._filters = Filters(len(snapshot), base_rate)
+        self._filters = Filters(field_sizes, base_rate)
         self._sampler: ControlSampler | None = None
         self._fraud_count = self._pending_drift = 0.0
         self._loss_sums = np.zeros(5)  # of the local, snapshot and alone losses, frauds and rows
@@ -68,7 +71,7 @@ class LocalModel:
             self._migrate_version_1(snapshot, state)
             return
         stored = msgspec.msgpack.decode(state, type=_State)
-        for name, array in vars(self._filters).items():
+        for name, array in self._filters.get_arrays().items():
             array[:] = np.frombuffer(stored.arrays[name], "<f4").reshape(array.shape)
         self._fraud_count, self._pending_drift = stored.fraud_count, stored.pending_drift
         self._loss_sums[:] = stored.loss_sums
@@ -81,12 +84,12 @@ class LocalModel:
         filters.means[:], filters.blend_means[:] = means[:-1], means[-1]
         filters.variances[:], filters.blend_variances[:] = variances[:-1], variances[-1]
         filters.means[0, ALONE] += snapshot[0]
-        filters.jump_odds[:] = 0
+        filters.jump_odds[:], filters.field_variances[1:, ALONE] = 0, VERSION_1_ALONE_VARIANCE
 
     def encode_state(self) -> bytes:
         """Return the state for the member's own checkpoint."""
         arrays = {
-            name: array.astype("<f4").tobytes() for name, array in vars(self._filters).items()
+            name: array.astype("<f4").tobytes() for name, array in self._filters.get_arrays().items()
         }
         sample = self._sampler.get_state() if self._sampler else None
         return msgspec.msgpack.encode(
@@ -164,15 +167,18 @@ class LocalModel:
 
     def _learn_weighted(self, snapshot: Float32Array, rows: WeightedRows) -> None:
         logits = self._filters.run_rows(snapshot, rows.indexes, rows.labels, rows.weights)
-        losses = np.log1p(np.exp(logits)) - rows.labels * logits
+        losses = (np.log1p(np.exp(logits)) - rows.labels * logits) @ rows.loss_weights
+        self._filters.compare_losses(losses)
         fraud_count = float(rows.loss_weights @ rows.labels)
         self._loss_sums *= math.exp(-fraud_count / LOSS_WINDOW_FRAUDS)
-        self._loss_sums += [*(losses @ rows.loss_weights), fraud_count, rows.loss_weights.sum()]
+        self._loss_sums += [*losses.tolist(), fraud_count, rows.loss_weights.sum()]
         self._fraud_count += fraud_count
         self._pending_drift += fraud_count / (
             DRIFT_FRAUD_COUNT + DRIFT_AGE_SHARE * self._fraud_count
         )
-        if self._pending_drift >= DRIFT_STEP:
+        early_step = (EARLY_STEP_FRAUDS + EARLY_STEP_SHARE * self._fraud_count) / DRIFT_FRAUD_COUNT
+        if self._pending_drift >= min(DRIFT_STEP, early_step):
+            self._filters.fit_field_variances()
             self._filters.add_drift(ALONE, self._pending_drift)
             self._filters.add_drift(CORRECTION, self._pending_drift)
             self._filters.add_blend_drift(self._pending_drift)

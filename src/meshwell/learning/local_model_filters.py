@@ -11,6 +11,7 @@ JUMP_FACTORS. journal/local-model.md has the measurements behind the constants.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -41,6 +42,9 @@ MIN_BLEND = 0.01
 JUMP_FACTORS = (13.0, 4_000.0)
 MIN_PRIOR_JUMP_ODDS = (1.5e-3, 2e-6)
 JUMP_END_PROBABILITY = 0.004  # per row with the parameter
+MAX_COMMON_FIELD_SIZE, FOLDED_JUMP_VARIANCE = 64, 0.3
+FIELD_PRIOR_COUNT, FIELD_VARIANCE_RANGE = 5, (0.04, 4.0)
+SWITCH_LEAD = 7.0  # in summed log loss
 JUMP_REVERSION_RATE = 2.7
 PRIOR_JUMP_SHARE = 0.4
 
@@ -50,16 +54,24 @@ _NO_LABELS, _NO_WEIGHTS = np.empty(0, np.uint8), np.empty(0, np.float32)
 class Filters:
     """The last axis of every array is the filter."""
 
-    def __init__(self, parameter_count: int, base_rate: float) -> None:
-        priors = PRIORS.values()
+    def __init__(self, field_sizes: Sequence[int], base_rate: float) -> None:
+        priors, parameter_count = PRIORS.values(), sum(field_sizes)
+        self._field_sizes = np.array(field_sizes)
         self.means = np.zeros((parameter_count, len(priors)), np.float32)
         self.means[0, ALONE] = math.log(base_rate / (1 - base_rate))
-        self.variances = np.full_like(self.means, [prior.variance for prior in priors])
-        self.variances[0] = [prior.bias_variance for prior in priors]
+        self.field_variances = np.empty((len(field_sizes), len(priors)), np.float32)
+        self.field_variances[:] = [prior.variance for prior in priors]
+        self.field_variances[0] = [prior.bias_variance for prior in priors]
+        self.variances = self.field_variances.repeat(field_sizes, axis=0)
         self.jump_odds = np.zeros((parameter_count, len(JUMP_FACTORS), len(priors)), np.float32)
         self.jump_odds[:] = np.reshape(MIN_PRIOR_JUMP_ODDS, (-1, 1))
         self.blend_means = np.array([prior.blend_mean for prior in priors], np.float32)
         self.blend_variances = np.array([prior.blend_variance for prior in priors], np.float32)
+        self.leads = np.zeros(2, np.float32)  # of the snapshot and of training alone
+
+    def get_arrays(self) -> dict[str, Float32Array]:
+        """Return the whole state by name."""
+        return {name: array for name, array in vars(self).items() if not name.startswith("_")}
 
     def run_rows(
         self,
@@ -89,24 +101,49 @@ class Filters:
 
     def add_drift(self, filter_index: int, elapsed: float) -> None:
         """Move one filter's parameters toward their prior."""
-        prior = PRIORS[filter_index]
         means, variances = self.means[:, filter_index], self.variances[:, filter_index]
-        retention = math.exp(-prior.reversion_rate * elapsed)
+        retention = math.exp(-PRIORS[filter_index].reversion_rate * elapsed)
         # The bias of training alone has no reason to return to the declared base rate.
         reverting_means = means[1:] if filter_index == ALONE else means
         # Flushing to zero keeps idle parameters out of the slow subnormal range.
         reverting_means *= np.float32(retention) * (np.abs(reverting_means) > 1e-20)
-        variances *= retention**2
-        variances[1:] += (1 - retention**2) * prior.variance
-        variances[0] += (1 - retention**2) * prior.bias_variance
-        retention = math.exp(-JUMP_REVERSION_RATE * elapsed)
-        for level, min_odds in enumerate(MIN_PRIOR_JUMP_ODDS):
-            odds = self.jump_odds[:, level, filter_index].astype(np.float64)
-            probabilities = odds / (1 + odds)
-            # Empirical Bayes: jumps start so often that the present share of them is sustained.
-            prior_probability = max(min_odds, PRIOR_JUMP_SHARE * probabilities.mean())
-            probabilities = prior_probability + retention * (probabilities - prior_probability)
-            self.jump_odds[:, level, filter_index] = probabilities / (1 - probabilities)
+        prior_variances = self.field_variances[:, filter_index].repeat(self._field_sizes)
+        variances += (1 - retention**2) * (prior_variances - variances)
+        # A row has at most one jump, so a lasting one at a common value would hide all others.
+        common = np.flatnonzero(np.repeat(self._field_sizes <= MAX_COMMON_FIELD_SIZE, self._field_sizes))
+        odds = self.jump_odds[:, :, filter_index].T.copy()
+        probabilities = odds / (1 + odds.sum(axis=0))
+        shifts = np.log(JUMP_FACTORS) @ probabilities[:, common].round()
+        means[common] += shifts
+        variances[common] += FOLDED_JUMP_VARIANCE * (shifts > 0)
+        probabilities[:, common[shifts > 0]] = 0
+        # Jumps start more often where many are under way.
+        prior = np.maximum(PRIOR_JUMP_SHARE * probabilities.mean(axis=1), MIN_PRIOR_JUMP_ODDS, dtype=np.float32)
+        probabilities -= math.expm1(-JUMP_REVERSION_RATE * elapsed) * (prior[:, None] - probabilities)
+        self.jump_odds[:, :, filter_index] = (probabilities / (1 - probabilities.sum(axis=0))).T
+
+    def fit_field_variances(self) -> None:
+        """Estimate the prior of training alone from its parameters (MacKay's evidence update)."""
+        sizes, old = self._field_sizes, self.field_variances[:, ALONE]
+        means, variances = self.means[:, ALONE], self.variances[:, ALONE]
+        learned_shares = (1 - variances / old.repeat(sizes)).clip(0)
+        squares, counts = np.add.reduceat([means**2, learned_shares], sizes.cumsum() - sizes, axis=1)
+        new = (squares + FIELD_PRIOR_COUNT * PRIORS[ALONE].variance) / (counts + FIELD_PRIOR_COUNT)
+        new = np.append(old[0], new[1:].clip(*FIELD_VARIANCE_RANGE))
+        factors = 1 / (learned_shares + (1 - learned_shares) * (old / new).repeat(sizes))
+        variances *= factors
+        means *= factors
+        old[:] = new
+
+    def compare_losses(self, losses: Float32Array) -> None:
+        """Move the blend halfway to the snapshot or to training alone, if that has been better.
+
+        `losses` are the sums for the logits of `run_rows`.
+        """
+        np.maximum(0, self.leads + losses[0] - losses[1:], out=self.leads)
+        if self.leads.max() > SWITCH_LEAD:
+            self.blend_means[:] = np.maximum(MIN_BLEND, (self.blend_means + np.array([0, self.leads.argmax()])) / 2)
+            self.leads[:] = 0
 
     def add_blend_drift(self, elapsed: float) -> None:
         for index, prior in PRIORS.items():

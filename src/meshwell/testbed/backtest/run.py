@@ -7,6 +7,7 @@ training on that step, as it would in production.
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -60,8 +61,9 @@ def run_backtest(
     prior = np.zeros(history.features.parameter_count, np.float32)
     prior[0] = math.log(base_rate / (1 - base_rate))
     members = range(settings.member_count)
-    joined, alone = ([LocalModel(prior, base_rate) for _ in members] for _ in range(2))
-    pooled = LocalModel(prior, base_rate)
+    create_model = partial(LocalModel, prior, history.features.field_sizes, base_rate)
+    joined, alone = ([create_model() for _ in members] for _ in range(2))
+    pooled = create_model()
     names = ("base rate", "alone", "snapshot", "local model", "pooled")
     logits = np.empty((len(names), batch.row_count - test_start))
     for rounds, snapshots in zip(
