@@ -1,6 +1,6 @@
 """Compare the local model, without a snapshot, with River and Vowpal Wabbit.
 
-Usage: python benchmarks/local_learners.py [STREAM ...]   (needs `pip install river vowpalwabbit`)
+Usage: python -m benchmarks.local_learners [STREAM ...]   (needs `pip install river vowpalwabbit`)
 
 Every learner gets the same parameter indexes, and scores each row before training on it. The figure
 is the log loss on the second half of the stream. River and Vowpal Wabbit are reported at the best
@@ -23,7 +23,7 @@ from meshwell.features import (
 from meshwell.learning.local_model import LocalModel
 from meshwell.testbed.evaluation import compute_log_loss, compute_ranking_quality
 from meshwell.testbed.workload import create_workload
-from meshwell.testbed.workload.terminals import TERMINAL_COUNT, generate_terminal_rows
+from tests.importer.simulated_terminals import generate_transactions
 
 STREAMS = ("standard:0", "uneven:0", "family:0", "family:1", "family:2", "terminals:0")
 MAX_ROW_COUNT = 600_000
@@ -41,10 +41,11 @@ VOWPAL_WABBIT_SETTINGS = [
 
 def create_stream(name, seed):
     if name == "terminals":
-        amount = Field(("amount",), edges=tuple(np.arange(10.0, 400, 10).tolist()))
-        fields = (amount, Field(("hour",), 24), Field(("terminal_id",), 4 * TERMINAL_COUNT))
-        spec = FeatureSpec("is_fraud", fields)
-        return spec, RowEncoder(spec).encode_columns(generate_terminal_rows(90, seed))
+        amount = Field(("TX_AMOUNT",), edges=tuple(np.arange(10.0, 400, 10).tolist()))
+        fields = (amount, Field(("TERMINAL_ID",), 40_000))
+        spec = FeatureSpec("TX_FRAUD", fields)
+        table = generate_transactions(90, seed=seed)[[*spec.column_names, spec.label_column]]
+        return spec, RowEncoder(spec).encode_columns(table.to_dict("list"))
     workload, encoder = create_workload(name, None, seed), RowEncoder(DEFAULT_FEATURE_SPEC)
     member = int(np.argmax(workload.rates * (600 * workload.rates < MAX_ROW_COUNT)))
     rounds = [workload.encode_member_round(member, index, encoder) for index in range(3_000)]
@@ -53,7 +54,7 @@ def create_stream(name, seed):
 
 def run_local_model(spec, batch):
     prior = np.float32([BIAS, *np.zeros(spec.parameter_count - 1)])
-    model = LocalModel(prior, BASE_RATE)
+    model = LocalModel(prior, spec.field_sizes, BASE_RATE)
     for row, label in zip(batch.indexes[:, None], batch.labels[:, None], strict=True):
         yield model.compute_logits(prior, row)[0]
         model.learn_rows(prior, row, label)

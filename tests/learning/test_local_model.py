@@ -39,7 +39,9 @@ def test_native_filters_match_their_twin(field_count, bias, weight_choices):
     rng, filters = np.random.default_rng(field_count), Filters([5] * field_count, 0.01)
     snapshot = np.float32([bias, *rng.normal(0, 0.3, 5 * field_count - 1)])
     for _ in range(40):
-        twin = SimpleNamespace(**{name: np.float64(array) for name, array in filters.get_arrays().items()})
+        twin = SimpleNamespace(
+            **{name: np.float64(array) for name, array in filters.get_arrays().items()}
+        )
         indexes = np.uint16(5 * np.arange(field_count) + rng.integers(0, 5, (6, field_count)))
         indexes[:, 0], labels = 0, np.uint8(rng.random(6) < 0.3)
         weights = np.float32(rng.choice(weight_choices, 6))
@@ -105,7 +107,9 @@ def test_strong_effects_are_learned_without_a_snapshot():
     model.learn_rows(snapshot, *create_rows(rng, truth, 50_000))
     indexes, _ = create_rows(rng, truth, 20_000)
     logits, true_logits = model.compute_logits(snapshot, indexes), truth[indexes].sum(1)
-    assert compute_expected_loss(logits, true_logits) < 1.03 * compute_expected_loss(true_logits, true_logits)
+    assert compute_expected_loss(logits, true_logits) < 1.03 * compute_expected_loss(
+        true_logits, true_logits
+    )
 
 
 def test_correction_is_forgotten_when_the_snapshot_learns_the_same():
@@ -148,8 +152,11 @@ def test_losses_are_those_of_the_scores_before_training():
         )
         logits.append([local[0], snapshot[row].sum(), alone[0], logit(labels.mean())])
         model.learn_rows(snapshot, row, label)
-    losses = np.mean(np.logaddexp(0, logits) - labels[:, None] * logits, axis=0)
-    assert model.get_losses() == pytest.approx([*losses, labels.sum()], rel=0.015)
+    losses = np.logaddexp(0, logits) - labels[:, None] * logits
+    error = np.linalg.norm(losses[:, 0] - losses[:, 2]) / len(losses)
+    assert model.get_losses() == pytest.approx(
+        [*losses.mean(axis=0), labels.sum(), error], rel=0.015
+    )
 
 
 def test_version_1_state_keeps_its_scores():

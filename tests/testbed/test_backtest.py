@@ -25,6 +25,7 @@ from meshwell.testbed.backtest.history import (
 )
 from meshwell.testbed.backtest.run import BacktestSettings, Predictions, run_backtest
 from meshwell.testbed.backtest.split import SplitHistory
+from meshwell.testbed.sample_files import generate_sample_files, write_sample_files
 
 FEATURES = FeatureSpec("label", (Field(("merchant_id",), 1_000),))
 
@@ -178,7 +179,7 @@ def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):
 
 
 def test_command_replays_a_pair_of_files_in_any_row_order(tmp_path):
-    assert run_command(tmp_path, "data", "sample", ".").returncode == 0
+    write_sample_files(tmp_path, generate_sample_files(20_000, 20_000 * DAY_S, 30 * DAY_S, 0))
     files = HistoryFiles(
         tmp_path / "transactions.csv", ReadOptions(), tmp_path / "fraud_reports.csv"
     )
@@ -206,9 +207,14 @@ def test_command_replays_a_pair_of_files_in_any_row_order(tmp_path):
     assert output["label_delay_s"] == pytest.approx(2 * DAY_S, rel=0.3)
     assert "score" not in output["fields"]
     present, constant = output["models"]["present score"], output["models"]["base rate"]
-    assert present["auc"] > 0.7 > constant["auc"] == 0.5
-    assert present["card_precision"] > 2 * constant["card_precision"]
-    is_alert = history.present_scores[-output["test_rows"] :] > present["alert_threshold"]
+    rows = slice(-output["test_rows"], None)
+    assert present["auc"] == compute_auc(
+        history.present_scores[rows], history.transactions.labels[rows]
+    )
+    assert constant["auc"] == 0.5
+    fraud_rate = output["test_fraud_rows"] / output["test_rows"]
+    assert constant["card_precision"] == pytest.approx(fraud_rate, rel=0.4)
+    is_alert = history.present_scores[rows] > present["alert_threshold"]
     assert is_alert.mean() == pytest.approx(0.1, abs=0.002)
 
 

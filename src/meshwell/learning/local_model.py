@@ -43,6 +43,38 @@ class StreamLosses(NamedTuple):
     alone: float
     base_rate: float
     fraud_count: float  # among those rows
+    difference_error: float  # the standard error of `local - alone`
+
+
+class _LossSums(msgspec.Struct):
+    local: float = 0.0
+    snapshot: float = 0.0
+    alone: float = 0.0
+    fraud_count: float = 0.0
+    row_count: float = 0.0
+    squared_difference: float = 0.0
+
+    def add_rows(self, logits: Float32Array, rows: WeightedRows, fraud_count: float) -> list[float]:
+        """Add the losses of the local, snapshot and alone `logits`, and return their sums."""
+        losses = (np.log1p(np.exp(logits)) - rows.labels * logits) * rows.loss_weights
+        local, snapshot, alone = losses.sum(axis=1).tolist()
+        retention, differences = math.exp(-fraud_count / LOSS_WINDOW_FRAUDS), losses[0] - losses[2]
+        self.local = retention * self.local + local
+        self.snapshot = retention * self.snapshot + snapshot
+        self.alone = retention * self.alone + alone
+        self.fraud_count = retention * self.fraud_count + fraud_count
+        self.row_count = retention * self.row_count + float(rows.loss_weights.sum())
+        self.squared_difference *= retention**2
+        self.squared_difference += float(differences @ differences)
+        return [local, snapshot, alone]
+
+    def compute_means(self) -> StreamLosses:
+        rate = (self.fraud_count + 0.5) / (self.row_count + 1)
+        legitimate_count = self.row_count - self.fraud_count
+        base_rate = -self.fraud_count * math.log(rate) - legitimate_count * math.log1p(-rate)
+        sums = self.local, self.snapshot, self.alone, base_rate, math.sqrt(self.squared_difference)
+        local, snapshot, alone, base_rate, error = (value / self.row_count for value in sums)
+        return StreamLosses(local, snapshot, alone, base_rate, self.fraud_count, error)
 
 
 class _State(msgspec.Struct, frozen=True):
@@ -50,7 +82,7 @@ class _State(msgspec.Struct, frozen=True):
     arrays: dict[str, bytes]
     fraud_count: float
     pending_drift: float
-    loss_sums: list[float]
+    losses: _LossSums
     sample: SampleState | None
 
 
@@ -58,12 +90,16 @@ class LocalModel:
     """Trained without noise. No value of this class may reach the shared model or a peer."""
 
     def __init__(
-        self, snapshot: Float32Array, field_sizes: Sequence[int], base_rate: float, state: bytes | None = None
+        self,
+        snapshot: Float32Array,
+        field_sizes: Sequence[int],
+        base_rate: float,
+        state: bytes | None = None,
     ) -> None:
         self._filters = Filters(field_sizes, base_rate)
         self._sampler: ControlSampler | None = None
         self._fraud_count = self._pending_drift = 0.0
-        self._loss_sums = np.zeros(5)  # of the local, snapshot and alone losses, frauds and rows
+        self._losses = _LossSums()
         self._probe: tuple[IndexArray, Float32Array] | None = None
         if state is None:
             return
@@ -74,7 +110,7 @@ class LocalModel:
         for name, array in self._filters.get_arrays().items():
             array[:] = np.frombuffer(stored.arrays[name], "<f4").reshape(array.shape)
         self._fraud_count, self._pending_drift = stored.fraud_count, stored.pending_drift
-        self._loss_sums[:] = stored.loss_sums
+        self._losses = stored.losses
         self._sampler = ControlSampler(stored.sample) if stored.sample else None
 
     def _migrate_version_1(self, snapshot: Float32Array, state: bytes) -> None:
@@ -89,13 +125,12 @@ class LocalModel:
     def encode_state(self) -> bytes:
         """Return the state for the member's own checkpoint."""
         arrays = {
-            name: array.astype("<f4").tobytes() for name, array in self._filters.get_arrays().items()
+            name: array.astype("<f4").tobytes()
+            for name, array in self._filters.get_arrays().items()
         }
         sample = self._sampler.get_state() if self._sampler else None
         return msgspec.msgpack.encode(
-            _State(
-                2, arrays, self._fraud_count, self._pending_drift, self._loss_sums.tolist(), sample
-            )
+            _State(2, arrays, self._fraud_count, self._pending_drift, self._losses, sample)
         )
 
     def learn_rows(
@@ -124,13 +159,7 @@ class LocalModel:
         return np.asarray(self._filters.run_rows(snapshot, indexes)[2], np.float64)
 
     def get_losses(self) -> StreamLosses | None:
-        fraud_count, row_count = self._loss_sums[3:].tolist()
-        if row_count == 0:
-            return None
-        local, snapshot, alone, fraud_rate, _ = (self._loss_sums / row_count).tolist()
-        estimate = (fraud_count + 0.5) / (row_count + 1)
-        base_rate = -fraud_rate * math.log(estimate) - (1 - fraud_rate) * math.log1p(-estimate)
-        return StreamLosses(local, snapshot, alone, base_rate, fraud_count)
+        return self._losses.compute_means() if self._losses.row_count else None
 
     def _learn_labelled(
         self, snapshot: Float32Array, indexes: IndexArray, labels: ByteArray
@@ -154,7 +183,7 @@ class LocalModel:
         if (rows := labels == LabelCode.TRANSACTION.value).any():
             sampler.add_transactions(indexes[rows], times[rows], score_rows)
         if (rows := labels >= LabelCode.FRAUD_REPORT.value).any():
-            if sampler.is_empty and self._loss_sums.any():
+            if sampler.is_empty and self._losses.row_count:
                 # A member that sends only labelled rows corrects their labels with its reports.
                 signs = np.where(labels[rows] == LabelCode.RETRACTION, -1, 1).astype(np.float32)
                 frauds = np.ones_like(labels[rows])
@@ -167,11 +196,8 @@ class LocalModel:
 
     def _learn_weighted(self, snapshot: Float32Array, rows: WeightedRows) -> None:
         logits = self._filters.run_rows(snapshot, rows.indexes, rows.labels, rows.weights)
-        losses = (np.log1p(np.exp(logits)) - rows.labels * logits) @ rows.loss_weights
-        self._filters.compare_losses(losses)
         fraud_count = float(rows.loss_weights @ rows.labels)
-        self._loss_sums *= math.exp(-fraud_count / LOSS_WINDOW_FRAUDS)
-        self._loss_sums += [*losses.tolist(), fraud_count, rows.loss_weights.sum()]
+        self._filters.compare_losses(*self._losses.add_rows(logits, rows, fraud_count))
         self._fraud_count += fraud_count
         self._pending_drift += fraud_count / (
             DRIFT_FRAUD_COUNT + DRIFT_AGE_SHARE * self._fraud_count

@@ -42,11 +42,13 @@ MIN_BLEND = 0.01
 JUMP_FACTORS = (13.0, 4_000.0)
 MIN_PRIOR_JUMP_ODDS = (1.5e-3, 2e-6)
 JUMP_END_PROBABILITY = 0.004  # per row with the parameter
-MAX_COMMON_FIELD_SIZE, FOLDED_JUMP_VARIANCE = 64, 0.3
-FIELD_PRIOR_COUNT, FIELD_VARIANCE_RANGE = 5, (0.04, 4.0)
-SWITCH_LEAD = 7.0  # in summed log loss
 JUMP_REVERSION_RATE = 2.7
-PRIOR_JUMP_SHARE = 0.4
+PRIOR_JUMP_SHARE = 0.4  # the prior probability of a jump, relative to the mean posterior
+# A jump in a field up to this size becomes part of the mean, which gains this variance.
+MAX_COMMON_FIELD_SIZE, FOLDED_JUMP_VARIANCE = 64, 0.3
+FIELD_PRIOR_COUNT = 5  # the weight of `FilterPrior.variance` in a field's estimate, in parameters
+FIELD_VARIANCE_RANGE = (0.04, 4.0)
+SWITCH_LEAD = 7.0  # in summed log loss
 
 _NO_LABELS, _NO_WEIGHTS = np.empty(0, np.uint8), np.empty(0, np.float32)
 
@@ -110,7 +112,9 @@ class Filters:
         prior_variances = self.field_variances[:, filter_index].repeat(self._field_sizes)
         variances += (1 - retention**2) * (prior_variances - variances)
         # A row has at most one jump, so a lasting one at a common value would hide all others.
-        common = np.flatnonzero(np.repeat(self._field_sizes <= MAX_COMMON_FIELD_SIZE, self._field_sizes))
+        common = np.flatnonzero(
+            np.repeat(self._field_sizes <= MAX_COMMON_FIELD_SIZE, self._field_sizes)
+        )
         odds = self.jump_odds[:, :, filter_index].T.copy()
         probabilities = odds / (1 + odds.sum(axis=0))
         shifts = np.log(JUMP_FACTORS) @ probabilities[:, common].round()
@@ -118,8 +122,12 @@ class Filters:
         variances[common] += FOLDED_JUMP_VARIANCE * (shifts > 0)
         probabilities[:, common[shifts > 0]] = 0
         # Jumps start more often where many are under way.
-        prior = np.maximum(PRIOR_JUMP_SHARE * probabilities.mean(axis=1), MIN_PRIOR_JUMP_ODDS, dtype=np.float32)
-        probabilities -= math.expm1(-JUMP_REVERSION_RATE * elapsed) * (prior[:, None] - probabilities)
+        prior = np.maximum(
+            PRIOR_JUMP_SHARE * probabilities.mean(axis=1), MIN_PRIOR_JUMP_ODDS, dtype=np.float32
+        )
+        probabilities -= math.expm1(-JUMP_REVERSION_RATE * elapsed) * (
+            prior[:, None] - probabilities
+        )
         self.jump_odds[:, :, filter_index] = (probabilities / (1 - probabilities.sum(axis=0))).T
 
     def fit_field_variances(self) -> None:
@@ -127,7 +135,9 @@ class Filters:
         sizes, old = self._field_sizes, self.field_variances[:, ALONE]
         means, variances = self.means[:, ALONE], self.variances[:, ALONE]
         learned_shares = (1 - variances / old.repeat(sizes)).clip(0)
-        squares, counts = np.add.reduceat([means**2, learned_shares], sizes.cumsum() - sizes, axis=1)
+        squares, counts = np.add.reduceat(
+            [means**2, learned_shares], sizes.cumsum() - sizes, axis=1
+        )
         new = (squares + FIELD_PRIOR_COUNT * PRIORS[ALONE].variance) / (counts + FIELD_PRIOR_COUNT)
         new = np.append(old[0], new[1:].clip(*FIELD_VARIANCE_RANGE))
         factors = 1 / (learned_shares + (1 - learned_shares) * (old / new).repeat(sizes))
@@ -135,15 +145,14 @@ class Filters:
         means *= factors
         old[:] = new
 
-    def compare_losses(self, losses: Float32Array) -> None:
-        """Move the blend halfway to the snapshot or to training alone, if that has been better.
-
-        `losses` are the sums for the logits of `run_rows`.
-        """
-        np.maximum(0, self.leads + losses[0] - losses[1:], out=self.leads)
-        if self.leads.max() > SWITCH_LEAD:
-            self.blend_means[:] = np.maximum(MIN_BLEND, (self.blend_means + np.array([0, self.leads.argmax()])) / 2)
-            self.leads[:] = 0
+    def compare_losses(self, local_loss: float, snapshot_loss: float, alone_loss: float) -> None:
+        """Move the blend halfway to the snapshot or to training alone, if that has been better."""
+        snapshot_lead = max(0.0, self.leads.item(0) + local_loss - snapshot_loss)
+        alone_lead = max(0.0, self.leads.item(1) + local_loss - alone_loss)
+        self.leads[:] = snapshot_lead, alone_lead
+        if max(snapshot_lead, alone_lead) > SWITCH_LEAD:
+            target = np.array([MIN_BLEND, 1 if alone_lead > snapshot_lead else MIN_BLEND])
+            self.blend_means[:], self.leads[:] = (self.blend_means + target) / 2, 0
 
     def add_blend_drift(self, elapsed: float) -> None:
         for index, prior in PRIORS.items():

@@ -21,6 +21,7 @@ from meshwell.testbed.load import LoadGenerator, LoadSettings
 from meshwell.testbed.workload import STANDARD_SCHEDULE
 
 ROUND_INTERVAL_S = STANDARD_SCHEDULE.round_interval_s
+LABEL_DELAY_S = 2.0  # the median time from a fraud to its report
 SAMPLE_INTERVAL_ROUNDS = 10
 SAMPLED_MEMBER_COUNT = 16
 HOLDOUT_ROW_COUNT = 100_000
@@ -92,7 +93,9 @@ def choose_member_count(cgroup_directory: Path = CGROUP_DIRECTORY) -> int:
 def run_demo(
     directory: Path, settings: DemoSettings, on_progress: Callable[[DemoProgress], None]
 ) -> DemoResult:
-    job = JobSettings(settings.member_count, settings.round_count, settings.seed)
+    job = JobSettings(
+        settings.member_count, settings.round_count, settings.seed, label_delay_s=LABEL_DELAY_S
+    )
     workload = job.create_workload()
     sample_rounds = range(SAMPLE_INTERVAL_ROUNDS, settings.round_count, SAMPLE_INTERVAL_ROUNDS)
     rounds = [*sample_rounds, settings.round_count]
@@ -100,6 +103,7 @@ def run_demo(
     cluster_settings = ClusterSettings(
         tuple(workload.rates.tolist()),
         settings.epsilon,
+        schedule=job.create_schedule(workload.declared_base_rate),
         genesis_delay_s=4 + 0.03 * settings.member_count,
         has_proxies=True,
         share_delay_s=1.0,

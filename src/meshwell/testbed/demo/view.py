@@ -10,7 +10,13 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from meshwell.testbed.demo.run import ROUND_INTERVAL_S, DemoProgress, DemoResult, Sample
+from meshwell.testbed.demo.run import (
+    LABEL_DELAY_S,
+    ROUND_INTERVAL_S,
+    DemoProgress,
+    DemoResult,
+    Sample,
+)
 from meshwell.testbed.evaluation import Accuracy, summarize_evaluations
 from meshwell.testbed.report import Plot, Report, create_accuracy_plots
 
@@ -52,6 +58,7 @@ def _list_series(progress: DemoProgress) -> list[_Series]:
     accuracies = [summarize_evaluations([sample.evaluation]) for sample in samples]
     evaluation, accuracy = samples[-1].evaluation, accuracies[-1]
     ingest_rate = _compute_rate(samples, lambda status: status["transaction_count"])
+    report_rate = _compute_rate(samples, lambda status: status["fraud_report_count"])
     sent_rate = _compute_rate(samples, lambda status: status["transport"]["sent_bytes"])
     return [
         _Series(
@@ -84,6 +91,7 @@ def _list_series(progress: DemoProgress) -> list[_Series]:
             settings.member_count,
         ),
         _Series("Ingest per learner", f"{ingest_rate:,.0f} transactions/s"),
+        _Series("Reports per learner", f"{report_rate:,.1f} fraud reports/s"),
         _Series("Traffic per learner", f"{sent_rate / 1_000:,.0f} kB/s sent"),
     ]
 
@@ -134,9 +142,18 @@ def count_mismatched_members(result: DemoResult) -> int:
     )
 
 
+def _find_overtaking_round(result: DemoResult) -> int:
+    round_number = result.final_sample.round
+    for sample in reversed(result.progress.samples):
+        if np.median(sample.evaluation.losses) >= sample.evaluation.alone_losses.min():
+            break
+        round_number = sample.round
+    return round_number
+
+
 def _describe_verdict(result: DemoResult, accuracy: Accuracy) -> str:
     if accuracy.gain_share_median > accuracy.gain_share_alone:
-        return "The network beat training alone."
+        return f"The network beat training alone, from round {_find_overtaking_round(result)} on."
     settings, sample = result.progress.settings, result.final_sample
     counters = [status["transport"] for status in sample.statuses.values()]
     due_count = sum(item["round_count"] + item["skipped_round_count"] for item in counters)
@@ -163,7 +180,8 @@ def describe_result(result: DemoResult) -> list[str]:
     mismatch_count = count_mismatched_members(result)
     return [
         f"{settings.member_count} learners were sent {sum(result.sent_row_counts):,} transactions "
-        f"in {settings.round_count} rounds, with one crash and one partition. "
+        f"without labels in {settings.round_count} rounds, and each fraud's report about "
+        f"{LABEL_DELAY_S:g} s later, with one crash and one partition. "
         + (
             f"{mismatch_count} of them hold a different number of transactions than was sent."
             if mismatch_count
@@ -171,7 +189,7 @@ def describe_result(result: DemoResult) -> list[str]:
         ),
         f"The shared model reached {accuracy.gain_share_median:.0%} of the gain from pooling all "
         f"rows without privacy (worst 1% of members: {accuracy.gain_share_p1:.0%}). The median "
-        f"member alone, without noise, reached {accuracy.gain_share_alone:.0%}.",
+        f"member alone, without noise or label delay, reached {accuracy.gain_share_alone:.0%}.",
         f"The largest disagreement is {accuracy.disagreement_max:.3f} logits. The largest privacy "
         f"spend is epsilon {_get_spend(sample):.3f}, under a cap of {settings.epsilon:g}.",
         _describe_verdict(result, accuracy),

@@ -31,7 +31,7 @@ def compute_alone_loss(workload: StandardWorkload, member: int, rounds: Sequence
     spec, base_rate = DEFAULT_FEATURE_SPEC, workload.declared_base_rate
     prior = np.zeros(spec.parameter_count, np.float32)
     prior[0] = np.log(base_rate / (1 - base_rate))
-    model, encoder, losses = LocalModel(prior, base_rate), RowEncoder(spec), []
+    model, encoder, losses = LocalModel(prior, spec.field_sizes, base_rate), RowEncoder(spec), []
     for start, end in zip([0, *rounds], rounds, strict=False):
         batch = concatenate_batches(
             [workload.encode_member_round(member, index, encoder) for index in range(start, end)]
