@@ -201,8 +201,8 @@ class ControlSampler:
         lows, highs = np.maximum(starts - radii, 0), np.minimum(ends + radii, len(rows))
         uniforms = np.random.default_rng(counts.report_count).random((CONTROL_COUNT, len(reports)))
         controls: NDArray[Any] = rows.take((lows + uniforms * (highs - lows)).astype(int).T)
-        is_clock = self._find_clock_fields()
-        controls["indexes"][:, :, is_clock] = reports["indexes"][:, None, is_clock]
+        is_clock = self._find_clock_fields((highs - lows) / len(rows))
+        np.copyto(controls["indexes"], reports["indexes"][:, None], where=is_clock[:, None])
         return controls
 
     def _count_reports(
@@ -216,8 +216,8 @@ class ControlSampler:
             counts.delay_count = min(counts.delay_count + 1, DELAY_WINDOW_REPORTS)
             counts.mean_delay += (delay - counts.mean_delay) / counts.delay_count
 
-    def _find_clock_fields(self) -> BoolArray:
-        """Return which fields follow the clock, as the hour does, too slowly to be learned.
+    def _find_clock_fields(self, window_shares: Float64Array) -> BoolArray:
+        """Return by report the fields, such as the hour, that follow the clock too slowly to learn.
 
         Consecutive reports then share a value that their controls lack. Unless the controls take
         it over, whichever hour is being reported seems to be all fraud.
@@ -229,10 +229,9 @@ class ControlSampler:
             is_clock = near_changes <= CLOCK_CHANGE_RATIO * far_changes
             counts.clock_change_counts = np.where(is_clock, near_changes, np.inf).tolist()
             counts.clock_check_position = counts.transaction_count
-        min_change_count = max(
-            MIN_CLOCK_CHANGES, self._rate.report_count / MAX_REPORTS_PER_CLOCK_CHANGE
-        )
-        return np.array(counts.clock_change_counts) < min_change_count
+        change_counts = np.array(counts.clock_change_counts)
+        is_crowded = self._rate.report_count > MAX_REPORTS_PER_CLOCK_CHANGE * change_counts
+        return is_crowded | (window_shares[:, None] * change_counts < MIN_CLOCK_CHANGES)
 
     def _get_retention(self) -> float:
         if self._counts.delay_count == 0:
