@@ -129,6 +129,31 @@ def test_reports_raise_a_terminal_and_retractions_lower_it(stream, code):
     assert logits[2] == pytest.approx(logits[0], abs=0.7)
 
 
+@pytest.mark.parametrize("first_transaction_count", [0, 1])
+@pytest.mark.parametrize("report_lead_s", [0, 50])
+def test_fraud_rate_of_labelled_rows_outlasts_the_first_reports(
+    first_transaction_count, report_lead_s
+):
+    rng, snapshot = np.random.default_rng(3), create_prior(0.003)
+    model, (indexes, labels) = (
+        LocalModel(snapshot, SIZES, 0.003),
+        create_rows(rng, create_truth(rng, -1), 3_000),
+    )
+
+    def send_rows(count, code, time_s):
+        model.learn_rows(
+            snapshot, indexes[:count], np.uint8([code] * count), np.full(count, time_s)
+        )
+
+    send_rows(first_transaction_count, LabelCode.TRANSACTION, 1e9)
+    model.learn_rows(snapshot, indexes, labels)
+    send_rows(40, LabelCode.TRANSACTION, 1e9)
+    send_rows(4, LabelCode.FRAUD_REPORT, 1e9 + report_lead_s)
+    assert expit(model.compute_logits(snapshot, indexes)).mean() == pytest.approx(
+        labels.mean(), rel=0.2
+    )
+
+
 def test_state_is_bounded_and_a_restored_model_continues_identically(stream):
     model, sizes = LocalModel(stream.truth, SIZES, 0.003), []
     for start in range(0, 300_000, 50_000):
@@ -142,3 +167,23 @@ def test_state_is_bounded_and_a_restored_model_continues_identically(stream):
         stream.send_rows(item, stream.truth, slice(20_000), LabelCode.TRANSACTION)
         stream.send_rows(item, stream.truth, stream.fraud_rows[1::2], LabelCode.FRAUD_REPORT)
     assert restored.encode_state() == model.encode_state()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_any_sequence_of_codes_and_times_keeps_the_state_finite(seed):
+    rng, snapshot = np.random.default_rng(seed), create_prior(0.003)
+    model = LocalModel(snapshot, SIZES, 0.003)
+    for _ in range(40):
+        snapshot = create_truth(rng) * np.float32(rng.choice([1, 1, 30]))
+        indexes, _ = create_rows(rng, snapshot, rng.choice([1, 30, 3_000]))
+        indexes = np.resize(indexes[: rng.choice([1, 3_000])], indexes.shape)
+        codes = np.uint8(rng.choice(5, len(indexes), p=rng.dirichlet([0.2] * 5)))
+        times = rng.choice([np.nan, 1e8, 1e9, 1e9, 9e9]) + rng.random(len(indexes))
+        model.learn_rows(snapshot, indexes, codes, times)
+        model = LocalModel(snapshot, SIZES, 0.003, model.encode_state())
+        arrays = model._filters.get_arrays()
+        assert all(
+            np.isfinite(array).all() for array in [*arrays.values(), model.get_losses() or 0]
+        )
+        assert arrays["variances"].min() > 0
+        assert arrays["jump_odds"].min() >= 0

@@ -164,6 +164,8 @@ class LocalModel:
     def _learn_labelled(
         self, snapshot: Float32Array, indexes: IndexArray, labels: ByteArray
     ) -> None:
+        if self._sampler:
+            self._sampler.count_rows(len(labels), int(np.count_nonzero(labels)))
         weights = _UNIT_WEIGHTS[: len(labels)]
         self._learn_weighted(snapshot, WeightedRows(indexes, labels, weights, weights))
 
@@ -177,6 +179,7 @@ class LocalModel:
             raise ValueError(f"indexes has {indexes.max()}, expected below {len(snapshot)}")
         if self._sampler is None:
             self._sampler = ControlSampler(SampleState(indexes.shape[1]))
+            self._sampler.count_rows(self._losses.row_count, self._losses.fraud_count)
         sampler, times = self._sampler, np.fmax(times, 0)
         if (rows := labels <= LabelCode.FRAUD.value).any():
             self._learn_labelled(snapshot, indexes[rows], labels[rows])

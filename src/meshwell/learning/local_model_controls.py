@@ -59,21 +59,23 @@ class ReportedRate(msgspec.Struct):
 
     transaction_count: float = 0.0
     report_count: float = 0.0
+    labelled_fraud_count: float = 0.0
     # A report's exposure is the number of transactions in which the snapshot expects one fraud.
     exposure_sum: float = 0.0
     latest_exposure: float = 0.0
 
-    def add_transactions(self, count: int, window: float) -> None:
+    def add_transactions(self, count: float, labelled_fraud_count: float, window: float) -> None:
         retention = math.exp(-count / window)
         self.transaction_count = retention * self.transaction_count + count
+        self.labelled_fraud_count = retention * self.labelled_fraud_count + labelled_fraud_count
         self.report_count *= retention
         self.exposure_sum *= retention
 
     def add_report(self, weight: float, exposure: float) -> None:
-        self.report_count = max(0.0, self.report_count + weight)
-        self.exposure_sum += weight * exposure
         window = min(self.report_count + 1, EXPOSURE_WINDOW_REPORTS)
         self.latest_exposure += (exposure - self.latest_exposure) / window
+        self.report_count = max(0.0, self.report_count + weight)
+        self.exposure_sum += weight * exposure
 
     def estimate_excess(self) -> float:
         """Return a lower bound on the reported fraud rate over the snapshot's, and at least 1.
@@ -82,7 +84,8 @@ class ReportedRate(msgspec.Struct):
         is too high if the snapshot has risen, and `latest_exposure` if fraud has fallen.
         """
         exposure = min(self.exposure_sum, self.report_count * self.latest_exposure)
-        confidence = 1 - 1 / math.sqrt(self.report_count + 1)
+        exposure += self.labelled_fraud_count * self.latest_exposure * MATURE_SHARE
+        confidence = 1 - 1 / math.sqrt(self.report_count + self.labelled_fraud_count + 1)
         return max(1.0, confidence * exposure / (MATURE_SHARE * self.transaction_count))
 
 
@@ -116,9 +119,14 @@ class ControlSampler:
             field_count, self._counts, self._rate, self._rows.tobytes(), self._waiting.tobytes()
         )
 
+    def count_rows(self, row_count: float, labelled_fraud_count: float) -> None:
+        """Add rows to the member's own fraud rate."""
+        window = RATE_WINDOW_RETENTIONS * self._get_retention()
+        self._rate.add_transactions(row_count, labelled_fraud_count, window)
+
     def add_transactions(self, indexes: IndexArray, times: Float64Array, score: ScoreRows) -> None:
         counts = self._counts
-        self._rate.add_transactions(len(indexes), RATE_WINDOW_RETENTIONS * self._get_retention())
+        self.count_rows(len(indexes), 0)
         while len(indexes):
             added = self._buffer[len(self._rows) :][: len(indexes)]
             added["indexes"], indexes = indexes[: len(added)], indexes[len(added) :]
@@ -148,7 +156,7 @@ class ControlSampler:
         local_scores, snapshot_scores = scores.reshape(2, *controls.shape)
         expected_counts = np.sum(controls["weight"] * snapshot_scores, axis=1)
         exposures = controls["weight"].sum(axis=1) / expected_counts
-        self._count_reports(reports["time"][is_inside], signs[is_inside], exposures[is_inside])
+        self._count_reports(reports["time"], signs * is_inside, exposures)
         weights = controls["weight"] / (self._rate.estimate_excess() * expected_counts[:, None])
         # The controls of a retraction count as frauds, which undoes their gradient. With negative
         # weights, a long run of retractions would diverge.
@@ -208,13 +216,15 @@ class ControlSampler:
     def _count_reports(
         self, times: Float64Array, signs: NDArray[Any], exposures: Float64Array
     ) -> None:
+        """A sign is 0 if the report's transaction is outside the sample's period."""
         counts, rows = self._counts, self._rows
-        delays = counts.transaction_count - rows["position"][rows["time"].searchsorted(times)]
+        delays = counts.transaction_count - rows["position"][rows["time"][:-1].searchsorted(times)]
         for delay, sign, exposure in np.transpose([delays, signs, exposures]).tolist():
             window = RATE_WINDOW_RETENTIONS * self._get_retention()
             self._rate.add_report(sign * math.exp(-delay / window), exposure)
-            counts.delay_count = min(counts.delay_count + 1, DELAY_WINDOW_REPORTS)
-            counts.mean_delay += (delay - counts.mean_delay) / counts.delay_count
+            if sign:
+                counts.delay_count = min(counts.delay_count + 1, DELAY_WINDOW_REPORTS)
+                counts.mean_delay += (delay - counts.mean_delay) / counts.delay_count
 
     def _find_clock_fields(self, window_shares: Float64Array) -> BoolArray:
         """Return by report the fields, such as the hour, that follow the clock too slowly to learn.
@@ -231,7 +241,8 @@ class ControlSampler:
             counts.clock_check_position = counts.transaction_count
         change_counts = np.array(counts.clock_change_counts)
         is_crowded = self._rate.report_count > MAX_REPORTS_PER_CLOCK_CHANGE * change_counts
-        return is_crowded | (window_shares[:, None] * change_counts < MIN_CLOCK_CHANGES)
+        is_narrow = window_shares[:, None] * change_counts < MIN_CLOCK_CHANGES
+        return np.asarray(is_crowded | is_narrow)
 
     def _get_retention(self) -> float:
         if self._counts.delay_count == 0:
