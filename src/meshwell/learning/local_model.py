@@ -20,6 +20,7 @@ from meshwell.learning.local_model_controls import (
     WeightedRows,
 )
 from meshwell.learning.local_model_filters import ALONE, CORRECTION, Filters
+from meshwell.storage.records import RecordError
 
 CHUNK_ROW_COUNT = 2_048
 # One unit of drift is this many frauds, plus a share of all frauds so far.
@@ -106,6 +107,12 @@ class LocalModel:
         if len(state) == 16 * (len(snapshot) + 1):
             self._migrate_version_1(snapshot, state)
             return
+        try:
+            self._load_state(state)
+        except (msgspec.DecodeError, KeyError, ValueError) as error:
+            raise RecordError(f"the stored local model is invalid: {error}") from error
+
+    def _load_state(self, state: bytes) -> None:
         stored = msgspec.msgpack.decode(state, type=_State)
         for name, array in self._filters.get_arrays().items():
             array[:] = np.frombuffer(stored.arrays[name], "<f4").reshape(array.shape)
