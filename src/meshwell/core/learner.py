@@ -98,10 +98,7 @@ class Learner:
         model = None if checkpoint.snapshot else create_model(None, b"")
         snapshot = model.parameters if model else np.frombuffer(checkpoint.snapshot, "<f4")
         local_model = create_local_model(
-            snapshot,
-            alliance.features.field_sizes,
-            alliance.schedule.base_rate,
-            checkpoint.local_model,
+            snapshot, field_sizes, alliance.schedule.base_rate, checkpoint.local_model
         )
         self._logged = logged = LoggedState(checkpoint, snapshot, scheduler, local_model)
         logged.replay_records(stored.log_records, len(field_sizes))
