@@ -7,13 +7,14 @@ weights. The published intercept comes from its long-run mean instead.
 
 import math
 
-from meshwell.learning import constants
 from meshwell.learning.state import SharedState
 from meshwell.learning.windows import WindowPlanner
 
 # The other weights' mean is an estimate, so this much of the trained intercept's deviation stays.
 MAX_LOGIT_DEVIATION = 0.18
 MIN_LOGIT = -30.0
+CERTAIN_VARIANCE = 0.005
+MAX_DECLARED_LOGIT_EXCESS = 0.3  # that the declared delay, which may be wrong too, can cause
 MAX_INTERCEPT_LAG_CYCLES = 10  # behind the rising reporting rate of a new alliance
 
 
@@ -55,15 +56,17 @@ class Calibration:
         if state.intercept_index == 0 or self.age_cycles == 1:
             # The declared rate stands until the evidence against it exceeds its uncertainty.
             change = state.weights.item(0) - self._declared_logit
-            variance = max(
-                0.0, math.exp(state.log_variances[0]) - 2 * constants.INTERCEPT_CORE_VARIANCE
+            variance = max(0.0, math.exp(state.log_variances[0]) - CERTAIN_VARIANCE)
+            return state.weights.item(0) - change * variance**2 / (
+                variance**2 + change**4 / 16 + 1e-12
             )
-            return state.weights.item(0) - change * variance / (variance + 2 * change**2 + 1e-12)
         # The true rate lies between the reported rate and that rate over the share reported so far.
+        log_share = self._compute_log_reported_share(self.age_cycles * 2 / 3)
         low = state.calibration.item(0)
-        high = low - self._compute_log_reported_share(self.age_cycles * 2 / 3)
-        high += MAX_INTERCEPT_LAG_CYCLES / self.age_cycles
-        logit = min(high, max(low, self._declared_logit))
+        high = low - log_share + MAX_INTERCEPT_LAG_CYCLES / self.age_cycles
+        excess = min(MAX_DECLARED_LOGIT_EXCESS, math.exp(log_share))
+        estimate = min(low - log_share, self._declared_logit + excess)
+        logit = min(high, max(low, estimate, self._declared_logit))
         offset = self._planner.estimate_mean_logit()
         deviation = state.weights.item(-1) + offset - low
         max_deviation = MAX_LOGIT_DEVIATION * math.exp(low - high)

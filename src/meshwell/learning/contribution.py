@@ -22,7 +22,7 @@ REPORTING_MEMORY_INFORMATION = 100.0  # gives that ratio a standard error below 
 
 class Contribution:
     def __init__(self, parameter_count: int, noise_multiplier: float) -> None:
-        self._parameter_count, self._noise_multiplier = parameter_count, noise_multiplier
+        self._noise_multiplier = noise_multiplier
         # Decaying sums for a least-squares estimate of the member's rows per unit of volume.
         self._count_sums = np.zeros((2, parameter_count + 1), np.float32)
         self.reset_reporting()
@@ -51,8 +51,7 @@ class Contribution:
             return np.zeros_like(sums), False
         factor = self._compute_reporting_factor(sums.sum(1, dtype=np.float64), time_scale_cycles)
         if factor < 1:
-            is_intercept = windows.indexes % self._parameter_count == 0
-            scale_weights(sums, np.maximum(factor, MIN_INTERCEPT_FACTOR * is_intercept))
+            scale_weights(sums, np.maximum(factor, MIN_INTERCEPT_FACTOR * windows.is_intercept))
         return sums, factor > 0
 
     def _estimate_counts(self, counts: Float32Array, windows: CycleWindows) -> Float32Array:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import BoolArray, Float32Array, IntArray
+from meshwell.arrays import Float32Array
 from meshwell.learning import constants
 from meshwell.learning.fields import Fields
 from meshwell.learning.windows import CycleWindows
@@ -29,8 +29,6 @@ class Prior(NamedTuple):
     weights: Float32Array  # 0 for an intercept, which has no preferred value
     variances: Float32Array  # with the drift during the window
     durations: Float32Array  # of the window, in time scales
-    field_indexes: IntArray
-    is_intercept: BoolArray
 
 
 def compute_posterior(
@@ -42,13 +40,16 @@ def compute_posterior(
     growths = np.exp(NODES * spans)
     errors = deviations / 2 * (growths - 1 / growths)  # dense near zero, and reaching MAX_ERROR
     widths = NODE_SPACING / 2 * spans * deviations * (growths + 1 / growths)
-    masses, odds_ratios = widths * _compute_prior_density(errors, prior, fields), np.exp(errors)
+    masses, odds_ratios = (
+        widths * _compute_prior_density(errors, prior, windows, fields),
+        np.exp(errors),
+    )
     prior_steps = np.log((masses * odds_ratios).sum(0) / masses.sum(0))
 
     ratios = odds_ratios * windows.odds_ratios
     excesses = (ratios - 1) / (1 + windows.probabilities * (ratios - 1))
     noise_variances = observations.noise_variances
-    interferences = fields.interferences[prior.field_indexes] * np.minimum(prior.variances, 0.3)
+    interferences = fields.interferences[windows.field_indexes] * np.minimum(prior.variances, 0.3)
     curvature_variances = constants.CURVATURE_VARIANCE + np.minimum(
         windows.curvature_units**2 * noise_variances, 1
     )
@@ -71,20 +72,22 @@ def compute_posterior(
     # The grid cuts off the prior's tails, which must not count as information.
     min_variances = prior.variances * noise_variances / (noise_variances + 100 * prior.variances)
     variances = np.maximum((masses * np.square(errors - means)).sum(0), min_variances)
-    return np.where(prior.is_intercept, means, steps), variances
+    return np.where(windows.is_intercept, means, steps), variances
 
 
-def _compute_prior_density(errors: Float32Array, prior: Prior, fields: Fields) -> Float32Array:
-    true_weights, field_indexes = prior.weights + errors, prior.field_indexes
+def _compute_prior_density(
+    errors: Float32Array, prior: Prior, windows: CycleWindows, fields: Fields
+) -> Float32Array:
+    true_weights, field_indexes = prior.weights + errors, windows.field_indexes
     end_rates = constants.CAMPAIGN_END_RATE / (
         1 + np.exp(3 * (constants.CAMPAIGN_THRESHOLD - prior.weights))
     )
-    excess_variances = prior.is_intercept * np.maximum(
+    excess_variances = windows.is_intercept * np.maximum(
         prior.variances - constants.INTERCEPT_CORE_VARIANCE, 0
     )
     error_probabilities = np.minimum(excess_variances / constants.INTERCEPT_ERROR_VARIANCE, 0.6)
     density = _compute_density(
-        errors + prior.variances / 2 * ~prior.is_intercept,
+        errors + prior.variances / 2 * ~windows.is_intercept,
         prior.variances - excess_variances,
         1 - error_probabilities,
     )

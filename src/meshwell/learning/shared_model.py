@@ -8,7 +8,7 @@ import numpy as np
 from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.learning import payload
 from meshwell.learning.averaging import Averager, Codes, list_columns
-from meshwell.learning.constants import INTERCEPT_CORE_VARIANCE
+from meshwell.learning.calibration import CERTAIN_VARIANCE
 from meshwell.learning.contribution import Contribution
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
@@ -53,7 +53,7 @@ class SharedModel:
             except ValueError as error:
                 raise RecordError(f"the stored shared model is malformed: {error}") from error
         elif snapshot is not None:
-            state.log_variances[0] = np.log(INTERCEPT_CORE_VARIANCE)
+            state.log_variances[0] = np.log(CERTAIN_VARIANCE)
         if snapshot is not None:
             first_index = 1 if state.intercept_index else 0  # else the intercept is derived
             state.weights[first_index:-1] = snapshot[first_index:]
@@ -168,7 +168,7 @@ class SharedModel:
 
     def _complete_join(self, cycle: int) -> None:
         self.discard_rows()
-        self.rule.updater.reset_maturity()
+        self.rule.updater.exposures.reset_maturity()
         self.rule.plan_cycle(cycle)
         self._windows = None
         self._update_snapshot()

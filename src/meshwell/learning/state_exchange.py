@@ -9,6 +9,7 @@ from meshwell.arrays import IntArray
 from meshwell.learning.state import SharedState, StatePart
 
 ROTATION_CYCLE_COUNT = 64  # in which every parameter's state is sent at least once
+ROTATED_COUNT = 320  # per cycle at most, unless that would take longer
 ALWAYS_SENT_EXPOSURE = 0.1  # One with half as much is sent in every second cycle, and so on.
 ADOPTION_QUORUM = 3
 # Rounds with a neighbor but no quorum before a learner continues with what it has. One without a
@@ -27,8 +28,9 @@ def list_sent_indexes(state: SharedState, updated_indexes: IntArray, cycle: int)
     is_sent = state.log_exposures > math.log(ALWAYS_SENT_EXPOSURE / period_cycles)
     is_sent[0] = True
     is_sent[updated_indexes] = True
-    # A window of ROTATION_CYCLE_COUNT cycles or more closes one cycle before its turn.
-    is_sent[-cycle % ROTATION_CYCLE_COUNT :: ROTATION_CYCLE_COUNT] = True
+    # A window of `stride` cycles or more closes one cycle before its turn.
+    stride = min(ROTATION_CYCLE_COUNT, 1 << (state.parameter_count // ROTATED_COUNT).bit_length())
+    is_sent[-cycle % stride :: stride] = True
     return np.flatnonzero(is_sent[:-1])
 
 

@@ -25,6 +25,8 @@ class CycleWindows(NamedTuple):
     """The windows whose sums one cycle averages. The last is always the unlabelled intercept's."""
 
     indexes: IntArray
+    field_indexes: IntArray
+    is_intercept: BoolArray
     is_due: BoolArray
     cycle_counts: Float32Array
     volumes: Float32Array  # the amplitude per unit of relative exposure
@@ -106,6 +108,8 @@ class WindowPlanner:
         row_odds = np.where(is_intercept, odds, odds * self._odds[self._state.intercept_index])
         return CycleWindows(
             indexes,
+            field_indexes,
+            is_intercept,
             is_due,
             cycle_counts,
             volumes,
