@@ -313,7 +313,7 @@ def run_case(directory, case, overrides):
         curvatures = due.probabilities * (1 - due.probabilities)
         values = np.zeros((len(rates), 3, len(windows.indexes)), np.float32)
         values[:, :, windows.is_due] = close_windows(
-            (due.indexes, due.cycle_counts, due.volumes, due.curvature_units, curvatures),
+            (due.indexes, due.cycle_counts, due.budget_sums, due.curvature_units, curvatures),
             *(sums, budget_sums, shares, stream["volumes"][: cycle + 1], counts, tuning),
             (NORMALS, rng.integers(len(NORMALS) - 2_000, size=len(due.indexes))),
         )

@@ -57,11 +57,11 @@ def test_attack_has_bounded_effect_and_breaks_no_promise(name, control):
 def test_targeted_attack_succeeds_only_without_the_limits(monkeypatch):
     settings = replace(SETTINGS, round_count=1_000)  # The target's first window has 448 rounds.
     target_index = get_target_index(SETTINGS.features)
-    assert abs(run_attack("targeted", settings)[0][:, target_index]).max() < 3
+    assert abs(run_attack("targeted", settings)[0][:, target_index]).max() < 0.5
     monkeypatch.setattr(limits, "MAX_SCORE_DEVIATIONS", 1e6)
     monkeypatch.setattr(limits, "MAX_LONG_FLOW_DEVIATIONS", 1e6)
     monkeypatch.setattr(limits, "AVERAGE_ENERGY_FACTOR", 1e6)
-    assert run_attack("targeted", settings)[0][:, target_index].mean() < -5
+    assert run_attack("targeted", settings)[0][:, target_index].mean() < -1
 
 
 def test_first_release_of_a_cold_start_is_not_adopted():

@@ -69,7 +69,8 @@ class LinkFlows:
             self._limits.compute_energy_weights(amplitudes) / variances
         )
         self._peaks = np.full(scales.shape[1], np.inf, np.float32)
-        self._peaks[self._columns] = np.sqrt(variances[-1])
+        peak_shares = (amplitudes / limits.MIN_SCALE).clip(limits.MIN_PEAK_SHARE, 1)
+        self._peaks[self._columns] = np.sqrt(variances[-1]) * peak_shares
 
     def get_arguments(self, slots: tuple[int, ...]) -> FlowArguments:
         if slots != self.mixed_slots:

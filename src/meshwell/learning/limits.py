@@ -34,6 +34,7 @@ INFORMATION_ENERGY_FACTOR, MAX_INFORMATION_ENERGY_WEIGHT = 0.25, 16.0
 FULL_WEIGHT_AMPLITUDE = 1.0  # A window with less has little effect, and counts less in an energy.
 MAX_LONG_FLOW_DEVIATIONS = 6.0  # of one parameter, at the member's nominal share
 LONG_FLOW_TIME_SCALES = 0.5
+MIN_PEAK_SHARE = 0.2  # Below MIN_SCALE, that limit falls with the amplitude, to this part.
 MAX_RATIO_TO_MEDIAN = 100.0  # of a member's declared rate over its noise multiplier
 MIN_SCALE, MAX_SCALE = 0.5, 30.0
 # No sum is trusted to have less than this part of its expected variance.
