@@ -79,20 +79,22 @@ def close_windows(windows, sums, budget_sums, shares, row_counts, counts, member
 
 
 @numba.njit(cache=True, fastmath=True)
-def limit_flows(sums, pulls, flows, weights, shares, peaks, factors):
+def limit_flows(sums, differences, flows, weights, shares, peaks, factors):
     """`flows` is (link, long or of this cycle, column)."""
     terms = np.zeros((2, 3, 6), np.float32)
     for link in range(6):
-        pull, flow, root = pulls[link], flows[link, 0], np.sqrt(shares[link])
+        difference, flow, root = differences[link], flows[link, 0], np.sqrt(shares[link])
         for k in range(len(sums)):
             peak, zero = root * peaks[k], np.float32(0)
-            pull[k] = max(min(zero, -peak - flow[k]), min(max(zero, peak - flow[k]), pull[k]))
+            difference[k] = max(
+                min(zero, -peak - flow[k]), min(max(zero, peak - flow[k]), difference[k])
+            )
         for kind in range(2):
             flow, weight = flows[link, kind], weights[kind]
             a = b = c = np.float32(0)
             for k in range(len(sums)):
-                a += weight[k] * pull[k] * pull[k]
-                b += weight[k] * pull[k] * flow[k]
+                a += weight[k] * difference[k] * difference[k]
+                b += weight[k] * difference[k] * flow[k]
                 c += weight[k] * flow[k] * flow[k]
             terms[kind, 0, link], terms[kind, 1, link], terms[kind, 2, link] = a + 1e-20, b, c
     admitted = np.ones(6, np.float32)
@@ -104,11 +106,16 @@ def limit_flows(sums, pulls, flows, weights, shares, peaks, factors):
             root = np.sqrt(products[link] ** 2 + squares[link] * room)
             admitted[link] = min(admitted[link], (root - products[link]) / squares[link])
     for link in range(6):
-        pull, first, second, factor = pulls[link], flows[link, 0], flows[link, 1], admitted[link]
+        difference, first, second, factor = (
+            differences[link],
+            flows[link, 0],
+            flows[link, 1],
+            admitted[link],
+        )
         for k in range(len(sums)):
-            first[k] += factor * pull[k]
-            second[k] += factor * pull[k]
-            sums[k] += factor * pull[k] * np.float32(1 / 6)
+            first[k] += factor * difference[k]
+            second[k] += factor * difference[k]
+            sums[k] += factor * difference[k] * np.float32(1 / 6)
 
 
 @numba.njit(cache=True, fastmath=True)
@@ -132,7 +139,7 @@ def mix_step(
     size = own.shape[2]
     mixed, limited = np.empty_like(own), np.empty_like(own)
     deviations, ordered = np.empty((7, 3, size), np.float32), np.empty((7, size), np.float32)
-    own_row, pulls = np.empty(size, np.float32), np.empty((6, size), np.float32)
+    own_row, differences = np.empty(size, np.float32), np.empty((6, size), np.float32)
     for i in range(len(own)):
         squares = np.zeros(7, np.float32)
         for channel in range(3):
@@ -169,13 +176,19 @@ def mix_step(
                         sums[k] += weight * row[k]
                 else:
                     for k in range(size):
-                        pulls[source - 1, k] = factor * row[k] - own_row[k]
+                        differences[source - 1, k] = factor * row[k] - own_row[k]
             if not source:
                 own_row[:] = factor * deviations[0, 0]
         if square_weights[0]:
             mixed[i, 0] += own_row
             limit_flows(
-                mixed[i, 0], pulls, flows[i], flow_weights, link_shares[i], peaks, flow_factors
+                mixed[i, 0],
+                differences,
+                flows[i],
+                flow_weights,
+                link_shares[i],
+                peaks,
+                flow_factors,
             )
     return mixed, limited
 

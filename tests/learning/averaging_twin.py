@@ -28,31 +28,33 @@ def limit_deviations(values, scales, probe_count, step_limits):
     return medians, (values - medians).clip(-limits, limits)
 
 
-def admit_pulls(deviations, arguments, median_factor):
-    """Return the pulls, the factors and the new flows, by link."""
-    pulls, to_median = np.float64(deviations[1:] - deviations[0]), -deviations[0, 0]
+def admit_differences(deviations, arguments, median_factor):
+    """Return the differences, the factors and the new flows, by link."""
+    differences, to_median = np.float64(deviations[1:] - deviations[0]), -deviations[0, 0]
     flows = arguments.flows[list(arguments.rows)]
     peaks = np.outer(arguments.peak_factors, arguments.peaks)
-    pulls[:, 0] = pulls[:, 0].clip(
+    differences[:, 0] = differences[:, 0].clip(
         np.minimum(-peaks - flows[:, -1], np.minimum(to_median, 0)),
         np.maximum(peaks - flows[:, -1], np.maximum(to_median, 0)),
     )
-    changes = pulls[:, [0, 1, 2, 0]]
+    changes = differences[:, [0, 1, 2, 0]]
     candidates = flows + np.multiply.outer(CANDIDATE_FACTORS, changes)
     energies = (arguments.energy_weights * candidates**2).sum(-1)  # (candidate, link, flow)
-    medians = np.sort(energies[-1], axis=0)[len(pulls) // 2]
+    medians = np.sort(energies[-1], axis=0)[len(differences) // 2]
     max_energies = np.maximum(
         arguments.energy_limits[:, None] + median_factor * medians, energies[0]
     )
     factors = (CANDIDATE_FACTORS[:, None] * (energies <= max_energies).all(-1)).max(0)
-    return pulls, factors, flows + factors[:, None, None] * changes
+    return differences, factors, flows + factors[:, None, None] * changes
 
 
 def mix_step(earlier, scales, sources, probe_count, degree, momentum, step_limits, arguments):
     """Return the mixed values, the learner's own limited values, and the links' new flows."""
     values = decode_sources(sources, probe_count)
     medians, deviations = limit_deviations(values, scales, probe_count, step_limits)
-    pulls, factors, flows = admit_pulls(deviations, arguments, step_limits.median_energy_factor)
+    differences, factors, flows = admit_differences(
+        deviations, arguments, step_limits.median_energy_factor
+    )
     own = medians + deviations[0]
-    mixed = own + np.tensordot(factors, pulls, 1) / degree
+    mixed = own + np.tensordot(factors, differences, 1) / degree
     return mixed + momentum * (mixed - earlier), own, flows

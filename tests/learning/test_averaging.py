@@ -5,7 +5,7 @@ import pytest
 
 from meshwell.learning import CYCLE_ROUND_COUNT, limits
 from meshwell.learning.averaging import PROBE_COLUMN_COUNT, Averager, Codes, list_columns
-from meshwell.learning.flows import MAX_LINK_COUNT, FlowArguments
+from meshwell.learning.flows import MAX_RECORDED_LINK_COUNT, FlowArguments
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CODE_FORMAT, decode_values, encode_values
 from meshwell.native import _averaging
@@ -80,7 +80,7 @@ def test_flows_survive_an_absence_and_only_the_oldest_link_is_forgotten():
     first_score = admit_offset(0)
     admit_offset(3)
     assert admit_offset(0) == pytest.approx((3**0.5 - 1) * first_score, rel=1e-3)
-    for slot in range(3, MAX_LINK_COUNT + 1):
+    for slot in range(3, MAX_RECORDED_LINK_COUNT + 1):
         admit_offset(slot)
     assert admit_offset(0) == pytest.approx(first_score)
 

@@ -11,6 +11,7 @@ from meshwell.testbed.simulation import Simulation, SimulationSettings
 from meshwell.testbed.simulation.settings import SimulationError
 
 SETTINGS = SimulationSettings(member_count=12, round_count=200, workload_name="small")
+MAX_TARGET_SHIFT = 0.5
 REPORTED_ATTACKS = ("extreme", "equivocate", "adaptive", "oscillate", "overconfident", "masks")
 
 
@@ -54,14 +55,19 @@ def test_attack_has_bounded_effect_and_breaks_no_promise(name, control):
     assert len(limited_slots) >= 4 or name not in REPORTED_ATTACKS
 
 
-def test_targeted_attack_succeeds_only_without_the_limits(monkeypatch):
+def test_one_member_barely_moves_a_rare_weight():
     settings = replace(SETTINGS, round_count=1_000)  # The target's first window has 448 rounds.
-    target_index = get_target_index(SETTINGS.features)
-    assert abs(run_attack("targeted", settings)[0][:, target_index]).max() < 0.5
-    monkeypatch.setattr(limits, "MAX_SCORE_DEVIATIONS", 1e6)
-    monkeypatch.setattr(limits, "MAX_LONG_FLOW_DEVIATIONS", 1e6)
-    monkeypatch.setattr(limits, "AVERAGE_ENERGY_FACTOR", 1e6)
-    assert run_attack("targeted", settings)[0][:, target_index].mean() < -1
+    expected, *weights = (
+        run_attack(name, settings)[0][:, get_target_index(settings.features)].mean()
+        for name in (None, "targeted", "false-campaign")
+    )
+    assert weights == pytest.approx([expected] * 2, abs=MAX_TARGET_SHIFT)
+
+
+def test_attack_succeeds_without_the_limits(monkeypatch, control):
+    for name in ("MAX_SCORE_DEVIATIONS", "MAX_LONG_FLOW_DEVIATIONS", "AVERAGE_ENERGY_FACTOR"):
+        monkeypatch.setattr(limits, name, 1e6)
+    assert abs(run_attack("oscillate")[0] - control[0]).max() > 3
 
 
 def test_first_release_of_a_cold_start_is_not_adopted():

@@ -92,7 +92,7 @@ class Averager:
             self._scales,
             sources,
             PROBE_COLUMN_COUNT,
-            max(NOMINAL_DEGREE, len(slots)),  # An absent neighbor has no pull.
+            max(NOMINAL_DEGREE, len(slots)),  # An absent neighbor adds nothing.
             MOMENTUM * (self._earlier_step == step - 1),
             *CODE_FORMAT,
             *self._limits.get_step_limits(step, (self._own_slot, *slots)),

@@ -1,8 +1,8 @@
 """Limits what one link changes in total, over a cycle's steps and over many cycles.
 
-A link's *pull* is its value minus the learner's own, and a *flow* is a sum of its admitted pulls.
-Honest pulls are mostly noise, so their flows grow with the square root of their number, and a
-persistent lie soon exceeds them. A flow's *energy* is its weighted mean square over the columns.
+A link's *difference* is its value minus the learner's own, and a *flow* sums its admitted
+differences. Honest ones are mostly noise, so their flows grow with the square root of their number,
+and a persistent bias soon exceeds them. A flow's *energy* is its weighted mean square.
 """
 
 from typing import NamedTuple
@@ -14,14 +14,14 @@ from meshwell.learning import limits
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT
 
-MAX_LINK_COUNT = 16  # whose flows are kept, so that reconnecting does not reset them
+MAX_RECORDED_LINK_COUNT = 16  # whose flows are kept, so that reconnecting does not reset them
 LIMITED_SHARE_SMOOTHING = 1 / 32
-MIN_REPORTED_ENERGY_RATIO = 3.0  # to the median pull's. Smaller pulls are often limited by chance.
+MIN_REPORTED_ENERGY_RATIO = 3.0  # to the median link's. Below it, chance often limits a link.
 
 
 class FlowArguments(NamedTuple):
     flows: Float32Array  # (row, flow, column): each channel's in this cycle, then the long one
-    limited_shares: Float32Array  # (row): the part of the pulls that was refused, recently
+    limited_shares: Float32Array  # (row): the part of the differences that was refused, recently
     rows: bytes  # (link)
     energy_weights: Float32Array  # (flow, column)
     peaks: Float32Array  # (column): of the long flow
@@ -34,9 +34,9 @@ class FlowArguments(NamedTuple):
 class LinkFlows:
     def __init__(self, member_limits: MemberLimits, parameter_count: int) -> None:
         self._limits = member_limits
-        self._limited_shares = np.zeros(MAX_LINK_COUNT, np.float32)
+        self._limited_shares = np.zeros(MAX_RECORDED_LINK_COUNT, np.float32)
         self._rows: dict[int, int] = {}  # by slot, least recently mixed first
-        self._long_flows = np.zeros((MAX_LINK_COUNT, parameter_count + 1), np.float32)
+        self._long_flows = np.zeros((MAX_RECORDED_LINK_COUNT, parameter_count + 1), np.float32)
         self._long_variances = np.zeros(parameter_count + 1, np.float32)
         self._indexes = np.zeros(0, np.int64)
         self._flows = np.zeros((0, CHANNEL_COUNT + 1, 0), np.float32)
@@ -90,7 +90,7 @@ class LinkFlows:
 
     def _assign_row(self, slot: int) -> int:
         row = self._rows.pop(slot, None)
-        if row is None and len(self._rows) == MAX_LINK_COUNT:
+        if row is None and len(self._rows) == MAX_RECORDED_LINK_COUNT:
             row = self._rows.pop(next(iter(self._rows)))
             self._long_flows[row] = self._flows[row] = self._limited_shares[row] = 0
         elif row is None:

@@ -2,7 +2,7 @@
  * A matrix is (channel, column). Lists of columns increase. */
 #include "averaging_flows.h"
 
-enum { MAX_SOURCE_COUNT = 16, BLOCK_SIZE = 64 };
+enum { BLOCK_SIZE = 64 };
 
 typedef float Block[MAX_SOURCE_COUNT][BLOCK_SIZE];
 typedef struct {
@@ -126,7 +126,7 @@ static PyObject *mix_step(PyObject *self, PyObject *args) {
     REQUIRE(COUNT(scales, float) == size && mixed_buffer.len == scales.len && earlier_buffer.len == scales.len);
     REQUIRE(0 <= probe_count && probe_count <= count && are_flows_valid(&flows, sources.count - 1, count));
     REQUIRE(COUNT(limits, float) == 2 * CHANNEL_COUNT * sources.count);
-    float *values = PyMem_New(float, sources.count * size), factors[MAX_LINK_COUNT];
+    float *values = PyMem_New(float, sources.count * size), factors[MAX_SOURCE_COUNT];
     if (!values) return PyErr_NoMemory();
     float *mixed = mixed_buffer.buf, *earlier = earlier_buffer.buf;
 
@@ -141,7 +141,7 @@ static PyObject *mix_step(PyObject *self, PyObject *args) {
                         (float *)scales.buf + offset, source_limits, is_probe ? 0 : range_factor);
         }
     }
-    admit_pulls(values, factors, &flows, median_factor, sources.count - 1, count);
+    admit_differences(values, factors, &flows, median_factor, sources.count - 1, count);
     for (Py_ssize_t i = 0; i < size; i++) {
         float own = mixed[i] + values[i]; /* the median and the learner's own deviation */
         mixed[i] = own + momentum * (own - earlier[i]);

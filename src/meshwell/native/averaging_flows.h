@@ -2,7 +2,7 @@
 #include "native.h"
 
 /* A link has a flow for each channel in this cycle, and then the long flow of its scores. */
-enum { CHANNEL_COUNT = 3, FLOW_COUNT = 4, MAX_LINK_COUNT = 16 };
+enum { CHANNEL_COUNT = 3, FLOW_COUNT = 4, MAX_SOURCE_COUNT = 16 };
 
 /* The fields of learning.flows.FlowArguments. */
 typedef struct {
@@ -28,33 +28,40 @@ static int are_flows_valid(const Flows *flows, int link_count, Py_ssize_t count)
     return is_valid;
 }
 
-/* Once `factor` of a pull is added, a flow's energy is a * factor^2 + 2 * b * factor + c. */
+/* Once `factor` of a difference is added, a flow's energy is a * factor^2 + 2 * b * factor + c. */
 typedef struct { float a, b, c; } Energy;
 
-VECTORIZED static Energy compute_energy(const float *pulls, const float *flows,
+VECTORIZED static Energy compute_energy(const float *differences, const float *flows,
                                         const float *weights, Py_ssize_t count) {
     float a = 0, b = 0, c = 0;
 #pragma omp simd reduction(+ : a, b, c)
     for (Py_ssize_t i = 0; i < count; i++) {
-        a += weights[i] * pulls[i] * pulls[i];
-        b += weights[i] * pulls[i] * flows[i];
+        a += weights[i] * differences[i] * differences[i];
+        b += weights[i] * differences[i] * flows[i];
         c += weights[i] * flows[i] * flows[i];
     }
     return (Energy){a, b, c};
 }
 
-/* Turns a link's deviations from the median into pulls. A score may always pull to the median. */
-VECTORIZED static void compute_pulls(float *pulls, const float *own, const float *long_flows,
-                                     const float *peaks, float peak_factor, Py_ssize_t count) {
-    for (Py_ssize_t i = 0; i < CHANNEL_COUNT * count; i++) pulls[i] -= own[i];
+/* Turns a link's deviations from the median into differences, and keeps each long flow within its
+ * peak. A score may always move to the median. Returns the energy that this removes. */
+VECTORIZED static float compute_differences(float *differences, const float *own, const float *long_flows,
+                                            const Flows *flows, float peak_factor, Py_ssize_t count) {
+    const float *peaks = flows->peaks.buf, *weights = flows->weights.buf;
+    float removed = 0;
+    for (Py_ssize_t i = 0; i < CHANNEL_COUNT * count; i++) differences[i] -= own[i];
+#pragma omp simd reduction(+ : removed)
     for (Py_ssize_t i = 0; i < count; i++) {
         float peak = peak_factor * peaks[i], low = -peak - long_flows[i], high = peak - long_flows[i];
         float max_low = own[i] > 0 ? -own[i] : 0, min_high = own[i] < 0 ? -own[i] : 0;
         low = low < max_low ? low : max_low;
         high = high > min_high ? high : min_high;
-        float pull = pulls[i] < high ? pulls[i] : high;
-        pulls[i] = pull > low ? pull : low;
+        float difference = differences[i] < high ? differences[i] : high;
+        difference = difference > low ? difference : low;
+        removed += weights[i] * (differences[i] * differences[i] - difference * difference);
+        differences[i] = difference;
     }
+    return removed;
 }
 
 VECTORIZED static void add_multiple(float *sums, const float *terms, float factor, Py_ssize_t count) {
@@ -62,7 +69,7 @@ VECTORIZED static void add_multiple(float *sums, const float *terms, float facto
 }
 
 static float select_median(const float *values, int count) {
-    float sorted[MAX_LINK_COUNT] = {0};
+    float sorted[MAX_SOURCE_COUNT] = {0};
     for (int end = 0, i; end < count; end++) {
         for (i = end; i > 0 && sorted[i - 1] > values[end]; i--) sorted[i] = sorted[i - 1];
         sorted[i] = values[end];
@@ -76,26 +83,26 @@ static double solve_factor(Energy energy, double limit) {
     return a > 0 ? (sqrt(b * b + a * fmax(0, limit - energy.c)) - b) / a : 1;
 }
 
-/* Replaces the links' deviations, which follow the learner's `own`, by their pulls. Sets the
+/* Replaces the links' deviations, which follow the learner's `own`, by their differences. Sets the
  * `factors` at which they are admitted, and adds them to the flows. */
-static void admit_pulls(float *own, float *factors, const Flows *flows, float median_factor,
+static void admit_differences(float *own, float *factors, const Flows *flows, float median_factor,
                         int link_count, Py_ssize_t count) {
     const uint8_t *rows = flows->rows.buf;
     const float *energy_limits = flows->energy_limits.buf, *peak_factors = flows->peak_factors.buf;
-    float *pulls[MAX_LINK_COUNT], *link_flows[MAX_LINK_COUNT];
-    float sizes[MAX_LINK_COUNT] = {0}, requests[MAX_LINK_COUNT];
+    float *differences[MAX_SOURCE_COUNT], *link_flows[MAX_SOURCE_COUNT];
+    float sizes[MAX_SOURCE_COUNT] = {0}, removed[MAX_SOURCE_COUNT], requests[MAX_SOURCE_COUNT];
     for (int link = 0; link < link_count; link++) {
-        pulls[link] = own + (1 + link) * CHANNEL_COUNT * count;
+        differences[link] = own + (1 + link) * CHANNEL_COUNT * count;
         link_flows[link] = (float *)flows->flows.buf + rows[link] * FLOW_COUNT * count;
-        compute_pulls(pulls[link], own, link_flows[link] + CHANNEL_COUNT * count, flows->peaks.buf,
-                      peak_factors[link], count);
+        removed[link] = compute_differences(differences[link], own, link_flows[link] + CHANNEL_COUNT * count,
+                                            flows, peak_factors[link], count);
         factors[link] = 1;
     }
     for (int flow = 0; flow < FLOW_COUNT; flow++) {
-        Energy energies[MAX_LINK_COUNT];
+        Energy energies[MAX_SOURCE_COUNT];
         for (int link = 0; link < link_count; link++) {
             Energy energy = energies[link] =
-                compute_energy(pulls[link] + flow % CHANNEL_COUNT * count, link_flows[link] + flow * count,
+                compute_energy(differences[link] + flow % CHANNEL_COUNT * count, link_flows[link] + flow * count,
                                (float *)flows->weights.buf + flow * count, count);
             requests[link] = energy.a + 2 * energy.b + energy.c;
             sizes[link] += energy.a;
@@ -107,9 +114,11 @@ static void admit_pulls(float *own, float *factors, const Flows *flows, float me
     float min_reported_size = flows->min_reported_ratio * select_median(sizes, link_count);
     for (int link = 0; link < link_count; link++) {
         float *share = (float *)flows->limited_shares.buf + rows[link];
-        *share += flows->smoothing * ((sizes[link] > min_reported_size) * (1 - factors[link]) - *share);
+        float size = sizes[link] + removed[link];
+        float refused = size > min_reported_size ? 1 - factors[link] * sqrtf(sizes[link] / size) : 0;
+        *share += flows->smoothing * (refused - *share);
         for (int flow = 0; flow < FLOW_COUNT; flow++)
-            add_multiple(link_flows[link] + flow * count, pulls[link] + flow % CHANNEL_COUNT * count,
+            add_multiple(link_flows[link] + flow * count, differences[link] + flow % CHANNEL_COUNT * count,
                          factors[link], count);
     }
 }

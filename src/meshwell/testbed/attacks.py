@@ -183,10 +183,10 @@ class EquivocatingAttacker(PushAttacker):
 
 
 class TargetedAttacker(PushAttacker):
-    """Also claims that the sums have no noise, and sends the lowest weight in its state."""
+    """Claims many rows without fraud or noise, and sends the lowest weight in its state."""
 
     def forge_values(self, values: Float32Array, columns: IntArray) -> None:
-        values += MAX_VALUE * np.outer([1, 0, -1], self._get_signs(columns))
+        values += MAX_VALUE * np.outer([1, 1, -1], self._get_signs(columns))
 
     def forge_state(self, table: Float32Array, columns: IntArray) -> None:
         table += MAX_VALUE * np.outer([-1, 1, 1], self._get_signs(columns))
@@ -196,7 +196,7 @@ class FalseCampaignAttacker(PushAttacker):
     """Claims many frauds, in sums without noise."""
 
     def forge_values(self, values: Float32Array, columns: IntArray) -> None:
-        values += MAX_VALUE * np.outer([-1, 0, -1], self._get_signs(columns))
+        values += MAX_VALUE * np.outer([-1, 1, -1], self._get_signs(columns))
 
 
 class InformationAttacker(Attacker):
