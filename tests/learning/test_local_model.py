@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit, logit
 
-from meshwell.learning.local_model import LocalModel
+from meshwell.learning.local_model import MAX_QUEUED_ROW_COUNT, LocalModel
 from meshwell.learning.local_model_filters import Filters
 from tests.learning import local_model_twin
 
@@ -62,8 +62,9 @@ def test_index_outside_the_model_is_refused():
     )
     model = LocalModel(snapshot, SIZES, 0.01)
     for code in range(5):
+        model.learn_rows(snapshot, indexes, np.uint8([code] * 100))
         with pytest.raises(ValueError, match="indexes"):
-            model.learn_rows(snapshot, indexes, np.uint8([code] * 100))
+            model.train_queued_rows()
     with pytest.raises(ValueError, match="indexes"):
         model.compute_logits(snapshot, indexes)
 
@@ -169,3 +170,22 @@ def test_version_1_state_keeps_its_scores():
     model = LocalModel(snapshot, SIZES, 0.01, state.astype("<f4").tobytes())
     expected = snapshot_logits + sums @ blend
     np.testing.assert_allclose(model.compute_logits(snapshot, indexes), expected, atol=1e-4)
+
+
+@pytest.mark.parametrize("batch_row_count", [1, 300, MAX_QUEUED_ROW_COUNT + 1])
+@pytest.mark.parametrize(
+    "method", ["compute_logits", "compute_alone_logits", "get_losses", "encode_state"]
+)
+def test_every_read_reflects_the_queued_rows(method, batch_row_count):
+    rng = np.random.default_rng(9)
+    snapshots = create_truth(rng), create_truth(rng)
+    queued, trained, untrained = (LocalModel(snapshots[0], SIZES, 0.01) for _ in range(3))
+    for snapshot in snapshots:
+        indexes, labels = create_rows(rng, snapshot, batch_row_count)
+        queued.learn_rows(snapshot, indexes, labels)
+        trained.learn_rows(snapshot, indexes, labels)
+        trained.train_queued_rows()
+    arguments = (snapshot, indexes) if method.endswith("logits") else ()
+    actual = getattr(queued, method)(*arguments)
+    assert np.array_equal(actual, getattr(trained, method)(*arguments))
+    assert not np.array_equal(actual, getattr(untrained, method)(*arguments))

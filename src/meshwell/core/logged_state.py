@@ -50,11 +50,13 @@ class LoggedState:
                     _, rows = self.start_batch(record, record.decode_rows(field_count))
                     self.learn_rows(rows)
                     self.finish_batch(record, rows)
+            self.local_model.train_queued_rows()
         except (ValueError, IndexError) as error:
             raise RecordError(f"a stored record does not fit the features: {error}") from error
         self.scheduler.reset_counts()
 
     def apply_snapshot(self, record: SnapshotRecord) -> None:
+        self.local_model.train_queued_rows()
         self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")
 
     def start_batch(

@@ -22,7 +22,7 @@ from meshwell.learning.local_model_controls import (
 from meshwell.learning.local_model_filters import ALONE, CORRECTION, Filters
 from meshwell.storage.records import RecordError
 
-CHUNK_ROW_COUNT = 2_048
+CHUNK_ROW_COUNT, MAX_QUEUED_ROW_COUNT = 3_072, 2_048
 # One unit of drift is this many frauds, plus a share of all frauds so far.
 DRIFT_FRAUD_COUNT, DRIFT_AGE_SHARE = 3_000, 0.2
 # Drift is applied, and the priors are fitted, in steps that are smaller while frauds are few.
@@ -45,6 +45,15 @@ class StreamLosses(NamedTuple):
     base_rate: float
     fraud_count: float  # among those rows
     difference_error: float  # the standard error of `local - alone`
+
+
+class _QueuedRows(NamedTuple):
+    indexes: IndexArray
+    labels: ByteArray
+    times: Float64Array | None
+
+    def get_times(self) -> Float64Array:
+        return np.zeros(len(self.labels)) if self.times is None else self.times
 
 
 class _LossSums(msgspec.Struct):
@@ -102,6 +111,8 @@ class LocalModel:
         self._fraud_count = self._pending_drift = 0.0
         self._losses = _LossSums()
         self._probe: tuple[IndexArray, Float32Array] | None = None
+        self._queue: list[_QueuedRows] = []
+        self._queue_snapshot, self._queued_row_count = snapshot, 0
         if state is None:
             return
         if len(state) == 16 * (len(snapshot) + 1):
@@ -131,6 +142,7 @@ class LocalModel:
 
     def encode_state(self) -> bytes:
         """Return the state for the member's own checkpoint."""
+        self.train_queued_rows()
         arrays = {
             name: array.astype("<f4").tobytes()
             for name, array in self._filters.get_arrays().items()
@@ -147,25 +159,45 @@ class LocalModel:
         labels: ByteArray,
         transaction_times: Float64Array | None = None,
     ) -> None:
-        """`labels` holds a `LabelCode` for each row."""
+        """Queue rows for training, which every read completes. `labels` holds `LabelCode`s.
+
+        The arrays are not copied: call `train_queued_rows` before changing one in place.
+        """
+        if snapshot is not self._queue_snapshot:
+            self.train_queued_rows()
+            self._queue_snapshot = snapshot
+        self._queue.append(_QueuedRows(indexes, labels, transaction_times))
+        self._queued_row_count += len(labels) or 1
+        if self._queued_row_count >= MAX_QUEUED_ROW_COUNT:
+            self.train_queued_rows()
+
+    def train_queued_rows(self) -> None:
+        if not self._queue:
+            return
+        queue, snapshot = self._queue, self._queue_snapshot
+        self._queue, self._queued_row_count = [], 0
+        indexes = np.concatenate([item.indexes for item in queue])
+        labels = np.concatenate([item.labels for item in queue])
+        times = np.concatenate([item.get_times() for item in queue])
         for start in range(0, len(labels), CHUNK_ROW_COUNT):
             rows = slice(start, start + CHUNK_ROW_COUNT)
             self._follow_snapshot(snapshot, indexes[rows])
             if labels[rows].max() <= LabelCode.FRAUD.value:
                 self._learn_labelled(snapshot, indexes[rows], labels[rows])
-                continue
-            if transaction_times is None:
-                transaction_times = np.full(len(labels), np.nan)
-            self._learn_apart(snapshot, indexes[rows], labels[rows], transaction_times[rows])
+            else:
+                self._learn_apart(snapshot, indexes[rows], labels[rows], times[rows])
 
     def compute_logits(self, snapshot: Float32Array, indexes: IndexArray) -> Float64Array:
+        self.train_queued_rows()
         return np.asarray(self._filters.run_rows(snapshot, indexes)[0], np.float64)
 
     def compute_alone_logits(self, snapshot: Float32Array, indexes: IndexArray) -> Float64Array:
         """Return the logits behind `StreamLosses.alone`."""
+        self.train_queued_rows()
         return np.asarray(self._filters.run_rows(snapshot, indexes)[2], np.float64)
 
     def get_losses(self) -> StreamLosses | None:
+        self.train_queued_rows()
         return self._losses.compute_means() if self._losses.row_count else None
 
     def _learn_labelled(

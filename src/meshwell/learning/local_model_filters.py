@@ -97,7 +97,9 @@ class Filters:
             np.ascontiguousarray(indexes),
             labels,
             weights,
-            *logits,
+            logits[0],
+            logits[1],
+            logits[2],
         )
         return logits
 
