@@ -12,6 +12,7 @@ from meshwell.testbed.backtest.figures import (
     compare_losses,
     compute_auc,
     compute_card_precision,
+    compute_day_indexes,
     compute_figures,
     describe_verdict,
 )
@@ -150,6 +151,30 @@ def test_card_precision_counts_each_card_once_a_day_and_averages_ties():
     days, cards = np.array([0, 0, 0, 0, 1, 1, 1, 1]), np.array([1, 1, 2, 3, 1, 2, 3, 4])
     scores, labels = np.array([9.0, 8, 7, 1, 5, 5, 5, 5]), np.array([0.0, 1, 0, 1, 0, 0, 0, 1])
     assert compute_card_precision(scores, labels, days, cards, 2) == (1 / 2 + 1 / 4) / 2
+
+
+@pytest.mark.parametrize(
+    ("days", "expected"),
+    [([0.99], [0]), ([0.99, 1.5, 2.5, 3.01], [0, 0, 1, 1]), ([0, 1.1, 1.7], [0, 1, 1])],
+)
+def test_short_remainder_does_not_count_as_a_day(days, expected):
+    assert compute_day_indexes(DAY_S * np.array(days)).tolist() == expected
+
+
+@pytest.mark.parametrize("file_order", ["by time", "reversed", "random"])
+def test_labels_of_the_test_period_do_not_change_the_features(tmp_path, file_order):
+    rng, rows, path = np.random.default_rng(0), np.arange(10_000), tmp_path / "rows.csv"
+    amounts = rng.integers(1, 1_000, len(rows))
+    order = {"by time": rows, "reversed": rows[::-1], "random": rng.permutation(rows)}[file_order]
+
+    def infer_features(is_affected):
+        labels = (rows % 500 == 0) | (is_affected & (amounts > 637) & (amounts < 683))
+        lines = (f"{i},{1_700_000_000 + i},{amounts[i]},{int(labels[i])}\n" for i in order)
+        path.write_text("transaction_id,event_time,amount,is_fraud\n" + "".join(lines))
+        return read_history(HistoryFiles(path, ReadOptions()), 0).features
+
+    assert infer_features(rows >= 8_000) == infer_features(False)
+    assert infer_features(rows < 2_000) != infer_features(False)
 
 
 def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):

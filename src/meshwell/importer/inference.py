@@ -242,10 +242,12 @@ def infer_feature_spec(
     options: ReadOptions | None = None,
     excluded_columns: Collection[str] = (),
     report_omission: Callable[[str, str], None] = lambda name, reason: None,
+    test_rows: Collection[int] = (),
 ) -> FeatureSpec:
     """Return a specification with a field per useful column in the first rows of `path`.
 
     If the file's columns fit the default specification, its fields are returned instead.
+    The labels of the rows with the indexes in `test_rows` influence no field.
     """
     options = options or ReadOptions()
     label_names = (label_column,) if label_column else LABEL_NAMES
@@ -274,7 +276,8 @@ def infer_feature_spec(
         columns[file_column] = cells.to_pylist()
     label_cells = columns.get(labels.get(label_name, ""), [])
     time_cells = columns.get(row_columns.get(EVENT_TIME_COLUMN, ""), [])
-    sample = _Sample(columns, mark, label_cells, time_cells, options.anonymous_columns)
+    known_labels = ["0" if row in test_rows else cell for row, cell in enumerate(label_cells)]
+    sample = _Sample(columns, mark, known_labels, time_cells, options.anonymous_columns)
     unused_names = {labels.get(label_name), *row_columns.values(), *excluded.values()}
     candidates = {name: cells for name, cells in columns.items() if name not in unused_names}
     reasons = find_cardholder_columns(candidates) | _find_label_copies(candidates, label_cells)

@@ -40,6 +40,12 @@ def compute_auc(scores: Float64Array, labels: Float64Array) -> float:
     return float(ranks.mean() / (2 * len(legitimate_scores)))
 
 
+def compute_day_indexes(times: Float64Array) -> Int64Array:
+    """Count periods of 24 h from the first time. A remainder under 12 h joins the last period."""
+    days = (times - times[0]) / DAY_S
+    return np.asarray(np.minimum(days, max(0, round(days[-1]) - 1)), np.int64)
+
+
 def compute_card_precision(
     scores: Float64Array, labels: Float64Array, days: Int64Array, cards: Int64Array, top_count: int
 ) -> float:
@@ -78,7 +84,7 @@ def compute_figures(
     predictions: Predictions, alert_rate: float, top_card_count: int
 ) -> dict[str, ModelFigures]:
     history, rows, labels = predictions.history, predictions.rows, predictions.labels
-    days = (history.transactions.event_times[rows] // DAY_S).astype(np.int64)
+    days = compute_day_indexes(history.transactions.event_times[rows])
     figures = {}
     for name, scores in list_scores(predictions).items():
         card_precision, losses = None, list[float]()

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -30,6 +31,7 @@ DAY_S = 86_400
 DEFAULT_LABEL_DELAY_S, MAX_DEFAULT_DELAY_SHARE = 7 * DAY_S, 0.1  # the latter of the file's period
 SCORE_NAMES = ("present_score", "fraud_score", "risk_score", "score")
 SAMPLE_ROW_COUNT = 1_000
+TEST_SHARE = 0.2
 
 
 class BacktestError(MeshwellError):
@@ -92,12 +94,18 @@ def read_history(files: HistoryFiles, seed: int) -> History:
     card_column = _find_column(list(sample), files.card_column, card_names)
     score_column = _find_column(list(sample), files.score_column, SCORE_NAMES)
     extra_columns = [name for name in (card_column, score_column) if name]
-    if features is None:
-        excluded_columns = [*files.excluded_columns, *extra_columns]
-        features = infer_feature_spec(files.path, files.label_column, options, excluded_columns)
+    excluded = [*files.excluded_columns, *extra_columns]
+    infer_features = partial(infer_feature_spec, files.path, files.label_column, options, excluded)
+    features = features or infer_features()
     kind = RowKind.TRANSACTIONS if files.reports_path else RowKind.LABELLED
     rows = read_file(files.path, features, options, kind, extra_columns)
     order, has_times = _order_rows(files, rows, seed)
+    if not files.features_path:
+        # The test period is known only now. Its labels must not choose a field's edges.
+        test_rows = set(order[int((1 - TEST_SHARE) * len(order)) :].tolist())
+        first_features, features = features, infer_features(test_rows=test_rows)
+        if features != first_features:
+            rows = read_file(files.path, features, options, kind, extra_columns)
     transactions, notes = rows.batch.select_rows(order), list(rows.notes)
     reports = cards = scores = None
     if not has_times:

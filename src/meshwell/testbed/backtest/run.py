@@ -16,13 +16,13 @@ from meshwell.arrays import Float32Array, Float64Array
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.learning import ScheduleSettings
 from meshwell.learning.local_model import LocalModel
-from meshwell.testbed.backtest.history import BacktestError, History
+from meshwell.testbed.backtest.history import TEST_SHARE, BacktestError, History
 from meshwell.testbed.backtest.split import SplitHistory
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.evaluation import compute_logits
 from meshwell.testbed.simulation import Simulation, SimulationSettings, limit_worker_count
 
-STEP_COUNT, TEST_STEP_COUNT = 200, 40
+STEP_COUNT = 200
 MIN_CLASS_ROW_COUNT = 5
 
 
@@ -52,7 +52,7 @@ def run_backtest(
 ) -> Predictions:
     bounds = np.linspace(0, settings.round_count, STEP_COUNT + 1).astype(int).tolist()
     steps = [range(start, end) for start, end in pairwise(bounds) if start < end]
-    test_round, batch = bounds[-1 - TEST_STEP_COUNT], history.transactions
+    test_round, batch = math.ceil((1 - TEST_SHARE) * settings.round_count), history.transactions
     test_start = math.ceil(test_round * batch.row_count / settings.round_count)
     _check_labels(history, test_start)
     base_rate = float(batch.labels[:test_start].mean())

@@ -10,8 +10,8 @@ from meshwell.testbed.backtest.figures import (
     ModelFigures,
     list_scores,
 )
-from meshwell.testbed.backtest.history import DAY_S, History
-from meshwell.testbed.backtest.run import TEST_STEP_COUNT, Predictions
+from meshwell.testbed.backtest.history import DAY_S, TEST_SHARE, History
+from meshwell.testbed.backtest.run import STEP_COUNT, Predictions
 from meshwell.testbed.evaluation import compute_ranking_quality, compute_row_losses
 from meshwell.testbed.report import Plot, Table
 
@@ -22,7 +22,7 @@ CAVEAT = (
 )
 DEFINITIONS = {
     "test period": "The last fifth of the transactions. Every model scores each of its "
-    f"{TEST_STEP_COUNT} steps knowing only the labels that arrived before that step.",
+    f"{TEST_SHARE * STEP_COUNT:.0f} steps knowing only the labels that arrived before that step.",
     "base rate": "A constant: the fraud rate before the test period.",
     "alone": "Each member's local model, on its own rows, without a snapshot.",
     "snapshot": "The shared model, trained under the privacy cap.",
@@ -33,7 +33,7 @@ DEFINITIONS = {
     f"interval and at least {MIN_RELEVANT_GAIN:.1%} of the loss.",
     "AUC": "The chance that a fraud scores higher than a legitimate transaction.",
     "AP": "Average precision: the mean, over the frauds, of the precision at each one's score.",
-    "top cards": "The share of a day's highest-scoring cards that had fraud on that day (UTC).",
+    "top cards": "The share of a day's highest-scoring cards that had fraud in those 24 hours.",
     "threshold, recall": "The score above which the chosen share of transactions raises an "
     "alert, and the share of all frauds that those alerts catch. It differs by model.",
 }
