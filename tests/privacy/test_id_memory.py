@@ -32,13 +32,13 @@ def run_tasks(memory, time_s=0, max_count=None):
         task()()
 
 
-@pytest.mark.parametrize("has_filters", [True, False])
+@pytest.mark.parametrize("filter_load", [315, 10**6])
 @pytest.mark.parametrize("distribution", ["uniform", "sequential", "first_bucket", "last_bucket"])
-def test_flags_equal_those_of_a_dictionary(tmp_path, monkeypatch, distribution, has_filters):
+def test_flags_equal_those_of_a_dictionary(tmp_path, monkeypatch, distribution, filter_load):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 300)
-    monkeypatch.setattr(id_memory, "STEPS_PER_TASK", 3)
+    monkeypatch.setattr(id_memory, "STEPS_PER_TASK", 6)
     monkeypatch.setattr(id_segments, "STEP_BLOCK_COUNT", 4)
-    monkeypatch.setattr(id_segments, "MAX_FILTERED_ENTRY_COUNT", 10**6 * has_filters)
+    monkeypatch.setattr(id_segments, "FILTER_BLOCK_ENTRY_COUNT", filter_load)
     rng, segment_ids, numbers = (
         np.random.default_rng(0),
         itertools.count(),
@@ -86,16 +86,17 @@ def test_merges_bound_the_segments_and_drop_expired_ids(tmp_path, monkeypatch):
         assert sum(segment.entry_count for segment in segments) <= 2 * 2_100 + 300
 
 
-def test_few_segments_lack_a_filter_and_the_filters_are_bounded(tmp_path, monkeypatch):
-    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 100)
-    monkeypatch.setattr(id_segments, "MAX_FILTERED_ENTRY_COUNT", 2_000)
-    memory = create_memory(tmp_path, itertools.count())
-    for ids in np.arange(1, 100_001, dtype="u8").reshape(-1, 100):
-        add_ids(memory, ids)
-        run_tasks(memory)
-        segments = memory.get_state().segments
-        assert sum(not segment.filter_word_count for segment in segments) <= 3
-        assert sum(item.entry_count for item in segments if item.filter_word_count) <= 2 * 2_000
+@pytest.mark.parametrize("kept_bits", [0, 0xFE])
+def test_damaged_filter_forgets_no_id(tmp_path, kept_bits):
+    memory, ids = create_memory(tmp_path, itertools.count()), np.arange(1, 50_001, dtype="u8")
+    add_ids(memory, ids)
+    memory.create_reader()
+    run_tasks(memory)
+    (path,), state = tmp_path.iterdir(), memory.get_state()
+    content = np.fromfile(path, np.uint8)
+    content[1_024 * state.segments[0].block_count :] &= kept_bits
+    content.tofile(path)
+    assert all(add_ids(create_memory(tmp_path, itertools.count(), state), ids))
 
 
 def test_damaged_block_is_an_error_and_not_an_unknown_id(tmp_path):
@@ -111,11 +112,11 @@ def test_damaged_block_is_an_error_and_not_an_unknown_id(tmp_path):
 
 def test_filter_matches_every_added_key_and_few_others():
     keys = np.arange(1, 400_001, dtype="u8") * KEY_MULTIPLIER
-    words = np.zeros(200_000 // id_segments.FILTER_ENTRIES_PER_WORD, np.uint64)
-    add_to_filter(words, keys[:200_000])
-    matches = find_filter_matches(words, keys.tobytes(), 1)
-    assert matches[:200_000] == list(range(200_000))
-    assert len(matches) < 200_000 * 1.0005
+    blocks = np.zeros((200_000 // id_segments.FILTER_BLOCK_ENTRY_COUNT, 1_024), np.uint8)
+    add_to_filter(blocks, 0, len(blocks), keys[:200_000])
+    is_match = find_filter_matches(blocks, keys.tobytes(), 1)
+    assert all(is_match[:200_000])
+    assert sum(is_match) < 200_000 * 1.0005
 
 
 def test_full_table_is_an_error():

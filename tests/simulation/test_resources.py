@@ -8,7 +8,7 @@ import tracemalloc
 from meshwell import arrays
 from meshwell.core import learner, producers
 from meshwell.features import RowEncoder
-from meshwell.privacy import id_memory, id_segments
+from meshwell.privacy import id_memory
 from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT
 from meshwell.testbed import checker
 from meshwell.testbed.faults import Crash
@@ -49,7 +49,6 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     monkeypatch.setattr(learner, "CHECKPOINT_INTERVAL_TICKS", 50)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
-    monkeypatch.setattr(id_segments, "MAX_FILTERED_ENTRY_COUNT", 1_000)
     monkeypatch.setattr(checker, "SNAPSHOT_HISTORY_LENGTH", 10)  # It retains round numbers.
     crashes = [
         Crash(members=[0], start_round=PERIOD_ROUNDS * period - 40, duration_rounds=1)

@@ -1,7 +1,7 @@
 /* A hash table and a Bloom filter over the caller's arrays. Keys are uniform 64-bit integers. */
 #include "native.h"
 
-enum { FLAG_MASK = 0xff, FILTER_BLOCK_WORDS = 8 };
+enum { FLAG_MASK = 0xff, LINE_WORDS = 8, CHECKSUM_INDEX = 7, BLOCK_LINES = 15, BLOCK_WORDS = 128 };
 
 INLINE Py_ssize_t scale_key(uint64_t key, Py_ssize_t count) { return (key >> 32) * count >> 32; }
 
@@ -42,46 +42,58 @@ static PyObject *merge_entries(PyObject *self, PyObject *args) {
     return PyLong_FromSsize_t(added_count);
 }
 
-/* A key has one bit in each word of one block. */
+/* A key has one bit in each word of one cache line, except in the last, which is a checksum. */
 INLINE uint64_t get_filter_bit(uint64_t key, int word) {
     return 1ull << ((key ^ key >> 29) * 0xbf58476d1ce4e5b9 >> (16 + 6 * word) & 63);
 }
 
-INLINE uint64_t *get_filter_block(const Py_buffer *filter, uint64_t key) {
-    Py_ssize_t block_count = COUNT(*filter, uint64_t) / FILTER_BLOCK_WORDS;
-    return (uint64_t *)filter->buf + FILTER_BLOCK_WORDS * scale_key(key, block_count);
+INLINE Py_ssize_t get_line_offset(uint64_t key, Py_ssize_t block_count) {
+    Py_ssize_t line = scale_key(key, BLOCK_LINES * block_count);
+    return line / BLOCK_LINES * BLOCK_WORDS + line % BLOCK_LINES * LINE_WORDS;
+}
+
+INLINE uint64_t compute_checksum(const uint64_t *line) {
+    uint64_t checksum = 1;
+    for (int word = 0; word < CHECKSUM_INDEX; word++) checksum = 31 * checksum + line[word];
+    return checksum;
 }
 
 static PyObject *add_to_filter(PyObject *self, PyObject *args) {
-    BUFFER(filter); BUFFER(keys);
-    if (!PyArg_ParseTuple(args, "w*y*", &filter, &keys)) return NULL;
-    REQUIRE(COUNT(filter, uint64_t) >= FILTER_BLOCK_WORDS);
+    BUFFER(blocks); BUFFER(keys);
+    Py_ssize_t first_block, block_count;
+    if (!PyArg_ParseTuple(args, "w*nny*", &blocks, &first_block, &block_count, &keys)) return NULL;
     for (Py_ssize_t i = 0; i < COUNT(keys, uint64_t); i++) {
-        uint64_t key = ((uint64_t *)keys.buf)[i], *block = get_filter_block(&filter, key);
-        for (int word = 0; word < FILTER_BLOCK_WORDS; word++) block[word] |= get_filter_bit(key, word);
+        uint64_t key = ((uint64_t *)keys.buf)[i];
+        Py_ssize_t offset = get_line_offset(key, block_count) - BLOCK_WORDS * first_block;
+        REQUIRE(offset >= 0 && offset + LINE_WORDS <= COUNT(blocks, uint64_t));
+        uint64_t *line = (uint64_t *)blocks.buf + offset;
+        for (int word = 0; word < CHECKSUM_INDEX; word++) line[word] |= get_filter_bit(key, word);
+        line[CHECKSUM_INDEX] = compute_checksum(line);
     }
     Py_RETURN_NONE;
 }
 
 static PyObject *find_filter_matches(PyObject *self, PyObject *args) {
-    BUFFER(filter); BUFFER(ids);
+    BUFFER(blocks); BUFFER(ids);
     unsigned long long multiplier;
-    if (!PyArg_ParseTuple(args, "y*y*K", &filter, &ids, &multiplier)) return NULL;
-    REQUIRE(COUNT(filter, uint64_t) >= FILTER_BLOCK_WORDS);
-    const uint64_t *id = ids.buf;
-    for (Py_ssize_t i = 0; i < COUNT(ids, uint64_t); i++)
-        __builtin_prefetch(get_filter_block(&filter, id[i] * multiplier));
-    PyObject *matches = PyList_New(0);
-    for (Py_ssize_t i = 0; matches && i < COUNT(ids, uint64_t); i++) {
-        const uint64_t key = id[i] * multiplier, *block = get_filter_block(&filter, key);
+    if (!PyArg_ParseTuple(args, "y*y*K", &blocks, &ids, &multiplier)) return NULL;
+    Py_ssize_t count = COUNT(ids, uint64_t), block_count = COUNT(blocks, uint64_t) / BLOCK_WORDS;
+    REQUIRE(block_count > 0);
+    const uint64_t *id = ids.buf, *words = blocks.buf;
+    PyObject *result = PyBytes_FromStringAndSize(NULL, count);
+    if (!result) return NULL;
+    char *is_match = PyBytes_AS_STRING(result);
+    Py_BEGIN_ALLOW_THREADS /* A page of a mapped file may have to be read. */
+    for (Py_ssize_t i = 0; i < count; i++)
+        __builtin_prefetch(words + get_line_offset(id[i] * multiplier, block_count));
+    for (Py_ssize_t i = 0; i < count; i++) {
+        const uint64_t key = id[i] * multiplier, *line = words + get_line_offset(key, block_count);
         int word = 0;
-        while (word < FILTER_BLOCK_WORDS && block[word] & get_filter_bit(key, word)) word++;
-        if (word < FILTER_BLOCK_WORDS) continue;
-        PyObject *index = PyLong_FromSsize_t(i);
-        if (!index || PyList_Append(matches, index)) Py_CLEAR(matches);
-        Py_XDECREF(index);
+        while (word < CHECKSUM_INDEX && line[word] & get_filter_bit(key, word)) word++;
+        is_match[i] = word == CHECKSUM_INDEX || line[CHECKSUM_INDEX] != compute_checksum(line);
     }
-    return matches;
+    Py_END_ALLOW_THREADS
+    return result;
 }
 
 DEFINE_MODULE(_hash_table, METHOD(merge_entries), METHOD(add_to_filter), METHOD(find_filter_matches))

@@ -20,6 +20,13 @@ def merge_entries(
     and the maximum of the others.
     """
 
-def add_to_filter(words: NDArray[np.uint64], keys: NDArray[np.uint64], /) -> None: ...
-def find_filter_matches(words: NDArray[np.uint64], ids: bytes, multiplier: int, /) -> list[int]:
-    """Return the indexes of the ids whose keys may have been added."""
+def add_to_filter(
+    blocks: NDArray[np.uint8], first_block: int, block_count: int, keys: NDArray[np.uint64], /
+) -> None:
+    """`blocks` is the part from `first_block` on of a filter with `block_count` blocks of 1 KiB.
+
+    The last 64 bytes of each block are not used.
+    """
+
+def find_filter_matches(blocks: memoryview, ids: bytes, multiplier: int, /) -> bytes:
+    """Return 1 for each id whose key may have been added or whose line is damaged, else 0."""

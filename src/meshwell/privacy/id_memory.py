@@ -27,8 +27,6 @@ FREEZE_ENTRY_COUNT = 48_000
 MAX_TABLE_LOAD = 0.8
 MAX_FROZEN_TABLE_COUNT = 20  # reached if segment writes hang or fail
 MIN_MERGE_COUNT = 4  # The smallest segments merge once none of them has most of their entries.
-# A segment without a filter costs one read per id, so it absorbs the smaller ones sooner.
-UNFILTERED_SIZE_RATIO = 8
 STEPS_PER_TASK = 16  # of a merge, which can take minutes
 
 
@@ -125,8 +123,7 @@ class IdMemory:
     def _select_merge_sources(self) -> list[IdSegment]:
         smaller_entry_count = source_count = 0
         for index, segment in enumerate(self._segments):
-            ratio = 1 if segment.layout.filter_word_count else UNFILTERED_SIZE_RATIO
-            if index + 1 >= MIN_MERGE_COUNT and ratio * smaller_entry_count >= segment.entry_count:
+            if index + 1 >= MIN_MERGE_COUNT and smaller_entry_count >= segment.entry_count:
                 source_count = index + 1
             smaller_entry_count += segment.entry_count
         return self._segments[:source_count]

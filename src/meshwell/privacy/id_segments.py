@@ -3,12 +3,13 @@
 On disk, entries are sorted by key. A key's block is proportional to the key, and entries that do
 not fit there continue in the next block, so a lookup needs no index and about one read. A block is
 its keys, then its values, little-endian. A Bloom filter follows the blocks. It only saves reads: a
-match is always checked on disk, so no result depends on other keys.
+match is always checked on disk, so no result depends on other keys. It is mapped, so it takes
+only page cache, which the kernel can reclaim.
 """
 
 import math
 from collections.abc import Generator, Iterator, Sequence
-from functools import partial
+from itertools import chain, compress
 from typing import NamedTuple
 
 import msgspec
@@ -27,8 +28,8 @@ BLOCK_CAPACITY, MEAN_BLOCK_ENTRY_COUNT = 85, 68
 BLOCK_DTYPE = np.dtype([("keys", "<u8", BLOCK_CAPACITY), ("values", "<u4", BLOCK_CAPACITY)])
 BLOCK_BYTES, VALUES_OFFSET = BLOCK_DTYPE.itemsize, 8 * BLOCK_CAPACITY
 STEP_BLOCK_COUNT = 128  # bounds the memory of a merge, and how long it delays other tasks
-FILTER_ENTRIES_PER_WORD = 3  # gives about 0.02% false matches
-MAX_FILTERED_ENTRY_COUNT = 1_000_000  # A larger segment has no filter, which bounds memory.
+FILTER_BLOCK_BYTES = 1_024  # BLOCK_BYTES and the segment's checksum
+FILTER_BLOCK_ENTRY_COUNT = 315  # gives about 0.03% false matches
 
 
 class Entries(NamedTuple):
@@ -43,7 +44,7 @@ class Entries(NamedTuple):
 
     def find_values(self, id_hashes: bytes) -> list[tuple[int, int]]:
         """Return the index and the value of each id that is present."""
-        keys = _compute_keys(id_hashes)
+        keys = np.frombuffer(id_hashes, np.uint64) * np.uint64(KEY_MULTIPLIER)
         indexes = np.minimum(self.keys.searchsorted(keys), len(self.keys) - 1)
         rows = np.flatnonzero(self.keys[indexes] == keys)
         return list(zip(rows.tolist(), self.values[indexes[rows]].tolist(), strict=True))
@@ -57,13 +58,17 @@ class Entries(NamedTuple):
 class IdSegmentLayout(msgspec.Struct, array_like=True):
     segment_id: Count
     bucket_count: Count  # the blocks over which the keys are spread
-    filter_word_count: Count
     entry_count: Count = 0
     block_count: Count = 0  # before the filter
 
+    @property
+    def filter_block_count(self) -> int:
+        return 1 + self.entry_count // FILTER_BLOCK_ENTRY_COUNT
+
     def get_shape(self) -> SegmentShape:
-        filter_block_count = math.ceil(8 * self.filter_word_count / BLOCK_BYTES)
-        return SegmentShape(self.segment_id, BLOCK_BYTES, self.block_count + filter_block_count)
+        return SegmentShape(
+            self.segment_id, BLOCK_BYTES, self.block_count + self.filter_block_count
+        )
 
 
 class IdSegment:
@@ -71,30 +76,24 @@ class IdSegment:
 
     def __init__(self, directory: SegmentDirectory, layout: IdSegmentLayout) -> None:
         self.layout, self.entry_count = layout, layout.entry_count
-        self._open_reader = partial(directory.open_reader, layout.segment_id, BLOCK_BYTES)
-        with self._open_reader() as reader:
-            data = reader.read_blocks(layout.block_count, layout.get_shape().block_count)
-        self._filter = np.frombuffer(data, np.uint64, layout.filter_word_count)
+        self._directory = directory
+        self._filter = directory.map_blocks(layout.get_shape(), layout.block_count)
 
     def find_values(self, id_hashes: bytes) -> list[tuple[int, int]]:
         """Return the index and the value of each id that is present."""
-        rows: Sequence[int] = range(len(id_hashes) // 8)
-        if self.layout.filter_word_count:
-            rows = find_filter_matches(self._filter, id_hashes, KEY_MULTIPLIER)
-        if not rows:
+        is_match = find_filter_matches(self._filter, id_hashes, KEY_MULTIPLIER)
+        if 1 not in is_match:
             return []
-        keys = _compute_keys(id_hashes).tolist()
-        with self._open_reader() as reader:
-            return [(row, value) for row in rows if (value := self._read_value(reader, keys[row]))]
+        candidates = compress(enumerate(memoryview(id_hashes).cast("Q")), is_match)
+        with self._directory.open_reader(self.layout.segment_id, BLOCK_BYTES) as reader:
+            return [
+                (row, value)
+                for row, id_hash in candidates
+                if (value := self._read_value(reader, id_hash * KEY_MULTIPLIER % 2**64))
+            ]
 
     def read_entries(self) -> Iterator[Entries]:
-        block_count = self.layout.block_count
-        with self._open_reader() as reader:
-            for start in range(0, block_count, STEP_BLOCK_COUNT):
-                data = reader.read_blocks(start, min(start + STEP_BLOCK_COUNT, block_count))
-                blocks = np.frombuffer(data, BLOCK_DTYPE)
-                if (is_used := blocks["values"] != 0).any():
-                    yield Entries(blocks["keys"][is_used], blocks["values"][is_used])
+        return _read_entries(self._directory, self.layout)
 
     def _read_value(self, reader: SegmentReader, key: int) -> int:
         """Return 0 if `key` is absent."""
@@ -120,20 +119,23 @@ def write_id_segment(
 ) -> Generator[None, None, IdSegment]:
     """Merge `sources` in short steps. Keep each key's largest value, unless below `min_value`."""
     max_count = sum(source.entry_count for source in sources)
-    word_count = 8 * (1 + max_count // (8 * FILTER_ENTRIES_PER_WORD))
-    layout = IdSegmentLayout(
-        segment_id,
-        bucket_count=math.ceil(max_count / MEAN_BLOCK_ENTRY_COUNT),
-        filter_word_count=word_count if max_count <= MAX_FILTERED_ENTRY_COUNT else 0,
+    layout = IdSegmentLayout(segment_id, math.ceil(max_count / MEAN_BLOCK_ENTRY_COUNT))
+    chunks = chain(  # The filter is built from the written blocks, so it is never whole in memory.
+        _encode_blocks(layout, _merge_sources(sources, min_value)),
+        _encode_filter(layout, _read_entries(directory, layout)),
     )
-    chunks = _encode_blocks(layout, _merge_sources(sources, min_value))
     for _ in directory.write_segment(segment_id, BLOCK_BYTES, chunks):
         yield
     return IdSegment(directory, layout)
 
 
-def _compute_keys(id_hashes: bytes) -> KeyArray:
-    return np.frombuffer(id_hashes, np.uint64) * np.uint64(KEY_MULTIPLIER)
+def _read_entries(directory: SegmentDirectory, layout: IdSegmentLayout) -> Iterator[Entries]:
+    with directory.open_reader(layout.segment_id, BLOCK_BYTES) as reader:
+        for start in range(0, layout.block_count, STEP_BLOCK_COUNT):
+            data = reader.read_blocks(start, min(start + STEP_BLOCK_COUNT, layout.block_count))
+            blocks = np.frombuffer(data, BLOCK_DTYPE)
+            if (is_used := blocks["values"] != 0).any():
+                yield Entries(blocks["keys"][is_used], blocks["values"][is_used])
 
 
 def _merge_sources(sources: Sequence[Entries | IdSegment], min_value: int) -> Iterator[Entries]:
@@ -159,12 +161,9 @@ def _merge_sources(sources: Sequence[Entries | IdSegment], min_value: int) -> It
 
 
 def _encode_blocks(layout: IdSegmentLayout, parts: Iterator[Entries]) -> Iterator[bytes]:
-    """Yield the blocks and then the filter, and count the entries and blocks in `layout`."""
-    filter_words = np.zeros(layout.filter_word_count, np.uint64)
+    """Yield the blocks, and count the entries and blocks in `layout`."""
     open_block, used_slot_count = np.zeros(1, BLOCK_DTYPE), 0
     for keys, values in parts:
-        if layout.filter_word_count:
-            add_to_filter(filter_words, keys)
         # Each entry takes the first free slot from the start of its bucket.
         ranks = np.arange(len(keys))
         buckets = (keys >> np.uint64(32)).view(np.int64) * layout.bucket_count >> 32
@@ -181,6 +180,16 @@ def _encode_blocks(layout: IdSegmentLayout, parts: Iterator[Entries]) -> Iterato
         yield blocks[:-1].tobytes()
     layout.block_count += 1
     yield open_block.tobytes()
-    filter_bytes, step = filter_words.view(np.uint8), STEP_BLOCK_COUNT * BLOCK_BYTES
-    for start in range(0, len(filter_bytes), step):
-        yield filter_bytes[start : start + step].tobytes()
+
+
+def _encode_filter(layout: IdSegmentLayout, parts: Iterator[Entries]) -> Iterator[bytes]:
+    block_count, open_index = layout.filter_block_count, 0
+    open_block = np.zeros(FILTER_BLOCK_BYTES, np.uint8)
+    for keys, _ in parts:
+        last_index = (keys.item(-1) >> 32) * block_count >> 32
+        blocks = np.zeros((last_index - open_index + 1, FILTER_BLOCK_BYTES), np.uint8)
+        blocks[0] = open_block
+        add_to_filter(blocks, open_index, block_count, keys)
+        open_block, open_index = blocks[-1], last_index
+        yield blocks[:-1, :BLOCK_BYTES].tobytes()
+    yield open_block[:BLOCK_BYTES].tobytes() + bytes(BLOCK_BYTES * (block_count - open_index - 1))

@@ -1,6 +1,7 @@
 """The system calls that storage uses, behind a protocol so that a simulator can replace them."""
 
 import fcntl
+import mmap
 import os
 from pathlib import Path
 from typing import Literal, Protocol
@@ -34,6 +35,9 @@ class File(ReadableFile, Closeable, Protocol):
 
     def sync(self) -> None:
         """Make earlier writes durable. After a failure they may never become durable."""
+
+    def map_content(self) -> memoryview:
+        """Return a view of a file that no longer changes. The view outlives `close`."""
 
 
 class FileSystem(Protocol):
@@ -80,6 +84,11 @@ class _LocalFile:
 
     def sync(self) -> None:
         os.fdatasync(self.descriptor)
+
+    def map_content(self) -> memoryview:
+        mapping = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
+        mapping.madvise(mmap.MADV_RANDOM)
+        return memoryview(mapping)
 
     def close(self) -> None:
         # A second close must not hit a descriptor that has been reused since the first.

@@ -77,6 +77,9 @@ class _SimulatedFile:
     def get_size(self) -> int:
         return len(self._inode.cache)
 
+    def map_content(self) -> memoryview:
+        return memoryview(bytes(self._inode.cache))
+
     def read(self, offset: int, length: int) -> bytes:
         data = bytes(self._inode.cache[offset : offset + length])
         if self._path.suffix == ".log":  # Other files are too many to count each.
