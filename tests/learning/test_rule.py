@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.averaging import AllianceSums
+from meshwell.learning.calibration import Calibration
 from meshwell.learning.payload import CODE_VALUES
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.state import StatePart
@@ -107,6 +108,30 @@ def test_wrong_base_rate_is_learned_within_200_rounds(factor):
     assert ROW_SHARES @ stream.get_rates() == pytest.approx(
         ROW_SHARES @ stream.true_rates, rel=0.25
     )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_changes_of_the_whole_fraud_rate_leave_the_other_weights_alone(seed):
+    stream = PoissonStream(seed)
+    stream.run_cycles(300)
+    true_rates, weights = stream.true_rates, stream.rule.state.weights[1:-1]
+    initial_weights = weights.copy()
+    for factor in (0.02, 3, 0.02, 3, 0.02):
+        stream.true_rates = factor * true_rates
+        stream.run_cycles(12)
+        assert abs(ROW_SHARES @ (weights - initial_weights)) < 0.15
+
+
+def test_calibration_keeps_moving_after_years():
+    rule = InformationFilter(ScheduleSettings(), (1, 3))
+    calibration = Calibration(rule.state, rule.planner, label_delay_cycles=2e6)
+    rule.state.log_variances[-1], rule.state.calibration[1] = -5, np.log(1e8)
+    rule.state.calibration[2] = rule.state.log_exposures[-1] - rule.state.weights[-1]
+    age_cycles, mean_logit = calibration.age_cycles, rule.state.calibration.item(0)
+    for _ in range(20_000):
+        calibration.advance_cycle(60_000, excess=0.2)
+    assert calibration.age_cycles - age_cycles == pytest.approx(20_000, rel=0.01)
+    assert rule.state.calibration[0] - mean_logit == pytest.approx(0.2 * 20_000 / 4e6, rel=0.05)
 
 
 def test_noise_alone_leaves_a_trained_model_nearly_unchanged():

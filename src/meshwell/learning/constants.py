@@ -24,7 +24,7 @@ INTERCEPT_SHIFT_RATE = 1.7
 # Errors of an observation, besides the noise.
 INTERFERENCE = (0.025, -0.32)  # from other weights' errors, relative to the weight's own variance
 INTERCEPT_INTERFERENCE = 0.7
-COMMON_ERROR_FACTOR = 4.3  # times the squared error of the intercept
+COMMON_ERROR_FACTOR = 2.0  # times the squared error of the intercept
 MIN_OBSERVATION_VARIANCE = 0.002
 CURVATURE_VARIANCE = 0.067  # relative
 PRIOR_MEAN_CORRECTION = 0.5
@@ -34,7 +34,6 @@ MAX_STEP = (2.6, 1.0)
 MAX_STEP_DEVIATIONS = 1.4
 MAX_GAIN = (2.5, 0.31)
 GAIN_NOISE_DEVIATIONS = 5.4
-MAX_COMMON_GAIN = 0.9
 INTERCEPT_MAX_STEP = 0.15
 INTERCEPT_MAX_GAIN = 1.0
 INTERCEPT_RESET_STEP = 0.25  # beyond it, open windows were summed at too wrong a model

@@ -25,6 +25,7 @@ class Contribution:
         self._noise_multiplier = noise_multiplier
         # Decaying sums for a least-squares estimate of the member's rows per unit of volume.
         self._count_sums = np.zeros((2, parameter_count + 1), np.float32)
+        self._is_inverted = False
         self.reset_reporting()
 
     def reset_reporting(self) -> None:
@@ -47,7 +48,8 @@ class Contribution:
         curvatures = noised.curvatures * windows.curvature_units
         variances = noise_variance + constants.LABEL_VARIANCE * np.maximum(curvatures, 0)
         sums = weights * np.stack([noised.gradients, curvatures, weights * variances])
-        if self._are_labels_inverted(noised):
+        was_inverted, self._is_inverted = self._is_inverted, self._are_labels_inverted(noised)
+        if was_inverted or self._is_inverted:  # The last inverted rows may be too few to show.
             return np.zeros_like(sums), False
         factor = self._compute_reporting_factor(sums.sum(1, dtype=np.float64), time_scale_cycles)
         if factor < 1:

@@ -37,11 +37,15 @@ class InformationFilter:
         # In a young alliance all exposure is new, and the intercept accounts for that.
         delay_cycles = min(self._settings.label_delay_cycles, self._calibration.age_cycles / 8)
         is_usable = self.updater.apply_sums(windows, sums, self.time_scale_cycles, delay_cycles)
-        self._calibration.advance_cycle(self.time_scale_cycles)
+        self._calibration.advance_cycle(
+            self.time_scale_cycles, self.updater.common_errors.last_excess
+        )
         return is_usable
 
     def plan_cycle(self, cycle: int) -> None:
-        self.time_scale_cycles = self._settings.compute_time_scale_cycles(cycle)
+        self.time_scale_cycles = self._settings.compute_time_scale_cycles(
+            cycle, has_late_labels=self.state.intercept_index > 0
+        )
         self.planner.plan_cycle(cycle, self.time_scale_cycles)
 
     def compute_snapshot(self) -> Float32Array:

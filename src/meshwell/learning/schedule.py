@@ -21,9 +21,11 @@ class ScheduleSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # fingerprint, and means DEFAULT_LABEL_DELAY_S.
     label_delay_s: Annotated[float, msgspec.Meta(gt=0, le=1e8)] | msgspec.UnsetType = msgspec.UNSET
 
-    def compute_time_scale_cycles(self, cycle: int) -> float:
+    def compute_time_scale_cycles(self, cycle: int, has_late_labels: bool = False) -> float:
         """Return the time in which weights are assumed to drift: the age, up to the horizon."""
         horizon = min(self.drift_horizon or MAX_TIME_SCALE_ROUNDS, MAX_TIME_SCALE_ROUNDS)
+        if has_late_labels:  # Reports cannot show a change that is faster than their delay.
+            horizon = max(horizon, round(self.label_delay_cycles * CYCLE_ROUND_COUNT))
         rounds = max(MIN_TIME_SCALE_ROUNDS, min(cycle * CYCLE_ROUND_COUNT, horizon))
         return rounds / CYCLE_ROUND_COUNT
 

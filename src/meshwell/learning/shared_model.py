@@ -20,6 +20,7 @@ from meshwell.learning.windows import CycleWindows
 from meshwell.privacy import RandomSource, WindowMechanism
 from meshwell.storage.records import RecordError
 
+MAX_IGNORED_COMMON_EXCESS = 0.35
 MERGE_STEP = CYCLE_ROUND_COUNT - 2  # late, for slow links, and apart from step 0's work
 MIN_REPORTED_LIMITED_SHARE = 0.25
 
@@ -101,6 +102,7 @@ class SharedModel:
     def discard_rows(self) -> None:
         self.mechanism.discard_rows()
         self.rule.planner.reset_windows()
+        self.rule.updater.common_errors.reset_windows()
 
     def receive_payload(self, slot: int, data: bytes, schedule_round: int) -> None:
         """Raises ValueError if `data` is malformed."""
@@ -179,7 +181,8 @@ class SharedModel:
         self.rule.planner.end_cycle()
         if windows is not None and not self.rule.end_cycle(windows, self.averager.get_sums()):
             self.discard_rows()
-            self._contribution.reset_reporting()
+        if abs(self.rule.updater.common_errors.last_excess) > MAX_IGNORED_COMMON_EXCESS:
+            self._contribution.reset_reporting()  # The error is not this member's.
         self.rule.plan_cycle(next_cycle)
         self._update_snapshot()
         return np.zeros(0, np.int64) if windows is None else windows.indexes

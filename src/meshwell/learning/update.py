@@ -5,6 +5,7 @@ import numpy as np
 from meshwell.arrays import Float32Array
 from meshwell.learning import constants
 from meshwell.learning.averaging import AllianceSums
+from meshwell.learning.common_errors import CommonErrors
 from meshwell.learning.exposures import ExposureEstimator
 from meshwell.learning.fields import INTERCEPTS, Fields
 from meshwell.learning.posterior import Observations, Prior, compute_posterior
@@ -21,6 +22,7 @@ class StateUpdater:
     def __init__(self, state: SharedState, fields: Fields) -> None:
         self._state, self._fields = state, fields
         self.exposures = ExposureEstimator(state)
+        self.common_errors = CommonErrors(state)
 
     def apply_sums(
         self,
@@ -36,18 +38,17 @@ class StateUpdater:
         observations = self._create_observations(
             scores, curvatures, np.sqrt(sums.inflation * variances), windows.curvature_units
         )
-        # While the intercept is clearly wrong, every other window shows its error too.
-        error_squares = observations.excesses**2 - 4 * observations.noise_variances
-        error_square = float(error_squares[windows.indexes == state.intercept_index].sum())
-        common_square, is_weight = min(1.0, max(0.0, error_square)), ~windows.is_intercept
-        observations.noise_variances[is_weight] += constants.COMMON_ERROR_FACTOR * common_square
-        is_measured = windows.is_intercept | (common_square <= MAX_MEASURABLE_COMMON_SQUARE)
+        common_ratios = self.common_errors.update_ratios(windows, observations)
+        is_weight, common_squares = ~windows.is_intercept, np.square(common_ratios - 1)
+        observations.noise_variances[:] += constants.COMMON_ERROR_FACTOR * common_squares
+        is_measured = common_squares <= MAX_MEASURABLE_COMMON_SQUARE
         self.exposures.update_exposures(
             windows, curvatures / np.sqrt(variances), is_measured & windows.is_due
         )
         if state.intercept_index:
             maturities = self.exposures.update_maturities(windows, label_delay_cycles)
             windows.odds_ratios[is_weight] *= maturities[is_weight]
+        windows.odds_ratios[:] *= common_ratios
         prior = self._create_prior(windows, time_scale_cycles)
         return self._update_weights(prior, observations, windows)
 
@@ -87,6 +88,7 @@ class StateUpdater:
             state.weights[indexes[is_reset]] = weights[is_reset]
             state.log_exposures[indexes[is_reset]] += full_steps[is_reset]
             state.log_variances[indexes[is_reset]] = np.log(constants.INTERCEPT_PRIOR_VARIANCE)
+            self.common_errors.reset_windows()
             return False
         max_steps = self._compute_max_steps(prior, observations, windows)
         steps = full_steps.clip(-max_steps, max_steps)
@@ -95,7 +97,6 @@ class StateUpdater:
         max_variances = constants.MAX_VARIANCE_GROWTH * prior.variances
         max_variances += fields.max_steps[windows.field_indexes] ** 2
         variances = variances.clip(MIN_VARIANCE, np.minimum(max_variances, constants.MAX_VARIANCE))
-        steps -= self._compute_common_steps(steps, prior, observations, windows)
         steps -= constants.WEIGHT_DECAY * prior.durations * prior.weights
         state.weights[indexes] = (state.weights[indexes] + steps).clip(MIN_WEIGHT, MAX_WEIGHT)
         state.log_variances[indexes] = np.log(variances)
@@ -114,18 +115,3 @@ class StateUpdater:
             self._fields.max_gains[windows.field_indexes] * (np.abs(log_ratios) + noises),
         )
         return max_steps
-
-    def _compute_common_steps(
-        self, steps: Float32Array, prior: Prior, observations: Observations, windows: CycleWindows
-    ) -> Float32Array:
-        """Return the part of the steps that moves a field's mean. That is the intercept's job."""
-        field_indexes, field_count = windows.field_indexes, len(self._fields.sizes)
-        gains = prior.variances / (prior.variances + observations.noise_variances)
-        gains = np.minimum(gains, self._fields.max_gains[field_indexes])
-        mean_steps, mean_gains = (
-            np.bincount(field_indexes, windows.field_shares * values, field_count)
-            for values in (np.clip(steps, -0.5, 0.5), gains)
-        )
-        common_errors = mean_steps / (mean_gains + constants.MAX_COMMON_GAIN)
-        common_errors[INTERCEPTS] = 0
-        return np.asarray(gains * common_errors[field_indexes], np.float32)

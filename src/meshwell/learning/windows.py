@@ -35,7 +35,6 @@ class CycleWindows(NamedTuple):
     curvature_units: Float32Array  # the curvature per unit of the mechanism's sum
     odds_ratios: Float32Array  # of the present weight to its mean in the window
     probabilities: Float32Array  # of fraud in a typical row
-    field_shares: Float32Array  # of the field's exposure
 
     def select_windows(self, mask: BoolArray) -> "CycleWindows":
         return CycleWindows._make(values[mask] for values in self)
@@ -118,7 +117,6 @@ class WindowPlanner:
             odds_sums / gain_sums,
             np.where(cycle_counts >= 1, cycle_counts * odds / odds_sums, 1),
             row_odds / (1 + row_odds),
-            self._exposures[indexes] / self._field_exposures[field_indexes],
         )
 
     def _compute_demands(

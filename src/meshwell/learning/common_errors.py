@@ -1,0 +1,50 @@
+"""How wrong the intercept was during each window, in hindsight.
+
+Every window shows the intercept's error too. That error is large for a while after a wrong
+`base_rate`, and whenever the rate of fraud reports changes faster than the intercept follows.
+"""
+
+import math
+
+import numpy as np
+
+from meshwell.arrays import Float32Array, Float64Array
+from meshwell.learning.posterior import Observations
+from meshwell.learning.state import SharedState
+from meshwell.learning.windows import CycleWindows
+
+MIN_RATIO, MAX_RATIO = 0.02, 50.0
+SIGNIFICANCE_DEVIATIONS = 1.5
+
+
+class CommonErrors:
+    def __init__(self, state: SharedState) -> None:
+        self._state = state
+        self.last_excess = 0.0  # observed over predicted frauds minus 1, shrunk by its noise
+        self.reset_windows()
+
+    def reset_windows(self) -> None:
+        # Excess frauds, predicted frauds and noise variance: so far, and at the start
+        # of each open window.
+        self._totals = np.zeros(3)
+        self._start_totals = np.zeros((len(self._state.weights), 3))
+
+    def update_ratios(self, windows: CycleWindows, observations: Observations) -> Float32Array:
+        """Return observed over predicted frauds of all rows, by window; 1 for an intercept."""
+        for position in np.flatnonzero(windows.is_intercept):
+            excess, variance = (values.item(position) for values in observations)
+            if windows.indexes[position] == self._state.intercept_index or variance < 0.25:
+                noise = windows.cycle_counts.item(position) / windows.budget_sums.item(position)
+                predicted = noise / math.sqrt(variance)
+                self._totals += excess * predicted, predicted, noise**2
+                self.last_excess = _shrink_excesses(np.array(excess), np.array(variance)).item()
+        sums = (self._totals - self._start_totals[windows.indexes]).T + 1e-9
+        self._start_totals[windows.indexes] = self._totals
+        excesses = _shrink_excesses(sums[0] / sums[1], sums[2] / sums[1] ** 2)
+        return np.asarray(1 + excesses * ~windows.is_intercept, np.float32)
+
+
+def _shrink_excesses(excesses: Float64Array, variances: Float64Array) -> Float64Array:
+    signals = np.maximum(excesses**2 - SIGNIFICANCE_DEVIATIONS**2 * variances, 0)
+    excesses = excesses * signals / (signals + variances) / (1 + variances**2)
+    return np.asarray(excesses.clip(MIN_RATIO - 1, MAX_RATIO))
