@@ -222,7 +222,9 @@ def _decode_predictors(frames: list[Frame]) -> Float64Array:
             rows = np.column_stack(
                 [scores, scores / deviations, curvatures / deviations, deviations]
             )
-            predictors[indexes[is_larger]] = rows - np.average(rows, axis=0, weights=variances)
+            # A weight that noise has raised gives outliers, which would dominate the regression.
+            low, median, high = np.quantile(rows, [0.03, 0.5, 0.97], axis=0)
+            predictors[indexes[is_larger]] = (rows.clip(low, high) - median) / (high - low + 1e-9)
     if not max_deviations.any():
         raise AuditError(f"none of {len(frames)} frames has sums of the canaries' parameters")
     return predictors
