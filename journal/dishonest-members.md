@@ -233,3 +233,45 @@ call. [numeric-loops.md](numeric-loops.md) has the timings.
 All 26 cases at 600 members and 13 at 32 ran again, at f343685 and 51ab5ef. The controls repeated to four
 digits. Costs moved by up to 0.0002 at 600 members and 0.001 at 32, and the reported links of six
 `adaptive-one` attackers fell from 7 to 3. The cause was not traced; the limits had not changed.
+
+## The information filter
+
+Everything above is about 0.2.0's rule. The information filter began with limits on one step only:
+each value's distance from the median, and each source's mean square. `compare_limits.py` runs 600
+members on one shared state in under a minute, and `tune_limits.py` does so with the product's
+averagers. The figures are gain shares on `standard`, seed 3, one run each, under the rule of 4bd3147.
+Runs without an attacker differ by about 0.002, and by 0.2 in the target's weight.
+
+| Limits, six attackers | None | `adaptive-split` | `adaptive-sparse` | `oscillate-merchant` | `false-campaigns` |
+| --- | --- | --- | --- | --- | --- |
+| One step only | 0.958 | -16.4 | -1.75 | -0.97 | 0.44 |
+| Flow in posterior deviations, from the median | 0.959 | -3.6 | 0.84 | 0.43 | 0.87 |
+| The same from the own value, twice the energy | 0.960 | -7.9 | 0.82 | 0.09 | 0.89 |
+| Flow in noise deviations, checked once per cycle, narrower steps | 0.935 | 0.90 | 0.84 | 0.49 | 0.92 |
+| Cycle and long flow, checked in every step, at the median plus 1 share | 0.960 | 0.955 | 0.923 | 0.919 | 0.955 |
+| The same, near the median where windows are precise | 0.940 | 0.930 | 0.895 | 0.942 | 0.930 |
+| **At the median plus 0.3 shares** | 0.961 | | 0.952 | 0.949 | |
+| The same without the long flow's energy | 0.960 | | 0.850 | 0.947 | |
+
+- A limit in posterior deviations failed. We think that it feeds back: a lie is a surprise, which raises
+  the variance and with it the limit. We had also guessed that common windows are short and noisy. They
+  last 16 to 32 cycles at an amplitude of 25, so one window's lie already does the harm.
+- So a check once per cycle comes too late. Each step solves a quadratic for the largest part of a
+  link's difference that keeps every energy within its limit.
+- With the first limits, one attacker moved the target by -3.2 or +4.7, and a negative variance was
+  accepted. Six `probes` attackers cost 0.035, and 0.006 once the range stopped widening their limit.
+- The product's first version fell from 0.705 to 0.476 on `uneven`, where a few members have most of the
+  information. Two changes together gave 0.687: curvatures weigh less when the largest share is large,
+  and an energy is a mean over at least 64 windows. Wider limits for large members and their relays
+  gave 0.720. Runs there differ by about 0.03.
+- Under the rule of 8c3ca42, flows gave 0.9556 against 0.9585 without them on `standard`, and 0.711
+  against 0.686 on `uneven`.
+- Not built: limits for relayed values from the rings' positions, in place of the largest share. They
+  would help most in uneven alliances.
+
+Random states from a learner's only neighbors made its weights NaN in 25 of 30 seeds, and raised
+`ZeroDivisionError` in the other five. Merges now clamp every row. A joiner with two answers took their
+mean, so either neighbor chose its state; its own value now decides between them.
+
+One native call per step takes 42 us with the flows, where the NumPy steps took 58 us without them. The
+start of a cycle rose from 86 to 172 us (six links, 490 windows, warm caches).

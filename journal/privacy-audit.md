@@ -197,3 +197,24 @@ disk. Its cause was not found. Run again side by side, 3.14 had 335 ms and 3.11 
 Under the sanitizers, built as above at a651337 on 3.11, 217 tests of the changed code passed, among
 them the learner that records every call. The same benchmark had no violation. Nothing was reported.
 ThreadSanitizer was not run.
+
+## Window sums
+
+A model that had not written the window mechanism read it, and tested it under random weights, budgets
+and windows with NaN and infinities. No transaction exceeded norm 1, with or without its report. In one
+window the two gradients have opposite signs, so separate windows are the worst case.
+`is_delta_deliverable` counts one pair of normals, although a row shifts up to three values per field.
+That matters only for a delta below about 1e-33.
+
+The first payload of a cycle shows a learner's own weighted sums, so the audit reads them directly.
+Its power depended on details of the rule, each of which hid a build with 80% of the noise or a whole
+channel:
+
+| Problem | Estimated `mu` | Change |
+| --- | --- | --- |
+| Reports sent over 46 cycles: the last canaries' windows got no weight | 0.55 at 80% of the noise | Send them in one burst, after a few batches that settle the intercept |
+| Known frauds on only some canaries acted as noise | 0.70 at 80% | The same number for all |
+| Outliers dominated the regression | 0.04 for legitimate rows | Clip and scale each cycle's values |
+
+The tests therefore require a minimum estimate, so that a change of the rule cannot blind the audit
+unnoticed.
