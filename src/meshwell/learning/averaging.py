@@ -74,7 +74,7 @@ class Averager:
         """
         scales, member_count = limits.compute_scales(amplitudes), self._limits.member_count
         self._limits.fit_own_sums(sums, scales, self._own_slot)
-        self._min_variances = limits.MIN_VARIANCE_SHARE * scales[2]
+        self._min_variances = self._limits.compute_min_variances(amplitudes)
         probe_scales = np.full_like(self._probes, PROBE_AMPLITUDE)
         self._scales = np.hstack([probe_scales, member_count * scales], dtype=np.float32)
         self.flows.start_cycle(columns[PROBE_COLUMN_COUNT:], self._scales, amplitudes, durations)

@@ -39,6 +39,10 @@ MAX_RATIO_TO_MEDIAN = 100.0  # of a member's declared rate over its noise multip
 MIN_SCALE, MAX_SCALE = 0.5, 30.0
 # No sum is trusted to have less than this part of its expected variance.
 MIN_VARIANCE_SHARE = 0.03
+# A false curvature with a low variance raises the expected amplitude, and so its own next limit.
+# This higher part ends that growth. It falls once a member has more than EVEN_MAX_SHARE of the
+# information, because such a member lowers its weights, and the honest variance with them.
+EVEN_MIN_VARIANCE_SHARE, EVEN_MAX_SHARE = 0.2, 0.02
 
 
 class StepLimits(NamedTuple):
@@ -98,6 +102,11 @@ class MemberLimits:
         weights = np.square(np.minimum(expected_amplitudes, FULL_WEIGHT_AMPLITUDE) + 1e-3)
         weights /= max(weights.sum(), MIN_ENERGY_WINDOW_COUNT)
         return np.asarray(self._flow_weights * weights)
+
+    def compute_min_variances(self, expected_amplitudes: Float32Array) -> Float32Array:
+        share = EVEN_MIN_VARIANCE_SHARE * min(1, EVEN_MAX_SHARE / self._max_share)
+        variances = max(share, MIN_VARIANCE_SHARE) * np.minimum(expected_amplitudes, MAX_SCALE) ** 2
+        return np.asarray(np.maximum(variances, MIN_VARIANCE_SHARE * MIN_SCALE**2))
 
     def fit_own_sums(self, sums: Float32Array, scales: Float32Array, own_slot: int) -> None:
         """Lower the member's weights until its sums are within the limits, which adds no bias."""

@@ -170,9 +170,10 @@ def _count_rows(settings: MembershipSettings, is_member: BoolArray) -> NDArray[n
     background_count = max(
         MIN_BACKGROUND_ROW_COUNT, round(BACKGROUND_ROWS_PER_NOISE_MULTIPLIER * noise_multiplier)
     )
-    if settings.has_fraud_reports:  # A transaction adds less to a count than a labelled row.
+    # A transaction adds less to a count. Legitimate canaries need enough rows for a known fraud.
+    if settings.has_fraud_reports or settings.label == 0:
         background_count = round(background_count / TRANSACTION_SIDE_NORM)
-    fraud_count = max(1 - settings.label, round(BACKGROUND_FRAUD_RATE * background_count))
+    fraud_count = round(BACKGROUND_FRAUD_RATE * background_count)
     row_counts = np.tile([background_count, fraud_count], (CANARY_COUNT, 1))
     row_counts[:, settings.label] += is_member
     return row_counts
