@@ -266,6 +266,12 @@ Runs without an attacker differ by about 0.002, and by 0.2 in the target's weigh
   gave 0.720. Runs there differ by about 0.03.
 - Under the rule of 8c3ca42, flows gave 0.9556 against 0.9585 without them on `standard`, and 0.711
   against 0.686 on `uneven`.
+- A targeted attacker that also claims curvature still moved the target by -0.9 or +1.3. The expected
+  amplitude follows curvature over deviation, and the limits follow that amplitude. A limit on each
+  curvature's flow left -0.8 and +1.0, and cost 0.02 at 32 members. A floor on the variance of 0.2 times
+  its expected value left -0.2 and 0.0, at a gain share of 0.9588 against 0.9586. It cost 0.013 at 32
+  members, so it now falls with the largest share. At 32 members, seeds 3 and 4, all these limits give
+  0.897 and 0.879, against 0.911 and 0.873 without them.
 - Not built: limits for relayed values from the rings' positions, in place of the largest share. They
   would help most in uneven alliances.
 
