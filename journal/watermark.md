@@ -26,15 +26,17 @@ It is a log-structured merge tree, and Bloom filters only save reads.
 | Option | Result |
 | --- | --- |
 | Filters for segments of up to 8 million ids | 5 million new ids cost 15.6 s of CPU. Filters grow by 11 MB an hour at 1,500 rows/s, and the reads begin after 90 minutes anyway. |
-| **Filters up to 1 million, and a size ratio of 8 above** | Memory is flat from a million ids on. The same load cost 46 s, before the next change. |
+| Filters up to 1 million, and a size ratio of 8 above | Chosen first, wrongly. Resident memory is bounded, but the same load cost 46 s, and the median acknowledgement rose from 4.7 to 7.3 ms at 5 million ids. `unfiltered-segments.patch` restores it. |
 | Blocks of 170, **85** and 42 entries | 8.6, 6.5 and 5.9 us per lookup; 54, 39 and 71 ns per entry written. One run each. |
 | Tables of 24,000 entries instead of 48,000, with smaller merge steps | 0.7 MB less, 55 us per round more. Rejected. |
-| Memory-mapped filters for all segments | Not built. CPU would be flat, but resident memory grows by 2.7 bytes per id, and an I/O error becomes SIGBUS. |
+| **Memory-mapped filters for all segments** | At 3 million ids, a row costs 2.9 us instead of 11.0 in batches of 5,000, and 6 to 10 instead of 16 to 17 in batches of 300. The median acknowledgement is flat up to 20 million ids. |
 
-So this is unsolved for the busiest members. At 1,500 rows/s, 7 days are 900 million ids and 14 GB,
-and each row costs about three serial reads, which will not all be cached. Only 20 million were measured.
+Each cache line of a filter has a checksum, and a damaged line counts as a match, so nothing has to
+be verified at the start. The price is 3.3 bytes of reclaimable resident memory per id, which is 3 GB
+for 7 days at 1,500 rows/s, and an I/O error in a filter ends the process with SIGBUS. More than 20
+million ids, and filters larger than the memory, were not measured.
 
-A replay would have repeated those reads, about a second per large segment. The lookup's result is
+A replay repeated every lookup. The lookup's result is
 now logged with the batch. A forked learner replays 300 batches in 0.13 to 0.47 s of CPU with up to
 20 million ids.
 
