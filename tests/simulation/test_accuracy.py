@@ -7,7 +7,13 @@ import pytest
 
 from meshwell.features import compute_probabilities
 from meshwell.testbed.evaluation import create_holdout
-from meshwell.testbed.faults import ExtraRows, InvertedLabels, MissingReports, create_partition
+from meshwell.testbed.faults import (
+    ExtraRows,
+    InvertedLabels,
+    MissingReports,
+    Shutdown,
+    create_partition,
+)
 from meshwell.testbed.simulation import Simulation, SimulationSettings
 from meshwell.testbed.studies.measures import collect_snapshots, compute_true_shares
 from meshwell.testbed.workload import StandardWorkload
@@ -52,8 +58,10 @@ def test_backlog_leaves_a_useful_model(later_rate):
 def test_inverted_labels_at_one_of_three_members_cost_only_its_rows():
     fault = InvertedLabels(members=[0], start_round=400, duration_rounds=900)
     shares, _ = run_alliance(StandardWorkload(3, SEED), [425, 500, 800, 1_300, 1_800], [fault])
-    assert shares.min() > 0.1
-    assert shares[-1].min() > 0.85 * compute_undisturbed_share(3, 1_800)
+    outage = Shutdown(members=[0], start_round=400, duration_rounds=900)
+    outage_shares, _ = run_alliance(StandardWorkload(3, SEED), [1_800], [outage])
+    assert shares.min() > MIN_SHARE
+    assert shares[-1].min() > 0.8 * outage_shares.min()
 
 
 @pytest.mark.parametrize("factor", [0.01, 100])

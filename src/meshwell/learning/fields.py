@@ -8,6 +8,7 @@ from meshwell.arrays import Float32Array
 from meshwell.learning import constants
 
 INTERCEPTS = [0, -1]  # among the fields, and among the parameters
+TUNED_FIELD_COUNT, MAX_FIELD_COUNT_FACTOR = 17, 5.0
 
 
 class Fields:
@@ -28,6 +29,11 @@ class Fields:
         self.couplings = scale(constants.COUPLING, constants.INTERCEPT_COUPLING)
         self.initial_exposures = scale(constants.INITIAL_EXPOSURE, 1)
         self.budgets = scale(constants.BUDGET, constants.INTERCEPT_BUDGET)
+        # With fewer fields, each explains more, and fewer respond to the same error.
+        factor = min(MAX_FIELD_COUNT_FACTOR, TUNED_FIELD_COUNT / len(field_sizes))
+        self.prior_variances[1:-1] *= factor
+        self.max_gains[1:-1] *= factor
+        self.max_steps[1:-1] += max(0, factor - 1) / 2
 
     def expand_values(self, field_values: Float32Array) -> Float32Array:
         """Return one value per parameter."""

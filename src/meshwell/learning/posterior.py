@@ -57,7 +57,8 @@ def compute_posterior(
         noise_variances
         + ratios * (interferences + constants.MIN_OBSERVATION_VARIANCE)
         + np.square(ratios * widths) / 12
-        + np.minimum(np.square(excesses), np.square(observations.excesses)) * curvature_variances
+        + np.minimum(np.square(excesses), np.square(np.maximum(observations.excesses, -1)))
+        * curvature_variances
     )
     exponents = np.square(observations.excesses - excesses) / (-2 * variances)
     masses *= np.exp(np.maximum(exponents - exponents.max(0), MIN_LOG_LIKELIHOOD))

@@ -7,7 +7,7 @@ from meshwell.learning import constants
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.common_errors import CommonErrors
 from meshwell.learning.exposures import ExposureEstimator
-from meshwell.learning.fields import INTERCEPTS, Fields
+from meshwell.learning.fields import Fields
 from meshwell.learning.posterior import Observations, Prior, compute_posterior
 from meshwell.learning.state import SharedState
 from meshwell.learning.windows import CycleWindows

@@ -117,9 +117,14 @@ class SegmentDirectory:
     def map_blocks(self, shape: SegmentShape, start_index: int) -> memoryview:
         """Return the blocks from `start_index` on, each with its checksum, and not verified."""
         path, stride = self._get_path(shape.segment_id), shape.block_bytes + _CHECKSUM_BYTES
-        with convert_os_errors("map", path), closing(self._file_system.open_file(path, "read")) as file:
+        with (
+            convert_os_errors("map", path),
+            closing(self._file_system.open_file(path, "read")) as file,
+        ):
             if (size := file.get_size()) != shape.block_count * stride:
-                raise CorruptionError(path, f"it has {size} bytes, not {shape.block_count * stride}")
+                raise CorruptionError(
+                    path, f"it has {size} bytes, not {shape.block_count * stride}"
+                )
             return file.map_content()[start_index * stride :]
 
     def copy_segment(self, shape: SegmentShape, target: "SegmentDirectory") -> None:
