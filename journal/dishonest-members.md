@@ -272,6 +272,7 @@ Runs without an attacker differ by about 0.002, and by 0.2 in the target's weigh
   its expected value left -0.2 and 0.0, at a gain share of 0.9588 against 0.9586. It cost 0.013 at 32
   members, so it now falls with the largest share. At 32 members, seeds 3 and 4, all these limits give
   0.897 and 0.879, against 0.911 and 0.873 without them.
+- With the final limits, six `oscillate-merchant` attackers give 0.946.
 - Not built: limits for relayed values from the rings' positions, in place of the largest share. They
   would help most in uneven alliances.
 

@@ -215,6 +215,7 @@ channel:
 | Reports sent over 46 cycles: the last canaries' windows got no weight | 0.55 at 80% of the noise | Send them in one burst, after a few batches that settle the intercept |
 | Known frauds on only some canaries acted as noise | 0.70 at 80% | The same number for all |
 | Outliers dominated the regression | 0.04 for legitimate rows | Clip and scale each cycle's values |
+| Each batch had an offset of its own | 0.06 to 0.27 for legitimate rows | Center consecutive canaries |
 
 The tests therefore require a minimum estimate, so that a change of the rule cannot blind the audit
 unnoticed.

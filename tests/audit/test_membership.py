@@ -18,7 +18,7 @@ from tests.audit import defects
 @pytest.mark.parametrize(
     ("settings", "min_mu"),
     [
-        (MembershipSettings(label=0, run_count=2), 0.1),
+        (MembershipSettings(label=0, run_count=4), 0.1),
         (MembershipSettings(), 0.5),
         (MembershipSettings(has_fraud_reports=True), 0.45),
     ],

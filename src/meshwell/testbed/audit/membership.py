@@ -55,6 +55,7 @@ BATCH_ROW_COUNT = 25_000
 # Sent slowly: until the intercept is known, it takes much of each row's norm.
 WARM_UP_ROW_COUNT = 140_000
 PREDICTOR_COUNT = 4
+CENTERING_GROUP_SIZE = 256  # Consecutive canaries enter together, and share an offset.
 TRAINING_SHARE = 0.25
 MAX_ATTEMPT_COUNT = 3
 FALSE_ALARM_PROBABILITY = 1e-5
@@ -234,7 +235,8 @@ def _decode_predictors(frames: list[Frame]) -> Float64Array:
 def _guess_membership(predictors: Float64Array, is_member: BoolArray) -> BoolArray:
     """Return whether each guess is right, for the canaries that the regression has not seen."""
     training_count = int(TRAINING_SHARE * len(is_member))
-    predictors = np.column_stack([predictors, np.ones(len(predictors))])
+    groups = predictors.reshape(-1, CENTERING_GROUP_SIZE, PREDICTOR_COUNT)
+    predictors = (groups - groups.mean(1, keepdims=True)).reshape(predictors.shape)
     targets = is_member[:training_count] - 0.5
     weights = np.linalg.lstsq(predictors[:training_count], targets)[0]
     guesses = predictors[training_count:] @ weights > 0
