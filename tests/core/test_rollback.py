@@ -299,3 +299,36 @@ def test_superseded_copy_never_releases_again(network):
     network.run_rounds(60)
     assert learner.get_status().state is LearnerState.SUPERSEDED
     assert network.releases[0] == []
+
+
+@pytest.mark.parametrize("round_count", [60, 63])  # two phases of the cycle
+@pytest.mark.parametrize("clock_error_s", [-11, 3_600])
+@pytest.mark.parametrize("kind", ["wipe", "restore"])
+def test_neighbors_clocks_do_not_move_the_fence(network, kind, clock_error_s, round_count):
+    copy, rows = network.copy_disk(0), network.create_rows([1, 2], label=LabelCode.FRAUD)
+    network.send_rows(rows)
+    network.run_rounds(40)
+    network.wall_errors_s = dict.fromkeys(set(network.learners) - {0}, clock_error_s)
+    network.run_rounds(10)
+    lose_disk(network, kind, copy)
+    for row_id in (1, 2):  # during the wrong votes, and after them
+        network.run_rounds(round_count)
+        report = network.create_rows([row_id], 20, label=LabelCode.FRAUD_REPORT)
+        report.transaction_times = rows.event_times[:1]
+        assert network.send_rows(report) == (0, 0, 1, 0)
+        network.wall_errors_s.clear()
+    assert network.send_rows(network.create_rows([3])) == (1, 0, 0, 0)
+
+
+def test_ids_do_not_expire_by_a_time_that_the_ledger_lacks(network):
+    rows = network.create_rows([1], 30)
+    network.send_rows(rows)
+    network.stalled_queues.add((0, WriteQueue.LEDGER))
+    network.wall_errors_s = dict.fromkeys(network.learners, YEAR_S)
+    network.run_rounds(20)
+    network.send_rows(rows)
+    network.stalled_queues.clear()
+    network.wall_errors_s.clear()
+    network.restart_learner(0)
+    network.run_rounds(180)
+    assert list_shared_ids(network) == [1]

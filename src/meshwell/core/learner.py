@@ -287,7 +287,7 @@ class Learner:
             self._shared.discard_rows()
             self._add_event("warning", "clock_jumped", consequence="unreleased sums are discarded")
         time = self._time.read_time(self._clock, self._now)
-        self._ledger.advance_time(time, self._get_corrected_wall_s(), round_count)
+        self._ledger.advance_time(time, self._get_corrected_wall_s(), self._now.wall_s, round_count)
         return time
 
     def _select_round_number(self, time: RoundTime, has_neighbor: bool) -> int | None:

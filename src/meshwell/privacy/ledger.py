@@ -55,13 +55,19 @@ class SpendLedger:
         mu_squared = max(self.draft.mu_squared, self._release_cost)
         self.update_draft(is_exhausted=mu_squared > self.draft.compute_mu_squared_cap())
 
-    def advance_time(self, now: RoundTime, wall_s: float, round_count: int) -> None:
-        """Retry a failed write. Fix the fence at this process's start, if the ledger has none."""
+    def advance_time(
+        self, now: RoundTime, wall_s: float, own_wall_s: float, round_count: int
+    ) -> None:
+        """Retry a failed write. Fix the fence at this process's start, if the ledger has none.
+
+        The neighbors can set `wall_s`, even for some rounds after their clocks agree again.
+        """
         self.wall_s = wall_s
         self._in_flight_round_count += round_count * (self._in_flight is not None)
         self._is_write_due |= self.has_failed and self._in_flight is None
         if not self.draft.fence_s:
-            self.fence_s = max(1, int(wall_s - now.uptime_s))
+            latest_s = own_wall_s if now.is_agreed else max(own_wall_s, wall_s)
+            self.fence_s = max(1, int(latest_s - now.uptime_s))
             if now.is_agreed:
                 self.update_draft(fence_s=self.fence_s)
 

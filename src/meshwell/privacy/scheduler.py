@@ -108,7 +108,7 @@ class RowScheduler:
             self._buffers[kind] = RowBuffer(
                 buffer_state, self._dtype, start_s, read_ahead_s, directory, create_segment_id
             )
-        # Ids expire by the slowest watermark, so no wrong clock or raised delay shortens that.
+        # Ids expire by the slowest durable watermark, whatever the clocks and delays.
         self._expiry_limit_s = min(ledger.durable.watermarks_s)
         self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
         self.reset_counts()
@@ -192,7 +192,7 @@ class RowScheduler:
             self._watermarks.items(), reservations_s, strict=True
         ):
             interval_s = watermark.take_interval(now, reserved_s if is_releasing else -np.inf)
-            used_times_s.append(watermark.used_until_s)
+            used_times_s.append(min(watermark.used_until_s, reserved_s))
             if records := self._buffers[kind].take_rows(*interval_s):
                 rows = np.frombuffer(records, self._dtype)
                 kept_rows = self._remove_retracted(rows) if kind is RowKind.FRAUD_REPORTS else rows
