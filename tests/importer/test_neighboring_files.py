@@ -4,6 +4,8 @@ import csv
 import io
 import random
 from contextlib import suppress
+from datetime import UTC
+from functools import cache
 from itertools import combinations, product
 
 import pytest
@@ -190,3 +192,30 @@ def test_rows_above_the_header_are_not_skipped_as_titles(delimiter, title, heade
     lines.insert(header_index, header)
     message = f"line {1 + bool(title)}: a data row precedes the header"
     assert_refused(title + "".join(lines), message, tmp_path / "input")
+
+
+DATES = ["01/02/2026", "01/01/2026", "13/01/2026", "01/13/2026"]
+
+
+@pytest.mark.parametrize("block_length", [100, 2**21])
+def test_one_row_does_not_change_the_time_of_another(block_length, write_input, monkeypatch):
+    monkeypatch.setattr("meshwell.importer.text_input.BLOCK_LENGTH", block_length)
+
+    @cache
+    def read_times(dates):
+        """Return the time of each valid row by its date, up to any refusal."""
+        path, times = write_input(format_csv([ROW | {"event_time": x} for x in dates])), {}
+        options = ReadOptions(time_zone=UTC)
+        with suppress(InvalidInputError), open_file_reader(path, SPEC, options) as reader:
+            for chunk in reader.read_chunks():
+                valid_dates = chunk.source.cells["event_time"].filter(chunk.is_valid).to_pylist()
+                times |= zip(valid_dates, chunk.batch.event_times, strict=True)
+        return times
+
+    for dates in product(DATES, repeat=4):
+        times = read_times(dates)
+        has_two_witnesses = max(map(dates.count, DATES[2:])) >= 2
+        assert has_two_witnesses or DATES[0] not in times, dates
+        for index in range(len(dates)):
+            other_times = read_times(dates[:index] + dates[index + 1 :])
+            assert all(times.get(date, time) == time for date, time in other_times.items()), dates

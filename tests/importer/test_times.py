@@ -69,11 +69,13 @@ def test_unreadable_time_names_the_cause(text, options, message, write_input):
     ("texts", "date_order", "expected"),
     [
         (["01/02/2026 0:00"], "dmy", "2026-02-01"),
-        (["01/02/2026 0:00", "13/02/2026 0:00"], None, "2026-02-01"),
-        (["01/02/2026 12:00 AM", "01/13/2026 0:00"], None, "2026-01-02"),
+        (["01/02/2026 0:00", "13/02/2026 0:00", "13/02/2026 1:00"], None, "2026-02-01"),
+        (["01/02/2026 12:00 AM", "01/13/2026 0:00", "01/14/2026"], None, "2026-01-02"),
     ],
 )
-def test_date_order_is_declared_or_shown_by_another_date(texts, date_order, expected, write_input):
+def test_date_order_is_declared_or_shown_by_two_other_rows(
+    texts, date_order, expected, write_input
+):
     batch = read_batch(write_input(format_times(texts)), time_zone=UTC, date_order=date_order)
     assert batch.event_times[0] == parse_utc_time(expected)
 

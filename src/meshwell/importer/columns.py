@@ -20,7 +20,7 @@ from meshwell.features import (
 from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN
 from meshwell.features.rules import DEFERRED_CODE
 from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL, ConvertedColumn
-from meshwell.importer.options import DateOrder, ReadOptions
+from meshwell.importer.options import ReadOptions
 from meshwell.importer.times import extract_hours, find_date_order, parse_times
 
 # A spreadsheet keeps 15 digits of a number. So many longer ids end in 0 by chance once in 1e6.
@@ -37,7 +37,7 @@ class ColumnConverter:
     def __init__(self, rules: Mapping[str, ColumnRule], options: ReadOptions) -> None:
         self._rules = rules
         self._options = options
-        self._date_order = options.date_order
+        self._date_order, self._is_first_chunk = options.date_order, True
         self._number_sum, self._number_count = 0.0, 0
 
     def convert_columns(
@@ -48,6 +48,8 @@ class ColumnConverter:
     ) -> dict[str, ConvertedColumn]:
         """The columns `derived_hour_names` have the cells of the event time."""
         converted: dict[str, ConvertedColumn] = {}
+        time_names = [name for name in columns if self._rules[name].role is Role.TIME]
+        self._find_date_order([columns[name] for name in time_names or derived_hour_names])
         for name, cells in columns.items():  # The id precedes the times.
             if self._rules[name].role is Role.TIME:
                 converted[name] = self.convert_times(name, cells, converted.get(ID_COLUMN))
@@ -81,7 +83,7 @@ class ColumnConverter:
         resolutions_s = np.full(len(cells), self._options.time_resolution_s, np.float64)
         # DEFERRED_CODE is a negative float.
         if len(rows := np.flatnonzero(times < MIN_PLAIN_TIME_S)):
-            zone, order = self._options.time_zone, self._find_date_order(cells)
+            zone, order = self._options.time_zone, self._date_order
             times[rows], lengths_s, row_errors = parse_times(cells.take(rows), zone, order)
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
@@ -90,14 +92,17 @@ class ColumnConverter:
         return _convert_floats(rule, cells, times, errors)
 
     def _derive_hours(self, name: str, cells: pa.Array) -> ConvertedColumn:
-        zone, order = self._options.time_zone, self._find_date_order(cells)
+        zone, order = self._options.time_zone, self._date_order
         hours, _, errors = extract_hours(cells, zone, order)
         return _convert_floats(self._rules[name], cells, hours, errors)
 
-    def _find_date_order(self, cells: pa.Array) -> DateOrder | None:
-        if self._date_order is None and pc.match_substring_regex(cells, r"^\D*\d\d?\D").true_count:
-            self._date_order = find_date_order(cells)
-        return self._date_order
+    def _find_date_order(self, time_columns: list[pa.Array]) -> None:
+        """Only the first chunk decides, or one row could select the chunk that does."""
+        if self._is_first_chunk and self._date_order is None and time_columns:
+            cells = pa.concat_arrays([column.cast(pa.string()) for column in time_columns])
+            if pc.match_substring_regex(cells, r"^\D*\d\d?\D").true_count:
+                self._date_order = find_date_order(cells)
+        self._is_first_chunk = False
 
     def _convert_values(
         self, name: str, cells: pa.Array, decimal_mark: DecimalMark

@@ -1,6 +1,7 @@
 """Converts times, as exports spell them, to Unix seconds."""
 
 import re
+from collections import Counter
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import lru_cache
@@ -79,11 +80,15 @@ def join_date_and_time(dates: pa.Array, times: pa.Array) -> pa.Array:
 
 
 def find_date_order(cells: pa.Array) -> DateOrder | None:
-    """Return the order of day and month if some dates fit only that one, and none only another."""
-    dates = pc.unique(_split_times(_normalize_cells(cells)).field("date")).to_pylist()
-    readings = (_list_date_readings(date) for date in dates)
-    orders = {order for by_order in readings if len(by_order) == 1 for order in by_order}
-    return orders.pop() if len(orders) == 1 else None
+    """Return the order of day and month if 2 cells fit only that one, and none only another.
+
+    One row more or less then cannot replace an order by another, as the privacy proof requires.
+    """
+    cell_counts = Counter[DateOrder]()
+    for item in pc.value_counts(_split_times(_normalize_cells(cells)).field("date")).to_pylist():
+        if len(readings := _list_date_readings(item["values"])) == 1:
+            cell_counts.update(dict.fromkeys(readings, item["counts"]))
+    return next(iter(cell_counts)) if len(cell_counts) == 1 and cell_counts.total() >= 2 else None
 
 
 def parse_times(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -> ParsedTimes:
