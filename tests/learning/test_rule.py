@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from scipy.stats import lognorm
 
+from meshwell.config import ShareDelays
 from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.calibration import Calibration
@@ -16,6 +18,22 @@ from meshwell.learning.windows import MAX_CLOSING_COUNT
 FIELD_SIZE = 4_000
 ROW_SHARES = 1 / np.arange(5, FIELD_SIZE + 5) / np.log(FIELD_SIZE / 4.5)
 BASE_RATE, ROWS_PER_CYCLE = 0.003, 100_000
+
+
+def end_cycle(rule, cycle, open_sums, rng):
+    """Apply the due windows of predicted and observed frauds, and return their indexes."""
+    rule.planner.end_cycle()
+    windows = rule.planner.close_windows(cycle)
+    predicted, observed = open_sums[:, windows.indexes]
+    open_sums[:, windows.indexes[windows.is_due]] = 0
+    scores = predicted - observed + rng.normal(size=len(predicted))
+    sums = np.float32([scores, predicted, 1 + predicted]) * windows.is_due
+    sums[2] = np.maximum(sums[2], 1)
+    if not rule.end_cycle(windows, AllianceSums(*sums, 1.0)):
+        open_sums.fill(0)
+        rule.planner.reset_windows()
+    rule.plan_cycle(cycle)
+    return windows.indexes[windows.is_due]
 
 
 class PoissonStream:
@@ -48,18 +66,7 @@ class PoissonStream:
             frauds = self.rng.poisson(self.row_counts * self.true_rates)
             counts = np.array([self.row_counts * self.get_rates(), frauds])
             self._sums[:, :-1] += np.column_stack([counts.sum(1), counts])
-            self.rule.planner.end_cycle()
-            windows = self.rule.planner.close_windows(self.cycle)
-            predicted, observed = self._sums[:, windows.indexes]
-            self.closed_indexes.append(windows.indexes[windows.is_due])
-            self._sums[:, self.closed_indexes[-1]] = 0
-            scores = predicted - observed + self.rng.normal(size=len(predicted))
-            sums = np.float32([scores, predicted, 1 + predicted]) * windows.is_due
-            sums[2] = np.maximum(sums[2], 1)
-            if not self.rule.end_cycle(windows, AllianceSums(*sums, 1.0)):
-                self._sums.fill(0)
-                self.rule.planner.reset_windows()
-            self.rule.plan_cycle(self.cycle)
+            self.closed_indexes.append(end_cycle(self.rule, self.cycle, self._sums, self.rng))
 
     def count_windows(self, index, cycle_count):
         return sum(index in indexes for indexes in self.closed_indexes[-cycle_count:])
@@ -120,6 +127,31 @@ def test_changes_of_the_whole_fraud_rate_leave_the_other_weights_alone(seed):
         stream.true_rates = factor * true_rates
         stream.run_cycles(12)
         assert abs(ROW_SHARES @ (weights - initial_weights)) < 0.15
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_new_alliance_with_default_delays_is_calibrated_within_20_percent(seed):
+    """A day is 100 cycles here. Reports take a median of 7 days, then wait for their watermark."""
+    cycles_per_s, cycle_s = 100 / 86_400, 0.2 * CYCLE_ROUND_COUNT
+    label_delay_s = ScheduleSettings().label_delay_cycles * cycle_s * cycles_per_s * cycle_s
+    delay_cycles = lognorm(1, ShareDelays().fraud_reports * cycles_per_s, 700)
+    schedule, rng = (
+        ScheduleSettings(0.2, 700, BASE_RATE, label_delay_s),
+        np.random.default_rng(seed),
+    )
+    rule = InformationFilter(schedule, (1, FIELD_SIZE))
+    rule.set_declared_amplitude(ROWS_PER_CYCLE / cycle_s)
+    row_counts, sums = ROWS_PER_CYCLE * ROW_SHARES, np.zeros((2, FIELD_SIZE + 2))
+    for cycle, reported_share in enumerate(delay_cycles.cdf(np.arange(3_000)), 1):
+        rates = np.exp(rule.state.weights[-1] + rule.state.weights[1:-1])
+        counts = np.array(
+            [row_counts * rates, rng.poisson(row_counts * BASE_RATE * reported_share)]
+        )
+        sums[:, 1:] += np.column_stack([counts, counts.sum(1)])
+        end_cycle(rule, cycle, sums, rng)
+        snapshot = rule.compute_snapshot()
+        mean_rate = np.average(np.exp(snapshot[0] + snapshot[1:]), weights=ROW_SHARES)
+        assert mean_rate == pytest.approx(BASE_RATE, rel=0.2), cycle
 
 
 def test_calibration_keeps_moving_after_years():

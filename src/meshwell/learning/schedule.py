@@ -7,7 +7,7 @@ import msgspec
 # One cycle closes some parameters' windows, and averages their sums with one step per round.
 CYCLE_ROUND_COUNT = 7
 MIN_TIME_SCALE_ROUNDS, MAX_TIME_SCALE_ROUNDS = 3_000, 30_000_000
-DEFAULT_LABEL_DELAY_S = 7 * 86_400.0
+DEFAULT_LABEL_DELAY_S = (7 + 5) * 86_400.0  # until a report is made, then its default share delay
 
 
 class ScheduleSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -17,8 +17,8 @@ class ScheduleSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The round from which the rates hold still: by default one day. With None they keep decaying.
     drift_horizon: Annotated[int, msgspec.Meta(ge=1)] | None = 432_000
     base_rate: Annotated[float, msgspec.Meta(gt=0, lt=1)] = 0.003  # until it has been learned
-    # The median time from a fraud to its report. Unset, it is not part of an alliance's
-    # fingerprint, and means DEFAULT_LABEL_DELAY_S.
+    # The median time from a fraud until its report is shared. Unset, it is not part of an
+    # alliance's fingerprint, and means DEFAULT_LABEL_DELAY_S.
     label_delay_s: Annotated[float, msgspec.Meta(gt=0, le=1e8)] | msgspec.UnsetType = msgspec.UNSET
 
     def compute_time_scale_cycles(self, cycle: int, has_late_labels: bool = False) -> float:

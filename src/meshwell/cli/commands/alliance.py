@@ -86,7 +86,8 @@ def command() -> None:
     "--label-delay",
     "label_delay_s",
     type=float,
-    help=f"The median seconds from a fraud to its report.  [default: {DEFAULT_LABEL_DELAY_S:g}]",
+    help="The median seconds from a fraud to its report, plus share_delay_s.fraud_reports.  "
+    f"[default: {DEFAULT_LABEL_DELAY_S:.0f}]",
 )
 def build_file(
     card_paths: tuple[Path, ...],
