@@ -28,6 +28,11 @@ def test_dependence_on_a_transaction_is_detected(defect, feature_suffixes):
     assert result.best_feature.endswith(feature_suffixes)
 
 
+def test_frames_that_a_transaction_suppresses_are_detected():
+    result = audit_traffic(TrafficSettings(**SETTINGS), traffic_defects.omit_frames_after_ingest)
+    assert result.is_violation, result
+
+
 @pytest.mark.parametrize("shift", [0.0, 0.08])
 def test_regression_combines_features_that_are_weak_alone(shift):
     rng = np.random.default_rng(0)

@@ -1,5 +1,6 @@
 """Learner hooks that make frames depend on ingest. Each runs in the forked learner of one test."""
 
+import itertools
 import time
 
 from meshwell.core import Learner
@@ -20,6 +21,12 @@ def delay_links_after_ingest(_member):
             time.sleep(0.002)
 
     _change_sends_after_ingest(yield_slowly)
+
+
+def omit_frames_after_ingest(_member):
+    """Every fourth batch has no effect, so some trials of each class have all their frames."""
+    start_indexes = itertools.cycle([1, 0, 1, 0, 1, 0, 0, 0])
+    _change_sends_after_ingest(lambda frames: [frames[next(start_indexes) :]])
 
 
 def append_to_frames_after_ingest(get_suffix):

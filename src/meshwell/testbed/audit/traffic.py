@@ -53,7 +53,7 @@ class TrafficSettings(msgspec.Struct, frozen=True):
 
 
 class TrafficResult(msgspec.Struct, frozen=True):
-    trial_count: int  # those in which no round was skipped
+    trial_count: int
     learner_cpu_share: float
     late_transaction_count: int  # arrived behind the watermark, so only their requests were tested
     auc: float  # of a regression on all features, for trials that it has not seen
@@ -68,6 +68,7 @@ class TrafficResult(msgspec.Struct, frozen=True):
 class TrialRecord(NamedTuple):
     has_transaction: BoolArray
     # By trial, round and neighbor: arrival time in the round, size, and unacknowledged frames.
+    # A missing frame is evidence too. Its values are NaN, which ranks above every number.
     frames: Float64Array
     learner_cpu_share: float
     late_transaction_count: int = 0
@@ -122,7 +123,7 @@ def record_trials(settings: TrafficSettings, learner_hook: LearnerHook | None) -
     is_complete = np.isfinite(trials).all((1, 2, 3))
     if is_complete.sum() < MIN_TRIAL_COUNT:
         raise AuditError(f"{is_complete.sum()} trials are complete, expected {MIN_TRIAL_COUNT}")
-    return TrialRecord(has_transaction[is_complete], trials[is_complete], cpu_share, late_count)
+    return TrialRecord(has_transaction, trials, cpu_share, late_count)
 
 
 def evaluate_trials(records: list[TrialRecord], rng: np.random.Generator) -> TrafficResult:
