@@ -1,34 +1,38 @@
-"""Does the content of one frame show whether its sender is idle? Run with release 0.2.0."""
+"""Does the content of one frame show whether its sender is idle, or takes 1,500 rows per second?"""
 
 import time
 
 import numpy as np
-from meshwell.consensus import Quantizer
-from meshwell.protocol import decode_frame, decode_release
-from meshwell.testbed.audit.windows import compare_windows
 
 from meshwell.client import encode_body
-from meshwell.features import DEFAULT_FEATURE_SPEC
+from meshwell.gossip import decode_frame, decode_release
+from meshwell.learning.averaging import PROBE_COLUMN_COUNT
+from meshwell.learning.payload import CHANNEL_COUNT, decode_payload
 from meshwell.testbed.audit import ObservedLearner
-from meshwell.testbed.audit.traffic import _saturate_learner
+from meshwell.testbed.audit.traffic import _generate_columns, compute_auc
 from meshwell.testbed.cluster import ClusterSettings
-from meshwell.testbed.workload import StandardWorkload
 
-PHASE_S = 30
+SETTLING_ROUND_COUNT, MEASURED_ROUND_COUNT, ROW_COUNT = 50, 140, 300
 
 if __name__ == "__main__":
-    columns = StandardWorkload(1).generate_batch(0, 0.0, 300, np.random.default_rng(0))
-    body = encode_body({name: columns[name] for name in columns if name != "true_probability"})
-    quantizer, changes = Quantizer(DEFAULT_FEATURE_SPEC.field_sizes), ([], [])
+    columns, samples = _generate_columns(ROW_COUNT), []
     with ObservedLearner(ClusterSettings((1_500.0, 1_500.0))) as learner:
-        for is_saturated in (False, True, True, False):
-            if is_saturated:
-                _saturate_learner(learner.member, body, time.time() + PHASE_S)
-            else:
-                time.sleep(PHASE_S)
-            releases = [decode_frame(data).release for _, data in learner.take_observations()]
-            payloads = [decode_release(release).payload for release in releases if release]
-            parameters = np.array(list(map(quantizer.decode_parameters, payloads)))
-            changes[is_saturated].extend(np.abs(np.diff(parameters, axis=0)))
-    features = [{"all": np.mean(rows, 1), "bias": np.array(rows)[:, 0]} for rows in changes]
-    print(*compare_windows(*features, (1, 5, 25)), sep="\n")
+        producer = learner.client.create_producer("load")
+        for is_loaded in (False, True, False, True, True, False):
+            for round_index in range(SETTLING_ROUND_COUNT + MEASURED_ROUND_COUNT):
+                if round_index == SETTLING_ROUND_COUNT:
+                    learner.take_observations()
+                if is_loaded:
+                    columns["transaction_id"] = time.time_ns() // 1_000 + np.arange(ROW_COUNT)
+                    columns["event_time"] = np.full(ROW_COUNT, time.time())
+                    producer.send(encode_body(columns))
+                time.sleep(0.2)
+            for _, data in learner.take_observations():
+                release = decode_frame(data).release
+                payload = release and decode_release(release).payload
+                if payload and (message := decode_payload(payload)).indexes is not None:
+                    codes = np.frombuffer(message.codes, np.uint8).reshape(CHANNEL_COUNT, -1)
+                    samples.append((is_loaded, codes[1, PROBE_COLUMN_COUNT:].mean(), len(data)))
+    labels, curvatures, sizes = np.array(samples).T
+    print(f"{len(labels)} cycles; AUC of the mean curvature code, and of the size:")
+    print(compute_auc(curvatures, labels > 0), compute_auc(sizes, labels > 0))
