@@ -191,6 +191,8 @@ def _extract_features(frames: Float64Array, jitters_s: Float64Array) -> dict[str
         "span": gaps_s.sum(-1),
         **{f"gap_{index}": gaps_s[..., index] for index in range(OBSERVER_COUNT - 1)},
         "size": sizes.sum(-1),
+        # Sizes vary widely between cycles, but not between the later rounds of one.
+        "relative_size": (sizes - np.median(sizes, 1, keepdims=True)).sum(-1),
         "unacknowledged_count": unacknowledged_counts.sum(-1),
     }
     return {
