@@ -29,7 +29,7 @@ from meshwell.config import MEMBER_FILE_NAME, load_member_config
 from meshwell.config.creation import create_member
 
 INTERVAL_S, ROUND_COUNT, SENDER_COUNT = 0.2, 50, 8
-FRAME, RECORD, LOG_BYTES = bytes(11_400), bytes(4_100), 256 * 1024
+FRAME, RECORD, LOG_BYTES = bytes(1_700), bytes(4_100), 256 * 1024
 REQUEST = b"PUT /batch HTTP/1.1\r\nContent-Length: 11000\r\n\r\n" + bytes(11_000)
 RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"
 

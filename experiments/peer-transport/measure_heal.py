@@ -1,6 +1,7 @@
 """Acknowledgement latency, CPU and handshakes of real learners when a partition heals.
 
-`python measure_heal.py PYTHON SCENARIO` runs the release that PYTHON has installed.
+`python measure_heal.py PYTHON SCENARIO` runs the release that PYTHON has installed. Under
+`taskset` with three cores, a burst at all learners at once saturates them.
 """
 
 import asyncio
@@ -21,7 +22,6 @@ from meshwell.testbed.cluster.manifest import Placement
 from meshwell.testbed.workload import StandardWorkload
 
 MEMBER_COUNT, START_DELAY_S, DURATION_S = 64, 25, 70
-CORES = "29-31"  # Few, so that a burst at all learners at once saturates them.
 # The site of each group of members, and the times at which the partition starts and ends.
 SCENARIOS = {
     "halves": ((0, 1), (10, 50)),
@@ -83,9 +83,6 @@ def measure_heal(python, scenario):
             subprocess.Popen(
                 sites.create_command(
                     site,
-                    "taskset",
-                    "-c",
-                    CORES,
                     python,
                     __file__,
                     scenario,

@@ -1,7 +1,7 @@
 """CPU per round of links, frames and clocks, in 60 real learners without rows.
 
 A method's time excludes the timed methods that it calls, and includes the timer's own cost, which
-`do_nothing` shows for one call.
+`do_nothing` shows for one call. Run it with this directory in PYTHONPATH.
 """
 
 import collections

@@ -3,6 +3,8 @@
 import itertools
 import time
 
+import msgspec
+
 from meshwell.core import Learner
 from meshwell.gossip import decode_frame, encode_frame
 from meshwell.node.peer_network import PeerNetwork
@@ -32,7 +34,7 @@ def omit_frames_after_ingest(_member):
 def append_to_frames_after_ingest(get_suffix):
     def append_suffix(frames):
         yield [
-            (slot, encode_frame(decode_frame(data)._replace(state=get_suffix())))
+            (slot, encode_frame(msgspec.structs.replace(decode_frame(data), state=get_suffix())))
             for slot, data in frames
         ]
 

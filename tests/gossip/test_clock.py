@@ -1,5 +1,6 @@
 import random
 
+import msgspec
 import pytest
 
 from meshwell.gossip import Instant, RoundClock
@@ -144,7 +145,8 @@ def test_minority_of_liars_keeps_schedules_within_the_honest_clocks(shift_rounds
     mesh = Mesh([rng.uniform(-max_error_s, max_error_s) for _ in range(MEMBER_COUNT)])
     mesh.run_rounds(20)
     for slot in mesh.peers[0].overlay.neighbor_slots[:2]:
-        mesh.frame_changes[slot] = lambda frame: frame._replace(
+        mesh.frame_changes[slot] = lambda frame: msgspec.structs.replace(
+            frame,
             schedule_round=frame.schedule_round + shift_rounds,
             wall_s=frame.wall_s + 0.2 * shift_rounds,
         )

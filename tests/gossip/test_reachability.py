@@ -1,3 +1,4 @@
+import msgspec
 import pytest
 
 from meshwell.gossip.reachability import EPOCH_ROUND_COUNT, PAGE_SLOT_COUNT
@@ -26,7 +27,9 @@ def test_count_is_exact_and_frame_sizes_do_not_depend_on_the_roster(slot_count):
 
 def test_neighbor_cannot_raise_the_count_above_the_roster():
     mesh = Mesh([0] * 5)
-    mesh.frame_changes[1] = lambda frame: frame._replace(reachability=b"\0" + b"\xff" * 64)
-    mesh.frame_changes[2] = lambda frame: frame._replace(reachability=b"\xff" * 65)
+    mesh.frame_changes[1] = lambda frame: msgspec.structs.replace(
+        frame, reachability=b"\0" + b"\xff" * 64
+    )
+    mesh.frame_changes[2] = lambda frame: msgspec.structs.replace(frame, reachability=b"\xff" * 65)
     mesh.run_rounds(3 * EPOCH_ROUND_COUNT)
     assert get_counts(mesh) == {5}

@@ -1,5 +1,6 @@
 import math
 
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -25,7 +26,7 @@ def test_byte_layout_of_version_2():
         + bytes.fromhex("17000000 0900000000000000 fdffffffffffffff")
         + b"payloadstate"
     )
-    assert encode_frame(FRAME._replace(state=b"state")) == expected
+    assert encode_frame(msgspec.structs.replace(FRAME, state=b"state")) == expected
     assert decode_release(decode_frame(expected).release) == RELEASE
 
 
@@ -53,4 +54,4 @@ def test_other_version_is_refused(version):
 @pytest.mark.parametrize("wall_s", [math.nan, math.inf, -math.inf])
 def test_clock_that_is_not_finite_is_refused(wall_s):
     with pytest.raises(PeerProtocolError, match="wall_s"):
-        decode_frame(encode_frame(FRAME._replace(wall_s=wall_s)))
+        decode_frame(encode_frame(msgspec.structs.replace(FRAME, wall_s=wall_s)))

@@ -56,7 +56,7 @@ def rewrite_releases(rewrite_release):
         if not frame.release:
             return data
         release = encode_release(rewrite_release(decode_release(frame.release)))
-        return encode_frame(frame._replace(release=release))
+        return encode_frame(msgspec.structs.replace(frame, release=release))
 
     def run_and_rewrite(run_round, *arguments):
         output = run_round(*arguments)

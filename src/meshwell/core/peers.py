@@ -42,11 +42,13 @@ class Peers:
     ) -> None:
         self.member_ids = {member.slot: member.id for member in alliance.members}
         self.alliance_version = alliance.version
-        linkable_ids = {
-            slot: member_id
-            for slot, member_id in self.member_ids.items()
-            if member_id not in blocked_members or slot == self._own_slot
-        }
+        linkable_ids = self.member_ids
+        if blocked_members:
+            linkable_ids = {
+                slot: member_id
+                for slot, member_id in linkable_ids.items()
+                if member_id not in blocked_members or slot == self._own_slot
+            }
         self.overlay.set_roster(alliance.alliance_id, alliance.ring_count, linkable_ids)
         self.reachability.set_roster(list(self.member_ids))
         declared_rates, noise_multipliers = np.zeros((2, max(self.member_ids) + 1))

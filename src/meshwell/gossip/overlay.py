@@ -12,7 +12,7 @@ import hashlib
 import heapq
 import itertools
 from array import array
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import lru_cache
 
 import msgspec
@@ -62,7 +62,7 @@ class Overlay:
         self.neighbor_links: list[Link] = []
         self.subscriber_slots: list[int] = []
         self._candidate_lists: list[Sequence[int]] = []  # per ring and direction, nearest first
-        self._permitted_slots: frozenset[int] = frozenset()
+        self._permitted_slots: Collection[int] = ()  # including our own
         self._dialing_slots: set[int] = set()
         self._attempt_ticks: dict[int, int] = {}  # when a dial or a link last started
         self._failure_ticks: dict[int, int] = {}  # when a needed dial or link last ended
@@ -77,13 +77,13 @@ class Overlay:
     def set_roster(self, alliance_id: str, ring_count: int, member_ids: Mapping[int, str]) -> None:
         """Set the members that may be linked, by slot, including this learner."""
         self.is_settled = False
-        self._permitted_slots = frozenset(member_ids) - {self._own_slot}
+        self._permitted_slots = member_ids
         self._candidate_lists = []
         for ring in range(ring_count):
             order = _order_ring(alliance_id, ring, tuple(member_ids.items()))
             index = order.index(self._own_slot)
             successors = array("H", itertools.chain(order[index + 1 :], order[:index]))
-            self._candidate_lists += [successors, successors[::-1]]
+            self._candidate_lists += [successors, memoryview(successors)[::-1]]
 
     def open_link(self, slot: int, tick: int) -> bool:
         """Start a link, replacing any earlier one. Return False if it is refused."""
@@ -92,8 +92,10 @@ class Overlay:
             self._dial_limit = MAX_DIAL_COUNT
         is_expected = slot in self._dialing_slots or slot in self.links
         self._dialing_slots.discard(slot)
-        if slot not in self._permitted_slots or (
-            len(self.links) >= MAX_OPEN_LINK_COUNT and not is_expected
+        if (
+            slot == self._own_slot
+            or slot not in self._permitted_slots
+            or (len(self.links) >= MAX_OPEN_LINK_COUNT and not is_expected)
         ):
             return False
         self.links[slot] = Link(tick)
@@ -163,7 +165,7 @@ class Overlay:
         self._skipped_slots, self._is_search_pending = set(), False
         found_slots = [self._find_nearest(iter(slots), tick) for slots in self._candidate_lists]
         selected = self.selected_slots = {slot for slot in found_slots if slot is not None}
-        is_small_roster = len(self._permitted_slots) < SMALL_ROSTER_SIZE
+        is_small_roster = len(self._permitted_slots) <= SMALL_ROSTER_SIZE
         # A pending search may yet supply the missing neighbors, so no further member is dialed.
         usable_slots = self.links if self._is_search_pending else self._permitted_slots
         for slots in self._candidate_lists[:2] * (MIN_DEGREE // 2):

@@ -8,6 +8,8 @@ import math
 import struct
 from typing import NamedTuple
 
+import msgspec
+
 from meshwell.errors import MeshwellError
 
 WIRE_VERSION = 2
@@ -23,7 +25,7 @@ class PeerProtocolError(MeshwellError):
     """A peer broke the protocol. The link must be closed; the learner is unaffected."""
 
 
-class Frame(NamedTuple):
+class Frame(msgspec.Struct, frozen=True, gc=False):
     sequence: int  # counts the frames of this link from 1
     acknowledged_sequence: int  # the highest `sequence` received on this link
     schedule_round: int

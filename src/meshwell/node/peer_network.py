@@ -73,8 +73,9 @@ class PeerNetwork:
         learner = self._learner
         for slot, connection in list(self._connections.items()):
             try:
-                for frame in connection.stream.read_frames(learner.max_frame_bytes):
-                    if not self._frame_buckets[slot].take_token():
+                frames = connection.stream.read_frames(learner.max_frame_bytes)
+                for index, frame in enumerate(frames):
+                    if index and not self._frame_buckets[slot].take_token():
                         raise PeerProtocolError(f"over {MAX_FRAMES_PER_ROUND} frames per round")
                     learner.receive_frame(slot, frame, now)
             except (OSError, PeerProtocolError) as error:
@@ -206,7 +207,8 @@ class PeerNetwork:
         if current is not None:
             self._close_connection(slot)
         self._connections[slot] = connection
-        frames_per_s = MAX_FRAMES_PER_ROUND / self._round_interval_s
+        # The first frame of a round needs no token.
+        frames_per_s = (MAX_FRAMES_PER_ROUND - 1) / self._round_interval_s
         self._frame_buckets[slot] = TokenBucket(frames_per_s, FRAME_BURST_COUNT)
         if not connection.stream.tls.server_side:
             self._rekey_timers[slot] = asyncio.get_running_loop().call_later(

@@ -7,6 +7,7 @@ import random
 from collections.abc import Callable
 from functools import cached_property, partial
 
+import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
@@ -122,8 +123,10 @@ class Attacker:
         if frame.release and (release := decode_release(frame.release)).payload:
             forged = self.forge_payload(payload.decode_payload(release.payload))
             release = release._replace(payload=payload.encode_payload(forged))
-            frame = frame._replace(release=encode_release(release))
-        return frame._replace(state=frame.state and self._rewrite_state(frame.state))
+            frame = msgspec.structs.replace(frame, release=encode_release(release))
+        return msgspec.structs.replace(
+            frame, state=frame.state and self._rewrite_state(frame.state)
+        )
 
     def forge_payload(self, message: Payload) -> Payload:
         if message.indexes is not None:
@@ -258,7 +261,7 @@ class StateAttacker(Attacker):
 
     def forge_frame(self, frame: Frame) -> Frame:
         if frame.state == b"":
-            frame = frame._replace(state=self._state.encode_part())
+            frame = msgspec.structs.replace(frame, state=self._state.encode_part())
         return super().forge_frame(frame)
 
     def forge_state(self, table: Float32Array, columns: IntArray) -> None:
@@ -275,8 +278,9 @@ class MetadataAttacker(Attacker):
                 round=choose((0, MAX_UINT64)),
                 schedule_round=choose((-MAX_INT64, frame.schedule_round, MAX_INT64)),
             )
-            frame = frame._replace(release=encode_release(release))
-        return frame._replace(
+            frame = msgspec.structs.replace(frame, release=encode_release(release))
+        return msgspec.structs.replace(
+            frame,
             is_contributor=True,
             is_selected=True,
             needs_state=True,
