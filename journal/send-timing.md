@@ -87,7 +87,7 @@ The loop's timer also fails at the task. A saturated loop fired it a median of 1
 ### The distribution
 
 The figures are AUCs of a replayed minute for two neighbors, from short runs on a busy machine. They
-guided the design; [the audit](../docs/privacy-audit.md#two-neighbors) has the result.
+guided the design.
 
 | Design | Finding |
 | --- | --- |
@@ -125,3 +125,19 @@ The audit now has six observers, because two links would share the 20 ms as a si
 - Active probes. A handshake is answered at once. A neighbor can also time its frames so that the
   acknowledgement shows when the sockets were read, and the time from there to the send is the round's
   CPU time. Neither was measured. Closing them needs the peer sockets in a process of their own.
+
+## The gaps were removed
+
+The gaps hid a load that the content shows. `experiments/send-timing/frame_content.py` alternates one
+learner between no rows and 1,500 per second. The mean curvature code of one frame, with no training,
+tells them apart with an AUC of 0.89 (124 cycles); the frame's size gives 0.48. Frames now leave back to
+back, and the [audit](../docs/privacy-audit.md#traffic) looks for one transaction.
+
+That audit passed for three wrong reasons before it was right:
+
+- Trials had three rounds, but rows enter the mechanism once in seven. A trial is now one cycle long.
+- Sizes vary between cycles by much more than a planted byte. They are now also compared within a cycle.
+- The observers echoed the learner's round. Its phase correction could follow that echo, so that frames
+  were counted in the wrong trial. A full run gave 0.495 idle and 0.489 saturated, while a planted delay
+  of 2 ms per link went undetected. Observers now use their own clock, and the audit refuses frames that
+  are out of alignment.

@@ -1,3 +1,4 @@
+# Runs at commit 626a5fe (release 0.2.0).
 """CPU per round of process-level variants, side by side in one cluster.
 
     python experiments/cpu-per-round/compare_variants.py MEMBER_COUNT VARIANT...

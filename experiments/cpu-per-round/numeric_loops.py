@@ -1,3 +1,4 @@
+# Runs at commit 626a5fe (release 0.2.0).
 """Microseconds per round of each numeric loop, cycling through many learners' states.
 
     python experiments/cpu-per-round/numeric_loops.py LEARNER_COUNT [--small-pages]
@@ -12,13 +13,13 @@ import sys
 import time
 
 import numpy as np
+
 from meshwell.consensus import Mixer, NeighborRelease, Quantizer, SnapshotAverage, StepRule
 from meshwell.consensus.schedule import MemberScale
-from meshwell.core.shared_model import SharedModel
-from meshwell.local_model import LocalModel
-
 from meshwell.core.ingest import pack_indexes
+from meshwell.core.shared_model import SharedModel
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.local_model import LocalModel
 from meshwell.privacy import Accountant, ResidualMechanism, SystemRandomSource
 from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
 

@@ -1,3 +1,4 @@
+# Runs at commit 626a5fe (release 0.2.0).
 """Dropped: prefetch the Python objects that one traced call touched, before each later call.
 
 Pass `install_prefetch` as a cluster's `learner_hook`. The offsets are those of CPython 3.11.

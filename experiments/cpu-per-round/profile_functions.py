@@ -1,3 +1,4 @@
+# Runs at commit 626a5fe (release 0.2.0).
 """User-mode microseconds per round by Python function, in a real cluster with cold caches.
 
     python experiments/cpu-per-round/profile_functions.py MEMBER_COUNT

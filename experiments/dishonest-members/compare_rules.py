@@ -1,3 +1,4 @@
+# Runs at commit 626a5fe (release 0.2.0).
 """The mixing rules that lost, run on the product's learners beside the rule that won.
 
 Usage: python compare_rules.py MEMBER_COUNT ROUND_COUNT SEED [RULE ...]
@@ -7,8 +8,8 @@ import sys
 from unittest import mock
 
 import numpy as np
-from meshwell.consensus import Mixer
 
+from meshwell.consensus import Mixer
 from meshwell.testbed.attacks import create_adversary, get_target_index
 from meshwell.testbed.evaluation import create_evaluator, get_evaluation_rounds
 from meshwell.testbed.simulation import SimulationSettings, run_simulation

@@ -1,3 +1,4 @@
+# Runs at commit 626a5fe (release 0.2.0).
 """Start-up cost of one learner: per-member TLS contexts against one context for the whole roster.
 
 Usage: python measure.py DIRECTORY. The first run creates 1,000 members there.
@@ -10,9 +11,14 @@ from pathlib import Path
 
 import psutil
 
-from meshwell.config import PeerTls, load_alliance, load_member_config, save_alliance
-from meshwell.config.building import build_alliance
-from meshwell.config.creation import create_member
+from meshwell.config import (
+    PeerTls,
+    build_alliance,
+    create_member,
+    load_alliance,
+    load_member_config,
+    save_alliance,
+)
 from meshwell.config.succession import verify_alliance
 
 

@@ -1,3 +1,4 @@
+# Runs at commit 626a5fe (release 0.2.0).
 """The AUC of a minute of send times under each part of the jitter. See journal/send-timing.md.
 
 The lateness is drawn from gamma distributions with the means and deviations of a real learner.
@@ -6,6 +7,7 @@ The lateness is drawn from gamma distributions with the means and deviations of 
 from unittest.mock import patch
 
 import numpy as np
+
 from meshwell.protocol import jitter
 from meshwell.testbed.audit.replay import LatenessTrace, compare_replays
 

@@ -1,3 +1,4 @@
+# Runs at commit 626a5fe (release 0.2.0).
 """Run `meshwell bench` and print its latencies, and the machine's load, for each time window.
 
 Usage: python timeline.py WINDOW_S BENCH_OPTION...
@@ -18,8 +19,8 @@ import time
 from pathlib import Path
 
 import numpy as np
-from meshwell.testbed.bench.member_record import load_member_record
 
+from meshwell.testbed.bench.member_record import load_member_record
 from meshwell.testbed.bench.settings import load_run
 from meshwell.testbed.records import LOG_FILE_NAME, BatchEvent, get_snapshot_path
 

@@ -36,7 +36,7 @@ def test_frames_that_a_transaction_suppresses_are_detected():
 @pytest.mark.parametrize("shift", [0.0, 0.08])
 def test_regression_combines_features_that_are_weak_alone(shift):
     rng = np.random.default_rng(0)
-    labels, frames = rng.random(20_000) < 0.5, rng.normal(10, 1, (20_000, 3, 6, 3))
+    labels, frames = rng.random(20_000) < 0.5, rng.normal(10, 1, (20_000, 7, 6, 3))
     frames[labels, :, :, 1:] += shift
     result = evaluate_trials([TrialRecord(labels, frames, 0.0)], rng)
     assert result.is_violation == (shift > 0)

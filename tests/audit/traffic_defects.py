@@ -44,10 +44,11 @@ def append_to_frames_after_ingest(get_suffix):
 def _change_sends_after_ingest(group_frames):
     submit_batch, send_frames, remaining_rounds = Learner.submit_batch, PeerNetwork.send_frames, 0
 
-    def record_batch(*arguments):
+    def record_batch(learner, request, on_done):
         nonlocal remaining_rounds
-        remaining_rounds = CHANGED_ROUND_COUNT
-        submit_batch(*arguments)
+        if not request.producer_id.startswith("load-"):  # the audit's saturating producers
+            remaining_rounds = CHANGED_ROUND_COUNT
+        submit_batch(learner, request, on_done)
 
     def send_changed_frames(network, frames):
         nonlocal remaining_rounds

@@ -13,7 +13,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import NamedTuple, Self
 
-from meshwell.config import ConfigWatcher
+from meshwell.config import Alliance, ConfigWatcher
 from meshwell.errors import MeshwellError
 from meshwell.gossip import Frame, decode_frame, encode_frame
 from meshwell.node.counters import TransportCounters
@@ -114,7 +114,7 @@ async def _observe_learner(config_path: Path, record: Callable[[Observation], No
     while True:
         with contextlib.suppress(OSError), await connect_socket(*address) as peer_socket:
             connection = await authenticator.authenticate_outbound(peer_socket, LEARNER_SLOT)
-            await _answer_frames(connection.stream, record)
+            await _answer_frames(connection.stream, watcher.alliance, record)
         await asyncio.sleep(REDIAL_INTERVAL_S)
 
 
@@ -127,7 +127,9 @@ def _read_arrival_time_s(connection: socket.socket) -> float:
     return float(seconds + nanoseconds / 1e9)
 
 
-async def _answer_frames(stream: FrameStream, record: Callable[[Observation], None]) -> None:
+async def _answer_frames(
+    stream: FrameStream, alliance: Alliance, record: Callable[[Observation], None]
+) -> None:
     """Acknowledge each frame. Send no release, so that the learner's state is its own steps."""
     sequences = itertools.count(1)
     stream.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
@@ -137,10 +139,12 @@ async def _answer_frames(stream: FrameStream, record: Callable[[Observation], No
         for data in stream.read_frames(MAX_FRAME_BYTES):
             record(Observation(arrival_s, data))
             frame = decode_frame(data)
+            # An echo of the learner's round would let its phase correction drift without bound.
+            elapsed_s = arrival_s - alliance.genesis_time_s
             reply = Frame(
                 sequence=next(sequences),
                 acknowledged_sequence=frame.sequence,
-                schedule_round=frame.schedule_round,
+                schedule_round=round(elapsed_s / alliance.schedule.round_interval_s),
                 wall_s=arrival_s,
                 is_contributor=True,
                 is_selected=True,

@@ -37,6 +37,7 @@ OBSERVER_COUNT = 6  # the default degree
 TRIAL_ROUND_COUNT = CYCLE_ROUND_COUNT
 DUE_ROUND_INDEX = 3  # leaves time for the request before it, and for the watermark's lag after it
 MIN_TRIAL_COUNT = 20
+MIN_ALIGNED_SHARE = 0.8  # Frames that fall into the wrong trial would hide a leak.
 PRODUCER_COUNT = 4  # of the saturating load, each with one request in flight
 # The deviation added to each arrival time, for the paths to six institutions and their clocks.
 NETWORK_JITTER_S = 50e-6
@@ -119,6 +120,11 @@ def record_trials(settings: TrafficSettings, learner_hook: LearnerHook | None) -
                     )
         cpu_share = process.cpu_percent() / 100
         late_count = learner.client.get_status()["late_row_count"]
+    if (aligned_share := 1 - np.mean(np.abs(frames[..., 0]) > 2 * interval_s)) < MIN_ALIGNED_SHARE:
+        raise AuditError(
+            f"{aligned_share:.0%} of the frames arrived within two rounds of their round's start, "
+            f"expected {MIN_ALIGNED_SHARE:.0%}; raise the round interval"
+        )
     trials = frames.reshape(settings.trial_count, TRIAL_ROUND_COUNT, OBSERVER_COUNT, -1)
     is_complete = np.isfinite(trials).all((1, 2, 3))
     if is_complete.sum() < MIN_TRIAL_COUNT:
