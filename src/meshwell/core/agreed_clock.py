@@ -4,6 +4,7 @@ import math
 
 from meshwell.gossip import Instant, RoundClock
 from meshwell.gossip.clock import TOLERANCE_ROUNDS, TOLERANCE_S
+from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import RoundTime
 
 
@@ -16,6 +17,8 @@ class AgreedClock:
         self.tolerance_s = max(TOLERANCE_S, TOLERANCE_ROUNDS * round_interval_s)
         self._offset_s = (last_agreed_s or now.wall_s) - now.monotonic_s
         self._start_s, self._jump_count = now.monotonic_s, 0
+        self._max_gap_s = CYCLE_ROUND_COUNT * round_interval_s + self.tolerance_s
+        self._last_time_s = math.inf  # the last agreed time of this process
 
     def detect_jump(self, clock: RoundClock, now: Instant) -> bool:
         """A jump may be a resumed memory image, so it counts as a new start."""
@@ -33,4 +36,9 @@ class AgreedClock:
         # Votes are in whole milliseconds.
         round_count = math.floor((agreed_s + 1e-3 - self._genesis_time_s) / self.round_interval_s)
         time_s = self._genesis_time_s + round_count * self.round_interval_s
+        if time_s - self._last_time_s > self._max_gap_s:
+            # A standby may have run during the pause or isolation, so `time_s` is a new start.
+            uptime_s = agreed_s - time_s
+            self._start_s = now.monotonic_s - uptime_s
+        self._last_time_s = time_s
         return RoundTime(time_s, True, uptime_s - (agreed_s - time_s))

@@ -120,7 +120,6 @@ class Learner:
         self._events: list[Event] = []
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
         self._state_update_tick = 0
-        self._start_round = max(record.reserved_round, self.schedule_round + record.round_offset)
         self._has_stored_model = record.reserved_round > 0 and not record.is_state_lost
         self.apply_settings(settings, alliance)
         self.request_checkpoint()  # stores the identity, and bounds replay in a restart loop
@@ -141,7 +140,7 @@ class Learner:
     def scoring_round(self) -> int | None:
         """The round to report with scores of the local model, or None if it must not score."""
         if self.published_round is None and self._has_stored_model:
-            return self._start_round
+            return self._rounds.first_round  # The clock is not yet confirmed, and may be ahead.
         return self.published_round
 
     @property

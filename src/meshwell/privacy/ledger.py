@@ -25,7 +25,7 @@ class SpendLedger:
         self.durable = stored
         # What the next record will say. It is never behind `durable`.
         self.draft = replace(stored, noise_multiplier=noise_multiplier, unfenced_producers=())
-        self.fence_s: float = stored.fence_s
+        self.fence_s = stored.fence_s
         self.wall_s = 0.0  # at the latest round, corrected by the neighbors' clocks
         self.last_release_round = stored.last_release_round
         self.has_failed, self.release_count = False, 0
@@ -67,7 +67,7 @@ class SpendLedger:
         self._is_write_due |= self.has_failed and self._in_flight is None
         if not self.draft.fence_s:
             latest_s = own_wall_s if now.is_agreed else max(own_wall_s, wall_s)
-            self.fence_s = max(1, int(latest_s - now.uptime_s))
+            self.fence_s = max(1.0, latest_s - now.uptime_s)
             if now.is_agreed:
                 self.update_draft(fence_s=self.fence_s)
 

@@ -33,7 +33,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     watermarks_s: tuple[UnixTime, UnixTime, UnixTime] = (0.0, 0.0, 0.0)
     share_delays_s: tuple[Magnitude, Magnitude, Magnitude] = (0.0, 0.0, 0.0)
     agreed_time_s: Count = 0  # the latest on which the own and the neighbors' clocks agreed
-    fence_s: Count = 0  # Rows up to this time are fenced. 0 until the clocks first agree.
+    fence_s: UnixTime = 0.0  # Rows up to this time are fenced. 0 until the clocks first agree.
     round_offset: Count = 0  # round numbers minus the rounds since genesis
     is_state_lost: bool = False  # The stored model is older than one that was served.
     unfenced_producers: tuple[str, ...] = ()  # by this record, until the process ends

@@ -12,7 +12,7 @@ class RoundTime(NamedTuple):
     time_s: float  # Unix time
     # Whether the own clock and the neighbors' median agree, and neither is earlier than `time_s`.
     is_agreed: bool
-    uptime_s: float  # at `time_s`, since the process started or its clocks last jumped
+    uptime_s: float  # at `time_s`, since the process started or resumed, or its clocks jumped
 
 
 class Watermark:
