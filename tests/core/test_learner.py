@@ -129,6 +129,8 @@ def test_noise_is_not_a_function_of_the_keys_the_disk_or_the_round(tmp_path, mon
         for start in range(len(noise) - 12)
     ]
     assert len(set(runs)) == len(runs)
+    draws = [np.ravel(close_windows(item, np.arange(20_000))) for item in noise_by_mechanism]
+    assert np.abs(np.corrcoef(draws) - np.eye(4)).max() < 0.05  # 12 standard deviations
 
 
 def test_blocked_member_is_dropped(network):

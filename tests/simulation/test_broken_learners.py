@@ -16,6 +16,7 @@ from meshwell.storage import BatchLog
 from meshwell.testbed import faults
 from meshwell.testbed.records import CANARY_TEXT
 from meshwell.testbed.simulation import SimulationSettings, run_simulation
+from meshwell.testbed.simulation.liveness import check_liveness
 from meshwell.testbed.simulation.process import SeededRandomSource
 from tests.simulation.support import get_violations, start_simulation
 
@@ -122,6 +123,10 @@ def test_noise_from_a_fixed_seed(expect_violation):
     expect_violation("P1", "0 fresh random bytes", SharedModel, "__init__", use_own_source)
 
 
+def test_releases_that_bypass_the_mechanism(expect_violation):
+    expect_violation("P1", "follow no output", SharedModel, "_start_cycle", lambda *_: b"")
+
+
 def test_send_before_sync(expect_violation):
     def treat_record_as_durable(take_record, ledger, *arguments):
         record = take_record(ledger, *arguments)
@@ -209,7 +214,23 @@ def test_learner_that_does_not_recover(monkeypatch, owner, name, result, message
     assert any(message in violation.message for violation in run_simulation(settings).violations)
 
 
-def test_snapshots_that_stay_apart_after_a_heal(monkeypatch):
+@pytest.mark.parametrize(("offset_s", "is_exempt"), [(5, False), (3_600, True)])
+def test_wait_for_jointly_advanced_clocks_must_end(monkeypatch, offset_s, is_exempt):
+    monkeypatch.setattr(RowScheduler, "take_due_rows", lambda *_: [])
+    monkeypatch.setattr(RowScheduler, "is_behind_watermarks", lambda *_: True)
+    advances = [
+        faults.ClockFault(members=[slot], start_round=10, duration_rounds=10, offset_s=offset_s)
+        for slot in ALL_SLOTS
+    ]
+    with start_simulation(len(ALL_SLOTS), advances) as simulation:
+        simulation.run_rounds(200)
+        reports = dict(enumerate(simulation.get_reports()))
+        violations = check_liveness(simulation.settings, advances, reports, 200)
+    assert any("no row was shared" in item.message for item in violations) != is_exempt
+
+
+@pytest.mark.parametrize("defect", ["shifted_snapshot", "dropped_payloads"])
+def test_snapshots_that_stay_apart_after_a_heal(monkeypatch, defect):
     get_snapshot = Learner.get_snapshot
 
     def shift_one_member(learner):
@@ -217,6 +238,9 @@ def test_snapshots_that_stay_apart_after_a_heal(monkeypatch):
         snapshot.parameters[0] += 0.3 * (learner.get_status().member_id == "member-0001")
         return snapshot
 
-    monkeypatch.setattr(Learner, "get_snapshot", shift_one_member)
+    if defect == "shifted_snapshot":
+        monkeypatch.setattr(Learner, "get_snapshot", shift_one_member)
+    else:
+        monkeypatch.setattr(SharedModel, "receive_payload", lambda *_: None)
     settings = SimulationSettings(4, 30, 0, "small", faults="partition-half", fault_round_count=10)
     assert any("not met" in violation.message for violation in run_simulation(settings).violations)

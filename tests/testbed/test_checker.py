@@ -81,7 +81,8 @@ CORRECT_ENDINGS = {
 DEFECTS = [
     ("P1", "a frame contains a canary", [records.CanaryFound(1.0, "a frame")]),
     ("P1", "1 rows entered the mechanism without", [send_release(3, mechanism_row_count=5)]),
-    ("P1", "follow no output", [send_release(index) for index in range(3, 1_003)]),
+    ("P1", "follow no output", [send_release(index) for index in range(3, 104)]),
+    ("P1", "follow no output", [send_release(index) for index in range(1_000, 2_000)]),
     ("P1", "with 7 fresh", [send_release(3, random_byte_count=87, noised_value_count=11)]),
     ("P1", "codes [2, 2]", [share_rows({12: 2})]),
     ("P1", "codes [2, 2]", [DISK_LOSS, *RESTART, share_rows({12: 2})]),

@@ -46,6 +46,11 @@ def test_noise_costs_almost_nothing_with_nothing_to_learn(epsilon, fraud_rate, r
     assert compute_true_shares(workload, rounds, snapshots).min() > -5 * MAX_LOSS_SHARE
 
 
+def test_local_model_keeps_up_with_the_snapshot_and_with_training_alone():
+    table = STUDIES["local-model"].run(StudySettings(5, 900, 3, 1))
+    assert [row[2] for row in table.rows] == [1.0] * 4  # the share of members within 1%
+
+
 def test_regret_shrinks_on_a_stationary_stream_within_the_cap():
     rows = STUDIES["regret"].run(StudySettings(5, 1_500, 0, 1)).rows
     _, regrets, average_regrets, epsilons = zip(*rows, strict=True)
@@ -54,7 +59,7 @@ def test_regret_shrinks_on_a_stationary_stream_within_the_cap():
     assert 0 < float(epsilons[-1]) <= 4
 
 
-@pytest.mark.parametrize("name", ["curves", "local-model", "credit-unions", "budgets", "campaigns"])
+@pytest.mark.parametrize("name", ["curves", "credit-unions", "budgets", "campaigns"])
 def test_study_prints_a_table(name, tmp_path):
     arguments = ["study", name, "--members", "5", "--rounds", "300", "--plots", str(tmp_path)]
     result = CliRunner().invoke(root_command, [*arguments, "--workers", "2"])

@@ -16,7 +16,8 @@ from meshwell.testbed.records import Entry
 
 MAX_STORED_VIOLATION_COUNT = 5  # per member and promise
 MIN_RANDOM_BYTES_PER_VALUE = 8
-MAX_RELEASES_WITHOUT_NOISE = 1_000  # two of the intercept's longest windows
+# Windows lengthen with the alliance's age, so the limit grows to two of the intercept's longest.
+MIN_NOISELESS_RELEASE_LIMIT, MAX_NOISELESS_RELEASE_LIMIT = 50, 1_000
 TRANSACTION_CODE, FRAUD_REPORT_CODE = 2, 3  # Codes 0 and 1 are rows with a label.
 RELATIVE_TOLERANCE = 1e-9
 SNAPSHOT_HISTORY_LENGTH = 1_000
@@ -74,7 +75,8 @@ class _LeakCheck:
         self._noiseless_count = 0 if value_count else self._noiseless_count + 1
         if byte_count < MIN_RANDOM_BYTES_PER_VALUE * value_count:
             yield f"{value_count} values left the mechanism with {byte_count} fresh random bytes"
-        if self._noiseless_count > MAX_RELEASES_WITHOUT_NOISE:
+        limit = min(MIN_NOISELESS_RELEASE_LIMIT + release.round // 2, MAX_NOISELESS_RELEASE_LIMIT)
+        if self._noiseless_count > limit:
             yield f"{self._noiseless_count} releases follow no output of the mechanism"
 
     def find_repeated_ids(self) -> Iterator[tuple[float, str]]:

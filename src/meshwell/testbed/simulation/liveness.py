@@ -28,8 +28,8 @@ def check_liveness(
         if report.status and report.status.state is not LearnerState.EXHAUSTED
     }
     connected_slots = _find_connected_slots(contributors)
-    advanced_slots = _find_jointly_advanced_slots(faults)
     interval_s = settings.schedule.round_interval_s
+    advanced_slots = _find_jointly_advanced_slots(faults, round_index, interval_s)
     # The network's time can be as wrong as the clocks that were never repaired.
     lasting_error_s = max(
         (
@@ -72,9 +72,17 @@ def check_liveness(
     ]
 
 
-def _find_jointly_advanced_slots(faults: Sequence[Fault]) -> set[int]:
-    """Members whose clocks are ahead together can confirm, and so use up, a future time."""
-    advances = [f for f in select_faults(faults, ClockFault) if f.offset_s > 0 and f.members]
+def _find_jointly_advanced_slots(
+    faults: Sequence[Fault], round_index: int, interval_s: float
+) -> set[int]:
+    """Members whose clocks are ahead together confirm a future time, and must then wait for it."""
+    advances = [
+        fault
+        for fault in select_faults(faults, ClockFault)
+        if fault.offset_s > 0 and fault.members
+        if fault.end_round is None
+        or round_index < fault.end_round + fault.offset_s / interval_s + MAX_SHARING_AGE_ROUNDS
+    ]
     return {
         slot
         for first, second in combinations(advances, 2)
