@@ -49,7 +49,7 @@ def test_attack_has_bounded_effect_and_breaks_no_promise(name, control):
         assert not status.is_rollback_unresolved
         assert status.epsilon_spent == pytest.approx(expected.epsilon_spent, rel=0.02)
         assert (status.state, status.round) == (expected.state, expected.round)
-        assert status.reachable_member_count >= SETTINGS.member_count - (name == "metadata")
+        assert 0 <= SETTINGS.member_count - status.reachable_member_count <= (name == "metadata")
     limited_slots = get_limited_slots(reports)
     assert set(limited_slots) <= {0}
     assert len(limited_slots) >= 4 or name not in REPORTED_ATTACKS
