@@ -118,6 +118,9 @@ class Benchmark:
         columns["event_time"] = np.full(row_count, event_time)
         return {name: values.tolist() for name, values in columns.items()}
 
+    def close(self):
+        self._pool.shutdown()
+
     def count_transactions(self):
         return self._client.get_status()["transaction_count"]
 
@@ -265,6 +268,7 @@ def main(core, repeats, duration_s, file_rows, peer_python, seed):
             )
             for table, row, column, value in results:
                 tables[table][row][column].append(value)
+        benchmark.close()
     print_tables(tables)
 
 

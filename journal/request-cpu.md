@@ -62,3 +62,19 @@ be about met. A lazy import would only hide that until the first scrape, so the 
 
 Under a profiler, a restart spends 0.02 s on a roster of 1,000, which holds no signature check,
 0.07 s on the encoder and 0.1 s on replaying 300 batches. The imports take 0.3 to 0.5 s.
+
+## Result
+
+Three alternating runs of `benchmarks/daemon.py`, at a load average of 27:
+
+| | Now | 0.2.0 |
+| --- | --- | --- |
+| Score at 20/s, µs | 612, 466, 389 | 578, 406, 389 |
+| Repeated batch, µs | 882, 946, 644 | 604, 418, 431 |
+| Private memory, MB | 39.1, 40.2, 40.2 | 42.8, 42.7, 42.8 |
+| PSS of 32 forked learners, MB | 23.4, 23.5, 23.4 | 19.2, 19.0, 19.1 |
+| Restart, ms | 625, 508, 803 | 424, 299, 560 |
+
+`benchmarks/throughput.py` found what the ten-minute benchmark could not: past a million remembered
+ids, each new id cost a disk read, and 300-row batches fell to 70,000 rows/s. Filters for every
+segment brought that to about 160,000. 0.2.0, which remembered no ids, had 600,000.
