@@ -62,7 +62,7 @@ class Calibration:
             # The declared rate stands until the evidence against it exceeds its uncertainty.
             change = state.weights.item(0) - declared_logit
             square = max(0.0, math.exp(state.log_variances[0]) - CERTAIN_VARIANCE) ** 2
-            return state.weights.item(0) - change * square / (square + change**4 / 16 + 1e-12)
+            return state.weights.item(0) - change * square / (square + change**4 / 30 + 1e-12)
         # The declared delay may be wrong too, but the rate is at least that reported so far.
         log_share, mean_logit = (
             self._compute_log_share(self.age_cycles / 2),

@@ -97,7 +97,9 @@ class StateUpdater:
         max_variances = constants.MAX_VARIANCE_GROWTH * prior.variances
         max_variances += fields.max_steps[windows.field_indexes] ** 2
         variances = variances.clip(MIN_VARIANCE, np.minimum(max_variances, constants.MAX_VARIANCE))
-        steps -= constants.WEIGHT_DECAY * prior.durations * prior.weights
+        # An idle alliance keeps its model, because nothing would correct the sum of the decays.
+        activities = np.minimum(1, windows.volumes)
+        steps -= constants.WEIGHT_DECAY * activities * prior.durations * prior.weights
         state.weights[indexes] = (state.weights[indexes] + steps).clip(MIN_WEIGHT, MAX_WEIGHT)
         state.log_variances[indexes] = np.log(variances)
         state.log_exposures[indexes] += steps
