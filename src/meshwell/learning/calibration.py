@@ -22,7 +22,11 @@ MEAN_LOGIT_ERROR = 0.4
 
 
 class Calibration:
-    """Keeps its numbers in the shared state, so that a joining learner gets them too."""
+    """Keeps its numbers in the shared state, so that a joining learner gets them too.
+
+    They are the logs of the mean odds, of the age and of the mean volume. While the age is 1, the
+    last is the lowest log variance that the labelled intercept has had.
+    """
 
     def __init__(
         self, state: SharedState, planner: WindowPlanner, label_delay_cycles: float
@@ -40,6 +44,8 @@ class Calibration:
         """`excess` is the ratio of reported to predicted frauds, minus 1."""
         state, age_cycles = self._state, self.age_cycles
         if state.intercept_index == 0:
+            if age_cycles == 1:
+                state.calibration[2] = min(state.calibration[2], state.log_variances[0])
             return
         log_share, next_log_share = (self._compute_log_share(age_cycles + k) for k in (0, 1))
         mean_logit, _, log_mean_volume = (state.calibration + self._remainders).tolist()
@@ -61,7 +67,7 @@ class Calibration:
         if state.intercept_index == 0 or self.age_cycles == 1:
             # The declared rate stands until the evidence against it exceeds its uncertainty.
             change = state.weights.item(0) - declared_logit
-            square = max(0.0, math.exp(state.log_variances[0]) - CERTAIN_VARIANCE) ** 2
+            square = max(0.0, math.exp(min(state.calibration[2], state.log_variances[0])) - CERTAIN_VARIANCE) ** 2
             return state.weights.item(0) - change * square / (square + change**4 / 30 + 1e-12)
         # The declared delay may be wrong too, but the rate is at least that reported so far.
         log_share, mean_logit = (
