@@ -45,6 +45,36 @@ target. Running the overlay, clocks and reachability once per cycle could save a
 delay the detection of clock jumps. `Frame` as a `msgspec.Struct` in place of a named tuple saves about
 15 us in encoding, which is within the noise of the total (597, 770 and 856 us before).
 
+## CPU at a heal
+
+In 0.2.0 a learner redialed all of its missing members at once. A heal completed every dial in flight, at
+every learner and from both ends, and the extra CPU came to 10 to 15 ms per link opened. Now a learner with
+four neighbors redials one member at a time, the lower slot dials first, and handshake steps alternate
+with other work. The three changes were measured only together.
+
+`measure_heal.py`: 64 real learners in two sites, 80 ms round trip, 1% loss, one run per row. The rows
+have no event time, which takes this version through its costlier path for unfenced rows.
+
+| Scenario | Version | Links opened per learner | CPU before; in the worst second | Ack p99, ms |
+| --- | --- | --- | --- | --- |
+| Halves, 10 s after the heal | 0.2.0 | 7.6 | 1.0%; 6.0% | 10 |
+| | Now | 4.8 | 1.5%; 2.8% | 10 |
+| The same on three contended cores | 0.2.0 | 7.8 | 1.5%; 5.6% | 612 (60 before) |
+| | Now | 5.1 | 2.3%; 3.8% | 848 (322 before) |
+| An island of 8, on those cores | 0.2.0 | 13.1 | 1.5%; 7.9% | 21 (11 before) |
+| | Now | 8.5 | 2.2%; 6.5% | 214 (163 before) |
+| Flapping every 5 s, for 40 s | 0.2.0 | 43.2 | 1.3%; 8.8% | 14 |
+| | Now | 39.2 | 2.2%; 8.7% | 7 |
+| | Now, keeping unselected links for 15 s | 24.5 | 2.3%; 8.5% | 11 |
+| The same at a load average of 40 to 60 | 0.2.0 | 40.9 | 1.3%; 7.5% | 45 (26 before) |
+| | Now | 44.4 | 2.3%; 8.4% | 356 (110 before) |
+| The same on three contended cores | 0.2.0 | 44.3 | 1.5%; 8.8% | 1,350 (24 before) |
+| | Now | 39.7 | 2.3%; 5.8% | 479 (144 before) |
+
+The burst at one heal is smaller; with flapping it is not. Acknowledgements stalled only where learners
+competed for cores, and there the baselines differ too much to show a gain. Keeping unselected links
+saves handshakes but no latency, so they still close after 2 s.
+
 ## The roster's size
 
 Nothing in a round iterates over the roster, and a frame's header is 95 bytes at any size. Memory is not
