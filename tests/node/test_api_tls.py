@@ -20,6 +20,7 @@ from meshwell.features import MAX_BODY_BYTES, MAX_ROW_COUNT
 from meshwell.node.api_tls import create_api_tls_context
 from meshwell.node.http_connection import HEAD_TIMEOUT_S
 from meshwell.node.http_server import MAX_HANDSHAKE_COUNT
+from meshwell.operations import run_checks
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import connect_api, encode_request, generate_rows, read_events, read_reply
 from tests.programs import find_program
@@ -110,3 +111,34 @@ def test_plain_http_off_loopback_and_unusable_keys_are_refused(config):
         for key_path in (config.key_path, config.alliance_path, config.data_directory / "absent"):
             with pytest.raises(ConfigError, match=key_path.name):
                 create_api_tls_context(replace(config, api_key_path=key_path), unbound)
+
+
+def issue_certificate(directory, name, issuer=None):
+    """Write NAME.key, and NAME.pem with the certificate and then its issuers'."""
+    command = [find_program("openssl"), "req", "-x509", "-newkey", "ed25519", "-nodes"]
+    command += ["-subj", f"/CN={name}", "-addext", "subjectAltName=DNS:learner.example"]
+    command += ["-keyout", f"{name}.key"]
+    command += ["-CA", f"{issuer}.pem", "-CAkey", f"{issuer}.key"] if issuer else []
+    chain = subprocess.check_output(command, cwd=directory)
+    chain += (directory / f"{issuer}.pem").read_bytes() if issuer else b""
+    (directory / f"{name}.pem").write_bytes(chain)
+
+
+def test_member_file_pins_a_certificate_that_lacks_the_local_address(tmp_path):
+    def get_learner_messages():
+        return [item.message for item in run_checks(path) if item.subject == "learner"]
+
+    with Cluster(tmp_path, ClusterSettings(declared_rates=(1500.0,) * 2)) as cluster:
+        path = cluster.members[0].config
+        issuers = {"root": None, "issuer": "root", "own": "issuer", "other": "issuer"}
+        for name, issuer in issuers.items():
+            issue_certificate(path.parent, name, issuer)
+        settings = {"api_certificate_path": "own.pem", "api_key_path": "own.key"}
+        config = update_member_file(path, settings)
+        cluster.start()
+        with Client.from_config(config) as client:
+            wait_until(client.is_ready)
+        assert "of 2 members" in get_learner_messages()[0]
+        update_member_file(path, {"api_certificate_path": "other.pem"})
+        [message] = get_learner_messages()
+        assert "is not trusted" in message

@@ -43,8 +43,8 @@ def send_request(request: httpx.Request) -> Call[bytes]:
         if "CERTIFICATE_VERIFY_FAILED" in str(error):
             raise ClientError(
                 f"the certificate of {origin} is not trusted: {error}; give the learner's "
-                "api_certificate_path file as ca_path or --api-certificate, and use a host name "
-                "that it lists"
+                "api_certificate_path file as ca_path or --api-certificate, use a host name "
+                "that it lists, and restart the learner if that file has changed"
             ) from error
         reason = "timed out" if isinstance(error, httpx.TimeoutException) else str(error)
         raise TransportError(f"no response from {origin}: {reason or 'disconnected'}") from error

@@ -3,6 +3,7 @@
 import os
 import ssl
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
 
@@ -29,6 +30,7 @@ T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 10.0
 MAX_CONNECTION_COUNT = 8
+PEM_FOOTER = "-----END CERTIFICATE-----"
 # The learner closes an idle connection after 120 s.
 CONNECTION_LIMITS = httpx.Limits(max_connections=MAX_CONNECTION_COUNT, keepalive_expiry=100.0)
 
@@ -70,8 +72,11 @@ class Endpoints:
 
     @classmethod
     def from_config(cls, config: MemberConfig, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
-        """Connect with the address, the tokens and the certificate of a member file."""
-        return cls(
+        """Connect with the address, the tokens and the certificate of a member file.
+
+        That certificate is pinned, because an authority's does not list the local address.
+        """
+        client = cls(
             config.api_url,
             ingest_token=config.tokens.ingest,
             score_token=config.tokens.score,
@@ -79,6 +84,9 @@ class Endpoints:
             timeout_s=timeout_s,
             ca_path=config.api_certificate_path,
         )
+        if config.api_certificate_path is not None:
+            client._tls_context = _create_pinned_context(config.api_certificate_path)
+        return client
 
     def _put_batch(
         self,
@@ -173,6 +181,16 @@ class Endpoints:
         except httpx.InvalidURL as error:
             raise ClientError(f"the producer id or the cursor is not valid: {error}") from error
         return (yield from send_request(request))
+
+
+def _create_pinned_context(chain_path: Path) -> ssl.SSLContext:
+    """Trust the first certificate under any host name, and none of its issuers."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    certificate, footer, _ = chain_path.read_text("ascii", "ignore").partition(PEM_FOOTER)
+    context.load_verify_locations(cadata=certificate + footer)
+    return context
 
 
 def _parse_url(api_url: str) -> httpx.URL:

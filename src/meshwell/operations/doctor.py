@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from meshwell.client import ApiError, Client, ClientError
+from meshwell.client import ApiError, Client, ClientError, TransportError
 from meshwell.config import Alliance, ConfigWatcher, MemberConfig, get_card_path
 from meshwell.config.card_signing import load_card, verify_alliance
 from meshwell.config.creation import select_noise_multiplier
@@ -53,8 +53,10 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
     except ApiError as error:
         message = f"{config.api_url}: {error}; check that no other service uses api_listen_address"
         yield Finding(FAILURE, "learner", message)
-    except ClientError:
+    except TransportError:
         yield from _check_stopped_learner(config)
+    except ClientError as error:
+        yield Finding(FAILURE, "learner", str(error))
     else:
         linked_ids = [neighbor["id"] for neighbor in status["neighbors"]]
         yield from check_running_learner(config, alliance, status)
