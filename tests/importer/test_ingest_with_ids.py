@@ -89,6 +89,19 @@ def test_id_counts_once_from_another_host(driver, tmp_path):
     assert result.stdout.startswith("Ingested 50 rows, skipped 150")
 
 
+def test_only_rows_without_ids_need_a_home_directory(driver):
+    variables = {"MESHWELL_INGEST_TOKEN": driver.member.tokens.ingest}
+    # A dangling link, under which not even root can create a directory.
+    (link := driver.path.with_name("home")).symlink_to("absent")
+    environment = {**os.environ, **variables, "XDG_CONFIG_HOME": link}
+    arguments = ("ingest", "-", "--api-url", driver.member.api_url)
+    result = run_process(*arguments, input=format_csv(create_rows(driver, 5)), env=environment)
+    assert result.stdout.startswith("Ingested 5 rows")
+    result = run_process(*arguments, input=format_csv(driver.rows[5:10]), env=environment)
+    assert "ingest-history.sqlite, which rows without ids require" in result.stderr
+    assert driver.count_transactions() == 5
+
+
 def test_transaction_that_differs_only_in_id_and_time_is_new(driver):
     first_row, second_row = create_rows(driver, 2)
     new_cells = {"transaction_id": second_row["transaction_id"], "event_time": time.time()}

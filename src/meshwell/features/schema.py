@@ -120,7 +120,10 @@ class RowSchema:
 
     def check_absent_columns(self, absent_rules: Sequence[ColumnRule]) -> None:
         if names := [repr(rule.name) for rule in absent_rules if rule.is_required]:
-            raise InvalidInputError(f"required columns are absent: {', '.join(names)}")
+            message = f"required columns are absent: {', '.join(names)}"
+            if self._kind == RowKind.LABELLED and isinstance(absent_rules[-1], LabelRule):
+                message += "; rows without a label need kind 'transactions' or 'fraud_reports'"
+            raise InvalidInputError(message)
         if len(absent_rules) == len(self.rules):
             raise InvalidInputError("the input has no column of the feature specification")
 

@@ -18,6 +18,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from meshwell.config.files import SECRET_MODE
 from meshwell.errors import MeshwellError
 from meshwell.features import EncodedBatch
+from meshwell.paths import is_present
 
 HISTORY_FILE_NAME = "ingest-history.sqlite"
 # Covers the schema and the digests.
@@ -112,16 +113,31 @@ def _prepare_database(connection: sqlite3.Connection, path: Path) -> None:
         raise HistoryError(f"{path} has format version {version}, expected {HISTORY_VERSION}")
 
 
-@contextmanager
-def open_history(path: Path, input_path: Path | None) -> Iterator[IngestHistory]:
-    """Open or create the history, for a run that reads `input_path` or standard input."""
-    file_name = input_path.name.encode(errors="replace").decode() if input_path else "-"
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.touch(SECRET_MODE)
+def _create_file(path: Path) -> None:
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch(SECRET_MODE)
+    except OSError as error:
+        raise HistoryError(
+            f"cannot write {path}, which rows without ids require: {error.strerror}"
+        ) from None
     if os.geteuid() == 0:  # The member's account must still be able to write it.
         os.chown(path, path.parent.stat().st_uid, -1, follow_symlinks=False)
+
+
+@contextmanager
+def open_history(path: Path, input_path: Path | None, has_ids: bool) -> Iterator[IngestHistory]:
+    """Open the history, for a run that reads `input_path` or standard input.
+
+    Rows with ids add nothing to it, so they do not create it: the account may have no home.
+    """
+    file_name = input_path.name.encode(errors="replace").decode() if input_path else "-"
+    if not has_ids:
+        _create_file(path)
+    database = path if is_present(path) else ":memory:"
     try:
-        with closing(sqlite3.connect(path, LOCK_TIMEOUT_S, check_same_thread=False)) as connection:
+        connection = sqlite3.connect(database, LOCK_TIMEOUT_S, check_same_thread=False)
+        with closing(connection):
             _prepare_database(connection, path)
             yield IngestHistory(connection, file_name)
     except sqlite3.Error as error:

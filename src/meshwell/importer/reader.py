@@ -1,10 +1,13 @@
 """The file reader behind `ingest`, `data check`, `data infer` and `backtest`."""
 
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from datetime import UTC
 from itertools import chain
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +15,7 @@ import pyarrow as pa
 from meshwell.features import (
     EVENT_TIME_COLUMN,
     ID_COLUMN,
+    REPORT_TIME_COLUMN,
     EncodedBatch,
     FeatureSpec,
     InvalidInputError,
@@ -26,12 +30,14 @@ from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import FileChunk, TableChunk
 from meshwell.importer.columns import ColumnConverter
 from meshwell.importer.decimal_mark import DecimalMarkDetector
-from meshwell.importer.options import ReadOptions
+from meshwell.importer.options import DateOrder, ReadOptions
 from meshwell.importer.rejects import REJECT_COLUMNS, unescape_cells
 from meshwell.importer.tables import Table, open_table
-from meshwell.importer.times import UndeclaredTimeError, join_date_and_time
+from meshwell.importer.times import UndeclaredTimeError, join_date_and_time, parse_times
 
 MAX_LISTED_COLUMN_COUNT = 40
+# Further from the present, a date such as 1970-01-01 or 9999-12-31 means "not reported".
+MAX_REPORT_AGE_S = 20 * 365 * 86_400
 
 
 class FileReader:
@@ -52,6 +58,7 @@ class FileReader:
         self._detector = DecimalMarkDetector(self.rules, table.decimal_mark, table.delimiter)
         self._is_time_ignored = False
         self._blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
+        self._check_kind()
         self._locate_columns(self.head.header)
         self._drop_unreadable_time_alias()
 
@@ -82,6 +89,18 @@ class FileReader:
             f"{'it' if len(names) == 1 else 'them'}, or pass --column {names[0]}=FILE_COLUMN."
         )
 
+    def _check_kind(self) -> None:
+        """Refuse fraud reports as transactions, which would make every fraud legitimate."""
+        if self.kind is not RowKind.TRANSACTIONS or not len(self.head.cells):
+            return
+        report_time_keys = self.options.list_column_keys([REPORT_TIME_COLUMN])
+        for name, cells in zip(self.head.header, self.head.cells.columns, strict=True):
+            if normalize_column_name(name) in report_time_keys and _has_only_times(cells):
+                raise InvalidInputError(
+                    f"the rows have a report time in column {format_value(name)}: pass --kind "
+                    f"fraud_reports, or --column {REPORT_TIME_COLUMN}= if they are transactions"
+                )
+
     def _locate_columns(self, header: list[str]) -> None:
         self.column_indexes = indexes = self.options.find_column_indexes(header, list(self.rules))
         self._time_index = indexes.get(EVENT_TIME_COLUMN)
@@ -103,11 +122,14 @@ class FileReader:
         ]
         if absent_names:
             file_columns = ", ".join(map(format_value, header[:MAX_LISTED_COLUMN_COUNT]))
-            has_label = self.spec.label_column not in absent_names
+            advice = "map a column with --column NAME=FILE_COLUMN"
+            if self.spec.label_column in absent_names:
+                advice += ", or pass --kind for rows without a label"
+            if self.kind is RowKind.FRAUD_REPORTS and absent_names[0] in self.spec.column_names:
+                advice += f", or join each report with its transaction on {ID_COLUMN}"
             raise InvalidInputError(
                 f"required columns are absent: {', '.join(map(repr, absent_names))}. The file has "
-                f"{file_columns}; map a column with --column NAME=FILE_COLUMN"
-                + ("" if has_label else ", or pass --kind for rows without a label")
+                f"{file_columns}; {advice}"
             )
 
     def _drop_unreadable_time_alias(self) -> None:
@@ -174,13 +196,19 @@ class FileReader:
         return FileChunk(source, rejections, invalid_cells, is_valid, columns, batch)
 
 
+def _has_only_times(cells: pa.Array) -> bool:
+    readings = (parse_times(cells, UTC, order)[0] for order in get_args(DateOrder))
+    return any((np.abs(times - time.time()) < MAX_REPORT_AGE_S).all() for times in readings)
+
+
 @contextmanager
 def open_file_reader(
     path: Path | None, spec: FeatureSpec, options: ReadOptions, kind: RowKind = RowKind.LABELLED
 ) -> Iterator[FileReader]:
     """Open `path`, or standard input if it is None."""
     rules = create_column_rules(spec, kind)
-    for name in options.column_mapping.keys() - rules.keys():
+    # A backtest reads transactions and fraud reports with the same options.
+    for name in options.column_mapping.keys() - create_column_rules(spec, RowKind.FRAUD_REPORTS):
         raise InvalidInputError(f"cannot map {name!r}: the columns are {', '.join(rules)}")
     for name in options.implied_decimals:
         if name not in rules or rules[name].role is not Role.NUMBER:

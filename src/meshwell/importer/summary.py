@@ -57,8 +57,9 @@ class IngestSummary:
             sentences.append(
                 reader.describe_absent_columns()
                 or "Rows are fenced if their time is missing, over a day ahead, or before the "
-                "learner's first start or a restore. Check --time-zone, or run again with "
-                "--unfence if no earlier installation of this member has received them."
+                "learner's first start or a restore. Check --time-zone. Run again with --unfence "
+                "only if they were not sent before a restore, reinstallation or upgrade, or they "
+                "are shared twice."
             )
         elif self.retraction_count:
             sentences.append("Retractions are always fenced.")

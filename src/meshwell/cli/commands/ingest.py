@@ -12,7 +12,7 @@ from meshwell.cli.client_options import pass_client
 from meshwell.cli.options import FILE_PATH, check_output_path
 from meshwell.cli.read_options import add_read_options, input_argument, kind_option
 from meshwell.client import Client
-from meshwell.features import RowKind
+from meshwell.features import ID_COLUMN, RowKind
 from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.history import HISTORY_FILE_NAME, open_history
 from meshwell.importer.ingest import SHARED_PRODUCER_ID, FileIngest
@@ -86,7 +86,8 @@ def command(
     console = Console(stderr=True)
     with ExitStack() as stack:
         reader = stack.enter_context(open_file_reader(input_path, spec, read_options, kind))
-        history = stack.enter_context(open_history(_get_history_path(), input_path))
+        has_ids = ID_COLUMN in reader.column_indexes
+        history = stack.enter_context(open_history(_get_history_path(), input_path, has_ids))
         delimiter = reader.table.delimiter
         rejects = (
             stack.enter_context(open_rejects(rejects_path, delimiter)) if rejects_path else None
