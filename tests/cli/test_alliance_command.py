@@ -24,7 +24,7 @@ def test_founding_options_reach_the_file_and_later_versions(tmp_path, monkeypatc
     invoke_command(
         "build alder/alder.card.json --output v1.json --features features.toml --ring-count 2 "
         "--genesis 2030-01-01T01:00+01:00 --drift-horizon 0 --base-rate 0.02 --round-interval 1 "
-        "--label-delay 3600"
+        "--label-delay 1h"
     )
     invoke_command("build birch/birch.card.json --base v1.json --output v2.json")
     alliance = load_alliance(tmp_path / "v2.json")
@@ -43,7 +43,7 @@ def test_invalid_label_delay_is_refused(tmp_path, monkeypatch, value):
     create_alliance(tmp_path)
     monkeypatch.chdir(tmp_path)
     result = invoke_command(f"build alder/alder.card.json --output v1.json --label-delay {value}")
-    assert "label_delay_s = " in str(result.exception)
+    assert "label_delay_s = " in str(result.exception) or "expected a duration" in result.output
     assert not (tmp_path / "v1.json").exists()
 
 

@@ -48,7 +48,7 @@ def test_strict_client_accepts_the_api_certificate_for_its_hosts(tmp_path, is_ad
         run_meshwell("card", "api-certificate", "api.example", "192.0.2.1", cwd=tmp_path)
     else:
         options = ("--api-listen", "192.0.2.1:7401", "--api-host", "api.example")
-        run_meshwell(*INIT, *options, cwd=tmp_path)
+        assert "api-certificate.pem" in run_meshwell(*INIT, *options, cwd=tmp_path).stdout
     config = load_member_config(tmp_path / "member.toml")
     assert config.api_url.startswith("https://")
     assert config.api_key_path.stat().st_mode & 0o077 == 0

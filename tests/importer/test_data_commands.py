@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import time
 
 import pytest
 
@@ -51,6 +52,13 @@ def test_sample_files_are_valid_for_their_kinds(tmp_path):
     )
     with pytest.raises(InvalidInputError, match=r"'is_fraud'.*--kind"):
         run_command("data", "check", tmp_path / "transactions.csv")
+
+
+@pytest.mark.parametrize("kind", ["transactions", "fraud_reports", "labelled"])
+def test_sample_that_starts_now_is_not_fenced_for_being_ahead(tmp_path, kind):
+    run_command("data", "sample", tmp_path, "--start-now")
+    result = run_command("data", "check", tmp_path / f"{kind}.csv", "--kind", kind, "--json")
+    assert json.loads(result.output)["time_range"][1] <= time.time() + 86_400
 
 
 def test_sample_does_not_overwrite_other_files(tmp_path):

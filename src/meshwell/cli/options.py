@@ -1,6 +1,7 @@
 """Options that several commands share."""
 
 import os
+import re
 from pathlib import Path
 
 import click
@@ -10,6 +11,7 @@ from meshwell.paths import is_directory, is_present
 
 FILE_PATH = click.Path(dir_okay=False, path_type=Path)
 DIRECTORY_PATH = click.Path(file_okay=False, path_type=Path)
+UNIT_SECONDS = {"": 1, "s": 1, "m": 60, "h": 3_600, "d": 86_400}
 
 
 def check_output_path(
@@ -21,6 +23,16 @@ def check_output_path(
     ):
         raise click.BadParameter(f"cannot write to {path}.")
     return path
+
+
+def parse_duration(
+    context: click.Context, option: click.Parameter, text: str | None
+) -> float | None:
+    if text is None:
+        return None
+    if match := re.fullmatch(r"(\d{1,10}(?:\.\d*)?) ?([smhd]?)", text.lower()):
+        return float(match[1]) * UNIT_SECONDS[match[2]]
+    raise click.BadParameter("expected a duration such as 7d, 12h, 30m or 90s")
 
 
 config_option = click.option(

@@ -149,4 +149,7 @@ def lock_directory(file_system: FileSystem, directory: Path) -> Closeable:
         try:
             return file_system.acquire_lock(directory)
         except BlockingIOError:
-            raise StorageError(f"data directory {directory} is locked by another process") from None
+            raise StorageError(
+                f"data directory {directory} is locked by another process; stop the learner "
+                "that is running on it"
+            ) from None

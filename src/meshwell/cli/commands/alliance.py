@@ -8,7 +8,7 @@ from typing import Any
 import click
 import msgspec
 
-from meshwell.cli.options import FILE_PATH, config_option
+from meshwell.cli.options import FILE_PATH, config_option, parse_duration
 from meshwell.config import Alliance, ConfigError, load_member_config, save_alliance
 from meshwell.config.alliance import DEFAULT_RING_COUNT
 from meshwell.config.application import (
@@ -85,9 +85,10 @@ def command() -> None:
 @click.option(
     "--label-delay",
     "label_delay_s",
-    type=float,
-    help="The median seconds from a fraud to its report, plus share_delay_s.fraud_reports.  "
-    f"[default: {DEFAULT_LABEL_DELAY_S:.0f}]",
+    metavar="DURATION",
+    callback=parse_duration,
+    help="The median time from a fraud to its report, plus share_delay_s.fraud_reports: 9d, 12h, "
+    f"or seconds.  [default: {DEFAULT_LABEL_DELAY_S / 86_400:g}d]",
 )
 def build_file(
     card_paths: tuple[Path, ...],

@@ -1,6 +1,5 @@
 """`meshwell backtest`."""
 
-import re
 from pathlib import Path
 from typing import Any
 
@@ -11,30 +10,19 @@ from rich.console import Console
 from rich.progress import Progress
 
 from meshwell.cli.finite_range import FiniteRange
-from meshwell.cli.options import FILE_PATH, json_option
+from meshwell.cli.options import FILE_PATH, json_option, parse_duration
 from meshwell.cli.read_options import add_read_options, exclude_option, label_column_option
 from meshwell.cli.report_option import create_report_option
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.paths import is_present, is_regular_file
 from meshwell.testbed.backtest import summary
 from meshwell.testbed.backtest.figures import compute_figures, describe_verdict
-from meshwell.testbed.backtest.history import DAY_S, HistoryFiles, read_history
+from meshwell.testbed.backtest.history import HistoryFiles, read_history
 from meshwell.testbed.backtest.run import STEP_COUNT, BacktestSettings, run_backtest
 from meshwell.testbed.evaluation import ALERT_RATE
 from meshwell.testbed.report import Report, Table, write_report
 
 INPUT_PATH = click.Path(exists=True, dir_okay=False, path_type=Path)
-UNIT_SECONDS = {"": 1, "s": 1, "m": 60, "h": 3_600, "d": DAY_S}
-
-
-def _parse_duration(
-    context: click.Context, option: click.Parameter, text: str | None
-) -> float | None:
-    if text is None:
-        return None
-    if match := re.fullmatch(r"(\d{1,10}(?:\.\d*)?) ?([smhd]?)", text.lower()):
-        return float(match[1]) * UNIT_SECONDS[match[2]]
-    raise click.BadParameter("expected a duration such as 7d, 12h, 30m or 90s")
 
 
 @click.command()
@@ -49,7 +37,7 @@ def _parse_duration(
     "--label-delay",
     "label_delay_s",
     metavar="DURATION",
-    callback=_parse_duration,
+    callback=parse_duration,
     help="When the frauds of a labelled FILE become known: 7d, 12h, or seconds.  "
     "[default: 7d, at most a tenth of the file's period]",
 )

@@ -117,8 +117,7 @@ def infer_features(
     "--days",
     "day_count",
     type=FiniteRange(0, 3_650, min_open=True),
-    default=30.0,
-    help="The period that they cover.",
+    help="The period that they cover.  [default: 30; with --start-now, 1]",
 )
 @click.option(
     "--start-now",
@@ -127,13 +126,14 @@ def infer_features(
 )
 @click.option("--seed", type=click.IntRange(0), default=0, help="Selects the rows.")
 def write_samples(
-    directory: Path, row_count: int, day_count: float, start_now: bool, seed: int
+    directory: Path, row_count: int, day_count: float | None, start_now: bool, seed: int
 ) -> None:
     """Write synthetic transactions.csv, fraud_reports.csv and labelled.csv to DIRECTORY.
 
     The last one is the first with a label column. Do not ingest them into a real alliance.
     """
-    duration_s = day_count * DAY_S
+    # A learner fences rows that are over a day ahead.
+    duration_s = (day_count or (1 if start_now else 30)) * DAY_S
     start_s = int(time.time() - (0 if start_now else duration_s))
     files = generate_sample_files(row_count, start_s, duration_s, seed)
     write_sample_files(directory, files)

@@ -11,6 +11,7 @@ from meshwell.config import (
     MEMBER_FILE_NAME,
     ShareDelays,
     get_card_path,
+    load_member_config,
     parse_address,
 )
 from meshwell.config.creation import create_member
@@ -117,6 +118,8 @@ def command(
     )
     click.echo(f"Member file (private): {directory / MEMBER_FILE_NAME}")
     click.echo(f"Card (public):         {get_card_path(directory, member_id)}")
+    if certificate_path := load_member_config(directory / MEMBER_FILE_NAME).api_certificate_path:
+        click.echo(f"API certificate:       {certificate_path}")
     click.echo(f"Key id:                {compute_key_id(card.certificates[0])}")
     click.echo("Next: exchange cards with the other members and run `meshwell alliance build`.")
 
