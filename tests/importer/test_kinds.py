@@ -8,7 +8,7 @@ from meshwell.features import InvalidInputError, RowKind
 from meshwell.features.schema import get_row_schema
 from meshwell.importer import ReadOptions, read_file
 from tests.features.samples import SPEC, format_csv, format_json_lines, generate_rows
-from tests.importer.support import format_parquet
+from tests.importer.support import format_parquet, run_command
 
 
 def create_rows(column, report_times):
@@ -47,6 +47,16 @@ def test_one_column_mapping_serves_transactions_and_their_reports(write_input):
         count_rows(path, RowKind.TRANSACTIONS, reported_at="Opened")
     path = write_input(format_csv(rows).replace("Opened", "Posted"))
     assert count_rows(path, RowKind.TRANSACTIONS, reported_at="Opened") == 3
+
+
+def test_backtest_maps_the_columns_that_only_reports_have(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    run_command("data", "sample", ".", "--rows", 5_000)
+    path = tmp_path / "fraud_reports.csv"
+    path.write_text(path.read_text().replace("reported_at,is_retracted", "Opened,Closed"))
+    options = "--column reported_at=Opened --column is_retracted=Closed --members 2 --rounds 100"
+    result = run_command("backtest", "transactions.csv", "--fraud-reports", path, *options.split())
+    assert "local model" in result.output
 
 
 def test_error_for_reports_without_features_says_to_join(write_input):

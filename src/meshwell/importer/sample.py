@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pyarrow.compute as pc
 
-from meshwell.features import DecimalMark, InvalidInputError
+from meshwell.features import REPORT_TIME_COLUMN, RETRACTION_COLUMN, DecimalMark, InvalidInputError
 from meshwell.importer.options import ReadOptions
 from meshwell.importer.tables import open_table
 
@@ -37,7 +37,9 @@ def read_sample(
                 break
     if not columns.get(0):
         raise InvalidInputError("the file has no rows")
-    indexes = options.find_column_indexes(header, list(options.column_mapping))
+    report_names = (REPORT_TIME_COLUMN, RETRACTION_COLUMN)  # A backtest has them in another file.
+    mapped_names = [name for name in options.column_mapping if name not in report_names]
+    indexes = options.find_column_indexes(header, mapped_names)
     own_names = [name for name in header if name and name not in options.column_mapping]
     names_by_index = {
         index: name
