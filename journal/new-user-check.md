@@ -167,3 +167,48 @@ error](feature-encoding.md#rows-that-were-lost-without-an-error), both now fixed
 The native `add_sample` and `add_arrays` were suspected duplicates, but share only the shape of their
 argument parsing. One accumulates `totals += consensus - share * increments`, and the other assigns
 `sums = first + second`. A merged loop would need a mode flag or an extra operand, so both stay.
+
+## The fifth check, for 0.3.0
+
+Another model that wrote none of the code worked from the docs, with Python 3.11 and `pip install .`
+in a fresh clone, and with conda-forge's 3.14 and a wheel built from the source distribution. Four
+network namespaces stood for three members and a host that feeds one of them over TLS. One script
+ran three scenarios, about 200 steps with an expected exit status and message each:
+
+- A new alliance: live transactions, a dispute file with a title, local times and other column
+  names, scores, the status page in Chromium, `doctor`, `audit`, `backtest`, and a restore after the
+  loss of the machine.
+- Three running 0.2.0 members, upgraded one at a time, and then the `sh` and `python` examples of
+  0.2.0's user docs with the new package. Those of six pages also ran with the old package against a
+  new learner.
+- One site: a certificate from an authority, a service account, files that 0.2.0 had partly read.
+
+Nightly reports wait five days, so they were seen scheduled, not shared. Reports with a delay of 60 s
+were seen shared. The systemd unit, Prometheus and the Kafka example were not run.
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| A dispute file with `--kind transactions` gave exit status 0, and 61 frauds were scheduled as legitimate rows | Unused columns are ignored | Refused if every row of the first chunk has a report time. The column's name alone would refuse exports in which only some rows are disputed. |
+| With an authority's API certificate, `ingest` failed on the learner's own host. `doctor` said to start the running learner and free its ports. | They dial 127.0.0.1, which such a certificate does not list, and `doctor` took every client error for a stopped learner | The member file's certificate is pinned. Only turning off the name check would have trusted all certificates of its issuer. |
+| After a restore, `ingest` advised `--unfence` "if no earlier installation" had the rows. That is true of a restored installation, whose rows it can share twice. | Wording | It names restores and upgrades, and the consequence |
+| `ingest --api-url` failed for an account without a home: "/nonexistent: Permission denied" | It created the history of rows without ids, also for files with ids | Created only when needed, and named in the error |
+| `backtest --column reported_at=Opened` was refused | The mapping was checked against the transactions too | Report columns can be mapped for any kind |
+| The learner fenced 96% of the rows in the examples of the API and client pages | `--start-now` covered 30 days, and rows over 26 hours ahead are fenced | It covers one day |
+| `--label-delay 7d` worked in `backtest`, but not in `alliance build` | Two parsers | One |
+| Nothing said to stop the learner before a restore, to join a dispute file with its transactions, or to send `kind`. `init` did not name the API certificate. | | The messages do |
+
+The upgrade kept every row count, anchor, exported snapshot, backup and file cursor, and every
+metric and status field. Breaks that had no upgrade step were those of columns that 0.2.0 ignored
+(a `transaction_id` that restarts in each export lost 93 of 100 rows as duplicates), the meaning of
+`is_fenced`, a small `noise_multiplier`, the order of client and learner, and some options and JSON keys.
+
+Two guesses were wrong: a file that 0.2.0 had partly read is not trained on twice although its ids
+now count, and commands run as root leave the member's files with their owner.
+
+Left as it is:
+
+- The API accepts fraud reports under `kind=transactions`; only files are checked.
+- One file of 20,000 rows per member, at a declared rate of 10/s, drove 0.2.0's snapshot to scores
+  of 0.999. The upgrade keeps that snapshot. Whether new rows repair it was not measured. One such
+  file did not do that to 0.3.0, whose mean score was 0.004 ten seconds after the last row, at a true rate of 0.03.
+- The first member to upgrade is `isolated`, so `doctor` fails there, and says why.
