@@ -321,9 +321,9 @@ def _combine_randomly(window: FaultWindow) -> list[Fault]:
 
 
 def _remove_unpromised_combinations(faults: list[Fault]) -> list[Fault]:
-    """No promise covers a lost disk at a member with a wrong clock.
+    """No promise covers a lost disk at a member with a wrong clock or changed event times.
 
-    If no file shows the loss, none covers a changed delay or changed times either.
+    If no file shows the loss, none covers a changed delay or changed report times either.
     """
     lost: set[int] = set()
     undetectably_lost: set[int] = set()
@@ -340,7 +340,9 @@ def _remove_unpromised_combinations(faults: list[Fault]) -> list[Fault]:
                 return lost | undetectably_lost
             case SettingsChange() if fault.share_delay_factor != 1:
                 return undetectably_lost
-            case Resend(is_retimed=True) | RepeatedReports():
+            case Resend(is_retimed=True):
+                return lost | undetectably_lost
+            case RepeatedReports():
                 return undetectably_lost
         return set()
 
