@@ -135,7 +135,7 @@ The audits' controls have room. On loaded cores:
 | Bound on `mu` with a quarter of the noise | 4 | 2.29 to 2.36 | 0.67 |
 | Bound on the AUC with a load-dependent defect | 6 | 0.65 to 0.68 | 0.55 |
 
-## Changes that await a review
+## Changes reviewed in [promise-check.md](promise-check.md#replaced-tests)
 
 | Test | Change |
 | --- | --- |

@@ -280,3 +280,57 @@ With all five fixes, 400 further random simulator seeds (5,000 to 5,399) had no 
 - When all machines lose power at once, the round numbers rise but the shared model returns to the
   checkpoints, up to 600 rounds old. In the first run on 20 machines, the spread of its logits fell
   from 1.02 to 0.88 and took 60 s to return.
+
+## The check of the watermark, before 0.3.0
+
+A model that wrote none of the learner built a new harness. Eight members from `meshwell init` run
+`meshwell run` for about four minutes, each with 480 rows/s and share delays of 8 s. A launcher decodes
+each row's serial number from the mechanism's own input, so the count trusts no id hash or callback.
+
+| Members | Faults |
+| --- | --- |
+| All | An image rollback, then a kill; late, repeated and retimed reports; retractions; copies under another producer |
+| One each | Crash loop and failing syncs; three image rollbacks; two wipes in a row, twice; two restores; clock steps and pauses; starts with wrong clocks, two after a rollback; three standbys; a lowered cap, isolation, a wrong clock and a rollback |
+| Four | Shuffled, overlapping exports through `meshwell ingest` |
+
+| Promise | Checks |
+| --- | --- |
+| P1 | An id enters once, in its interval, after the fence, and not after its retraction. No late, fenced or local row enters. The noise has its variance, windows reset, and no frame has an id. |
+| P2 | A synced record covers each release. The reported spend never falls or passes the cap. A lowered cap applies in 2 s. |
+| P3 | Rounds rise, neighbors receive the sent bytes, and no noise repeats. |
+| P4 | No sequence gap; the counts equal those of the acknowledged ids exactly; receipts sum to the batch. |
+| P5 | No reported round falls, no content returns, and disagreement is at most 0.15 after 500 rounds. |
+| Manual | Every live row is shared once faults end, a standby stops within 10 s, and each audit passes. |
+
+Each of 29 checks fails on a changed record. Eight defects in real learners are all reported: no sync,
+time bound, window reset, retraction, replay, supersession or cap, and 90% of the noise.
+
+| # | Finding | Outcome |
+| --- | --- | --- |
+| 12 | P1: a paused learner resumed after its standby had run, and admitted its last 3.4 s. The check counted 578 second entries. | Fixed: agreement after a gap counts as a start. It costs 5.4 s of rows per pause or isolation. |
+| 13 | The fence was rounded down, so 55 rows from just before the start after a wipe were shared, each once. | Fixed |
+| 14 | Scores before the join took their round from the own clock. With a clock ahead, it then fell. Found by reading. | Fixed: they carry the ledger's round, as the status does. |
+| 15 | That round falls after a disk loss, until the first snapshot. For scores, this is the cost of fix 14. | Documented. It is the round of the model that answers. |
+| 16 | P5: after a rollback of all members, the model is that of the images. | Documented. No newer copy exists. |
+| 17 | P3, P5: an isolated start with the clock an hour ahead, then a rollback to an earlier image. Rounds fell from 18,542 to 564. | Documented: a wrong clock and a lost disk. No row entered twice. |
+| 18 | P1, simulator seed 925: a wipe, then the same ids with new times. 207 entered twice. | Already listed as not protected. The random mix excluded it only for undetected losses, and now does for all. |
+
+The harness sends retimed transactions only to members without a wipe or restore, because of 18. Its
+power cuts undo unsynced file writes, but not renames, and all processes share one machine. It checks the
+local model by its counts, and has no control run for P5's gain share. One run was invalid, because two
+stopped learners in an orphaned process group got SIGHUP. It was repeated with the same seed.
+
+### Replaced tests
+
+| Change | As strict? | Action |
+| --- | --- | --- |
+| An output of the mechanism per 1,000 releases, not 50 | No: a short run cannot reach it. The 8 bytes per value are stricter. | 50 plus half the round, at most 1,000, with a control |
+| Liveness exempts jointly advanced clocks | No: it never ended. | It ends when the offset has passed. |
+| Noise: no repeated run, in place of no correlation | No: a common component passes. | Both |
+| Disagreement control; worker failure; local-model study; one member's declaration | Dropped | Restored; the last for the first step and the declared amplitude only |
+| At least 11 of 12 members reachable under `metadata` | It lost the upper bound. | Restored |
+| A return of the intercept alone is no rollback | Stricter at a restart, by the digest; weaker for an adopted state | Kept: the correct rule returns too. |
+| `test_studies.py` tolerances; recovery reads; membership control; reload errors | Yes, or stricter | None |
+| Mean memory per period | Yes for growth, not for a peak | None |
+| Timing in `test_sharing.py`; release sizes | Wider by one cycle; sizes vary by design. | None: early and repeated entries are still exact. |
+| 25 refusals for a snapshot; lateness without the time that had no core | Weaker for a slow start; otherwise yes | Kept: a wall-clock limit tests the machine. |

@@ -125,3 +125,15 @@ def test_kernel_equals_its_twin(seed):
         decode_values(encode_values(mixed + error * abs(mixed))) for error in (-1e-4, 1e-4)
     )
     assert np.all((low <= decode_values(codes)) & (decode_values(codes) <= high))
+
+
+@pytest.mark.parametrize(("rate", "noise_multiplier"), [(0, 1e6), (1e7, 1e-3), (1e7, 1.5)])
+def test_one_declaration_changes_another_members_limits_by_a_bounded_factor(rate, noise_multiplier):
+    rates, noise_multipliers = np.full(600, 1_500.0), np.full(600, 1.5)
+    honest = MemberLimits(rates, noise_multipliers)
+    rates[0], noise_multipliers[0] = rate, noise_multiplier
+    changed = MemberLimits(rates, noise_multipliers)
+    assert 0.99 < changed.declared_amplitude / honest.declared_amplitude < 7
+    np.testing.assert_allclose(
+        *(item.get_step_limits(0, (1,)).deviations for item in (changed, honest)), rtol=0.01
+    )
