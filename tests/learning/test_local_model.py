@@ -189,3 +189,15 @@ def test_every_read_reflects_the_queued_rows(method, batch_row_count):
     actual = getattr(queued, method)(*arguments)
     assert np.array_equal(actual, getattr(trained, method)(*arguments))
     assert not np.array_equal(actual, getattr(untrained, method)(*arguments))
+
+
+@pytest.mark.parametrize("logit_change", [1.5, 2.6, 4])
+@pytest.mark.parametrize("seed", range(3))
+def test_campaign_at_a_common_value_does_not_overshoot(logit_change, seed):
+    rng, snapshot, truth = np.random.default_rng(seed), create_prior(0.003), create_prior(0.003)
+    model, (probe, _) = LocalModel(snapshot, SIZES, 0.003), create_rows(rng, truth, 100)
+    truth[1], probe[:, 1] = logit_change, 1
+    for _ in range(100):
+        model.learn_rows(snapshot, *create_rows(rng, truth, 300))
+        excess = model.compute_alone_logits(snapshot, probe) - truth[probe].sum(1)
+        assert excess.mean() < 2

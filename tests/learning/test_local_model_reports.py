@@ -131,10 +131,11 @@ def test_reports_raise_a_terminal_and_retractions_lower_it(stream, code):
 
 @pytest.mark.parametrize("first_transaction_count", [0, 1])
 @pytest.mark.parametrize("report_lead_s", [0, 50])
+@pytest.mark.parametrize("seed", range(5))
 def test_fraud_rate_of_labelled_rows_outlasts_the_first_reports(
-    first_transaction_count, report_lead_s
+    first_transaction_count, report_lead_s, seed
 ):
-    rng, snapshot = np.random.default_rng(3), create_prior(0.003)
+    rng, snapshot = np.random.default_rng(seed), create_prior(0.003)
     model, (indexes, labels) = (
         LocalModel(snapshot, SIZES, 0.003),
         create_rows(rng, create_truth(rng, -1), 3_000),

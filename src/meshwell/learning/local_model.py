@@ -22,13 +22,13 @@ from meshwell.learning.local_model_controls import (
 from meshwell.learning.local_model_filters import ALONE, CORRECTION, Filters
 from meshwell.storage.records import RecordError
 
-CHUNK_ROW_COUNT, MAX_QUEUED_ROW_COUNT = 3_072, 2_048
+CHUNK_ROW_COUNT, MAX_QUEUED_ROW_COUNT = 1_024, 2_048
 # One unit of drift is this many frauds, plus a share of all frauds so far.
-DRIFT_FRAUD_COUNT, DRIFT_AGE_SHARE = 3_000, 0.2
+DRIFT_FRAUD_COUNT, DRIFT_AGE_SHARE = 800, 0.4
 # Drift is applied, and the priors are fitted, in steps that are smaller while frauds are few.
-DRIFT_STEP, EARLY_STEP_FRAUDS, EARLY_STEP_SHARE = 0.03, 8, 0.2
+DRIFT_STEP, EARLY_STEP_FRAUDS, EARLY_STEP_SHARE = 0.1, 8, 0.2
 # For the correction it is also this mean squared change of the snapshot's logit on probe rows.
-DRIFT_SQUARED_CHANGE = 2.0
+DRIFT_SQUARED_CHANGE = 1.0
 PROBE_ROW_COUNT = 16
 LOSS_WINDOW_FRAUDS = 1_000
 VERSION_1_ALONE_VARIANCE = 0.3
@@ -237,9 +237,12 @@ class LocalModel:
             self._learn_weighted(snapshot, weighted_rows)
 
     def _learn_weighted(self, snapshot: Float32Array, rows: WeightedRows) -> None:
-        logits = self._filters.run_rows(snapshot, rows.indexes, rows.labels, rows.weights)
         fraud_count = float(rows.loss_weights @ rows.labels)
+        self._add_drift(fraud_count)  # Applied afterwards, it would erase what these rows teach.
+        logits = self._filters.run_rows(snapshot, rows.indexes, rows.labels, rows.weights)
         self._filters.compare_losses(*self._losses.add_rows(logits, rows, fraud_count))
+
+    def _add_drift(self, fraud_count: float) -> None:
         self._fraud_count += fraud_count
         self._pending_drift += fraud_count / (
             DRIFT_FRAUD_COUNT + DRIFT_AGE_SHARE * self._fraud_count

@@ -34,20 +34,21 @@ class FilterPrior:
 
 CORRECTION, ALONE = 0, 1
 PRIORS = {
-    CORRECTION: FilterPrior(0.05, 0.02, 1.7, 0.2, 0.08, 0.2),
-    ALONE: FilterPrior(0.08, 0.7, 0.06, 0.03, 0.05, 0.2),
+    CORRECTION: FilterPrior(0.1, 0.06, 2.0, 0.2, 0.04, 0.2),
+    ALONE: FilterPrior(0.14, 0.7, 0.06, 0.05, 0.12, 0.2),
 }
 # Keeps every acknowledged row reflected in the score, whatever the blend has learned.
 MIN_BLEND = 0.01
 JUMP_FACTORS = (13.0, 4_000.0)
-MIN_PRIOR_JUMP_ODDS = (1.5e-3, 2e-6)
-JUMP_END_PROBABILITY = 0.004  # per row with the parameter
-JUMP_REVERSION_RATE = 2.7
+MIN_PRIOR_JUMP_ODDS = (4e-3, 2e-6)
+JUMP_END_PROBABILITY = 0.008  # per row with the parameter
+JUMP_REVERSION_RATE = 3.5
 PRIOR_JUMP_SHARE = 0.4  # the prior probability of a jump, relative to the mean posterior
 # A jump in a field up to this size becomes part of the mean, which gains this variance.
 MAX_COMMON_FIELD_SIZE, FOLDED_JUMP_VARIANCE = 64, 0.3
-FIELD_PRIOR_COUNT = 5  # the weight of `FilterPrior.variance` in a field's estimate, in parameters
+FIELD_PRIOR_COUNT = 3  # the weight of `FilterPrior.variance` in a field's estimate, in parameters
 FIELD_VARIANCE_RANGE = (0.04, 4.0)
+MAX_REFIT_CHANGE = 0.5  # of a mean, in logits
 SWITCH_LEAD = 7.0  # in summed log loss
 
 _NO_LABELS, _NO_WEIGHTS = np.empty(0, np.uint8), np.empty(0, np.float32)
@@ -144,7 +145,8 @@ class Filters:
         new = np.append(old[0], new[1:].clip(*FIELD_VARIANCE_RANGE))
         factors = 1 / (learned_shares + (1 - learned_shares) * (old / new).repeat(sizes))
         variances *= factors
-        means *= factors
+        # A mean that a jump has moved was never shrunk by the old prior, so it must not scale.
+        means += ((factors - 1) * means).clip(-MAX_REFIT_CHANGE, MAX_REFIT_CHANGE)
         old[:] = new
 
     def compare_losses(self, local_loss: float, snapshot_loss: float, alone_loss: float) -> None:
