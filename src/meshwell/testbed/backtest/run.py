@@ -56,7 +56,8 @@ def run_backtest(
     test_start = math.ceil(test_round * batch.row_count / settings.round_count)
     _check_labels(history, test_start)
     base_rate = float(batch.labels[:test_start].mean())
-    rng = np.random.default_rng(settings.seed)
+    # A child stream, or a synthetic file from the same seed would be split by its first column.
+    (rng,) = np.random.default_rng(settings.seed).spawn(1)
     split = SplitHistory(history, settings.member_count, settings.round_count, base_rate, rng)
     prior = np.zeros(history.features.parameter_count, np.float32)
     prior[0] = math.log(base_rate / (1 - base_rate))
