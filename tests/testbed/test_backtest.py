@@ -117,11 +117,11 @@ def test_joining_helps_only_if_the_snapshot_has_information(
 ):
     rng = np.random.default_rng(0)
     merchants = rng.integers(200, size=100_000)
-    labels = rng.random(100_000) < np.where(merchants < 60, 0.1, 0.003)
+    labels = rng.random(100_000) < np.where(merchants < 60, 0.05, 0.003)
     history = create_history(
         merchants, rng.permutation(labels) if are_labels_shuffled else labels, delay_s
     )
-    predictions = run_backtest(history, BacktestSettings(10, 600, epsilon))
+    predictions = run_backtest(history, BacktestSettings(16, 600, epsilon))
     assert describe_verdict(predictions).startswith("Joining helps") == is_helpful
     figures = compute_figures(predictions, 0.1, 10)
     assert figures["pooled"].loss_change < figures["pooled"].loss_change_margin
