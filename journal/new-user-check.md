@@ -209,6 +209,8 @@ Left as it is:
 
 - The API accepts fraud reports under `kind=transactions`; only files are checked.
 - One file of 20,000 rows per member, at a declared rate of 10/s, drove 0.2.0's snapshot to scores
-  of 0.999. The upgrade keeps that snapshot. Whether new rows repair it was not measured. One such
-  file did not do that to 0.3.0, whose mean score was 0.004 ten seconds after the last row, at a true rate of 0.03.
+  of 0.999. The upgrade keeps that snapshot, and new rows repair it slowly. In one run with 100
+  labelled rows/s per member and a true rate of 0.03, its mean score was 0.99 after 135 s and 0.30
+  after 270 s. The local models stayed between 0.01 and 0.06. One such file did not do that to 0.3.0:
+  ten seconds after the last row, the mean score was 0.004, still near the declared rate.
 - The first member to upgrade is `isolated`, so `doctor` fails there, and says why.
