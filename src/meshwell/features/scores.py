@@ -16,7 +16,7 @@ MAX_CONTRIBUTION_COUNT = 5_000
 def compute_probabilities(logits: Float32Array | Float64Array) -> Float64Array:
     """Native because, with cold caches, five NumPy calls are an eighth of a one-row request."""
     probabilities = logits.astype(np.float64, "C")
-    _encoder.apply_sigmoid(probabilities, MAX_LOGIT)
+    _encoder.apply_sigmoid(probabilities)
     return probabilities
 
 

@@ -109,23 +109,29 @@ VECTORIZED static void encode_values(uint8_t *codes, const float *values, Py_ssi
 
 static PyObject *mix_step(PyObject *self, PyObject *args) {
     BUFFER(mixed_buffer); BUFFER(earlier_buffer); BUFFER(scales); BUFFER(table); BUFFER(limits);
+    BUFFER(flow_buffer); BUFFER(limited_shares); BUFFER(rows); BUFFER(weights); BUFFER(peaks);
+    BUFFER(energy_limits); BUFFER(peak_factors);
     Sources sources __attribute__((cleanup(release_sources))) = {0};
-    Flows flows __attribute__((cleanup(release_flows))) = {0};
     PyObject *list;
     Py_ssize_t probe_count;
-    float degree, momentum, unit, codes_per_neper, range_factor, median_factor;
+    float degree, momentum, unit, codes_per_neper, range_factor, median_factor, min_reported_ratio, smoothing;
     if (!PyArg_ParseTuple(args, "w*w*y*O!nff" "y*ff" "y*ff" "w*w*y*y*y*y*y*ff", &mixed_buffer, &earlier_buffer,
                           &scales, &PyList_Type, &list, &probe_count, &degree, &momentum, &table, &unit,
-                          &codes_per_neper, &limits, &range_factor, &median_factor, &flows.flows,
-                          &flows.limited_shares, &flows.rows, &flows.weights, &flows.peaks,
-                          &flows.energy_limits, &flows.peak_factors, &flows.min_reported_ratio,
-                          &flows.smoothing))
+                          &codes_per_neper, &limits, &range_factor, &median_factor, &flow_buffer,
+                          &limited_shares, &rows, &weights, &peaks, &energy_limits, &peak_factors,
+                          &min_reported_ratio, &smoothing))
         return NULL;
     REQUIRE(parse_sources(list, 1, &sources) && COUNT(table, float) == 256);
     Py_ssize_t count = COUNT(sources.items[0].columns, int64_t), size = CHANNEL_COUNT * count;
     REQUIRE(COUNT(scales, float) == size && mixed_buffer.len == scales.len && earlier_buffer.len == scales.len);
-    REQUIRE(0 <= probe_count && probe_count <= count && are_flows_valid(&flows, sources.count - 1, count));
+    REQUIRE(0 <= probe_count && probe_count <= count);
     REQUIRE(COUNT(limits, float) == 2 * CHANNEL_COUNT * sources.count);
+    REQUIRE(rows.len == sources.count - 1 && COUNT(energy_limits, float) == rows.len && peak_factors.len == energy_limits.len);
+    REQUIRE(COUNT(peaks, float) == count && COUNT(weights, float) == FLOW_COUNT * count);
+    Flows flows = {flow_buffer.buf, limited_shares.buf, rows.buf, weights.buf, peaks.buf,
+                   energy_limits.buf, peak_factors.buf, min_reported_ratio, smoothing};
+    for (const uint8_t *row = flows.rows; row < flows.rows + rows.len; row++)
+        REQUIRE(*row < COUNT(limited_shares, float) && (*row + 1) * FLOW_COUNT * count <= COUNT(flow_buffer, float));
     float *values = PyMem_New(float, sources.count * size), factors[MAX_SOURCE_COUNT];
     if (!values) return PyErr_NoMemory();
     float *mixed = mixed_buffer.buf, *earlier = earlier_buffer.buf;

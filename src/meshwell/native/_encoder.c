@@ -162,10 +162,9 @@ static PyObject *compute_id_hash(PyObject *self, PyObject *args) {
 
 static PyObject *apply_sigmoid(PyObject *self, PyObject *args) {
     BUFFER(logits);
-    double limit;
-    if (!PyArg_ParseTuple(args, "w*d", &logits, &limit)) return NULL;
+    if (!PyArg_ParseTuple(args, "w*", &logits)) return NULL;
     for (double *value = logits.buf, *end = value + COUNT(logits, double); value < end; value++)
-        *value = 1 / (1 + exp(*value > limit ? -limit : *value < -limit ? limit : -*value));
+        *value = 1 / (1 + exp(*value > MAX_LOGIT ? -MAX_LOGIT : *value < -MAX_LOGIT ? MAX_LOGIT : -*value));
     Py_RETURN_NONE;
 }
 

@@ -98,5 +98,5 @@ def map_codes(
 
 def compute_text_code(text: str, /) -> int: ...
 def compute_id_hash(canonical_id: str, /) -> int: ...
-def apply_sigmoid(logits: NDArray[np.float64], limit: float, /) -> None:
-    """Clip each logit to `limit`, and replace it with its probability."""
+def apply_sigmoid(logits: NDArray[np.float64], /) -> None:
+    """Clip each logit to MAX_LOGIT, and replace it with its probability."""

@@ -3,17 +3,10 @@
 #include "native.h"
 
 #define BLOCK 64
-#define LANE_COUNT 16 /* models per table: one parameter of all of them fills a cache line */
-/* All fields correct the same error at once, so each may take only a part of its Newton step: 0.06
- * with up to the standard workload's 17 fields, and proportionally less with more. */
-#define MAX_NEWTON_FRACTION(field_count) (0.06 * fmin(1, 17.0 / (field_count)))
+#define MODEL_COUNT 16 /* per table: one parameter of all of them fills a cache line */
 
 typedef double Derivatives __attribute__((vector_size(16), aligned(8))); /* gradient, curvature */
-typedef float Lanes __attribute__((vector_size(4 * LANE_COUNT), aligned(4)));
-
-static inline double compute_sigmoid(double logit) {
-    return 1 / (1 + exp(-fmin(MAX_LOGIT, fmax(-MAX_LOGIT, logit))));
-}
+typedef float PerModel __attribute__((vector_size(4 * MODEL_COUNT), aligned(4)));
 
 VECTORIZED static void add_derivatives(const double *parameters, const uint16_t *indexes,
                                        const uint8_t *labels, Py_ssize_t row_count,
@@ -25,7 +18,7 @@ VECTORIZED static void add_derivatives(const double *parameters, const uint16_t 
         for (int i = 0; i < BLOCK; i++) values[i] = 0;
         for (Py_ssize_t f = 0; f < field_count; f++)
             for (int i = 0; i < size; i++) values[i] += parameters[rows[i * field_count + f]];
-        for (int i = 0; i < BLOCK; i++) values[i] = compute_sigmoid(values[i]);
+        for (int i = 0; i < BLOCK; i++) values[i] = 1 / (1 + exp(-fmin(MAX_LOGIT, fmax(-MAX_LOGIT, values[i]))));
         for (int i = 0; i < size; i++) {
             Derivatives row = {values[i] - labels[start + i], values[i] * (1 - values[i])};
             for (Py_ssize_t f = 0; f < field_count; f++) sums[rows[i * field_count + f]] += row;
@@ -48,9 +41,9 @@ VECTORIZED static void apply_newton_step(double *restrict parameters, double *re
 static PyObject *train_batch(PyObject *self, PyObject *args) {
     BUFFER(parameters); BUFFER(variances); BUFFER(sums); BUFFER(indexes); BUFFER(labels);
     Py_ssize_t field_count;
-    double drift_variance;
-    if (!PyArg_ParseTuple(args, "w*w*w*y*y*nd", &parameters, &variances, &sums, &indexes, &labels,
-                          &field_count, &drift_variance))
+    double drift_variance, max_fraction;
+    if (!PyArg_ParseTuple(args, "w*w*w*y*y*ndd", &parameters, &variances, &sums, &indexes, &labels,
+                          &field_count, &drift_variance, &max_fraction))
         return NULL;
     Py_ssize_t count = COUNT(parameters, double);
     REQUIRE(variances.len == parameters.len && sums.len == 2 * parameters.len);
@@ -58,31 +51,30 @@ static PyObject *train_batch(PyObject *self, PyObject *args) {
     REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), count));
     Py_BEGIN_ALLOW_THREADS
     add_derivatives(parameters.buf, indexes.buf, labels.buf, labels.len, field_count, sums.buf);
-    apply_newton_step(parameters.buf, variances.buf, sums.buf, count, drift_variance,
-                      MAX_NEWTON_FRACTION(field_count));
+    apply_newton_step(parameters.buf, variances.buf, sums.buf, count, drift_variance, max_fraction);
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
 
-VECTORIZED static void add_row_sums(const Lanes *table, const uint16_t *indexes,
+VECTORIZED static void add_row_sums(const PerModel *table, const uint16_t *indexes,
                                     const double *targets, const double *mean_logits,
                                     Py_ssize_t row_count, Py_ssize_t field_count,
                                     double *restrict sums) {
     for (Py_ssize_t row = 0; row < row_count; row++) {
-        Lanes row_sum = {0};
+        PerModel row_sum = {0};
         for (Py_ssize_t f = 0; f < field_count; f++) row_sum += table[indexes[row * field_count + f]];
-        float logits[LANE_COUNT];
+        float logits[MODEL_COUNT];
         memcpy(logits, &row_sum, sizeof logits);
-        _Pragma("GCC unroll 1") for (int lane = 0; lane < LANE_COUNT; lane++) {
-            double logit = fmin(30, fmax(-30, logits[lane]));
-            double distance = logits[lane] - mean_logits[row];
-            sums[lane] += log(1 + exp(logit)) - targets[row] * logit;
-            sums[LANE_COUNT + lane] += distance * distance;
+        _Pragma("GCC unroll 1") for (int model = 0; model < MODEL_COUNT; model++) {
+            double logit = fmin(MAX_LOGIT, fmax(-MAX_LOGIT, logits[model]));
+            double distance = logits[model] - mean_logits[row];
+            sums[model] += log(1 + exp(logit)) - targets[row] * logit;
+            sums[MODEL_COUNT + model] += distance * distance;
         }
     }
 }
 
-/* Add each lane's log loss to sums[0], and its squared distance from mean_logits to sums[1]. */
+/* Add each model's log loss to sums[0], and its squared distance from mean_logits to sums[1]. */
 static PyObject *sum_losses(PyObject *self, PyObject *args) {
     BUFFER(table); BUFFER(indexes); BUFFER(targets); BUFFER(mean_logits); BUFFER(sums);
     Py_ssize_t field_count;
@@ -90,9 +82,9 @@ static PyObject *sum_losses(PyObject *self, PyObject *args) {
                           &field_count, &sums))
         return NULL;
     Py_ssize_t row_count = COUNT(targets, double);
-    REQUIRE(mean_logits.len == targets.len && COUNT(sums, double) == 2 * LANE_COUNT);
+    REQUIRE(mean_logits.len == targets.len && COUNT(sums, double) == 2 * MODEL_COUNT);
     REQUIRE(field_count > 0 && COUNT(indexes, uint16_t) == row_count * field_count);
-    REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), COUNT(table, Lanes)));
+    REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), COUNT(table, PerModel)));
     Py_BEGIN_ALLOW_THREADS
     add_row_sums(table.buf, indexes.buf, targets.buf, mean_logits.buf, row_count, field_count,
                  sums.buf);

@@ -8,6 +8,7 @@ def train_batch(
     labels: ByteArray,
     field_count: int,
     drift_variance: float,
+    max_newton_fraction: float,
     /,
 ) -> None: ...
 def sum_losses(

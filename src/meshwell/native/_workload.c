@@ -13,7 +13,6 @@
 #define REGION_COUNT 50
 #define CARDS_PER_MEMBER 2000000
 #define DRAWS_PER_ROW 32
-#define GOLDEN_GAMMA 0x9E3779B97F4A7C15ULL
 
 /* The orders of these enumerations are those of the tuples in workload/standard.py. */
 enum { ENTRY_MODE = 1, MERCHANT = CODED_COUNT, MCC, COUNTRY, REGION, CARD, INTEGER_COUNT };
@@ -41,16 +40,10 @@ typedef struct {
 
 #define FOR_ROWS _Pragma("GCC unroll 1") for (int i = 0; i < BLOCK; i++)
 
-INLINE uint64_t mix_bits(uint64_t x) {
-    x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9ULL;
-    x = (x ^ x >> 27) * 0x94D049BB133111EBULL;
-    return x ^ x >> 31;
-}
-
 /* Draw each row's next uniform in the open interval (0, 1), with 31 bits. */
 INLINE void draw_uniforms(Block *block, double *restrict uniforms) {
     FOR_ROWS {
-        block->counters[i] += GOLDEN_GAMMA;
+        block->counters[i] += GOLDEN_RATIO;
         uniforms[i] = ((int32_t)(mix_bits(block->counters[i]) >> 33) + 0.5) * 0x1p-31;
     }
 }
@@ -162,10 +155,10 @@ static PyObject *generate_rows(PyObject *self, PyObject *args) {
         for (int i = 0; i < size; i++, remaining_count--) {
             while (remaining_count == 0) {
                 remaining_count = segment_counts[++segment];
-                counter = mix_bits(key + segment_members[segment] * GOLDEN_GAMMA);
+                counter = mix_bits(key + segment_members[segment] * GOLDEN_RATIO);
             }
             block.members[i] = segment_members[segment];
-            block.counters[i] = counter += DRAWS_PER_ROW * GOLDEN_GAMMA;
+            block.counters[i] = counter += DRAWS_PER_ROW * GOLDEN_RATIO;
         }
         fill_block(&distribution, &block);
         for (int c = 0; c < INTEGER_COUNT; c++)

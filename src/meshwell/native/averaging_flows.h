@@ -6,27 +6,11 @@ enum { CHANNEL_COUNT = 3, FLOW_COUNT = 4, MAX_SOURCE_COUNT = 16 };
 
 /* The fields of learning.flows.FlowArguments. */
 typedef struct {
-    Py_buffer flows, limited_shares, rows, weights, peaks, energy_limits, peak_factors;
+    float *flows, *limited_shares;
+    const uint8_t *rows;
+    const float *weights, *peaks, *energy_limits, *peak_factors;
     float min_reported_ratio, smoothing;
 } Flows;
-
-static void release_flows(Flows *flows) {
-    Py_buffer *buffers[] = {&flows->flows, &flows->limited_shares, &flows->rows, &flows->weights,
-                            &flows->peaks, &flows->energy_limits, &flows->peak_factors};
-    for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++) PyBuffer_Release(buffers[i]);
-}
-
-static int are_flows_valid(const Flows *flows, int link_count, Py_ssize_t count) {
-    int is_valid = flows->rows.len == link_count && COUNT(flows->energy_limits, float) == link_count &&
-                   COUNT(flows->peak_factors, float) == link_count && COUNT(flows->peaks, float) == count &&
-                   COUNT(flows->weights, float) == FLOW_COUNT * count;
-    for (int link = 0; link < flows->rows.len; link++) {
-        int row = ((uint8_t *)flows->rows.buf)[link];
-        is_valid &= (row + 1) * FLOW_COUNT * count <= COUNT(flows->flows, float);
-        is_valid &= row < COUNT(flows->limited_shares, float);
-    }
-    return is_valid;
-}
 
 /* Once `factor` of a difference is added, a flow's energy is a * factor^2 + 2 * b * factor + c. */
 typedef struct { float a, b, c; } Energy;
@@ -47,7 +31,7 @@ VECTORIZED static Energy compute_energy(const float *differences, const float *f
  * peak. A score may always move to the median. Returns the energy that this removes. */
 VECTORIZED static float compute_differences(float *differences, const float *own, const float *long_flows,
                                             const Flows *flows, float peak_factor, Py_ssize_t count) {
-    const float *peaks = flows->peaks.buf, *weights = flows->weights.buf;
+    const float *peaks = flows->peaks, *weights = flows->weights;
     float removed = 0;
     for (Py_ssize_t i = 0; i < CHANNEL_COUNT * count; i++) differences[i] -= own[i];
 #pragma omp simd reduction(+ : removed)
@@ -86,16 +70,14 @@ static double solve_factor(Energy energy, double limit) {
 /* Replaces the links' deviations, which follow the learner's `own`, by their differences. Sets the
  * `factors` at which they are admitted, and adds them to the flows. */
 static void admit_differences(float *own, float *factors, const Flows *flows, float median_factor,
-                        int link_count, Py_ssize_t count) {
-    const uint8_t *rows = flows->rows.buf;
-    const float *energy_limits = flows->energy_limits.buf, *peak_factors = flows->peak_factors.buf;
+                              int link_count, Py_ssize_t count) {
     float *differences[MAX_SOURCE_COUNT], *link_flows[MAX_SOURCE_COUNT];
     float sizes[MAX_SOURCE_COUNT] = {0}, removed[MAX_SOURCE_COUNT], requests[MAX_SOURCE_COUNT];
     for (int link = 0; link < link_count; link++) {
         differences[link] = own + (1 + link) * CHANNEL_COUNT * count;
-        link_flows[link] = (float *)flows->flows.buf + rows[link] * FLOW_COUNT * count;
+        link_flows[link] = flows->flows + flows->rows[link] * FLOW_COUNT * count;
         removed[link] = compute_differences(differences[link], own, link_flows[link] + CHANNEL_COUNT * count,
-                                            flows, peak_factors[link], count);
+                                            flows, flows->peak_factors[link], count);
         factors[link] = 1;
     }
     for (int flow = 0; flow < FLOW_COUNT; flow++) {
@@ -103,17 +85,17 @@ static void admit_differences(float *own, float *factors, const Flows *flows, fl
         for (int link = 0; link < link_count; link++) {
             Energy energy = energies[link] =
                 compute_energy(differences[link] + flow % CHANNEL_COUNT * count, link_flows[link] + flow * count,
-                               (float *)flows->weights.buf + flow * count, count);
+                               flows->weights + flow * count, count);
             requests[link] = energy.a + 2 * energy.b + energy.c;
             sizes[link] += energy.a;
         }
         float margin = median_factor * select_median(requests, link_count);
         for (int link = 0; link < link_count; link++)
-            factors[link] = fmin(factors[link], solve_factor(energies[link], energy_limits[link] + margin));
+            factors[link] = fmin(factors[link], solve_factor(energies[link], flows->energy_limits[link] + margin));
     }
     float min_reported_size = flows->min_reported_ratio * select_median(sizes, link_count);
     for (int link = 0; link < link_count; link++) {
-        float *share = (float *)flows->limited_shares.buf + rows[link];
+        float *share = flows->limited_shares + flows->rows[link];
         float size = sizes[link] + removed[link];
         float refused = size > min_reported_size ? 1 - factors[link] * sqrtf(sizes[link] / size) : 0;
         *share += flows->smoothing * (refused - *share);

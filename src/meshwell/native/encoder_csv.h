@@ -1,6 +1,5 @@
 /* CSV bodies to codes, without a Python object per cell. The grammar is that of Python's csv module
  * with `strict` and `skipinitialspace`. */
-#pragma once
 #include "encoder_values.h"
 
 typedef struct {

@@ -1,7 +1,6 @@
 /* JSON bodies to codes, without a Python object per value. The grammar is that of Python's json
  * module, which has NaN and Infinity. No rule accepts a NUL, so the one that ends a bytes object
  * stops every loop. A function returns the position after what it read, or NULL with an exception. */
-#pragma once
 #include "encoder_values.h"
 
 enum { UNUSED_COLUMN = -1, BETWEEN_COLUMNS = -2 };

@@ -5,7 +5,6 @@
 
 enum { MAX_TEXT_LENGTH = 1024, MAX_DIGIT_COUNT = 19, MAX_NUMBER_LENGTH = 40, MAX_RESERVED_WORD_LENGTH = 15 };
 static const uint64_t MISSING_CODE = 1ULL << 63, DEFERRED_CODE = (1ULL << 63) + 1;
-static const uint64_t GOLDEN_RATIO = 0x9E3779B97F4A7C15;
 static const uint64_t FNV_OFFSET = 0xCBF29CE484222325, FNV_PRIME = 0x100000001B3;
 
 /* The arguments of compile_column, which _encoder.pyi describes. Never modified. */
@@ -30,12 +29,7 @@ static uint64_t hash_text(const char *text, Py_ssize_t length) {
 }
 
 /* One step of SplitMix64. The result is never 0, which means that a row has no id. */
-INLINE uint64_t hash_integer_id(uint64_t id) {
-    id += GOLDEN_RATIO;
-    id = (id ^ id >> 30) * 0xBF58476D1CE4E5B9;
-    id = (id ^ id >> 27) * 0x94D049BB133111EB;
-    return (id ^ id >> 31) ?: 1;
-}
+INLINE uint64_t hash_integer_id(uint64_t id) { return mix_bits(id + GOLDEN_RATIO) ?: 1; }
 
 /* An id in upper case equals its lower case, and a UUID equals its 32 digits. An id in mixed case
  * keeps its case, because base-62 ids can differ in nothing else. */

@@ -38,17 +38,12 @@ INLINE int are_indexes_valid(const uint16_t *indexes, Py_ssize_t count, Py_ssize
     return count == 0 || largest < parameter_count;
 }
 
-INLINE void prefetch_bytes(const void *start, int byte_count) {
-    for (int offset = 0; offset < byte_count; offset += 64) __builtin_prefetch((const char *)start + offset);
-}
-
-/* 2^exponent within 2e-7, for an exponent from -126 to 126. Unlike a call to the math library, it
- * leaves the caller's vectors in registers, and it vectorizes with every C library. */
-INLINE float compute_exp2(float exponent) {
-    float whole = rintf(exponent), x = exponent - whole, scale;
-    int32_t bits = ((int32_t)whole + 127) << 23;
-    memcpy(&scale, &bits, sizeof scale);
-    return scale * (1 + x * 0.69314698f + x * x * ((0.24022242f + x * 0.055507338f) + x * x * (0.0096715136f + x * 0.0013264725f)));
+/* The increment and the output function of SplitMix64. */
+#define GOLDEN_RATIO 0x9E3779B97F4A7C15ULL
+INLINE uint64_t mix_bits(uint64_t x) {
+    x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9ULL;
+    x = (x ^ x >> 27) * 0x94D049BB133111EBULL;
+    return x ^ x >> 31;
 }
 
 /* log2(value) within 4e-7 plus rounding, for a positive normal value. */

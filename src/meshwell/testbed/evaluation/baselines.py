@@ -17,6 +17,9 @@ from meshwell.testbed.workload import STANDARD_SCHEDULE, Int64Array, StandardWor
 DRIFT_VARIANCES = (1e-5, 6e-5)
 _PRIOR_VARIANCE = 0.1
 _CHUNK_ROUND_COUNT = 24
+# All fields correct the same error at once, so each may take only a part of its Newton step. It is
+# proportionally less with more fields than the standard workload has.
+_MAX_NEWTON_FRACTION, _STANDARD_FIELD_COUNT = 0.06, 17
 
 _EncodedRound = tuple[EncodedBatch, Int64Array]
 
@@ -46,6 +49,7 @@ class NonPrivateLearner:
             np.ascontiguousarray(labels, np.uint8),
             indexes.shape[1],
             self._drift_variance,
+            _MAX_NEWTON_FRACTION * min(1, _STANDARD_FIELD_COUNT / indexes.shape[1]),
         )
 
 
