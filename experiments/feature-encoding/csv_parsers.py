@@ -7,7 +7,7 @@ import timeit
 
 import numpy as np
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder, run_to_completion
+from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
 from meshwell.testbed.workload import StandardWorkload
 
 ENCODER = RowEncoder(DEFAULT_FEATURE_SPEC)
@@ -23,7 +23,7 @@ PARSERS = {
     "loadtxt, floats": functools.partial(load_with_numpy, dtype=float),
     "loadtxt, objects": functools.partial(load_with_numpy, dtype=object),
     "loadtxt, 24 bytes": functools.partial(load_with_numpy, dtype="S24"),
-    "shipped, with encoding": lambda body: run_to_completion(ENCODER.encode_body(body, "text/csv")),
+    "shipped, with encoding": lambda body: list(ENCODER.encode_body(body, "text/csv")),
 }
 
 

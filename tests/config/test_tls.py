@@ -88,7 +88,7 @@ def test_certificate_issued_by_a_member_is_refused(tmp_path, alliance):
     pinned_pem = alliance.members[ALDER].certificates[0]
     issued = (
         x509.CertificateBuilder()
-        .subject_name(x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "guest")]))
+        .subject_name(x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "unlisted")]))
         .issuer_name(x509.load_pem_x509_certificate(pinned_pem.encode()).subject)
         .public_key(private_key.public_key())
         .serial_number(2)

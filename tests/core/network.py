@@ -104,7 +104,7 @@ class Network:
         self.learners[slot] = Learner(
             learner_settings,
             self.alliance,
-            store.recover(),
+            store.recover_state(),
             SeededSource(self._start_count),
             self.read_clock(slot),
             on_rows_shared=lambda ids, labels: shared_rows.extend(
@@ -144,7 +144,7 @@ class Network:
         if (slot, write.queue) in self.failing_queues:
             return StorageError("the disk is full")
         try:
-            self.stores[slot].execute(write)
+            self.stores[slot].execute_write(write)
         except StorageError as error:
             return error
         return None

@@ -73,7 +73,9 @@ def test_acknowledged_rows_stay_in_the_local_model(network, has_checkpoint):
         network.learners[0].request_checkpoint()
         network.execute_writes(0)
     learner = network.restart_learner(0)
-    assert np.all(learner.score(batch.indexes, False) > 2 * learner.score(batch.indexes, True))
+    assert np.all(
+        learner.score_rows(batch.indexes, False) > 2 * learner.score_rows(batch.indexes, True)
+    )
 
 
 @pytest.mark.parametrize("max_row_count", [1, 7, 20, 130, 10_000])
@@ -90,7 +92,7 @@ def test_completion_in_steps_trains_each_row_once_before_its_answer(
     write = learner.take_write(WriteQueue.BATCH_LOG)
     submit_without_writing(learner, len(batches), create_batch(9), results)  # not in `write`
     learner.request_checkpoint()
-    network.stores[0].execute(write)
+    network.stores[0].execute_write(write)
     is_complete = False
     while not is_complete:
         assert learner.take_write(WriteQueue.BATCH_LOG) is None

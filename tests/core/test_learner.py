@@ -103,9 +103,9 @@ def test_learner_that_does_not_release_still_trains_its_local_model(network, sta
     assert learner.get_status().state is state
     batch = create_batch(0, 200)
     batch.labels[:] = 1
-    before = learner.score(batch.indexes, use_snapshot=False)
+    before = learner.score_rows(batch.indexes, use_snapshot=False)
     network.submit_batch(0, 0, batch)
-    assert np.all(learner.score(batch.indexes, use_snapshot=False) > 2 * before)
+    assert np.all(learner.score_rows(batch.indexes, use_snapshot=False) > 2 * before)
 
 
 def test_noise_is_not_a_function_of_the_keys_the_disk_or_the_round(tmp_path, monkeypatch):

@@ -271,7 +271,7 @@ def test_slow_ledger_loses_no_row_or_is_reported(network, write_round_count, is_
         assert (status.release_count > release_count) == (status.pause_reason is None)
         states.add(status.state)
         if write and index >= end_index:
-            network.stores[0].execute(write)
+            network.stores[0].execute_write(write)
             learner.complete_write(write, None)
             write = None
         if write is None:

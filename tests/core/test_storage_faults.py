@@ -118,7 +118,7 @@ def test_copy_is_complete_although_the_learner_replaces_segments(network, monkey
 def test_version_1_batches_have_the_digests_that_were_stored(tmp_path):
     shutil.copytree(Path(__file__).parents[1] / "formats/v1/member/data", tmp_path / "data")
     with closing(LearnerStore(LocalFileSystem(), tmp_path / "data")) as store:
-        records = list(store.recover().log_records)
+        records = list(store.recover_state().log_records)
     assert records
     for record in records:
         rows = record.decode_rows(len(record.indexes) // 2 // len(record.labels))

@@ -10,7 +10,6 @@ from meshwell.features import (
     FeatureSpec,
     Field,
     RowEncoder,
-    run_to_completion,
 )
 
 SPEC = FeatureSpec(
@@ -90,3 +89,12 @@ def encode_default_field(name, values):
 def hash_transaction_ids(ids):
     columns = convert_to_columns([ROW] * len(ids)) | {"transaction_id": ids}
     return ENCODER.encode_columns(columns).id_hashes
+
+
+def run_to_completion(steps):
+    """Return the result of the generator `steps`."""
+    try:
+        while True:
+            next(steps)
+    except StopIteration as stop:
+        return stop.value

@@ -18,13 +18,12 @@ from meshwell.features import (
     RowEncoder,
     RowKind,
     create_column_rules,
-    run_to_completion,
 )
 from meshwell.features.spelling import LABEL_WORDS, RESERVED_WORDS
 from meshwell.importer import ReadOptions
 from meshwell.importer.columns import ColumnConverter
 from tests.features import twin
-from tests.features.samples import SPEC, create_body, format_csv, generate_rows
+from tests.features.samples import SPEC, create_body, format_csv, generate_rows, run_to_completion
 
 DECLARED_SPEC = replace(
     DEFAULT_FEATURE_SPEC,

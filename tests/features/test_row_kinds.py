@@ -19,7 +19,6 @@ from meshwell.features import (
     RowEncoder,
     RowKind,
     concatenate_batches,
-    run_to_completion,
     spread_times,
 )
 from tests.features.samples import (
@@ -29,6 +28,7 @@ from tests.features.samples import (
     create_body,
     encode_body,
     hash_transaction_ids,
+    run_to_completion,
 )
 
 TIME = datetime.datetime(2026, 3, 1, 14, 15, tzinfo=datetime.UTC)

@@ -142,13 +142,13 @@ def append_ledger_record(path):
 
 def append_batch_record(path):
     with closing(BatchLog(LocalFileSystem(), path.parent)) as log:
-        list(log.recover()[1])
+        list(log.recover_records()[1])
         log.append([bytes([99])])
 
 
 def replace_checkpoint(path):
     with closing(BatchLog(LocalFileSystem(), path.parent)) as log:
-        list(log.recover()[1])
+        list(log.recover_records()[1])
         log.write_checkpoint(bytes([99]))
 
 

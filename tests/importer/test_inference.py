@@ -19,6 +19,10 @@ from tests.importer.simulated_terminals import generate_transactions
 ROWS = generate_rows(2_500)
 
 
+def get_bucket_edges(spec):
+    return {field.name: field.edges for field in spec.fields if field.edges}
+
+
 @pytest.fixture
 def infer_spec(tmp_path):
     def infer_from_text(text, **options):
@@ -34,7 +38,7 @@ def test_terminal_simulation(infer_spec):
     spec = infer_spec(frame.to_csv(index=False), report_omission=reasons.__setitem__)
     assert spec.column_names == ("TERMINAL_ID", "TX_AMOUNT", "hour")
     assert list(reasons) == ["CUSTOMER_ID", "TX_TIME_SECONDS", "TX_TIME_DAYS", "TX_FRAUD_SCENARIO"]
-    assert min(abs(edge - 220) for edge in spec.bucket_edges["TX_AMOUNT"]) <= 5
+    assert min(abs(edge - 220) for edge in get_bucket_edges(spec)["TX_AMOUNT"]) <= 5
     columns = {"TERMINAL_ID": range(12_000), "TX_AMOUNT": range(12_000), "hour": [0] * 12_000}
     assert len(set(RowEncoder(spec).encode_columns(columns, kind=None).indexes[:, 1])) == 12_000
 
@@ -85,7 +89,7 @@ def test_useful_columns_are_kept_whatever_the_formatting(infer_spec):
     ]
     spec = infer_spec(format_csv(rows), excluded_columns=["MCC"])
     assert spec.column_names == ("shop_id", "amount", "merchant_id")
-    assert list(spec.bucket_edges) == ["amount"]
+    assert list(get_bucket_edges(spec)) == ["amount"]
     rows = [{**row, "amount": f"{row['amount']:.2f}".replace(".", ",")} for row in rows]
     text = "Report\n" + format_csv(rows, delimiter=";")
     assert infer_spec(text, excluded_columns=["mcc"]) == spec

@@ -1,6 +1,6 @@
 """The status of a healthy learner."""
 
-from meshwell.core import LearnerState, LearnerStatus, NeighborStatus, RowCounts
+from meshwell.core import LearnerState, LearnerStatus, NeighborStatus, SharingCounts
 
 NEIGHBOR = NeighborStatus(
     id="lakeside", slot=7, is_mixed=True, is_limited=False, limited_share=0.125, delay_rounds=1.0
@@ -26,7 +26,7 @@ STATUS = LearnerStatus(
     local_loss=0.0175,
     snapshot_loss=0.0177,
     loss_fraud_count=500,
-    row_counts={"labelled": RowCounts(scheduled=900, shared=800)},
+    row_counts={"labelled": SharingCounts(scheduled=900, shared=800)},
     share_delay_s={"labelled": 60.0, "transactions": 60.0, "fraud_reports": 60.0},
     max_lateness_s={"labelled": 300.0},
     alone_loss=0.02,

@@ -182,7 +182,7 @@ def test_signal_writes_a_checkpoint_and_exits_with_zero(stopped_member, signal_n
     with contextlib.closing(
         LearnerStore(LocalFileSystem(), stopped_member.data_directory)
     ) as store:
-        assert list(store.recover().log_records) == []
+        assert list(store.recover_state().log_records) == []
     with run_command(stopped_member):
         assert wait_until(lambda: try_put_batch(stopped_member.create_client(), 0)).is_duplicate
 

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from meshwell.core import LearnerState, RowCounts
+from meshwell.core import LearnerState, SharingCounts
 from meshwell.node.counters import TransportCounters
 from meshwell.node.metrics import MAX_PENDING_COUNT, Metrics
 from tests.node.sample_status import NEIGHBOR, STATUS
@@ -33,7 +33,7 @@ def test_histograms_are_cumulative_and_include_their_bounds():
     metrics = Metrics()
     for lateness_s in (0.0, 0.1, 0.11, 99.0):
         metrics.observe_round(lateness_s, 0.001)
-    samples = parse_samples(metrics.render(STATUS, TransportCounters(sent_bytes=7)))
+    samples = parse_samples(metrics.render_text(STATUS, TransportCounters(sent_bytes=7)))
     name = "meshwell_round_lateness_seconds"
     counts = [samples[f"{name}_bucket", ("le", bound)] for bound in ("0.05", "0.1", "0.2", "+Inf")]
     assert counts == [1, 2, 3, 4]
@@ -48,7 +48,7 @@ def test_each_scrape_counts_every_observation_once(count):
         for _ in range(count):
             metrics.observe_request("score_rows", 200, 0.001)
             metrics.observe_round(0.001, 0.001)
-        samples = parse_samples(metrics.render(STATUS, TransportCounters()))
+        samples = parse_samples(metrics.render_text(STATUS, TransportCounters()))
         assert samples["meshwell_requests_total", route, ("status", "200")] == expected_count
         assert samples["meshwell_request_duration_seconds_count", route] == expected_count
         assert samples["meshwell_round_duration_seconds_count",] == expected_count
@@ -60,7 +60,7 @@ def test_exposition_passes_promtool_and_keeps_labels_as_text():
     status = replace(STATUS, neighbors=neighbors, local_loss=None, last_release_round=None)
     metrics = Metrics()
     metrics.observe_request("put_batch", 200, 0.003)
-    text = metrics.render(status, TransportCounters())
+    text = metrics.render_text(status, TransportCounters())
     samples = parse_samples(text)
     assert samples["meshwell_neighbor_limited", ("neighbor", neighbor_id)] == 0
     assert samples["meshwell_neighbor_limited_share", ("neighbor", neighbor_id)] == 0.125
@@ -85,8 +85,8 @@ def record_series(scenario):
             metrics.observe_request("put_batch", status_code, 0.002)
         status = replace(STATUS, transaction_count=transaction_count, **changes.get("status", {}))
         kind = scenario.get("kind", "transactions")
-        status = replace(status, row_counts={kind: RowCounts(**row_counts)})
-        samples = parse_samples(metrics.render(status, counters, "settings_error" in changes))
+        status = replace(status, row_counts={kind: SharingCounts(**row_counts)})
+        samples = parse_samples(metrics.render_text(status, counters, "settings_error" in changes))
         samples["up",], samples["process_start_time_seconds",] = changes.get("up", 1), start_time_s
         for (name, *labels), value in samples.items():
             label_text = "".join(f',{key}="{text}"' for key, text in labels)

@@ -43,7 +43,7 @@ def delay_method(owner, name, delay_s):
 
 def delay_start(member):
     record_rounds(member)
-    delay_method(LearnerStore, "recover", DELAY_S)
+    delay_method(LearnerStore, "recover_state", DELAY_S)
 
 
 def delay_reloads(member):

@@ -51,7 +51,7 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
     events = []
     learner = SimpleNamespace(
         scoring_round=1,
-        score=lambda *_: np.zeros(1),
+        score_rows=lambda *_: np.zeros(1),
         submit_batch=lambda *_: events.append("batch"),
     )
     writer = SimpleNamespace(start_batch_write=lambda _: None)
@@ -75,7 +75,7 @@ def test_writes_run_on_the_thread_and_complete_in_steps_on_the_loop(error):
     writes = [Write(WriteQueue.BATCH_LOG, [bytes([index])]) for index in range(50)]
     pending, executed, steps, failures = writes[::-1], [], [], []
 
-    def execute(write):
+    def execute_write(write):
         executed.append((write, threading.current_thread().name))
         if error is not None and write is writes[20]:
             raise error
@@ -88,7 +88,7 @@ def test_writes_run_on_the_thread_and_complete_in_steps_on_the_loop(error):
         learner = SimpleNamespace(
             take_write=lambda _: pending.pop() if pending else None, complete_write=complete_write
         )
-        store = SimpleNamespace(execute=execute)
+        store = SimpleNamespace(execute_write=execute_write)
         writer = QueueWriter(WriteQueue.BATCH_LOG, learner, store, failures.append)
         try:
             writer.start_write()
@@ -114,7 +114,7 @@ def test_no_write_starts_after_the_thread_has_stopped(queue):
 
     async def start_late_write():
         learner = SimpleNamespace(take_write=lambda _: pending.pop())
-        writer = QueueWriter(queue, learner, SimpleNamespace(execute=None), None)
+        writer = QueueWriter(queue, learner, SimpleNamespace(execute_write=None), None)
         writer.stop_thread()
         writer.start_write()
 

@@ -11,7 +11,7 @@ from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from meshwell.core import PauseReason, RowCounts
+from meshwell.core import PauseReason, SharingCounts
 from meshwell.node.counters import TransportCounters
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from tests.node.sample_status import NEIGHBOR, STATUS
@@ -140,11 +140,17 @@ def test_healthy_status_is_green_and_has_no_placeholder(browser, show_status):
         ({"state": "superseded"}, "Another copy"),
         ({"is_rollback_unresolved": True}, "restored or wiped"),
         ({"is_batch_log_failing": True}, "stops ingest"),
-        ({"row_counts": {"labelled": RowCounts(late=9, scheduled=8)}}, "share_delay_s.labelled"),
-        ({"row_counts": {"labelled": RowCounts(fenced=9, late=1)}}, "Send transaction_id"),
-        ({"row_counts": {"labelled": RowCounts(scheduled=9, skipped=5)}}, "was paused"),
         (
-            {"row_counts": {"transactions": RowCounts(scheduled=9)}, "report_silence_s": 518_400},
+            {"row_counts": {"labelled": SharingCounts(late=9, scheduled=8)}},
+            "share_delay_s.labelled",
+        ),
+        ({"row_counts": {"labelled": SharingCounts(fenced=9, late=1)}}, "Send transaction_id"),
+        ({"row_counts": {"labelled": SharingCounts(scheduled=9, skipped=5)}}, "was paused"),
+        (
+            {
+                "row_counts": {"transactions": SharingCounts(scheduled=9)},
+                "report_silence_s": 518_400,
+            },
             "No fraud report was scheduled for 6 d",
         ),
         *(

@@ -42,7 +42,7 @@ def read_records(directory):
 def append_batches(directory, batches):
     """Return all batches in the log."""
     with contextlib.closing(BatchLog(FILE_SYSTEM, directory)) as batch_log:
-        existing_batches = list(batch_log.recover()[1])
+        existing_batches = list(batch_log.recover_records()[1])
         if batches:
             batch_log.append(batches)
     return existing_batches + batches

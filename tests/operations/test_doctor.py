@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from meshwell.config import ConfigWatcher, encode_probe_reply, parse_address
 from meshwell.config.building import build_alliance
 from meshwell.config.member_edits import update_member_file
-from meshwell.core import PauseReason, RowCounts
+from meshwell.core import PauseReason, SharingCounts
 from meshwell.features import FeatureSpec, Field
 from meshwell.gossip import WIRE_VERSION
 from meshwell.operations import Severity, peer_checks, run_checks
@@ -129,9 +129,9 @@ def test_learner_that_was_not_restarted_after_the_upgrade_is_diagnosed(tmp_path,
             for reason in PauseReason
             if reason is not PauseReason.NOT_ACTIVE
         ),
-        ({"row_counts": {"labelled": RowCounts(scheduled=4, late=5)}}, "up to 360 s after"),
-        ({"row_counts": {"labelled": RowCounts(scheduled=4, fenced=5)}}, "send transaction_id"),
-        ({"row_counts": {"labelled": RowCounts(shared=4, skipped=5)}}, "5 of 9 rows"),
+        ({"row_counts": {"labelled": SharingCounts(scheduled=4, late=5)}}, "up to 360 s after"),
+        ({"row_counts": {"labelled": SharingCounts(scheduled=4, fenced=5)}}, "send transaction_id"),
+        ({"row_counts": {"labelled": SharingCounts(shared=4, skipped=5)}}, "5 of 9 rows"),
         ({"state": "storage_failed"}, "cannot write its ledger"),
         ({"is_batch_log_failing": True}, "cannot write batches"),
         ({"is_rollback_unresolved": True}, "lost its model"),
@@ -141,7 +141,7 @@ def test_learner_that_was_not_restarted_after_the_upgrade_is_diagnosed(tmp_path,
 )
 def test_each_problem_in_the_status_gives_one_finding(watchers, changes, expected_text):
     status = msgspec.to_builtins(STATUS) | {"settings_error": None} | msgspec.to_builtins(changes)
-    status["row_counts"]["transactions"] = msgspec.to_builtins(RowCounts())
+    status["row_counts"]["transactions"] = msgspec.to_builtins(SharingCounts())
     findings = check_running_learner(watchers["alder"].config, watchers["alder"].alliance, status)
     (message,) = (finding.message for finding in findings if finding.severity is not Severity.OK)
     assert expected_text in message

@@ -67,7 +67,7 @@ def stored_learner():
         simulation.run_rounds(40)
         image = simulation.call_machines(get_disk_image)[0]
     disk = SimulatedDisk(random.Random(0), image)
-    checkpoint, records = BatchLog(disk, DATA_DIRECTORY).recover()
+    checkpoint, records = BatchLog(disk, DATA_DIRECTORY).recover_records()
     return simulation.alliance, [
         Ledger(disk, DATA_DIRECTORY).last_record,
         checkpoint,
@@ -83,12 +83,12 @@ def start_learner(alliance, ledger_record, checkpoint, batch_record):
     disk = SimulatedDisk(random.Random(0))
     Ledger(disk, DATA_DIRECTORY).append(ledger_record)
     log = BatchLog(disk, DATA_DIRECTORY)
-    log.recover()
+    log.recover_records()
     log.write_checkpoint(checkpoint)
     log.append([batch_record])
     settings = LearnerSettings(alliance.members[0].id, 4.0, DEFAULT_DELTA, None)
     now = Instant(0.0, alliance.genesis_time_s)
-    stored = LearnerStore(disk, DATA_DIRECTORY).recover()
+    stored = LearnerStore(disk, DATA_DIRECTORY).recover_state()
     learner = Learner(settings, alliance, stored, SeededRandomSource(0), now)
     learner.run_round(now)
     return learner.get_status()

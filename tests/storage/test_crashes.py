@@ -34,7 +34,7 @@ class LedgerDriver:
 class BatchLogDriver:
     def __init__(self, disk):
         self.log = BatchLog(disk, DIRECTORY)
-        checkpoint, records = self.log.recover()
+        checkpoint, records = self.log.recover_records()
         self.records = [*(checkpoint or b"").split(b",")[:-1], *records]
 
     def write(self, record, rng):
@@ -107,7 +107,11 @@ def test_fuzzed_files_are_read_or_refused_with_bounded_reads(payloads, mutations
     for file_name, magic, open_log in [
         ("ledger.log", b"MWLEDGER", lambda disk: Ledger(disk, DIRECTORY)),
         ("ledger.log", b"MWLEDGER", lambda disk: list(read_ledger(disk, DIRECTORY))),
-        ("batches.log", b"MWBATCHS", lambda disk: list(BatchLog(disk, DIRECTORY).recover()[1])),
+        (
+            "batches.log",
+            b"MWBATCHS",
+            lambda disk: list(BatchLog(disk, DIRECTORY).recover_records()[1]),
+        ),
     ]:
         header = encode_file_header(magic) + encode_confirmed_offset(FILE_HEADER_BYTES)
         content = header + frames + bytes(padding_bytes)
@@ -120,7 +124,7 @@ def test_fuzzed_files_are_read_or_refused_with_bounded_reads(payloads, mutations
 def test_an_append_after_a_checkpoint_needs_one_sync_and_no_growth():
     disk = SimulatedDisk(random.Random(0))
     log, operations = BatchLog(disk, DIRECTORY), []
-    log.recover()
+    log.recover_records()
     log.write_checkpoint(b"state")
     file_sizes, disk.on_operation = disk.get_file_sizes(), operations.append
     log.append([bytes(4_500)])

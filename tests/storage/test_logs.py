@@ -32,7 +32,7 @@ def write_logs(directory):
         for record in RECORDS:
             ledger.append(record)
     with closing(BatchLog(FILE_SYSTEM, directory)) as log:
-        log.recover()
+        log.recover_records()
         log.append([b"covered by the checkpoint"])
         log.write_checkpoint(b"state")
         log.append(RECORDS[:2])
@@ -41,7 +41,7 @@ def write_logs(directory):
 
 def recover_batches(directory):
     with closing(BatchLog(FILE_SYSTEM, directory)) as log:
-        checkpoint, records = log.recover()
+        checkpoint, records = log.recover_records()
         return checkpoint, list(records)
 
 
@@ -104,7 +104,7 @@ def test_torn_write_is_discarded_and_reported(tmp_path, written_bytes):
     torn_frame = encode_frame(len(content), bytes(1_000))[:written_bytes]
     path.write_bytes(content + torn_frame + bytes(2_000))
     with closing(BatchLog(FILE_SYSTEM, tmp_path)) as log:
-        assert list(log.recover()[1]) == RECORDS
+        assert list(log.recover_records()[1]) == RECORDS
         assert log.has_discarded_torn_write == (written_bytes > 0)
 
 
@@ -200,7 +200,7 @@ def test_copy_beside_a_running_writer_is_consistent(tmp_path):
     source = tmp_path / "source"
     source.mkdir()
     ledger, log = Ledger(FILE_SYSTEM, source), BatchLog(FILE_SYSTEM, source)
-    log.recover()
+    log.recover_records()
     stop_event = threading.Event()
 
     def write_records():

@@ -8,7 +8,6 @@ from meshwell.features import (
     RowEncoder,
     RowKind,
     concatenate_batches,
-    run_to_completion,
 )
 from meshwell.testbed import faults
 from meshwell.testbed.feed import Feed
@@ -16,6 +15,7 @@ from meshwell.testbed.job import JobSettings
 from meshwell.testbed.load import RawRows, encode_columns
 from meshwell.testbed.simulation.producer import EncodedRows, SharedStream, convert_batch
 from meshwell.testbed.workload import StandardWorkload
+from tests.features.samples import run_to_completion
 
 ORIGIN_S = 1.8e9 + 0.0123
 ENCODER = RowEncoder(DEFAULT_FEATURE_SPEC)

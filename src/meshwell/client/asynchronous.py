@@ -8,7 +8,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 import httpx
 
 from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S, Call
-from meshwell.client.endpoints import CONNECTION_LIMITS, MAX_CONNECTION_COUNT, Endpoints
+from meshwell.client.endpoints import CONNECTION_LIMITS, CONNECTION_POOL_SIZE, Endpoints
 from meshwell.client.producer import ProducerCalls
 
 P = ParamSpec("P")
@@ -63,7 +63,7 @@ class AsyncClient(Endpoints):
     @functools.cached_property
     def _lock(self) -> asyncio.Semaphore:
         """Calls wait here, because the cost of waiting in httpx's pool is quadratic."""
-        return asyncio.Semaphore(MAX_CONNECTION_COUNT)
+        return asyncio.Semaphore(CONNECTION_POOL_SIZE)
 
     @functools.cached_property
     def _transport(self) -> httpx.AsyncHTTPTransport:

@@ -29,10 +29,10 @@ from meshwell.features import MAX_BODY_BYTES, FeatureSpec, RowKind
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 10.0
-MAX_CONNECTION_COUNT = 8
+CONNECTION_POOL_SIZE = 8
 PEM_FOOTER = "-----END CERTIFICATE-----"
 # The learner closes an idle connection after 120 s.
-CONNECTION_LIMITS = httpx.Limits(max_connections=MAX_CONNECTION_COUNT, keepalive_expiry=100.0)
+CONNECTION_LIMITS = httpx.Limits(max_connections=CONNECTION_POOL_SIZE, keepalive_expiry=100.0)
 
 
 class Endpoints:
@@ -104,12 +104,12 @@ class Endpoints:
             "local_only": "true" if local_only else None,
             "kind": None if kind == RowKind.LABELLED else kind,
         }
-        body = yield from self._request("PUT", path, "ingest", query, batch)
+        body = yield from self._call_endpoint("PUT", path, "ingest", query, batch)
         return _decode_json(body, BatchReceipt)
 
     def _get_producer(self, producer_id: str) -> Call[ProducerStatus]:
         path = f"/v1/producers/{_quote_segment(producer_id)}"
-        return _decode_json((yield from self._request("GET", path, "ingest")), ProducerStatus)
+        return _decode_json((yield from self._call_endpoint("GET", path, "ingest")), ProducerStatus)
 
     def _remove_fence(self, producer_id: str | None = None) -> Call[None]:
         """Declare that the producer (default: every one) sends only rows never submitted before.
@@ -117,38 +117,44 @@ class Endpoints:
         The declaration lapses when the learner's process ends.
         """
         owner = "" if producer_id is None else f"/producers/{_quote_segment(producer_id)}"
-        yield from self._request("DELETE", f"/v1{owner}/fence", "ingest")
+        yield from self._call_endpoint("DELETE", f"/v1{owner}/fence", "ingest")
 
     def _score(self, batch: Batch, model: ModelName = "local") -> Call[Scores]:
         query = {"model": None if model == "local" else model}
-        body = yield from self._request("POST", "/v1/score", "score", query, batch)
+        body = yield from self._call_endpoint("POST", "/v1/score", "score", query, batch)
         return _decode_json(body, Scores)
 
     def _get_snapshot(self) -> Call[Snapshot]:
-        body = yield from self._request("GET", "/v1/snapshot", "monitor", {"encoding": "base64"})
+        body = yield from self._call_endpoint(
+            "GET", "/v1/snapshot", "monitor", {"encoding": "base64"}
+        )
         return _decode_json(body, Snapshot)
 
     def _get_features(self) -> Call[FeatureSpec]:
         """Return the alliance's feature specification. The token of any scope is accepted."""
         scope = next(iter(self._tokens), "monitor")
-        return _decode_json((yield from self._request("GET", "/v1/features", scope)), FeatureSpec)
+        return _decode_json(
+            (yield from self._call_endpoint("GET", "/v1/features", scope)), FeatureSpec
+        )
 
     def _get_status(self) -> Call[dict[str, Any]]:
-        return _decode_json((yield from self._request("GET", "/v1/status", "monitor")), dict)
+        return _decode_json((yield from self._call_endpoint("GET", "/v1/status", "monitor")), dict)
 
     def _get_metrics(self) -> Call[str]:
         """Return the metrics in the Prometheus text format."""
-        return (yield from self._request("GET", "/metrics", "monitor")).decode(errors="replace")
+        return (yield from self._call_endpoint("GET", "/metrics", "monitor")).decode(
+            errors="replace"
+        )
 
     def _is_ready(self) -> Call[bool]:
         """Return False if the learner is unreachable or has no snapshot to serve."""
         try:
-            yield from self._request("GET", "/readyz", None)
+            yield from self._call_endpoint("GET", "/readyz", None)
         except (ApiError, TransportError):
             return False
         return True
 
-    def _request(
+    def _call_endpoint(
         self,
         method: str,
         path: str,

@@ -36,7 +36,9 @@ class ProducerCalls:
 
     def _resume(self) -> Call[None]:
         """Read `next_sequence` and `cursor` from the learner. Continue the source from `cursor`."""
-        status = yield from self._retry(partial(self._endpoints._get_producer, self.producer_id))
+        status = yield from self._retry_call(
+            partial(self._endpoints._get_producer, self.producer_id)
+        )
         self.next_sequence, self.cursor = status.next_sequence, status.cursor
         self.is_fenced = status.is_fenced
 
@@ -53,7 +55,7 @@ class ProducerCalls:
         """
         arguments = (self.producer_id, self.next_sequence, encode_body(batch), cursor)
         put_batch = partial(self._endpoints._put_batch, *arguments, local_only, kind)
-        receipt = yield from self._retry(put_batch)
+        receipt = yield from self._retry_call(put_batch)
         # Not receipt.next_sequence: if a second process with this id is ahead, jumping to its
         # sequence would ingest its rows again, where counting on finds duplicates or a conflict.
         self.next_sequence += 1
@@ -77,10 +79,10 @@ class ProducerCalls:
 
     def _remove_fence(self) -> Call[None]:
         """Declare that no row sent from now on was ever submitted before."""
-        yield from self._retry(partial(self._endpoints._remove_fence, self.producer_id))
+        yield from self._retry_call(partial(self._endpoints._remove_fence, self.producer_id))
         self.is_fenced = False
 
-    def _retry(self, create_call: Callable[[], Call[T]]) -> Call[T]:
+    def _retry_call(self, create_call: Callable[[], Call[T]]) -> Call[T]:
         result, retry_count = yield from retry_call(create_call, self.retry_timeout_s)
         self.retry_count += retry_count
         return result

@@ -5,7 +5,6 @@ Only what a learner needs is imported here, so that it loads neither cryptograph
 
 from meshwell.config.alliance import (
     Alliance,
-    FormerMember,
     RosterEntry,
     load_alliance,
     save_alliance,
@@ -33,7 +32,6 @@ __all__ = [
     "Alliance",
     "ConfigError",
     "ConfigWatcher",
-    "FormerMember",
     "MemberCard",
     "MemberConfig",
     "PeerIdentityError",

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from meshwell.config.card import MAX_UNIX_TIME_S, MemberCard
+from meshwell.config.card import MAX_CALENDAR_TIME_S, MemberCard
 from meshwell.config.files import read_json_file, write_json_file
 from meshwell.config.validation import (
     ConfigError,
@@ -59,7 +59,7 @@ class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
                 "alliance_id", self.alliance_id, "expected 1 to 64 printable characters"
             )
         check_range("version", self.version, 1, 1e9)
-        check_range("genesis_time_s", self.genesis_time_s, 0, MAX_UNIX_TIME_S)
+        check_range("genesis_time_s", self.genesis_time_s, 0, MAX_CALENDAR_TIME_S)
         check_range("ring_count", self.ring_count, 2, 4)
         if not self.members:
             raise create_setting_error("members", [], "expected at least one member")

@@ -1,12 +1,10 @@
 """The learner's state machine and its recovery. Only `LearnerStore` does I/O."""
 
-from meshwell.core.ingest import BatchRequest, BatchResult, Outcome, ProducerStatus
+from meshwell.core.ingest import BatchRequest, BatchResult, Outcome
 from meshwell.core.learner import Learner, RoundOutput
-from meshwell.core.producers import DIGEST_WINDOW
 from meshwell.core.publisher import Snapshot
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.status import (
-    Event,
     LearnerState,
     LearnerStatus,
     NeighborStatus,
@@ -20,13 +18,11 @@ from meshwell.core.store import (
     read_start_marker,
 )
 from meshwell.gossip import Instant
-from meshwell.privacy import LedgerRecord, RowCounts, decode_ledger_record
+from meshwell.privacy import LedgerRecord, SharingCounts, decode_ledger_record
 
 __all__ = [
-    "DIGEST_WINDOW",
     "BatchRequest",
     "BatchResult",
-    "Event",
     "Instant",
     "Learner",
     "LearnerSettings",
@@ -37,9 +33,8 @@ __all__ = [
     "NeighborStatus",
     "Outcome",
     "PauseReason",
-    "ProducerStatus",
     "RoundOutput",
-    "RowCounts",
+    "SharingCounts",
     "Snapshot",
     "Write",
     "WriteQueue",

@@ -17,13 +17,13 @@ from meshwell.core.logged_state import LoggedState
 from meshwell.core.producers import DIGEST_BYTES
 from meshwell.core.records import BatchRecord
 from meshwell.features import EncodedBatch
-from meshwell.privacy import RowCounts, SpendLedger, TimedBatch
+from meshwell.privacy import SharingCounts, SpendLedger, TimedBatch
 
 MAX_PENDING_ROW_COUNT = 200_000
 MAX_PENDING_REQUEST_COUNT = 1_024
 MAX_LISTED_PRODUCER_COUNT = 100
 ROWS_PER_ANSWER = 100  # Answering a request takes as long as training on this many rows.
-NO_ROWS = RowCounts()
+NO_ROWS = SharingCounts()
 
 
 class Outcome(Enum):
@@ -48,7 +48,7 @@ class BatchResult(Struct, frozen=True, gc=False):
     outcome: Outcome
     next_sequence: int
     is_fenced: bool  # whether the producer's history and rows without a time stay local
-    # As in `RowCounts`. They sum to the batch's row count if it is acknowledged.
+    # As in `SharingCounts`. They sum to the batch's row count if it is acknowledged.
     scheduled_row_count: int = 0
     late_row_count: int = 0
     fenced_row_count: int = 0
@@ -68,7 +68,7 @@ class _PendingBatch(Struct):
     record: BatchRecord
     rows: EncodedBatch
     waiters: list[tuple[ResultCallback, Outcome]]
-    result: tuple[RowCounts, EncodedBatch] | None = None  # of `LoggedState.start_batch`
+    result: tuple[SharingCounts, EncodedBatch] | None = None  # of `LoggedState.start_batch`
     trained_row_count: int = 0
 
 
@@ -100,7 +100,7 @@ class Ingest:
         return ProducerStatus(producer.next_sequence, producer.cursor, is_fenced)
 
     def create_result(
-        self, outcome: Outcome, producer_id: str, counts: RowCounts = NO_ROWS
+        self, outcome: Outcome, producer_id: str, counts: SharingCounts = NO_ROWS
     ) -> BatchResult:
         next_sequence, _, is_fenced = self.get_producer(producer_id)
         row_counts = counts.scheduled, counts.late, counts.fenced, counts.duplicate
@@ -186,7 +186,7 @@ class Ingest:
         self._pending_request_count += 1
         return None
 
-    def _answer_batch(self, pending: _PendingBatch, counts: RowCounts) -> None:
+    def _answer_batch(self, pending: _PendingBatch, counts: SharingCounts) -> None:
         record, producer_id = pending.record, pending.record.producer_id
         del self._pending[producer_id, record.sequence]
         self._pending_row_count -= len(record.labels)
@@ -205,5 +205,5 @@ class Ingest:
     def _report_outcome(
         self, on_done: ResultCallback, outcome: Outcome, producer_id: str, row_count: int
     ) -> None:
-        counts = RowCounts(duplicate=row_count if outcome is Outcome.DUPLICATE else 0)
+        counts = SharingCounts(duplicate=row_count if outcome is Outcome.DUPLICATE else 0)
         on_done(self.create_result(outcome, producer_id, counts))

@@ -25,7 +25,7 @@ from meshwell.core.publisher import Snapshot, SnapshotPublisher
 from meshwell.core.records import Checkpoint, Identity
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.core.settings import LearnerSettings
-from meshwell.core.status import Event, LearnerState, LearnerStatus, PauseReason
+from meshwell.core.status import LearnerState, LearnerStatus, LogEvent, PauseReason
 from meshwell.core.status_report import create_status
 from meshwell.core.store import StoredState, Write, WriteQueue
 from meshwell.core.writes import WriteScheduler
@@ -56,7 +56,7 @@ class RoundOutput(msgspec.Struct, frozen=True, gc=False):
     frames: list[tuple[int, bytes]]  # by slot
     dial_slots: Sequence[int]
     close_slots: Sequence[int]  # already closed in the learner, so no `close_link` follows
-    events: list[Event]
+    events: list[LogEvent]
     has_writes: bool = True  # If False, `take_write` need not be polled.
 
 
@@ -117,7 +117,7 @@ class Learner:
         self.next_deadline_s, self._now = now.monotonic_s, now
         self._state = LearnerState.JOINING
         self._pause_reason: PauseReason | None = PauseReason.NOT_ACTIVE
-        self._events: list[Event] = []
+        self._events: list[LogEvent] = []
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
         self._state_update_tick = 0
         self._has_stored_model = record.reserved_round > 0 and not record.is_state_lost
@@ -238,7 +238,7 @@ class Learner:
             self._add_event("error", "write_failed", queue=write.queue.value, cause=str(error))
         return self._writes.complete_write(write, error is None, max_row_count)
 
-    def score(self, indexes: IndexArray, use_snapshot: bool) -> Float64Array:
+    def score_rows(self, indexes: IndexArray, use_snapshot: bool) -> Float64Array:
         snapshot = self._logged.snapshot
         if use_snapshot:
             return compute_probabilities(snapshot[indexes].sum(1, dtype=np.float64))
@@ -356,7 +356,7 @@ class Learner:
         self._publisher.publish_snapshot(round_number, shared.parameters, shared.update_count)
 
     def _add_event(self, level: str, name: str, **fields: str | int | float) -> None:
-        self._events.append(Event(level, name, fields))
+        self._events.append(LogEvent(level, name, fields))
 
 
 def _get_identity(settings: LearnerSettings, alliance: Alliance) -> Identity:

@@ -10,7 +10,7 @@ from meshwell.core.producers import ProducerTable
 from meshwell.core.records import BatchRecord, Checkpoint, Identity, LogRecord, SnapshotRecord
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.learning.local_model import LocalModel
-from meshwell.privacy import NOT_TRAINED, RowCounts, RowScheduler
+from meshwell.privacy import NOT_TRAINED, RowScheduler, SharingCounts
 from meshwell.storage.records import RecordError, encode_record
 
 
@@ -61,7 +61,7 @@ class LoggedState:
 
     def start_batch(
         self, record: BatchRecord, rows: EncodedBatch
-    ) -> tuple[RowCounts, EncodedBatch]:
+    ) -> tuple[SharingCounts, EncodedBatch]:
         """Schedule the record's `rows`, and return those that the local model lacks."""
         counts, label_bytes = self.scheduler.add_batch(
             record.get_timed_batch(), record.stored_id_values

@@ -4,10 +4,9 @@ from dataclasses import dataclass
 from typing import Self
 
 from meshwell.config import MemberConfig, ShareDelays
+from meshwell.config.member import DEFAULT_SHARE_DELAYS
 from meshwell.features import RowKind
 from meshwell.privacy import calibrate_noise_multiplier
-
-DEFAULT_SHARE_DELAYS = ShareDelays()
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from meshwell.privacy import RowCounts
+from meshwell.privacy import SharingCounts
 
 
 class LearnerState(StrEnum):
@@ -26,7 +26,7 @@ class PauseReason(StrEnum):
     CLOCK_BEHIND_LEDGER = "clock_behind_ledger"  # after a restart or a raised delay
 
 
-class Event(NamedTuple):
+class LogEvent(NamedTuple):
     """A log entry. Its fields never depend on rows."""
 
     level: str  # "info", "warning" or "error"
@@ -81,7 +81,7 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     shared_row_count: int = 0
     skipped_row_count: int = 0
     waiting_row_count: int = 0  # in the buffer now, including those of earlier processes
-    row_counts: dict[str, RowCounts] = {}  # by kind
+    row_counts: dict[str, SharingCounts] = {}  # by kind
     max_lateness_s: dict[str, float] = {}  # behind the watermark, by kind
     report_silence_s: float = 0.0  # since a fraud report was last scheduled, or since the fence
     share_delay_s: dict[str, float] = {}  # by kind

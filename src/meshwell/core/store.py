@@ -76,8 +76,8 @@ class LearnerStore:
     def has_discarded_torn_write(self) -> bool:
         return self._batch_log.has_discarded_torn_write
 
-    def recover(self) -> StoredState:
-        data, encoded_records = self._batch_log.recover()
+    def recover_state(self) -> StoredState:
+        data, encoded_records = self._batch_log.recover_records()
         checkpoint = _decode_checkpoint(data)
         self._segments.retain_segments([shape.segment_id for shape in _list_segments(checkpoint)])
         records = (
@@ -88,7 +88,7 @@ class LearnerStore:
             self._read_last_record(), checkpoint, filter(None, records), self._segments
         )
 
-    def execute(self, write: Write) -> None:
+    def execute_write(self, write: Write) -> None:
         """Make `write` durable or raise StorageError. Queues may run concurrently."""
         if write.task is not None:
             write.apply_result = write.task()

@@ -11,8 +11,8 @@ from meshwell.features.batch import (
     concatenate_batches,
 )
 from meshwell.features.cardholders import check_cardholder_columns, find_cardholder_columns
-from meshwell.features.columns import Columns, convert_column
-from meshwell.features.encoder import RowEncoder, run_to_completion
+from meshwell.features.columns import convert_column
+from meshwell.features.encoder import RowEncoder
 from meshwell.features.errors import (
     FeatureSpecError,
     InputTooLargeError,
@@ -33,7 +33,7 @@ from meshwell.features.spec import (
     format_feature_spec,
     load_feature_spec,
 )
-from meshwell.features.spelling import DecimalMark, normalize_column_name
+from meshwell.features.spelling import DecimalMark
 from meshwell.features.transactions import spread_times
 
 __all__ = [
@@ -45,7 +45,6 @@ __all__ = [
     "REPORT_TIME_COLUMN",
     "RETRACTION_COLUMN",
     "ColumnRule",
-    "Columns",
     "Contribution",
     "DecimalMark",
     "EncodedBatch",
@@ -70,8 +69,6 @@ __all__ = [
     "format_feature_spec",
     "format_value",
     "load_feature_spec",
-    "normalize_column_name",
     "redact_text",
-    "run_to_completion",
     "spread_times",
 ]

@@ -26,7 +26,7 @@ from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import DecimalMark
 from meshwell.native import _encoder
 
-BLOCK_ROW_COUNT = 16_384  # Bounds the memory for codes.
+ROWS_PER_CONVERSION = 16_384  # Bounds the memory for codes.
 # curl and urllib send the second one for any body unless the caller sets the header.
 _UNDECLARED_MEDIA_TYPES = ("", "application/x-www-form-urlencoded")
 _CSV_CHARSETS = ("utf-8", "us-ascii", "utf-16", "iso-8859-1", "windows-1252")
@@ -124,19 +124,9 @@ def _encode_sources(schema: RowSchema, sources: Sequence[ColumnValues]) -> Encod
         return convert_value(schema.rules[column_index], start + row_index, value)
 
     batches = []
-    for start in range(0, len(sources[0]) or 1, BLOCK_ROW_COUNT):
-        block = tuple([values[start : start + BLOCK_ROW_COUNT] for values in sources])
+    for start in range(0, len(sources[0]) or 1, ROWS_PER_CONVERSION):
+        block = tuple([values[start : start + ROWS_PER_CONVERSION] for values in sources])
         codes = np.empty((len(block), len(block[0])), np.uint64)
         _encoder.convert_columns(schema.native_columns, codes, convert_deferred, block, ord("."))
         batches.append(schema.create_batch(codes, 0, codes.shape[1]))
     return concatenate_batches(batches)
-
-
-def run_to_completion(steps: Generator[None, None, EncodedBatch]) -> EncodedBatch:
-    """Run `RowEncoder.encode_body` without interleaving other work."""
-    try:
-        while True:
-            next(steps)
-    except StopIteration as stop:
-        batch: EncodedBatch = stop.value
-        return batch

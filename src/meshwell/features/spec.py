@@ -188,11 +188,6 @@ class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """The input columns in order of first use, without the label."""
         return tuple(dict.fromkeys(name for field in self.fields for name in field.columns))
 
-    @property
-    def bucket_edges(self) -> dict[str, tuple[float, ...]]:
-        """The edges of each numeric column."""
-        return {field.columns[0]: field.edges for field in self.fields if field.edges}
-
     def compute_hash(self) -> str:
         """Return a SHA-256 digest of everything that determines a row's indexes."""
         fields = [

@@ -2,7 +2,7 @@
 
 from meshwell.gossip.clock import Instant, RoundClock
 from meshwell.gossip.link import Link
-from meshwell.gossip.overlay import MAX_DEGREE, MIN_DEGREE, Overlay, OverlayChanges
+from meshwell.gossip.overlay import Overlay, OverlayChanges
 from meshwell.gossip.reachability import Reachability
 from meshwell.gossip.wire import (
     HEADER_BYTES,
@@ -18,8 +18,6 @@ from meshwell.gossip.wire import (
 
 __all__ = [
     "HEADER_BYTES",
-    "MAX_DEGREE",
-    "MIN_DEGREE",
     "WIRE_VERSION",
     "Frame",
     "Instant",

@@ -6,8 +6,8 @@ errors do not circulate and repairing the clocks repairs the network. A neighbor
 time agrees with the learner's wall clock votes for that clock, not for its own.
 
 The phase correction aligns the rounds of clocks that differ by less. It is the smallest shift that
-brings the schedule close to the median of the neighbors' schedules. Every learner thereby pulls
-toward its own clock with a bounded force, so the network settles at the median of all clocks.
+brings the schedule close to the median of the neighbors' schedules. Each learner's bias toward its
+own clock is thereby bounded, so the network converges to the median of all clocks.
 """
 
 import math

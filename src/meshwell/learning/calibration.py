@@ -49,7 +49,9 @@ class Calibration:
             return
         log_share, next_log_share = (self._compute_log_share(age_cycles + k) for k in (0, 1))
         mean_logit, _, log_mean_volume = (state.calibration + self._remainders).tolist()
-        logit = _clamp(state.weights.item(-1) + self._planner.estimate_mean_logit(), MAX_LOGIT)
+        logit = _limit_magnitude(
+            state.weights.item(-1) + self._planner.estimate_mean_logit(), MAX_LOGIT
+        )
         logit -= log_share
         # Exposure is proportional to the odds and to the volume of rows.
         volume = math.exp(state.log_exposures[-1] - logit)
@@ -67,7 +69,13 @@ class Calibration:
         if state.intercept_index == 0 or self.age_cycles == 1:
             # The declared rate stands until the evidence against it exceeds its uncertainty.
             change = state.weights.item(0) - declared_logit
-            square = max(0.0, math.exp(min(state.calibration[2], state.log_variances[0])) - CERTAIN_VARIANCE) ** 2
+            square = (
+                max(
+                    0.0,
+                    math.exp(min(state.calibration[2], state.log_variances[0])) - CERTAIN_VARIANCE,
+                )
+                ** 2
+            )
             return state.weights.item(0) - change * square / (square + change**4 / 30 + 1e-12)
         # The declared delay may be wrong too, but the rate is at least that reported so far.
         log_share, mean_logit = (
@@ -78,7 +86,7 @@ class Calibration:
             MAX_LOGIT_CHANGE / math.expm1(1e-9 - log_share),
             (self.age_cycles / SETTLING_CYCLE_COUNT) ** 2,
         )
-        logit = declared_logit + _clamp(mean_logit - declared_logit, max_change)
+        logit = declared_logit + _limit_magnitude(mean_logit - declared_logit, max_change)
         intercept = max(logit, mean_logit + log_share - 1) - self._planner.estimate_mean_logit()
         deviation = state.weights.item(-1) - self._compute_log_share(self.age_cycles) - intercept
         deviation *= math.exp(-((deviation / MEAN_LOGIT_ERROR) ** 2))
@@ -90,5 +98,5 @@ class Calibration:
         return math.log(max(1e-3, math.erfc(deviations / math.sqrt(2)) / 2))
 
 
-def _clamp(value: float, limit: float) -> float:
+def _limit_magnitude(value: float, limit: float) -> float:
     return min(limit, max(-limit, value))

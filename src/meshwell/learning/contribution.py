@@ -20,7 +20,7 @@ MIN_INTERCEPT_FACTOR = 1 / 4
 REPORTING_MEMORY_INFORMATION = 100.0  # gives that ratio a standard error below 0.1
 
 
-class Contribution:
+class MemberWeighting:
     def __init__(self, parameter_count: int, noise_multiplier: float) -> None:
         self._noise_multiplier = noise_multiplier
         # Decaying sums for a least-squares estimate of the member's rows per unit of volume.

@@ -44,7 +44,6 @@ class StreamLosses(NamedTuple):
     alone: float
     base_rate: float
     fraud_count: float  # among those rows
-    difference_error: float  # the standard error of `local - alone`
 
 
 class _QueuedRows(NamedTuple):
@@ -62,29 +61,26 @@ class _LossSums(msgspec.Struct):
     alone: float = 0.0
     fraud_count: float = 0.0
     row_count: float = 0.0
-    squared_difference: float = 0.0
 
     def add_rows(self, logits: Float32Array, rows: WeightedRows, fraud_count: float) -> list[float]:
         """Add the losses of the local, snapshot and alone `logits`, and return their sums."""
         losses = (np.log1p(np.exp(logits)) - rows.labels * logits) * rows.loss_weights
         local, snapshot, alone = losses.sum(axis=1).tolist()
-        retention, differences = math.exp(-fraud_count / LOSS_WINDOW_FRAUDS), losses[0] - losses[2]
+        retention = math.exp(-fraud_count / LOSS_WINDOW_FRAUDS)
         self.local = retention * self.local + local
         self.snapshot = retention * self.snapshot + snapshot
         self.alone = retention * self.alone + alone
         self.fraud_count = retention * self.fraud_count + fraud_count
         self.row_count = retention * self.row_count + float(rows.loss_weights.sum())
-        self.squared_difference *= retention**2
-        self.squared_difference += float(differences @ differences)
         return [local, snapshot, alone]
 
     def compute_means(self) -> StreamLosses:
         rate = (self.fraud_count + 0.5) / (self.row_count + 1)
         legitimate_count = self.row_count - self.fraud_count
         base_rate = -self.fraud_count * math.log(rate) - legitimate_count * math.log1p(-rate)
-        sums = self.local, self.snapshot, self.alone, base_rate, math.sqrt(self.squared_difference)
-        local, snapshot, alone, base_rate, error = (value / self.row_count for value in sums)
-        return StreamLosses(local, snapshot, alone, base_rate, self.fraud_count, error)
+        sums = self.local, self.snapshot, self.alone, base_rate
+        local, snapshot, alone, base_rate = (value / self.row_count for value in sums)
+        return StreamLosses(local, snapshot, alone, base_rate, self.fraud_count)
 
 
 class _State(msgspec.Struct, frozen=True):

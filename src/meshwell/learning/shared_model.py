@@ -9,7 +9,7 @@ from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, I
 from meshwell.learning import payload
 from meshwell.learning.averaging import Averager, Codes, list_columns
 from meshwell.learning.calibration import CERTAIN_VARIANCE
-from meshwell.learning.contribution import Contribution
+from meshwell.learning.contribution import MemberWeighting
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
 from meshwell.learning.rule import InformationFilter
@@ -63,7 +63,7 @@ class SharedModel:
         self.max_state_bytes = state.max_part_bytes
         self.max_payload_bytes = 2 * state.max_part_bytes + 64
         self._exchange = StateExchange(state, has_state=snapshot is not None)
-        self._contribution = Contribution(state.parameter_count, noise_multiplier)
+        self._contribution = MemberWeighting(state.parameter_count, noise_multiplier)
         self._has_exposure = bool(checkpoint)
         self._roster_key = b""
         self._inboxes: dict[int, CycleInbox] = {}

@@ -164,7 +164,7 @@ class MemberApi:
         learner = self._learner
         round_number = learner.published_round if use_snapshot else learner.scoring_round
         result: dict[str, object] = {"round": _require_ready(round_number)}
-        probabilities = self._learner.score(batch.indexes, use_snapshot)
+        probabilities = self._learner.score_rows(batch.indexes, use_snapshot)
         if explain is not None:
             count = parse_integer("explain", explain)
             snapshot = _require_ready(self._learner.get_snapshot())
@@ -195,7 +195,7 @@ class MemberApi:
 
     def _get_metrics(self, _: Request, respond: Responder) -> None:
         has_error = self._reloader.error is not None
-        text = self._metrics.render(self._learner.get_status(), self._counters, has_error)
+        text = self._metrics.render_text(self._learner.get_status(), self._counters, has_error)
         respond(Response(text, head_lines=METRICS_HEAD_LINES))
 
     def _get_liveness(self, _: Request, respond: Responder) -> None:

@@ -54,12 +54,12 @@ def run_learner(config_path: Path, create_learner: Callable[..., Learner] = Lear
         # Last, because a neighbor's dial that waited in the backlog would duplicate our own.
         with create_listener("peer_listen_address", config.peer_listen_address) as peer_listener:
 
-            async def serve() -> None:
-                await Daemon(learner, store, watcher).serve(
+            async def run_daemon() -> None:
+                await Daemon(learner, store, watcher).serve_until_stopped(
                     api_listener, api_tls_context, peer_listener
                 )
 
-            uvloop.run(serve())
+            uvloop.run(run_daemon())
 
 
 def _recover_learner(
@@ -74,7 +74,7 @@ def _recover_learner(
         reason = "the data directory is empty or older than when this member last ran"
         log.write_event("error", "rollback_detected", reason=reason)
     learner = create_learner(
-        settings, watcher.alliance, store.recover(), SystemRandomSource(), read_clock()
+        settings, watcher.alliance, store.recover_state(), SystemRandomSource(), read_clock()
     )
     if store.has_discarded_torn_write:
         reason = "the batch log ended in an incomplete write that was never acknowledged"
@@ -125,7 +125,7 @@ class Daemon:
         self._router.add_routes(api.create_routes())
         self._http = HttpServer(self._router.route_request, metrics.observe_request)
 
-    async def serve(
+    async def serve_until_stopped(
         self,
         api_listener: socket.socket,
         api_tls_context: ssl.SSLContext | None,

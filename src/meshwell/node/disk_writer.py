@@ -58,7 +58,7 @@ class QueueWriter:
         eventfd_read(self._start_event)
         while (write := self.write) is not None:
             try:
-                store.execute(write)
+                store.execute_write(write)
             except StorageError as error:
                 self._error = error
             except Exception as error:

@@ -98,7 +98,7 @@ class Metrics:
             self._round_durations.observe(duration_s)
         self._pending_requests, self._pending_rounds = [], []
 
-    def render(
+    def render_text(
         self, status: LearnerStatus, counters: TransportCounters, has_settings_error: bool = False
     ) -> bytes:
         self._flush_observations()

@@ -10,10 +10,10 @@ from concurrent.futures import Executor
 from functools import partial
 
 from meshwell.config import parse_address
+from meshwell.config.card import WILDCARD_HOSTS
 from meshwell.errors import MeshwellError
 
 LISTEN_BACKLOG = 256
-WILDCARD_HOSTS = ("0.0.0.0", "::")
 DNS_TIMEOUT_S = 20.0  # The C library waits 5 s for each of up to three name servers.
 CONNECT_TIMEOUT_S = 4.0  # per address; covers the SYN retransmissions after 1 s and 3 s
 

@@ -18,7 +18,7 @@ from meshwell.privacy.ledger_record import (
 )
 from meshwell.privacy.mechanism import COUNT_GAIN, NoisedSums, RowWeighting, WindowMechanism
 from meshwell.privacy.random_source import RandomSource, SystemRandomSource, draw_integer
-from meshwell.privacy.scheduler import RowCounts, RowScheduler, SchedulerState, TimedBatch
+from meshwell.privacy.scheduler import RowScheduler, SchedulerState, SharingCounts, TimedBatch
 from meshwell.privacy.watermark import RoundTime
 
 __all__ = [
@@ -31,10 +31,10 @@ __all__ = [
     "NoisedSums",
     "RandomSource",
     "RoundTime",
-    "RowCounts",
     "RowScheduler",
     "RowWeighting",
     "SchedulerState",
+    "SharingCounts",
     "SpendLedger",
     "SystemRandomSource",
     "TimedBatch",

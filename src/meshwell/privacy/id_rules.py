@@ -34,7 +34,7 @@ SEEN_FLAGS = {
 
 
 class RowGroup(IntEnum):
-    """As in `RowCounts`. A row's `time_group` is the one that its time alone gives."""
+    """As in `SharingCounts`. A row's `time_group` is the one that its time alone gives."""
 
     SCHEDULED = 0
     LATE = 1

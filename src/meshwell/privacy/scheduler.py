@@ -43,7 +43,7 @@ LABEL_CODES = {
 ROW_GROUPS = tuple(RowGroup)
 
 
-class RowCounts(msgspec.Struct):
+class SharingCounts(msgspec.Struct):
     """Each accepted row is in one of the first four counts."""
 
     scheduled: int = 0  # put in the buffer, to be shared when the watermark passes
@@ -149,7 +149,7 @@ class RowScheduler:
         indexes = rows.indexes.tobytes()
         return TimedBatch(indexes, labels, id_hashes, times, wall_s, self._expiry_limit_s)
 
-    def add_batch(self, batch: TimedBatch, stored_values: bytes) -> tuple[RowCounts, bytes]:
+    def add_batch(self, batch: TimedBatch, stored_values: bytes) -> tuple[SharingCounts, bytes]:
         """Schedule a durable batch. Return its counts and each row's `select_training_label`.
 
         `stored_values` is from a reader of `ids`.
@@ -166,7 +166,7 @@ class RowScheduler:
             pack_rows(*columns, self._field_count, groups, RowGroup.SCHEDULED)
         )
         self.is_full |= self._buffers[kind].is_full or self.ids.is_full
-        counts, totals = RowCounts(*map(groups.count, ROW_GROUPS)), self._counts[kind]
+        counts, totals = SharingCounts(*map(groups.count, ROW_GROUPS)), self._counts[kind]
         totals.scheduled += counts.scheduled
         totals.late += counts.late
         totals.fenced += counts.fenced
@@ -226,10 +226,10 @@ class RowScheduler:
         return state, obsolete_ids
 
     def reset_counts(self) -> None:
-        self._counts = {kind: RowCounts() for kind in RowKind}
+        self._counts = {kind: SharingCounts() for kind in RowKind}
         self.max_lateness_s: dict[str, float] = dict.fromkeys(RowKind, 0.0)
 
-    def get_counts(self) -> dict[str, RowCounts]:
+    def get_counts(self) -> dict[str, SharingCounts]:
         return {
             kind.value: msgspec.structs.replace(
                 counts, skipped=self._buffers[kind].skipped_row_count

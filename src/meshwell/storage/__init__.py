@@ -5,7 +5,7 @@ and once a later append succeeds the failed records never reappear.
 """
 
 from meshwell.storage.batch_log import BATCH_LOG_FORMAT, BatchLog, copy_batch_log
-from meshwell.storage.errors import CorruptionError, StorageError, convert_os_errors
+from meshwell.storage.errors import CorruptionError, StorageError
 from meshwell.storage.file_system import (
     Closeable,
     File,
@@ -31,7 +31,6 @@ __all__ = [
     "OpenMode",
     "ReadableFile",
     "StorageError",
-    "convert_os_errors",
     "copy_batch_log",
     "copy_ledger",
     "lock_directory",

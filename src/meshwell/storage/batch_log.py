@@ -40,7 +40,7 @@ class BatchLog:
     def has_discarded_torn_write(self) -> bool:
         return self._log.has_discarded_torn_write
 
-    def recover(self) -> tuple[bytes | None, Iterator[bytes]]:
+    def recover_records(self) -> tuple[bytes | None, Iterator[bytes]]:
         """Return the newest checkpoint and the records after it. Call once, before any write."""
         first_payload, *groups = self._log.open()
         checkpoint = _get_checkpoint(first_payload)

@@ -114,7 +114,7 @@ class Machine:
         return self.process.learner.get_snapshot() if self.process else None
 
     def score_rows(self, indexes_by_slot: Sequence[IndexArray], use_snapshot: bool) -> Float64Array:
-        return self.get_learner().score(indexes_by_slot[self.slot], use_snapshot)
+        return self.get_learner().score_rows(indexes_by_slot[self.slot], use_snapshot)
 
     def create_report(self) -> MachineReport:
         observer = self._observer

@@ -52,5 +52,5 @@ class Observer:
             return
         if round_number != self._published_round:
             self._published_round, self.last_publication_s = round_number, self.time_s
-        scores = learner.score(self._probe_indexes, use_snapshot=True).tolist()
+        scores = learner.score_rows(self._probe_indexes, use_snapshot=True).tolist()
         self.add_entry(records.create_snapshot_entry(self.time_s, round_number, scores))

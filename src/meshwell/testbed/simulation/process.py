@@ -72,7 +72,9 @@ class LearnerProcess:
         self.random_source = random_source
         self.store = LearnerStore(disk, DATA_DIRECTORY)
         self.store.detect_disk_loss(START_MARKER_PATH, settings, now.wall_s)
-        self.learner = create_learner(settings, alliance, self.store.recover(), random_source, now)
+        self.learner = create_learner(
+            settings, alliance, self.store.recover_state(), random_source, now
+        )
         self._tick = 0
         self._pending_writes: dict[WriteQueue, _PendingWrite] = {}
 
@@ -88,7 +90,7 @@ class LearnerProcess:
                 if pending.execution_tick is not None and pending.execution_tick <= self._tick:
                     pending.execution_tick = None
                     try:
-                        self.store.execute(pending.write)
+                        self.store.execute_write(pending.write)
                     except StorageError as error:
                         pending.error = error
                 if pending.completion_tick > self._tick:

@@ -32,7 +32,7 @@ def _measure_learner(
     """Return the expected losses of the local model and of the snapshot."""
     holdout = create_member_holdout(workload, machine.slot, round_number)
     scores = np.array(
-        [machine.get_learner().score(holdout.indexes, flag) for flag in (False, True)]
+        [machine.get_learner().score_rows(holdout.indexes, flag) for flag in (False, True)]
     )
     return [compute_log_loss(logits, holdout.targets) for logits in np.log(scores / (1 - scores))]
 
