@@ -39,8 +39,23 @@ def draw_timestamp(rng):
         rng.choice("T "), rng.choice(["seconds", "milliseconds", "microseconds"])
     )
     text = rng.choice([text, f"{text[:-6]}Z", f"{text[:-6]}987Z", f"{text[:5]}02-29{text[10:]}"])
+    zones = ("+00", "-0530", " +01:00", " -0800", " UTC", "UTC", " Z", "  Z", "+1", "+01:", " ")
+    text = rng.choice([text, text[:19] + rng.choice(zones)])
     index = rng.randrange(2 * len(text))
     return text[:index] + rng.choice("0369:") * (index < len(text)) + text[index + 1 :]
+
+
+def draw_amount(rng):
+    """Return a formatted amount, of which about a third have one character inserted or replaced."""
+    digits = f"{rng.uniform(0, 10 ** rng.randrange(8)):{rng.choice(['', ','])}.{rng.randrange(5)}f}"
+    marks = {",": rng.choice(",,..' \u00a0\u202f"), ".": rng.choice(".,")}
+    digits = digits.translate(str.maketrans(marks))
+    currency = rng.choice(["", *"$€£¥", "USD", "EUR", "GBP", "CHF", "CAD", "AUD", "XYZ"])
+    parts = rng.choice([(currency, digits), (digits, currency)] * 3 + [(currency, digits, "€")])
+    text = rng.choice(["", "", "-"]) + rng.choice(["", " ", "\u00a0", "\u202f"]).join(parts)
+    index = rng.randrange(3 * len(text))
+    inserted = rng.choice("05.,-' $€") * (index <= len(text))
+    return text[:index] + inserted + text[index + rng.randrange(2) :]
 
 
 def draw_value(rng):
@@ -55,7 +70,8 @@ def draw_value(rng):
             *("".join(rng.choices(FRAGMENTS, k=rng.randrange(7))) for _ in range(6)),
             rng.choice([str.lower, str.upper, str.title])(rng.choice(WORDS)),
             rng.choice([None, True, False, float("nan"), float("inf"), 2**63 + 1, -(2**63) + 1]),
-            *(draw_timestamp(rng) for _ in range(2)),
+            *(draw_timestamp(rng) for _ in range(4)),
+            *(draw_amount(rng) for _ in range(4)),
             rng.choice([str.lower, str.upper])("123e4567-e89b-12d3-a456-426614174000"),
         ]
     )
@@ -120,6 +136,45 @@ def test_every_input_format_matches_the_twin(spec, column):
         if rule.role is not Role.TIME:  # A file may spell a time in more ways than a body.
             assert_file_cell_matches(spec, row, rule, mark, expected)
     assert valid_count >= 20
+
+
+@pytest.mark.parametrize("mark", DecimalMark)
+def test_formatted_amount_has_the_value_that_the_rule_gives(mark):
+    positive_edges = np.geomspace(0.01, 1e9, 100).tolist()
+    edges = sorted(sign * edge for edge in positive_edges for sign in (-1, 1))
+    spec = replace(SPEC, fields=(Field(("amount",), edges=tuple(edges)),), optional_columns=())
+    rng = random.Random(2)
+    is_declared = mark in (DecimalMark.POINT, DecimalMark.COMMA)
+    content_type = "text/csv" + f"; decimal={mark.value}" * is_declared
+    for _ in range(5_000):
+        row = {"amount": draw_amount(rng), "note": 123, "is_fraud": 1}
+        body = format_csv([row], delimiter=";" if mark is DecimalMark.UNKNOWN else ",").encode()
+        expected = encode_with_twin(spec, row, mark)
+        assert encode_natively(spec, [], (body, content_type)) == expected, row
+
+
+@pytest.mark.parametrize(
+    ("column", "text"),
+    [
+        *(("amount", text) for text in ("12,50", "12,50 €", "1.234,50\u00a0€", "1 234,50 EUR")),
+        *(("amount", text) for text in ("$12", "$1,234.50", "£12.50", "CHF 1'234.50")),
+        *(("event_time", f"2026-03-01 09:15:00{zone}") for zone in ("Z", "+00", " -0500", " UTC")),
+        *(("transaction_id", text) for text in ("TX-000123", "000123", "ch_3MmlLrLkdIwHu7ix")),
+    ],
+)
+def test_common_spelling_needs_no_python_call(column, text, monkeypatch):
+    row = dict.fromkeys((*DEFAULT_FEATURE_SPEC.column_names, "is_fraud"), 1) | {column: text}
+    monkeypatch.setattr("meshwell.features.csv_body.convert_value", lambda *_: pytest.fail(text))
+    body = format_csv([row], delimiter=";").encode(), "text/csv"
+    assert encode_natively(DEFAULT_FEATURE_SPEC, [], body) is not None
+
+
+def test_comma_as_delimiter_and_decimal_mark_needs_no_python_call(monkeypatch):
+    row = dict.fromkeys((*DEFAULT_FEATURE_SPEC.column_names, "is_fraud"), 1) | {"amount": "12,50 €"}
+    expected = encode_with_twin(DEFAULT_FEATURE_SPEC, row, DecimalMark.COMMA)
+    monkeypatch.setattr("meshwell.features.csv_body.convert_value", lambda *_: pytest.fail())
+    body = format_csv([row]).encode(), "text/csv; decimal=comma"
+    assert expected is not None and encode_natively(DEFAULT_FEATURE_SPEC, [], body) == expected
 
 
 @pytest.mark.parametrize("body_format", ["rows", "columns", "csv"])

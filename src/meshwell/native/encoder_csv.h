@@ -116,9 +116,7 @@ static PyObject *scan_csv(PyObject *self, PyObject *args) {
         }
         for (Py_ssize_t i = 0; is_data && i < conversion.column_count; i++) {
             Cell cell = positions[i] < record.cell_count ? record.cells[positions[i]] : (Cell){""};
-            const Column *column = conversion.columns[i];
-            int sign_length = *cell.text == '$' && column->role == NUMBER && is_digit(cell.text[1]);
-            uint64_t code = convert_text(column, cell.text + sign_length, cell.length - sign_length, decimal_mark);
+            uint64_t code = convert_body_text(conversion.columns[i], cell.text, cell.length, decimal_mark);
             if (cell.has_doubled_quote) code = DEFERRED_CODE;
             if (!store_code(&conversion, row, i, code) && !store_deferred(&conversion, row, i, create_cell_bytes(cell))) return NULL;
         }

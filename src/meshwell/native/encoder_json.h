@@ -82,7 +82,7 @@ static const char *read_other_value(JsonScan *scan, Py_ssize_t row, Py_ssize_t i
     if (!(end = check_length(start, end)) || index == UNUSED_COLUMN) return end;
     const Column *column = scan->conversion.columns[index];
     uint64_t code = DEFERRED_CODE;
-    if (*start == '"' && !has_escape) code = convert_text(column, start + 1, end - start - 2, '.');
+    if (*start == '"' && !has_escape) code = convert_body_text(column, start + 1, end - start - 2, '.');
     if (*start == 't' || *start == 'f') code = convert_word(column, start, end - start);
     if (*start == 'n') code = convert_word(column, "", 0);
     if (store_code(&scan->conversion, row, index, code)) return end;

@@ -127,7 +127,7 @@ INLINE int parse_two_digits(const char *text, int limit) {
     return is_digit(text[0]) && is_digit(text[1]) && value <= limit ? value : -1;
 }
 
-/* 20YY-MM-DDTHH:MM:SS, a fraction that is cut to microseconds, and Z or an offset as +HH:MM. */
+/* 20YY-MM-DDTHH:MM:SS, a fraction that is cut to microseconds, and Z, UTC, +HH, +HHMM or +HH:MM. */
 static uint64_t convert_timestamp(const Column *column, const char *text, Py_ssize_t length) {
     static const int DAYS_BEFORE_MONTH[] = {0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365};
     if (length < 20 || memcmp(text, "20", 2) || text[4] != '-' || text[7] != '-' ||
@@ -140,9 +140,11 @@ static uint64_t convert_timestamp(const Column *column, const char *text, Py_ssi
     int microsecond = 0, zone_hour = 0, zone_minute = 0, is_leap_year = year % 4 == 0;
     if (*cursor == '.' && is_digit(cursor[1]))
         for (int scale = 100000; is_digit(*++cursor); scale /= 10) microsecond += (*cursor - '0') * scale;
-    if (end - cursor == 6 && (*cursor == '+' || *cursor == '-') && cursor[3] == ':')
-        zone_hour = parse_two_digits(cursor + 1, 23), zone_minute = parse_two_digits(cursor + 4, 59);
-    else if (end - cursor != 1 || *cursor != 'Z')
+    cursor += *cursor == ' ';
+    Py_ssize_t zone_length = end - cursor;
+    if ((*cursor == '+' || *cursor == '-') && (zone_length == 3 || zone_length == 5 || (zone_length == 6 && cursor[3] == ':')))
+        zone_hour = parse_two_digits(cursor + 1, 23), zone_minute = zone_length > 3 ? parse_two_digits(end - 2, 59) : 0;
+    else if (!(zone_length == 1 && *cursor == 'Z') && !(zone_length == 3 && !memcmp(cursor, "UTC", 3)))
         return DEFERRED_CODE;
     if ((year | month | day | hour | minute | second | zone_hour | zone_minute) < 0) return DEFERRED_CODE;
     day += DAYS_BEFORE_MONTH[month];
@@ -173,10 +175,60 @@ static uint64_t convert_word(const Column *column, const char *text, Py_ssize_t 
     return find_code(column, hash, !is_plain ? DEFERRED_CODE : column->role == ID ? hash_text_id(text, length) : hash);
 }
 
+/* Subsets of what features/spelling.py accepts, in UTF-8. */
+static const char *const CURRENCIES[] = {"$", "€", "£", "¥", "USD", "EUR", "GBP", "CHF", "CAD", "AUD", NULL};
+static const char *const SPACES[] = {" ", "\u00a0", "\u202f", NULL};
+
+static int skip_token(const char **cursor, const char *end, const char *const *tokens) {
+    for (; *tokens; tokens++) {
+        const char *token = *tokens, *text = *cursor;
+        while (*token && text < end && *text == *token) text++, token++;
+        if (!*token) return *cursor = text, 1;
+    }
+    return 0;
+}
+
+/* A number with a currency before or after it, with groups of thousands, or with an unknown (-1)
+ * `decimal_mark`. Spellings that can have two readings, such as 1,234, are deferred. */
+static uint64_t convert_formatted_number(const Column *column, const char *text, Py_ssize_t length, int decimal_mark) {
+    if (length > MAX_NUMBER_LENGTH) return DEFERRED_CODE;
+    const char *end = text + length;
+    int mark = decimal_mark, is_grouped = 0;
+    for (const char *cursor = text; decimal_mark < 0 && cursor < end; cursor++)
+        if (*cursor == '.' || *cursor == ',') mark = *cursor;
+    char plain_text[MAX_NUMBER_LENGTH + 1] = {0}, *output = plain_text;
+    if (*text == '-') *output++ = *text++;
+    int has_prefix = !is_digit(*text);
+    if (has_prefix && !skip_token(&text, end, CURRENCIES)) return DEFERRED_CODE;
+    for (skip_token(&text, end, SPACES);; is_grouped = 1) {
+        int digit_count = 0;
+        for (; is_digit(*text); digit_count++) *output++ = *text++;
+        if (!digit_count || (is_grouped && digit_count != 3)) return DEFERRED_CODE;
+        const char *next_group = text;
+        if (text < end && (*text == '\'' || *text == (mark == ',' ? '.' : ','))) next_group++;
+        else skip_token(&next_group, end, SPACES);
+        if (digit_count > 3 || !is_digit(*next_group)) break;
+        text = next_group;
+    }
+    if (text < end && (uint8_t)*text == mark)
+        for (*output++ = '.'; is_digit(*++text);) *output++ = *text;
+    if (text < end && !has_prefix) skip_token(&text, end, SPACES), skip_token(&text, end, CURRENCIES);
+    Decimal number = parse_decimal(plain_text, '.');
+    int may_be_ambiguous = (is_grouped && number.scale == 1) || (decimal_mark < 0 && number.scale == 1000);
+    return text == end && number.end == output && !may_be_ambiguous ? convert_decimal(column, number) : DEFERRED_CODE;
+}
+
 INLINE uint64_t convert_text(const Column *column, const char *text, Py_ssize_t length, int decimal_mark) {
-    Decimal number = parse_decimal(text, decimal_mark);
+    /* A comma after the text is a delimiter, so the digits of the next cell are no fraction. */
+    Decimal number = parse_decimal(text, text[length] == decimal_mark ? -1 : decimal_mark);
     uint64_t code = number.digit_count && number.end == text + length ? convert_decimal(column, number) : DEFERRED_CODE;
     return code == DEFERRED_CODE ? convert_word(column, text, length) : code;
+}
+
+/* Not for convert_columns: the importer sends a cell that it converts unchanged, as JSON. */
+INLINE uint64_t convert_body_text(const Column *column, const char *text, Py_ssize_t length, int decimal_mark) {
+    uint64_t code = convert_text(column, text, length, decimal_mark);
+    return code == DEFERRED_CODE && column->role == NUMBER ? convert_formatted_number(column, text, length, decimal_mark) : code;
 }
 
 enum { MAX_USED_COLUMN_COUNT = 1024, CALLBACK_COST_BYTES = 1536, CALLBACK_COST_PER_BYTE = 32 };
