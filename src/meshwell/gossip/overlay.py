@@ -79,8 +79,9 @@ class Overlay:
         self.is_settled = False
         self._permitted_slots = member_ids
         self._candidate_lists = []
+        members = tuple(member_ids.items())  # The cache retains it, so the rings share one.
         for ring in range(ring_count):
-            order = _order_ring(alliance_id, ring, tuple(member_ids.items()))
+            order = _order_ring(alliance_id, ring, members)
             index = order.index(self._own_slot)
             successors = array("H", itertools.chain(order[index + 1 :], order[:index]))
             self._candidate_lists += [successors, memoryview(successors)[::-1]]

@@ -36,7 +36,7 @@ class LinkFlows:
         self._limits = member_limits
         self._limited_shares = np.zeros(MAX_RECORDED_LINK_COUNT, np.float32)
         self._rows: dict[int, int] = {}  # by slot, least recently mixed first
-        self._long_flows = np.zeros((MAX_RECORDED_LINK_COUNT, parameter_count + 1), np.float32)
+        self._long_flows: list[Float32Array] = []  # by row
         self._long_variances = np.zeros(parameter_count + 1, np.float32)
         self._indexes = np.zeros(0, np.int64)
         self._flows = np.zeros((0, CHANNEL_COUNT + 1, 0), np.float32)
@@ -54,13 +54,14 @@ class LinkFlows:
 
         `durations` are the windows' lengths in time scales.
         """
-        long_flows = self._long_flows[: len(self._rows)]
+        long_flows = self._long_flows
         for row, row_flows in zip(long_flows, self._flows[:, -1, self._columns], strict=True):
             row[self._indexes] = row_flows
         self._indexes, self._columns = indexes, slice(-len(indexes), None)
         retentions = np.exp(durations * (-1 / limits.LONG_FLOW_TIME_SCALES))
         self._flows = np.zeros((len(long_flows), CHANNEL_COUNT + 1, scales.shape[1]), np.float32)
-        self._flows[:, -1, self._columns] = long_flows.take(indexes, axis=1) * retentions
+        for row, row_flows in zip(long_flows, self._flows[:, -1, self._columns], strict=True):
+            np.multiply(row[indexes], retentions, out=row_flows)
         variances = np.square(scales[[0, 1, 2, 0], self._columns])
         variances[-1] += self._long_variances[indexes] * np.square(retentions)
         self._long_variances[indexes] = variances[-1]
@@ -92,9 +93,10 @@ class LinkFlows:
         row = self._rows.pop(slot, None)
         if row is None and len(self._rows) == MAX_RECORDED_LINK_COUNT:
             row = self._rows.pop(next(iter(self._rows)))
-            self._long_flows[row] = self._flows[row] = self._limited_shares[row] = 0
+            self._long_flows[row][:] = self._flows[row] = self._limited_shares[row] = 0
         elif row is None:
             row = len(self._rows)
+            self._long_flows.append(np.zeros_like(self._long_variances))
             self._flows = np.insert(self._flows, row, 0, axis=0)
         self._rows[slot] = row
         return row

@@ -30,7 +30,7 @@ class ReadableFile(Protocol):
 
 
 class File(ReadableFile, Closeable, Protocol):
-    def write(self, offset: int, data: bytes) -> None:
+    def write(self, offset: int, data: bytes | bytearray) -> None:
         """Write all of `data`. It is not durable before `sync` returns."""
 
     def sync(self) -> None:
@@ -75,7 +75,7 @@ class _LocalFile:
     def read(self, offset: int, length: int) -> bytes:
         return os.pread(self.descriptor, length, offset)
 
-    def write(self, offset: int, data: bytes) -> None:
+    def write(self, offset: int, data: bytes | bytearray) -> None:
         written_bytes = os.pwrite(self.descriptor, data, offset)
         while written_bytes < len(data):
             written_bytes += os.pwrite(

@@ -60,13 +60,16 @@ def get_frame_size(payload_length: int) -> int:
     return FRAME_HEADER_BYTES + payload_length + -payload_length % _WORD_BYTES
 
 
-def encode_frame(offset: int, payload: bytes) -> bytes:
+def encode_frame(offset: int, payload: bytes) -> bytearray:
     """Return the frame that stores `payload` at `offset`."""
     if len(payload) > MAX_PAYLOAD_BYTES:
         raise StorageError(f"payload of {len(payload)} bytes exceeds {MAX_PAYLOAD_BYTES} bytes")
-    padded_payload = payload + b"\0" * (-len(payload) % _WORD_BYTES)
-    header = _encode_header(offset, len(payload), crc32(padded_payload))
-    return _apply_mask(header + padded_payload)
+    padding = bytes(-len(payload) % _WORD_BYTES)
+    header = _encode_header(offset, len(payload), crc32(padding, crc32(payload)))
+    frame = bytearray().join((header, payload, padding))
+    words = np.frombuffer(frame, _MASK.dtype)
+    words ^= _MASK  # In place, because a checkpoint has megabytes.
+    return frame
 
 
 def _encode_header(offset: int, payload_length: int, payload_checksum: int) -> bytes:

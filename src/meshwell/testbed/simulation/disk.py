@@ -32,7 +32,7 @@ class _Inode:
         # The pages that the next sync writes. A failed sync forgets them, as Linux does.
         self.dirty_pages: set[int] = set()
 
-    def write(self, offset: int, data: bytes) -> None:
+    def write(self, offset: int, data: bytes | bytearray) -> None:
         end_offset = offset + len(data)
         for page_index in range(offset // PAGE_BYTES, -(-end_offset // PAGE_BYTES)):
             if page_index not in self.device_pages:
@@ -86,7 +86,7 @@ class _SimulatedFile:
             self._disk.read_bytes[self._path] += len(data)
         return data
 
-    def write(self, offset: int, data: bytes) -> None:
+    def write(self, offset: int, data: bytes | bytearray) -> None:
         self._disk.on_operation("write")
         if self._disk.is_full and offset + len(data) > self.get_size():
             self._inode.write(offset, data[: max(0, self.get_size() - offset)])
