@@ -78,6 +78,9 @@ select. The comparison is on the averaging alone; largest changes were not built
   first night, which there is twice the declared delay.
 - **Constants by field size alone.** On a file with two small fields and one strong effect, steps of
   0.31 left the snapshot worse than the base rate. Priors and steps now widen with fewer fields.
+- **Rows measured by their curvature.** A rare amount whose rows are all fraud has almost no curvature
+  and no count, so its score was ignored: average precision 0.02 on a terminal data set. Counting a
+  significant score as rows gives 0.25.
 - **Float32 for the calibration.** At the default horizon its age and mean would have stopped
   changing after about a month. No ten-minute run could show that.
 

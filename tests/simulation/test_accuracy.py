@@ -89,3 +89,17 @@ def test_members_that_report_too_little_do_little_harm(reported_share):
     fault = MissingReports(members=range(2), reported_share=reported_share)
     shares, _ = run_alliance(StandardWorkload(8, SEED), [1_500], [fault], label_delay_s=2)
     assert shares.min() > 0.88 * compute_undisturbed_share(8, 1_500, label_delay_s=2)
+
+
+class RareRuleWorkload(StandardWorkload):
+    def _adjust_rows(self, columns, members, row_counts, time_s):
+        columns["true_probability"][columns["merchant_id"] == 300] = 0.999
+
+
+@pytest.mark.parametrize("label_delay_s", [0, 2])
+def test_rare_value_whose_rows_are_all_fraud_is_learned(label_delay_s):
+    workload = RareRuleWorkload(8, SEED, 300)
+    _, snapshots = run_alliance(workload, [1_500], label_delay_s=label_delay_s)
+    holdout = create_holdout(workload, 1_500, 200_000)
+    logits = snapshots[0][holdout.indexes].sum(1)
+    assert logits[holdout.targets > 0.99].mean() - logits.mean() > 2

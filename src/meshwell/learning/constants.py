@@ -25,6 +25,7 @@ INTERCEPT_SHIFT_RATE = 1.7
 INTERFERENCE = (0.025, -0.32)  # from other weights' errors, relative to the weight's own variance
 INTERCEPT_INTERFERENCE = 0.7
 COMMON_ERROR_FACTOR = 2.0  # times the squared error of the intercept
+FRAUD_DEVIATIONS = 3.0  # from which a score shows that there are rows
 MIN_OBSERVATION_VARIANCE = 0.002
 CURVATURE_VARIANCE = 0.067  # relative
 PRIOR_MEAN_CORRECTION = 0.5

@@ -13,7 +13,7 @@ from meshwell.learning.state import SharedState
 from meshwell.learning.windows import CycleWindows
 
 MIN_WEIGHT, MAX_WEIGHT = -14.0, 8.0
-MIN_VARIANCE, MAX_EXCESS = 1e-6, 1e4
+MIN_VARIANCE, MAX_EXCESS, MAX_SIGNIFICANT_EXCESS = 1e-6, 1e4, 30
 # Above this squared error of the intercept, members may have withheld all other sums.
 MAX_MEASURABLE_COMMON_SQUARE = 0.1
 
@@ -61,11 +61,14 @@ class StateUpdater:
     ) -> Observations:
         # A score is predicted minus observed frauds, so it bounds a curvature that was clipped.
         curvatures = np.maximum(curvatures, scores - 4 * deviations)
+        # Frauds are rows too, even where the curvature is too small to show them.
+        has_frauds = -scores > constants.FRAUD_DEVIATIONS * deviations
+        curvatures = np.maximum(curvatures, has_frauds * -scores / MAX_SIGNIFICANT_EXCESS)
         curvatures = np.maximum(curvatures, (np.abs(scores) + deviations) / MAX_EXCESS)
         variances = np.square(deviations / curvatures)
         # A curvature near its own noise may be from no rows at all. That of transactions is never
         # far above it.
-        factor = 2 if self._state.intercept_index else 10
+        factor = ~has_frauds * np.float32(2 if self._state.intercept_index else 10)
         variances *= 1 + np.square(np.minimum(factor * curvature_units**2 * variances, 30))
         return Observations(-scores / curvatures, variances)
 
