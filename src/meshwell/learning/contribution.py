@@ -39,9 +39,9 @@ class MemberWeighting:
         Far too few or too many frauds mean wrong labels or a wrong intercept. The member then
         contributes to the intercept alone, with a low weight that cancels if all members do so.
         """
-        # An unexpected fraud adds almost nothing to the count.
-        frauds = np.maximum(-noised.gradients - 3 * self._noise_multiplier, 0)
-        counts = self._estimate_counts(noised.counts / COUNT_GAIN + frauds, windows)
+        # A row with an unexpected label adds almost nothing to the count.
+        errors = np.maximum(np.abs(noised.gradients) - 3 * self._noise_multiplier, 0)
+        counts = self._estimate_counts(noised.counts / COUNT_GAIN + errors, windows)
         expected = counts * windows.probabilities * (1 - windows.probabilities)
         noise_variance = self._noise_multiplier**2
         weights = expected / (

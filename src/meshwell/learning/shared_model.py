@@ -54,7 +54,7 @@ class SharedModel:
             except ValueError as error:
                 raise RecordError(f"the stored shared model is malformed: {error}") from error
         elif snapshot is not None:
-            state.log_variances[0] = np.log(CERTAIN_VARIANCE)
+            state.calibration[2] = np.log(CERTAIN_VARIANCE)  # Publish its intercept as it is.
         if snapshot is not None:
             first_index = 1 if state.intercept_index else 0  # else the intercept is derived
             state.weights[first_index:-1] = snapshot[first_index:]
@@ -149,7 +149,7 @@ class SharedModel:
         cycle, step = divmod(schedule_round, CYCLE_ROUND_COUNT)
         if self._exchange.advance_rounds(abs(schedule_round - previous_round), neighbor_slots):
             self._complete_join(cycle)
-        if not is_releasing or not 0 < schedule_round - previous_round <= CYCLE_ROUND_COUNT:
+        if not neighbor_slots or not 0 < schedule_round - previous_round <= CYCLE_ROUND_COUNT:
             self._windows = None
         previous_cycle, previous_step = divmod(previous_round, CYCLE_ROUND_COUNT)
         end_step = step if cycle == previous_cycle else CYCLE_ROUND_COUNT
@@ -163,10 +163,14 @@ class SharedModel:
         if self._windows is not None:
             keys = [key for slot in neighbor_slots if (key := (slot, end_step - 1)) in inbox.codes]
             codes = self.averager.mix_step(end_step - 1, {key[0]: inbox.codes[key] for key in keys})
+            if not (keys or is_releasing):
+                self._windows = None
         if cycle == previous_cycle:
-            return encode_payload(Payload(codes)) if codes else b""
+            return encode_payload(Payload(codes)) if codes and is_releasing else b""
         updated_indexes = self._end_cycle(cycle)
-        return self._start_cycle(cycle, updated_indexes) if is_releasing and step == 0 else b""
+        if step or not neighbor_slots or schedule_round <= 0:
+            return b""
+        return self._start_cycle(cycle, updated_indexes, is_releasing)
 
     def _complete_join(self, cycle: int) -> None:
         self.discard_rows()
@@ -187,23 +191,30 @@ class SharedModel:
         self._update_snapshot()
         return np.zeros(0, np.int64) if windows is None else windows.indexes
 
-    def _start_cycle(self, cycle: int, updated_indexes: IntArray) -> bytes:
+    def _start_cycle(self, cycle: int, updated_indexes: IntArray, is_releasing: bool) -> bytes:
+        """A learner that does not release adds nothing, and only listens to the averaging."""
         state = self.rule.state
         self._windows = windows = self.rule.planner.close_windows(cycle)
-        due_windows = windows.select_windows(windows.is_due)
-        noised = self.mechanism.close_windows(due_windows.indexes)
         sums = np.zeros((CHANNEL_COUNT, len(windows.indexes)), np.float32)
-        sums[:, windows.is_due], is_plausible = self._contribution.compute_sums(
-            noised, due_windows, self.rule.time_scale_cycles
-        )
-        if not is_plausible:
-            self.mechanism.discard_rows(slice(1, -1))  # all but the intercepts
+        if is_releasing:
+            sums[:, windows.is_due] = self._release_sums(windows.select_windows(windows.is_due))
         indexes = windows.indexes[:-1]
         columns = list_columns(indexes, state.parameter_count)
         durations = windows.cycle_counts / self.rule.time_scale_cycles
         codes = self.averager.start_cycle(columns, sums, windows.amplitudes, durations)
+        if not is_releasing:
+            return b""
         part = state.encode_part(list_sent_indexes(state, updated_indexes, cycle))
         return encode_payload(Payload(codes, payload.encode_indexes(indexes), part))
+
+    def _release_sums(self, due_windows: CycleWindows) -> Float32Array:
+        noised = self.mechanism.close_windows(due_windows.indexes)
+        sums, is_plausible = self._contribution.compute_sums(
+            noised, due_windows, self.rule.time_scale_cycles
+        )
+        if not is_plausible:
+            self.mechanism.discard_rows(slice(1, -1))  # all but the intercepts
+        return sums
 
     def _update_snapshot(self) -> None:
         self.parameters = self.rule.compute_snapshot()

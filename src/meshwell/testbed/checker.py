@@ -25,7 +25,7 @@ SNAPSHOT_HISTORY_LENGTH = 1_000
 # Fewer can return by chance: a young model moves in one or two weights only.
 MIN_REVERTED_PROBE_COUNT, MAX_DISTANCE_RATIO, MIN_SNAPSHOT_AGE_S = 10, 0.25, 5.0
 # The intercept alone may return to an earlier value, at which the update rule clamps it.
-MIN_WEIGHT_CHANGE = 1e-4
+MIN_WEIGHT_CHANGE = 0.005  # Merging states moves a weight back and forth by a few of their codes.
 
 
 class Violation(msgspec.Struct, frozen=True):
