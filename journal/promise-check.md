@@ -334,3 +334,10 @@ stopped learners in an orphaned process group got SIGHUP. It was repeated with t
 | Mean memory per period | Yes for growth, not for a peak | None |
 | Timing in `test_sharing.py`; release sizes | Wider by one cycle; sizes vary by design. | None: early and repeated entries are still exact. |
 | 25 refusals for a snapshot; lateness without the time that had no core | Weaker for a slow start; otherwise yes | Kept: a wall-clock limit tests the machine. |
+| Traffic audit of one transaction, not of idle against saturated; one free frame per round | Weaker by design: load is public, and the limit is 4 frames in effect. | None |
+
+### Outcome
+
+At 109c13c, seed 4: 52 starts, 24 disk losses, 1.39 million acknowledged rows with resends, 701,849
+entries and none twice, 8,051 releases, and a disagreement of 0.0025. There were 44 reports: 33 of
+finding 15, 8 of 16 and 3 of 17. Seed 3 at 82aefe8 also had 44, of the same kinds.
