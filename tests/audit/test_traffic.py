@@ -3,7 +3,8 @@ import pytest
 from scipy.stats import mannwhitneyu
 
 from meshwell.testbed.audit import TrafficSettings, audit_traffic
-from meshwell.testbed.audit.traffic import TrialRecord, compute_auc, evaluate_trials
+from meshwell.testbed.audit.traffic import TrialRecord, evaluate_trials
+from meshwell.testbed.evaluation.measures import compute_auc
 from tests.audit import traffic_defects
 
 SETTINGS = {"trial_count": 200, "round_interval_s": 0.04}

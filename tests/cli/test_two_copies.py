@@ -24,7 +24,7 @@ def create_copy(group, member, can_reach_original):
 
 
 @pytest.mark.parametrize("has_common_neighbor", [False, True])
-def test_later_copy_stops_for_good(tmp_path, has_common_neighbor):
+def test_later_copy_stops_permanently(tmp_path, has_common_neighbor):
     with contextlib.closing(MemberGroup(tmp_path)) as group:
         alder, birch = group.start_alliance("alder", "birch")
         standby = create_copy(group, birch, can_reach_original=not has_common_neighbor)
@@ -33,9 +33,9 @@ def test_later_copy_stops_for_good(tmp_path, has_common_neighbor):
         standby.start()
         wait_until(lambda: standby.get_status()["state"] == "superseded")
         assert standby.stop() == 0
-        assert "stopped for good" in standby.run("audit").stdout
+        assert "stopped permanently" in standby.run("audit").stdout
         wait_for_full_mesh(alder, birch)
-        assert "stopped for good" not in birch.run("audit").stdout
+        assert "stopped permanently" not in birch.run("audit").stdout
 
         birch.stop()
         standby.start()

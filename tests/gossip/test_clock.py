@@ -140,7 +140,7 @@ def test_small_step_of_a_wall_clock_repeats_and_skips_no_round():
 
 @pytest.mark.parametrize("shift_rounds", [-(2**60), -8, -2, 2, 8, 2**60])
 @pytest.mark.parametrize("max_error_s", [0, 0.5])
-def test_minority_of_liars_keeps_schedules_within_the_honest_clocks(shift_rounds, max_error_s):
+def test_dishonest_minority_keeps_schedules_within_the_honest_clocks(shift_rounds, max_error_s):
     rng = random.Random(shift_rounds)
     mesh = Mesh([rng.uniform(-max_error_s, max_error_s) for _ in range(MEMBER_COUNT)])
     mesh.run_rounds(20)

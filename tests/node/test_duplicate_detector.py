@@ -63,7 +63,7 @@ def test_one_of_two_copies_of_a_memory_image_stops():
 
 @pytest.mark.parametrize("seed", range(10))
 def test_replayed_and_forged_claims_never_stop_a_single_process(seed):
-    """The member restarts with arbitrary clocks, and the liar echoes any claim that it has."""
+    """The member restarts with arbitrary clocks, and a neighbor echoes any claim that it has."""
     rng, claims = random.Random(seed), []
     forger = Process(MEMBER_SLOT, -1.0, key=b"another key")
     for _ in range(5):

@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from meshwell.client import ApiError, encode_body
+from meshwell.client import ApiError, AsyncClient, encode_body
+from meshwell.config import load_member_config
 from meshwell.testbed.bench.instrumentation import delay_syncs
 from tests.node.support import expect_rounds_on_time, generate_columns, get_status, run_cluster
 
@@ -18,7 +19,7 @@ DURATION_S = 6.0
 async def send_batches(member, producer_id, body, refusals):
     """Send without pause, except after a refusal. Return the number of accepted batches."""
     sequence, end_time_s = 0, time.monotonic() + DURATION_S
-    async with member.create_async_client(timeout_s=60) as client:
+    async with AsyncClient.from_config(load_member_config(member.config), timeout_s=60) as client:
         while time.monotonic() < end_time_s:
             try:
                 await client.put_batch(producer_id, sequence, body)

@@ -116,9 +116,9 @@ def wait_for_event(target, name, peer, reason):
 
 def test_key_outside_the_roster_is_rejected(target, tmp_path):
     with Cluster(tmp_path, ClusterSettings(declared_rates=(1.0,) * 3)) as other_cluster:
-        outsider = other_cluster.members[2]  # Its id is also in the target's roster.
-        expect_rejection(target, "CERTIFICATE_VERIFY_FAILED", outsider, outsider.index)
-        expect_rejection(target, "SSL", outsider, MEMBER_COUNT)
+        non_member = other_cluster.members[2]  # Its id is also in the target's roster.
+        expect_rejection(target, "CERTIFICATE_VERIFY_FAILED", non_member, non_member.index)
+        expect_rejection(target, "SSL", non_member, MEMBER_COUNT)
 
 
 def test_member_cannot_claim_another_slot(target, peer):

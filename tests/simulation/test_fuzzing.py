@@ -39,10 +39,7 @@ class FrameMutator:
     def __init__(self, slot, alliance):
         self.rng = random.Random(slot)
 
-    def observe_frame(self, sender_slot, frame):
-        pass
-
-    def rewrite_frames(self, round_index, frames):
+    def rewrite_frames(self, frames):
         return [(slot, mutate_bytes(frame, self.rng)) for slot, frame in frames]
 
 

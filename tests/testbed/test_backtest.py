@@ -10,7 +10,6 @@ from meshwell.features import EncodedBatch, FeatureSpec, Field, LabelCode, RowEn
 from meshwell.importer import ReadOptions
 from meshwell.testbed.backtest.figures import (
     compare_losses,
-    compute_auc,
     compute_card_precision,
     compute_day_indexes,
     compute_figures,
@@ -26,6 +25,7 @@ from meshwell.testbed.backtest.history import (
 )
 from meshwell.testbed.backtest.run import BacktestSettings, Predictions, run_backtest
 from meshwell.testbed.backtest.split import SplitHistory
+from meshwell.testbed.evaluation.measures import compute_auc
 from meshwell.testbed.sample_files import generate_sample_files, write_sample_files
 
 FEATURES = FeatureSpec("label", (Field(("merchant_id",), 1_000),))

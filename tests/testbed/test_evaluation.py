@@ -28,7 +28,7 @@ def test_native_newton_step_matches_numpy():
     for row_count in (0, 1, 63, 64, 65, 1_000, 0, 7):
         indexes = rng.integers(0, 50, (row_count, 3)).astype(np.uint16)
         labels = (rng.random(row_count) < 0.3).astype(np.uint8)
-        learner.train(indexes, labels)
+        learner.train_batch(indexes, labels)
         probabilities = 1 / (1 + np.exp(-parameters[indexes].sum(1)))
         gradient, curvature = (
             np.bincount(indexes.ravel(), np.repeat(values, 3), 50)
@@ -49,7 +49,7 @@ def test_baseline_is_stable_at_any_field_count(field_count):
         values = rng.choice(4, (2_000, field_count), p=[0.85, 0.05, 0.05, 0.05])
         indexes = (values + 4 * np.arange(field_count)).astype(np.uint16)
         probabilities = 1 / (1 + np.exp(-compute_logits(weights, indexes)))
-        learner.train(indexes, rng.random(2_000) < probabilities)
+        learner.train_batch(indexes, rng.random(2_000) < probabilities)
     losses, _ = evaluate_models(
         np.stack([learner.parameters, weights]), Holdout(indexes, probabilities)
     )
@@ -74,7 +74,7 @@ def test_invalid_models_and_indexes_are_refused():
     with pytest.raises(MeshwellError, match="model 1 "):
         evaluate_models(np.array([[0, 0, 0], [0, np.nan, 0]]), holdout)
     with pytest.raises(ValueError, match="are_indexes_valid"):
-        NonPrivateLearner(2, 0.0).train(holdout.indexes, np.zeros(1, np.uint8))
+        NonPrivateLearner(2, 0.0).train_batch(holdout.indexes, np.zeros(1, np.uint8))
 
 
 def test_ranking_quality_on_known_orders():
@@ -101,10 +101,10 @@ def test_gain_share_is_one_for_the_pooled_model_and_at_most_zero_for_a_constant(
     for round_number in range(200):
         batch = encoder.encode_columns(workload.generate_round(round_number).columns)
         for learner in learners:
-            learner.train(batch.indexes, batch.labels)
+            learner.train_batch(batch.indexes, batch.labels)
         if round_number + 1 in rounds:
             models = np.stack([constant, *(learner.parameters for learner in learners)])
-            evaluations.append(evaluator.evaluate(round_number + 1, models))
+            evaluations.append(evaluator.evaluate_round(round_number + 1, models))
     gain_shares, accuracy = compute_gain_shares(evaluations), summarize_evaluations(evaluations)
     assert gain_shares.max() == pytest.approx(1, abs=1e-6)
     assert -0.05 < gain_shares[0] <= 0

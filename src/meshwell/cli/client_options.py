@@ -8,12 +8,10 @@ from typing import Any
 
 import click
 
-from meshwell.cli.options import FILE_PATH, config_option
+from meshwell.cli.options import FILE_PATH, Command, config_option
 from meshwell.client import Client
 from meshwell.config import load_member_config
 from meshwell.config.member import check_alliance_installed
-
-Command = Callable[..., None]
 
 
 def pass_client(scope: str) -> Callable[[Command], Command]:

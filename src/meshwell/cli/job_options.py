@@ -7,12 +7,10 @@ from typing import Any
 import click
 import msgspec
 
-from meshwell.cli.finite_range import FiniteRange
+from meshwell.cli.options import Command, FiniteRange
 from meshwell.testbed.job import SHARE_DELAY_ROUNDS, JobSettings
 from meshwell.testbed.workload import STANDARD_SCHEDULE
 from meshwell.testbed.workload.family import draw_parameters
-
-Command = Callable[..., None]
 
 
 def create_job_options(

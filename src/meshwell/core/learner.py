@@ -159,7 +159,7 @@ class Learner:
         self._peers.set_roster(alliance, settings.blocked_members, noise_multiplier)
 
     def record_overlap(self, overlap_start_s: float) -> None:
-        """Stop releasing for good, because another copy of this member has run since that time."""
+        """Stop releasing permanently: another copy of this member has run since that time."""
         if not self.is_superseded:
             self._ledger.update_draft(overlap_start_s=max(1.0, overlap_start_s))
 

@@ -15,7 +15,9 @@ class LearnerState(StrEnum):
     ISOLATED = "isolated"  # hears no contributor
     EXHAUSTED = "exhausted"  # reached its cap; ingests, listens and scores
     STORAGE_FAILED = "storage_failed"  # cannot write its ledger, so it cannot release or publish
-    SUPERSEDED = "superseded"  # stopped releasing for good, because another copy of the member ran
+    SUPERSEDED = (
+        "superseded"  # stopped releasing permanently, because another copy of the member ran
+    )
 
 
 class PauseReason(StrEnum):

@@ -155,7 +155,7 @@ class _Sample:
             return replace(_DEFAULT_FIELDS["merchant_country"], columns=(name,))
         if _GROWING_PATTERN.search(words):
             return _GROWING_REASON
-        if self._singles_out_cardholders(cells):
+        if self._is_cardholder_attribute(cells):
             return "it is constant for each cardholder, and few of them share a value"
         if not _CODE_PATTERN.search(words) and (field := self._infer_numeric_field(name)):
             return field
@@ -222,7 +222,7 @@ class _Sample:
                 return True
         return bool(trend > MAX_TREND)
 
-    def _singles_out_cardholders(self, cells: list[str]) -> bool:
+    def _is_cardholder_attribute(self, cells: list[str]) -> bool:
         """Return whether a column is an attribute, such as a town, that few cardholders share."""
         values = _number_cells(cells)
         for cardholders in self._cardholders:

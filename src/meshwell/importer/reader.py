@@ -32,7 +32,7 @@ from meshwell.importer.columns import ColumnConverter
 from meshwell.importer.decimal_mark import DecimalMarkDetector
 from meshwell.importer.options import DateOrder, ReadOptions
 from meshwell.importer.rejects import REJECT_COLUMNS, unescape_cells
-from meshwell.importer.tables import Table, open_table
+from meshwell.importer.tables import FileTable, open_table
 from meshwell.importer.times import UndeclaredTimeError, join_date_and_time, parse_times
 
 MAX_LISTED_COLUMN_COUNT = 40
@@ -47,7 +47,7 @@ class FileReader:
     """
 
     def __init__(
-        self, table: Table, spec: FeatureSpec, options: ReadOptions, kind: RowKind
+        self, table: FileTable, spec: FeatureSpec, options: ReadOptions, kind: RowKind
     ) -> None:
         self.table, self.spec, self.kind = table, spec, kind
         self.rules = create_column_rules(spec, kind)

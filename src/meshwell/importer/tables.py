@@ -30,7 +30,7 @@ _ADVICE_BY_FIRST_BYTES = {
 }
 
 
-class Table:
+class FileTable:
     """An open file. Reading `chunks` adds to `notes`, which are sentences for the user.
 
     `decimal_mark` is None if the rows have to show it.
@@ -87,10 +87,12 @@ class Table:
 
 
 @contextmanager
-def open_table(path: Path | None, names: Sequence[str], options: ReadOptions) -> Iterator[Table]:
+def open_table(
+    path: Path | None, names: Sequence[str], options: ReadOptions
+) -> Iterator[FileTable]:
     """Open `path`, or standard input if it is None. A CSV header is found by the column `names`."""
     with open(path or sys.stdin.fileno(), "rb", closefd=path is not None) as file:
         try:
-            yield Table(file, names, options)
+            yield FileTable(file, names, options)
         except (EOFError, gzip.BadGzipFile, zlib.error) as error:
             raise InvalidInputError(f"the gzip file is damaged or incomplete: {error}") from None

@@ -13,10 +13,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshwell.arrays import Float64Array
+from meshwell.config.member import DAY_S
 from meshwell.features.spelling import MISSING_WORDS
 from meshwell.importer.options import DateOrder
 
-DAY_S = 86_400
 SPREADSHEET_EPOCH = np.datetime64("1899-12-30T00:00:00")
 
 _UNIX_TIME_PATTERN = r"^\d{10}(\d{3}){0,3}([.,]\d*)?$"  # Seconds to nanoseconds, since 2001.

@@ -196,7 +196,7 @@ def _describe_overlap(record: LedgerRecord, last_release_time_s: int) -> Iterato
     start_s = int(record.overlap_start_s)
     yield (
         "Another copy of this member was running. "
-        f"This copy, started {format_time(start_s)}, stopped for good."
+        f"This copy, started {format_time(start_s)}, stopped permanently."
     )
     if last_release_time_s < start_s:
         yield "This copy had released nothing, so no row was shared twice."

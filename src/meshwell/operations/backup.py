@@ -53,7 +53,7 @@ class BackupError(MeshwellError):
     """A backup cannot be created or restored."""
 
 
-class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class BackupManifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     member_id: str
     alliance_id: str
     time_s: int
@@ -61,7 +61,7 @@ class Manifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     log_hashes: dict[str, str]  # SHA-256 by file name, checked before a restore changes anything.
 
 
-def create_backup(config_path: Path, backup_directory: Path) -> Manifest:
+def create_backup(config_path: Path, backup_directory: Path) -> BackupManifest:
     """Create `backup_directory` atomically. The learner may be running."""
     config = load_member_config(config_path)
     alliance = load_member_alliance(config)
@@ -88,7 +88,7 @@ def create_backup(config_path: Path, backup_directory: Path) -> Manifest:
         marker_path = get_start_marker_path(config_path)
         marker = marker_path.read_bytes() if is_present(marker_path) else b""
         write_file(member_directory / marker_path.name, marker, SECRET_MODE)
-        manifest = Manifest(
+        manifest = BackupManifest(
             member_id=config.member_id,
             alliance_id=alliance.alliance_id,
             time_s=int(time.time()),
@@ -101,9 +101,9 @@ def create_backup(config_path: Path, backup_directory: Path) -> Manifest:
     return manifest
 
 
-def verify_backup(backup_directory: Path) -> Manifest:
+def verify_backup(backup_directory: Path) -> BackupManifest:
     manifest = read_json_file(
-        backup_directory / MANIFEST_FILE_NAME, Manifest, BACKUP_FORMAT, BACKUP_FORMAT_1
+        backup_directory / MANIFEST_FILE_NAME, BackupManifest, BACKUP_FORMAT, BACKUP_FORMAT_1
     )
     for name in sorted({*LOG_FILE_NAMES, *manifest.log_hashes}):
         path = backup_directory / LOG_DIRECTORY_NAME / name

@@ -33,7 +33,7 @@ from meshwell.operations.backup import (
     FILE_SYSTEM,
     LOG_DIRECTORY_NAME,
     BackupError,
-    Manifest,
+    BackupManifest,
     list_data_files,
     verify_backup,
 )
@@ -49,7 +49,7 @@ from meshwell.storage import (
 
 
 class RestoreResult(NamedTuple):
-    manifest: Manifest
+    manifest: BackupManifest
     is_existing_ledger_kept: bool
     replaced_directory: Path | None  # Holds the logs that the data directory had before.
 
@@ -101,7 +101,7 @@ def _install_files(staging_directory: Path, data_directory: Path) -> None:
         FILE_SYSTEM.sync_directory(data_directory)
 
 
-def _check_target(config_path: Path, config: MemberConfig, manifest: Manifest) -> None:
+def _check_target(config_path: Path, config: MemberConfig, manifest: BackupManifest) -> None:
     alliance_id = load_member_alliance(config).alliance_id
     if (manifest.member_id, manifest.alliance_id) != (config.member_id, alliance_id):
         raise BackupError(

@@ -37,7 +37,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     round_offset: Count = 0  # round numbers minus the rounds since genesis
     is_state_lost: bool = False  # The stored model is older than one that was served.
     unfenced_producers: tuple[str, ...] = ()  # by this record, until the process ends
-    # If not 0, another copy of this member ran from this time on, and this one stopped for good.
+    # If not 0, another copy of this member ran from this time on, and this one stopped permanently.
     overlap_start_s: UnixTime = 0.0
 
     def compute_mu_squared_cap(self) -> float:

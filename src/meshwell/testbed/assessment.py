@@ -104,7 +104,7 @@ class Assessment:
             models = self.final_snapshots = np.array([snapshots[slot] for slot in present_slots])
             is_complete = len(present_slots) == len(slots) > 0
             if isinstance(reference, Evaluator) and present_slots:
-                evaluation = reference.evaluate(round_index, models)
+                evaluation = reference.evaluate_round(round_index, models)
                 self.add_evaluation(evaluation, present_slots, is_complete)
             elif isinstance(reference, Holdout) and is_complete:
                 disagreements = evaluate_models(models, reference, 1)[1]

@@ -19,6 +19,7 @@ from meshwell.learning.averaging import PROBE_COLUMN_COUNT, list_columns
 from meshwell.learning.payload import CODE_VALUES, Payload
 from meshwell.learning.state import CODES_PER_UNIT, SharedState
 from meshwell.testbed.evaluation import Holdout, encode_holdout
+from meshwell.testbed.scenarios import YEAR_S
 from meshwell.testbed.simulation.adversary import Adversary, Frames
 from meshwell.testbed.simulation.settings import SimulationError
 from meshwell.testbed.workload import REGION_COUNT, StandardWorkload
@@ -33,7 +34,6 @@ STATE_OFFSET = 4.0
 SPLIT_ITERATION_COUNT = 30
 RARE_SHARE, COMMON_SHARE = 5e-5, 7e-4  # of the frauds that activate a parameter
 SAMPLE_ROW_COUNT = 100_000
-YEAR_S = 365 * 86_400.0
 MAX_UINT64, MAX_INT64 = 2**64 - 1, 2**63 - 1
 
 
@@ -108,10 +108,7 @@ class Attacker:
         self._columns = list_columns(np.zeros(0, np.int64), features.parameter_count)
         self.schedule_round = self.receiver_slot = 0  # of the frame being forged
 
-    def observe_frame(self, sender_slot: int, frame: bytes, /) -> None:
-        pass
-
-    def rewrite_frames(self, round_index: int, frames: Frames, /) -> Frames:
+    def rewrite_frames(self, frames: Frames, /) -> Frames:
         rewritten = []
         for slot, data in frames:
             frame = decode_frame(data)
@@ -316,7 +313,7 @@ ATTACK_NAMES = tuple(ATTACKERS)
 
 
 def create_adversary(name: str, attacker_count: int, member_count: int, seed: int) -> Adversary:
-    """Return `attacker_count` colluders. The ring hash places them, so the first slots will do."""
+    """Return `attacker_count` colluders. They have the first slots, which the rings shuffle."""
     if name not in ATTACKERS:
         raise SimulationError(f"attack is {name!r}, expected one of: {', '.join(ATTACK_NAMES)}")
     if not 0 < attacker_count < member_count:

@@ -222,7 +222,7 @@ def get_heal_round(faults: Sequence[Fault]) -> int:
 
 
 def find_disconnected_members(faults: Sequence[Fault]) -> set[int]:
-    """Return the members that stay down, or deaf, until the end of the run."""
+    """Return the members that are down, or receive nothing, until the end of the run."""
     members: set[int] = set()
     for fault in faults:
         match fault:

@@ -10,12 +10,12 @@ TIMEOUT_S = 10.0
 CONTENT_LENGTH_PATTERN = re.compile(rb"\ncontent-length: *(\d+)", re.IGNORECASE)
 
 
-class Response(NamedTuple):
+class LoadResponse(NamedTuple):
     status: int
     body: bytes
 
 
-class HttpConnection:
+class LoadConnection:
     """One request at a time to a learner on loopback. It reconnects after a failure."""
 
     def __init__(self, port: int) -> None:
@@ -24,7 +24,7 @@ class HttpConnection:
 
     async def send_request(
         self, method: str, target: str, token: str, json_body: bytes = b""
-    ) -> Response | None:
+    ) -> LoadResponse | None:
         """Return None if the learner is down or does not answer within TIMEOUT_S."""
         head = (
             f"{method} {target} HTTP/1.1\r\nHost: {LOOPBACK_HOST}\r\n"
@@ -43,7 +43,7 @@ class HttpConnection:
             self._streams[1].transport.abort()
             self._streams = None
 
-    async def _exchange_messages(self, request: bytes) -> Response:
+    async def _exchange_messages(self, request: bytes) -> LoadResponse:
         if self._streams is None or self._streams[0].at_eof() or self._streams[1].is_closing():
             self.close()
             self._streams = await asyncio.open_connection(LOOPBACK_HOST, self._port)
@@ -51,4 +51,4 @@ class HttpConnection:
         writer.write(request)
         head = await reader.readuntil(b"\r\n\r\n")
         (content_length,) = CONTENT_LENGTH_PATTERN.findall(head)
-        return Response(int(head.split()[1]), await reader.readexactly(int(content_length)))
+        return LoadResponse(int(head.split()[1]), await reader.readexactly(int(content_length)))

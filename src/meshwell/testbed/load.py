@@ -20,7 +20,7 @@ from meshwell.testbed import records
 from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.faults import Fault
 from meshwell.testbed.feed import Feed, FeedBatch
-from meshwell.testbed.http_connection import HttpConnection, Response
+from meshwell.testbed.http_connection import LoadConnection, LoadResponse
 from meshwell.testbed.job import JobSettings
 from meshwell.testbed.worker_process import WorkerGroup, run_event_loop
 from meshwell.testbed.workload import Columns, StandardWorkload
@@ -33,7 +33,7 @@ GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 class LoadError(MeshwellError):
-    """A learner refused a request for good, or did not answer within RETRY_TIMEOUT_S."""
+    """A learner refused a request permanently, or did not answer within RETRY_TIMEOUT_S."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -54,7 +54,7 @@ class LoadGenerator(WorkerGroup):
         super().__init__(
             generate_load, members, MEMBERS_PER_WORKER, settings, has_own_sessions=True
         )
-        self.wait()
+        self.wait_for_replies()
         self._pending_workers += self._workers  # Their second reply is at the end of the load.
 
 
@@ -81,7 +81,7 @@ def generate_load(
     connection.send(None)
 
     async def load_members() -> None:
-        await asyncio.gather(*(load.run() for load in loads))
+        await asyncio.gather(*(load.send_load() for load in loads))
 
     run_event_loop(connection, load_members())
 
@@ -115,7 +115,7 @@ class _MemberLoad:
         settings: LoadSettings,
     ) -> None:
         self._member, self._settings = member, settings
-        self._connection = HttpConnection(member.ports.api)
+        self._connection = LoadConnection(member.ports.api)
         rows = RawRows(workload, member.index, settings.has_canaries)
         origin_s = settings.genesis_time_s + get_phase(member.index) * workload.round_interval_s
         self._feed = Feed(settings.job, member.index, rows, origin_s, settings.first_round)
@@ -126,7 +126,7 @@ class _MemberLoad:
             self._add_entry = records.EntryWriter(settings.record_directory / member.id).add_entry
             self._skip_acknowledged_batches(settings.record_directory / member.id)
 
-    async def run(self) -> None:
+    async def send_load(self) -> None:
         try:
             await self._send_rounds()
         except LoadError as error:
@@ -181,7 +181,7 @@ class _MemberLoad:
 
     async def _request_until_answered(
         self, method: str, target: str, body: bytes = b""
-    ) -> Response:
+    ) -> LoadResponse:
         deadline_s, token = time.time() + RETRY_TIMEOUT_S, self._member.tokens.ingest
         while time.time() < deadline_s:
             response = await self._connection.send_request(method, target, token, body)
@@ -192,7 +192,7 @@ class _MemberLoad:
         raise LoadError(f"no answer to {method} {target} within {RETRY_TIMEOUT_S:g} s")
 
 
-def _decode_response(response: Response) -> dict[str, int]:
+def _decode_response(response: LoadResponse) -> dict[str, int]:
     if response.status != 200:
         raise LoadError(f"status {response.status}: {response.body.decode()}")
     values: dict[str, int] = msgspec.json.decode(response.body)

@@ -54,7 +54,7 @@ class BatchAcknowledged(Entry, frozen=True):
 
 
 class BatchRefused(Entry, frozen=True):
-    """The learner refused a correct batch for good, or never answered."""
+    """The learner refused a correct batch permanently, or never answered."""
 
     cause: str
 
@@ -64,7 +64,7 @@ class PositionReported(Entry, frozen=True):
     next_sequence: int
 
 
-class TransportCounters(msgspec.Struct, frozen=True):
+class ObservedCounters(msgspec.Struct, frozen=True):
     round_count: int = 0
     on_time_round_count: int = 0
     skipped_round_count: int = 0
@@ -81,7 +81,7 @@ class ObservedStatus(msgspec.Struct, frozen=True):
     shared_row_count: int
     waiting_row_count: int
     epsilon_spent: float
-    transport: TransportCounters = TransportCounters()
+    transport: ObservedCounters = ObservedCounters()
 
 
 class StatusRequested(Entry, frozen=True):

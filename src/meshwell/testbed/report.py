@@ -54,7 +54,7 @@ class Report:
     definitions: Mapping[str, str] = field(default_factory=dict)
 
 
-def format_value(value: object) -> str:
+def format_figure(value: object) -> str:
     if isinstance(value, float):
         return f"{value:,.0f}" if abs(value) >= 1_000 else f"{value:.4g}"
     return f"{value:,}" if type(value) is int else str(value)
@@ -154,7 +154,7 @@ def write_report(path: Path, report: Report) -> None:
 
 def _render_table(table: Table) -> str:
     def render_row(tag: str, values: Sequence[object]) -> str:
-        cells = (f"<{tag}>{escape(format_value(value))}</{tag}>" for value in values)
+        cells = (f"<{tag}>{escape(format_figure(value))}</{tag}>" for value in values)
         return f"<tr>{''.join(cells)}</tr>"
 
     rows = "\n".join(render_row("td", row) for row in table.rows)

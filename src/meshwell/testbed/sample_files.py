@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import Float64Array
+from meshwell.config.member import DAY_S
 from meshwell.errors import MeshwellError
 from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
@@ -17,12 +18,9 @@ from meshwell.features import (
     RETRACTION_COLUMN,
 )
 from meshwell.paths import is_present
-from meshwell.testbed.workload import StandardWorkload
-
-Columns = dict[str, NDArray[Any]]
+from meshwell.testbed.workload import Columns, StandardWorkload
 
 ID_PREFIX = "sample-"
-DAY_S = 86_400
 FRAUD_RATE = 0.02  # Higher than in practice, so that a small file has enough frauds to learn from.
 MEDIAN_REPORT_DELAY_S = 2 * DAY_S
 MISTAKEN_REPORT_RATE = 0.001  # Of legitimate transactions. Each such report is retracted.

@@ -47,9 +47,9 @@ class WorkerProcess:
                 env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
             )
         self.pid = self._process.pid
-        self.send(target)
+        self.send_message(target)
 
-    def send(self, message: object) -> None:
+    def send_message(self, message: object) -> None:
         try:
             self._connection.send(message)
         except ConnectionError:
@@ -58,7 +58,7 @@ class WorkerProcess:
     def has_message(self, timeout_s: float | None) -> bool:
         return self._connection.poll(timeout_s)
 
-    def receive(self) -> Any:
+    def receive_message(self) -> Any:
         try:
             return self._connection.recv()
         except (EOFError, ConnectionError):
@@ -90,7 +90,7 @@ class WorkerGroup:
         worker_count = min(-(-len(items) // items_per_worker), count_usable_cores())
         self._workers = [WorkerProcess(target, has_own_sessions) for _ in range(worker_count)]
         for index, worker in enumerate(self._workers):
-            worker.send((items[index::worker_count], *arguments))
+            worker.send_message((items[index::worker_count], *arguments))
         self._pending_workers = list(self._workers)
 
     def __enter__(self) -> Self:
@@ -99,18 +99,18 @@ class WorkerGroup:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def wait(self, timeout_s: float | None = None) -> bool:
+    def wait_for_replies(self, timeout_s: float | None = None) -> bool:
         """Return whether every worker has sent its reply within `timeout_s`."""
         while self._pending_workers and self._pending_workers[-1].has_message(timeout_s):
-            self._pending_workers.pop().receive()
+            self._pending_workers.pop().receive_message()
         return not self._pending_workers
 
-    def broadcast(self, message: object) -> None:
+    def broadcast_message(self, message: object) -> None:
         """Send `message` to every worker and wait for the replies."""
         for worker in self._workers:
-            worker.send(message)
+            worker.send_message(message)
         self._pending_workers += self._workers
-        self.wait()
+        self.wait_for_replies()
 
     def close(self) -> None:
         for worker in self._workers:
@@ -131,14 +131,14 @@ def run_event_loop(
             _kill_process_group()
         handle_message(message)
 
-    async def serve() -> None:
+    async def serve_messages() -> None:
         asyncio.get_running_loop().add_reader(connection.fileno(), read_message)
         os.set_blocking(connection.fileno(), True)  # add_reader cleared it; recv requires it.
         await main
         connection.send(None)
         await asyncio.Event().wait()
 
-    uvloop.run(serve())
+    uvloop.run(serve_messages())
 
 
 def run_worker() -> None:

@@ -24,7 +24,7 @@ def create_batch_entries(due_s, latency_s):
 
 
 def create_status_entry(step):
-    counters = records.TransportCounters(4 * step, 3 * step, step, 1_000 * step)
+    counters = records.ObservedCounters(4 * step, 3 * step, step, 1_000 * step)
     return records.StatusReceived(
         step, records.ObservedStatus("active", 0, 0, 0, step, 0, 0, counters)
     )

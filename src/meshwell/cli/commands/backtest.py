@@ -9,10 +9,15 @@ from rich import box, table
 from rich.console import Console
 from rich.progress import Progress
 
-from meshwell.cli.finite_range import FiniteRange
-from meshwell.cli.options import FILE_PATH, json_option, parse_duration
+from meshwell.cli.options import (
+    FILE_PATH,
+    INPUT_PATH,
+    FiniteRange,
+    create_report_option,
+    json_option,
+    parse_duration,
+)
 from meshwell.cli.read_options import add_read_options, exclude_option, label_column_option
-from meshwell.cli.report_option import create_report_option
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.paths import is_present, is_regular_file
 from meshwell.testbed.backtest import summary
@@ -21,8 +26,6 @@ from meshwell.testbed.backtest.history import HistoryFiles, read_history
 from meshwell.testbed.backtest.run import STEP_COUNT, BacktestSettings, run_backtest
 from meshwell.testbed.evaluation import ALERT_RATE
 from meshwell.testbed.report import Report, Table, write_report
-
-INPUT_PATH = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 @click.command()

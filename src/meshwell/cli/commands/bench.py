@@ -11,10 +11,14 @@ from typing import Any
 import click
 import msgspec
 
-from meshwell.cli.finite_range import FiniteRange
 from meshwell.cli.job_options import create_job_options, resolve_job_options
-from meshwell.cli.options import DIRECTORY_PATH, json_option
-from meshwell.cli.report_option import create_report_option
+from meshwell.cli.options import (
+    DIRECTORY_PATH,
+    INPUT_PATH,
+    FiniteRange,
+    create_report_option,
+    json_option,
+)
 from meshwell.testbed import bench
 from meshwell.testbed.bench.injector import list_supported_scenarios
 from meshwell.testbed.cluster import Placement
@@ -144,12 +148,7 @@ def run_host(directory: Path, host_index: int, summary_path: Path | None) -> Non
 
 @command.command("check")
 @directory_argument
-@click.argument(
-    "summary_paths",
-    metavar="[SUMMARY]...",
-    nargs=-1,
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
-)
+@click.argument("summary_paths", metavar="[SUMMARY]...", nargs=-1, type=INPUT_PATH)
 @json_option
 @report_option
 def check_record(

@@ -7,8 +7,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from meshwell.cli.finite_range import FiniteRange
-from meshwell.cli.options import FILE_PATH, json_option
+from meshwell.cli.options import FILE_PATH, FiniteRange, json_option
 from meshwell.config import DEFAULT_EPSILON_CAP, load_member_config
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.operations.budget import Budget, compute_budget

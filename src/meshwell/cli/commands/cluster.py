@@ -9,8 +9,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from meshwell.cli.finite_range import FiniteRange
-from meshwell.cli.options import DIRECTORY_PATH
+from meshwell.cli.options import DIRECTORY_PATH, FiniteRange
 from meshwell.testbed.cluster import Cluster, ClusterSettings, Placement, load_manifest
 from meshwell.testbed.cluster.ports import LOOPBACK_HOST
 from meshwell.testbed.job import JobSettings

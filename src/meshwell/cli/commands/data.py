@@ -10,8 +10,7 @@ from click.core import ParameterSource
 from rich.console import Console
 from rich.table import Column, Table
 
-from meshwell.cli.finite_range import FiniteRange
-from meshwell.cli.options import DIRECTORY_PATH, FILE_PATH, config_option, json_option
+from meshwell.cli.options import DIRECTORY_PATH, FILE_PATH, FiniteRange, config_option, json_option
 from meshwell.cli.read_options import (
     add_read_options,
     exclude_option,
@@ -20,6 +19,7 @@ from meshwell.cli.read_options import (
     label_column_option,
 )
 from meshwell.config import load_alliance, load_member_config
+from meshwell.config.member import DAY_S
 from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
     ID_COLUMN,
@@ -34,7 +34,7 @@ from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.inference import infer_feature_spec
 from meshwell.importer.profile import FileProfile, profile_file
 from meshwell.paths import is_present
-from meshwell.testbed.sample_files import DAY_S, generate_sample_files, write_sample_files
+from meshwell.testbed.sample_files import generate_sample_files, write_sample_files
 
 
 @click.group()

@@ -8,7 +8,7 @@ import click
 from rich.console import Console
 from rich.live import Live
 
-from meshwell.cli.report_option import create_report_option
+from meshwell.cli.options import create_report_option
 from meshwell.testbed import demo
 from meshwell.testbed.report import write_report
 

@@ -6,7 +6,7 @@ from typing import Any
 import click
 import msgspec
 
-from meshwell.cli.finite_range import FiniteRange
+from meshwell.cli.options import FiniteRange
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.features import MAX_ROW_COUNT
 from meshwell.testbed import audit

@@ -11,8 +11,8 @@ from typing import Any
 import click
 import msgspec
 
-from meshwell.cli.finite_range import FiniteRange
 from meshwell.cli.job_options import create_job_options, resolve_job_options
+from meshwell.cli.options import FiniteRange
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
 from meshwell.testbed.cores import count_usable_cores

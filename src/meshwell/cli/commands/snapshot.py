@@ -6,8 +6,7 @@ from pathlib import Path
 import click
 
 from meshwell.cli.client_options import pass_client
-from meshwell.cli.finite_range import FiniteRange
-from meshwell.cli.options import FILE_PATH
+from meshwell.cli.options import FILE_PATH, FiniteRange
 from meshwell.client import ApiError, Client, TransportError
 from meshwell.client.calls import RETRYABLE_STATUSES
 from meshwell.client.scorer import OlderSnapshotError, save_snapshot

@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from meshwell.testbed.cores import count_usable_cores
-from meshwell.testbed.report import format_value
+from meshwell.testbed.report import format_figure
 from meshwell.testbed.studies import STUDIES, StudySettings
 
 
@@ -68,4 +68,4 @@ def command(
     )
     table = study.run(settings)
     for row in (table.headings, ["---"] * len(table.headings), *table.rows):
-        click.echo(f"| {' | '.join(map(format_value, row))} |")
+        click.echo(f"| {' | '.join(map(format_figure, row))} |")

@@ -1,11 +1,10 @@
 """Black-box privacy audits of a real learner process, described in docs/privacy-audit.md."""
 
 from meshwell.testbed.audit.membership import MembershipResult, MembershipSettings, audit_membership
-from meshwell.testbed.audit.observer import AuditError, ObservedLearner
+from meshwell.testbed.audit.observer import ObservedLearner
 from meshwell.testbed.audit.traffic import TrafficResult, TrafficSettings, audit_traffic
 
 __all__ = [
-    "AuditError",
     "MembershipResult",
     "MembershipSettings",
     "ObservedLearner",

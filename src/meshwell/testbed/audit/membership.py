@@ -40,7 +40,7 @@ from meshwell.privacy import (
     compute_mu_limit,
 )
 from meshwell.privacy.mechanism import TRANSACTION_SIDE_NORM
-from meshwell.testbed.audit.observer import DECLARED_RATES, AuditError, ObservedLearner
+from meshwell.testbed.audit.observer import DECLARED_RATES, ObservationError, ObservedLearner
 from meshwell.testbed.cluster import ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook
 
@@ -228,7 +228,7 @@ def _decode_predictors(frames: list[Frame]) -> Float64Array:
             low, median, high = np.quantile(rows, [0.03, 0.5, 0.97], axis=0)
             predictors[indexes[is_larger]] = (rows.clip(low, high) - median) / (high - low + 1e-9)
     if not max_deviations.any():
-        raise AuditError(f"none of {len(frames)} frames has sums of the canaries' parameters")
+        raise ObservationError(f"none of {len(frames)} frames has sums of the canaries' parameters")
     return predictors
 
 

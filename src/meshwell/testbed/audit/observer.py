@@ -34,7 +34,7 @@ SO_TIMESTAMPNS = 35  # Linux; the socket module lacks it.
 _TIMESPEC = struct.Struct("ll")
 
 
-class AuditError(MeshwellError):
+class ObservationError(MeshwellError):
     """The audit could not collect the observations that it needs."""
 
 
@@ -56,7 +56,7 @@ class ObservedLearner:
             self._observers = WorkerProcess(serve_observers)
             resources.callback(self._observers.close)
             others = self.cluster.members[LEARNER_SLOT + 1 :]
-            self._observers.send(([member.config for member in others],))
+            self._observers.send_message(([member.config for member in others],))
             self.start_learner()
             self._resources = resources.pop_all()
 
@@ -82,12 +82,14 @@ class ObservedLearner:
             if status["release_count"] > current_count:
                 current_count, progress_time_s = status["release_count"], time.monotonic()
             elif time.monotonic() - progress_time_s > PROGRESS_TIMEOUT_S:
-                raise AuditError(f"no release in {PROGRESS_TIMEOUT_S:g} s: state={status['state']}")
+                raise ObservationError(
+                    f"no release in {PROGRESS_TIMEOUT_S:g} s: state={status['state']}"
+                )
 
     def take_observations(self, observer_index: int = 0) -> list[Observation]:
         """Return the frames that have arrived since the previous call."""
-        self._observers.send(observer_index)
-        observations: list[Observation] = self._observers.receive()
+        self._observers.send_message(observer_index)
+        observations: list[Observation] = self._observers.receive_message()
         return observations
 
 

@@ -26,11 +26,12 @@ from meshwell.testbed.audit.observer import (
     DECLARED_RATES,
     LEARNER_SLOT,
     REQUEST_TIMEOUT_S,
-    AuditError,
+    ObservationError,
     ObservedLearner,
 )
 from meshwell.testbed.cluster import ClusterMember, ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook
+from meshwell.testbed.evaluation.measures import compute_auc
 from meshwell.testbed.workload import StandardWorkload
 
 OBSERVER_COUNT = 6  # the default degree
@@ -121,14 +122,16 @@ def record_trials(settings: TrafficSettings, learner_hook: LearnerHook | None) -
         cpu_share = process.cpu_percent() / 100
         late_count = learner.client.get_status()["late_row_count"]
     if (aligned_share := 1 - np.mean(np.abs(frames[..., 0]) > 2 * interval_s)) < MIN_ALIGNED_SHARE:
-        raise AuditError(
+        raise ObservationError(
             f"{aligned_share:.0%} of the frames arrived within two rounds of their round's start, "
             f"expected {MIN_ALIGNED_SHARE:.0%}; raise the round interval"
         )
     trials = frames.reshape(settings.trial_count, TRIAL_ROUND_COUNT, OBSERVER_COUNT, -1)
     is_complete = np.isfinite(trials).all((1, 2, 3))
     if is_complete.sum() < MIN_TRIAL_COUNT:
-        raise AuditError(f"{is_complete.sum()} trials are complete, expected {MIN_TRIAL_COUNT}")
+        raise ObservationError(
+            f"{is_complete.sum()} trials are complete, expected {MIN_TRIAL_COUNT}"
+        )
     return TrialRecord(has_transaction, trials, cpu_share, late_count)
 
 
@@ -154,10 +157,6 @@ def evaluate_trials(records: list[TrialRecord], rng: np.random.Generator) -> Tra
         auc_lower_bound=auc_lower_bound,
         is_violation=auc_lower_bound > MAX_AUC,
     )
-
-
-def compute_auc(scores: Float64Array, labels: BoolArray) -> float:
-    return float(_compute_quantiles(scores[labels], scores[~labels]).mean())
 
 
 def _compute_quantiles(values: Float64Array, reference: Float64Array) -> Float64Array:

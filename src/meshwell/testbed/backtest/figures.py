@@ -3,12 +3,12 @@
 import msgspec
 import numpy as np
 
-from meshwell.arrays import Float64Array
+from meshwell.arrays import Float64Array, IntArray
+from meshwell.config.member import DAY_S
 from meshwell.features import compute_probabilities
-from meshwell.testbed.backtest.history import DAY_S
 from meshwell.testbed.backtest.run import Predictions
 from meshwell.testbed.evaluation import compute_ranking_quality, compute_row_losses
-from meshwell.testbed.workload import Int64Array
+from meshwell.testbed.evaluation.measures import compute_auc
 
 # Fraud comes in bursts, so intervals treat consecutive blocks as the samples, and not rows.
 BLOCK_COUNT, STUDENT_QUANTILE_95 = 10, 2.262
@@ -31,23 +31,14 @@ class ModelFigures(msgspec.Struct, frozen=True):
     loss_change_margin: float | None = None
 
 
-def compute_auc(scores: Float64Array, labels: Float64Array) -> float:
-    """Return the chance that a fraud outscores a legitimate row. A tie counts half."""
-    legitimate_scores, fraud_scores = np.sort(scores[labels == 0]), scores[labels == 1]
-    ranks = legitimate_scores.searchsorted(fraud_scores) + legitimate_scores.searchsorted(
-        fraud_scores, "right"
-    )
-    return float(ranks.mean() / (2 * len(legitimate_scores)))
-
-
-def compute_day_indexes(times: Float64Array) -> Int64Array:
+def compute_day_indexes(times: Float64Array) -> IntArray:
     """Count periods of 24 h from the first time. A remainder under 12 h joins the last period."""
     days = (times - times[0]) / DAY_S
     return np.asarray(np.minimum(days, max(0, round(days[-1]) - 1)), np.int64)
 
 
 def compute_card_precision(
-    scores: Float64Array, labels: Float64Array, days: Int64Array, cards: Int64Array, top_count: int
+    scores: Float64Array, labels: Float64Array, days: IntArray, cards: IntArray, top_count: int
 ) -> float:
     """Return the share of a day's `top_count` highest-scoring cards that had fraud on that day."""
     precisions = []

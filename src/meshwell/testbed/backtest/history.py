@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import ByteArray, Float64Array
+from meshwell.arrays import ByteArray, Float64Array, IntArray
+from meshwell.config.member import DAY_S
 from meshwell.errors import MeshwellError
 from meshwell.features import (
     ID_COLUMN,
@@ -25,9 +26,7 @@ from meshwell.features.spelling import normalize_number
 from meshwell.importer import FileRows, ReadOptions, read_file
 from meshwell.importer.inference import LABEL_NAMES, infer_feature_spec
 from meshwell.importer.sample import read_sample
-from meshwell.testbed.workload import Int64Array
 
-DAY_S = 86_400
 DEFAULT_LABEL_DELAY_S, MAX_DEFAULT_DELAY_SHARE = 7 * DAY_S, 0.1  # the latter of the file's period
 SCORE_NAMES = ("present_score", "fraud_score", "risk_score", "score")
 SAMPLE_ROW_COUNT = 1_000
@@ -53,7 +52,7 @@ class HistoryFiles:
 
 
 class Reports(NamedTuple):
-    rows: Int64Array  # of the transactions
+    rows: IntArray  # of the transactions
     times: Float64Array
     codes: ByteArray
 
@@ -68,7 +67,7 @@ class History:
     features: FeatureSpec
     transactions: EncodedBatch
     reports: Reports | None = None
-    cards: Int64Array | None = None
+    cards: IntArray | None = None
     present_scores: Float64Array | None = None
     has_times: bool = True
     notes: Sequence[str] = ()
@@ -165,7 +164,7 @@ def match_reports(
     )
 
 
-def _order_rows(files: HistoryFiles, rows: FileRows, seed: int) -> tuple[Int64Array, bool]:
+def _order_rows(files: HistoryFiles, rows: FileRows, seed: int) -> tuple[IntArray, bool]:
     """Return the order of the replay, and whether it follows the rows' times."""
     times = rows.batch.event_times
     missing_count = np.count_nonzero(np.isnan(times))
@@ -196,7 +195,7 @@ def _find_column(
     return None
 
 
-def _number_cards(cells: Sequence[str]) -> Int64Array:
+def _number_cards(cells: Sequence[str]) -> IntArray:
     """Give equal cells one number, and each empty cell its own."""
     numbers: dict[str | int, int] = {}
     keys = (cell.strip() or row for row, cell in enumerate(cells))

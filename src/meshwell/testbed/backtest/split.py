@@ -4,9 +4,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from meshwell.arrays import IntArray
 from meshwell.features import EncodedBatch, LabelCode, RowEncoder, concatenate_batches
 from meshwell.testbed.backtest.history import History
-from meshwell.testbed.workload import STANDARD_SCHEDULE, Int64Array
+from meshwell.testbed.workload import STANDARD_SCHEDULE
 
 
 class SplitHistory:
@@ -27,8 +28,8 @@ class SplitHistory:
         batch, count = history.transactions, history.transactions.row_count
         members = rng.integers(member_count, size=count)
         # By transaction.
-        self.members: Int64Array = members if history.cards is None else members[history.cards]
-        self.rounds: Int64Array = np.arange(count) * round_count // count
+        self.members: IntArray = members if history.cards is None else members[history.cards]
+        self.rounds: IntArray = np.arange(count) * round_count // count
         self.median_delay_s = 0.0
         members, rounds = self.members, self.rounds
         if reports := history.reports:

@@ -4,13 +4,14 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from meshwell.config.member import DAY_S
 from meshwell.testbed.backtest.figures import (
     BLOCK_COUNT,
     MIN_RELEVANT_GAIN,
     ModelFigures,
     list_scores,
 )
-from meshwell.testbed.backtest.history import DAY_S, TEST_SHARE, History
+from meshwell.testbed.backtest.history import TEST_SHARE, History
 from meshwell.testbed.backtest.run import STEP_COUNT, Predictions
 from meshwell.testbed.evaluation import compute_ranking_quality, compute_row_losses
 from meshwell.testbed.report import Plot, Table

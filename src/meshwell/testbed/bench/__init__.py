@@ -1,13 +1,12 @@
 """The main job on real processes: prepare a run, execute it on each host, evaluate its record."""
 
 from meshwell.testbed.bench.host import create_cluster_settings, prepare_run, run_host, run_locally
-from meshwell.testbed.bench.results import BenchResult, evaluate_summaries
+from meshwell.testbed.bench.results import evaluate_summaries
 from meshwell.testbed.bench.settings import RECORD_DIRECTORY_NAME, BenchSettings, load_run
 from meshwell.testbed.bench.summary import load_summary, save_summary, summarize_record
 
 __all__ = [
     "RECORD_DIRECTORY_NAME",
-    "BenchResult",
     "BenchSettings",
     "create_cluster_settings",
     "evaluate_summaries",

@@ -99,7 +99,7 @@ def prepare_run(
 def run_locally(directory: Path, settings: BenchSettings, report: ProgressCallback) -> None:
     """Prepare the run and execute it on loopback, holding its ports in between."""
     with prepare_run(directory, settings, create_cluster_settings(settings)) as cluster:
-        _HostRun(cluster, directory / RECORD_DIRECTORY_NAME, report).execute()
+        _HostRun(cluster, directory / RECORD_DIRECTORY_NAME, report).execute_run()
 
 
 def run_host(directory: Path, host_index: int, report: ProgressCallback) -> list[int]:
@@ -112,7 +112,7 @@ def run_host(directory: Path, host_index: int, report: ProgressCallback) -> list
     record_directory = directory / RECORD_DIRECTORY_NAME
     settings = load_run(record_directory).settings
     with _open_cluster(directory, settings, manifest.settings, host_index) as cluster:
-        _HostRun(cluster, record_directory, report).execute()
+        _HostRun(cluster, record_directory, report).execute_run()
     return [member.index for member in cluster.local_members]
 
 
@@ -135,7 +135,7 @@ class _HostRun:
             for member in self._members
         }
 
-    def execute(self) -> None:
+    def execute_run(self) -> None:
         settings = self._run.settings
         with contextlib.ExitStack() as resources:
             for writer in self._writers.values():
@@ -144,7 +144,7 @@ class _HostRun:
             self._start_learners()
             injector = FaultInjector(self._cluster, self._run, self._writers)
             faults = resources.enter_context(ThreadPoolExecutor(1)).submit(injector.inject_faults)
-            resources.callback(injector.cancel)
+            resources.callback(injector.cancel_faults)
             for index in range(CPU_SAMPLE_COUNT):
                 round_number = index * settings.round_count // (CPU_SAMPLE_COUNT - 1)
                 self._wait_until(self._run.get_round_time(round_number), faults)
@@ -154,7 +154,7 @@ class _HostRun:
                 self._report(f"round {round_number} of {settings.round_count}")
             faults.result()
             for group in workers:
-                while not group.wait(LIVENESS_INTERVAL_S):
+                while not group.wait_for_replies(LIVENESS_INTERVAL_S):
                     self._cluster.check_running()
             time.sleep(settings.get_share_delay_s() - settings.hold_s + DRAIN_MARGIN_S)
             self._cluster.check_running()

@@ -52,7 +52,7 @@ class FaultInjector:
         self._faults = run.settings.create_faults()
         self._is_cancelled = threading.Event()
 
-    def cancel(self) -> None:
+    def cancel_faults(self) -> None:
         self._is_cancelled.set()
 
     def inject_faults(self) -> None:

@@ -17,7 +17,7 @@ from meshwell.testbed.bench.settings import Run
 from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.evaluation import compute_log_loss
 from meshwell.testbed.evaluation.members import generate_member_holdout
-from meshwell.testbed.http_connection import HttpConnection
+from meshwell.testbed.http_connection import LoadConnection
 from meshwell.testbed.load import RETRY_TIMEOUT_S, encode_columns, get_phase, sleep_until
 from meshwell.testbed.worker_process import run_event_loop
 from meshwell.testbed.workload import LABEL_COLUMN, StandardWorkload
@@ -38,7 +38,7 @@ class MemberMonitor:
         self._member, self._run = member, run
         self._directory = record_directory / member.id
         self._writer = records.EntryWriter(self._directory)
-        self._connection = HttpConnection(member.ports.api)
+        self._connection = LoadConnection(member.ports.api)
         self._phase = get_phase(member.index)
 
     async def poll_status(self) -> None:

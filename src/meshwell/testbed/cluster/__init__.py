@@ -5,7 +5,6 @@ from meshwell.testbed.cluster.errors import ClusterError
 from meshwell.testbed.cluster.manifest import (
     ClusterMember,
     ClusterSettings,
-    Manifest,
     Placement,
     load_manifest,
 )
@@ -15,7 +14,6 @@ __all__ = [
     "ClusterError",
     "ClusterMember",
     "ClusterSettings",
-    "Manifest",
     "Placement",
     "load_manifest",
 ]

@@ -18,8 +18,8 @@ from meshwell.testbed.cluster.errors import ClusterError
 from meshwell.testbed.cluster.fork_server import LearnerHook, serve_forks
 from meshwell.testbed.cluster.manifest import (
     ALLIANCE_FILE_NAME,
+    ClusterManifest,
     ClusterSettings,
-    Manifest,
     check_same_settings,
     create_manifest,
     load_manifest,
@@ -64,14 +64,14 @@ class Cluster:
             self.listing_path = Path(manifest.directory_name, LISTING_FILE_NAME)
             self._fork_server = WorkerProcess(serve_forks)
             resources.callback(self._fork_server.close)
-            self._fork_server.send((learner_hook,))
+            self._fork_server.send_message((learner_hook,))
             self.fork_server_pid = self._fork_server.pid
             self._proxies: WorkerGroup | None = None
             if settings.has_proxies:
                 self._proxies = resources.enter_context(
                     WorkerGroup(serve_proxies, self.local_members, MEMBERS_PER_PROXY_WORKER)
                 )
-                self._proxies.wait()
+                self._proxies.wait_for_replies()
             self._resources = resources.pop_all()
 
     def __enter__(self) -> Self:
@@ -87,8 +87,8 @@ class Cluster:
     def start(self, indexes: Indexes = None) -> None:
         """Start those of the learners that are not running."""
         stopped = [index for index in self._select_indexes(indexes) if self.get_pid(index) is None]
-        self._fork_server.send([self.members[index] for index in stopped])
-        for index, pid in zip(stopped, self._fork_server.receive(), strict=True):
+        self._fork_server.send_message([self.members[index] for index in stopped])
+        for index, pid in zip(stopped, self._fork_server.receive_message(), strict=True):
             try:
                 self._processes[index] = psutil.Process(pid)
             except psutil.NoSuchProcess:
@@ -157,7 +157,7 @@ class Cluster:
         """Replace all link faults, whatever their rounds. The first that matches a link applies."""
         if self._proxies is None:
             raise ClusterError("link faults require a cluster with has_proxies = True")
-        self._proxies.broadcast(select_faults(faults, LinkFault))
+        self._proxies.broadcast_message(select_faults(faults, LinkFault))
 
     def partition(self, side: Collection[int], is_reset: bool = False) -> None:
         """Cut `side` off from all other members: silently, unless `is_reset`."""
@@ -197,7 +197,7 @@ class Cluster:
 
 def _open_manifest(
     directory: Path, settings: ClusterSettings, host_index: int, resources: contextlib.ExitStack
-) -> Manifest:
+) -> ClusterManifest:
     """Lock `directory` for this host and reserve the ports, until `resources` is closed."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     resources.callback(lock_directory(LocalFileSystem(), directory / f".host-{host_index}").close)

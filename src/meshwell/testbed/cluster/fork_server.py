@@ -14,7 +14,6 @@ from typing import NoReturn
 from meshwell.core import Learner
 from meshwell.errors import MeshwellError
 from meshwell.node import run_learner
-from meshwell.privacy import SystemRandomSource
 from meshwell.testbed.cluster.manifest import ClusterMember
 
 PR_SET_PDEATHSIG = 1
@@ -27,7 +26,6 @@ def serve_forks(connection: Connection, learner_hook: LearnerHook | None) -> Non
     """For each list of members received, fork their learners and reply with the process ids."""
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
     ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)  # Builds OpenSSL's algorithm tables once for all.
-    SystemRandomSource().fill_bytes(bytearray(1_024))  # The same for `cryptography`'s OpenSSL.
     gc.collect()
     gc.freeze()  # A child's collector then leaves the shared pages unwritten.
     while True:
@@ -44,8 +42,7 @@ def _run_child(member: ClusterMember, learner_hook: LearnerHook | None) -> NoRet
     exit_status = 1
     try:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        if sys.platform == "linux":
-            ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+        ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
         with member.log_path.open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stderr.fileno())
         create_learner = learner_hook(member) if learner_hook else None

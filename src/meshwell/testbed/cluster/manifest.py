@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from meshwell.client import AsyncClient, Client
+from meshwell.client import Client
 from meshwell.config import (
     DEFAULT_EPSILON_CAP,
     MEMBER_FILE_NAME,
@@ -89,28 +89,22 @@ class ClusterMember(msgspec.Struct, frozen=True):
         return Path(self.directory_name, "learner.log")
 
     def create_client(self, timeout_s: float = 10.0) -> Client:
-        return Client(self.api_url, timeout_s=timeout_s, **self._get_token_arguments())
-
-    def create_async_client(self, timeout_s: float = 10.0) -> AsyncClient:
-        return AsyncClient(self.api_url, timeout_s=timeout_s, **self._get_token_arguments())
-
-    def _get_token_arguments(self) -> dict[str, str]:
-        tokens = msgspec.structs.asdict(self.tokens)
-        return {f"{scope}_token": token for scope, token in tokens.items()}
+        tokens = {f"{name}_token": getattr(self.tokens, name) for name in Tokens.__struct_fields__}
+        return Client(self.api_url, timeout_s=timeout_s, **tokens)
 
 
-class Manifest(msgspec.Struct, frozen=True):
+class ClusterManifest(msgspec.Struct, frozen=True):
     directory_name: str
     settings: ClusterSettings
     genesis_time_s: float
     members: tuple[ClusterMember, ...]
 
 
-def load_manifest(directory: Path) -> Manifest | None:
+def load_manifest(directory: Path) -> ClusterManifest | None:
     path = directory / MANIFEST_FILE_NAME
     if not is_present(path):
         return None
-    manifest = read_json_file(path, Manifest, MANIFEST_FORMAT)
+    manifest = read_json_file(path, ClusterManifest, MANIFEST_FORMAT)
     if manifest.directory_name != str(directory.resolve()):
         raise ClusterError(
             f"{directory}: this cluster was created in {manifest.directory_name}, and its member "
@@ -119,7 +113,7 @@ def load_manifest(directory: Path) -> Manifest | None:
     return manifest
 
 
-def check_same_settings(manifest: Manifest, settings: ClusterSettings) -> None:
+def check_same_settings(manifest: ClusterManifest, settings: ClusterSettings) -> None:
     def list_values(source: ClusterSettings) -> dict[str, object]:
         values = {"member_count": len(source.declared_rates), **msgspec.structs.asdict(source)}
         del values["genesis_delay_s"]
@@ -136,7 +130,7 @@ def check_same_settings(manifest: Manifest, settings: ClusterSettings) -> None:
 
 def create_manifest(
     directory: Path, settings: ClusterSettings, reservation: PortReservation
-) -> Manifest:
+) -> ClusterManifest:
     """Create all keys and files. The manifest comes last, so an interrupted call is repeatable."""
     directory = directory.resolve()
     ports = _assign_ports(settings, reservation)
@@ -149,7 +143,7 @@ def create_manifest(
         cards, genesis_time_s=genesis_time_s, features=settings.features, schedule=settings.schedule
     )
     save_alliance(alliance, directory / ALLIANCE_FILE_NAME)
-    manifest = Manifest(str(directory), settings, genesis_time_s, members)
+    manifest = ClusterManifest(str(directory), settings, genesis_time_s, members)
     write_json_file(directory / MANIFEST_FILE_NAME, manifest, MANIFEST_FORMAT, SECRET_MODE)
     return manifest
 

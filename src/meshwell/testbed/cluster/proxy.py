@@ -98,11 +98,11 @@ class _ProxySet:
         )
 
     async def _start_server(self, member: ClusterMember) -> None:
-        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        async def serve_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
                 await self._serve_connection(member, reader, writer)
 
-        server = await asyncio.start_server(serve, LOOPBACK_HOST, member.ports.advertised)
+        server = await asyncio.start_server(serve_client, LOOPBACK_HOST, member.ports.advertised)
         self._servers.append(server)
 
     async def _serve_connection(

@@ -51,7 +51,7 @@ class Sample:
 
 
 @dataclass(frozen=True)
-class Event:
+class DemoEvent:
     round: int
     name: str
     description: str
@@ -64,7 +64,7 @@ class DemoProgress:
     settings: DemoSettings
     example_member: ClusterMember
     samples: list[Sample] = field(default_factory=list)
-    events: list[Event] = field(default_factory=list)
+    events: list[DemoEvent] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -115,7 +115,7 @@ def run_demo(
             cluster.wait_until_ready()
             progress = DemoProgress(settings, cluster.members[-1])
             _run_timeline(cluster, evaluator, sample_rounds, progress, on_progress)
-            load.wait()
+            load.wait_for_replies()
         cluster.wait_until_ready()
         final_sample = _take_sample(cluster.members, evaluator, settings.round_count)
     if final_sample is None or len(final_sample.statuses) < settings.member_count:
@@ -124,7 +124,7 @@ def run_demo(
     return DemoResult(progress, final_sample, row_counts.tolist())
 
 
-def _plan_faults(cluster: Cluster, round_count: int) -> list[tuple[Event, Callable[[], None]]]:
+def _plan_faults(cluster: Cluster, round_count: int) -> list[tuple[DemoEvent, Callable[[], None]]]:
     crashed_id, island = cluster.members[0].id, range(max(2, len(cluster.members) // 4))
     steps: list[tuple[float, str, str, Callable[[], None]]] = [
         (0.25, "crash", f"{crashed_id} was killed with SIGKILL.", lambda: cluster.kill([0])),
@@ -138,7 +138,7 @@ def _plan_faults(cluster: Cluster, round_count: int) -> list[tuple[Event, Callab
         (0.60, "heal", "The partition ended.", cluster.heal),
     ]
     return [
-        (Event(round(fraction * round_count), name, description), action)
+        (DemoEvent(round(fraction * round_count), name, description), action)
         for fraction, name, description, action in steps
     ]
 
@@ -186,4 +186,4 @@ def _take_sample(
             models.append(snapshot.parameters)
     if not models:
         return None
-    return Sample(round_number, statuses, evaluator.evaluate(round_number, np.stack(models)))
+    return Sample(round_number, statuses, evaluator.evaluate_round(round_number, np.stack(models)))

@@ -1,7 +1,6 @@
 """Baselines and accuracy measures, shared by the benchmark, simulator, demo and backtest."""
 
 from meshwell.testbed.evaluation.accuracy import (
-    HOLDOUT_ROW_COUNT,
     Accuracy,
     Evaluator,
     ModelMeasures,
@@ -16,14 +15,12 @@ from meshwell.testbed.evaluation.accuracy import (
 )
 from meshwell.testbed.evaluation.baselines import (
     DRIFT_VARIANCES,
-    BaselineModels,
     NonPrivateLearner,
     get_drift_variances,
 )
 from meshwell.testbed.evaluation.measures import (
     ALERT_RATE,
     Holdout,
-    Models,
     compute_base_loss,
     compute_log_loss,
     compute_logits,
@@ -35,13 +32,10 @@ from meshwell.testbed.evaluation.measures import (
 __all__ = [
     "ALERT_RATE",
     "DRIFT_VARIANCES",
-    "HOLDOUT_ROW_COUNT",
     "Accuracy",
-    "BaselineModels",
     "Evaluator",
     "Holdout",
     "ModelMeasures",
-    "Models",
     "NonPrivateLearner",
     "RoundEvaluation",
     "compute_base_loss",

@@ -107,7 +107,7 @@ class Evaluator:
     holdout_row_count: int = HOLDOUT_ROW_COUNT
     thread_count: int | None = None
 
-    def evaluate(self, round_number: int, models: Models) -> RoundEvaluation:
+    def evaluate_round(self, round_number: int, models: Models) -> RoundEvaluation:
         holdout = create_holdout(self.workload, round_number, self.holdout_row_count)
         measures = measure_models(models, holdout, self.thread_count)
         return self.compare_measures(round_number, measures, holdout)

@@ -7,11 +7,11 @@ from functools import partial
 
 import numpy as np
 
-from meshwell.arrays import ByteArray, Float64Array, IndexArray
+from meshwell.arrays import ByteArray, Float64Array, IndexArray, IntArray
 from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder
 from meshwell.native import _evaluation
 from meshwell.testbed.evaluation.measures import create_thread_pool
-from meshwell.testbed.workload import STANDARD_SCHEDULE, Int64Array, StandardWorkload
+from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
 
 # Per round of the standard workload. Each baseline is reported at the better of the two.
 DRIFT_VARIANCES = (1e-5, 6e-5)
@@ -21,7 +21,7 @@ _CHUNK_ROUND_COUNT = 24
 # proportionally less with more fields than the standard workload has.
 _MAX_NEWTON_FRACTION, _STANDARD_FIELD_COUNT = 0.06, 17
 
-_EncodedRound = tuple[EncodedBatch, Int64Array]
+_EncodedRound = tuple[EncodedBatch, IntArray]
 
 
 class NonPrivateLearner:
@@ -39,7 +39,7 @@ class NonPrivateLearner:
         self._variances = np.full(parameter_count, _PRIOR_VARIANCE)
         self._sums = np.zeros((parameter_count, 2))
 
-    def train(self, indexes: IndexArray, labels: ByteArray) -> None:
+    def train_batch(self, indexes: IndexArray, labels: ByteArray) -> None:
         """Take one step on a batch, which may be empty."""
         _evaluation.train_batch(
             self.parameters,
@@ -118,4 +118,4 @@ def _train_on_chunk(
         rows = slice(None)
         if member_index is not None:
             rows = slice(offsets[member_index], offsets[member_index + 1])
-        learner.train(batch.indexes[rows], batch.labels[rows])
+        learner.train_batch(batch.indexes[rows], batch.labels[rows])

@@ -56,6 +56,13 @@ def compute_base_loss(targets: Float64Array) -> float:
     return float(-rate * np.log(rate) - (1 - rate) * np.log1p(-rate))
 
 
+def compute_auc(scores: Float64Array, labels: NDArray[Any]) -> float:
+    """Return the probability that label 1 scores higher than label 0. A tie counts half."""
+    negatives, positives = np.sort(scores[labels == 0]), scores[labels == 1]
+    ranks = negatives.searchsorted(positives) + negatives.searchsorted(positives, "right")
+    return float(ranks.mean() / (2 * len(negatives)))
+
+
 def compute_ranking_quality(
     scores: Float64Array, targets: Float64Array, alert_rate: float = ALERT_RATE
 ) -> tuple[float, float]:

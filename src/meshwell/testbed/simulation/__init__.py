@@ -1,7 +1,7 @@
 """The deterministic simulator: the real core and storage on a seeded clock, network and disk."""
 
-from meshwell.testbed.simulation.adversary import Adversary, Attacker, Frames
-from meshwell.testbed.simulation.runner import SimulationResult, plan_run, run_simulation
+from meshwell.testbed.simulation.adversary import Adversary
+from meshwell.testbed.simulation.runner import plan_run, run_simulation
 from meshwell.testbed.simulation.settings import (
     ALGORITHMS,
     WORKLOAD_NAMES,
@@ -16,11 +16,8 @@ __all__ = [
     "ALGORITHMS",
     "WORKLOAD_NAMES",
     "Adversary",
-    "Attacker",
-    "Frames",
     "Simulation",
     "SimulationError",
-    "SimulationResult",
     "SimulationSettings",
     "Summary",
     "limit_worker_count",

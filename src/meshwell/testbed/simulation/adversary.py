@@ -5,30 +5,20 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from meshwell.config import Alliance
-from meshwell.learning import SharedModel
 
 Frames = list[tuple[int, bytes]]  # With the slot of each frame's receiver.
 
 
-class Attacker(Protocol):
-    """Sits between one learner and the network."""
-
-    def observe_frame(self, sender_slot: int, frame: bytes, /) -> None: ...
-
-    def rewrite_frames(self, round_index: int, frames: Frames, /) -> Frames: ...
+class FrameRewriter(Protocol):
+    def rewrite_frames(self, frames: Frames, /) -> Frames: ...
 
 
 @dataclass(frozen=True)
 class Adversary:
-    """The members in `slots` rewrite their frames, run another shared model, or both.
+    """The members in `slots` rewrite the frames that they send.
 
-    `create_shared_model` gets the arguments of `SharedModel`. Dishonest members may run in
-    different workers, so they share no state that changes.
+    They may run in different workers, so they share no mutable state.
     """
 
     slots: frozenset[int]
-    create_attacker: Callable[[int, Alliance], Attacker] | None = None
-    create_shared_model: Callable[..., SharedModel] = SharedModel
-
-
-NO_ADVERSARY = Adversary(frozenset())
+    create_attacker: Callable[[int, Alliance], FrameRewriter]

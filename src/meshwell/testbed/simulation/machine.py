@@ -9,7 +9,6 @@ from pathlib import Path
 
 import msgspec
 
-from meshwell.arrays import Float64Array, IndexArray
 from meshwell.config import Alliance, ShareDelays
 from meshwell.core import Learner, LearnerSettings, LearnerStatus, Snapshot
 from meshwell.storage import LEDGER_FORMAT, CorruptionError, StorageError
@@ -30,7 +29,7 @@ from meshwell.testbed.simulation.process import (
     SeededRandomSource,
     mark_image_restored,
 )
-from meshwell.testbed.simulation.producer import Producer
+from meshwell.testbed.simulation.producer import SimulatedProducer
 from meshwell.testbed.simulation.settings import BOOT_ROUND, SimulationError, SimulationSettings
 
 RESTART_DELAY_ROUNDS = 1
@@ -62,11 +61,11 @@ class Machine:
         settings: SimulationSettings,
         alliance: Alliance,
         rows: MemberRows,
-        adversary: Adversary,
+        adversary: Adversary | None,
         id_stride: int,
     ) -> None:
         self.slot, self.alliance = slot, alliance
-        self._settings, self._adversary, self._id_stride = settings, adversary, id_stride
+        self._settings, self._id_stride = settings, id_stride
         self._rng = settings.create_rng("machine", slot)
         self.network = NetworkInterface(slot, settings, self._rng)
         self._clock = MachineClock(settings.origin_s, settings.tick_interval_s)
@@ -74,10 +73,12 @@ class Machine:
         self.disk.on_operation = self._count_operation
         self._observer = observer = Observer(slot, settings)
         feed = Feed(settings, slot, rows, settings.origin_s)
-        self._producer = Producer(feed, slot % 2 == 1, observer.add_entry, observer.get_time)
+        self._producer = SimulatedProducer(
+            feed, slot % 2 == 1, observer.add_entry, observer.get_time
+        )
         self.network.on_send = partial(self._count_operation, "send")
-        self.network.dishonest_slots = adversary.slots
-        if slot in adversary.slots and adversary.create_attacker is not None:
+        self.network.dishonest_slots = adversary.slots if adversary else frozenset()
+        if adversary and slot in adversary.slots:
             self.network.attacker = adversary.create_attacker(slot, alliance)
         self.process: LearnerProcess | None = None
         self.apply_settings(settings.create_learner_settings(alliance.members[slot]))
@@ -112,9 +113,6 @@ class Machine:
 
     def get_snapshot(self) -> Snapshot | None:
         return self.process.learner.get_snapshot() if self.process else None
-
-    def score_rows(self, indexes_by_slot: Sequence[IndexArray], use_snapshot: bool) -> Float64Array:
-        return self.get_learner().score_rows(indexes_by_slot[self.slot], use_snapshot)
 
     def create_report(self) -> MachineReport:
         observer = self._observer
@@ -222,8 +220,8 @@ class Machine:
             self._observer.record_status(learner)
 
     def _select_learner_type(self) -> Callable[..., Learner]:
-        if self.slot in self._adversary.slots:
-            return partial(Learner, create_shared_model=self._adversary.create_shared_model)
+        if self.slot in self.network.dishonest_slots:
+            return Learner
         ledger_path, observer = DATA_DIRECTORY / LEDGER_FORMAT.file_name, self._observer
         ledger = LedgerReader(partial(self.disk.open_durable_view, ledger_path))
         recorder = Recorder(observer.add_entry, observer.get_time, ledger, self._id_stride)

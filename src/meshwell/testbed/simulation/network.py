@@ -13,7 +13,7 @@ import msgspec
 from meshwell.core import Instant, Learner, RoundOutput
 from meshwell.gossip import PeerProtocolError
 from meshwell.testbed.faults import LinkFault
-from meshwell.testbed.simulation.adversary import Attacker
+from meshwell.testbed.simulation.adversary import FrameRewriter
 from meshwell.testbed.simulation.settings import SimulationSettings
 
 DIAL_TIMEOUT_ROUNDS = 25
@@ -54,7 +54,7 @@ class NetworkInterface:
 
     def __init__(self, slot: int, settings: SimulationSettings, rng: random.Random) -> None:
         self.faults: list[LinkFault] = []
-        self.attacker: Attacker | None = None
+        self.attacker: FrameRewriter | None = None
         self.on_send: Callable[[], None] = lambda: None
         self.dishonest_slots: frozenset[int] = frozenset()  # Only their frames may be refused.
         self.sent_bytes = 0
@@ -110,10 +110,7 @@ class NetworkInterface:
         for slot, link in list(self._links.items()):
             try:
                 while link.received_frames:
-                    frame = link.received_frames.pop(0)
-                    if self.attacker is not None:
-                        self.attacker.observe_frame(slot, frame)
-                    learner.receive_frame(slot, frame, now)
+                    learner.receive_frame(slot, link.received_frames.pop(0), now)
             except PeerProtocolError:
                 if slot not in self.dishonest_slots:
                     raise
@@ -124,7 +121,7 @@ class NetworkInterface:
             self._close_link(slot)
         frames = output.frames
         if self.attacker is not None:
-            frames = self.attacker.rewrite_frames(self._tick // self._ticks_per_round, frames)
+            frames = self.attacker.rewrite_frames(frames)
         for slot, frame in frames:
             self.on_send()
             self._send_frame(slot, frame)

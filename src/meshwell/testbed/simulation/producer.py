@@ -80,7 +80,7 @@ def convert_batch(batch: FeedBatch) -> EncodedBatch:
     return EncodedBatch(indexes, labels, id_hashes, columns.get(REPORT_TIME_COLUMN, times), times)
 
 
-class Producer:
+class SimulatedProducer:
     """One batch is in flight at a time.
 
     After its learner's restart, it continues from its own sequence or, if `is_following_learner`,

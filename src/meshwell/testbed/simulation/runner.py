@@ -69,10 +69,12 @@ def run_simulation(
     reference = evaluator or _create_reference(settings, workload, plan)
     honest_slots = set(range(settings.member_count)) - (adversary.slots if adversary else set())
     run = _Run(settings, plan, plan.faults, workload, reference, adversary, honest_slots)
-    result = run.execute()
+    result = run.execute_run()
     if adversary is not None or (settings.has_partition and isinstance(reference, Evaluator)):
         control_faults = [] if settings.has_partition else plan.faults
-        result.control = control or replace(run, faults=control_faults, adversary=None).execute()
+        result.control = (
+            control or replace(run, faults=control_faults, adversary=None).execute_run()
+        )
     if settings.has_partition and result.control is not None:
         samples = zip(result.recovery_samples, result.control.recovery_samples, strict=True)
         for sample, control_sample in samples:
@@ -107,7 +109,7 @@ class _Run:
     adversary: Adversary | None
     honest_slots: set[int]
 
-    def execute(self) -> SimulationResult:
+    def execute_run(self) -> SimulationResult:
         result = SimulationResult(self.plan)
         judged_slots = self.honest_slots - find_disconnected_members(self.faults)
         snapshots = self._generate_snapshots(result, judged_slots)

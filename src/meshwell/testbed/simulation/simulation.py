@@ -3,12 +3,11 @@
 from collections.abc import Callable, Sequence
 from typing import Any, Self, TypeVar
 
-from meshwell.arrays import Float64Array, IndexArray
 from meshwell.core import LearnerStatus, Snapshot
 from meshwell.features import RowEncoder
 from meshwell.testbed.faults import Fault
 from meshwell.testbed.recorder import compute_id_stride
-from meshwell.testbed.simulation.adversary import NO_ADVERSARY, Adversary
+from meshwell.testbed.simulation.adversary import Adversary
 from meshwell.testbed.simulation.machine import Machine, MachineReport
 from meshwell.testbed.simulation.producer import EncodedRows, SharedStream
 from meshwell.testbed.simulation.settings import BOOT_ROUND, SimulationSettings
@@ -39,7 +38,7 @@ class Simulation:
         self.alliance = settings.create_alliance(self.workload)
         self.round_index = 0  # The next round to run.
         self._tick = BOOT_ROUND * settings.ticks_per_round
-        self._adversary = adversary or NO_ADVERSARY
+        self._adversary = adversary
         self._pool = ShardPool(self._create_machines, settings.member_count, settings.worker_count)
         self.add_faults(settings.create_faults() if faults is None else faults)
 
@@ -49,11 +48,7 @@ class Simulation:
     def __exit__(self, *exception: object) -> None:
         self._pool.close()
 
-    def call_machines(
-        self,
-        function: Callable[..., Result],
-        *arguments: Any,
-    ) -> list[Result]:
+    def call_machines(self, function: Callable[..., Result], *arguments: Any) -> list[Result]:
         """Return `function(machine, *arguments)`. With several workers, all three are pickled."""
         return self._pool.call_machines(function, *arguments)
 
@@ -69,12 +64,6 @@ class Simulation:
 
     def get_snapshots(self) -> list[Snapshot | None]:
         return self.call_machines(Machine.get_snapshot)
-
-    def score_rows(
-        self, indexes_by_slot: Sequence[IndexArray], use_snapshot: bool
-    ) -> list[Float64Array]:
-        """Return the probabilities that each learner gives its own rows."""
-        return self.call_machines(Machine.score_rows, indexes_by_slot, use_snapshot)
 
     def get_reports(self) -> list[MachineReport]:
         return self.call_machines(Machine.create_report)

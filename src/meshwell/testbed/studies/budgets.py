@@ -4,12 +4,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from meshwell.arrays import IntArray
 from meshwell.features import EncodedBatch, RowEncoder
 from meshwell.testbed.evaluation import get_evaluation_rounds
 from meshwell.testbed.report import Table
 from meshwell.testbed.studies.measures import collect_snapshots, compute_true_shares
 from meshwell.testbed.studies.settings import StudySettings
-from meshwell.testbed.workload import Int64Array, StandardWorkload
+from meshwell.testbed.workload import StandardWorkload
 
 EPSILON_CAPS = (0.5, 1.0, 2.0, 4.0, 8.0)
 
@@ -17,7 +18,7 @@ EPSILON_CAPS = (0.5, 1.0, 2.0, 4.0, 8.0)
 class _SelectedMembers:
     """The stream of an alliance that only `members` of the workload have joined."""
 
-    def __init__(self, workload: StandardWorkload, members: Int64Array) -> None:
+    def __init__(self, workload: StandardWorkload, members: IntArray) -> None:
         self._workload, self._members = workload, members
         self.declared_rates = workload.declared_rates[members]
         self.declared_base_rate = workload.declared_base_rate

@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
+from meshwell.config.member import DAY_S
 from meshwell.learning import ScheduleSettings
 from meshwell.testbed.evaluation import evaluate_models, get_evaluation_rounds
 from meshwell.testbed.evaluation.members import create_member_holdout
@@ -17,8 +18,6 @@ from meshwell.testbed.studies.measures import (
 )
 from meshwell.testbed.studies.settings import StudySettings
 from meshwell.testbed.workload import CreditUnionWorkload, StandardWorkload
-
-DAY_S = 86_400
 
 
 def compare_member(

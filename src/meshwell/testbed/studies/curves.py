@@ -31,7 +31,7 @@ def _evaluate_run(
 ) -> list[RoundEvaluation]:
     with settings.start_simulation(evaluator.workload, epsilon_caps=(epsilon,)) as simulation:
         snapshots = collect_snapshots(simulation, rounds)
-    return list(map(evaluator.evaluate, rounds, snapshots))
+    return list(map(evaluator.evaluate_round, rounds, snapshots))
 
 
 def _plot_losses(evaluations: Sequence[RoundEvaluation]) -> Plot:

@@ -67,6 +67,6 @@ def train_alone(workload: StandardWorkload, member: int, rounds: Sequence[int]) 
         for round_index in range(start, end):
             batch = workload.encode_member_round(member, round_index, encoder)
             for learner in learners:
-                learner.train(batch.indexes, batch.labels)
+                learner.train_batch(batch.indexes, batch.labels)
         models.append(np.array([learner.parameters for learner in learners]))
     return np.array(models)

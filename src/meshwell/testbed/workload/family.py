@@ -9,12 +9,11 @@ from functools import lru_cache
 
 import numpy as np
 
-from meshwell.arrays import Float64Array
+from meshwell.arrays import Float64Array, IntArray
 from meshwell.testbed.workload.standard import (
     STANDARD_SCHEDULE,
     WEIGHT_TABLES,
     Columns,
-    Int64Array,
     StandardWorkload,
     compute_true_weights,
 )
@@ -168,7 +167,7 @@ class FamilyWorkload(StandardWorkload):
         return _compute_weights(self.seed, self.parameters, second)
 
     def _adjust_rows(
-        self, columns: Columns, members: Int64Array, row_counts: Int64Array, time_s: float
+        self, columns: Columns, members: IntArray, row_counts: IntArray, time_s: float
     ) -> None:
         owners = np.repeat(members, row_counts)
         hours = (24 * self._get_day_fractions(time_s)).astype(np.int64)[owners]

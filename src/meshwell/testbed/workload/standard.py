@@ -17,13 +17,12 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import Float64Array
+from meshwell.arrays import Float64Array, IntArray
 from meshwell.features import EncodedBatch, RowEncoder
 from meshwell.learning import ScheduleSettings
 from meshwell.native import _workload
 
 Columns = dict[str, NDArray[Any]]
-Int64Array = NDArray[np.int64]
 
 STANDARD_SCHEDULE = ScheduleSettings(drift_horizon=3_000)
 LABEL_COLUMN = "is_fraud"
@@ -76,7 +75,7 @@ class RoundRows:
     """Rows of several members. The i-th owns `member_offsets[i]:member_offsets[i + 1]`."""
 
     columns: Columns
-    member_offsets: Int64Array
+    member_offsets: IntArray
 
 
 class RowSource(Protocol):
@@ -90,7 +89,7 @@ class RowSource(Protocol):
     ) -> list[EncodedBatch]: ...
 
 
-def sample_zipf(count: int, size: int, rng: np.random.Generator, power: float = 1.0) -> Int64Array:
+def sample_zipf(count: int, size: int, rng: np.random.Generator, power: float = 1.0) -> IntArray:
     """Draw ranks in [0, count) from a continuous approximation of a Zipf distribution."""
     ranks: Float64Array = np.power(count + 1.0, rng.random(size) ** power) - 1
     return ranks.astype(np.int64)
@@ -135,7 +134,7 @@ def _draw_campaign(seed: int, index: int) -> tuple[float, int]:
 
 
 @lru_cache(maxsize=64)
-def _draw_round(workload: "StandardWorkload", round_number: int) -> tuple[int, Int64Array]:
+def _draw_round(workload: "StandardWorkload", round_number: int) -> tuple[int, IntArray]:
     """Return the round's generator key and every member's row count."""
     rng = np.random.default_rng([workload.seed, 7, round_number])
     rates = workload.get_rates(round_number * workload.round_interval_s)
@@ -200,12 +199,12 @@ class StandardWorkload:
         row_counts = rng.multinomial(row_count, rates / rates.sum())
         return self._generate_rows(np.arange(self.member_count), row_counts, time_s, _draw_key(rng))
 
-    def count_rows(self, round_number: int) -> Int64Array:
+    def count_rows(self, round_number: int) -> IntArray:
         """Return each member's number of stream rows in the round. Rounds count from 0."""
         return _draw_round(self, round_number)[1]
 
     def generate_round(
-        self, round_number: int, member_indexes: Sequence[int] | Int64Array | None = None
+        self, round_number: int, member_indexes: Sequence[int] | IntArray | None = None
     ) -> RoundRows:
         """Generate the round's stream rows for `member_indexes` (default: all), in that order."""
         members = np.array(
@@ -247,12 +246,12 @@ class StandardWorkload:
         return compute_true_weights(self.seed, second, self.has_drift)
 
     def _adjust_rows(
-        self, columns: Columns, members: Int64Array, row_counts: Int64Array, time_s: float
+        self, columns: Columns, members: IntArray, row_counts: IntArray, time_s: float
     ) -> None:
         """Let a subclass change `columns` before the labels are drawn from `true_probability`."""
 
     def _generate_rows(
-        self, members: Int64Array, row_counts: Int64Array, time_s: float, key: int
+        self, members: IntArray, row_counts: IntArray, time_s: float, key: int
     ) -> Columns:
         second = int(time_s * self.drift_speed) if self.has_drift else 0
         row_count = int(row_counts.sum())
