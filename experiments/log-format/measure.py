@@ -27,7 +27,7 @@ def measure_logs(directory):
     file_system = LocalFileSystem()
     descriptor = os.open(directory / "plain", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     log = BatchLog(file_system, directory)
-    log.recover()
+    log.recover_records()
     for _ in range(3):
         log.write_checkpoint(bytes(400_000))
         time_calls(
@@ -36,7 +36,7 @@ def measure_logs(directory):
             APPEND_COUNT,
         )
         time_calls("batch log", lambda: log.append([RECORD]), APPEND_COUNT)
-    time_calls("recover 8 MB", lambda: list(BatchLog(file_system, directory).recover()[1]), 5)
+    time_calls("recover 8 MB", lambda: list(BatchLog(file_system, directory).recover_records()[1]), 5)
     time_calls("1.5 MB append", lambda: log.append([RECORD] * 150), 20)
     ledger = Ledger(file_system, directory)
     for _ in range(3):

@@ -19,7 +19,7 @@ from meshwell.storage import BatchLog, LocalFileSystem
 def measure_appends(_):
     with tempfile.TemporaryDirectory(dir=sys.argv[1]) as directory:
         log, record = BatchLog(LocalFileSystem(), Path(directory)), os.urandom(4_500)
-        log.recover()
+        log.recover_records()
         log.write_checkpoint(bytes(300_000))
         time.sleep(1 + random.SystemRandom().random())
         samples = []
