@@ -22,7 +22,8 @@ from meshwell.learning.local_model_controls import (
 from meshwell.learning.local_model_filters import ALONE, CORRECTION, Filters
 from meshwell.storage.records import RecordError
 
-CHUNK_ROW_COUNT, MAX_QUEUED_ROW_COUNT = 1_024, 2_048
+CHUNK_ROW_COUNT, MAX_QUEUED_ROW_COUNT = 1_024, 3_072
+MAX_REORDERED_ROW_COUNT = 4_096  # Within this many rows, each kind is trained on in turn.
 # One unit of drift is this many frauds, plus a share of all frauds so far.
 DRIFT_FRAUD_COUNT, DRIFT_AGE_SHARE = 800, 0.4
 # Drift is applied, and the priors are fitted, in steps that are smaller while frauds are few.
@@ -175,8 +176,8 @@ class LocalModel:
         indexes = np.concatenate([item.indexes for item in queue])
         labels = np.concatenate([item.labels for item in queue])
         times = np.concatenate([item.get_times() for item in queue])
-        for start in range(0, len(labels), CHUNK_ROW_COUNT):
-            rows = slice(start, start + CHUNK_ROW_COUNT)
+        for start in range(0, len(labels), MAX_REORDERED_ROW_COUNT):
+            rows = slice(start, start + MAX_REORDERED_ROW_COUNT)
             self._follow_snapshot(snapshot, indexes[rows])
             if labels[rows].max() <= LabelCode.FRAUD.value:
                 self._learn_labelled(snapshot, indexes[rows], labels[rows])
@@ -201,8 +202,13 @@ class LocalModel:
     ) -> None:
         if self._sampler:
             self._sampler.count_rows(len(labels), int(np.count_nonzero(labels)))
-        weights = _UNIT_WEIGHTS[: len(labels)]
-        self._learn_weighted(snapshot, WeightedRows(indexes, labels, weights, weights))
+        for start in range(0, len(labels), CHUNK_ROW_COUNT):
+            rows, weights = (
+                slice(start, start + CHUNK_ROW_COUNT),
+                _UNIT_WEIGHTS[: len(labels) - start],
+            )
+            chunk = WeightedRows(indexes[rows], labels[rows], weights, weights)
+            self._learn_weighted(snapshot, chunk)
 
     def _learn_apart(
         self, snapshot: Float32Array, indexes: IndexArray, labels: ByteArray, times: Float64Array
