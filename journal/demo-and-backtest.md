@@ -40,3 +40,22 @@ catch up.
 On the two million rows the verdict was negative: local model 0.02013, alone 0.01990, pooled 0.01906,
 base rate 0.02232. That is reported as it is. Splitting one file among N members makes each of them N
 times smaller than the user, which is the unfavorable case for noise that does not shrink with volume.
+
+## Release 0.3.0
+
+0.2.0's backtest said "Joining helps" at epsilon 0.01 and on shuffled labels, because its "alone" was a
+weaker learner than its "joined". Now "alone", "local model" and "pooled" are one class, and the verdict
+also requires beating the best constant. On the terminals file at epsilon 0.01, the local model differs
+from "alone" by +0.00017 +- 0.00061. Intervals come from ten consecutive blocks, since fraud is bursty.
+
+Three more faults were found in the new version:
+
+- Feature inference chose numeric edges from labels that included the test period's. The file is now
+  read first, and the features are inferred again with those labels hidden.
+- The test period began shortly before midnight, and that sliver counted as a whole day. A constant score
+  got a card precision of 0.020 at a fraud rate of 0.0105. Days now count from the start of the period.
+- A test's merchants and the split's members came from the same random seed, so each merchant had one
+  member and "alone" equalled "pooled". The split now uses a child stream.
+
+The demo sends transactions and fraud reports. The shared model overtook training alone at round 160
+with 64 members and at round 200 with 96 (one run each, on slightly different update rules).

@@ -154,10 +154,7 @@ def test_losses_are_those_of_the_scores_before_training():
         logits.append([local[0], snapshot[row].sum(), alone[0], logit(labels.mean())])
         model.learn_rows(snapshot, row, label)
     losses = np.logaddexp(0, logits) - labels[:, None] * logits
-    error = np.linalg.norm(losses[:, 0] - losses[:, 2]) / len(losses)
-    assert model.get_losses() == pytest.approx(
-        [*losses.mean(axis=0), labels.sum(), error], rel=0.015
-    )
+    assert model.get_losses() == pytest.approx([*losses.mean(axis=0), labels.sum()], rel=0.015)
 
 
 def test_version_1_state_keeps_its_scores():
