@@ -3,8 +3,8 @@
 ## Problem
 
 A learner has about 150 us to parse and encode a 300-row request with cold caches, must ingest
-400,000 rows/s in each body format, and must not hold its event loop for more than about 2 ms. The
-design's cost model put NumPy hashing alone at 470 us, and a 10,000-row body at 21 ms (JSON) and
+400,000 rows/s in each body format, and must not hold its event loop for more than about 2 ms. An
+early estimate put NumPy hashing alone at 470 us, and a 10,000-row body at 21 ms (JSON) and
 44 ms (CSV) in one piece.
 
 All timings are from a shared 32-core EPYC machine whose load average ranged from 8 to over 100. The

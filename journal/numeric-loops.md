@@ -80,3 +80,20 @@ page by page; the likely cause is writes to reference counts and specialized byt
 
 Mixing is now bound by arithmetic: about 470 vector operations per block and link, or 0.47 million
 per round. At two per cycle and 3.1 GHz that is 76 µs, against 97 µs measured warm at best.
+
+## What each kernel of 0.3.0 gains
+
+The first four rows are from `experiments/numeric-loops/measure_kernels.py`: the range of three runs,
+each the best of 15 calls with warm caches, at a load average of 24 on 32 cores.
+
+| Kernel | Work | Native | NumPy |
+| --- | --- | --- | --- |
+| `_mechanism` | 2,100 rows | 250 to 330 µs | 970 to 1,110 µs |
+| `_local_model` | 2,100 rows. Each depends on the last, so NumPy runs the test twin's loop. | 430 to 480 µs | 2.2 to 2.3 s |
+| `_averaging.compute_trimmed_means` | 6 parts of 800 columns | 19 to 34 µs | 280 to 400 µs |
+| `_hash_table.merge_entries` | 300 ids into 24,000. NumPy inserts only keys into a sorted array. | 8 to 11 µs | 49 to 86 µs |
+
+The others are measured in [dishonest-members.md](dishonest-members.md) (`mix_step`),
+[watermark.md](watermark.md) (`_rows`, and the Bloom filter against reading the disk),
+[strict-encoder.md](strict-encoder.md) (`_encoder`, against library parsers) and
+[workload-generator.md](workload-generator.md) (`_workload`). `_evaluation.c` states its own gain.

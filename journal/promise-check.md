@@ -2,7 +2,7 @@
 
 The test bed's checker was written with the learner, so the two could share a blind spot. This check
 was written afterwards and separately. It lists the promises, records real processes that fail under
-full load, and checks the record. The code is in `experiments/promise-check/`.
+full load, and checks the record. The code is in `experiments/promise-check/` at commit 626a5fe.
 
 ## The promises and what checks them
 
@@ -80,10 +80,10 @@ files, and members run it never, always, until their first restart, or at every 
 
 ```bash
 cd experiments/promise-check
-python prepare.py /tmp/check/run      # on several hosts: --hosts A,B --listen-host 0.0.0.0
-python host.py /tmp/check/run /tmp/check/members /tmp/check/record    # each host: --host-index N
-python check.py /tmp/check/run/plan.json /tmp/check/record
-python mutate_record.py /tmp/check/run/plan.json /tmp/check/record    # negative controls
+python prepare.py run      # on several hosts: --hosts A,B --listen-host 0.0.0.0
+python host.py run members record    # each host: --host-index N
+python check.py run/plan.json record
+python mutate_record.py run/plan.json record    # negative controls
 ```
 
 For 0.1.0, the scripts ran on 20 virtual machines (2 AMD EPYC cores each) with these faults on top: 15 to 25 ms

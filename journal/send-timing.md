@@ -42,7 +42,7 @@ The first guess, that load delays the sends, was wrong: it usually advances them
 - A draw and its feedback take 2.4 microseconds with warm caches, and no wake-up.
 
 Not built: preparing frames early and sending them on a second timer, which costs a wake-up; sending
-the previous round's frames first, which costs a round of delay (-0.007 gain share in the design).
+the previous round's frames first, which costs a round of delay (-0.007 gain share in a prototype).
 
 ## Mistakes on the way
 

@@ -120,7 +120,8 @@ Most variants had two cycles, so small differences mean nothing. Each row includ
 | A start sleeps in proportion to its wait for a core, during its first 2 s | Restart: p99 from 95 and 87 ms to 36 and 38 |
 | The peer port listens only after recovery, so that no redial waits in the backlog and duplicates a dial | Restart: from 204 and 209 links to 157 to 162, where 139 are needed |
 
-With 64 simulated members, `experiments/partition-recovery/measure.py` gives the same recovery rounds
+With 64 simulated members, `experiments/partition-recovery/measure.py` (at commit 626a5fe)
+gives the same recovery rounds
 before and after the two overlay changes in all six scenarios, and no violation. The simulator does
 not model the dial delay.
 

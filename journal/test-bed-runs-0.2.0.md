@@ -66,7 +66,8 @@ listed; only the first two had the intended 60 s partition.
 
 Cost per learner stays nearly flat. These are the first 250 rounds on the same 50 machines, with 20
 learners each: ten alliances of 100 at once, against runs A, B and D. Figures are the median and the
-range, from `python experiments/promise-check/early_cost.py RUN/record`. They include the recording
+range, from `python experiments/promise-check/early_cost.py RUN/record` at commit 626a5fe.
+They include the recording
 of releases.
 
 | Members | CPU per round, ms | Sent per round, kB | PSS, MB |

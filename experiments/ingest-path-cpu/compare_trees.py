@@ -1,3 +1,4 @@
+# Runs at commit 626a5fe (release 0.2.0).
 """CPU of the ingest and scoring paths in several built source trees, in concurrent clusters.
 
     python experiments/ingest-path-cpu/compare_trees.py MEMBER_COUNT OLD/src NEW/src ...

@@ -1,4 +1,4 @@
-"""`mix_step` of native/_averaging.c in NumPy. It searches for each factor on a grid."""
+"""native/_averaging.c in NumPy. `mix_step` searches for each factor on a grid."""
 
 import numpy as np
 
@@ -58,3 +58,11 @@ def mix_step(earlier, scales, sources, probe_count, degree, momentum, step_limit
     own = medians + deviations[0]
     mixed = own + np.tensordot(factors, differences, 1) / degree
     return mixed + momentum * (mixed - earlier), own, flows
+
+
+def compute_trimmed_means(values, columns, parts, vote_count, trimmed_count):
+    votes = np.repeat(values[None], vote_count, axis=0)
+    for vote, (part_columns, codes) in zip(votes, parts, strict=False):
+        positions = part_columns.searchsorted(columns).clip(max=len(part_columns) - 1)
+        np.copyto(vote, codes[:, positions], where=part_columns[positions] == columns)
+    return np.sort(votes, axis=0)[trimmed_count : vote_count - trimmed_count].mean(axis=0)

@@ -137,3 +137,18 @@ def test_one_declaration_changes_another_members_limits_by_a_bounded_factor(rate
     np.testing.assert_allclose(
         *(item.get_step_limits(0, (1,)).deviations for item in (changed, honest)), rtol=0.01
     )
+
+
+@pytest.mark.parametrize("has_vote", [False, True])
+@pytest.mark.parametrize("part_count", [1, 2, 3, 6, 15])
+def test_trimmed_means_equal_those_of_the_twin(part_count, has_vote):
+    rng, vote_count = np.random.default_rng(part_count), part_count + has_vote
+    columns, *part_columns = (np.flatnonzero(rng.random(200) < 0.8) for _ in range(1 + part_count))
+    parts = [
+        (item, rng.integers(-(2**15), 2**15, (3, len(item)), np.int16)) for item in part_columns
+    ]
+    means = rng.integers(-(2**15), 2**15, (3, len(columns))).astype(np.float32)
+    arguments = columns, parts, vote_count, vote_count // 3
+    expected = averaging_twin.compute_trimmed_means(means, *arguments)
+    _averaging.compute_trimmed_means(means, *arguments)
+    np.testing.assert_allclose(means, expected, rtol=1e-6)
