@@ -78,3 +78,65 @@ Three alternating runs of `benchmarks/daemon.py`, at a load average of 27:
 `benchmarks/throughput.py` found what the ten-minute benchmark could not: past a million remembered
 ids, each new id cost a disk read, and 300-row batches fell to 70,000 rows/s. Filters for every
 segment brought that to about 160,000. 0.2.0, which remembered no ids, had 600,000.
+
+## Spellings that left the native encoder
+
+A CSV body with `12,50 €` was over 100 times slower than a plain one. The wrong guess was the currency
+sign: converting it natively gained a fifth. With a comma as both delimiter and decimal mark, each integer
+cell was parsed into the next one, did not end at its own end, and went to Python.
+
+Encoding time of 300 rows in which every row has the spelling, as a multiple of the plain body's in the same
+process (about 100 µs). Medians of 20 calls, in three alternating runs:
+
+| Spelling | Before | After | Change |
+| --- | --- | --- | --- |
+| `"12,50 €"` with `decimal=comma` | 143 to 166 | 1.1 | A number ends with its cell (104 to 122 with only the next change) |
+| `$1,234.50` | 16 to 18 | 1.0 to 1.1 | One currency and groups of thousands |
+| `12,50 €` between semicolons, with no stated mark | 30 to 36 | 1.1 to 1.2 | The last mark is the decimal mark, unless three digits follow |
+| Times with `+00` or ` UTC` | 18 to 22 | 0.9 to 1.0 | More zones |
+
+`$12.50`, times with `Z` or `+01:00`, and text, zero-padded and UUID ids were already native. Python still
+converts refunds, `{GUID}` ids, and non-ASCII or padded categories, at 3 to 5 µs per cell. The changes cost
+50 native lines. A file's time with one of the new zones is now cut to microseconds, as in a body.
+
+## Arrays and transients
+
+tracemalloc finds 8.0 MB after the imports, with a roster of 1,000: long flows 1.3, the roster 1.0, the
+mechanism's sums 0.5, `CommonErrors` 0.5, and nothing else above 0.42. The last two are float64, and
+narrowing them would change results. The largest transients are a join's merge (1.7 MB), `compute_posterior`
+in the first cycles (1.4), `plan_cycle` (0.8) and `add_drift` (0.7).
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| A long flow per link seen, instead of 16 | Up to 0.8 MB allocated, with 6 links | Yes |
+| One roster tuple in the cache of ring orders | Two thirds of 0.19 MB, computed | Yes |
+| Mask a frame in place | A 2 MB frame: peak from 8 to 2 MB, CPU from 6.5-8.1 to 0.5-0.6 ms. A 15 kB frame: at most 3 µs | Yes |
+| A fixed `M_MMAP_THRESHOLD` of 256 kB | 1.1 to 1.6 MB forked, 0.8 to 0.9 plain, but 50 page faults per round against 27 | No |
+| The same with a trim threshold of 4 MB | None forked, 0.5 MB plain | No |
+| `PYTHONMALLOC=malloc` | Loses 1.6 MB forked, 1.2 plain | No |
+| Compile the encoder in the fork server | 0.25 MB, within the noise | No |
+
+The kept changes together, in three paired runs of seven forked learners and a plain one, for 12 s at
+1,500 rows/s:
+
+| Private memory, MB | Before | After |
+| --- | --- | --- |
+| Plain | 40.5, 40.6, 40.4 | 39.9, 39.9, 40.1 |
+| Forked | 24.1, 23.4, 23.6 | 23.2, 23.1, 23.4 |
+
+**Both memory targets are still missed.** A plain learner grows by 12 MB after its imports, so about 11 MB
+of a forked one are copies of its parent's pages, which smaller arrays do not reduce.
+
+## Saturated ingest
+
+Thousands of rows per CPU second, in 300-row batches on one core, in three alternating runs of 3 s:
+
+| | Before | After |
+| --- | --- | --- |
+| JSON columns | 279, 244, 214 | 278, 286, 184 |
+| CSV with `12,50 €`, sent after the JSON | 7.9, 7.5, 8.1 | 195, 195, 201 |
+
+**JSON did not measurably change, and 0.2.0's 600,000 rows/s is still missed.** `perf` gives the kernel 31%,
+the interpreter 29%, NumPy 9% and the encoder 8%. The main thread takes 61%, the batch log's thread
+with its id lookups 26%, and segment writes and merges 14%. `_apply_mask` and `encode_record` had 0.4% of
+py-spy's samples each, so `encode_record` and the JSON scan were left as they are.
