@@ -36,7 +36,9 @@ def measure_logs(directory):
             APPEND_COUNT,
         )
         time_calls("batch log", lambda: log.append([RECORD]), APPEND_COUNT)
-    time_calls("recover 8 MB", lambda: list(BatchLog(file_system, directory).recover_records()[1]), 5)
+    time_calls(
+        "recover 8 MB", lambda: list(BatchLog(file_system, directory).recover_records()[1]), 5
+    )
     time_calls("1.5 MB append", lambda: log.append([RECORD] * 150), 20)
     ledger = Ledger(file_system, directory)
     for _ in range(3):

@@ -10,8 +10,8 @@ from meshwell.learning.averaging import PROBE_COLUMN_COUNT
 from meshwell.learning.payload import CHANNEL_COUNT, decode_payload
 from meshwell.testbed.audit import ObservedLearner
 from meshwell.testbed.audit.traffic import _generate_columns
-from meshwell.testbed.evaluation.measures import compute_auc
 from meshwell.testbed.cluster import ClusterSettings
+from meshwell.testbed.evaluation.measures import compute_auc
 
 SETTLING_ROUND_COUNT, MEASURED_ROUND_COUNT, ROW_COUNT = 50, 140, 300
 

@@ -43,7 +43,9 @@ def stream():
     return Stream(truth, indexes, times, np.flatnonzero(is_fraud))
 
 
-def replay(stream, snapshot, open_periods=range(10), share=1.0, first_period=0, false_count=0):
+def replay_stream(
+    stream, snapshot, open_periods=range(10), share=1.0, first_period=0, false_count=0
+):
     """Return the model, and for each day its mean score over the true fraud rate."""
     rng, model = np.random.default_rng(1), LocalModel(snapshot, SIZES, 0.003)
     false_rows = rng.integers(len(stream.times), size=false_count)
@@ -80,7 +82,7 @@ def replay(stream, snapshot, open_periods=range(10), share=1.0, first_period=0, 
     ],
 )
 def test_scores_stay_calibrated_and_losses_rank_the_models(stream, options):
-    model, ratios = replay(stream, stream.truth, **options)
+    model, ratios = replay_stream(stream, stream.truth, **options)
     assert ratios == pytest.approx(1, abs=0.2)
     losses = model.get_losses()
     if options.get("share") == 0:
@@ -93,7 +95,7 @@ def test_scores_stay_calibrated_and_losses_rank_the_models(stream, options):
 def test_reports_overrule_a_snapshot_that_is_unrelated_and_too_low(stream):
     snapshot = create_truth(np.random.default_rng(2), -8)
     snapshot[1:11] = stream.truth[1:11]
-    model, ratios = replay(stream, snapshot, open_periods=[9])
+    model, ratios = replay_stream(stream, snapshot, open_periods=[9])
     assert ratios[-1] == pytest.approx(1, abs=0.2)
     losses = model.get_losses()
     assert max(losses.local, losses.alone) < 0.98 * losses.snapshot

@@ -29,7 +29,7 @@ def counters():
 
 @pytest.fixture
 def streams(watchers, counters):
-    async def authenticate(outbound_socket, inbound_socket):
+    async def authenticate_pair(outbound_socket, inbound_socket):
         dialer, acceptor = (Authenticator(item.tls, item.alliance, counters) for item in watchers)
         dial = asyncio.create_task(dialer.authenticate_outbound(outbound_socket, 1))
         inbound = await acceptor.authenticate_inbound(inbound_socket)
@@ -41,7 +41,7 @@ def streams(watchers, counters):
         socket.create_connection(listener.getsockname()) as outbound_socket,
         listener.accept()[0] as inbound_socket,
     ):
-        yield asyncio.run(authenticate(outbound_socket, inbound_socket))
+        yield asyncio.run(authenticate_pair(outbound_socket, inbound_socket))
 
 
 def receive_frames(sender, receiver, frame_count, max_frame_bytes):

@@ -59,7 +59,7 @@ def check_summary_counts_rows(result):
 def check_verdict_compares_with_training_alone(result):
     evaluation = result.final_sample.evaluation
     for loss_factor, late_round_count, reach, text in [
-        (0.99, 0, 6, "The network beat training alone."),
+        (0.99, 0, 6, "The network beat training alone, from round "),
         (1.01, 0, 6, "too few"),
         (1.01, 50, 6, "did not keep up"),
         (1.01, 0, 1, "did not keep up"),

@@ -182,7 +182,7 @@ class LocalModel:
             if labels[rows].max() <= LabelCode.FRAUD.value:
                 self._learn_labelled(snapshot, indexes[rows], labels[rows])
             else:
-                self._learn_apart(snapshot, indexes[rows], labels[rows], times[rows])
+                self._learn_with_reports(snapshot, indexes[rows], labels[rows], times[rows])
 
     def compute_logits(self, snapshot: Float32Array, indexes: IndexArray) -> Float64Array:
         self.train_queued_rows()
@@ -210,7 +210,7 @@ class LocalModel:
             chunk = WeightedRows(indexes[rows], labels[rows], weights, weights)
             self._learn_weighted(snapshot, chunk)
 
-    def _learn_apart(
+    def _learn_with_reports(
         self, snapshot: Float32Array, indexes: IndexArray, labels: ByteArray, times: Float64Array
     ) -> None:
         def score_rows(rows: IndexArray) -> Float64Array:

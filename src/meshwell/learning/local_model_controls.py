@@ -240,9 +240,9 @@ class ControlSampler:
             counts.clock_change_counts = np.where(is_clock, near_changes, np.inf).tolist()
             counts.clock_check_position = counts.transaction_count
         change_counts = np.array(counts.clock_change_counts)
-        is_crowded = self._rate.report_count > MAX_REPORTS_PER_CLOCK_CHANGE * change_counts
+        has_many_reports = self._rate.report_count > MAX_REPORTS_PER_CLOCK_CHANGE * change_counts
         is_narrow = window_shares[:, None] * change_counts < MIN_CLOCK_CHANGES
-        return np.asarray(is_crowded | is_narrow)
+        return np.asarray(has_many_reports | is_narrow)
 
     def _get_retention(self) -> float:
         if self._counts.delay_count == 0:

@@ -11,7 +11,7 @@ from meshwell.testbed.bench.settings import BenchSettings, Run
 from meshwell.testbed.row_tally import RowTally, summarize_row_counts
 
 
-def approximate(expected):
+def create_approximation(expected):
     """Latencies are stored as float16."""
     return pytest.approx(expected, rel=2**-11)
 
@@ -42,13 +42,13 @@ def test_latency_counts_from_the_due_time_and_skipped_rounds_count_as_late():
         survivor += [*create_batch_entries(step, 0.2), create_status_entry(step + 1)]
     killed = [records.FaultEnded(1.5, 1.0, True), *create_batch_entries(1, 8.0)]
     figures = compute_run_figures(survivor, killed)
-    assert figures["ack_p50_ms"] == approximate(200)
+    assert figures["ack_p50_ms"] == create_approximation(200)
     assert figures["ack_p99_ms"] > 7_000
-    assert figures["survivor_ack_p99_ms"] == approximate(200)
-    assert figures["rounds_on_time"] == approximate(0.6)
-    assert figures["sent_bytes_per_round"] == approximate(200)
-    assert figures["cpu_ms_per_round"] == approximate(3)
-    assert figures["start_s"] == approximate(2)
+    assert figures["survivor_ack_p99_ms"] == create_approximation(200)
+    assert figures["rounds_on_time"] == create_approximation(0.6)
+    assert figures["sent_bytes_per_round"] == create_approximation(200)
+    assert figures["cpu_ms_per_round"] == create_approximation(3)
+    assert figures["start_s"] == create_approximation(2)
 
 
 def test_each_restart_counts_until_its_first_acknowledgement():
@@ -57,8 +57,8 @@ def test_each_restart_counts_until_its_first_acknowledgement():
         entries.append(records.ProcessStarted(start_s))
         entries += create_batch_entries(start_s, latency_s) + create_batch_entries(start_s + 5, 1)
     figures = compute_run_figures(entries)
-    assert figures["restart_ack_median_s"] == approximate(0.5)
-    assert figures["restart_ack_max_s"] == approximate(4.0)
+    assert figures["restart_ack_median_s"] == create_approximation(0.5)
+    assert figures["restart_ack_max_s"] == create_approximation(4.0)
 
 
 def test_the_worst_window_after_a_heal_leaves_out_the_time_before_it():
@@ -67,8 +67,8 @@ def test_the_worst_window_after_a_heal_leaves_out_the_time_before_it():
     for second in range(120):
         entries += create_batch_entries(second, latencies_s.get(second, 0.01))
     figures = compute_run_figures(entries, faults="partition")
-    assert figures["heal_ack_p99_ms"] == approximate(300)
-    assert figures["worst_10s_ack_p99_ms"] == approximate(900)
+    assert figures["heal_ack_p99_ms"] == create_approximation(300)
+    assert figures["worst_10s_ack_p99_ms"] == create_approximation(900)
     assert compute_run_figures(entries)["heal_ack_p99_ms"] is None
 
 

@@ -68,7 +68,7 @@ def run_backtest(
     names = ("base rate", "alone", "snapshot", "local model", "pooled")
     logits = np.empty((len(names), batch.row_count - test_start))
     for rounds, snapshots in zip(
-        steps, _simulate(history, split, settings, steps, prior), strict=True
+        steps, _generate_snapshots(history, split, settings, steps, prior), strict=True
     ):
         rows = np.arange(*split.rounds.searchsorted([max(rounds.start, test_round), rounds.stop]))
         for member, snapshot in enumerate(snapshots):
@@ -110,7 +110,7 @@ def _check_labels(history: History, test_start: int) -> None:
         )
 
 
-def _simulate(
+def _generate_snapshots(
     history: History,
     split: SplitHistory,
     settings: BacktestSettings,
