@@ -10,14 +10,14 @@ demo: install
 	$(BIN)/meshwell demo
 
 test: install
-	$(BIN)/pytest --numprocesses auto --maxprocesses 12
+	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 
 # The tests, with each dependency at the lower bound in pyproject.toml.
 test-lowest: install
 	$(PYTHON) -m venv --clear build/lowest
 	build/lowest/bin/pip install --quiet --editable '.[dev]' \
 		$$(sed -En '/^dependencies/,/^]/s/"(.*)>=(.*)",/\1==\2/p' pyproject.toml)
-	build/lowest/bin/pytest --numprocesses auto --maxprocesses 12
+	build/lowest/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 
 # Replaces the samples of the unreleased formats; see docs/formats.md.
 samples: install

@@ -77,10 +77,13 @@ select. The comparison is on the averaging alone; largest changes were not built
   each window in hindsight gives 0.73 and -0.33, against 0.88 with steady reports. The lowest is in the
   first night, which there is twice the declared delay.
 - **Constants by field size alone.** On a file with two small fields and one strong effect, steps of
-  0.31 left the snapshot worse than the base rate. Priors and steps now widen with fewer fields.
+  0.31 left the snapshot worse than the base rate. Priors now widen with fewer fields. Wider step limits
+  too let one of 12 members move a weight by 4 logits, and were removed again. The wider prior raises
+  that member's shift of a rare weight from 0.43 to 1.4, so the test of the 0.5 bound now fixes the
+  default specification's priors.
 - **Rows measured by their curvature.** A rare amount whose rows are all fraud has almost no curvature
   and no count, so its score was ignored: average precision 0.02 on a terminal data set. Counting a
-  significant score as rows gives 0.25.
+  significant score as rows gives 0.24.
 - **Float32 for the calibration.** At the default horizon its age and mean would have stopped
   changing after about a month. No ten-minute run could show that.
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from scipy.stats import lognorm
 
 from meshwell.config import ShareDelays
-from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings
+from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings, SharedModel
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.calibration import Calibration
 from meshwell.learning.payload import CODE_VALUES
@@ -152,6 +152,15 @@ def test_new_alliance_with_default_delays_is_calibrated_within_20_percent(seed):
         snapshot = rule.compute_snapshot()
         mean_rate = np.average(np.exp(snapshot[0] + snapshot[1:]), weights=ROW_SHARES)
         assert mean_rate == pytest.approx(BASE_RATE, rel=0.2), cycle
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_restart_publishes_an_uncertain_intercept_unchanged(has_checkpoint):
+    arguments = ScheduleSettings(), (1, 3), 1.5, None
+    model = SharedModel(*arguments, None, b"")
+    snapshot, checkpoint = model.parameters + 0.1, model.rule.state.encode_part() * has_checkpoint
+    restarted = SharedModel(*arguments, snapshot, checkpoint)
+    np.testing.assert_allclose(restarted.rule.compute_snapshot(), snapshot, atol=1e-5)
 
 
 def test_calibration_keeps_moving_after_years():

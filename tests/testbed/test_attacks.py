@@ -55,7 +55,9 @@ def test_attack_has_bounded_effect_and_breaks_no_promise(name, control):
     assert len(limited_slots) >= 4 or name not in REPORTED_ATTACKS
 
 
-def test_one_member_barely_moves_a_rare_weight():
+def test_one_member_barely_moves_a_rare_weight(monkeypatch):
+    """With the default specification's priors. Those for few fields allow three times the shift."""
+    monkeypatch.setattr("meshwell.learning.fields.MAX_FIELD_COUNT_FACTOR", 1)
     settings = replace(SETTINGS, round_count=1_000)  # The target's first window has 448 rounds.
     expected, *weights = (
         run_attack(name, settings)[0][:, get_target_index(settings.features)].mean()

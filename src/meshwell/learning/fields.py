@@ -33,7 +33,6 @@ class Fields:
         factor = min(MAX_FIELD_COUNT_FACTOR, TUNED_FIELD_COUNT / len(field_sizes))
         self.prior_variances[1:-1] *= factor
         self.max_gains[1:-1] *= factor
-        self.max_steps[1:-1] += max(0, factor - 1) / 2
 
     def expand_values(self, field_values: Float32Array) -> Float32Array:
         """Return one value per parameter."""

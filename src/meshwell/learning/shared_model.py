@@ -53,7 +53,7 @@ class SharedModel:
                 state.merge_parts([state.decode_part(checkpoint)], 1, has_vote=False)
             except ValueError as error:
                 raise RecordError(f"the stored shared model is malformed: {error}") from error
-        elif snapshot is not None:
+        if snapshot is not None and not state.intercept_index:
             state.calibration[2] = np.log(CERTAIN_VARIANCE)  # Publish its intercept as it is.
         if snapshot is not None:
             first_index = 1 if state.intercept_index else 0  # else the intercept is derived
