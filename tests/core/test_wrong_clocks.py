@@ -6,6 +6,7 @@ import pytest
 
 from meshwell.core import Instant, LearnerState
 from meshwell.core.agreed_clock import AgreedClock
+from meshwell.features import LabelCode
 from tests.core.network import ROUND_INTERVAL_S, Network
 
 MEMBER_COUNT = 40
@@ -56,3 +57,33 @@ def test_start_time_does_not_depend_on_how_late_a_round_runs(lateness_s):
     round_clock = SimpleNamespace(get_agreed_wall_s=lambda now: now.wall_s)
     time = clock.read_time(round_clock, Instant(3 + lateness_s, 1_003 + lateness_s))
     assert time == pytest.approx((1_003, True, 3))
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize(
+    "label", [LabelCode.LEGITIMATE, LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT]
+)
+def test_new_ids_count_once_while_the_watermarks_are_ahead(network, label, has_restart):
+    network.wall_errors_s = dict.fromkeys(network.learners, YEAR_S)
+    network.run_rounds(40)
+    network.wall_errors_s.clear()
+    network.run_rounds(80)
+    rows = network.create_rows([1], label=label)
+    assert network.send_rows(rows) == (0, 1, 0, 0)
+    if has_restart:
+        network.restart_learner(0)
+    assert network.send_rows(rows) == (0, 0, 0, 1)
+    status = network.learners[0].get_status()
+    assert status.transaction_count + status.fraud_report_count == 1
+
+
+@pytest.mark.parametrize("error_s", [60, 3_600])
+def test_evenly_split_neighbors_do_not_confirm_a_clock_between_them(network, error_s):
+    assert len(network.learners[0].get_status().neighbors) == 4
+    network.wall_errors_s = {0: error_s, 1: YEAR_S, 2: YEAR_S}
+    network.run_rounds(40)
+    network.wall_errors_s.clear()
+    network.run_rounds(60)
+    assert network.send_rows(network.create_rows([1])) == (1, 0, 0, 0)
+    network.run_rounds(60)
+    assert network.learners[0].get_status().shared_row_count == 1

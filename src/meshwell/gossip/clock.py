@@ -57,6 +57,7 @@ class RoundClock:
         self._disagreement_count = 0
         # The neighbors' median wall clock minus our monotonic clock. None without a neighbor.
         self.neighbor_offset_s: float | None = None
+        self._neighbor_offsets_s: list[float] = []  # the values of that median
         self.jump_count = 0  # of the monotonic clock, against the own or the neighbors' wall clock
         self._previous_offsets_s = {"own": self._wall_offset_s}
         self._locate_round(now)
@@ -86,6 +87,10 @@ class RoundClock:
         neighbor_wall_s = now.monotonic_s + self.neighbor_offset_s
         if abs(neighbor_wall_s - now.wall_s) > self._tolerance_s:
             return None
+        # The median of an even count can equal the own clock, however far the middle two are.
+        own_offset_s = now.wall_s - now.monotonic_s
+        if all(abs(item - own_offset_s) > self._tolerance_s for item in self._neighbor_offsets_s):
+            return None
         return min(now.wall_s, neighbor_wall_s)
 
     def _locate_round(self, now: Instant) -> None:
@@ -104,8 +109,8 @@ class RoundClock:
         self._detect_jump("own", own_offset_s)
         self.neighbor_offset_s = None
         if neighbors:
-            offsets_s = [neighbor.wall_offset_s for neighbor in neighbors]
-            self.neighbor_offset_s = _find_nearest_median(offsets_s, own_offset_s)
+            self._neighbor_offsets_s = [neighbor.wall_offset_s for neighbor in neighbors]
+            self.neighbor_offset_s = _find_nearest_median(self._neighbor_offsets_s, own_offset_s)
             self._detect_jump("neighbors", self.neighbor_offset_s)
 
     def _detect_jump(self, source: str, offset_s: float) -> None:

@@ -156,7 +156,9 @@ class RowScheduler:
         """
         indexes, labels, id_hashes, times, arrival_s, expiry_limit_s = batch
         kind, rules, latest_s = _get_row_kind(labels), self._rules, arrival_s + MAX_FUTURE_S
-        position_s, expiry_s = self._watermarks[kind].position_s, latest_s + ID_RETENTIONS_S[kind]
+        position_s = self._watermarks[kind].position_s
+        # Clocks that were ahead together leave `expiry_limit_s` after `latest_s`.
+        expiry_s = max(latest_s, expiry_limit_s) + ID_RETENTIONS_S[kind]
         classes = classify_rows(labels, times, position_s)
         added_flags = classes.translate(rules.added_flags)
         flags = self.ids.add_flags(id_hashes, added_flags, stored_values, expiry_s, expiry_limit_s)
