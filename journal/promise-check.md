@@ -341,3 +341,17 @@ stopped learners in an orphaned process group got SIGHUP. It was repeated with t
 At 109c13c, seed 4: 52 starts, 24 disk losses, 1.39 million acknowledged rows with resends, 701,849
 entries and none twice, 8,051 releases, and a disagreement of 0.0025. There were 44 reports: 33 of
 finding 15, 8 of 16 and 3 of 17. Seed 3 at 82aefe8 also had 44, of the same kinds.
+
+### Nine failing simulator seeds
+
+These are from 10,000 seeds of `tests.simulation.random_seeds` at af6a061, with their faults minimized.
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 8533 | P4: two clocks were a year ahead together. After their repair, each new id expired before the watermark, so every resend trained the local model again. | Fixed: retention counts from the watermark, if that is later. No new id then expires until the watermark moves again. |
+| 313, 736 | A clock was an hour ahead, half of its neighbors were right, and half a year ahead. Any value between the halves was a median, so the watermark advanced by an hour. | Fixed: agreement also needs one neighbor within the tolerance. A right clock between two wrong halves now pauses too. |
+| 1170, 8493 | P3, P5: a member with a right clock followed its neighbors' wrong median, which left a round offset of 17,991 or 144 in its ledger. A later wipe or restore lost it. | Open. As in finding 17, only the lost disk had the offset, but the manual excludes only an isolated start. P1 and P2 held. |
+| 8542 | A first start at round 257 with a delay of 80 s. The check counted from round 0. | Checker corrected: it counts from the first start. |
+| 1515 | A wrong clock paused sharing, and then the delay rose to 80 s. The check added both waits. | Checker corrected: it allows one delay after the change. |
+| 4710 | A flipped bit in an id segment fails one batch on every retry. | Documented under P4 |
+| 8025 | A restored member has no neighbor to adopt a model from: two are exhausted and one has left. | Documented: it answers 503 until it has adopted one. |

@@ -229,6 +229,32 @@ def test_wait_for_jointly_advanced_clocks_must_end(monkeypatch, offset_s, is_exe
     assert any("no row was shared" in item.message for item in violations) != is_exempt
 
 
+@pytest.mark.parametrize(("round_count", "is_overdue"), [(200, False), (300, True)])
+def test_sharing_age_counts_from_the_first_start(monkeypatch, round_count, is_overdue):
+    monkeypatch.setattr(RowScheduler, "take_due_rows", lambda *_: [])
+    late_start = [faults.Shutdown(members=ALL_SLOTS, duration_rounds=150)]
+    with start_simulation(len(ALL_SLOTS), late_start) as simulation:
+        simulation.run_rounds(round_count)
+        reports = dict(enumerate(simulation.get_reports()))
+        violations = check_liveness(simulation.settings, late_start, reports, round_count)
+    assert any("no row was shared" in item.message for item in violations) == is_overdue
+
+
+@pytest.mark.parametrize(("round_count", "is_overdue"), [(195, False), (205, True)])
+def test_wait_for_a_raised_delay_ends_with_that_delay(monkeypatch, round_count, is_overdue):
+    monkeypatch.setattr(RowScheduler, "take_due_rows", lambda *_: [])
+    changes = [
+        faults.SettingsChange(
+            members=ALL_SLOTS, start_round=160, duration_rounds=None, share_delay_factor=2
+        )
+    ]
+    with start_simulation(len(ALL_SLOTS), changes, share_delay_s=4.0) as simulation:
+        simulation.run_rounds(round_count)
+        reports = dict(enumerate(simulation.get_reports()))
+        violations = check_liveness(simulation.settings, changes, reports, round_count)
+    assert any("no row was shared" in item.message for item in violations) == is_overdue
+
+
 @pytest.mark.parametrize("defect", ["shifted_snapshot", "dropped_payloads"])
 def test_snapshots_that_stay_apart_after_a_heal(monkeypatch, defect):
     get_snapshot = Learner.get_snapshot

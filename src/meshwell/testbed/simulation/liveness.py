@@ -6,7 +6,7 @@ from itertools import combinations
 from meshwell.core import LearnerState, LearnerStatus
 from meshwell.core.status import PauseReason
 from meshwell.testbed.checker import Violation
-from meshwell.testbed.faults import ClockFault, Fault, select_faults
+from meshwell.testbed.faults import ClockFault, Fault, SettingsChange, select_faults
 from meshwell.testbed.simulation.machine import MachineReport
 from meshwell.testbed.simulation.settings import SimulationSettings
 
@@ -61,7 +61,14 @@ def check_liveness(
         must_share = settings.workload_name == "small" and not lasting_error_s
         if status.pause_reason is PauseReason.CLOCK_BEHIND_LEDGER and slot in advanced_slots:
             return
-        max_age_s = MAX_SHARING_AGE_ROUNDS * interval_s + max(status.share_delay_s.values())
+        delay_s = max(status.share_delay_s.values())
+        if any(  # After a raised delay, sharing waits for the watermark.
+            (round_index - change.start_round) * interval_s < delay_s
+            for change in select_faults(faults, SettingsChange)
+            if slot in change.members and change.share_delay_factor > 1
+        ):
+            return
+        max_age_s = MAX_SHARING_AGE_ROUNDS * interval_s + delay_s
         if must_share and report.sharing_age_s > max_age_s:
             yield f"no row was shared for {report.sharing_age_s:.1f} s: {status.pause_reason}"
 

@@ -37,6 +37,8 @@ class Observer:
             self.trace_checksum = zlib.crc32(trace, self.trace_checksum)
         elif isinstance(entry, records.RowsShared):
             self.last_sharing_s = entry.time_s
+        elif isinstance(entry, records.ProcessStarted) and self.event_counts["start"] == 1:
+            self.last_sharing_s = max(self.last_sharing_s, entry.time_s)  # Earlier rows are fenced.
 
     def add_error(self, message: str) -> None:
         self.checker.add_violation("error", self.time_s, message)
