@@ -34,6 +34,9 @@ class StateUpdater:
         """Return False if an intercept was so wrong that only the intercepts were updated."""
         state, has_sums = self._state, windows.is_due | (sums.curvatures > sums.variances / 4)
         windows = windows.select_windows(has_sums)
+        # The sums do not show this learner's deviation from the others. Correcting them by its own
+        # unmerged step would make that deviation oscillate and grow.
+        windows.odds_ratios[:] *= np.exp(state.weights[windows.indexes] - windows.weights)
         scores, curvatures, variances = (values[has_sums] for values in sums[:3])
         observations = self._create_observations(
             scores, curvatures, np.sqrt(sums.inflation * variances), windows.curvature_units

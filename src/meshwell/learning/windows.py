@@ -33,7 +33,8 @@ class CycleWindows(NamedTuple):
     budget_sums: Float32Array  # the count that one row per cycle gives
     amplitudes: Float32Array  # expected
     curvature_units: Float32Array  # the curvature per unit of the mechanism's sum
-    odds_ratios: Float32Array  # of the present weight to its mean in the window
+    weights: Float32Array  # when the window closed
+    odds_ratios: Float32Array  # of that weight to its mean in the window
     probabilities: Float32Array  # of fraud in a typical row
 
     def select_windows(self, mask: BoolArray) -> "CycleWindows":
@@ -55,8 +56,9 @@ class WindowPlanner:
         """Record that the open windows have summed one more cycle's rows at `weighting`."""
         self._cycle_counts += 1
         self._volumes += self._total_exposure * self._budgets
-        self._odds_sums += self._odds
-        self._gain_sums += self._odds * self.weighting.curvature_gains
+        odds = np.exp(self._state.weights)  # merged, so those at which the alliance summed its rows
+        self._odds_sums += odds
+        self._gain_sums += odds * self.weighting.curvature_gains
 
     def plan_cycle(self, cycle: int, time_scale_cycles: float) -> None:
         """Set `weighting` and the couplings from the present state."""
@@ -115,6 +117,7 @@ class WindowPlanner:
             cycle_counts * self._budgets[indexes],
             volumes * self._exposures[indexes],
             odds_sums / gain_sums,
+            self._state.weights[indexes],
             np.where(cycle_counts >= 1, cycle_counts * odds / odds_sums, 1),
             row_odds / (1 + row_odds),
         )
