@@ -84,6 +84,11 @@ select. The comparison is on the averaging alone; largest changes were not built
 - **Rows measured by their curvature.** A rare amount whose rows are all fraud has almost no curvature
   and no count, so its score was ignored: average precision 0.02 on a terminal data set. Counting a
   significant score as rows gives 0.24.
+- **Correcting the lag by the learner's own step.** Sums are a cycle old, so they are corrected for the
+  step taken since. But they do not show one learner's deviation from the others, which therefore
+  oscillated and grew wherever the gain exceeded one half. The surrogate has one state and could not
+  show it. A reporting run did: family seed 10 fell to -395, with a disagreement of 3.8 by round 283.
+  With merged weights in the correction, that is 0.04.
 - **Float32 for the calibration.** At the default horizon its age and mean would have stopped
   changing after about a month. No ten-minute run could show that.
 

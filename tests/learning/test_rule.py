@@ -175,6 +175,26 @@ def test_calibration_keeps_moving_after_years():
     assert rule.state.calibration[0] - mean_logit == pytest.approx(0.2 * 20_000 / 4e6, rel=0.05)
 
 
+@pytest.mark.parametrize("deviation", [-1.0, 0.3])
+def test_own_deviation_that_a_merge_removed_leaves_the_next_steps_unchanged(deviation):
+    final_weights = []
+    for own_deviation in (0, deviation):
+        stream = PoissonStream(0)
+        stream.run_cycles(50)
+        rule = stream.rule
+        for cycle in range(51, 55):
+            rule.state.weights += own_deviation
+            rule.plan_cycle(cycle)
+            windows = rule.planner.close_windows(cycle)
+            rule.state.weights -= own_deviation
+            rule.planner.end_cycle()
+            sums = np.outer(np.float32([0, 400, 400]), np.ones(len(windows.indexes), np.float32))
+            sums[1, -1] = 0
+            rule.end_cycle(windows, AllianceSums(*sums, 1.0))
+        final_weights.append(rule.state.weights[:-1])
+    np.testing.assert_allclose(*final_weights, atol=0.02)
+
+
 def test_noise_alone_leaves_a_trained_model_nearly_unchanged():
     stream = PoissonStream(0, drift_horizon=None)
     initial_regret = stream.compute_regret()

@@ -39,7 +39,7 @@ class StateUpdater:
         windows.odds_ratios[:] *= np.exp(state.weights[windows.indexes] - windows.weights)
         scores, curvatures, variances = (values[has_sums] for values in sums[:3])
         observations = self._create_observations(
-            scores, curvatures, np.sqrt(sums.inflation * variances), windows.curvature_units
+            scores, curvatures, np.sqrt(sums.inflation * variances), windows
         )
         common_ratios = self.common_errors.update_ratios(windows, observations)
         is_weight, common_squares = ~windows.is_intercept, np.square(common_ratios - 1)
@@ -60,19 +60,19 @@ class StateUpdater:
         scores: Float32Array,
         curvatures: Float32Array,
         deviations: Float32Array,
-        curvature_units: Float32Array,
+        windows: CycleWindows,
     ) -> Observations:
         # A score is predicted minus observed frauds, so it bounds a curvature that was clipped.
         curvatures = np.maximum(curvatures, scores - 4 * deviations)
-        # Frauds are rows too, even where the curvature is too small to show them.
-        has_frauds = -scores > constants.FRAUD_DEVIATIONS * deviations
+        # Frauds are rows too, even without a curvature to show them, unless the alliance is idle.
+        has_frauds = (-scores > constants.FRAUD_DEVIATIONS * deviations) & (windows.volumes > 1)
         curvatures = np.maximum(curvatures, has_frauds * -scores / MAX_SIGNIFICANT_EXCESS)
         curvatures = np.maximum(curvatures, (np.abs(scores) + deviations) / MAX_EXCESS)
         variances = np.square(deviations / curvatures)
         # A curvature near its own noise may be from no rows at all. That of transactions is never
         # far above it.
         factor = ~has_frauds * np.float32(2 if self._state.intercept_index else 10)
-        variances *= 1 + np.square(np.minimum(factor * curvature_units**2 * variances, 30))
+        variances *= 1 + np.square(np.minimum(factor * windows.curvature_units**2 * variances, 30))
         return Observations(-scores / curvatures, variances)
 
     def _create_prior(self, windows: CycleWindows, time_scale_cycles: float) -> Prior:
