@@ -83,7 +83,7 @@ select. The comparison is on the averaging alone; largest changes were not built
   default specification's priors.
 - **Rows measured by their curvature.** A rare amount whose rows are all fraud has almost no curvature
   and no count, so its score was ignored: average precision 0.02 on a terminal data set. Counting a
-  significant score as rows gives 0.24.
+  significant score as rows gives 0.25. At 3 deviations noise moved busy weights, and at 4 the gain was gone.
 - **Correcting the lag by the learner's own step.** Sums are a cycle old, so they are corrected for the
   step taken since. But they do not show one learner's deviation from the others, which therefore
   oscillated and grew wherever the gain exceeded one half. The surrogate has one state and could not

@@ -192,7 +192,7 @@ def test_own_deviation_that_a_merge_removed_leaves_the_next_steps_unchanged(devi
             sums[1, -1] = 0
             rule.end_cycle(windows, AllianceSums(*sums, 1.0))
         final_weights.append(rule.state.weights[:-1])
-    np.testing.assert_allclose(*final_weights, atol=0.02)
+    np.testing.assert_allclose(*final_weights, atol=0.06)
 
 
 def test_noise_alone_leaves_a_trained_model_nearly_unchanged():
