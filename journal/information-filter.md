@@ -92,6 +92,23 @@ select. The comparison is on the averaging alone; largest changes were not built
 - **Float32 for the calibration.** At the default horizon its age and mean would have stopped
   changing after about a month. No ten-minute run could show that.
 
+## The release's runs
+
+Most figures in docs/accuracy.md are from af6a061, before the lag correction was fixed. There, real
+processes gave 0.943, 0.935 and 0.887 on standard seeds 0 to 2, and 0.936 on seed 0 on one machine. Seed 2,
+and two of three runs with a delay of 200 s, ended with a disagreement of 0.18 to 0.31 without any fault.
+After the fix (e5d3c33) the standard seeds gave 0.935, 0.939 and 0.913 with no violation, on hosts that
+were more overloaded, and family seed 16 rose from 0.754 to 0.898. Whether the fix or the load lowered
+seed 0 is unknown. The fix came from a reporting seed, but has no constant. A later run at epsilon 1 shared
+its machine with other work, admitted only 69% of its rows, and gave 0.838.
+
+Timed alternately with 1,000 learners for 600 rounds, 0.2.0 took 2.41, 2.35 and 2.85 ms of CPU per round,
+and af6a061 4.12, 4.09 and 3.81 ms, which saturated the 32 cores.
+
+Of 10,000 random seeds at af6a061, none broke P1 or P2, and 41 failed otherwise. 17 needed more than 150
+rounds to agree, but fewer than 500. In 15, a learner took the less trained model of most of its neighbors,
+or a merge undid a step; the nine examined moved by at most 0.12 RMS logits. promise-check.md has the rest.
+
 ## Left
 
 - With 8 members, the first steps make the snapshot slightly worse than the base rate on 6 seeds of

@@ -1,4 +1,4 @@
-"""Studies of the update rule, run with `meshwell study`. docs/algorithm.md has their results."""
+"""Studies of the update rule, run with `meshwell study`."""
 
 from collections.abc import Callable
 from typing import NamedTuple
