@@ -98,7 +98,8 @@ Most figures in docs/accuracy.md are from af6a061, before the lag correction was
 processes gave 0.943, 0.935 and 0.887 on standard seeds 0 to 2, and 0.936 on seed 0 on one machine. Seed 2,
 and two of three runs with a delay of 200 s, ended with a disagreement of 0.18 to 0.31 without any fault.
 After the fix (e5d3c33) the standard seeds gave 0.935, 0.939 and 0.913 with no violation, on hosts that
-were more overloaded, and family seed 16 rose from 0.754 to 0.898. Whether the fix or the load lowered
+were more overloaded, and family seed 16 rose from 0.754 to 0.898, and seed 10
+from -15.1 to 0.921. Whether the fix or the load lowered
 seed 0 is unknown. The fix came from a reporting seed, but has no constant. A later run at epsilon 1 shared
 its machine with other work, admitted only 69% of its rows, and gave 0.838.
 
