@@ -34,6 +34,7 @@ class Outcome(Enum):
     SEQUENCE_EXPIRED = "sequence_expired"  # used, but too old to compare the content
     OVERLOADED = "overloaded"
     STORAGE_FAILED = "storage_failed"
+    OUTCOME_UNKNOWN = "outcome_unknown"  # The write failed, but the next start may recover it.
 
 
 class BatchRequest(Struct, frozen=True, gc=False):
@@ -139,14 +140,15 @@ class Ingest:
             self._answer_batch(self._in_flight.popleft(), counts)
         return True
 
-    def fail_records(self) -> None:
+    def fail_records(self, may_be_recovered: bool) -> None:
         """Refuse every pending record: the unwritten sequences follow the failed ones."""
         failed = self._pending.values()
+        outcome = Outcome.OUTCOME_UNKNOWN if may_be_recovered else Outcome.STORAGE_FAILED
         self._unwritten, self._in_flight, self._pending = [], deque(), {}
         self._pending_row_count = self._pending_request_count = 0
         for pending in failed:
             for on_done, _ in pending.waiters:
-                on_done(self.create_result(Outcome.STORAGE_FAILED, pending.record.producer_id))
+                on_done(self.create_result(outcome, pending.record.producer_id))
 
     def _queue_request(
         self, request: BatchRequest, on_done: ResultCallback, wall_s: float

@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
@@ -19,12 +19,14 @@ from meshwell.storage import (
     FileSystem,
     Ledger,
     StorageError,
+    UncertainWriteError,
     copy_batch_log,
     lock_directory,
     read_record_file,
     write_record_file,
 )
 from meshwell.storage.batch_log import read_checkpoint
+from meshwell.storage.errors import is_write_protected
 from meshwell.storage.records import decode_record, encode_record
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
@@ -47,6 +49,7 @@ class Write(msgspec.Struct):
     task: SegmentTask | Callable[[], None] | None = None  # runs first
     apply_result: Callable[[], None] | None = None  # what `task` returned
     byte_count: int = 0  # of the encoded `records`, once executed
+    may_be_recovered: bool = False  # by the next start, although the write failed
 
     @property
     def operation(self) -> str:
@@ -65,7 +68,7 @@ class LearnerStore:
         self._file_system = file_system
         self._segments = SegmentDirectory(file_system, directory)
         self._marker_path: Path | None = None
-        self._marked_values: tuple[float, int] | None = None
+        self._marked_values: tuple[float, ...] | None = None
         with ExitStack() as stack:
             stack.enter_context(closing(lock_directory(file_system, directory)))
             self._ledger = stack.enter_context(closing(Ledger(file_system, directory)))
@@ -102,7 +105,11 @@ class LearnerStore:
             for segment_id in write.obsolete_segment_ids:
                 self._segments.remove_segment(segment_id)
         elif records:
-            self._batch_log.append(records)
+            try:
+                self._batch_log.append(records)
+            except UncertainWriteError:
+                write.may_be_recovered = True
+                raise
 
     def mark_restored(
         self, settings: LearnerSettings, wall_s: float, other_records: Sequence[LedgerRecord] = ()
@@ -128,15 +135,27 @@ class LearnerStore:
         self._ledger.append(encode_record(record))
 
     def detect_disk_loss(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
-        """Mark the ledger as restored if it is empty although the start marker exists.
+        """Mark the ledger as restored if it is empty, or lacks spend that the start marker shows.
 
         The marker is a copy of a ledger record outside the data directory. It tells a wipe from a
         first start, so that a wiped learner serves no untrained model. No row's privacy needs it.
         """
-        self._marker_path = marker_path
+        self._marker_path, record = marker_path, self._read_last_record()
         is_lost = self._ledger.last_record is None and self._file_system.has_file(marker_path)
+        try:
+            markers = read_start_marker(self._file_system, marker_path)
+        except CorruptionError:  # The next ledger write replaces it.
+            if is_lost:
+                raise
+            return False
+        for marker in markers:
+            self._marked_values = _get_marked_values(marker)
+            # Release 0.3.0 wrote the marker when the settings changed, before it charged them.
+            is_newer = marker.reserved_round > record.reserved_round
+            spend = marker.compute_max_mu_squared() if is_newer else marker.mu_squared
+            is_lost |= spend > record.mu_squared
         if is_lost:
-            self.mark_restored(settings, wall_s, read_start_marker(self._file_system, marker_path))
+            self.mark_restored(settings, wall_s, markers)
         return is_lost
 
     def close(self) -> None:
@@ -147,13 +166,22 @@ class LearnerStore:
         return LedgerRecord() if data is None else decode_ledger_record(data)
 
     def _update_marker(self) -> None:
-        """Keep the two values that no clock gives back. The member directory may be read-only."""
+        """A failure fails the ledger write, unless the member directory is read-only."""
         record = self._read_last_record()
-        values = record.compute_max_mu_squared(), record.round_offset
+        values = _get_marked_values(record)
         if self._marker_path is not None and values != self._marked_values:
-            with suppress(StorageError):
+            try:
                 write_record_file(self._file_system, self._marker_path, encode_record(record))
+            except StorageError as error:
+                if not is_write_protected(error):
+                    raise
+            else:
                 self._marked_values = values
+
+
+def _get_marked_values(record: LedgerRecord) -> tuple[float, ...]:
+    """Return the values that no clock gives back."""
+    return record.mu_squared, record.compute_max_mu_squared(), record.round_offset
 
 
 def read_start_marker(file_system: FileSystem, marker_path: Path) -> list[LedgerRecord]:

@@ -66,7 +66,7 @@ class WriteScheduler:
             self._log_bytes += write.byte_count
             self._publisher.complete_records(is_durable)
             if not is_durable:
-                self._ingest.fail_records()
+                self._ingest.fail_records(write.may_be_recovered)
             elif not self._ingest.apply_durable_records(max_row_count):
                 return False
         self._busy_queues.remove(write.queue)

@@ -54,6 +54,11 @@ REFUSALS = {
     Outcome.SEQUENCE_EXPIRED: (409, "the sequence was used too long ago to compare its rows"),
     Outcome.OVERLOADED: (429, "too many rows are waiting for the disk"),
     Outcome.STORAGE_FAILED: (503, "the write to the batch log failed"),
+    Outcome.OUTCOME_UNKNOWN: (
+        503,
+        "the write to the batch log failed and could not be erased, so a restart may recover the "
+        "batch; send the same rows under the same sequence",
+    ),
 }
 
 T = TypeVar("T")

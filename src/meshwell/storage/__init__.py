@@ -1,11 +1,11 @@
 """Durable logs of opaque bytes: the ledger, and the batch log with its checkpoint.
 
 Every call blocks. Whatever opening returns is durable. After a failed append a log stays usable,
-and once a later append succeeds the failed records never reappear.
+and the failed records never reappear, except after an `UncertainWriteError` with no later success.
 """
 
 from meshwell.storage.batch_log import BATCH_LOG_FORMAT, BatchLog, copy_batch_log
-from meshwell.storage.errors import CorruptionError, StorageError
+from meshwell.storage.errors import CorruptionError, StorageError, UncertainWriteError
 from meshwell.storage.file_system import (
     Closeable,
     File,
@@ -31,6 +31,7 @@ __all__ = [
     "OpenMode",
     "ReadableFile",
     "StorageError",
+    "UncertainWriteError",
     "copy_batch_log",
     "copy_ledger",
     "lock_directory",

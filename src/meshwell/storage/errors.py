@@ -1,5 +1,6 @@
 """Storage failures."""
 
+import errno
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -9,6 +10,10 @@ from meshwell.errors import MeshwellError
 
 class StorageError(MeshwellError):
     """An operation on the data directory failed. Nothing that was confirmed is lost."""
+
+
+class UncertainWriteError(StorageError):
+    """An append failed, and its frame could not be erased. The next start may recover it."""
 
 
 class CorruptionError(StorageError):
@@ -21,6 +26,12 @@ class CorruptionError(StorageError):
 
     def __str__(self) -> str:
         return f"{self.path} is corrupt: {self.reason}"
+
+
+def is_write_protected(error: StorageError) -> bool:
+    """Return whether permissions or a read-only mount caused `error`, and not a fault."""
+    cause = error.__cause__
+    return isinstance(cause, OSError) and cause.errno in (errno.EACCES, errno.EPERM, errno.EROFS)
 
 
 def create_storage_error(operation: str, path: Path, error: OSError) -> StorageError:

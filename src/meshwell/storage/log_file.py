@@ -8,6 +8,7 @@ from pathlib import Path
 from meshwell.storage.errors import (
     CorruptionError,
     StorageError,
+    UncertainWriteError,
     convert_os_errors,
     create_storage_error,
 )
@@ -92,7 +93,7 @@ class LogFile:
                 yield reader
 
     def append(self, payload: bytes) -> None:
-        """Append one frame durably. After a failure, the next append erases this one first."""
+        """Append one frame durably. A failed frame is erased at once, or by the next append."""
         file = self._file
         if file is None:
             raise StorageError(f"cannot append to {self.path}: the log is not open")
@@ -108,11 +109,18 @@ class LogFile:
             self._has_failed_frame = True
             file.write(self._end_offset, frame)
             file.sync()
-            file.write(CONFIRMED_FIELD_OFFSET, encode_confirmed_offset(frame_end_offset))
         except OSError as error:
-            raise create_storage_error("append to", self.path, error) from error
+            failure = create_storage_error("append to", self.path, error)
+            with suppress(OSError):
+                if self._has_failed_frame and self._is_directory_synced:
+                    self._write_zeros(file, self._zeroed_offset)
+            raise (
+                UncertainWriteError(str(failure)) if self._has_failed_frame else failure
+            ) from error
         self._has_failed_frame = False
         self._end_offset = frame_end_offset
+        with suppress(OSError):  # The frame is durable, and the previous offset is also true.
+            file.write(CONFIRMED_FIELD_OFFSET, encode_confirmed_offset(frame_end_offset))
 
     def replace(self, payloads: Iterable[bytes], is_preallocated: bool = False) -> None:
         """Atomically replace the contents. After a failure the log holds the old or the new.
@@ -195,7 +203,7 @@ class LogFile:
     def _write_zeros(self, file: File, end_offset: int) -> None:
         file.write(self._end_offset, bytes(end_offset - self._end_offset))
         file.sync()
-        self._zeroed_offset = end_offset
+        self._zeroed_offset, self._has_failed_frame = end_offset, False
 
     def _sync_directory(self) -> None:
         self._file_system.sync_directory(self.path.parent)

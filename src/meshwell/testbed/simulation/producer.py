@@ -137,7 +137,7 @@ class SimulatedProducer:
             case Outcome.SEQUENCE_GAP | Outcome.SEQUENCE_EXPIRED:
                 self._report_position(batch, result.next_sequence)
                 self.feed.seek_sequence(result.next_sequence)
-            case Outcome.OVERLOADED | Outcome.STORAGE_FAILED:
+            case Outcome.OVERLOADED | Outcome.STORAGE_FAILED | Outcome.OUTCOME_UNKNOWN:
                 self._remaining_batch_count = 0
             case _:
                 self._remaining_batch_count = 0
