@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 
 from meshwell.core import WriteQueue
-from meshwell.core.learner import SharedModel
 from meshwell.features import concatenate_batches
-from meshwell.privacy import id_memory, row_buffer
+from meshwell.privacy import WindowMechanism, id_memory, row_buffer
 from tests.core.network import Network
 
 ADDED_ID = 10**9
@@ -79,7 +78,7 @@ def test_rows_reach_frames_through_the_mechanism_only(tmp_path, monkeypatch, row
     expected = record_frames(tmp_path / "idle", monkeypatch, 0)
     assert record_frames(tmp_path / "shared", monkeypatch, row_count) != expected
     assert record_frames(tmp_path / "local", monkeypatch, row_count, is_local_only=True) == expected
-    monkeypatch.setattr(SharedModel, "add_rows", lambda *_: None)
+    monkeypatch.setattr(WindowMechanism, "add_rows", lambda *_: None)
     assert record_frames(tmp_path / "disconnected", monkeypatch, row_count) == expected
 
 

@@ -232,12 +232,14 @@ def test_clock_jump_in_any_round_discards_the_sums_before_a_window_closes(
     network, monkeypatch, step
 ):
     network.run_rounds(30 + step)
-    shared = network.learners[0]._shared
-    monkeypatch.setattr(shared, "mechanism", Mock(wraps=shared.mechanism))
+    mechanism, calls = network.learners[0]._gate._mechanism, Mock()
+    for name in ("retain_windows", "close_windows"):
+        getattr(calls, name).side_effect = getattr(mechanism, name)
+        monkeypatch.setattr(mechanism, name, getattr(calls, name))
     network.wall_errors_s[0] = 60
     network.run_rounds(CYCLE_ROUND_COUNT)
-    names = [name for name, *_ in shared.mechanism.method_calls]
-    assert names.index("discard_rows") < names.index("close_windows")
+    names = [name for name, *_ in calls.method_calls]
+    assert names.index("retain_windows") < names.index("close_windows")
 
 
 def test_paused_time_is_skipped(network):

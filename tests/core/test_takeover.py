@@ -8,29 +8,32 @@ from tests.core.test_rollback import YEAR_S, list_shared_ids, lose_disk
 
 
 @pytest.mark.parametrize("absence_round_count", [20, 40, 61])
-@pytest.mark.parametrize("cause", ["pause", "isolation"])
-def test_returning_learner_skips_the_rows_that_a_standby_may_have_shared(
-    network, cause, absence_round_count
-):
-    learner, offsets_s = network.learners[0], np.linspace(0, 30, 3_000)
+def test_paused_learner_skips_the_rows_that_a_standby_may_have_shared(network, absence_round_count):
+    offsets_s = np.linspace(0, 30, 3_000)
     due_times_s = network.time_s + DELAY_S + offsets_s
     network.send_rows(network.create_rows(range(1, 3_001), offsets_s))
     network.run_rounds(30)
     absence_start_s = network.time_s
-    if cause == "pause":
-        paused_learners, network.learners = network.learners, {}
-        network.run_rounds(absence_round_count)
-        network.learners = paused_learners
-    else:
-        others = tuple(f"member-{slot}" for slot in range(1, 5))
-        learner.apply_settings(network.create_settings(0, blocked_members=others), network.alliance)
-        network.run_rounds(absence_round_count)
-        learner.apply_settings(network.create_settings(0), network.alliance)
+    paused_learners, network.learners = network.learners, {}
+    network.run_rounds(absence_round_count)
+    network.learners = paused_learners
     return_s = network.time_s
     network.run_rounds(150)
     is_shared = np.isin(np.arange(1, 3_001), list_shared_ids(network))
     assert not is_shared[(due_times_s > absence_start_s) & (due_times_s <= return_s)].any()
     assert is_shared[due_times_s > return_s + 10].all()
+
+
+@pytest.mark.parametrize("absence_round_count", [20, 40, 61])
+def test_isolated_learner_sums_every_row_once(network, absence_round_count):
+    learner, others = network.learners[0], tuple(f"member-{slot}" for slot in range(1, 5))
+    network.send_rows(network.create_rows(range(1, 3_001), np.linspace(0, 30, 3_000)))
+    network.run_rounds(30)
+    learner.apply_settings(network.create_settings(0, blocked_members=others), network.alliance)
+    network.run_rounds(absence_round_count)
+    learner.apply_settings(network.create_settings(0), network.alliance)
+    network.run_rounds(150)
+    assert list_shared_ids(network) == list(range(1, 3_001))
 
 
 @pytest.mark.parametrize("round_count", range(1, 6))

@@ -1,7 +1,5 @@
 """Several members can share a wrong clock, through one host or one time server."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from meshwell.core import Instant, LearnerState
@@ -54,9 +52,8 @@ def test_repairing_the_clocks_one_by_one_repairs_every_schedule(tmp_path, error_
 @pytest.mark.parametrize("lateness_s", [0, 0.07, 0.19])
 def test_start_time_does_not_depend_on_how_late_a_round_runs(lateness_s):
     clock = AgreedClock(0, 0.2, 0, Instant(0, 1_000))
-    round_clock = SimpleNamespace(get_agreed_wall_s=lambda now: now.wall_s)
-    time = clock.read_time(round_clock, Instant(3 + lateness_s, 1_003 + lateness_s))
-    assert time == pytest.approx((1_003, True, 3))
+    time = clock.read_time(Instant(3 + lateness_s, 1_003 + lateness_s), 5_015, [1_000])
+    assert time == pytest.approx((1_003, 1_000 + clock.tolerance_s, True, True))
 
 
 @pytest.mark.parametrize("has_restart", [False, True])

@@ -14,6 +14,7 @@ from meshwell.learning.payload import CODE_VALUES
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.state import StatePart
 from meshwell.learning.windows import MAX_CLOSING_COUNT
+from meshwell.privacy import WindowMechanism
 
 FIELD_SIZE = 4_000
 ROW_SHARES = 1 / np.arange(5, FIELD_SIZE + 5) / np.log(FIELD_SIZE / 4.5)
@@ -31,7 +32,7 @@ def end_cycle(rule, cycle, open_sums, rng):
     sums[2] = np.maximum(sums[2], 1)
     if not rule.end_cycle(windows, AllianceSums(*sums, 1.0)):
         open_sums.fill(0)
-        rule.planner.reset_windows()
+        rule.planner.reset_windows(slice(None))
     rule.plan_cycle(cycle)
     return windows.indexes[windows.is_due]
 
@@ -156,7 +157,7 @@ def test_new_alliance_with_default_delays_is_calibrated_within_20_percent(seed):
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_restart_publishes_an_uncertain_intercept_unchanged(has_checkpoint):
-    arguments = ScheduleSettings(), (1, 3), 1.5, None
+    arguments = ScheduleSettings(), (1, 3), WindowMechanism((1, 3), 1.5, None)
     model = SharedModel(*arguments, None, b"")
     snapshot, checkpoint = model.parameters + 0.1, model.rule.state.encode_part() * has_checkpoint
     restarted = SharedModel(*arguments, snapshot, checkpoint)

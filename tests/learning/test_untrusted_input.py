@@ -8,6 +8,7 @@ from meshwell.learning.averaging import list_columns
 from meshwell.learning.payload import Payload, encode_indexes, encode_payload
 from meshwell.learning.state import EXTRA_COLUMN_COUNT, SharedState
 from meshwell.learning.state_exchange import STATELESS_ADOPTION_TIMEOUT_ROUNDS, StateExchange
+from meshwell.privacy import WindowMechanism
 from tests.core.network import SeededSource
 
 SIZES = (1, 5, 30)
@@ -40,7 +41,9 @@ def test_one_neighbor_cannot_choose_a_state_however_few_others_answer(neighbor_c
 
 
 def create_model():
-    model = SharedModel(ScheduleSettings(), SIZES, 1.5, SeededSource(0), None, b"")
+    model = SharedModel(
+        ScheduleSettings(), SIZES, WindowMechanism(SIZES, 1.5, SeededSource(0)), None, b""
+    )
     model.set_roster(np.full(4, 100.0), np.full(4, 1.5), 0)
     model.run_round(0, [1], True)
     return model

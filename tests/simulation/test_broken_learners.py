@@ -10,7 +10,7 @@ from meshwell.core.round_numbers import RoundNumbers
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
-from meshwell.privacy import RowScheduler, SpendLedger, id_rules
+from meshwell.privacy import RowScheduler, SpendLedger, WindowMechanism, id_rules
 from meshwell.privacy.watermark import Watermark
 from meshwell.storage import BatchLog
 from meshwell.testbed import faults
@@ -83,7 +83,9 @@ def test_replay_into_the_mechanism(expect_violation):
         for record in records:
             if isinstance(record, BatchRecord):
                 rows = record.decode_rows(len(alliance.features.field_sizes))
-                learner._shared.add_rows(rows.indexes, rows.labels)
+                learner._gate._mechanism.add_rows(
+                    learner._shared.weighting, rows.indexes, rows.labels
+                )
 
     message = "without passing the watermark"
     expect_violation("P1", message, Learner, "__init__", replay_everywhere, POWER_LOSS)
@@ -117,10 +119,10 @@ def test_ids_are_not_remembered(expect_violation, part, claim_flags, fault):
 
 
 def test_noise_from_a_fixed_seed(expect_violation):
-    def use_own_source(initialize, model, *arguments):
-        initialize(model, *arguments[:3], SeededRandomSource(0), *arguments[4:])
+    def use_own_source(initialize, mechanism, *arguments):
+        initialize(mechanism, *arguments[:2], SeededRandomSource(0))
 
-    expect_violation("P1", "0 fresh random bytes", SharedModel, "__init__", use_own_source)
+    expect_violation("P1", "0 fresh random bytes", WindowMechanism, "__init__", use_own_source)
 
 
 def test_releases_that_bypass_the_mechanism(expect_violation):
@@ -138,8 +140,9 @@ def test_send_before_sync(expect_violation):
 
 
 def test_less_noise_than_is_charged(expect_violation):
-    def charge_for_double_noise(initialize, ledger, stored, noise_multiplier, *arguments):
-        initialize(ledger, stored, 2 * noise_multiplier, *arguments)
+    def charge_for_double_noise(initialize, ledger, *arguments):
+        initialize(ledger, *arguments)
+        ledger._release_cost /= 4
 
     expect_violation("P2", "but has", SpendLedger, "__init__", charge_for_double_noise)
 

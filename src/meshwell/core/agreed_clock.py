@@ -1,8 +1,14 @@
-"""Turns the clock votes into the time that the watermarks follow."""
+"""Turns the own clock and the neighbors' median into the times that the watermarks follow.
+
+A process begins at the later of the two and advances to the earlier, so the clocks need not agree.
+Without neighbors, their last median continues on the monotonic clock.
+"""
 
 import math
+import statistics
+from collections.abc import Sequence
 
-from meshwell.gossip import Instant, RoundClock
+from meshwell.gossip import Instant
 from meshwell.gossip.clock import TOLERANCE_ROUNDS, TOLERANCE_S
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import RoundTime
@@ -15,30 +21,47 @@ class AgreedClock:
         """`last_agreed_s` is from the ledger, or 0 if it has none."""
         self._genesis_time_s, self.round_interval_s = genesis_time_s, round_interval_s
         self.tolerance_s = max(TOLERANCE_S, TOLERANCE_ROUNDS * round_interval_s)
-        self._offset_s = (last_agreed_s or now.wall_s) - now.monotonic_s
-        self._start_s, self._jump_count = now.monotonic_s, 0
         self._max_gap_s = CYCLE_ROUND_COUNT * round_interval_s + self.tolerance_s
-        self._last_time_s = math.inf  # the last agreed time of this process
+        # Each offset is a wall clock minus the monotonic clock.
+        self._stored_offset_s = (last_agreed_s or now.wall_s) - now.monotonic_s
+        self._neighbor_offset_s: float | None = None
+        self._later_offset_s = -math.inf
+        self.start_monotonic_s = self._last_monotonic_s = now.monotonic_s
+        self._start_s = math.inf
 
-    def detect_jump(self, clock: RoundClock, now: Instant) -> bool:
-        """A jump may be a resumed memory image, so it counts as a new start."""
-        if has_jumped := clock.jump_count != self._jump_count:
-            self._start_s, self._jump_count = now.monotonic_s, clock.jump_count
-        return has_jumped
+    @property
+    def is_agreed(self) -> bool:
+        return self._neighbor_offset_s is not None
 
-    def read_time(self, clock: RoundClock, now: Instant) -> RoundTime:
-        uptime_s = now.monotonic_s - self._start_s
-        if (agreed_s := clock.get_agreed_wall_s(now)) is None:
-            # This time only skips rows. A wall clock that is ahead must not empty the buffer.
-            return RoundTime(min(now.wall_s, now.monotonic_s + self._offset_s), False, uptime_s)
-        self._offset_s = agreed_s - now.monotonic_s
+    def read_time(self, now: Instant, schedule_round: int, votes_s: Sequence[float]) -> RoundTime:
+        """`votes_s` are the offsets of the neighbors' own wall clocks."""
+        own_offset_s, monotonic_s = now.wall_s - now.monotonic_s, now.monotonic_s
+        if votes_s:
+            medians_s = statistics.median_low(votes_s), statistics.median_high(votes_s)
+            self._neighbor_offset_s = min(medians_s, key=lambda vote_s: abs(vote_s - own_offset_s))
+        is_paused = monotonic_s - self._last_monotonic_s > self._max_gap_s
+        self._last_monotonic_s = monotonic_s
+        if self._neighbor_offset_s is None:
+            if is_paused:
+                self.start_monotonic_s = monotonic_s
+            # These times only skip rows, so both take the earlier clock.
+            offset_s = min(own_offset_s, self._stored_offset_s)
+            start_s = self.start_monotonic_s + offset_s + self.tolerance_s
+            return RoundTime(monotonic_s + offset_s, start_s, is_agreed=False)
+        earlier_offset_s, later_offset_s = sorted((own_offset_s, self._neighbor_offset_s))
+        is_resumed = later_offset_s - self._later_offset_s > self.tolerance_s
+        if is_paused or (is_resumed and self._start_s != math.inf):
+            # A standby may have run meanwhile, or this is a memory image, so it is a new start.
+            self.start_monotonic_s, self._start_s = monotonic_s, math.inf
+        self._later_offset_s = later_offset_s
+        # Every reading bounds the start, so a clock that was ahead stops counting once repaired.
+        self._start_s = min(self._start_s, self.start_monotonic_s + later_offset_s)
         # Rounded down to the start of a round, because how late a round runs depends on the load.
         # Votes are in whole milliseconds.
-        round_count = math.floor((agreed_s + 1e-3 - self._genesis_time_s) / self.round_interval_s)
+        age_s = monotonic_s + earlier_offset_s + 1e-3 - self._genesis_time_s
+        round_count = min(  # The schedule follows a forward step only once it has lasted.
+            math.floor(age_s / self.round_interval_s),
+            schedule_round + round(self.tolerance_s / self.round_interval_s),
+        )
         time_s = self._genesis_time_s + round_count * self.round_interval_s
-        if time_s - self._last_time_s > self._max_gap_s:
-            # A standby may have run during the pause or isolation, so `time_s` is a new start.
-            uptime_s = agreed_s - time_s
-            self._start_s = now.monotonic_s - uptime_s
-        self._last_time_s = time_s
-        return RoundTime(time_s, True, uptime_s - (agreed_s - time_s))
+        return RoundTime(time_s, self._start_s + self.tolerance_s, True, is_resumed)

@@ -22,7 +22,7 @@ from meshwell.core.ingest import BatchRequest, Ingest, Outcome, ProducerStatus, 
 from meshwell.core.logged_state import LoggedState, check_identity
 from meshwell.core.peers import Peers
 from meshwell.core.publisher import Snapshot, SnapshotPublisher
-from meshwell.core.records import Checkpoint, Identity
+from meshwell.core.records import Checkpoint, Identity, SharingCheckpoint
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.status import LearnerState, LearnerStatus, LogEvent, PauseReason
@@ -39,9 +39,11 @@ from meshwell.privacy import (
     ALL_PRODUCERS,
     KeyArray,
     RandomSource,
+    ReleaseGate,
     RoundTime,
     RowScheduler,
     SpendLedger,
+    WindowMechanism,
     draw_integer,
 )
 from meshwell.storage import StorageError
@@ -69,6 +71,7 @@ class Learner:
         random_source: RandomSource,
         now: Instant,
         *,
+        create_mechanism: Callable[..., WindowMechanism] = WindowMechanism,
         create_shared_model: Callable[..., SharedModel] = SharedModel,
         create_local_model: Callable[..., LocalModel] = LocalModel,
         on_rows_shared: Callable[[KeyArray, ByteArray], object] | None = None,
@@ -82,7 +85,7 @@ class Learner:
         self._ledger = ledger = SpendLedger(record, noise_multiplier, interval_s)
         self._time = AgreedClock(alliance.genesis_time_s, interval_s, record.agreed_time_s, now)
         tolerance_s = self._time.tolerance_s
-        self._rounds = RoundNumbers(record, round(tolerance_s / interval_s))
+        self._rounds = RoundNumbers(ledger.durable, round(tolerance_s / interval_s))
         scheduler = RowScheduler(
             checkpoint.scheduler,
             ledger,
@@ -92,9 +95,16 @@ class Learner:
             CYCLE_ROUND_COUNT * interval_s,
             random_source,
         )
-        create_model = partial(
-            create_shared_model, alliance.schedule, field_sizes, noise_multiplier, random_source
+        self._gate = ReleaseGate(
+            scheduler,
+            ledger,
+            field_sizes,
+            checkpoint.windows,
+            random_source,
+            create_mechanism,
+            on_rows_shared,
         )
+        create_model = partial(create_shared_model, alliance.schedule, field_sizes, self._gate)
         model = None if checkpoint.snapshot else create_model(None, b"")
         snapshot = model.parameters if model else np.frombuffer(checkpoint.snapshot, "<f4")
         local_model = create_local_model(
@@ -106,7 +116,8 @@ class Learner:
             model = create_model(logged.snapshot.copy(), checkpoint.shared_model)
         if record.is_state_lost:
             model.mark_state_lost()
-        self._shared, self._on_rows_shared = model, on_rows_shared
+        model.load_windows(checkpoint.windows.decode_indexes(), checkpoint.window_plan)
+        self._shared = model
         self._ingest, self._publisher = Ingest(logged, ledger), SnapshotPublisher(logged)
         self._writes = WriteScheduler(ledger, logged, self._ingest, self._publisher)
         self._peers = Peers(alliance.get_member(settings.member_id).slot, model, alliance, now)
@@ -114,7 +125,7 @@ class Learner:
         self.max_frame_bytes = self._peers.max_frame_bytes
         self._random_source = random_source
         self.is_suspended = False  # While the driver sets this, nothing is released.
-        self.next_deadline_s, self._now = now.monotonic_s, now
+        self.next_deadline_s, self._now, self._start = now.monotonic_s, now, now
         self._state = LearnerState.JOINING
         self._pause_reason: PauseReason | None = PauseReason.NOT_ACTIVE
         self._events: list[LogEvent] = []
@@ -123,7 +134,7 @@ class Learner:
         self._has_stored_model = record.reserved_round > 0 and not record.is_state_lost
         self.apply_settings(settings, alliance)
         self.request_checkpoint()  # stores the identity, and bounds replay in a restart loop
-        self._admit_rows(self._read_time(0), is_releasing=False)
+        self._gate.admit_rows(self._read_time(0), model.weighting, is_enabled=False)
         if settings.is_test_member and not record.rollback_id:
             ledger.start_unfenced()
 
@@ -190,11 +201,13 @@ class Learner:
             round_number, is_releasing = self._rounds.take_next_round(), True
         else:
             round_number, is_releasing = self._update_state(bool(neighbor_slots))
+        if is_releasing and round_number is not None:
+            self._gate.start_release(round_number)
         payload, release = shared.run_round(schedule_round, neighbor_slots, is_releasing), b""
         if round_number is not None:
             if is_releasing:
                 release = encode_release(Release(round_number, schedule_round, payload))
-                ledger.commit_release(round_number, release)
+                self._gate.commit_release(release)
             self._publish_snapshot(round_number, bool(neighbor_slots))
         is_contributor = self._state in CONTRIBUTOR_STATES and not self.is_suspended
         frames = peers.create_frames(release, is_contributor)
@@ -223,8 +236,14 @@ class Learner:
 
     def request_checkpoint(self) -> None:
         """Queue a checkpoint, and a ledger record that commits to the last releases."""
-        self._writes.request_checkpoint(self._shared.encode_checkpoint())
+        # A crash loses the rows since the last checkpoint anyway, so shorter windows are not held.
+        self._store_sharing_state(min_round_count=CHECKPOINT_INTERVAL_TICKS)
         self._ledger.request_write()
+
+    def stop_sharing(self) -> None:
+        """Queue the process's last writes. No round may follow."""
+        self._store_sharing_state(min_round_count=0)
+        self._ledger.record_stop(self._rounds.last_used_round)
 
     def take_write(self, queue: WriteQueue) -> Write | None:
         """Return the queue's next write, unless its previous one is still in flight."""
@@ -274,20 +293,41 @@ class Learner:
         self._writes.advance_rounds(round_count)
         if tick >= self._checkpoint_tick:
             self._checkpoint_tick += CHECKPOINT_INTERVAL_TICKS
-            self._writes.request_checkpoint(self._shared.encode_checkpoint())
+            self._store_sharing_state(min_round_count=CHECKPOINT_INTERVAL_TICKS)
         time = self._read_time(round_count)
         round_number = self._select_round_number(time, has_neighbor)
         is_releasing = self._authorize_release(round_number, time)
-        self._admit_rows(time, is_releasing)
+        is_enabled = self.schedule_round > 0 and not self.is_suspended
+        self._gate.admit_rows(time, self._shared.weighting, is_enabled)
         return round_number, is_releasing
 
     def _read_time(self, round_count: int) -> RoundTime:
-        if self._time.detect_jump(self._clock, self._now):
-            self._shared.discard_rows()
-            self._add_event("warning", "clock_jumped", consequence="unreleased sums are discarded")
-        time = self._time.read_time(self._clock, self._now)
-        self._ledger.advance_time(time, self._get_corrected_wall_s(), self._now.wall_s, round_count)
+        now, had_time = self._now, self._time.is_agreed
+        # A learner that is joining may have too few neighbors for their median to mean anything.
+        links = () if self._shared.is_joining else self._peers.overlay.neighbor_links
+        votes_s = [link.clock.wall_offset_s for link in links]
+        time = self._time.read_time(now, self.schedule_round, votes_s)
+        if time.is_resumed and had_time:
+            self._add_event("warning", "clock_jumped", consequence="unstored sums are discarded")
+        uptime_s = now.monotonic_s - self._time.start_monotonic_s
+        wall_s = self._get_corrected_wall_s()
+        self._ledger.advance_time(time, wall_s, now.wall_s, uptime_s, round_count)
+        if (discarded_indexes := self._gate.advance_time(time)) is not None:
+            self._shared.reset_windows(discarded_indexes)
         return time
+
+    def _store_sharing_state(self, min_round_count: int) -> None:
+        """Queue a checkpoint with the windows that stay open for over `min_round_count` rounds."""
+        shared, time = self._shared, self._time
+        round_counts = shared.count_remaining_rounds()
+        # The margin lets a window close as planned, although agreed times fluctuate.
+        margin_s = CYCLE_ROUND_COUNT * time.round_interval_s + time.tolerance_s
+        durations_s = round_counts * time.round_interval_s - margin_s
+        windows = self._gate.store_windows(durations_s * (round_counts > min_round_count))
+        window_plan = shared.encode_windows(windows.decode_indexes())
+        self._writes.request_checkpoint(
+            SharingCheckpoint(shared.encode_checkpoint(), windows, window_plan)
+        )
 
     def _select_round_number(self, time: RoundTime, has_neighbor: bool) -> int | None:
         """Update the state. Return the round's number, if it is unused and durably reserved."""
@@ -295,11 +335,17 @@ class Learner:
         is_searching = self.published_round is None and self._peers.tick <= JOIN_TIMEOUT_TICKS
         is_joining = self._shared.is_joining if has_neighbor else is_searching
         round_number = None
-        if not is_joining:  # by now the neighbors have corrected a wrong clock
-            uptime_rounds = int(time.uptime_s / self._time.round_interval_s)
-            is_unused = rounds.advance_round(self.schedule_round, uptime_rounds)
-            ledger.reserve_ahead(self.schedule_round, rounds.offset, time, has_neighbor)
-            if is_unused and ledger.is_round_reserved(rounds.current_round):
+        if not is_joining or time.is_agreed:  # by now the neighbors have corrected a wrong clock
+            uptime_s = self._now.monotonic_s - self._start.monotonic_s
+            uptime_rounds, base_round = (
+                int(uptime_s / self._time.round_interval_s),
+                self.schedule_round,
+            )
+            if not time.is_agreed and len(self._peers.member_ids) > 1:
+                base_round = rounds.limit_unconfirmed_round(base_round, uptime_rounds)
+            is_unused = rounds.advance_round(base_round, uptime_rounds)
+            ledger.reserve_ahead(base_round, rounds.offset, time, has_neighbor)
+            if is_unused and not is_joining and ledger.is_round_reserved(rounds.current_round):
                 round_number = rounds.current_round
         if self.is_superseded:
             state = LearnerState.SUPERSEDED
@@ -331,19 +377,12 @@ class Learner:
             self._pause_reason = PauseReason.CLOCK_BEHIND_LEDGER
         else:
             self._pause_reason = None
-            if not time.is_agreed:
+            if time.start_s - time.time_s > self._time.tolerance_s + self._time.round_interval_s:
                 self._pause_reason = PauseReason.CLOCK_DISAGREES
             elif self._logged.scheduler.is_behind_watermarks(time):
                 self._pause_reason = PauseReason.CLOCK_BEHIND_LEDGER
             return True
         return False
-
-    def _admit_rows(self, time: RoundTime, is_releasing: bool) -> None:
-        for rows in self._logged.scheduler.take_due_rows(time, is_releasing):
-            labels = rows["label"].copy()
-            self._shared.add_rows(rows["indexes"].copy(), labels)
-            if self._on_rows_shared is not None:
-                self._on_rows_shared(rows["id"].copy(), labels)
 
     def _publish_snapshot(self, round_number: int, has_neighbor: bool) -> None:
         """After a known disk loss, wait for the neighbors' model, if there are other members."""

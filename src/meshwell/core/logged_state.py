@@ -7,7 +7,14 @@ import numpy as np
 
 from meshwell.arrays import Float32Array
 from meshwell.core.producers import ProducerTable
-from meshwell.core.records import BatchRecord, Checkpoint, Identity, LogRecord, SnapshotRecord
+from meshwell.core.records import (
+    BatchRecord,
+    Checkpoint,
+    Identity,
+    LogRecord,
+    SharingCheckpoint,
+    SnapshotRecord,
+)
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import NOT_TRAINED, RowScheduler, SharingCounts
@@ -84,7 +91,7 @@ class LoggedState:
         self.transaction_count += len(labels) - report_count
         self.fraud_report_count += report_count
 
-    def encode_checkpoint(self, shared_model: bytes) -> tuple[bytes, list[int]]:
+    def encode_checkpoint(self, sharing: SharingCheckpoint) -> tuple[bytes, list[int]]:
         """Also return the ids of the segments that only earlier checkpoints refer to."""
         scheduler_state, obsolete_segment_ids = self.scheduler.create_checkpoint()
         checkpoint = Checkpoint(
@@ -94,7 +101,7 @@ class LoggedState:
             self.fraud_report_count,
             self.local_model.encode_state(),
             self.snapshot.astype("<f4", copy=False).tobytes(),
-            shared_model,
-            scheduler_state,
+            scheduler=scheduler_state,
+            **sharing._asdict(),
         )
         return encode_record(checkpoint), obsolete_segment_ids

@@ -1,10 +1,12 @@
 """The contents of the batch log and its checkpoint. Arrays are little-endian bytes."""
 
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 
 from meshwell.features import EncodedBatch
-from meshwell.privacy import SchedulerState, TimedBatch
+from meshwell.privacy import SchedulerState, StoredWindows, TimedBatch
 from meshwell.storage.records import UnixTime
 
 
@@ -58,6 +60,14 @@ class Identity(msgspec.Struct, frozen=True, array_like=True):
     feature_spec_hash: str
 
 
+class SharingCheckpoint(NamedTuple):
+    """The fields of a checkpoint that neighbors can see after a restart."""
+
+    shared_model: bytes
+    windows: StoredWindows
+    window_plan: bytes
+
+
 class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     identity: Identity
     producers: dict[str, ProducerEntry] = {}  # from the least to the most recently used
@@ -67,6 +77,8 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     snapshot: bytes = b""  # float32
     shared_model: bytes = b""  # from `SharedModel.encode_checkpoint`; older than `snapshot`
     scheduler: SchedulerState = SchedulerState()
+    windows: StoredWindows = StoredWindows()  # as old as `shared_model`
+    window_plan: bytes = b""  # from `SharedModel.encode_windows`
 
 
 LogRecord = BatchRecord | SnapshotRecord

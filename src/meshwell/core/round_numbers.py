@@ -1,11 +1,14 @@
 """The numbers of releases and snapshots: the rounds since genesis, so no disk can take them back.
 
-A clock that ran ahead leaves used numbers in the future. Counting then continues from the last one,
-and the ledger keeps the difference as an offset.
+A process that has not heard its neighbors follows its own clock only close to the stored round, so
+one wrong clock uses up few numbers. If the alliance's schedule itself ran far ahead, counting
+continues from the last number, and the ledger keeps the difference as an offset.
 """
 
 from meshwell.privacy import LedgerRecord
 from meshwell.privacy.ledger import RESERVED_ROUND_COUNT
+
+MAX_UNCONFIRMED_ROUND_COUNT = 250  # that the own clock alone may add to the stored round
 
 
 class RoundNumbers:
@@ -21,6 +24,14 @@ class RoundNumbers:
         self.last_used_round = self.current_round = self.last_used_round + 1
         return self.current_round
 
+    def limit_unconfirmed_round(self, schedule_round: int, uptime_rounds: int) -> int:
+        """Return `schedule_round` if it is plausible, or else a round that has surely begun."""
+        stored_round = max(0, self.first_round - self._min_offset - RESERVED_ROUND_COUNT)
+        lead_rounds = schedule_round - stored_round - uptime_rounds
+        if abs(lead_rounds) <= MAX_UNCONFIRMED_ROUND_COUNT or schedule_round <= stored_round == 0:
+            return schedule_round
+        return stored_round + uptime_rounds
+
     def advance_round(self, schedule_round: int, uptime_rounds: int) -> bool:
         """Set `current_round`, and return whether it is unused. It is 0 until genesis."""
         if not self._has_started:
@@ -29,7 +40,9 @@ class RoundNumbers:
             self.last_used_round = max(self.last_used_round, start_round + self._tolerance_rounds)
             self._has_started = True
         gap = self.last_used_round - schedule_round
-        max_wait_rounds = RESERVED_ROUND_COUNT + 2 * self._tolerance_rounds
+        max_wait_rounds = (
+            MAX_UNCONFIRMED_ROUND_COUNT + RESERVED_ROUND_COUNT + 2 * self._tolerance_rounds
+        )
         is_far_behind = self.last_used_round > 0 and gap - self._min_offset > max_wait_rounds
         self.offset = gap + 1 if is_far_behind else self._min_offset
         self.current_round = max(0, schedule_round + self.offset)

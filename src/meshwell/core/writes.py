@@ -3,8 +3,9 @@
 from meshwell.core.ingest import Ingest
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.publisher import SnapshotPublisher
+from meshwell.core.records import SharingCheckpoint
 from meshwell.core.store import Write, WriteQueue
-from meshwell.privacy import SpendLedger
+from meshwell.privacy import SpendLedger, StoredWindows
 
 CHECKPOINT_LOG_BYTES = 10 << 20  # At 1,500 rows/s, the periodic checkpoint comes first.
 RETRY_INTERVAL_ROUNDS = 25  # after a failed checkpoint or segment task
@@ -18,17 +19,17 @@ class WriteScheduler:
         self._busy_queues: set[WriteQueue] = set()
         self._log_bytes = 0
         self._is_checkpoint_due = False
-        self._shared_model = b""
+        self._sharing = SharingCheckpoint(b"", StoredWindows(), b"")
         self._obsolete_segment_ids: list[int] = []
         # For each operation whose last attempt failed, the rounds since.
         self.failure_ages: dict[str, int] = {}
 
-    def request_checkpoint(self, shared_model: bytes) -> None:
+    def request_checkpoint(self, sharing: SharingCheckpoint) -> None:
         """Fix the state that neighbors can see after a restart. A full log keeps the previous one.
 
         Otherwise its age would tell them when the log filled up, which depends on the rows.
         """
-        self._is_checkpoint_due, self._shared_model = True, shared_model
+        self._is_checkpoint_due, self._sharing = True, sharing
 
     def advance_rounds(self, round_count: int) -> None:
         for operation in self.failure_ages:
@@ -79,7 +80,7 @@ class WriteScheduler:
         is_due = self._is_checkpoint_due or self._log_bytes >= CHECKPOINT_LOG_BYTES
         if not is_due or not self._is_attempt_allowed("checkpoint"):
             return None
-        checkpoint, obsolete_ids = self._state.encode_checkpoint(self._shared_model)
+        checkpoint, obsolete_ids = self._state.encode_checkpoint(self._sharing)
         obsolete_ids += self._obsolete_segment_ids
         self._is_checkpoint_due, self._log_bytes, self._obsolete_segment_ids = False, 0, []
         return Write(WriteQueue.BATCH_LOG, [], checkpoint, obsolete_ids)

@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array
+from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.learning.posterior import Observations
 from meshwell.learning.state import SharedState
 from meshwell.learning.windows import CycleWindows
@@ -21,13 +21,19 @@ class CommonErrors:
     def __init__(self, state: SharedState) -> None:
         self._state = state
         self.last_excess = 0.0  # observed over predicted frauds minus 1, shrunk by its noise
-        self.reset_windows()
-
-    def reset_windows(self) -> None:
         # Excess frauds, predicted frauds and noise variance: so far, and at the start
         # of each open window.
         self._totals = np.zeros(3)
         self._start_totals = np.zeros((len(self._state.weights), 3))
+
+    def reset_windows(self, indexes: IntArray | slice) -> None:
+        self._start_totals[indexes] = self._totals
+
+    def get_window_sums(self, indexes: IntArray) -> Float32Array:
+        return (self._totals - self._start_totals[indexes]).T.astype(np.float32)
+
+    def set_window_sums(self, indexes: IntArray, sums: Float32Array) -> None:
+        self._start_totals[indexes] = self._totals - sums.T
 
     def update_ratios(self, windows: CycleWindows, observations: Observations) -> Float32Array:
         """Return observed over predicted frauds of all rows, by window; 1 for an intercept."""

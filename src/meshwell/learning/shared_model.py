@@ -1,11 +1,11 @@
-"""The shared model of one learner: rows and neighbors' payloads in, payloads and snapshots out."""
+"""The shared model of one learner: noised sums and payloads in, payloads and snapshots out."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 
-from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
+from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.learning import payload
 from meshwell.learning.averaging import Averager, Codes, list_columns
 from meshwell.learning.calibration import CERTAIN_VARIANCE
@@ -17,7 +17,7 @@ from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.state import StatePart
 from meshwell.learning.state_exchange import StateExchange, list_sent_indexes
 from meshwell.learning.windows import CycleWindows
-from meshwell.privacy import RandomSource, WindowMechanism
+from meshwell.privacy import RowWeighting, WindowSource
 from meshwell.storage.records import RecordError
 
 MAX_IGNORED_COMMON_EXCESS = 0.35
@@ -39,13 +39,12 @@ class SharedModel:
         self,
         settings: ScheduleSettings,
         field_sizes: Sequence[int],
-        noise_multiplier: float,
-        random_source: RandomSource,
+        source: WindowSource,
         snapshot: Float32Array | None,
         checkpoint: bytes,
     ) -> None:
         """`snapshot` is newer than `checkpoint`, which is empty if no state was stored."""
-        self.mechanism = WindowMechanism(field_sizes, noise_multiplier, random_source)
+        self._source = source
         self.rule = InformationFilter(settings, field_sizes)
         state = self.rule.state
         if checkpoint:
@@ -63,7 +62,7 @@ class SharedModel:
         self.max_state_bytes = state.max_part_bytes
         self.max_payload_bytes = 2 * state.max_part_bytes + 64
         self._exchange = StateExchange(state, has_state=snapshot is not None)
-        self._contribution = MemberWeighting(state.parameter_count, noise_multiplier)
+        self._contribution = MemberWeighting(state.parameter_count, source.noise_multiplier)
         self._has_exposure = bool(checkpoint)
         self._roster_key = b""
         self._inboxes: dict[int, CycleInbox] = {}
@@ -96,13 +95,32 @@ class SharedModel:
             self.rule.set_declared_amplitude(member_limits.declared_amplitude)
             self._has_exposure = True
 
-    def add_rows(self, indexes: IndexArray, labels: ByteArray) -> None:
-        self.mechanism.add_rows(self.rule.planner.weighting, indexes, labels)
+    @property
+    def weighting(self) -> RowWeighting:
+        return self.rule.planner.weighting
 
-    def discard_rows(self) -> None:
-        self.mechanism.discard_rows()
-        self.rule.planner.reset_windows()
-        self.rule.updater.common_errors.reset_windows()
+    def reset_windows(self, indexes: IntArray | slice) -> None:
+        """Record that the source has discarded the rows in these windows."""
+        self.rule.planner.reset_windows(indexes)
+        self.rule.updater.common_errors.reset_windows(indexes)
+
+    def count_remaining_rounds(self) -> IntArray:
+        """Return the rounds for which each open window is planned to stay open."""
+        cycle, step = divmod(self._round or 0, CYCLE_ROUND_COUNT)
+        return self.rule.planner.count_remaining_cycles(cycle) * CYCLE_ROUND_COUNT - step
+
+    def encode_windows(self, indexes: IntArray) -> bytes:
+        """Return what the rule knows about the open windows at `indexes`. It depends on no row."""
+        parts = self.rule.planner, self.rule.updater.common_errors
+        return b"".join(part.get_window_sums(indexes).astype("<f4").tobytes() for part in parts)
+
+    def load_windows(self, indexes: IntArray, data: bytes) -> None:
+        try:
+            sums = np.frombuffer(data, "<f4").reshape(7, len(indexes))
+        except ValueError as error:
+            raise RecordError(f"the stored window plan is malformed: {error}") from error
+        self.rule.planner.set_window_sums(indexes, sums[:4])
+        self.rule.updater.common_errors.set_window_sums(indexes, sums[4:])
 
     def receive_payload(self, slot: int, data: bytes, schedule_round: int) -> None:
         """Raises ValueError if `data` is malformed."""
@@ -157,6 +175,8 @@ class SharedModel:
         if cycle != previous_cycle:
             self._inboxes = {cycle: self._inboxes.get(cycle) or CycleInbox()}
         if self.is_joining:
+            if cycle != previous_cycle:
+                self.rule.planner.end_cycle()  # Rows still enter the open windows.
             return b""
         if previous_step < MERGE_STEP <= end_step:
             self._exchange.merge_parts(inbox.state_parts, neighbor_slots, self._windows is not None)
@@ -173,7 +193,6 @@ class SharedModel:
         return self._start_cycle(cycle, updated_indexes, is_releasing)
 
     def _complete_join(self, cycle: int) -> None:
-        self.discard_rows()
         self.rule.updater.exposures.reset_maturity()
         self.rule.plan_cycle(cycle)
         self._windows = None
@@ -184,7 +203,8 @@ class SharedModel:
         windows, self._windows = self._windows, None
         self.rule.planner.end_cycle()
         if windows is not None and not self.rule.end_cycle(windows, self.averager.get_sums()):
-            self.discard_rows()
+            self._source.discard_rows()
+            self.reset_windows(slice(None))
         if abs(self.rule.updater.common_errors.last_excess) > MAX_IGNORED_COMMON_EXCESS:
             self._contribution.reset_reporting()  # The error is not this member's.
         self.rule.plan_cycle(next_cycle)
@@ -194,7 +214,7 @@ class SharedModel:
     def _start_cycle(self, cycle: int, updated_indexes: IntArray, is_releasing: bool) -> bytes:
         """A learner that does not release adds nothing, and only listens to the averaging."""
         state = self.rule.state
-        self._windows = windows = self.rule.planner.close_windows(cycle)
+        self._windows = windows = self.rule.planner.close_windows(cycle, self._source)
         sums = np.zeros((CHANNEL_COUNT, len(windows.indexes)), np.float32)
         if is_releasing:
             sums[:, windows.is_due] = self._release_sums(windows.select_windows(windows.is_due))
@@ -208,12 +228,12 @@ class SharedModel:
         return encode_payload(Payload(codes, payload.encode_indexes(indexes), part))
 
     def _release_sums(self, due_windows: CycleWindows) -> Float32Array:
-        noised = self.mechanism.close_windows(due_windows.indexes)
+        noised = self._source.close_windows(due_windows.indexes)
         sums, is_plausible = self._contribution.compute_sums(
             noised, due_windows, self.rule.time_scale_cycles
         )
         if not is_plausible:
-            self.mechanism.discard_rows(slice(1, -1))  # all but the intercepts
+            self._source.discard_rows(slice(1, -1))  # all but the intercepts
         return sums
 
     def _update_snapshot(self) -> None:

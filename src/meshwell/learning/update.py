@@ -94,7 +94,7 @@ class StateUpdater:
             state.weights[indexes[is_reset]] = weights[is_reset]
             state.log_exposures[indexes[is_reset]] += full_steps[is_reset]
             state.log_variances[indexes[is_reset]] = np.log(constants.INTERCEPT_PRIOR_VARIANCE)
-            self.common_errors.reset_windows()
+            self.common_errors.reset_windows(slice(None))
             return False
         max_steps = self._compute_max_steps(prior, observations, windows)
         steps = full_steps.clip(-max_steps, max_steps)

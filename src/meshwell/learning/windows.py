@@ -12,7 +12,7 @@ from meshwell.arrays import BoolArray, Float32Array, IntArray
 from meshwell.learning import constants
 from meshwell.learning.fields import INTERCEPTS, Fields
 from meshwell.learning.state import SharedState
-from meshwell.privacy import RowWeighting
+from meshwell.privacy import RowWeighting, WindowSource
 
 # A learner relays the sums of every window that is nearly due, in case others find it due.
 DUE_THRESHOLD, RELAY_THRESHOLD = 0.75, 0.66
@@ -49,8 +49,20 @@ class WindowPlanner:
         self._sums = np.zeros((4, len(state.weights)), np.float32)
         self._cycle_counts, self._volumes, self._odds_sums, self._gain_sums = self._sums
 
-    def reset_windows(self) -> None:
-        self._sums.fill(0)
+    def reset_windows(self, indexes: IntArray | slice) -> None:
+        self._sums[:, indexes] = 0
+
+    def get_window_sums(self, indexes: IntArray) -> Float32Array:
+        return self._sums[:, indexes]
+
+    def set_window_sums(self, indexes: IntArray, sums: Float32Array) -> None:
+        self._sums[:, indexes] = sums
+
+    def count_remaining_cycles(self, cycle: int) -> IntArray:
+        """Return the cycles from `cycle` until each window is due at its present coupling."""
+        exponents = np.ceil(np.log2(DUE_THRESHOLD / self._couplings)).clip(0, 29)
+        lengths = 1 << exponents.astype(np.int64)
+        return np.asarray(lengths - (self._phases + (cycle % 2**30 + 1)) % lengths)
 
     def end_cycle(self) -> None:
         """Record that the open windows have summed one more cycle's rows at `weighting`."""
@@ -91,7 +103,7 @@ class WindowPlanner:
         row_shares = self._fields.sum_values(self._exposures / self._odds) / self._field_exposures
         return -float(np.log(row_shares[1:-1]).sum())
 
-    def close_windows(self, cycle: int) -> CycleWindows:
+    def close_windows(self, cycle: int, source: WindowSource | None = None) -> CycleWindows:
         """Return the windows to average in `cycle`, and start new ones for those that are due."""
         phases = self._phases + (cycle % 2**30 + 1)
         urgencies = (phases & -phases).astype(np.float32) * self._couplings
@@ -100,6 +112,8 @@ class WindowPlanner:
         indexes = np.flatnonzero(is_relayed)
         cycle_counts, volumes, odds_sums, gain_sums = self._sums.take(indexes, axis=1) + 1e-20
         is_due = (urgencies[indexes] >= DUE_THRESHOLD) & (cycle_counts >= 1)
+        if source is not None:
+            is_due &= source.find_closable(indexes)
         self._sums[:, indexes[is_due]] = 0
         odds, field_indexes = (
             self._odds[indexes],

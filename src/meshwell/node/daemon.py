@@ -162,7 +162,7 @@ class Daemon:
 
     async def _write_final_checkpoint(self) -> None:
         if self._failure is None:
-            self._learner.request_checkpoint()
+            self._learner.stop_sharing()
             self._writer.start_writes()
         while self._failure is None and not self._writer.is_idle:
             await asyncio.sleep(SHUTDOWN_POLL_INTERVAL_S)

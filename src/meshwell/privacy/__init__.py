@@ -1,5 +1,6 @@
 """The only path from rows to anything that a learner sends. The proof is in docs/privacy.md."""
 
+from meshwell.privacy.gate import ReleaseGate
 from meshwell.privacy.gaussian import (
     DEFAULT_DELTA,
     calibrate_noise_multiplier,
@@ -9,14 +10,21 @@ from meshwell.privacy.gaussian import (
 )
 from meshwell.privacy.id_rules import NOT_TRAINED
 from meshwell.privacy.id_segments import KeyArray
-from meshwell.privacy.ledger import SpendLedger
+from meshwell.privacy.ledger import ReservationError, SpendLedger
 from meshwell.privacy.ledger_record import (
     ALL_PRODUCERS,
     LedgerRecord,
     decode_ledger_record,
     merge_records,
 )
-from meshwell.privacy.mechanism import COUNT_GAIN, NoisedSums, RowWeighting, WindowMechanism
+from meshwell.privacy.mechanism import (
+    COUNT_GAIN,
+    NoisedSums,
+    RowWeighting,
+    StoredWindows,
+    WindowMechanism,
+    WindowSource,
+)
 from meshwell.privacy.random_source import RandomSource, SystemRandomSource, draw_integer
 from meshwell.privacy.scheduler import RowScheduler, SchedulerState, SharingCounts, TimedBatch
 from meshwell.privacy.watermark import RoundTime
@@ -30,15 +38,19 @@ __all__ = [
     "LedgerRecord",
     "NoisedSums",
     "RandomSource",
+    "ReleaseGate",
+    "ReservationError",
     "RoundTime",
     "RowScheduler",
     "RowWeighting",
     "SchedulerState",
     "SharingCounts",
     "SpendLedger",
+    "StoredWindows",
     "SystemRandomSource",
     "TimedBatch",
     "WindowMechanism",
+    "WindowSource",
     "calibrate_noise_multiplier",
     "compute_epsilon",
     "compute_mu_limit",

@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from meshwell.errors import MeshwellError
 from meshwell.privacy.ledger_record import ALL_PRODUCERS, LedgerRecord
 from meshwell.privacy.watermark import RoundTime
 
@@ -18,13 +19,25 @@ RENEWAL_INTERVAL_ROUNDS = 14
 MAX_UNFENCE_COUNT_PER_RECORD = 8  # keeps a record within its size limit
 
 
+class ReservationError(MeshwellError):
+    """A release was attempted that no durable reservation covers."""
+
+
 class SpendLedger:
     def __init__(
         self, stored: LedgerRecord, noise_multiplier: float, round_interval_s: float
     ) -> None:
         self.durable = stored
+        if stored.stop_round is not None:
+            watermarks_s = stored.used_watermarks_s or stored.watermarks_s
+            self.durable = replace(
+                stored, reserved_round=stored.stop_round, watermarks_s=watermarks_s
+            )
+        self.used_watermarks_s = stored.used_watermarks_s or stored.watermarks_s
         # What the next record will say. It is never behind `durable`.
-        self.draft = replace(stored, noise_multiplier=noise_multiplier, unfenced_producers=())
+        self.draft = replace(
+            stored, noise_multiplier=noise_multiplier, unfenced_producers=(), stop_round=None
+        )
         self.fence_s = stored.fence_s
         self.wall_s = 0.0  # at the latest round, corrected by the neighbors' clocks
         self.last_release_round = stored.last_release_round
@@ -33,7 +46,7 @@ class SpendLedger:
         self._release_cost = noise_multiplier**-2
         self._in_flight: LedgerRecord | None = None
         self._in_flight_round_count = 0
-        self._is_write_due = self._has_uncommitted_release = False
+        self._is_write_due, self._has_uncommitted_release = stored.stop_round is not None, False
         self._release_hash = hashlib.sha256()
         self._unfenced_producers: set[str] = set()
         self._unfence_requests: list[tuple[str, Callable[[bool], object]]] = []
@@ -44,6 +57,18 @@ class SpendLedger:
         """Whether the last write failed, or this one has outlasted the previous reservation."""
         slack_round_count = RESERVED_ROUND_COUNT - RENEWAL_INTERVAL_ROUNDS
         return self.has_failed or self._in_flight_round_count > slack_round_count
+
+    @property
+    def is_open(self) -> bool:
+        """Whether the member may still release, given a reservation."""
+        draft = self.draft
+        is_ended = draft.is_exhausted or draft.overlap_start_s or draft.stop_round is not None
+        return not (is_ended or self.durable.is_exhausted)
+
+    @property
+    def reserved_time_s(self) -> float:
+        """No window that is held beyond this time closes before a further record is durable."""
+        return self.durable.agreed_time_s + 1 + RESERVED_ROUND_COUNT * self._round_interval_s
 
     def update_draft(self, **fields: object) -> None:
         draft = replace(self.draft, **fields)
@@ -56,7 +81,7 @@ class SpendLedger:
         self.update_draft(is_exhausted=mu_squared > self.draft.compute_mu_squared_cap())
 
     def advance_time(
-        self, now: RoundTime, wall_s: float, own_wall_s: float, round_count: int
+        self, now: RoundTime, wall_s: float, own_wall_s: float, uptime_s: float, round_count: int
     ) -> None:
         """Retry a failed write. Fix the fence at this process's start, if the ledger has none.
 
@@ -66,9 +91,10 @@ class SpendLedger:
         self._in_flight_round_count += round_count * (self._in_flight is not None)
         self._is_write_due |= self.has_failed and self._in_flight is None
         if not self.draft.fence_s:
-            latest_s = own_wall_s if now.is_agreed else max(own_wall_s, wall_s)
-            self.fence_s = max(1.0, latest_s - now.uptime_s)
-            if now.is_agreed:
+            is_confirmed = now.is_agreed and now.start_s <= now.time_s
+            latest_s = own_wall_s if is_confirmed else max(own_wall_s, wall_s)
+            self.fence_s = max(1.0, latest_s - uptime_s)
+            if is_confirmed:
                 self.update_draft(fence_s=self.fence_s)
 
     def reserve_ahead(
@@ -87,7 +113,8 @@ class SpendLedger:
             is_due |= end_s - min(map(sum, pairs)) >= 1.5 * RENEWAL_INTERVAL_ROUNDS * interval_s
             if is_due:
                 watermarks_s = tuple(max(old_s, end_s - delay_s) for old_s, delay_s in pairs)
-                self.update_draft(watermarks_s=watermarks_s, agreed_time_s=max(0, int(now.time_s)))
+                agreed_time_s = max(draft.agreed_time_s, int(now.time_s))
+                self.update_draft(watermarks_s=watermarks_s, agreed_time_s=agreed_time_s)
         if is_due:
             reserved_round = max(reserved_round, draft.reserved_round)
             self.update_draft(reserved_round=reserved_round, round_offset=round_offset)
@@ -97,12 +124,21 @@ class SpendLedger:
 
     def is_release_allowed(self, round_number: int) -> bool:
         return (
-            not (self.draft.is_exhausted or self.draft.overlap_start_s or self.durable.is_exhausted)
+            self.is_open
             and self.is_round_reserved(round_number)
             and self._release_cost <= self.durable.mu_squared
         )
 
+    def check_release(self, round_number: int) -> None:
+        if not self.is_release_allowed(round_number):
+            raise ReservationError(f"no durable reservation covers round_number={round_number}")
+        if round_number <= (self.last_release_round or 0):
+            raise ReservationError(
+                f"round_number={round_number} is not after {self.last_release_round or 0}"
+            )
+
     def commit_release(self, round_number: int, release: bytes) -> None:
+        self.check_release(round_number)
         self._release_hash.update(release)
         self.release_count += 1
         self._has_uncommitted_release, self.last_release_round = True, round_number
@@ -119,6 +155,10 @@ class SpendLedger:
         self._unfenced_producers.add(ALL_PRODUCERS)
         self.update_draft(unfenced_producers=(ALL_PRODUCERS,))
 
+    def record_stop(self, last_used_round: int) -> None:
+        """Release nothing more, and hand the rest of the reservation to the next process."""
+        self.update_draft(stop_round=min(last_used_round, self.draft.reserved_round))
+
     def request_write(self) -> None:
         self._is_write_due |= self._has_uncommitted_release
 
@@ -132,6 +172,7 @@ class SpendLedger:
             last_release_round=self.last_release_round,
             release_digest=self._release_hash.digest() if self._has_uncommitted_release else b"",
             wall_s=int(wall_s),
+            used_watermarks_s=self.used_watermarks_s,
             unfenced_producers=self.draft.unfenced_producers
             + tuple(producer_id for producer_id, _ in requests),
         )

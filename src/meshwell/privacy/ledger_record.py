@@ -39,6 +39,11 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     unfenced_producers: tuple[str, ...] = ()  # by this record, until the process ends
     # If not 0, another copy of this member ran from this time on, and this one stopped permanently.
     overlap_start_s: UnixTime = 0.0
+    # Where the watermarks were when the record was made. None before version 3.
+    used_watermarks_s: tuple[UnixTime, UnixTime, UnixTime] | None = None
+    # If set, the process stopped after this round and at `used_watermarks_s`. The next one may use
+    # the rest of the reservation, once it has made a record of its own.
+    stop_round: Count | None = None
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2

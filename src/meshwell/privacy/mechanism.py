@@ -2,13 +2,15 @@
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
+import msgspec
 import numpy as np
 
-from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
+from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.native import _mechanism
 from meshwell.privacy.random_source import RandomSource
+from meshwell.storage.records import RecordError
 
 # The count's part of the norm that a row's gradient leaves. The curvature has the rest.
 COUNT_GAIN = 0.5
@@ -41,6 +43,27 @@ class NoisedSums(NamedTuple):
     counts: Float32Array
 
 
+class StoredWindows(msgspec.Struct, frozen=True, array_like=True):
+    """Open windows in a checkpoint. No process closes one before its hold time."""
+
+    indexes: bytes = b""  # uint32
+    hold_times_s: bytes = b""  # float64
+    sums: bytes = b""  # float64, exact
+
+    def decode_indexes(self) -> IntArray:
+        return np.frombuffer(self.indexes, "<u4").astype(np.int64)
+
+
+class WindowSource(Protocol):
+    """All that the update rule can do with rows."""
+
+    noise_multiplier: float
+
+    def find_closable(self, parameter_indexes: IntArray) -> BoolArray: ...
+    def close_windows(self, parameter_indexes: IntArray) -> NoisedSums: ...
+    def discard_rows(self, parameters: slice = ...) -> None: ...
+
+
 def draw_normals(random_source: RandomSource, count: int) -> Float64Array:
     """Return standard normals by the Box-Muller transform, with a 128-bit uniform per radius."""
     random_bytes = np.empty(24 * math.ceil(count / 2), np.uint8)
@@ -52,15 +75,17 @@ def draw_normals(random_source: RandomSource, count: int) -> Float64Array:
 
 
 class WindowMechanism:
-    """Holds each parameter's exact sums in memory. They leave through `close_windows` alone."""
+    """Holds each parameter's exact sums. They leave the machine through `close_windows` alone."""
 
     def __init__(
         self, field_sizes: Sequence[int], noise_multiplier: float, random_source: RandomSource
     ) -> None:
-        self._noise_multiplier = noise_multiplier
+        self.noise_multiplier = noise_multiplier
         self._random_source = random_source
         self._field_offsets = np.cumsum([0, *field_sizes], dtype=np.int64)
         self._sums = np.zeros((sum(field_sizes) + 1, len(NoisedSums._fields)))
+        self._hold_times_s = np.zeros(len(self._sums))
+        self.time_s = 0.0  # not after the true time, nor after the ledger's reservation
 
     def add_rows(self, weighting: RowWeighting, indexes: IndexArray, labels: ByteArray) -> None:
         """Add each row to the open windows of its parameters.
@@ -85,6 +110,37 @@ class WindowMechanism:
     def discard_rows(self, parameters: slice = slice(None)) -> None:
         self._sums[parameters] = 0
 
+    def store_windows(self, durations_s: Float64Array) -> StoredWindows:
+        """Hold each window for its duration, if that is positive, and return all that are held.
+
+        A hold is replaced only once it has passed. Copies of the same sums thus have the same hold,
+        and only the process that runs at that instant can release them.
+        """
+        is_replaced = (self._hold_times_s <= self.time_s) & (durations_s > 0)
+        self._hold_times_s[is_replaced] = self.time_s + durations_s[is_replaced]
+        indexes = np.flatnonzero(self._hold_times_s > self.time_s)
+        columns = indexes.astype("<u4"), self._hold_times_s[indexes], self._sums[indexes]
+        return StoredWindows(*(column.tobytes() for column in columns))
+
+    def load_windows(self, windows: StoredWindows) -> None:
+        try:
+            indexes = windows.decode_indexes()
+            self._hold_times_s[indexes] = np.frombuffer(windows.hold_times_s, "<f8")
+            self._sums[indexes] = np.frombuffer(windows.sums, "<f8").reshape(
+                -1, self._sums.shape[1]
+            )
+        except (ValueError, IndexError) as error:
+            raise RecordError(f"the stored windows are malformed: {error}") from error
+
+    def retain_windows(self, start_s: float) -> IntArray:
+        """Discard the windows that a process may have closed by `start_s`, and return them."""
+        indexes = np.flatnonzero(~(self._hold_times_s > start_s))
+        self._sums[indexes] = self._hold_times_s[indexes] = 0
+        return indexes
+
+    def find_closable(self, parameter_indexes: IntArray) -> BoolArray:
+        return self._hold_times_s[parameter_indexes] <= self.time_s
+
     def close_windows(self, parameter_indexes: IntArray) -> NoisedSums:
         """Return the noised sums of `parameter_indexes`, and reset them to zero.
 
@@ -92,8 +148,12 @@ class WindowMechanism:
         """
         if (np.diff(parameter_indexes, prepend=-1) <= 0).any():
             raise ValueError("parameter_indexes must increase, or a window could be released twice")
+        if not self.find_closable(parameter_indexes).all():
+            raise ValueError(
+                "parameter_indexes has a held window, which a restart would release too"
+            )
         sums = self._sums[parameter_indexes].T
         self._sums[parameter_indexes] = 0
-        grid_step = self._noise_multiplier / GRID_RESOLUTION
+        grid_step = self.noise_multiplier / GRID_RESOLUTION
         noise = GRID_RESOLUTION * draw_normals(self._random_source, sums.size).reshape(sums.shape)
         return NoisedSums(*(np.rint(sums / grid_step + noise) * grid_step).astype(np.float32))

@@ -40,6 +40,9 @@ LABEL_CODES = {
     RowKind.TRANSACTIONS: bytes([LabelCode.TRANSACTION]),
     RowKind.FRAUD_REPORTS: bytes([LabelCode.FRAUD_REPORT, LabelCode.RETRACTION]),
 }
+# A hash of its id postpones a report by up to this share of its delay, and at most a day. An outage
+# then loses only a part of a file whose reports all have one time.
+REPORT_SPREAD = 1 / 4
 ROW_GROUPS = tuple(RowGroup)
 
 
@@ -102,11 +105,13 @@ class RowScheduler:
         read_ahead_s = 2 * (step_s + tolerance_s)
         self._watermarks: dict[RowKind, Watermark] = {}
         self._buffers: dict[RowKind, RowBuffer] = {}
-        for kind, start_s in zip(RowKind, ledger.durable.watermarks_s, strict=True):
+        for kind, used_s, reserved_s in zip(
+            RowKind, ledger.used_watermarks_s, ledger.durable.watermarks_s, strict=True
+        ):
             buffer_state = state.buffers.get(kind, RowBufferState())
-            self._watermarks[kind] = Watermark(start_s, tolerance_s, step_s)
+            self._watermarks[kind] = Watermark(used_s, reserved_s, tolerance_s, step_s)
             self._buffers[kind] = RowBuffer(
-                buffer_state, self._dtype, start_s, read_ahead_s, directory, create_segment_id
+                buffer_state, self._dtype, used_s, read_ahead_s, directory, create_segment_id
             )
         # Ids expire by the slowest durable watermark, whatever the clocks and delays.
         self._expiry_limit_s = min(ledger.durable.watermarks_s)
@@ -136,12 +141,20 @@ class RowScheduler:
         times, fenced_count = mask_times(
             event_times, rows.transaction_times.tobytes(), id_hashes, ledger.fence_s, latest_s
         )
+        watermark, own_times = self._watermarks[kind], rows.event_times
+        if kind is RowKind.FRAUD_REPORTS:
+            spreads_s = (
+                rows.id_hashes % 2**32 / 2**32 * min(REPORT_SPREAD * watermark.delay_s, DAY_S)
+            )
+            own_times, times = own_times + spreads_s, (np.frombuffer(times) + spreads_s).tobytes()
         if fenced_count and ledger.is_unfenced(producer_id):
-            watermark, own_times = self._watermarks[kind], rows.event_times
-            is_ahead = (watermark.position_s < own_times) & (own_times <= latest_s)
-            has_own_time = ~np.isnan(np.frombuffer(times)) | (is_ahead & (rows.id_hashes != 0))
+            # No row is shared before its own time, at which a later process could share it again.
+            is_ahead = (watermark.position_s < own_times) & (rows.id_hashes != 0)
             random_times = self._draw_times(watermark, len(labels), wall_s)
-            times = np.where(has_own_time, own_times, random_times).tobytes()
+            new_times = np.where(
+                is_ahead | ~np.isnan(np.frombuffer(times)), own_times, random_times
+            )
+            times = np.where(is_ahead & (rows.event_times > latest_s), np.nan, new_times).tobytes()
         if is_local_only or kind is RowKind.FRAUD_REPORTS:
             is_too_old = rows.event_times - rows.transaction_times > MAX_REPORT_DELAY_S
             is_excluded = is_too_old | (rows.labels == LabelCode.RETRACTION) | is_local_only
@@ -183,17 +196,17 @@ class RowScheduler:
             keys = np.frombuffer(id_hashes, np.uint64).tolist()
             for id_hash, label, id_flags in zip(keys, labels, flags, strict=True):
                 if id_flags & REPORT_CLAIMED and label == LabelCode.RETRACTION:
-                    self._retractions[id_hash] = latest_s
+                    self._retractions[id_hash] = latest_s + DAY_S
         return counts, look_up_pairs(rules.training_labels, classes, flags)
 
-    def take_due_rows(self, now: RoundTime, is_releasing: bool) -> list[RowArray]:
+    def take_due_rows(self, now: RoundTime, is_admitting: bool) -> list[RowArray]:
         """Advance the watermarks, and return the rows that enter the mechanism in this round."""
         due_rows, used_times_s = [], []
         reservations_s = self._ledger.durable.watermarks_s
         for (kind, watermark), reserved_s in zip(
             self._watermarks.items(), reservations_s, strict=True
         ):
-            interval_s = watermark.take_interval(now, reserved_s if is_releasing else -np.inf)
+            interval_s = watermark.take_interval(now, reserved_s if is_admitting else -np.inf)
             used_times_s.append(min(watermark.used_until_s, reserved_s))
             if records := self._buffers[kind].take_rows(*interval_s):
                 rows = np.frombuffer(records, self._dtype)
@@ -202,6 +215,8 @@ class RowScheduler:
                 self._counts[kind].shared += len(kept_rows)
                 due_rows.append(kept_rows)
         self._expiry_limit_s = min(used_times_s)
+        first_s, second_s, third_s = used_times_s
+        self._ledger.used_watermarks_s = first_s, second_s, third_s
         return due_rows
 
     def create_task(self) -> SegmentTask | None:

@@ -7,7 +7,8 @@ import msgspec
 
 from meshwell.errors import MeshwellError
 
-RECORD_VERSION = 2
+# Version 3 only appends fields to version 2, so one decoder reads both.
+RECORD_VERSION = 3
 
 Record = TypeVar("Record")
 # Checked on decoding. The bounds leave room for arithmetic, and exclude NaN and infinity.
@@ -32,10 +33,10 @@ def decode_record(
     decode_version_1: Callable[[memoryview], Record],
 ) -> Record:
     version, payload = data[0] if data else RECORD_VERSION, memoryview(data)[1:]
-    if version not in (1, RECORD_VERSION):
+    if version not in range(1, RECORD_VERSION + 1):
         raise RecordError(
             f"a stored record has format version {version}, "
-            f"but this release reads versions 1 and {RECORD_VERSION}"
+            f"but this release reads versions 1 to {RECORD_VERSION}"
         )
     try:
         return decode_version_1(payload) if version == 1 else decoder.decode(payload)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +17,7 @@ from meshwell.gossip import decode_frame, decode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import RandomSource
-from meshwell.privacy.mechanism import NoisedSums, WindowMechanism
+from meshwell.privacy.mechanism import NoisedSums, RowWeighting, WindowMechanism
 from meshwell.storage import LEDGER_FORMAT, CorruptionError, ReadableFile
 from meshwell.storage.frames import FrameReader
 from meshwell.storage.ledger import get_ledger_record
@@ -101,30 +101,27 @@ class _CountingRandomSource:
         self.recorder.random_byte_count += len(buffer)
 
 
-class _CountingMechanism:
-    def __init__(self, mechanism: WindowMechanism, recorder: Recorder) -> None:
-        self._mechanism, self._recorder = mechanism, recorder
+class _RecordingMechanism(WindowMechanism):
+    def __init__(self, recorder: Recorder, *arguments: Any) -> None:
+        field_sizes, recorder.noise_multiplier, source = arguments
+        source = _CountingRandomSource(source, recorder)
+        super().__init__(field_sizes, recorder.noise_multiplier, source)
+        self._recorder = recorder
 
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._mechanism, name)
+    def add_rows(self, weighting: RowWeighting, indexes: IndexArray, labels: ByteArray) -> None:
+        self._recorder.mechanism_row_count += len(labels)
+        super().add_rows(weighting, indexes, labels)
 
     def close_windows(self, parameter_indexes: IntArray) -> NoisedSums:
-        sums = self._mechanism.close_windows(parameter_indexes)
+        sums = super().close_windows(parameter_indexes)
         self._recorder.noised_value_count += sum(map(len, sums))
         return sums
 
 
 class _RecordingSharedModel(SharedModel):
     def __init__(self, recorder: Recorder, *arguments: Any) -> None:
-        schedule, field_sizes, recorder.noise_multiplier, source, *stored_state = arguments
-        source = _CountingRandomSource(source, recorder)
-        super().__init__(schedule, field_sizes, recorder.noise_multiplier, source, *stored_state)
-        self._recorder, recorder.loaded_digest = recorder, zlib.crc32(self.parameters.data)
-        self.mechanism = cast(WindowMechanism, _CountingMechanism(self.mechanism, recorder))
-
-    def add_rows(self, indexes: IndexArray, labels: ByteArray) -> None:
-        self._recorder.mechanism_row_count += len(labels)
-        super().add_rows(indexes, labels)
+        super().__init__(*arguments)
+        recorder.loaded_digest = zlib.crc32(self.parameters.data)
 
 
 class _RecordingLocalModel(LocalModel):
@@ -157,6 +154,7 @@ class RecordingLearner(Learner):
     def __init__(self, recorder: Recorder, *arguments: Any) -> None:
         super().__init__(
             *arguments,
+            create_mechanism=partial(_RecordingMechanism, recorder),
             create_shared_model=partial(_RecordingSharedModel, recorder),
             create_local_model=partial(_RecordingLocalModel, recorder),
             on_rows_shared=recorder.record_shared_rows,

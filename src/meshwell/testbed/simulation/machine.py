@@ -190,7 +190,7 @@ class Machine:
     def _run_process(self, tick: int) -> None:
         if self._get_faults(faults.Outage):
             if self.process is not None:  # The other outages have already ended the process.
-                self.process.learner.request_checkpoint()
+                self.process.learner.stop_sharing()
                 self.process.run_writes(0.0, self._rng)
                 self._end_process()
             return
