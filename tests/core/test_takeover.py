@@ -53,5 +53,7 @@ def test_no_reported_round_falls_after_a_start_with_a_wrong_clock(network, clock
     for _ in range(60):
         rounds += learner.scoring_round, learner.get_status().round
         network.run_rounds(1)
+    assert None not in rounds[40 * (clock_error_s > 0) :]  # A state that seems old waits.
+    rounds = [item for item in rounds if item is not None]
     assert rounds == sorted(rounds)
     assert rounds[0] < rounds[-1] <= learner.published_round

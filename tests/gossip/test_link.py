@@ -46,10 +46,11 @@ def test_answer_without_a_request_is_refused(frame, message):
         Link(0).accept_frame(frame, 0, 0)
 
 
-def test_subscriber_is_not_asked_for_its_state():
+@pytest.mark.parametrize("is_contributor", [False, True])
+def test_subscriber_is_asked_for_its_state_only_if_it_cannot_be_a_neighbor(is_contributor):
     link = Link(0)
-    link.is_recipient = True
-    assert not link.create_frame(Frame(0, 0, 0, 0.0, needs_state=True)).needs_state
+    link.is_recipient, link.frame = True, Frame(1, 0, 0, 0.0, is_contributor)
+    assert link.create_frame(Frame(0, 0, 0, 0.0, needs_state=True)).needs_state != is_contributor
 
 
 @pytest.mark.parametrize("delay_s", [0.001, 0.5])

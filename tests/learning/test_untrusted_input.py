@@ -5,20 +5,27 @@ import pytest
 
 from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings, SharedModel
 from meshwell.learning.averaging import list_columns
-from meshwell.learning.payload import Payload, encode_indexes, encode_payload
+from meshwell.learning.information import Information
+from meshwell.learning.payload import MAX_INFORMATION, Payload, encode_indexes, encode_payload
 from meshwell.learning.state import EXTRA_COLUMN_COUNT, SharedState
-from meshwell.learning.state_exchange import STATELESS_ADOPTION_TIMEOUT_ROUNDS, StateExchange
+from meshwell.learning.state_exchange import (
+    STATELESS_ADOPTION_TIMEOUT_ROUNDS,
+    StateExchange,
+    decode_vote,
+    encode_vote,
+)
 from meshwell.privacy import WindowMechanism
 from tests.core.network import SeededSource
 
 SIZES = (1, 5, 30)
 PARAMETER_COUNT = sum(SIZES)
+HIGHEST_INFORMATION = np.full(3, MAX_INFORMATION)
 
 
 def encode_state(weight):
     state = SharedState(PARAMETER_COUNT)
     state.weights[:] = weight
-    return state.encode_part()
+    return encode_vote(np.zeros(3), state.encode_part())
 
 
 @pytest.mark.parametrize("has_state", [False, True])
@@ -26,7 +33,7 @@ def encode_state(weight):
 def test_one_neighbor_cannot_choose_a_state_however_few_others_answer(neighbor_count, has_state):
     for answer_count in range(1, neighbor_count + 1):
         state, slots = SharedState(PARAMETER_COUNT), range(neighbor_count)
-        exchange = StateExchange(state, has_state)
+        exchange = StateExchange(state, Information(), has_state)
         answers = {slot: encode_state(1 if slot else 15) for slot in range(answer_count)}
         for slot, data in answers.items():
             exchange.receive_state(slot, data)
@@ -35,7 +42,7 @@ def test_one_neighbor_cannot_choose_a_state_however_few_others_answer(neighbor_c
         assert not exchange.is_joining
         expected = 1 if 2 * answer_count > neighbor_count else pytest.approx(0.5, abs=0.5)
         assert state.weights.max() == expected
-        parts = {slot: state.decode_part(data) for slot, data in answers.items()}
+        parts = {slot: decode_vote(state, data) for slot, data in answers.items()}
         exchange.merge_parts(parts, slots, has_vote=False)
         assert state.weights.max() == expected
 
@@ -52,7 +59,8 @@ def create_model():
 def draw_state(rng, indexes):
     choices = rng.choice([-32_768, 32_767, 0, *rng.integers(-32_768, 32_768, 2)], (3, 3))
     codes = [rng.choice(row, len(indexes) + EXTRA_COLUMN_COUNT) for row in choices]
-    return encode_indexes(indexes) + np.array(codes, "<i2").tobytes()
+    part = encode_indexes(indexes) + np.array(codes, "<i2").tobytes()
+    return encode_vote(HIGHEST_INFORMATION, part)
 
 
 def draw_payload(rng):
@@ -66,7 +74,7 @@ def draw_payload(rng):
 @pytest.mark.parametrize("seed", range(30))
 def test_learner_stays_finite_and_recovers_after_all_neighbors_were_dishonest(seed):
     rng, model = np.random.default_rng(seed), create_model()
-    honest_state = model.rule.state.encode_part()
+    honest_state = encode_vote(HIGHEST_INFORMATION, model.rule.state.encode_part())
     expected = model.parameters.copy()
     for schedule_round in range(1, 60 * CYCLE_ROUND_COUNT):
         data, state = draw_payload(rng), draw_state(rng, np.arange(PARAMETER_COUNT))

@@ -38,6 +38,7 @@ from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import (
     ALL_PRODUCERS,
     KeyArray,
+    LedgerRecord,
     RandomSource,
     ReleaseGate,
     RoundTime,
@@ -49,6 +50,8 @@ from meshwell.privacy import (
 from meshwell.storage import StorageError
 
 JOIN_TIMEOUT_TICKS = 15  # without any neighbor, before the stored snapshot is published
+# After a longer downtime, or a larger share of the alliance's age, scores wait for the join too.
+MAX_CURRENT_DOWNTIME_S, MAX_CURRENT_DOWNTIME_SHARE = 60.0, 0.1
 CHECKPOINT_INTERVAL_TICKS = 600
 HEALTHY_STATES = (LearnerState.JOINING, LearnerState.WAITING, LearnerState.ACTIVE)
 CONTRIBUTOR_STATES = (*HEALTHY_STATES, LearnerState.ISOLATED)
@@ -113,7 +116,9 @@ class Learner:
         self._logged = logged = LoggedState(checkpoint, snapshot, scheduler, local_model)
         logged.replay_records(stored.log_records, len(field_sizes))
         if model is None or not np.array_equal(logged.snapshot, snapshot):
-            model = create_model(logged.snapshot.copy(), checkpoint.shared_model)
+            model = create_model(
+                logged.snapshot.copy(), checkpoint.shared_model, logged.snapshot_summary
+            )
         if record.is_state_lost:
             model.mark_state_lost()
         model.load_windows(checkpoint.windows.decode_indexes(), checkpoint.window_plan)
@@ -131,7 +136,7 @@ class Learner:
         self._events: list[LogEvent] = []
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
         self._state_update_tick = 0
-        self._has_stored_model = record.reserved_round > 0 and not record.is_state_lost
+        self._has_current_model = _is_model_current(record, alliance, now)
         self.apply_settings(settings, alliance)
         self.request_checkpoint()  # stores the identity, and bounds replay in a restart loop
         self._gate.admit_rows(self._read_time(0), model.weighting, is_enabled=False)
@@ -150,7 +155,7 @@ class Learner:
     @property
     def scoring_round(self) -> int | None:
         """The round to report with scores of the local model, or None if it must not score."""
-        if self.published_round is None and self._has_stored_model:
+        if self.published_round is None and self._has_current_model:
             return self._rounds.first_round  # The clock is not yet confirmed, and may be ahead.
         return self.published_round
 
@@ -203,12 +208,14 @@ class Learner:
             round_number, is_releasing = self._update_state(bool(neighbor_slots))
         if is_releasing and round_number is not None:
             self._gate.start_release(round_number)
-        payload, release = shared.run_round(schedule_round, neighbor_slots, is_releasing), b""
+        listener_slots = peers.list_listener_slots() if shared.needs_state else ()
+        payload = shared.run_round(schedule_round, neighbor_slots, is_releasing, listener_slots)
+        release = b""
         if round_number is not None:
             if is_releasing:
                 release = encode_release(Release(round_number, schedule_round, payload))
                 self._gate.commit_release(release)
-            self._publish_snapshot(round_number, bool(neighbor_slots))
+            self._publish_snapshot(round_number)
         is_contributor = self._state in CONTRIBUTOR_STATES and not self.is_suspended
         frames = peers.create_frames(release, is_contributor)
         self.next_deadline_s = clock.compute_deadline_s(
@@ -270,11 +277,12 @@ class Learner:
 
     def get_status(self) -> LearnerStatus:
         first_round = min(self._rounds.first_round, self._ledger.durable.reserved_round)
+        is_unmixed = self._state is LearnerState.ACTIVE and not self._shared.is_mixing
         return create_status(
             self._logged,
             self._ledger,
             self._peers,
-            state=self._state,
+            state=LearnerState.ISOLATED if is_unmixed else self._state,
             pause_reason=self._pause_reason,
             round_number=self.published_round or first_round,
             schedule_round=self.schedule_round,
@@ -384,18 +392,28 @@ class Learner:
             return True
         return False
 
-    def _publish_snapshot(self, round_number: int, has_neighbor: bool) -> None:
+    def _publish_snapshot(self, round_number: int) -> None:
         """After a known disk loss, wait for the neighbors' model, if there are other members."""
         if self._ledger.draft.is_state_lost:
             if self.published_round is not None:
                 self._ledger.update_draft(is_state_lost=False)
-            elif not has_neighbor and len(self._peers.member_ids) > 1:
+            elif self._shared.is_state_lost and len(self._peers.member_ids) > 1:
                 return
         shared = self._shared
-        self._publisher.publish_snapshot(round_number, shared.parameters, shared.update_count)
+        self._publisher.publish_snapshot(
+            round_number, shared.parameters, shared.summary, shared.update_count
+        )
 
     def _add_event(self, level: str, name: str, **fields: str | int | float) -> None:
         self._events.append(LogEvent(level, name, fields))
+
+
+def _is_model_current(record: LedgerRecord, alliance: Alliance, now: Instant) -> bool:
+    """Return whether the stored model may score before the neighbors have been asked."""
+    stored_age_s = record.reserved_round * alliance.schedule.round_interval_s
+    downtime_s = now.wall_s - alliance.genesis_time_s - stored_age_s
+    max_downtime_s = min(MAX_CURRENT_DOWNTIME_S, MAX_CURRENT_DOWNTIME_SHARE * stored_age_s)
+    return record.reserved_round > 0 and not record.is_state_lost and downtime_s <= max_downtime_s
 
 
 def _get_identity(settings: LearnerSettings, alliance: Alliance) -> Identity:

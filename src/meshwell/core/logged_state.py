@@ -43,7 +43,7 @@ class LoggedState:
         self.producers = ProducerTable(checkpoint.producers)
         self.transaction_count = checkpoint.transaction_count
         self.fraud_report_count = checkpoint.fraud_report_count
-        self.snapshot = snapshot.copy()
+        self.snapshot, self.snapshot_summary = snapshot.copy(), checkpoint.snapshot_summary
         self.scheduler = scheduler
         self.local_model = local_model
 
@@ -65,6 +65,7 @@ class LoggedState:
     def apply_snapshot(self, record: SnapshotRecord) -> None:
         self.local_model.train_queued_rows()
         self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")
+        self.snapshot_summary = record.summary
 
     def start_batch(
         self, record: BatchRecord, rows: EncodedBatch
@@ -102,6 +103,7 @@ class LoggedState:
             self.local_model.encode_state(),
             self.snapshot.astype("<f4", copy=False).tobytes(),
             scheduler=scheduler_state,
+            snapshot_summary=self.snapshot_summary,
             **sharing._asdict(),
         )
         return encode_record(checkpoint), obsolete_segment_ids

@@ -19,7 +19,7 @@ from meshwell.gossip import (
     decode_release,
     encode_frame,
 )
-from meshwell.learning import SharedModel
+from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
 
 
 class Peers:
@@ -83,6 +83,15 @@ class Peers:
         self.clock.advance_round(now, clocks, is_joining)
         return changes
 
+    def list_listener_slots(self) -> list[int]:
+        """Return the subscribers that release nothing, such as exhausted members."""
+        links = self.overlay.links
+        return [
+            slot
+            for slot in self.overlay.subscriber_slots
+            if slot in links and not links[slot].frame.is_contributor
+        ]
+
     def create_frames(self, release: bytes, is_contributor: bool) -> list[tuple[int, bytes]]:
         links, clock = self.overlay.links, self.clock
         reachability = self.reachability.advance_round(
@@ -90,6 +99,8 @@ class Peers:
             bool(release),
             [link.frame for link in self.overlay.neighbor_links],
         )
+        if clock.schedule_round % CYCLE_ROUND_COUNT == CYCLE_ROUND_COUNT - 1:
+            self._shared.reachable_count = self.reachability.count_members()
         is_state_due = any(link.is_state_due for link in links.values())
         common = Frame(
             sequence=0,

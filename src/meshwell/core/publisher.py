@@ -23,7 +23,7 @@ class SnapshotPublisher:
         self._is_in_flight = False
 
     def publish_snapshot(
-        self, round_number: int, parameters: Float32Array, update_count: int
+        self, round_number: int, parameters: Float32Array, summary: bytes, update_count: int
     ) -> None:
         """`update_count` changes whenever the parameters may have."""
         if self.pending is not None or round_number == self.published_round:
@@ -32,7 +32,7 @@ class SnapshotPublisher:
             self._update_count = update_count
             if len(indexes := np.flatnonzero(parameters != self._state.snapshot)):
                 values = parameters[indexes].astype("<f4").tobytes()
-                record = SnapshotRecord(indexes.astype("<u2").tobytes(), values)
+                record = SnapshotRecord(indexes.astype("<u2").tobytes(), values, summary)
                 self.pending = round_number, record
                 return
         self.published_round = round_number

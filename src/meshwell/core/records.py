@@ -46,6 +46,7 @@ class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
     indexes: bytes  # uint16
     values: bytes  # float32
+    summary: bytes = b""  # `SharedModel.summary`
 
 
 class ProducerEntry(msgspec.Struct, array_like=True):
@@ -79,6 +80,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     scheduler: SchedulerState = SchedulerState()
     windows: StoredWindows = StoredWindows()  # as old as `shared_model`
     window_plan: bytes = b""  # from `SharedModel.encode_windows`
+    snapshot_summary: bytes = b""
 
 
 LogRecord = BatchRecord | SnapshotRecord

@@ -12,7 +12,7 @@ class LearnerState(StrEnum):
     JOINING = "joining"  # collecting the neighbors' state, or waiting for its first round
     WAITING = "waiting"  # before genesis
     ACTIVE = "active"
-    ISOLATED = "isolated"  # hears no contributor
+    ISOLATED = "isolated"  # hears no contributor, or mixes with none
     EXHAUSTED = "exhausted"  # reached its cap; ingests, listens and scores
     STORAGE_FAILED = "storage_failed"  # cannot write its ledger, so it cannot release or publish
     SUPERSEDED = (

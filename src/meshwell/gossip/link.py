@@ -73,7 +73,8 @@ class Link:
         state = common.state if self.is_state_due else None
         if state:
             self._next_state_sequence = self._sent_sequence + STATE_INTERVAL_FRAMES
-        needs_state = common.needs_state and self.is_neighbor
+        is_listener = self.is_recipient and not self.frame.is_contributor
+        needs_state = common.needs_state and (self.is_neighbor or is_listener)
         self._has_requested_state |= needs_state
         is_window_open = self._sent_sequence - self._acknowledged_sequence < SEND_WINDOW_FRAMES
         self._sent_sequence += 1

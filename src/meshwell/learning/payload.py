@@ -1,11 +1,12 @@
 """The bytes that a learner sends in one round of a cycle. docs/algorithm.md has the layout."""
 
+import math
 from typing import Annotated
 
 import msgspec
 import numpy as np
 
-from meshwell.arrays import Float32Array, IntArray
+from meshwell.arrays import Float32Array, Float64Array, IntArray
 
 CHANNEL_COUNT = 3
 # A code is one byte. Its values are 14% apart from about CODE_UNIT up to a million.
@@ -13,11 +14,13 @@ CODE_UNIT, CODES_PER_NEPER = 0.03, 7.0
 CODE_VALUES = (CODE_UNIT * np.sinh((np.arange(256) - 128) / CODES_PER_NEPER)).astype(np.float32)
 CODE_FORMAT = CODE_VALUES, CODE_UNIT, CODES_PER_NEPER
 INDEX_BYTES = 2
+INFORMATION_BYTES, MAX_INFORMATION = 12, 1e12
 
 
 class Payload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     codes: Annotated[bytes, msgspec.Meta(min_length=1)]  # (channel, column)
-    # In a cycle's first round only: the parameters of its columns, and a part of the state.
+    # In a cycle's first round only: the parameters of its columns, and a part of the state
+    # after its information. A learner that knows that it is behind sends no state.
     indexes: bytes | None = None
     state: bytes = b""
 
@@ -51,3 +54,15 @@ def decode_indexes(data: bytes, parameter_count: int) -> IntArray:
     if len(indexes) and (indexes[-1] >= parameter_count or (indexes[1:] <= indexes[:-1]).any()):
         raise ValueError(f"parameter indexes must increase and be below {parameter_count}")
     return indexes
+
+
+def encode_information(information: Float64Array) -> bytes:
+    return information.astype("<f4").tobytes()
+
+
+def decode_information(data: bytes) -> Float64Array:
+    """Decode the start of a state."""
+    values = np.frombuffer(data, "<f4", INFORMATION_BYTES // 4)
+    if not all(0 <= value < math.inf for value in values.tolist()):
+        raise ValueError(f"information is {values.tolist()}, expected finite values of at least 0")
+    return np.minimum(values.astype(np.float64), MAX_INFORMATION)

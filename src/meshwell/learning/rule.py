@@ -42,10 +42,11 @@ class InformationFilter:
         )
         return is_usable
 
+    def compute_time_scale_cycles(self, cycle: int) -> float:
+        return self._settings.compute_time_scale_cycles(cycle, self.state.intercept_index > 0)
+
     def plan_cycle(self, cycle: int) -> None:
-        self.time_scale_cycles = self._settings.compute_time_scale_cycles(
-            cycle, has_late_labels=self.state.intercept_index > 0
-        )
+        self.time_scale_cycles = self.compute_time_scale_cycles(cycle)
         self.planner.plan_cycle(cycle, self.time_scale_cycles)
 
     def compute_snapshot(self) -> Float32Array:

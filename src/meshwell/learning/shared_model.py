@@ -10,12 +10,12 @@ from meshwell.learning import payload
 from meshwell.learning.averaging import Averager, Codes, list_columns
 from meshwell.learning.calibration import CERTAIN_VARIANCE
 from meshwell.learning.contribution import MemberWeighting
+from meshwell.learning.information import RECORD_BYTES, Information, compute_gain
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
-from meshwell.learning.state import StatePart
-from meshwell.learning.state_exchange import StateExchange, list_sent_indexes
+from meshwell.learning.state_exchange import StateExchange, Vote, decode_vote, list_sent_indexes
 from meshwell.learning.windows import CycleWindows
 from meshwell.privacy import RowWeighting, WindowSource
 from meshwell.storage.records import RecordError
@@ -23,6 +23,7 @@ from meshwell.storage.records import RecordError
 MAX_IGNORED_COMMON_EXCESS = 0.35
 MERGE_STEP = CYCLE_ROUND_COUNT - 2  # late, for slow links, and apart from step 0's work
 MIN_REPORTED_LIMITED_SHARE = 0.25
+MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
 
 
 @dataclass
@@ -30,7 +31,7 @@ class CycleInbox:
     """What the neighbors have sent for one cycle, by slot."""
 
     columns: dict[int, IntArray] = field(default_factory=dict)
-    state_parts: dict[int, StatePart] = field(default_factory=dict)
+    state_parts: dict[int, Vote] = field(default_factory=dict)
     codes: dict[tuple[int, int], Codes] = field(default_factory=dict)  # by slot and step
 
 
@@ -42,31 +43,38 @@ class SharedModel:
         source: WindowSource,
         snapshot: Float32Array | None,
         checkpoint: bytes,
+        summary: bytes = b"",
     ) -> None:
-        """`snapshot` is newer than `checkpoint`, which is empty if no state was stored."""
+        """`snapshot` and its `summary` are newer than `checkpoint`, which may be empty."""
         self._source = source
         self.rule = InformationFilter(settings, field_sizes)
         state = self.rule.state
-        if checkpoint:
-            try:
-                state.merge_parts([state.decode_part(checkpoint)], 1, has_vote=False)
-            except ValueError as error:
-                raise RecordError(f"the stored shared model is malformed: {error}") from error
+        is_trained = snapshot is not None and bool(snapshot[1:].any())
+        try:
+            self._information = Information(summary[:RECORD_BYTES], is_trained)
+            for part in filter(None, (checkpoint, summary[RECORD_BYTES:])):
+                state.merge_parts([state.decode_part(part)], 1, has_vote=False)
+        except ValueError as error:
+            raise RecordError(f"the stored shared model is malformed: {error}") from error
         if snapshot is not None and not state.intercept_index:
             state.calibration[2] = np.log(CERTAIN_VARIANCE)  # Publish its intercept as it is.
         if snapshot is not None:
             first_index = 1 if state.intercept_index else 0  # else the intercept is derived
             state.weights[first_index:-1] = snapshot[first_index:]
+            self.rule.plan_cycle(0)
         self.parameters = self.rule.compute_snapshot() if snapshot is None else snapshot
+        self.summary = summary  # the information of `parameters`, and the state of its intercept
         self.update_count = 0
-        self.max_state_bytes = state.max_part_bytes
+        self.max_state_bytes = payload.INFORMATION_BYTES + state.max_part_bytes
         self.max_payload_bytes = 2 * state.max_part_bytes + 64
-        self._exchange = StateExchange(state, has_state=snapshot is not None)
+        self._exchange = StateExchange(state, self._information, has_state=snapshot is not None)
         self._contribution = MemberWeighting(state.parameter_count, source.noise_multiplier)
         self._has_exposure = bool(checkpoint)
         self._roster_key = b""
         self._inboxes: dict[int, CycleInbox] = {}
         self._round: int | None = None
+        self._member_count = self._unmixed_round_count = 0
+        self.reachable_count = 1  # the members that release into this part of the network
         self._windows: CycleWindows | None = None  # those being averaged
 
     @property
@@ -76,6 +84,15 @@ class SharedModel:
     @property
     def needs_state(self) -> bool:
         return self._exchange.needs_state
+
+    @property
+    def is_state_lost(self) -> bool:
+        return self._exchange.is_state_lost
+
+    @property
+    def is_mixing(self) -> bool:
+        """False if no neighbor's payload has fitted the learner's schedule for several cycles."""
+        return self._unmixed_round_count <= MAX_UNMIXED_ROUNDS
 
     def mark_state_lost(self) -> None:
         """The stored state is older than one that was published, so the neighbors' replaces it."""
@@ -91,6 +108,7 @@ class SharedModel:
         member_limits = MemberLimits(declared_rates, noise_multipliers)
         self.averager = Averager(member_limits, own_slot, self.rule.state.parameter_count)
         self._roster_key, self._windows = roster_key, None
+        self._member_count = member_limits.member_count
         if not self._has_exposure:
             self.rule.set_declared_amplitude(member_limits.declared_amplitude)
             self._has_exposure = True
@@ -136,7 +154,8 @@ class SharedModel:
         if message.indexes is not None:
             indexes = payload.decode_indexes(message.indexes, state.parameter_count)
             inbox.columns[slot] = list_columns(indexes, state.parameter_count)
-            inbox.state_parts[slot] = state.decode_part(message.state)
+            if message.state:
+                inbox.state_parts[slot] = decode_vote(state, message.state)
         if (columns := inbox.columns.get(slot)) is not None:
             if len(message.codes) != CHANNEL_COUNT * len(columns):
                 raise ValueError(f"got {len(message.codes)} codes for {len(columns)} columns")
@@ -146,7 +165,7 @@ class SharedModel:
         self._exchange.receive_state(slot, data)
 
     def encode_state(self) -> bytes:
-        return b"" if self.is_joining else self.rule.state.encode_part()
+        return self._exchange.encode_vote()
 
     def encode_checkpoint(self) -> bytes:
         return self.rule.state.encode_part() if self._exchange.has_state else b""
@@ -157,7 +176,11 @@ class SharedModel:
         return slot in self.averager.flows.mixed_slots, share >= MIN_REPORTED_LIMITED_SHARE, share
 
     def run_round(
-        self, schedule_round: int, neighbor_slots: Sequence[int], is_releasing: bool
+        self,
+        schedule_round: int,
+        neighbor_slots: Sequence[int],
+        is_releasing: bool,
+        listener_slots: Sequence[int] = (),
     ) -> bytes:
         """Return the round's payload. It is empty if the learner missed the cycle's first round."""
         previous_round = schedule_round - 1 if self._round is None else self._round
@@ -165,11 +188,16 @@ class SharedModel:
             return b""
         self._round = schedule_round
         cycle, step = divmod(schedule_round, CYCLE_ROUND_COUNT)
-        if self._exchange.advance_rounds(abs(schedule_round - previous_round), neighbor_slots):
+        previous_cycle, previous_step = divmod(previous_round, CYCLE_ROUND_COUNT)
+        if cycle != previous_cycle or self.is_joining:
+            self._information.set_cycle(cycle, self.rule.compute_time_scale_cycles(cycle))
+            self._exchange.start_cycle(cycle, self.reachable_count)
+        round_count = abs(schedule_round - previous_round)
+        self._unmixed_round_count = (self._unmixed_round_count + 1) * is_releasing
+        if self._exchange.advance_rounds(round_count, neighbor_slots, listener_slots):
             self._complete_join(cycle)
         if not neighbor_slots or not 0 < schedule_round - previous_round <= CYCLE_ROUND_COUNT:
             self._windows = None
-        previous_cycle, previous_step = divmod(previous_round, CYCLE_ROUND_COUNT)
         end_step = step if cycle == previous_cycle else CYCLE_ROUND_COUNT
         inbox, codes = self._inboxes.get(previous_cycle) or CycleInbox(), b""
         if cycle != previous_cycle:
@@ -183,7 +211,9 @@ class SharedModel:
         if self._windows is not None:
             keys = [key for slot in neighbor_slots if (key := (slot, end_step - 1)) in inbox.codes]
             codes = self.averager.mix_step(end_step - 1, {key[0]: inbox.codes[key] for key in keys})
-            if not (keys or is_releasing):
+            if keys:
+                self._unmixed_round_count = 0
+            elif not is_releasing:
                 self._windows = None
         if cycle == previous_cycle:
             return encode_payload(Payload(codes)) if codes and is_releasing else b""
@@ -193,6 +223,9 @@ class SharedModel:
         return self._start_cycle(cycle, updated_indexes, is_releasing)
 
     def _complete_join(self, cycle: int) -> None:
+        outdated_indexes = self.rule.planner.list_outdated_windows()
+        self._source.discard_rows(outdated_indexes)
+        self.reset_windows(outdated_indexes)
         self.rule.updater.exposures.reset_maturity()
         self.rule.plan_cycle(cycle)
         self._windows = None
@@ -202,14 +235,21 @@ class SharedModel:
         """Return the parameters that the cycle updated."""
         windows, self._windows = self._windows, None
         self.rule.planner.end_cycle()
-        if windows is not None and not self.rule.end_cycle(windows, self.averager.get_sums()):
-            self._source.discard_rows()
-            self.reset_windows(slice(None))
+        if windows is not None and not self._exchange.is_ahead_of_majority:
+            self._apply_sums(windows)
         if abs(self.rule.updater.common_errors.last_excess) > MAX_IGNORED_COMMON_EXCESS:
             self._contribution.reset_reporting()  # The error is not this member's.
         self.rule.plan_cycle(next_cycle)
         self._update_snapshot()
         return np.zeros(0, np.int64) if windows is None else windows.indexes
+
+    def _apply_sums(self, windows: CycleWindows) -> None:
+        sums = self.averager.get_sums()
+        is_alliance_split = self._member_count - self.reachable_count >= 2
+        self._information.add_gain(compute_gain(windows, sums), is_alliance_split)
+        if not self.rule.end_cycle(windows, sums):
+            self._source.discard_rows()
+            self.reset_windows(slice(None))
 
     def _start_cycle(self, cycle: int, updated_indexes: IntArray, is_releasing: bool) -> bytes:
         """A learner that does not release adds nothing, and only listens to the averaging."""
@@ -224,7 +264,7 @@ class SharedModel:
         codes = self.averager.start_cycle(columns, sums, windows.amplitudes, durations)
         if not is_releasing:
             return b""
-        part = state.encode_part(list_sent_indexes(state, updated_indexes, cycle))
+        part = self._exchange.encode_vote(list_sent_indexes(state, updated_indexes, cycle))
         return encode_payload(Payload(codes, payload.encode_indexes(indexes), part))
 
     def _release_sums(self, due_windows: CycleWindows) -> Float32Array:
@@ -238,4 +278,6 @@ class SharedModel:
 
     def _update_snapshot(self) -> None:
         self.parameters = self.rule.compute_snapshot()
+        intercepts = self.rule.state.encode_part(np.zeros(1, np.int64))
+        self.summary = self._information.encode_record() + intercepts
         self.update_count += 1

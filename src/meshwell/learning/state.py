@@ -66,16 +66,20 @@ class SharedState:
         codes = np.frombuffer(data, "<i2", offset=INDEX_BYTES * index_count).reshape(3, -1)
         return StatePart(np.concatenate([indexes, self._extra_columns]), codes)
 
-    def merge_parts(self, parts: Sequence[StatePart], quorum: int, has_vote: bool) -> Float32Array:
+    def merge_parts(
+        self, parts: Sequence[StatePart], quorum: int, has_vote: bool, is_bridging: bool = False
+    ) -> Float32Array:
         """Move each column that `quorum` parts include to the mean of its middle third of votes.
 
-        With `has_vote`, the present value is one of them. Return the changes of the weights.
+        With `has_vote`, the present value is one of them. With `is_bridging`, only the two extreme
+        votes are left out, so that two clusters cannot stay apart. Return the weights' changes.
         """
         counts = np.bincount(np.concatenate([part.columns for part in parts]))
         columns = np.flatnonzero(counts >= quorum)
         own_codes, vote_count = self._compute_codes(columns), len(parts) + has_vote
         means = own_codes.copy()
-        _averaging.compute_trimmed_means(means, columns, list(parts), vote_count, vote_count // 3)
+        trimmed_count = min(vote_count // 3, 1 if is_bridging else vote_count)
+        _averaging.compute_trimmed_means(means, columns, list(parts), vote_count, trimmed_count)
         kinds = np.zeros(len(columns), np.int64)
         kinds[0], kinds[-2:] = columns[0] == 0, (1, 2)
         means = means.clip(MIN_CODES.take(kinds, axis=1), MAX_CODES.take(kinds, axis=1))

@@ -1,11 +1,14 @@
-"""When a learner merges its neighbors' states, and when it asks for all of them."""
+"""When a learner merges, adopts or refuses its neighbors' states. See docs/algorithm.md."""
 
 import math
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import IntArray
+from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.learning.information import Information, is_ahead
+from meshwell.learning.payload import INFORMATION_BYTES, decode_information, encode_information
 from meshwell.learning.state import SharedState, StatePart
 
 ROTATION_CYCLE_COUNT = 64  # in which every parameter's state is sent at least once
@@ -13,7 +16,7 @@ ROTATED_COUNT = 320  # per cycle at most, unless that would take longer
 ALWAYS_SENT_EXPOSURE = 0.1  # One with half as much is sent in every second cycle, and so on.
 ADOPTION_QUORUM = 3
 # Rounds with a neighbor but no quorum before a learner continues with what it has. One without a
-# stored state waits longer, so that after a general restart it is not the one that others adopt.
+# stored state waits longer, so that after a general restart it gets the others' state first.
 ADOPTION_TIMEOUT_ROUNDS, STATELESS_ADOPTION_TIMEOUT_ROUNDS = 8, 14
 # One that lost its disk continues without adopting only after this. Every member may have lost it.
 LOST_STATE_TIMEOUT_ROUNDS = 40
@@ -21,6 +24,16 @@ MAX_ISOLATED_ROUNDS = 25  # after this the state counts as old
 # A merge that moves this many weights this far shows that the other weights differ too.
 DISAGREEMENT_COUNT, DISAGREEMENT_LOGITS = 24, 0.08
 MIN_REQUEST_INTERVAL_CYCLES = 8
+# For this long after its own or other members' return, a learner may adopt from a minority.
+RECOVERY_CYCLE_COUNT = 24
+RECOVERY_REQUEST_INTERVAL_CYCLES = 3
+FIRST_RECOVERY_CYCLE = 4  # Before it, nobody can have missed anything.
+UNDO_TIMEOUT_CYCLES = 12  # in which most neighbors do not follow an adoption
+
+
+class Vote(NamedTuple):
+    information: Float64Array
+    part: StatePart
 
 
 def list_sent_indexes(state: SharedState, updated_indexes: IntArray, cycle: int) -> IntArray:
@@ -34,65 +47,149 @@ def list_sent_indexes(state: SharedState, updated_indexes: IntArray, cycle: int)
     return np.flatnonzero(is_sent[:-1])
 
 
+def encode_vote(information: Float64Array, part: bytes) -> bytes:
+    return encode_information(information) + part
+
+
+def decode_vote(state: SharedState, data: bytes) -> Vote:
+    """Raises ValueError if `data` is malformed."""
+    return Vote(decode_information(data), state.decode_part(data[INFORMATION_BYTES:]))
+
+
 class StateExchange:
-    def __init__(self, state: SharedState, has_state: bool) -> None:
-        self._state, self.has_state = state, has_state
+    def __init__(self, state: SharedState, information: Information, has_state: bool) -> None:
+        self._state, self._information, self.has_state = state, information, has_state
         self.is_joining = self.needs_state = True
-        self.is_state_lost = False
-        self._full_states: dict[int, StatePart] = {}
-        self._waiting_round_count = self._isolated_round_count = self._cycles_until_request = 0
+        self.is_state_lost = self.is_behind = False
+        # Whether most neighbors are clearly behind, so that their sums are those of another model.
+        self.is_ahead_of_majority = False
+        self._full_states: dict[int, Vote] = {}
+        self._waiting_round_count = self._isolated_round_count = self._cycles_since_request = 0
+        self._recovery_cycle_count = self._unconfirmed_cycle_count = self._reachable_count = 0
+
+    def encode_vote(self, indexes: IntArray | None = None) -> bytes:
+        """Return the state at `indexes`, or nothing while the learner may be behind."""
+        if self.is_joining or self.is_behind:
+            return b""
+        return encode_vote(self._information.total, self._state.encode_part(indexes))
 
     def receive_state(self, slot: int, data: bytes) -> None:
         if data:
-            self._full_states[slot] = self._state.decode_part(data)
+            self._full_states[slot] = decode_vote(self._state, data)
 
-    def advance_rounds(self, round_count: int, neighbor_slots: Sequence[int]) -> bool:
-        """Return whether the learner has just joined. Skipped rounds count as isolation."""
+    def start_cycle(self, cycle: int, reachable_count: int) -> None:
+        self._cycles_since_request += 1
+        self._recovery_cycle_count = max(0, self._recovery_cycle_count - 1)
+        returned_count = reachable_count - self._reachable_count
+        has_missed = self.is_joining or returned_count >= self._get_min_minority_count()
+        if has_missed and cycle >= FIRST_RECOVERY_CYCLE:
+            self._recovery_cycle_count = RECOVERY_CYCLE_COUNT
+        self._reachable_count = reachable_count
+
+    def advance_rounds(
+        self, round_count: int, neighbor_slots: Sequence[int], listener_slots: Sequence[int] = ()
+    ) -> bool:
+        """Return whether the learner has just joined or adopted. Skipped rounds count as isolation.
+
+        `listener_slots` are linked members that release nothing, but may have a state.
+        """
         self._isolated_round_count += round_count
         if self._isolated_round_count > MAX_ISOLATED_ROUNDS:
             self.is_joining = self.needs_state = True
             self._waiting_round_count, self._full_states = 0, {}
-        if not neighbor_slots:
+        if not (neighbor_slots or listener_slots):
             return False
         self._isolated_round_count = 0
-        was_joining = self.is_joining
-        if self.needs_state:
-            self._merge_full_states(neighbor_slots)
-        return was_joining and not self.is_joining
+        if not self.needs_state:
+            return False
+        return self._merge_full_states(neighbor_slots or listener_slots, listener_slots)
 
     def merge_parts(
-        self, parts: Mapping[int, StatePart], neighbor_slots: Sequence[int], has_vote: bool
+        self, parts: Mapping[int, Vote], neighbor_slots: Sequence[int], has_vote: bool
     ) -> None:
         """Merge one cycle's parts, by slot. A minority of the neighbors changes nothing."""
-        votes = [parts[slot] for slot in neighbor_slots if slot in parts]
-        self._cycles_until_request -= 1
-        if 2 * len(votes) <= len(neighbor_slots):
-            return
-        changes = self._state.merge_parts(votes, len(votes) // 2 + 1, has_vote or len(votes) < 3)
-        moved_count = np.count_nonzero(np.abs(changes) > DISAGREEMENT_LOGITS)
-        if moved_count >= DISAGREEMENT_COUNT and self._cycles_until_request <= 0:
-            self.needs_state = True
+        votes, refused_votes = self._split_votes(parts, neighbor_slots)
+        self.is_ahead_of_majority = 2 * len(refused_votes) > len(neighbor_slots)
+        self._undo_unconfirmed_adoption(refused_votes, len(neighbor_slots))
+        if self._select_leading_votes(votes, len(neighbor_slots)):
+            self.is_behind = self.needs_state = True
+        elif 2 * len(votes) > len(neighbor_slots):
+            changes = self._merge_votes(votes, has_vote or len(votes) < ADOPTION_QUORUM)
+            moved_count = np.count_nonzero(np.abs(changes) > DISAGREEMENT_LOGITS)
+            interval = MIN_REQUEST_INTERVAL_CYCLES
+            if self._recovery_cycle_count:
+                interval = RECOVERY_REQUEST_INTERVAL_CYCLES
+            if moved_count >= DISAGREEMENT_COUNT and self._cycles_since_request >= interval:
+                self.needs_state = True
 
-    def _merge_full_states(self, neighbor_slots: Sequence[int]) -> None:
+    def _get_min_minority_count(self) -> int:
+        return 1 if self._information.is_deficient else 2
+
+    def _split_votes(
+        self, votes: Mapping[int, Vote], slots: Sequence[int]
+    ) -> tuple[list[Vote], list[Vote]]:
+        """Return the votes of `slots` that count, and those with clearly less information."""
+        groups: tuple[list[Vote], list[Vote]] = [], []
+        for vote in filter(None, map(votes.get, slots)):
+            groups[is_ahead(self._information.total, vote.information)].append(vote)
+        return groups
+
+    def _select_leading_votes(self, votes: Sequence[Vote], neighbor_count: int) -> list[Vote]:
+        """Return the votes with clearly more information, if they are too many to be a lie."""
+        leading = [vote for vote in votes if is_ahead(vote.information, self._information.total)]
+        min_count = neighbor_count // 2 + 1
+        if self._recovery_cycle_count:
+            min_count = min(min_count, self._get_min_minority_count())
+        return leading if len(leading) >= min_count else []
+
+    def _undo_unconfirmed_adoption(self, refused: Sequence[Vote], neighbor_count: int) -> None:
+        """Follow a lasting majority if it has all the information that the learner gathered."""
+        information = self._information
+        count = sum(not is_ahead(information.gathered, vote.information) for vote in refused)
+        is_outvoted = 2 * count > neighbor_count
+        self._unconfirmed_cycle_count = (self._unconfirmed_cycle_count + 1) * is_outvoted
+        if self._unconfirmed_cycle_count >= UNDO_TIMEOUT_CYCLES:
+            information.set_total(np.minimum(information.total, information.gathered))
+            self.is_behind = self.needs_state = True
+            self._recovery_cycle_count = 0
+
+    def _merge_votes(self, votes: Sequence[Vote], has_vote: bool) -> Float32Array:
+        """Return the changes of the weights."""
+        totals = [vote.information for vote in votes] + [self._information.total] * has_vote
+        self._information.set_total(np.sort(totals, axis=0)[(len(totals) - 1) // 2])
+        parts, is_bridging = (
+            [vote.part for vote in votes],
+            has_vote and self._recovery_cycle_count > 0,
+        )
+        return self._state.merge_parts(parts, len(parts) // 2 + 1, has_vote, is_bridging)
+
+    def _merge_full_states(self, slots: Sequence[int], listener_slots: Sequence[int]) -> bool:
         self._waiting_round_count += 1
-        votes = [self._full_states[slot] for slot in neighbor_slots if slot in self._full_states]
-        has_majority = 2 * len(votes) > len(neighbor_slots)
-        has_quorum = len(votes) == len(neighbor_slots) or (
-            has_majority and len(votes) >= ADOPTION_QUORUM and self._waiting_round_count > 3
+        votes, refused_votes = self._split_votes(self._full_states, slots)
+        leading_votes = self._select_leading_votes(votes, len(slots))
+        answer_count = len(votes) + len(refused_votes)
+        has_quorum = answer_count >= ADOPTION_QUORUM and (
+            answer_count == len(slots)
+            or (2 * len(leading_votes or votes) > len(slots) and self._waiting_round_count > 3)
         )
         is_current = self.has_state and not self.is_state_lost
         timeout = ADOPTION_TIMEOUT_ROUNDS if is_current else STATELESS_ADOPTION_TIMEOUT_ROUNDS
-        if (not has_quorum or len(votes) < ADOPTION_QUORUM) and self._waiting_round_count < timeout:
-            return
-        if has_majority:
-            # Between two votes the learner's own decides, or either could choose the result.
-            is_sole_source = len(votes) == 1 and not is_current
-            is_replaced = self.is_joining and (len(votes) >= ADOPTION_QUORUM or is_sole_source)
-            self._state.merge_parts(votes, len(votes) // 2 + 1, has_vote=not is_replaced)
-        elif len(votes) >= 2 and not is_current:  # many new members join a few trained ones
-            self._state.merge_parts(votes, 2, has_vote=True)
+        if not has_quorum and self._waiting_round_count < timeout:
+            return False
+        if not leading_votes and self._recovery_cycle_count and self._information.is_deficient:
+            listener_votes, _ = self._split_votes(self._full_states, listener_slots)
+            leading_votes = self._select_leading_votes(listener_votes, len(slots))
+        was_replaced = self.is_joining or self.is_behind
+        # Between two votes the learner's own decides, or either could choose the result.
+        if leading_votes:
+            self._merge_votes(leading_votes, has_vote=len(leading_votes) == 2)
+        elif 2 * len(votes) > len(slots):
+            is_sufficient = len(votes) >= ADOPTION_QUORUM or (len(votes) == 1 and not is_current)
+            self._merge_votes(votes, has_vote=not (was_replaced and is_sufficient))
         elif self.is_state_lost and self._waiting_round_count < LOST_STATE_TIMEOUT_ROUNDS:
-            return
-        self.is_joining = self.needs_state = self.is_state_lost = False
+            return False
+        self.is_joining = self.needs_state = self.is_state_lost = self.is_behind = False
         self.has_state, self._waiting_round_count, self._full_states = True, 0, {}
-        self._cycles_until_request = MIN_REQUEST_INTERVAL_CYCLES
+        self._cycles_since_request = 0
+        self.is_ahead_of_majority = 2 * len(refused_votes) > len(slots)
+        return was_replaced or bool(leading_votes)

@@ -19,6 +19,7 @@ DUE_THRESHOLD, RELAY_THRESHOLD = 0.75, 0.66
 MAX_CLOSING_COUNT = 500  # per cycle, apart from the windows that reach their greatest length
 MAX_INTERCEPT_WINDOW_CYCLES = 64
 MAX_CURVATURE_CLIP = 0.4
+MAX_OUTDATED_BIAS = 0.5  # of a window's score, over the deviation of the alliance's noise
 
 
 class CycleWindows(NamedTuple):
@@ -97,6 +98,22 @@ class WindowPlanner:
         clips += constants.CURVATURE_CLIP_PER_AMPLITUDE * amplitudes
         gains = 1 / np.minimum(clips, MAX_CURVATURE_CLIP)
         self.weighting = RowWeighting(state.weights.copy(), np.sqrt(demands), gains)
+
+    def list_outdated_windows(self) -> IntArray:
+        """Return the open windows in which the change since the last plan exceeds the noise.
+
+        Their rows were summed at another model, so they would correct its errors a second time.
+        """
+        changes = self._state.weights - self.weighting.weights
+        changes[-1 if self._state.intercept_index == 0 else 0] = 0
+        exposures = np.exp(self._state.log_exposures)
+        squares = self._fields.sum_values(exposures * changes**2) / self._fields.sum_values(
+            exposures
+        )
+        exposures[INTERCEPTS] = 1
+        return np.flatnonzero(
+            self._volumes * exposures * np.sqrt(squares.sum()) > MAX_OUTDATED_BIAS
+        )
 
     def estimate_mean_logit(self) -> float:
         """Return the log of the factor by which all weights but the intercept raise mean odds."""

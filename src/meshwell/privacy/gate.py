@@ -79,7 +79,7 @@ class ReleaseGate:
             raise ReservationError("commit_release was called outside a release")
         self._ledger.commit_release(round_number, release)
 
-    def discard_rows(self, parameters: slice = slice(None)) -> None:
+    def discard_rows(self, parameters: IntArray | slice = slice(None)) -> None:
         self._mechanism.discard_rows(parameters)
 
     def store_windows(self, durations_s: Float64Array) -> StoredWindows:

@@ -61,7 +61,7 @@ class WindowSource(Protocol):
 
     def find_closable(self, parameter_indexes: IntArray) -> BoolArray: ...
     def close_windows(self, parameter_indexes: IntArray) -> NoisedSums: ...
-    def discard_rows(self, parameters: slice = ...) -> None: ...
+    def discard_rows(self, parameters: IntArray | slice = ...) -> None: ...
 
 
 def draw_normals(random_source: RandomSource, count: int) -> Float64Array:
@@ -107,7 +107,7 @@ class WindowMechanism:
             TRANSACTION_SIDE_NORM,
         )
 
-    def discard_rows(self, parameters: slice = slice(None)) -> None:
+    def discard_rows(self, parameters: IntArray | slice = slice(None)) -> None:
         self._sums[parameters] = 0
 
     def store_windows(self, durations_s: Float64Array) -> StoredWindows:

@@ -18,6 +18,7 @@ from meshwell.learning import CYCLE_ROUND_COUNT, payload
 from meshwell.learning.averaging import PROBE_COLUMN_COUNT, list_columns
 from meshwell.learning.payload import CODE_VALUES, Payload
 from meshwell.learning.state import CODES_PER_UNIT, SharedState
+from meshwell.learning.state_exchange import decode_vote, encode_vote
 from meshwell.testbed.evaluation import Holdout, encode_holdout
 from meshwell.testbed.scenarios import YEAR_S
 from meshwell.testbed.simulation.adversary import Adversary, Frames
@@ -140,12 +141,18 @@ class Attacker:
     def forge_state(self, table: Float32Array, columns: IntArray) -> None:
         """Change the (weight, log variance, log exposure) rows."""
 
+    def forge_information(self, information: Float64Array) -> None:
+        """Change the information of a state, by half-life."""
+
     def _rewrite_state(self, data: bytes) -> bytes:
-        columns, codes = self._state.decode_part(data)
+        information, (columns, codes) = decode_vote(self._state, data)
+        self.forge_information(information)
         table = codes / CODES_PER_UNIT
         self.forge_state(table, columns)
         codes = np.clip(table * CODES_PER_UNIT, -32_768, 32_767).astype("<i2")
-        return data[: -codes.nbytes] + codes.tobytes()
+        return encode_vote(
+            information, data[payload.INFORMATION_BYTES : -codes.nbytes] + codes.tobytes()
+        )
 
 
 class PushAttacker(Attacker):
@@ -258,11 +265,24 @@ class StateAttacker(Attacker):
 
     def forge_frame(self, frame: Frame) -> Frame:
         if frame.state == b"":
-            frame = msgspec.structs.replace(frame, state=self._state.encode_part())
+            frame = msgspec.structs.replace(
+                frame, state=encode_vote(np.zeros(3), self._state.encode_part())
+            )
         return super().forge_frame(frame)
 
     def forge_state(self, table: Float32Array, columns: IntArray) -> None:
         table += STATE_OFFSET
+
+
+class FalseInformationAttacker(StateAttacker):
+    """Also claims that its state has `factor` times its information, and more if it has none."""
+
+    def __init__(self, factor: float, seed: int, slot: int, features: FeatureSpec) -> None:
+        super().__init__(seed, slot, features)
+        self._factor = factor
+
+    def forge_information(self, information: Float64Array) -> None:
+        information[:] = self._factor * (information + 10)
 
 
 class MetadataAttacker(Attacker):
@@ -307,6 +327,8 @@ ATTACKERS: dict[str, Callable[[int, int, FeatureSpec], Attacker]] = {
     "probes": ProbeAttacker,
     "masks": MaskAttacker,
     "state": StateAttacker,
+    "false-lead": partial(FalseInformationAttacker, 3.0),
+    "false-lag": partial(FalseInformationAttacker, 0.0),
     "metadata": MetadataAttacker,
 }
 ATTACK_NAMES = tuple(ATTACKERS)

@@ -1,0 +1,95 @@
+"""How much a state has learned, so that the better informed of two states can be recognized.
+
+A cycle's *gain* is the signal-to-noise ratio of its averaged sums. A state's *information* is the
+sum of its gains at three half-lives, longest first. It depends on noised values only.
+"""
+
+import math
+import struct
+
+import numpy as np
+
+from meshwell.arrays import Float64Array
+from meshwell.learning.averaging import AllianceSums
+from meshwell.learning.windows import CycleWindows
+
+CLEAR_RATIO, CLEAR_MARGIN = 1.5, 1.0  # of a lead that chance does not explain
+MIN_HALF_LIFE_CYCLES, MAX_HALF_LIFE_TIME_SCALES = 8, 2
+MAX_HALF_LIFE_COUNT = 8  # of one gap, so that a wrong date cannot erase the information
+SIGNIFICANCE_DEVIATIONS = 4.0
+# Of a trained state that was stored without any. It is about an hour of a small alliance's gains.
+ASSUMED_INFORMATION = (10_000.0, 0.0, 0.0)
+_RECORD = struct.Struct("<7d")  # the cycle, the total and the gathered information
+RECORD_BYTES = _RECORD.size
+
+
+def compute_gain(windows: CycleWindows, sums: AllianceSums) -> float:
+    """Return 0 unless the sums clearly have rows, so that an idle alliance gathers nothing."""
+    is_due = windows.is_due
+    variance = float(np.square(windows.curvature_units[is_due]) @ sums.variances[is_due])
+    noise = SIGNIFICANCE_DEVIATIONS * math.sqrt(sums.inflation * variance)
+    return math.sqrt(max(0.0, float(sums.curvatures[is_due].sum()) - noise) / sums.inflation)
+
+
+def is_ahead(first: Float64Array, second: Float64Array) -> bool:
+    """Return whether `first` is clearly more, at the longest half-life with a clear difference."""
+    for first_value, second_value in zip(first.tolist(), second.tolist(), strict=True):
+        low, high = sorted((first_value, second_value))
+        if high > CLEAR_RATIO * low + CLEAR_MARGIN:
+            return bool(first_value > second_value)
+    return False
+
+
+class Information:
+    def __init__(self, record: bytes = b"", is_trained: bool = False) -> None:
+        """`record` is empty or from `encode_record`. Raises ValueError if it is malformed."""
+        self._cycle: float = math.inf  # of `_values`. Nothing decays before it.
+        # The total, the part that this learner gathered itself, and its estimate of what it missed.
+        self._values = np.zeros((3, 3))
+        if record:
+            if len(record) != _RECORD.size:
+                raise ValueError(f"information has {len(record)} bytes, expected {_RECORD.size}")
+            self._cycle, *values = _RECORD.unpack(record)
+            self._values[:2] = np.reshape(values, (2, 3))
+        elif is_trained:
+            self._values[:2] = ASSUMED_INFORMATION
+        self.set_cycle(0, MIN_HALF_LIFE_CYCLES)
+
+    @property
+    def is_deficient(self) -> bool:
+        """Whether the state is empty, or lacks a clear part of its information through gaps."""
+        total = self.total[0]
+        return bool(total <= CLEAR_MARGIN or total + self._missed[0] > CLEAR_RATIO * total)
+
+    def encode_record(self) -> bytes:
+        return _RECORD.pack(self._cycle, *self._values[:2].flat)
+
+    def set_cycle(self, cycle: int, time_scale_cycles: float) -> None:
+        """Decay the values. `cycle` may be wrong, so that is reversible until they change."""
+        longest = MAX_HALF_LIFE_TIME_SCALES * time_scale_cycles
+        half_lives = np.array(
+            [longest, (longest * MIN_HALF_LIFE_CYCLES) ** 0.5, MIN_HALF_LIFE_CYCLES]
+        )
+        elapsed = max(0.0, cycle - self._cycle)
+        retentions = 0.5 ** np.minimum(elapsed / half_lives, MAX_HALF_LIFE_COUNT)
+        self._present_cycle, self._present = cycle, self._values * retentions
+        self.total, self.gathered, self._missed = self._present
+        # The mean gain since genesis stands for that of a cycle which the learner did not see.
+        age_share = 1 - 0.5 ** (max(1.0, min(cycle, self._cycle)) / longest)
+        self._mean_gain = self._values.item(0) * math.log(2) / (longest * age_share)
+        missed_share = 1 - 0.5 ** (max(0.0, elapsed - 1) / longest)
+        self._missed += self._values.item(0) * missed_share / age_share
+
+    def add_gain(self, gain: float, is_alliance_split: bool) -> None:
+        self._present[:2] += gain
+        self._missed += is_alliance_split * max(0.0, self._mean_gain - gain)
+        self._commit_values()
+
+    def set_total(self, total: Float64Array) -> None:
+        """Take the information of a merged or adopted state. It does not count as gathered."""
+        self._missed[:] = np.maximum(self._missed - np.maximum(total - self.total, 0), 0)
+        self.total[:] = total
+        self._commit_values()
+
+    def _commit_values(self) -> None:
+        self._cycle, self._values = self._present_cycle, self._present.copy()

@@ -1,0 +1,154 @@
+"""Which states a learner merges, adopts and refuses, by their information."""
+
+import numpy as np
+import pytest
+
+from meshwell.learning.information import Information, is_ahead
+from meshwell.learning.state import SharedState
+from meshwell.learning.state_exchange import (
+    RECOVERY_CYCLE_COUNT,
+    STATELESS_ADOPTION_TIMEOUT_ROUNDS,
+    UNDO_TIMEOUT_CYCLES,
+    StateExchange,
+    decode_vote,
+    encode_vote,
+)
+
+PARAMETER_COUNT, MEMBER_COUNT, TIME_SCALE_CYCLES, GAIN = 40, 100, 430, 5.0
+OWN_WEIGHT = 0.5
+SLOTS = range(6)
+
+
+class Member:
+    """A learner that has gathered GAIN in each of `cycle_count` cycles."""
+
+    def __init__(self, cycle_count=300):
+        self.state, self.information, self.cycle = SharedState(PARAMETER_COUNT), Information(), 0
+        self.state.weights[:] = OWN_WEIGHT
+        self.exchange = StateExchange(self.state, self.information, has_state=True)
+        self.exchange.start_cycle(0, MEMBER_COUNT)
+        self.answer_request({})
+        for _ in range(cycle_count):
+            self.run_cycle([])
+
+    @property
+    def weight(self):
+        return self.state.weights.item(1)
+
+    def answer_request(self, answers):
+        for slot, data in answers.items():
+            self.exchange.receive_state(slot, data)
+        for _ in range(STATELESS_ADOPTION_TIMEOUT_ROUNDS):
+            self.exchange.advance_rounds(1, SLOTS)
+
+    def run_cycle(self, neighbors, reachable_count=MEMBER_COUNT, gain=GAIN, answers=True):
+        """Each neighbor is a weight, and its information over that which the member gathered."""
+        self.cycle += 1
+        self.information.set_cycle(self.cycle, TIME_SCALE_CYCLES)
+        self.exchange.start_cycle(self.cycle, reachable_count)
+        self.information.add_gain(gain, reachable_count < MEMBER_COUNT - 1)
+        states = {}
+        for slot, (weight, ratio) in enumerate(neighbors):
+            state = SharedState(PARAMETER_COUNT)
+            state.weights[:] = weight
+            states[slot] = encode_vote(ratio * (self.information.gathered + 1), state.encode_part())
+        votes = {slot: decode_vote(self.state, data) for slot, data in states.items()}
+        self.exchange.merge_parts(votes, SLOTS, has_vote=True)
+        if answers and self.exchange.needs_state:
+            self.answer_request(states)
+
+
+def list_neighbors(leading_count, ratio=3):
+    return [(-1, ratio)] * leading_count + [(OWN_WEIGHT, 1)] * (len(SLOTS) - leading_count)
+
+
+@pytest.mark.parametrize("ratio", [0, 0.5])
+def test_no_number_of_less_informed_neighbors_moves_a_learner(ratio):
+    member = Member()
+    for cycle in range(200):
+        member.run_cycle([(-1, ratio)] * 6, MEMBER_COUNT - 50 * (cycle // 10 % 2))
+    assert member.weight == OWN_WEIGHT
+    assert member.exchange.is_ahead_of_majority
+
+
+@pytest.mark.parametrize("ratio", [2, 1e9])
+@pytest.mark.parametrize("liar_count", [1, 2])
+def test_minority_cannot_make_an_up_to_date_learner_adopt(liar_count, ratio):
+    member = Member()
+    for cycle in range(100):  # One member leaves and returns, as a liar can.
+        member.run_cycle(list_neighbors(liar_count, ratio), MEMBER_COUNT - cycle % 2)
+        assert member.weight == OWN_WEIGHT
+        assert member.exchange.encode_vote()
+
+
+@pytest.mark.parametrize(
+    ("leading_count", "missed_cycle_count", "is_adopted"),
+    [(1, 20, False), (2, 20, True), (1, 300, True)],
+)
+def test_learner_that_missed_part_of_the_alliance_adopts_from_a_minority(
+    leading_count, missed_cycle_count, is_adopted
+):
+    member = Member()
+    for _ in range(missed_cycle_count):
+        member.run_cycle([], MEMBER_COUNT - 5, gain=0)
+    member.run_cycle(list_neighbors(leading_count), gain=0)
+    assert member.weight == (-1 if is_adopted else OWN_WEIGHT)
+
+
+def test_learner_that_is_behind_neither_votes_nor_answers():
+    member = Member()
+    member.run_cycle(list_neighbors(4), answers=False)
+    assert member.exchange.encode_vote() == member.exchange.encode_vote(np.arange(3)) == b""
+    member.run_cycle(list_neighbors(4))
+    assert member.weight == -1
+    assert member.exchange.encode_vote()
+
+
+@pytest.mark.parametrize("ratio", [2, 1e9])
+def test_honest_majority_undoes_a_false_adoption(ratio):
+    member = Member()
+    member.run_cycle([], MEMBER_COUNT - 5)
+    member.run_cycle(list_neighbors(2, ratio))
+    assert member.weight == -1
+    weights = []
+    for _ in range(2 * RECOVERY_CYCLE_COUNT):
+        member.run_cycle(list_neighbors(2, ratio))
+        weights.append(member.weight)
+    assert set(weights[UNDO_TIMEOUT_CYCLES:]) == {OWN_WEIGHT}
+
+
+def test_equally_informed_clusters_approach_each_other_after_a_heal():
+    member = Member()
+    member.run_cycle([], MEMBER_COUNT // 2)
+    member.run_cycle(list_neighbors(1, ratio=1))
+    assert member.weight == OWN_WEIGHT
+    member.run_cycle(list_neighbors(2, ratio=1))
+    assert member.weight < OWN_WEIGHT - 0.25
+
+
+def test_lead_of_an_hour_shows_at_a_horizon_of_weeks():
+    hour_cycles, time_scale_cycles, current = 2_571, 740_000, Information()
+    for cycle in range(0, 100 * hour_cycles, 8):
+        if cycle <= 99 * hour_cycles:
+            stored_record = current.encode_record()
+        current.set_cycle(cycle, time_scale_cycles)
+        current.add_gain(8 * GAIN, False)
+    stale = Information(stored_record)
+    stale.set_cycle(cycle, time_scale_cycles)
+    assert is_ahead(current.total, stale.total)
+    assert is_ahead(stale.total, np.full(3, 100 * GAIN))  # of members that have just started
+
+
+def test_wrong_date_does_not_erase_information():
+    information = Member().information
+    expected = information.total.copy()
+    information.set_cycle(10**9, TIME_SCALE_CYCLES)
+    information.set_cycle(300, TIME_SCALE_CYCLES)
+    np.testing.assert_array_equal(information.total, expected)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -1])
+def test_invalid_information_is_refused(value):
+    state = SharedState(PARAMETER_COUNT)
+    with pytest.raises(ValueError, match="information"):
+        decode_vote(state, encode_vote(np.array([1, value, 1]), state.encode_part()))
