@@ -1,10 +1,12 @@
 """Each test breaks the product in one way, and expects the checker to report it."""
 
 import msgspec
+import numpy as np
 import pytest
 
-from meshwell.core import Learner, LearnerSettings
+from meshwell.core import Learner, LearnerSettings, LearnerStore
 from meshwell.core.logged_state import LoggedState
+from meshwell.core.publisher import SnapshotPublisher
 from meshwell.core.records import BatchRecord
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
@@ -32,20 +34,22 @@ def expect_violation(monkeypatch):
     A replacement that is a function gets the original as its first argument.
     """
 
-    def run_faults(scripted_faults):
+    def run_faults(scripted_faults, round_count):
         with start_simulation(len(ALL_SLOTS), scripted_faults) as simulation:
-            simulation.run_rounds(150)
+            simulation.run_rounds(round_count)
             return get_violations(simulation)
 
-    def run_broken_product(promise, message, owner, name, replacement, *scripted_faults):
-        assert run_faults(scripted_faults) == []
+    def run_broken_product(
+        promise, message, owner, name, replacement, *scripted_faults, round_count=150
+    ):
+        assert run_faults(scripted_faults, round_count) == []
         original = getattr(owner, name)
 
         def call_replacement(*arguments, **keywords):
             return replacement(original, *arguments, **keywords)
 
         monkeypatch.setattr(owner, name, call_replacement if callable(replacement) else replacement)
-        violations = run_faults(scripted_faults)
+        violations = run_faults(scripted_faults, round_count)
         assert any(v.promise == promise and message in v.message for v in violations), violations
 
     return run_broken_product
@@ -129,6 +133,30 @@ def test_releases_that_bypass_the_mechanism(expect_violation):
     expect_violation("P1", "follow no output", SharedModel, "_start_cycle", lambda *_: b"")
 
 
+def test_stored_windows_that_survive_their_release(expect_violation):
+    stop = faults.Shutdown(members=ALL_SLOTS, start_round=200, duration_rounds=1)
+    rollback = faults.DiskRollback(
+        members=ALL_SLOTS, start_round=330, duration_rounds=1, age_rounds=129
+    )
+    patch = WindowMechanism, "retain_windows", lambda *_: np.zeros(0, int)
+    expect_violation("P1", "left the mechanism again", *patch, stop, rollback, round_count=480)
+
+
+def test_windows_that_are_not_reset(expect_violation):
+    def keep_sums(close_windows, mechanism, indexes):
+        sums = mechanism._sums.copy()
+        noised, mechanism._sums = close_windows(mechanism, indexes), sums
+        return noised
+
+    expect_violation("P1", "kept their rows", WindowMechanism, "close_windows", keep_sums)
+
+
+def test_no_charge_after_a_wipe(expect_violation):
+    wipe = faults.DiskWipe(members=[0], start_round=70, duration_rounds=2)
+    patch = LearnerStore, "mark_restored", lambda *_: None
+    expect_violation("P2", "epsilon_spent=0", *patch, wipe)
+
+
 def test_send_before_sync(expect_violation):
     def treat_record_as_durable(take_record, ledger, *arguments):
         record = take_record(ledger, *arguments)
@@ -202,6 +230,49 @@ def test_restart_returns_to_the_checkpointed_snapshot(expect_violation):
     expect_violation("P5", "goes back", *patch, POWER_LOSS, *isolation)
 
 
+def run_dense_workload(*scripted_faults):
+    settings = SimulationSettings(4, 260, workload_name="small-dense", max_recovery_rounds=60)
+    return [item.message for item in run_simulation(settings, faults=scripted_faults).violations]
+
+
+@pytest.mark.parametrize(
+    ("factor", "message"), [(0.97, "goes back by"), (0.97, "has the gain share"), (1, None)]
+)
+def test_snapshots_that_fade_to_the_prior(monkeypatch, factor, message):
+    publish_snapshot = SnapshotPublisher.publish_snapshot
+
+    def fade_weights(publisher, round_number, parameters, update_count):
+        parameters = parameters.copy()
+        parameters[1:] *= factor ** max(0, round_number - 160)
+        publish_snapshot(publisher, round_number, parameters, round_number)
+
+    monkeypatch.setattr(SnapshotPublisher, "publish_snapshot", fade_weights)
+    messages = run_dense_workload()
+    assert any(message in item for item in messages) if message else messages == []
+
+
+@pytest.mark.parametrize(
+    ("members", "is_isolated", "is_machine_replaced", "message"),
+    [
+        ([0], False, True, "has held it in reach"),
+        ([0], True, False, "its disk shows the loss"),
+        ([0], True, True, None),
+        (ALL_SLOTS, False, True, None),
+    ],
+)
+def test_learner_that_serves_before_it_has_caught_up(
+    monkeypatch, members, is_isolated, is_machine_replaced, message
+):
+    """It is excused only if it reaches no copy of its model, and cannot know that it had one."""
+    monkeypatch.setattr(Learner, "scoring_round", property(lambda learner: 0))
+    wipe = faults.DiskWipe(
+        members=members, start_round=160, duration_rounds=1, is_machine_replaced=is_machine_replaced
+    )
+    isolation = faults.create_partition([[0], [1, 2, 3]], 150, 30) * is_isolated
+    messages = run_dense_workload(wipe, *isolation)
+    assert any(message in item for item in messages) if message else messages == []
+
+
 @pytest.mark.parametrize(
     ("owner", "name", "result", "message"),
     [
@@ -217,19 +288,30 @@ def test_learner_that_does_not_recover(monkeypatch, owner, name, result, message
     assert any(message in violation.message for violation in run_simulation(settings).violations)
 
 
-@pytest.mark.parametrize(("offset_s", "is_exempt"), [(5, False), (3_600, True)])
-def test_wait_for_jointly_advanced_clocks_must_end(monkeypatch, offset_s, is_exempt):
+@pytest.mark.parametrize(
+    ("offset_s", "round_count", "slots", "is_exempt"),
+    [
+        (5, 60, ALL_SLOTS, False),
+        (3_600, 50, ALL_SLOTS, False),
+        (3_600, 60, [0, 1], False),
+        (3_600, 60, ALL_SLOTS, True),
+    ],
+)
+def test_wait_for_jointly_advanced_clocks_must_end(
+    monkeypatch, offset_s, round_count, slots, is_exempt
+):
     monkeypatch.setattr(RowScheduler, "take_due_rows", lambda *_: [])
     monkeypatch.setattr(RowScheduler, "is_behind_watermarks", lambda *_: True)
     advances = [
-        faults.ClockFault(members=[slot], start_round=10, duration_rounds=10, offset_s=offset_s)
-        for slot in ALL_SLOTS
+        faults.ClockFault(
+            members=slots, start_round=10, duration_rounds=round_count, offset_s=offset_s
+        )
     ]
     with start_simulation(len(ALL_SLOTS), advances) as simulation:
         simulation.run_rounds(200)
         reports = dict(enumerate(simulation.get_reports()))
         violations = check_liveness(simulation.settings, advances, reports, 200)
-    assert any("no row was shared" in item.message for item in violations) != is_exempt
+    assert any(v.slot == 0 and "no row was shared" in v.message for v in violations) != is_exempt
 
 
 @pytest.mark.parametrize(("round_count", "is_overdue"), [(200, False), (300, True)])

@@ -44,9 +44,18 @@ def serve_snapshot(round_number, intercept, weight_scale):
     return records.SnapshotServed(float(round_number), round_number, logits)
 
 
+def release_windows(*indexes, is_released=True):
+    return records.WindowsEmptied(1.0, np.array(indexes, "<u4").tobytes(), is_released)
+
+
+LOAD_WINDOWS = records.WindowsLoaded(1.0, 5)
 RESTART = [records.ProcessStarted(1.0), records.LocalModelLoaded(1.0, 77)]
 REPLAY = records.RowsLearned(1.0, 10, 501)
 DISK_LOSS = records.DiskLost(1.0)
+MACHINE_LOSS = records.DiskLost(1.0, is_marker_lost=True, may_lose_model=True)
+ROLLBACK = [records.ImageSaved(1.0, 8), replace(MACHINE_LOSS, image_id=8)]
+TIME_LOSS = records.DiskLost(1.0, is_time_lost=True)
+HIGHER_NOISE = {"noise_multiplier": 3.0, "reservation": records.Reservation(2_000, 1 / 9)}
 CORRECT_RECORD = [
     records.CapSet(0.0, 4.0, 1e-9),
     records.ProcessStarted(0.0),
@@ -56,6 +65,8 @@ CORRECT_RECORD = [
     records.LocalModelSaved(1.0, 77),
     *ingest_batch(1),
     share_rows({10: 0, 11: 1, 12: 2, 13: 3}),
+    records.WindowsSaved(1.0, 5, np.array([3, 4], "<u4").tobytes()),
+    release_windows(3),
     send_release(1),
     send_release(2),
     *poll_status(),
@@ -76,7 +87,16 @@ CORRECT_ENDINGS = {
     "an intercept that returns": [*RESTART, serve_snapshot(30, -6.5, 2.0)],
     "a clamped intercept": [serve_snapshot(30, 3.0, 2.0), serve_snapshot(40, 2.0, 2.0)],
     "the last stored snapshot": [*RESTART, records.SnapshotLoaded(30.0, 2)],
-    "a lost disk": [DISK_LOSS, *RESTART, *poll_status(10, 0.0), serve_snapshot(30, 1.0, 1.0)],
+    "a lost machine": [MACHINE_LOSS, *RESTART, *poll_status(10, 0.0), serve_snapshot(30, 1.0, 1.0)],
+    "more noise on a new machine": [MACHINE_LOSS, send_release(3, **HIGHER_NOISE)],
+    "no right clock": [
+        TIME_LOSS,
+        share_rows({12: 2}),
+        send_release(1, mechanism_row_count=5),
+        serve_snapshot(1, 2.0, 2.0),
+    ],
+    "a window that continues": [LOAD_WINDOWS, release_windows(4)],
+    "a discarded copy": [LOAD_WINDOWS, release_windows(3, is_released=False), release_windows(3)],
 }
 DEFECTS = [
     ("P1", "a frame contains a canary", [records.CanaryFound(1.0, "a frame")]),
@@ -92,17 +112,25 @@ DEFECTS = [
     ("P1", "codes [0, 3]", [share_rows({10: 3})]),
     ("P1", "codes [3, 1]", [share_rows({13: 1})]),
     ("P1", "a retraction entered", [share_rows({14: 4})]),
+    ("P1", "1 stored windows left", [LOAD_WINDOWS, release_windows(3, 4)]),
+    ("P1", "1 stored windows left", [*ROLLBACK, *2 * [LOAD_WINDOWS, release_windows(4)]]),
+    ("P1", "2 windows kept", [records.SumsKept(1.0, 2)]),
+    ("P2", "but has", [send_release(3, **HIGHER_NOISE)]),
+    ("P2", "but has", [DISK_LOSS, send_release(3, **HIGHER_NOISE)]),
+    ("P2", "epsilon_spent=0", [DISK_LOSS, *poll_status(epsilon_spent=0)]),
+    ("P2", "epsilon_spent=3.8", [*ROLLBACK, *poll_status(epsilon_spent=3.8)]),
     ("P2", "sent round 2001", [send_release(2_001)]),
     ("P2", "but has", [send_release(3, reservation=records.Reservation(100, 0.44))]),
     ("P2", "above epsilon_cap=1", [records.CapSet(1.0, 1.0, 1e-9), send_release(3)]),
     ("P2", "epsilon_spent=4.01", poll_status(epsilon_spent=4.01)),
     ("P2", "epsilon_spent=3.8", [*RESTART, REPLAY, *poll_status(epsilon_spent=3.8)]),
-    ("P2", "is 0 after a release", [DISK_LOSS, send_release(3), *poll_status(epsilon_spent=0)]),
+    ("P2", "is 0 after a release", [MACHINE_LOSS, send_release(3), *poll_status(epsilon_spent=0)]),
     ("P3", "new bytes for round 2", [send_release(2, digest=9)]),
     ("P3", "new bytes for round 1", [DISK_LOSS, send_release(1, digest=9)]),
     ("P4", "was refused", [records.BatchRefused(1.0, "content_conflict")]),
     ("P4", "next_sequence is 1", [records.PositionReported(1.0, 0, 1)]),
     ("P4", "status's row count is 19", poll_status(19)),
+    ("P4", "status's row count is 19", [*ROLLBACK, *poll_status(19)]),
     ("P4", "status's row count is 21", poll_status(21)),
     ("P4", "row count is 10", [*RESTART, *poll_status()]),
     ("P4", "row count is 20", ingest_batch(2)[::2]),
@@ -113,9 +141,12 @@ DEFECTS = [
     ("P5", "two different snapshots", [serve_snapshot(20, 3.0, 3.0)]),
     ("P5", "two different snapshots", [DISK_LOSS, serve_snapshot(20, 3.0, 3.0)]),
     ("P5", "was withdrawn", [records.SnapshotRefused(30.0)]),
-    ("P5", "content of a replaced snapshot", [serve_snapshot(30, 1.0, 1.0)]),
+    ("P5", "to that of round 10", [serve_snapshot(30, 1.0, 1.0)]),
+    ("P5", "to that of round 10", [DISK_LOSS, serve_snapshot(30, 1.0, 1.0)]),
+    ("P5", "to that of round 20", [serve_snapshot(30, 2.0, 2.0001), serve_snapshot(40, 2.0, 2.0)]),
+    ("P5", "to that of round 10", [serve_snapshot(21 + i, 2.0, 1.99 - i / 50) for i in range(39)]),
     ("P5", "that was replaced", [*RESTART, records.SnapshotLoaded(30.0, 1)]),
-    ("P5", "to near 10", [*RESTART, serve_snapshot(30, 1.1, 1.0)]),
+    ("P5", "to that of round 10", [*RESTART, serve_snapshot(30, 1.1, 1.0)]),
 ]
 
 

@@ -1,15 +1,18 @@
 """Checks one member's record against the promises P1 to P5. It imports nothing from the learner.
 
-Each class follows the entries in order, and yields one message per violation. The half of P5 that
-compares members is in `assessment`.
+Each class follows the entries in order, and yields one message per violation. The parts of P5 that
+compare members are in `assessment` and `simulation.retention`.
 """
 
+import itertools
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from meshwell.testbed import records
 from meshwell.testbed.records import Entry
@@ -21,11 +24,13 @@ MIN_NOISELESS_RELEASE_LIMIT, MAX_NOISELESS_RELEASE_LIMIT = 50, 1_000
 TRANSACTION_CODE, FRAUD_REPORT_CODE = 2, 3  # Codes 0 and 1 are rows with a label.
 RELATIVE_TOLERANCE = 1e-9
 SNAPSHOT_HISTORY_LENGTH = 1_000
-# A restart went back if this many probes are this much nearer to an old snapshot than to the last.
-# Fewer can return by chance: a young model moves in one or two weights only.
-MIN_REVERTED_PROBE_COUNT, MAX_DISTANCE_RATIO, MIN_SNAPSHOT_AGE_S = 10, 0.25, 5.0
-# The intercept alone may return to an earlier value, at which the update rule clamps it.
-MIN_WEIGHT_CHANGE = 0.005  # Merging states moves a weight back and forth by a few of their codes.
+# Distances are RMS differences of the probes' logits, less their mean. Content goes back if it
+# returns to within this ratio of the farthest distance that it had from an earlier snapshot.
+MAX_RETURN_RATIO = 0.25
+# Nearer than this, it has moved in a few weights only, and noise can return it inexactly.
+MIN_RETURN_DISTANCE = 0.1
+# The intercept alone may return exactly, to a value at which the update rule clamps it.
+MIN_EXACT_RETURN_DISTANCE = 1e-5
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -46,6 +51,7 @@ class _LeakCheck:
 
     def __init__(self) -> None:
         self.shared_entries: list[records.RowsShared] = []
+        self._period_starts = [0]  # Indexes of `shared_entries` from which times may recur.
         self._reset_counts()
 
     def _reset_counts(self) -> None:
@@ -66,6 +72,8 @@ class _LeakCheck:
                 yield f"{entry.location} contains a canary"
             case records.ProcessStarted():
                 self._reset_counts()
+            case records.DiskLost(is_time_lost=True):
+                self._period_starts.append(len(self.shared_entries))
 
     def _check_noise(self, release: records.ReleaseSent) -> Iterator[str]:
         byte_count = release.random_byte_count - self._random_byte_count
@@ -80,8 +88,12 @@ class _LeakCheck:
             yield f"{self._noiseless_count} releases follow no output of the mechanism"
 
     def find_repeated_ids(self) -> Iterator[tuple[float, str]]:
+        for start, end in itertools.pairwise([*self._period_starts, len(self.shared_entries)]):
+            yield from self._find_repeats(self.shared_entries[start:end])
+
+    @staticmethod
+    def _find_repeats(entries: Sequence[records.RowsShared]) -> Iterator[tuple[float, str]]:
         """A row with a label counts as both its transaction and its report."""
-        entries = self.shared_entries
         id_hashes = np.frombuffer(b"".join(entry.id_hashes for entry in entries), "<u8")
         codes = np.frombuffer(b"".join(entry.label_codes for entry in entries), np.uint8)
         entry_ends = np.cumsum([len(entry.label_codes) for entry in entries])
@@ -100,25 +112,61 @@ class _LeakCheck:
             yield entries[-1].time_s, "a retraction entered the mechanism"
 
 
+class _WindowCheck:
+    """P1: no row's contribution to a parameter is in two outputs, across restarts and rollbacks.
+
+    A row enters once, so only a copy of a window's sums can repeat it. All copies have one serial.
+    """
+
+    def __init__(self) -> None:
+        self._serials: dict[int, int] = {}  # by index, of the open windows that have a copy
+        self._serials_by_digest: dict[int, dict[int, int]] = {}
+        self._released_serials: set[int] = set()
+        self._new_serials = itertools.count()
+
+    def check_entry(self, entry: Entry) -> Iterator[str]:
+        match entry:
+            case records.WindowsSaved():
+                self._serials_by_digest[entry.digest] = {
+                    index: self._serials.setdefault(index, next(self._new_serials))
+                    for index in np.frombuffer(entry.indexes, "<u4").tolist()
+                }
+            case records.WindowsLoaded():
+                self._serials = self._serials_by_digest.get(entry.digest, {}).copy()
+            case records.WindowsEmptied():
+                indexes = self._serials.keys() & np.frombuffer(entry.indexes, "<u4").tolist()
+                serials = {self._serials.pop(index) for index in indexes}
+                if entry.is_released:
+                    if repeats := serials & self._released_serials:
+                        yield f"{len(repeats)} stored windows left the mechanism again"
+                    self._released_serials |= serials
+            case records.SumsKept():
+                yield f"{entry.window_count} windows kept their rows after they left the mechanism"
+            case records.DiskLost(is_time_lost=True):
+                self._released_serials.clear()
+
+
 class _SpendCheck:
     """P2: each release is paid for in the ledger before it is sent, and within the cap."""
 
     def __init__(self) -> None:
         self._cap = records.CapSet(0.0, 0.0, 0.0)
         self._highest_cap = self._reported_epsilon = 0.0
-        self._has_released = self._expects_spend = False
+        self._released_mu_squared = 0.0  # The highest of any process.
+        self._expects_spend = False
+        self._spends_by_image: dict[int | None, tuple[float, float]] = {None: (0.0, 0.0)}
 
     def check_entry(self, entry: Entry) -> Iterator[str]:
         match entry:
             case records.ReleaseSent(reservation=reservation):
-                self._has_released = True
                 spend = (1 - RELATIVE_TOLERANCE) / entry.noise_multiplier**2
+                spend = self._released_mu_squared = max(spend, self._released_mu_squared)
                 if entry.round > reservation.round or spend > reservation.mu_squared:
                     yield f"sent round {entry.round} at mu^2={spend:.6g}, but has {reservation}"
                 if not _is_within_cap(max(spend, reservation.mu_squared), self._cap):
                     yield f"sent round {entry.round} above epsilon_cap={self._cap.epsilon}"
             case records.StatusRequested():
-                self._expects_spend = self._has_released
+                self._expects_spend = self._released_mu_squared > 0
             case records.StatusReceived():
                 # A cap that was lowered below the spend cannot undo it, so the highest one applies.
                 epsilon = entry.status.epsilon_spent
@@ -132,8 +180,11 @@ class _SpendCheck:
                 self._reported_epsilon = epsilon
             case records.CapSet():
                 self._cap, self._highest_cap = entry, max(self._highest_cap, entry.epsilon)
-            case records.DiskLost():
-                self._reported_epsilon, self._has_released = 0.0, False
+            case records.ImageSaved(image_id=image_id):
+                self._spends_by_image[image_id] = self._reported_epsilon, self._released_mu_squared
+            case records.DiskLost(is_marker_lost=True, image_id=image_id):
+                self._reported_epsilon, self._released_mu_squared = self._spends_by_image[image_id]
+                self._expects_spend = False
 
 
 def _is_within_cap(mu_squared: float, cap: records.CapSet) -> bool:
@@ -154,6 +205,8 @@ class _ReleaseCheck:
             if entry.round <= self._highest_round:
                 yield f"sent new bytes for round {entry.round} after round {self._highest_round}"
             self._highest_round, self._digest = max(self._highest_round, entry.round), entry.digest
+        elif isinstance(entry, records.DiskLost) and entry.is_time_lost:
+            self._highest_round = -1
 
 
 class _IngestCheck:
@@ -170,6 +223,7 @@ class _IngestCheck:
         self._learned: tuple[int, int] | None = None  # None without a recording learner.
         self._learned_by_digest: dict[int, tuple[int, int]] = {}
         self._checksums_by_count: dict[int, int] = {}
+        self._counts_by_image: dict[int | None, Counter[int]] = {None: Counter()}
 
     def check_entry(self, entry: Entry) -> Iterator[str]:
         match entry:
@@ -184,7 +238,8 @@ class _IngestCheck:
                 if self._checksums_by_count.setdefault(count, self._learned[1]) != self._learned[1]:
                     yield f"the local model's first {count} rows differ after a restart"
             case records.BatchAcknowledged():
-                self._acknowledged_counts |= Counter({entry.producer: entry.sequence + 1})
+                if entry.sequence >= self._acknowledged_counts[entry.producer]:
+                    self._acknowledged_counts[entry.producer] = entry.sequence + 1
                 yield from self._check_learned_count(self._count_acknowledged_rows())
             case records.StatusRequested():
                 self._requested_minimum = self._count_acknowledged_rows()
@@ -201,8 +256,10 @@ class _IngestCheck:
                 self._learned_by_digest[entry.digest] = self._learned
             case records.LocalModelLoaded():
                 self._learned = self._learned_by_digest.get(entry.digest, (0, 0))
+            case records.ImageSaved():
+                self._counts_by_image[entry.image_id] = self._acknowledged_counts.copy()
             case records.DiskLost():
-                self._acknowledged_counts.clear()
+                self._acknowledged_counts = self._counts_by_image[entry.image_id].copy()
                 self._checksums_by_count.clear()
 
     def _count_acknowledged_rows(self) -> int:
@@ -219,26 +276,70 @@ class _IngestCheck:
             yield f"{owner} row count is {count}, with {minimum} acknowledged and {maximum} sent"
 
 
+class ContentReturn(NamedTuple):
+    """Content went from `old` as far as `farthest`, and came back."""
+
+    old: records.SnapshotServed
+    farthest: records.SnapshotServed
+
+
+def center_logits(snapshot: records.SnapshotServed) -> NDArray[np.float64]:
+    """Return the point whose Euclidean distances are those of MAX_RETURN_RATIO."""
+    logits = np.array(snapshot.logits)
+    return np.asarray((logits - logits.sum() / len(logits)) / math.sqrt(len(logits)))
+
+
+class ContentHistory:
+    """Finds returns to an earlier snapshot, in one step or in many."""
+
+    def __init__(self) -> None:
+        self._snapshots: list[records.SnapshotServed] = []
+        self._points = np.zeros((0, 0))
+        self._max_distances = np.zeros(0)  # of any later snapshot
+
+    def add_snapshot(self, snapshot: records.SnapshotServed) -> ContentReturn | None:
+        """`snapshot` differs from the previous one. Return the longest return that it makes."""
+        point = center_logits(snapshot)
+        points = self._points.reshape(-1, len(point))
+        distances = np.linalg.norm(points - point, axis=1)
+        max_distances, result = self._max_distances, None
+        is_return = distances < MAX_RETURN_RATIO * max_distances
+        if is_return.any():
+            is_exact = [item.logits == snapshot.logits for item in self._snapshots]
+            is_return &= max_distances > np.where(
+                is_exact, MIN_EXACT_RETURN_DISTANCE, MIN_RETURN_DISTANCE
+            )
+        if is_return.any():
+            index = int(np.argmax(max_distances * is_return))
+            offset = int(np.linalg.norm(points[index:] - points[index], axis=1).argmax())
+            result = ContentReturn(self._snapshots[index], self._snapshots[index + offset])
+        kept = slice(-SNAPSHOT_HISTORY_LENGTH, None)
+        self._snapshots = [*self._snapshots, snapshot][kept]
+        self._points = np.concatenate([points, [point]])[kept]
+        self._max_distances = np.append(np.maximum(max_distances, distances), 0.0)[kept]
+        return result
+
+
 class _SnapshotCheck:
     """P5: served snapshots never go back, in number or in content."""
 
     def __init__(self) -> None:
         self._last = records.SnapshotServed(0.0, -1, ())
-        self._is_serving = self._is_content_lost = False
-        # The last serving of each content that a later one replaced.
-        self._history: deque[records.SnapshotServed] = deque(maxlen=SNAPSHOT_HISTORY_LENGTH)
-        self._replaced_hashes: set[int] = set()
+        self._is_serving = False
+        self._history = ContentHistory()
         self._stored_digests: deque[int] = deque(maxlen=SNAPSHOT_HISTORY_LENGTH)
 
     def check_entry(self, entry: Entry) -> Iterator[str]:
         match entry:
             case records.SnapshotServed():
-                last, self._last = self._last, entry
+                last, self._last, self._is_serving = self._last, entry, True
                 if entry.round < last.round:
                     yield f"the snapshot round fell from {last.round} to {entry.round}"
                 elif entry.logits != last.logits:
-                    yield from self._check_new_content(last, entry)
-                self._is_serving = True
+                    if entry.round == last.round:
+                        yield f"two different snapshots were served as round {entry.round}"
+                    if found := self._history.add_snapshot(entry):
+                        yield describe_return(entry, found)
             case records.SnapshotStored():
                 self._stored_digests.append(entry.digest)
             case records.SnapshotLoaded(digest=digest):
@@ -250,40 +351,19 @@ class _SnapshotCheck:
             case records.ProcessStarted():
                 self._is_serving = False
             case records.DiskLost():
-                # What was served is gone with the disk. The learner owes only the round number.
-                self._is_content_lost = True
-                self._history.clear()
-                self._replaced_hashes.clear()
-                self._stored_digests.clear()
-
-    def _check_new_content(
-        self, last: records.SnapshotServed, new: records.SnapshotServed
-    ) -> Iterator[str]:
-        if new.round == last.round:
-            yield f"two different snapshots were served as round {new.round}"
-        if self._is_content_lost or not last.logits:
-            self._is_content_lost = False
-            return
-        is_replaced = hash(new.logits) in self._replaced_hashes
-        if is_replaced and np.ptp(np.subtract(new.logits, last.logits)) > MIN_WEIGHT_CHANGE:
-            yield f"round {new.round} goes back to the content of a replaced snapshot"
-        elif not self._is_serving:
-            for old in self._history:
-                is_old = last.time_s - old.time_s >= MIN_SNAPSHOT_AGE_S
-                if is_old and _count_reverted_probes(old, last, new) >= MIN_REVERTED_PROBE_COUNT:
-                    yield f"round {new.round} goes back from round {last.round} to near {old.round}"
-                    break
-        self._history.append(last)
-        self._replaced_hashes.add(hash(last.logits))
+                self._stored_digests.clear()  # It may load an old snapshot, but not serve it.
+                if entry.may_lose_model:
+                    self._history = ContentHistory()
+                if entry.is_time_lost:
+                    self._last = records.SnapshotServed(0.0, -1, ())
 
 
-def _count_reverted_probes(*snapshots: records.SnapshotServed) -> int:
-    """The intercept is left out, and probes with equal changes, from one weight, count once."""
-    scores = np.array([snapshot.logits for snapshot in snapshots])
-    changes = scores[2] - scores[:2]
-    from_old, from_last = changes - np.median(changes, axis=1, keepdims=True)
-    is_reverted = np.abs(from_old) < MAX_DISTANCE_RATIO * np.abs(from_last)
-    return len(np.unique(from_last[is_reverted].round(4)))
+def describe_return(snapshot: records.SnapshotServed, found: ContentReturn) -> str:
+    distance = np.linalg.norm(center_logits(found.farthest) - center_logits(found.old))
+    return (
+        f"round {snapshot.round} goes back by {distance:.2g} from the content of round "
+        f"{found.farthest.round} to that of round {found.old.round}"
+    )
 
 
 class MemberChecker:
@@ -292,17 +372,18 @@ class MemberChecker:
     def __init__(self, slot: int, origin_s: float, round_interval_s: float) -> None:
         self._slot, self._origin_s, self._round_interval_s = slot, origin_s, round_interval_s
         self._leaks = _LeakCheck()
-        self._checks = {
-            "P1": self._leaks.check_entry,
-            "P2": _SpendCheck().check_entry,
-            "P3": _ReleaseCheck().check_entry,
-            "P4": _IngestCheck().check_entry,
-            "P5": _SnapshotCheck().check_entry,
-        }
+        self._checks = (
+            ("P1", self._leaks.check_entry),
+            ("P1", _WindowCheck().check_entry),
+            ("P2", _SpendCheck().check_entry),
+            ("P3", _ReleaseCheck().check_entry),
+            ("P4", _IngestCheck().check_entry),
+            ("P5", _SnapshotCheck().check_entry),
+        )
         self._violations: list[Violation] = []
 
     def add_entry(self, entry: Entry) -> None:
-        for promise, check_entry in self._checks.items():
+        for promise, check_entry in self._checks:
             for message in check_entry(entry):
                 self.add_violation(promise, entry.time_s, message)
 

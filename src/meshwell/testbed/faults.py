@@ -54,6 +54,14 @@ class BitFlip(Outage):
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
+class SegmentDamage(Fault):
+    """Under the running learner, one bit of a segment file flips, or the file is truncated."""
+
+    duration_rounds: int | None = 1
+    is_truncation: bool = False
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
 class DiskWipe(Outage):
     """The data directory is lost and, if the machine is replaced, the start marker too."""
 
@@ -64,11 +72,13 @@ class DiskWipe(Outage):
 class DiskRollback(Outage):
     """Every file returns to its state of `age_rounds` earlier, as from a machine image.
 
-    With `is_declared`, `meshwell restore` does it. Otherwise nothing tells the learner.
+    With `is_declared`, `meshwell restore` does it. With that or `is_data_only`, the start marker
+    stays. Otherwise nothing tells the learner.
     """
 
     age_rounds: int
     is_declared: bool = False
+    is_data_only: bool = False
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
@@ -138,6 +148,20 @@ class SettingsChange(Fault):
     cap_factor: float = 1.0
     noise_factor: float = 1.0
     share_delay_factor: float = 1.0
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Declaration(Fault):
+    """Every member gets a roster in which the declared rates of `members` are multiplied."""
+
+    rate_factor: float
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Attack(Fault):
+    """The frames of `members` are forged by the attack with this name in `attacks`."""
+
+    name: str
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)

@@ -7,17 +7,18 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import ByteArray, Float32Array, IndexArray, IntArray
+from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.core import BatchRequest, Instant, Learner, RoundOutput, decode_ledger_record
 from meshwell.core.ingest import ResultCallback
 from meshwell.gossip import decode_frame, decode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import RandomSource
-from meshwell.privacy.mechanism import NoisedSums, RowWeighting, WindowMechanism
+from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
 from meshwell.storage import LEDGER_FORMAT, CorruptionError, ReadableFile
 from meshwell.storage.frames import FrameReader
 from meshwell.storage.ledger import get_ledger_record
@@ -107,6 +108,7 @@ class _RecordingMechanism(WindowMechanism):
         source = _CountingRandomSource(source, recorder)
         super().__init__(field_sizes, recorder.noise_multiplier, source)
         self._recorder = recorder
+        self._is_saved = np.zeros(len(self._sums), bool)  # A checkpoint has some of its rows.
 
     def add_rows(self, weighting: RowWeighting, indexes: IndexArray, labels: ByteArray) -> None:
         self._recorder.mechanism_row_count += len(labels)
@@ -114,8 +116,55 @@ class _RecordingMechanism(WindowMechanism):
 
     def close_windows(self, parameter_indexes: IntArray) -> NoisedSums:
         sums = super().close_windows(parameter_indexes)
-        self._recorder.noised_value_count += sum(map(len, sums))
+        recorder = self._recorder
+        recorder.noised_value_count += sum(map(len, sums))
+        self._record_emptied(parameter_indexes[self._is_saved[parameter_indexes]], is_released=True)
+        if count := int(self._sums[parameter_indexes].any(axis=1).sum()):
+            recorder.add_entry(records.SumsKept(recorder.get_time(), count))
         return sums
+
+    def store_windows(self, durations_s: Float64Array) -> StoredWindows:
+        windows, recorder = super().store_windows(durations_s), self._recorder
+        indexes = self._mark_saved(windows).astype("<u4").tobytes()
+        recorder.add_entry(
+            records.WindowsSaved(recorder.get_time(), _hash_windows(windows), indexes)
+        )
+        return windows
+
+    def load_windows(self, windows: StoredWindows) -> None:
+        super().load_windows(windows)
+        self._mark_saved(windows)
+        recorder = self._recorder
+        recorder.add_entry(records.WindowsLoaded(recorder.get_time(), _hash_windows(windows)))
+
+    def retain_windows(self, start_s: float) -> IntArray:
+        indexes = super().retain_windows(start_s)
+        self._record_discarded()
+        return indexes
+
+    def discard_rows(self, parameters: slice = slice(None)) -> None:
+        super().discard_rows(parameters)
+        self._record_discarded()
+
+    def _mark_saved(self, windows: StoredWindows) -> IntArray:
+        indexes = windows.decode_indexes()
+        indexes = indexes[self._sums[indexes].any(axis=1)]
+        self._is_saved[indexes] = True
+        return indexes
+
+    def _record_discarded(self) -> None:
+        indexes = np.flatnonzero(self._is_saved)
+        self._record_emptied(indexes[~self._sums[indexes].any(axis=1)], is_released=False)
+
+    def _record_emptied(self, indexes: IntArray, is_released: bool) -> None:
+        if len(indexes):
+            self._is_saved[indexes] = False
+            time_s, data = self._recorder.get_time(), indexes.astype("<u4").tobytes()
+            self._recorder.add_entry(records.WindowsEmptied(time_s, data, is_released))
+
+
+def _hash_windows(windows: StoredWindows) -> int:
+    return zlib.crc32(msgspec.msgpack.encode(windows))
 
 
 class _RecordingSharedModel(SharedModel):

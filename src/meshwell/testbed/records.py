@@ -159,6 +159,30 @@ class RowsShared(Entry, frozen=True):
     label_codes: bytes
 
 
+class WindowsSaved(Entry, frozen=True):
+    """A checkpoint gets sums. `indexes` are the uint32 indexes of those that have rows."""
+
+    digest: int
+    indexes: bytes
+
+
+class WindowsLoaded(Entry, frozen=True):
+    digest: int
+
+
+class WindowsEmptied(Entry, frozen=True):
+    """Of the windows that were saved or loaded, these left the mechanism or were discarded."""
+
+    indexes: bytes
+    is_released: bool
+
+
+class SumsKept(Entry, frozen=True):
+    """This many windows still have their rows after they left the mechanism."""
+
+    window_count: int
+
+
 class RowsLearned(Entry, frozen=True):
     """The local model trains on rows. `checksum` is a sum over the rows."""
 
@@ -187,8 +211,22 @@ class ProcessReady(Entry, frozen=True):
     pass
 
 
+class ImageSaved(Entry, frozen=True):
+    """The test bed copies the member's files after this entry."""
+
+    image_id: int
+
+
 class DiskLost(Entry, frozen=True):
-    """The member's files were wiped, or returned to an earlier state."""
+    """The data directory returned to the image `image_id`, or with None was wiped.
+
+    Each flag states that the injected faults left no evidence from which a learner could recover.
+    """
+
+    image_id: int | None = None
+    is_marker_lost: bool = False  # The start marker is gone, or went back to the image too.
+    is_time_lost: bool = False  # Neither its own clock nor its neighbors' median was right.
+    may_lose_model: bool = False  # No other member is certain to be reachable and to have it.
 
 
 class FaultEnded(Entry, frozen=True):

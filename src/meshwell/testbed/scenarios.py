@@ -8,10 +8,12 @@ from itertools import cycle
 from typing import Any
 
 from meshwell.testbed.faults import (
+    Attack,
     BitFlip,
     ClockFault,
     Crash,
     CrashAtOperation,
+    Declaration,
     DiskFault,
     DiskRollback,
     DiskWipe,
@@ -24,15 +26,19 @@ from meshwell.testbed.faults import (
     ProducerStall,
     RepeatedReports,
     Resend,
+    SegmentDamage,
     SettingsChange,
     Shutdown,
     create_partition,
 )
+from meshwell.testbed.promise_limits import SHORT_CLOCK_STEP_S, remove_unpromised_combinations
 
 HOUR_S = 3_600.0
 YEAR_S = 365 * 24 * HOUR_S
 RESTART_ROUNDS = 10
 FLAP_COUNT = 6
+MAJORITY_SHARE = 0.8
+INFORMATION_ATTACKS = ("state",)
 OPERATIONS = ("write", "sync", "synced", "rename", "send")
 
 
@@ -176,8 +182,25 @@ def _disturb_during_partition(window: FaultWindow) -> list[Fault]:
     ]
 
 
-def _join_late(window: FaultWindow) -> list[Fault]:
-    return [Shutdown(members=window.draw_members(0.1), duration_rounds=window.end_round)]
+def _join_late(window: FaultWindow, share: float) -> list[Fault]:
+    return [Shutdown(members=window.draw_members(share), duration_rounds=window.end_round)]
+
+
+def _isolate_singly(window: FaultWindow) -> list[Fault]:
+    isolated = window.draw_members(0.75)
+    return [
+        window.create_fault(LinkFault, isolated, is_blocked=True),
+        window.create_fault(LinkFault, window.draw_members(1), targets=isolated, is_blocked=True),
+    ]
+
+
+def _separate_busy_minority(window: FaultWindow) -> list[Fault]:
+    """The majority gets no rows during the partition, nor just after it."""
+    sides = window.draw_sides(1 / 3)
+    return [
+        *create_partition(sides, window.start_round, window.duration_rounds),
+        window.create_fault(ProducerStall, sides[1], duration_rounds=window.duration_rounds + 50),
+    ]
 
 
 def _stall_reader(window: FaultWindow) -> list[Fault]:
@@ -196,6 +219,32 @@ def _offset_clocks(window: FaultWindow, share: float, **limits: float) -> list[F
         )
         for index, member in enumerate(window.draw_members(share))
     ]
+
+
+def _share_clock_error(window: FaultWindow, share: float, offset_s: float) -> list[Fault]:
+    offset_s *= window.rng.choice([-1, 1])
+    return [window.create_fault(ClockFault, window.draw_members(share), offset_s=offset_s)]
+
+
+def _step_all_clocks(window: FaultWindow) -> list[Fault]:
+    duration_rounds = round(SHORT_CLOCK_STEP_S / window.round_interval_s)
+    window = replace(window, duration_rounds=min(window.duration_rounds, duration_rounds))
+    return [window.create_fault(ClockFault, window.draw_members(1), offset_s=2_400 * HOUR_S)]
+
+
+def _lose_disk_with_wrong_clock(window: FaultWindow) -> list[Fault]:
+    """The learner restarts with the wrong clock, and loses its disk before or after the repair."""
+    rng, members = window.rng, window.draw_members(0.1)
+    offset_s = rng.choice([-1, 1]) * rng.choice([4.0, 60.0, HOUR_S])
+    clock_fault = window.create_fault(ClockFault, members, offset_s=offset_s)
+    loss_round = rng.choice([window.draw_round(), window.end_round + RESTART_ROUNDS])
+    loss = DiskRollback(
+        members=clock_fault.members,
+        start_round=loss_round,
+        duration_rounds=rng.randint(1, RESTART_ROUNDS),
+        age_rounds=rng.randint(loss_round - window.start_round, loss_round),
+    )
+    return [clock_fault, _crash_members(clock_fault, window.start_round), loss]
 
 
 def _crash_members(fault: Fault, start_round: int) -> Fault:
@@ -220,6 +269,62 @@ def _lose_disks(
         )
         for part in window.split_evenly(loss_count)
     ]
+
+
+def _restore_older_then_newer(window: FaultWindow, share: float) -> list[Fault]:
+    """The second image is from just before the first rollback. Both hold the same long windows."""
+    members, start_round = window.draw_members(share), window.start_round
+    age_rounds = window.rng.randint(0, min(start_round, 50))
+    rollback = partial(DiskRollback, members=members, duration_rounds=1)
+    return [
+        # A clean stop writes a checkpoint, which has the open windows.
+        Shutdown(
+            members=members, start_round=max(0, start_round - age_rounds - 1), duration_rounds=1
+        ),
+        rollback(start_round=start_round, age_rounds=age_rounds),
+        rollback(start_round=window.end_round, age_rounds=window.duration_rounds),
+    ]
+
+
+def _roll_back_spend(window: FaultWindow) -> list[Fault]:
+    """The data directory returns to before a higher spend, and the cap is as it was then."""
+    members, parts = window.draw_members(0.1), window.split_evenly(3)
+    change = partial(SettingsChange, members=members)
+    return [
+        change(start_round=window.start_round, cap_factor=4.0, noise_factor=0.5),
+        parts[0].create_kill(members, 1),
+        change(start_round=parts[2].start_round, cap_factor=0.25, noise_factor=2.0),
+        DiskRollback(
+            members=members,
+            start_round=window.end_round,
+            duration_rounds=1,
+            age_rounds=window.duration_rounds,
+            is_data_only=True,
+        ),
+    ]
+
+
+def _damage_segments(window: FaultWindow, is_truncation: bool) -> list[Fault]:
+    """Rows are resent, so that the damaged ids are needed. A restart follows."""
+    members = window.draw_members(0.3)
+    return [
+        SegmentDamage(members=members, start_round=window.start_round, is_truncation=is_truncation),
+        Resend(members=members, start_round=window.draw_round(), age_rounds=100),
+        replace(window, start_round=window.draw_round()).create_kill(members),
+    ]
+
+
+def _declare_extreme_rate(window: FaultWindow) -> list[Fault]:
+    rate_factor = window.rng.choice([1e-3, 100.0, 1e4])
+    members = window.draw_members(0)
+    return [
+        window.create_fault(Declaration, members, duration_rounds=None, rate_factor=rate_factor)
+    ]
+
+
+def _lie_about_information(window: FaultWindow) -> list[Fault]:
+    """The attacker is always member 0, so that overlapping scenarios add no colluder."""
+    return [window.create_fault(Attack, [0], name=window.rng.choice(INFORMATION_ATTACKS))]
 
 
 def _resend_rows(window: FaultWindow, is_retimed: bool = False) -> list[Fault]:
@@ -249,12 +354,14 @@ _TIMED_SCENARIOS: dict[str, Scenario] = {
     "kill-tenth": _kill_tenth,
     "kill-all": _kill_all,
     "crash-tenth": _define_scenario(Crash, 0.1),
+    "crash-majority": _define_scenario(Crash, MAJORITY_SHARE),
     "crash-all": _define_scenario(Crash, 1, duration_rounds=RESTART_ROUNDS),
     "crash-hourly": _crash_hourly,
     "crash-points": _crash_at_operations,
     "restart-loop": _crash_repeatedly,
     "shutdown": _define_scenario(Shutdown, 0.3),
-    "late-join": _join_late,
+    "late-join": partial(_join_late, share=0.1),
+    "late-join-majority": partial(_join_late, share=MAJORITY_SHARE),
     "departure": _define_scenario(Shutdown, 0.1, duration_rounds=None),
     "pause": _define_scenario(Pause, 0.1),
     "suspend": _define_scenario(Pause, 0.1, is_clock_suspended=True),
@@ -264,27 +371,41 @@ _TIMED_SCENARIOS: dict[str, Scenario] = {
     "partition-three": lambda window: _partition_members(window, 1 / 3, 1 / 3),
     "partition-one-way": lambda window: _partition_members(window, 0.5, is_one_way=True),
     "partition-flapping": _flap_partition,
+    "partition-singly": _isolate_singly,
+    "partition-idle-majority": _separate_busy_minority,
     "combined": _disturb_during_partition,
     "lossy-links": _define_scenario(LinkFault, 1, loss_probability=0.3),
     "duplicating-links": _define_scenario(LinkFault, 1, duplicate_probability=0.3),
     "stalled-links": _define_scenario(LinkFault, 0.1, is_blocked=True),
     "clock-step": partial(_offset_clocks, share=0.3, offset_s=HOUR_S),
+    "clock-step-all": _step_all_clocks,
+    "clock-shared-error": partial(_share_clock_error, share=0.3, offset_s=4.0),
+    "clock-and-disk": _lose_disk_with_wrong_clock,
     "clock-year": _boot_with_wrong_year,
     "disk-full": _define_scenario(DiskFault, 0.2, is_full=True),
     "disk-slow": _define_scenario(DiskFault, 0.5, sync_delay_s=2.2),
     "sync-failure": _define_scenario(DiskFault, 0.2, sync_failure_probability=0.5),
     "bit-flip": _define_scenario(BitFlip, 0.1, duration_rounds=RESTART_ROUNDS),
+    "segment-bit-flip": partial(_damage_segments, is_truncation=False),
+    "segment-truncation": partial(_damage_segments, is_truncation=True),
+    "disk-wipe-majority": lambda window: _lose_disks(window, DiskWipe, MAJORITY_SHARE),
     "disk-wipe": lambda window: _lose_disks(window, DiskWipe, 0.1),
     "disk-wipe-repeated": lambda window: _lose_disks(window, DiskWipe, 0.1, loss_count=3),
     "machine-replaced": lambda window: _lose_disks(window, DiskWipe, 0.1, is_machine_replaced=True),
     "disk-restore": lambda window: _lose_disks(window, DiskRollback, 0.1, 2, is_declared=True),
     "disk-rollback": lambda window: _lose_disks(window, DiskRollback, 0.1),
+    "disk-rollback-data": lambda window: _lose_disks(window, DiskRollback, 0.1, is_data_only=True),
+    "disk-rollback-spend": _roll_back_spend,
+    "disk-rollback-majority": lambda window: _lose_disks(window, DiskRollback, MAJORITY_SHARE),
+    "disk-older-then-newer": partial(_restore_older_then_newer, share=0.5),
     "disk-rollback-all": lambda window: _lose_disks(window, DiskRollback, 1),
     "cap-reached": partial(_change_settings, noise_factor=0.5),
     "cap-lowered": partial(_change_settings, cap_factor=0.25),
     "noise-raised": partial(_change_settings, noise_factor=2.0),
     "share-delay-raised": partial(_change_settings, share_delay_factor=20.0),
     "share-delay-lowered": partial(_change_settings, share_delay_factor=0.5),
+    "extreme-declaration": _declare_extreme_rate,
+    "false-information": _lie_about_information,
     "ingest-burst": _define_scenario(ProducerStall, 0.5),
     "resend": _resend_rows,
     "resend-retimed": partial(_resend_rows, is_retimed=True),
@@ -317,36 +438,7 @@ def _combine_randomly(window: FaultWindow) -> list[Fault]:
         faults += scenario(
             replace(window, start_round=start_round, duration_rounds=max(1, duration_rounds))
         )
-    return _remove_unpromised_combinations(faults)
-
-
-def _remove_unpromised_combinations(faults: list[Fault]) -> list[Fault]:
-    """No promise covers a lost disk at a member with a wrong clock or changed event times.
-
-    If no file shows the loss, none covers a changed delay or changed report times either.
-    """
-    lost: set[int] = set()
-    undetectably_lost: set[int] = set()
-    for fault in faults:
-        match fault:
-            case DiskRollback(is_declared=False) | DiskWipe(is_machine_replaced=True):
-                undetectably_lost.update(fault.members)
-            case DiskRollback() | DiskWipe() | BitFlip():
-                lost.update(fault.members)
-
-    def find_excluded_members(fault: Fault) -> set[int]:
-        match fault:
-            case ClockFault() if fault.offset_s:
-                return lost | undetectably_lost
-            case SettingsChange() if fault.share_delay_factor != 1:
-                return undetectably_lost
-            case Resend(is_retimed=True):
-                return lost | undetectably_lost
-            case RepeatedReports():
-                return undetectably_lost
-        return set()
-
-    return [replace(f, members=frozenset(f.members) - find_excluded_members(f)) for f in faults]
+    return remove_unpromised_combinations(faults)
 
 
 SCENARIOS: dict[str, Scenario] = {

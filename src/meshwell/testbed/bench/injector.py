@@ -27,7 +27,7 @@ def is_supported(fault: Fault) -> bool:
         case faults.DiskWipe():
             return not fault.is_machine_replaced
         case faults.DiskRollback():
-            return not fault.is_declared
+            return not (fault.is_declared or fault.is_data_only)
         case faults.Shutdown():
             return fault.end_round is not None
     return isinstance(fault, faults.FeedFault)
@@ -66,7 +66,7 @@ class FaultInjector:
                 self._cluster.set_link_faults(link_faults)
             for rollback in select_faults(self._faults, faults.DiskRollback):
                 if round_index == rollback.start_round - rollback.age_rounds:
-                    self._save_images(rollback.members)
+                    self._save_images(rollback.members, round_index)
             for fault in self._faults:
                 if round_index == fault.start_round:
                     self._begin_fault(fault)
@@ -97,22 +97,31 @@ class FaultInjector:
         entry = records.FaultEnded(time.time(), start_time_s, is_process_fault)
         self._add_entries(fault.members, entry)
 
-    def _save_images(self, indexes: Collection[int]) -> None:
+    def _save_images(self, indexes: Collection[int], image_id: int) -> None:
+        self._add_entries(indexes, records.ImageSaved(time.time(), image_id))
         for index in indexes:
             directory = Path(self._cluster.members[index].directory_name)
             self._cluster.pause([index])
-            shutil.copytree(directory, directory.with_suffix(".image"))
+            shutil.copytree(directory, directory.with_suffix(f".image-{image_id}"))
             self._cluster.resume([index])
 
     def _lose_disks(self, fault: Fault) -> None:
-        is_wipe = isinstance(fault, faults.DiskWipe)
+        image_id = None
+        if isinstance(fault, faults.DiskRollback):
+            image_id = fault.start_round - fault.age_rounds
         for index in fault.members:
             member = self._cluster.members[index]
             directory = Path(member.directory_name)
-            shutil.rmtree(member.data_directory if is_wipe else directory)
-            if not is_wipe:
-                directory.with_suffix(".image").rename(directory)
-        self._add_entries(fault.members, records.DiskLost(time.time()))
+            shutil.rmtree(member.data_directory if image_id is None else directory)
+            if image_id is not None:
+                directory.with_suffix(f".image-{image_id}").rename(directory)
+        entry = records.DiskLost(
+            time.time(),
+            image_id,
+            is_marker_lost=image_id is not None,
+            may_lose_model=len(fault.members) == self._run.settings.member_count,
+        )
+        self._add_entries(fault.members, entry)
 
     def _add_entries(self, indexes: Collection[int], entry: records.Entry) -> None:
         for index in indexes:

@@ -198,6 +198,20 @@ class SimulatedDisk:
             content[offset] ^= 1 << self.rng.randrange(8)
             self.load_image({**image, path: bytes(content)})
 
+    def damage_file(self, file_pattern: str, is_truncation: bool) -> bool:
+        """Truncate a random file or flip a bit of it, in place. Return whether one matched."""
+        entries = self._durable_entries
+        paths = sorted(path for path in entries if path.match(file_pattern) and entries[path].cache)
+        if paths:
+            inode = entries[self.rng.choice(paths)]
+            offset = self.rng.randrange(len(inode.cache))
+            if is_truncation:
+                del inode.cache[offset:]
+                inode.durable_size = min(offset, inode.durable_size)
+            else:
+                inode.cache[offset] ^= 1 << self.rng.randrange(8)
+        return bool(paths)
+
     def lose_power(self) -> None:
         """Drop the page cache. Each unsynced change is kept, lost or torn."""
         image = {}

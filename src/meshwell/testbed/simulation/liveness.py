@@ -1,12 +1,12 @@
 """What must be true of every member once the faults have ended and the recovery time has passed."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import combinations
 
 from meshwell.core import LearnerState, LearnerStatus
 from meshwell.core.status import PauseReason
 from meshwell.testbed.checker import Violation
 from meshwell.testbed.faults import ClockFault, Fault, SettingsChange, select_faults
+from meshwell.testbed.promise_limits import FaultTimeline
 from meshwell.testbed.simulation.machine import MachineReport
 from meshwell.testbed.simulation.settings import SimulationSettings
 
@@ -29,7 +29,7 @@ def check_liveness(
     }
     connected_slots = _find_connected_slots(contributors)
     interval_s = settings.schedule.round_interval_s
-    advanced_slots = _find_jointly_advanced_slots(faults, round_index, interval_s)
+    timeline = FaultTimeline(faults, settings.member_count)
     # The network's time can be as wrong as the clocks that were never repaired.
     lasting_error_s = max(
         (
@@ -58,9 +58,11 @@ def check_liveness(
         if abs(error_rounds) * interval_s > MAX_SCHEDULE_ERROR_S + lasting_error_s:
             yield f"schedule_round is off by {error_rounds} rounds"
         # Only on this workload does every member have rows in every round.
-        must_share = settings.workload_name == "small" and not lasting_error_s
-        if status.pause_reason is PauseReason.CLOCK_BEHIND_LEDGER and slot in advanced_slots:
-            return
+        must_share = settings.is_small and not lasting_error_s
+        if status.pause_reason is PauseReason.CLOCK_BEHIND_LEDGER:
+            confirmed_round = timeline.find_confirmed_round(slot, interval_s)
+            if confirmed_round and round_index < confirmed_round + MAX_SHARING_AGE_ROUNDS:
+                return
         delay_s = max(status.share_delay_s.values())
         if any(  # After a raised delay, sharing waits for the watermark.
             (round_index - change.start_round) * interval_s < delay_s
@@ -77,26 +79,6 @@ def check_liveness(
         for slot, report in reports.items()
         for problem in find_problems(slot, report)
     ]
-
-
-def _find_jointly_advanced_slots(
-    faults: Sequence[Fault], round_index: int, interval_s: float
-) -> set[int]:
-    """Members whose clocks are ahead together confirm a future time, and must then wait for it."""
-    advances = [
-        fault
-        for fault in select_faults(faults, ClockFault)
-        if fault.offset_s > 0 and fault.members
-        if fault.end_round is None
-        or round_index < fault.end_round + fault.offset_s / interval_s + MAX_SHARING_AGE_ROUNDS
-    ]
-    return {
-        slot
-        for first, second in combinations(advances, 2)
-        if first.offset_s == second.offset_s and first.members != second.members
-        if first.is_active(second.start_round) or second.is_active(first.start_round)
-        for slot in (*first.members, *second.members)
-    }
 
 
 def _find_connected_slots(statuses: Mapping[int, LearnerStatus]) -> set[int]:

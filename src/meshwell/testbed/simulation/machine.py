@@ -12,10 +12,12 @@ import msgspec
 from meshwell.config import Alliance, ShareDelays
 from meshwell.core import Learner, LearnerSettings, LearnerStatus, Snapshot
 from meshwell.storage import LEDGER_FORMAT, CorruptionError, StorageError
-from meshwell.testbed import faults, records
+from meshwell.storage.segments import SEGMENT_PATTERN
+from meshwell.testbed import attacks, faults, records
 from meshwell.testbed.checker import Violation
 from meshwell.testbed.faults import Fault, FaultType, select_faults
 from meshwell.testbed.feed import Feed, MemberRows
+from meshwell.testbed.promise_limits import FaultTimeline
 from meshwell.testbed.recorder import LedgerReader, Recorder, RecordingLearner
 from meshwell.testbed.simulation.adversary import Adversary
 from meshwell.testbed.simulation.clock import MachineClock
@@ -30,7 +32,9 @@ from meshwell.testbed.simulation.process import (
     mark_image_restored,
 )
 from meshwell.testbed.simulation.producer import SimulatedProducer
+from meshwell.testbed.simulation.retention import ModelLoss, ModelTrace
 from meshwell.testbed.simulation.settings import BOOT_ROUND, SimulationError, SimulationSettings
+from meshwell.testbed.workload import RowSource
 
 RESTART_DELAY_ROUNDS = 1
 STATUS_INTERVAL_ROUNDS = 25
@@ -52,6 +56,7 @@ class MachineReport:
     file_sizes: dict[Path, int]
     open_file_count: int
     recovery_read_bytes: Counter[Path]  # What the latest start read from the disk.
+    model_trace: ModelTrace
 
 
 class Machine:
@@ -60,6 +65,7 @@ class Machine:
         slot: int,
         settings: SimulationSettings,
         alliance: Alliance,
+        workload: RowSource,
         rows: MemberRows,
         adversary: Adversary | None,
         id_stride: int,
@@ -71,14 +77,15 @@ class Machine:
         self._clock = MachineClock(settings.origin_s, settings.tick_interval_s)
         self.disk = SimulatedDisk(self._rng)
         self.disk.on_operation = self._count_operation
-        self._observer = observer = Observer(slot, settings)
+        self._observer = observer = Observer(slot, settings, workload)
         feed = Feed(settings, slot, rows, settings.origin_s)
         self._producer = SimulatedProducer(
             feed, slot % 2 == 1, observer.add_entry, observer.get_time
         )
         self.network.on_send = partial(self._count_operation, "send")
         self.network.dishonest_slots = adversary.slots if adversary else frozenset()
-        if adversary and slot in adversary.slots:
+        self._is_adversary = slot in self.network.dishonest_slots
+        if adversary and self._is_adversary:
             self.network.attacker = adversary.create_attacker(slot, alliance)
         self.process: LearnerProcess | None = None
         self.apply_settings(settings.create_learner_settings(alliance.members[slot]))
@@ -86,18 +93,23 @@ class Machine:
         self._is_powered = True
         self._scheduled_faults: defaultdict[int, list[Fault]] = defaultdict(list)
         self._active_faults: list[Fault] = []
-        self._rollbacks: defaultdict[int, list[Fault]] = defaultdict(list)  # By backup round.
-        self._backups: dict[Fault, dict[Path, bytes]] = {}
+        self._image_rounds: set[int] = set()
+        self._images: dict[int, dict[Path, bytes]] = {}  # By the round in which each was saved.
+        self._all_faults: list[Fault] = []  # Of all members.
+        self._is_marker_emptied = False
         self._operation_counts: Counter[Fault] = Counter()
         self._recovery_read_bytes: Counter[Path] = Counter()
 
     def add_faults(self, new_faults: Sequence[Fault]) -> None:
         self._producer.feed.add_faults(new_faults)
+        self._all_faults += new_faults
         for fault in new_faults:
-            if self.slot in fault.members:
-                self._scheduled_faults[fault.start_round or BOOT_ROUND].append(fault)
+            if isinstance(fault, faults.Attack):
+                self.network.dishonest_slots |= frozenset(fault.members)
+            if self.slot in fault.members or isinstance(fault, faults.Declaration):
+                self._scheduled_faults[_get_start_round(fault)].append(fault)
                 if isinstance(fault, faults.DiskRollback):
-                    self._rollbacks[fault.start_round - fault.age_rounds].append(fault)
+                    self._image_rounds.add(_get_start_round(fault) - fault.age_rounds)
 
     def apply_settings(self, settings: LearnerSettings) -> None:
         """Edit the member file. No fault of the disk reverts it."""
@@ -132,12 +144,14 @@ class Machine:
             self.disk.get_file_sizes(),
             len(self.disk.open_handles),
             self._recovery_read_bytes,
+            observer.model_trace.copy(),
         )
 
     def run_tick(self, tick: int) -> list[Message]:
         """Run one tick, and return the messages that were sent."""
         self._round_index, tick_in_round = divmod(tick, self._settings.ticks_per_round)
         self._observer.time_s = self._settings.origin_s + tick * self._settings.tick_interval_s
+        self._observer.round_index = self._round_index
         self.network.start_tick(tick)
         self._producer.start_tick()
         if tick_in_round == 0:
@@ -182,10 +196,35 @@ class Machine:
         self.disk.open_handles.clear()
         self.network.drop_connections(self._is_powered)
 
-    def _replace_disk(self, image: dict[Path, bytes]) -> None:
+    def _replace_disk(
+        self, image_round: int | None, keeps_marker: bool, is_declared: bool = False
+    ) -> None:
+        """Load the image of `image_round`, or with None an empty one."""
         self._end_process()
+        image = {} if image_round is None else self._images[image_round]
+        if keeps_marker:
+            image = {path: data for path, data in image.items() if path.parent == DATA_DIRECTORY}
+            image |= self.disk.read_directory(START_MARKER_PATH.parent)
+        has_marker = keeps_marker and START_MARKER_PATH in image
+        if is_declared:
+            try:
+                wall_s = self._clock.get_instant().wall_s
+                image = mark_image_restored(image, self.learner_settings, wall_s)
+            except CorruptionError:  # A damaged backup restores nothing.
+                self._replace_disk(None, keeps_marker)
+                return
         self.disk.load_image(image)
-        self._observer.add_entry(records.DiskLost(self._observer.time_s))
+        is_marker_lost = not keeps_marker or (
+            self._is_marker_emptied and not image.get(START_MARKER_PATH)
+        )
+        timeline = FaultTimeline(self._all_faults, self._settings.member_count)
+        is_time_lost = timeline.is_time_lost(self.slot, self._round_index)
+        # `check_retention` decides whether the model could be kept, from all members' traces.
+        self._observer.add_entry(
+            records.DiskLost(self._observer.time_s, image_round, is_marker_lost, is_time_lost, True)
+        )
+        is_detectable = is_declared or (has_marker and image_round is None)
+        self._observer.model_trace.append(ModelLoss(self._round_index, image_round, is_detectable))
 
     def _run_process(self, tick: int) -> None:
         if self._get_faults(faults.Outage):
@@ -220,7 +259,7 @@ class Machine:
             self._observer.record_status(learner)
 
     def _select_learner_type(self) -> Callable[..., Learner]:
-        if self.slot in self.network.dishonest_slots:
+        if self._is_adversary:
             return Learner
         ledger_path, observer = DATA_DIRECTORY / LEDGER_FORMAT.file_name, self._observer
         ledger = LedgerReader(partial(self.disk.open_durable_view, ledger_path))
@@ -231,14 +270,16 @@ class Machine:
         try:
             self._start_process()
         except CorruptionError as error:
-            if not self._observer.event_counts["BitFlip"]:
+            # A damaged segment must not cost the rows and the model in the logs.
+            if not self._observer.event_counts["BitFlip"] or error.path.match(SEGMENT_PATTERN):
                 self._observer.add_error(str(error))
             self._observer.event_counts["corruption_detected"] += 1
             if error.path == START_MARKER_PATH:  # The operator empties it, and keeps the logs.
                 self.disk.load_image(self.disk.get_durable_image() | {START_MARKER_PATH: b""})
+                self._is_marker_emptied = True
                 self._end_process()
             else:
-                self._wipe_data_directory()
+                self._replace_disk(None, keeps_marker=True)
         except StorageError:
             self._end_process()
 
@@ -246,9 +287,6 @@ class Machine:
         self._is_powered = False
         self.disk.lose_power()
         self._clock.reset_monotonic_clock()
-
-    def _wipe_data_directory(self) -> None:
-        self._replace_disk(self.disk.read_directory(START_MARKER_PATH.parent))
 
     def _get_faults(self, fault_type: type[FaultType]) -> list[FaultType]:
         return select_faults(self._active_faults, fault_type) if self._active_faults else []
@@ -267,8 +305,9 @@ class Machine:
                 raise SimulatedCrash
 
     def _update_faults(self) -> None:
-        for fault in self._rollbacks.pop(self._round_index, []):
-            self._backups[fault] = self.disk.get_durable_image()
+        if self._round_index in self._image_rounds:
+            self._observer.add_entry(records.ImageSaved(self._observer.time_s, self._round_index))
+            self._images[self._round_index] = self.disk.get_durable_image()
         new_faults = self._scheduled_faults.pop(self._round_index, [])
         if not new_faults and not self._active_faults:
             return
@@ -281,6 +320,8 @@ class Machine:
             if fault.end_round is None or fault.end_round > self._round_index
         ]
         self.network.faults = self._get_faults(faults.LinkFault)
+        if not (self._is_adversary or self._get_faults(faults.Attack)):
+            self.network.attacker = None
         self._clock.faults = self._get_faults(faults.ClockFault)
         disk_faults = self._get_faults(faults.DiskFault)
         self.disk.is_full = any(fault.is_full for fault in disk_faults)
@@ -296,15 +337,44 @@ class Machine:
                 self._lose_power()
                 self._end_process()
                 self.disk.flip_bit(fault.file_pattern)
-            case faults.DiskWipe(is_machine_replaced=False):
-                self._wipe_data_directory()
-            case faults.DiskRollback(is_declared=True):
-                image, wall_s = self._backups.pop(fault, {}), self._clock.get_instant().wall_s
-                self._replace_disk(mark_image_restored(image, self.learner_settings, wall_s))
-            case faults.DiskWipe() | faults.DiskRollback():
-                self._replace_disk(self._backups.pop(fault, {}))
+            case faults.SegmentDamage():
+                is_damaged = self.disk.damage_file(SEGMENT_PATTERN, fault.is_truncation)
+                self._observer.event_counts["segment_damaged"] += is_damaged
+            case faults.DiskWipe():
+                self._replace_disk(None, keeps_marker=not fault.is_machine_replaced)
+            case faults.DiskRollback():
+                image_round = _get_start_round(fault) - fault.age_rounds
+                self._replace_disk(
+                    image_round if image_round in self._images else None,
+                    fault.is_declared or fault.is_data_only,
+                    fault.is_declared,
+                )
+            case faults.Declaration():
+                self.alliance = _scale_declared_rates(self.alliance, fault)
+                self.apply_settings(self.learner_settings)
+            case faults.Attack():
+                settings = self._settings
+                adversary = attacks.create_adversary(
+                    fault.name, 1, settings.member_count, settings.seed
+                )
+                self._end_process()  # An attacker must see each cycle from its first frame.
+                self.network.attacker = adversary.create_attacker(self.slot, self.alliance)
             case faults.SettingsChange():
                 self.apply_settings(_scale_settings(self.learner_settings, fault))
+
+
+def _get_start_round(fault: Fault) -> int:
+    return fault.start_round or BOOT_ROUND
+
+
+def _scale_declared_rates(alliance: Alliance, declaration: faults.Declaration) -> Alliance:
+    members = tuple(
+        msgspec.structs.replace(entry, declared_rate=entry.declared_rate * declaration.rate_factor)
+        if entry.slot in declaration.members
+        else entry
+        for entry in alliance.members
+    )
+    return msgspec.structs.replace(alliance, version=alliance.version + 1, members=members)
 
 
 def _scale_settings(settings: LearnerSettings, change: faults.SettingsChange) -> LearnerSettings:

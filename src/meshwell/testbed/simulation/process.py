@@ -10,7 +10,8 @@ import numpy as np
 from meshwell.arrays import ByteArray
 from meshwell.config import Alliance
 from meshwell.core import Instant, Learner, LearnerSettings, LearnerStore, Write, WriteQueue
-from meshwell.storage import CorruptionError, StorageError
+from meshwell.core.store import read_start_marker
+from meshwell.storage import StorageError
 from meshwell.testbed.simulation.disk import SimulatedDisk
 
 DATA_DIRECTORY = Path("/data")
@@ -21,13 +22,10 @@ _QUEUES = tuple(WriteQueue)
 def mark_image_restored(
     image: dict[Path, bytes], settings: LearnerSettings, wall_s: float
 ) -> dict[Path, bytes]:
-    """Return `image` as `meshwell restore` leaves it. A damaged backup restores nothing."""
+    """Return `image` as `meshwell restore` leaves it. Raises CorruptionError."""
     disk = SimulatedDisk(random.Random(0), image)
-    try:
-        store = LearnerStore(disk, DATA_DIRECTORY)
-    except CorruptionError:
-        return mark_image_restored({}, settings, wall_s)
-    store.mark_restored(settings, wall_s)
+    store = LearnerStore(disk, DATA_DIRECTORY)
+    store.mark_restored(settings, wall_s, read_start_marker(disk, START_MARKER_PATH))
     return disk.get_durable_image()
 
 

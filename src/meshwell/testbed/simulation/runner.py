@@ -19,6 +19,7 @@ from meshwell.testbed.evaluation import Evaluator, Holdout, create_evaluator, en
 from meshwell.testbed.faults import Fault, find_disconnected_members, get_heal_round
 from meshwell.testbed.simulation.adversary import Adversary
 from meshwell.testbed.simulation.liveness import check_liveness
+from meshwell.testbed.simulation.retention import check_retention
 from meshwell.testbed.simulation.settings import SimulationError, SimulationSettings
 from meshwell.testbed.simulation.simulation import Simulation
 from meshwell.testbed.simulation.textbook_run import generate_textbook_models
@@ -79,10 +80,9 @@ def run_simulation(
         samples = zip(result.recovery_samples, result.control.recovery_samples, strict=True)
         for sample, control_sample in samples:
             sample.control_gain_share_p1 = control_sample.gain_share_p1
-    is_bound_stated = (
-        settings.workload_name in ("standard", "small")
-        and min(settings.epsilon_caps) >= MIN_BOUNDED_EPSILON
-    )
+    is_bound_stated = (settings.is_small or settings.workload_name == "standard") and min(
+        settings.epsilon_caps
+    ) >= MIN_BOUNDED_EPSILON
     if plan.faults and is_bound_stated and not settings.is_textbook:
         result.violations += result.check_recovery()
     result.violations.sort(key=lambda violation: violation.round)
@@ -92,7 +92,7 @@ def run_simulation(
 def _create_reference(
     settings: SimulationSettings, workload: StandardWorkload, plan: RunPlan
 ) -> Evaluator | Holdout:
-    if settings.workload_name != "small":
+    if not settings.is_small:
         return create_evaluator(workload, plan.measured_rounds, thread_count=settings.worker_count)
     rng = np.random.default_rng(settings.seed)
     columns = workload.generate_holdout(0.0, SMALL_HOLDOUT_ROW_COUNT, rng)
@@ -130,7 +130,15 @@ class _Run:
                 simulation.run_rounds(round_index - simulation.round_index)
                 snapshots = enumerate(simulation.get_snapshots())
                 yield round_index, {slot: item.parameters for slot, item in snapshots if item}
-            reports = simulation.get_reports()
+                if round_index == plan.round_count or (
+                    plan.heal_round and round_index == plan.first_bounded_round
+                ):
+                    reports = simulation.get_reports()
+                    if round_index >= plan.first_bounded_round:
+                        judged = {slot: reports[slot] for slot in sorted(judged_slots)}
+                        result.violations += check_liveness(
+                            settings, self.faults, judged, round_index
+                        )
         for slot in sorted(self.honest_slots):
             report = reports[slot]
             result.final_statuses[slot] = report.status
@@ -140,6 +148,6 @@ class _Run:
             result.sent_bytes += report.sent_bytes
             checksum = report.trace_checksum.to_bytes(4)
             result.trace_checksum = zlib.crc32(checksum, result.trace_checksum)
-        if plan.round_count >= plan.first_bounded_round:
-            judged = {slot: reports[slot] for slot in sorted(judged_slots)}
-            result.violations += check_liveness(settings, self.faults, judged, plan.round_count)
+        if self.adversary is None:  # What its members can do to the model is measured instead.
+            traces = [report.model_trace for report in reports]
+            result.violations += check_retention(settings, self.faults, traces)

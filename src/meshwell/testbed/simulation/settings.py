@@ -15,7 +15,9 @@ from meshwell.testbed.job import JobSettings
 from meshwell.testbed.textbook import TextbookNoise
 from meshwell.testbed.workload import RowSource, StandardWorkload
 
-WORKLOAD_NAMES = (*workloads.WORKLOAD_NAMES, "small")
+# With the second rate, a few members train a model within 100 rounds, so that its loss shows.
+SMALL_FRAUD_RATES = {"small": 0.003, "small-dense": 0.1}
+WORKLOAD_NAMES = (*workloads.WORKLOAD_NAMES, *SMALL_FRAUD_RATES)
 ALGORITHMS = {
     "meshwell": None,
     "textbook": TextbookNoise.GAUSSIAN,
@@ -78,6 +80,10 @@ class SimulationSettings(JobSettings):
         return ALGORITHMS[self.algorithm] is not None
 
     @property
+    def is_small(self) -> bool:
+        return self.workload_name in SMALL_FRAUD_RATES
+
+    @property
     def has_partition(self) -> bool:
         return self.faults.startswith("partition")
 
@@ -85,7 +91,7 @@ class SimulationSettings(JobSettings):
     def features(self) -> FeatureSpec:
         if self.custom_features is not None:
             return self.custom_features
-        return SMALL_FEATURE_SPEC if self.workload_name == "small" else DEFAULT_FEATURE_SPEC
+        return SMALL_FEATURE_SPEC if self.is_small else DEFAULT_FEATURE_SPEC
 
     @property
     def origin_s(self) -> float:
@@ -107,9 +113,13 @@ class SimulationSettings(JobSettings):
         return self.round_count // 3, duration_rounds
 
     def create_workload(self) -> StandardWorkload:
-        if self.workload_name != "small":
+        if not self.is_small:
             return super().create_workload()
-        return _create_small_workload(self.member_count, self.schedule.round_interval_s)
+        interval_s, fraud_rate = (
+            self.schedule.round_interval_s,
+            SMALL_FRAUD_RATES[self.workload_name],
+        )
+        return _create_small_workload(self.member_count, interval_s, fraud_rate)
 
     def create_learner_settings(self, member: RosterEntry) -> LearnerSettings:
         return LearnerSettings(
@@ -150,7 +160,7 @@ class _SmallWorkload(StandardWorkload):
         return [batches[index] for index in member_indexes]
 
 
-@lru_cache(maxsize=2_048)
+@lru_cache(maxsize=8_192)
 def _encode_small_round(
     workload: StandardWorkload, round_number: int, features: FeatureSpec
 ) -> list[EncodedBatch]:
@@ -158,7 +168,11 @@ def _encode_small_round(
     return StandardWorkload.encode_round(workload, round_number, members, RowEncoder(features))
 
 
-@lru_cache(maxsize=4)
-def _create_small_workload(member_count: int, round_interval_s: float) -> StandardWorkload:
+@lru_cache(maxsize=8)
+def _create_small_workload(
+    member_count: int, round_interval_s: float, fraud_rate: float
+) -> StandardWorkload:
     """All seeds have the same rows, since a workload's calibration takes as long as a short run."""
-    return _SmallWorkload(member_count, 0, SMALL_MEAN_RATE, round_interval_s=round_interval_s)
+    return _SmallWorkload(
+        member_count, 0, SMALL_MEAN_RATE, fraud_rate, round_interval_s=round_interval_s
+    )

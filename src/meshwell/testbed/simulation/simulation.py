@@ -82,6 +82,14 @@ class Simulation:
             for slot in stream_slots:
                 rows = EncodedRows(stream, slot)
                 machines.append(
-                    Machine(slot, settings, self.alliance, rows, self._adversary, id_stride)
+                    Machine(
+                        slot,
+                        settings,
+                        self.alliance,
+                        self.workload,
+                        rows,
+                        self._adversary,
+                        id_stride,
+                    )
                 )
         return machines
