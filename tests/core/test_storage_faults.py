@@ -9,8 +9,8 @@ import pytest
 
 from meshwell.core import LearnerStore, Outcome, WriteQueue, copy_rows, version_1
 from meshwell.privacy import id_memory, row_buffer
-from meshwell.privacy.id_segments import IdSegment
-from meshwell.storage import BatchLog, CorruptionError, LocalFileSystem, StorageError
+from meshwell.storage import BatchLog, LocalFileSystem, StorageError
+from meshwell.storage.key_segments import KeySegment
 from meshwell.storage.segments import SegmentDirectory
 
 
@@ -83,17 +83,77 @@ def test_replay_looks_up_no_id_and_still_knows_the_duplicates(network, monkeypat
     send_batches(network, range(3))
     write_checkpoint(network)
     assert network.send_rows(network.create_rows([1, 10**6], 20)) == (1, 0, 0, 1)
-    monkeypatch.delattr(IdSegment, "find_values")
+    monkeypatch.delattr(KeySegment, "find_values")
     status = network.restart_learner(0).get_status()
     assert status.transaction_count == status.waiting_row_count == 1_501
 
 
-def test_missing_segment_stops_the_start(network):
-    send_batches(network, range(3))
+def damage_file(path, damage):
+    content = bytearray(path.read_bytes())
+    if damage == "missing":
+        path.unlink()
+    elif damage == "truncated":
+        path.write_bytes(content[: len(content) // 2])
+    else:
+        content[{"first_bit": 0, "last_bit": -1}[damage]] ^= 1
+        path.write_bytes(content)
+
+
+@pytest.mark.parametrize("recovery", ["none", "restart", "copy"])
+@pytest.mark.parametrize("damage", ["missing", "truncated", "first_bit", "last_bit"])
+def test_damaged_id_segment_refuses_no_batch_and_shares_no_id_twice(
+    network, monkeypatch, tmp_path, damage, recovery
+):
+    monkeypatch.setattr(row_buffer, "FLUSH_ROW_COUNT", 10**6)
+    send_batches(network, range(2), offset_s=0)
+    network.run_rounds(30)
     write_checkpoint(network)
-    (path := list_segments(network)[0]).unlink()
-    with pytest.raises(CorruptionError, match=path.name):
+    (path,) = list_segments(network)
+    damage_file(path, damage)
+    if recovery == "copy":
+        (target := tmp_path / "copy" / "data").mkdir(parents=True)
+        assert copy_rows(LocalFileSystem(), path.parent, target) == [path]
+        network.replace_disk(0, target.parent)
+    elif recovery == "restart":
         network.restart_learner(0)
+    network.run_rounds(60)
+    for label in (0, 2, 3):
+        assert network.send_rows(network.create_rows(range(1, 1_001), label=label))[:2] == (0, 0)
+    for start in range(1_001, 7_000, 500):  # These make the damaged segment merge.
+        assert sum(network.send_rows(network.create_rows(range(start, start + 500)))) == 500
+    assert network.send_rows(network.create_rows(range(1, 1_001)))[:2] == (0, 0)
+    network.run_rounds(30)
+    status = network.learners[0].get_status()
+    # Only a start reads the summary at the end of the file.
+    assert status.damaged_file_count == ((damage, recovery) != ("last_bit", "none"))
+    assert not status.is_batch_log_failing
+    assert len({id_hash for id_hash, _ in network.shared_rows}) == len(network.shared_rows)
+    expected_share = {"missing": 1, "truncated": 0.18, "first_bit": 0.41, "last_bit": 0}[damage]
+    assert status.lost_id_share == pytest.approx(expected_share, abs=0.03)
+    assert len(network.shared_rows) == pytest.approx(7_000 - 6_000 * expected_share, abs=200)
+    write_checkpoint(network)
+    assert network.restart_learner(0).get_status().lost_id_share == status.lost_id_share
+
+
+@pytest.mark.parametrize("damage", ["missing", "truncated", "first_bit", "last_bit"])
+def test_rows_of_a_damaged_block_are_counted_as_skipped(network, monkeypatch, damage):
+    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 10**6)
+    monkeypatch.setattr(row_buffer, "BLOCK_ROW_COUNT", 50)
+    send_batches(network, range(2))
+    damage_file(list_segments(network)[0], damage)
+    network.run_rounds(130)
+    status = network.learners[0].get_status()
+    assert status.skipped_row_count == {"missing": 500, "truncated": 250}.get(damage, 50)
+    assert len(network.shared_rows) == 1_000 - status.skipped_row_count
+    assert (status.waiting_row_count, status.damaged_file_count) == (0, 1)
+
+
+def test_stalled_segment_write_skips_no_row(network):
+    send_batches(network, range(2))
+    network.stalled_queues.add((0, WriteQueue.SEGMENTS))
+    send_batches(network, range(2, 4))
+    network.run_rounds(130)
+    assert len(network.shared_rows) == 2_000
 
 
 def test_copy_is_complete_although_the_learner_replaces_segments(network, monkeypatch, tmp_path):
@@ -123,13 +183,3 @@ def test_version_1_batches_have_the_digests_that_were_stored(tmp_path):
     for record in records:
         rows = record.decode_rows(len(record.indexes) // 2 // len(record.labels))
         assert version_1.compute_digest(rows)[:8] == record.digest
-
-
-@pytest.mark.parametrize("segment_index", range(3))
-def test_damaged_segment_is_not_copied(network, tmp_path, segment_index):
-    send_batches(network, range(2))
-    write_checkpoint(network)
-    path = list_segments(network)[segment_index]
-    path.write_bytes(path.read_bytes()[:-1])
-    with pytest.raises(CorruptionError, match=path.name):
-        copy_rows(LocalFileSystem(), path.parent, tmp_path)

@@ -1,30 +1,51 @@
-"""The id memory and its native kernels against a dictionary."""
+"""The id memory, its store and its native kernels against a dictionary."""
 
+import errno
 import itertools
+import os
 
 import msgspec
 import numpy as np
 import pytest
 
-from meshwell.native._hash_table import add_to_filter, find_filter_matches, merge_entries
-from meshwell.privacy import id_memory, id_segments
-from meshwell.privacy.id_memory import IdMemory, IdMemoryState
-from meshwell.privacy.id_segments import KEY_MULTIPLIER
-from meshwell.storage import CorruptionError, LocalFileSystem
+from meshwell.native._hash_table import add_to_filter, find_filter_matches, merge_values
+from meshwell.privacy import id_memory
+from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
+from meshwell.privacy.id_rules import CLAIMS_LOST, CONTENT_CHANGED
+from meshwell.storage import LocalFileSystem, StorageError, key_segments, key_store, segments
+from meshwell.storage.key_segments_version_2 import Version2Layout
+from meshwell.storage.key_store import KEY_MULTIPLIER
 from meshwell.storage.segments import SegmentDirectory
 
-HOUR_S = 3_600
 INVERSE_MULTIPLIER = np.uint64(pow(KEY_MULTIPLIER, -1, 2**64))
+SEGMENT_IDS = itertools.count(1_000, 1_000)
 
 
-def create_memory(tmp_path, segment_ids, state=None):
+@pytest.fixture(autouse=True)
+def skip_syncs(monkeypatch):
+    monkeypatch.setattr(os, "fdatasync", lambda _: None)
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+
+
+def create_memory(tmp_path, state=None):
+    data = msgspec.msgpack.encode(state or IdMemoryState())
     directory = SegmentDirectory(LocalFileSystem(), tmp_path)
-    return IdMemory(state or IdMemoryState(), directory, segment_ids.__next__)
+    state = msgspec.msgpack.decode(data, type=IdMemoryState)
+    return IdMemory(state, directory, SEGMENT_IDS.__next__, 90 * DAY_S)
 
 
-def add_ids(memory, ids, expiry_s=HOUR_S, time_s=0):
-    stored_values = memory.create_reader()(ids.tobytes())
-    return memory.add_flags(ids.tobytes(), b"\1" * len(ids), stored_values, expiry_s, time_s)
+def add_ids(memory, ids, time_s=0, flags=None, content=0, times=None, stored_values=None):
+    ids = np.asarray(ids, "u8")
+    return memory.add_flags(
+        ids.tobytes(),
+        flags or b"\4" * len(ids),
+        np.full((len(ids), 3), content, "u2").tobytes(),
+        (np.full(len(ids), np.nan) if times is None else times).tobytes(),
+        memory.create_reader()(ids.tobytes()) if stored_values is None else stored_values,
+        earliest_s=time_s,
+        retention_s=7 * DAY_S,
+        expiry_limit_s=time_s,
+    )
 
 
 def run_tasks(memory, time_s=0, max_count=None):
@@ -32,94 +53,165 @@ def run_tasks(memory, time_s=0, max_count=None):
         task()()
 
 
-@pytest.mark.parametrize("filter_load", [315, 10**6])
-@pytest.mark.parametrize("distribution", ["uniform", "sequential", "first_bucket", "last_bucket"])
-def test_flags_equal_those_of_a_dictionary(tmp_path, monkeypatch, distribution, filter_load):
+def store_ids(tmp_path):
+    memory, ids = create_memory(tmp_path), np.arange(1, 50_001)
+    add_ids(memory, ids)
+    memory.create_reader()
+    run_tasks(memory)
+    return memory, ids
+
+
+@pytest.mark.parametrize("filter_bits", [20, 0])
+@pytest.mark.parametrize("distribution", ["uniform", "sequential", "first_keys", "last_keys"])
+def test_flags_equal_those_of_a_dictionary(tmp_path, monkeypatch, distribution, filter_bits):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 300)
-    monkeypatch.setattr(id_memory, "STEPS_PER_TASK", 6)
-    monkeypatch.setattr(id_segments, "STEP_BLOCK_COUNT", 4)
-    monkeypatch.setattr(id_segments, "FILTER_BLOCK_ENTRY_COUNT", filter_load)
-    rng, segment_ids, numbers = (
-        np.random.default_rng(0),
-        itertools.count(),
-        np.arange(5_000, dtype="u8"),
-    )
+    monkeypatch.setattr(key_store, "STEPS_PER_TASK", 3)
+    monkeypatch.setattr(segments, "SCAN_BYTES", 1)
+    monkeypatch.setattr(key_segments, "FILTER_BITS", {np.inf: filter_bits})
+    rng, numbers = np.random.default_rng(0), np.arange(20_000, dtype="u8")
     all_ids = {
-        "uniform": np.append(rng.integers(2**64, size=5_000, dtype="u8"), np.zeros(50, "u8")),
+        "uniform": np.append(rng.integers(2**64, size=20_000, dtype="u8"), np.zeros(50, "u8")),
         "sequential": numbers,
-        "first_bucket": numbers * INVERSE_MULTIPLIER,
-        "last_bucket": ~numbers * INVERSE_MULTIPLIER,
+        "first_keys": numbers * INVERSE_MULTIPLIER,
+        "last_keys": ~numbers * INVERSE_MULTIPLIER,
     }[distribution]
-    memory, entries = create_memory(tmp_path, segment_ids), {}
-    for hour in range(1, 120):
+    memory, entries, expired_count = create_memory(tmp_path), {}, 0
+    for index, time_s in enumerate(range(0, 14 * DAY_S, 7_000)):
         ids = rng.choice(all_ids, rng.integers(400))
-        flags, expiry_hour = (
-            1 << rng.integers(8, size=len(ids), dtype="u1"),
-            hour + rng.integers(60),
-        )
+        flags = 1 << rng.integers(6, size=len(ids), dtype="u1")
+        times = time_s + rng.uniform(-DAY_S, DAY_S, len(ids))
         stored_values = memory.create_reader()(ids.tobytes())
-        run_tasks(memory, hour * HOUR_S, rng.integers(5))
-        actual = memory.add_flags(
-            ids.tobytes(), flags.tobytes(), stored_values, expiry_hour * HOUR_S, hour * HOUR_S
-        )
+        run_tasks(memory, time_s, rng.integers(8))
+        memory.remove_expired_ids(time_s)
+        actual = add_ids(memory, ids, time_s, flags.tobytes(), 0, times, stored_values)
         expected = []
-        for key, flag in zip(ids.tolist(), flags.tolist(), strict=True):
-            old_hour, old_flags = entries.get(key, (0, 0))
-            expected.append(old_flags if key and old_hour >= hour else 0)
-            entries[key] = max(old_hour, expiry_hour), expected[-1] | flag
+        for key, flag, row_s in zip(ids.tolist(), flags.tolist(), times, strict=True):
+            old_day, old_flags = entries.get(key, (0, 0))
+            expected.append(old_flags if key and time_s < old_day * DAY_S else 0)
+            expired_count += old_flags != expected[-1]
+            entries[key] = max(old_day, max(row_s, time_s) // DAY_S + 8), expected[-1] | flag
         assert list(actual) == expected
-        if hour % 25 == 0:
-            data = msgspec.msgpack.encode(memory.get_state())
-            state = msgspec.msgpack.decode(data, type=IdMemoryState)
-            memory = create_memory(tmp_path, segment_ids, state)
-    assert memory.obsolete_segment_ids
+        if index % 50 == 0:
+            memory = create_memory(tmp_path, memory.get_state())
+    assert memory.store.obsolete_segment_ids
+    assert expired_count
 
 
-def test_merges_bound_the_segments_and_drop_expired_ids(tmp_path, monkeypatch):
+def test_each_past_day_has_at_most_two_segments_until_it_expires(tmp_path, monkeypatch):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 100)
-    memory = create_memory(tmp_path, itertools.count())
-    for hour, ids in enumerate(np.arange(1, 30_001, dtype="u8").reshape(-1, 100)):
-        add_ids(memory, ids, (hour + 20) * HOUR_S, hour * HOUR_S)
-        run_tasks(memory, hour * HOUR_S)
-        segments = memory.get_state().segments
-        assert len(segments) <= 6
-        assert sum(segment.entry_count for segment in segments) <= 2 * 2_100 + 300
+    memory, descriptor_count = create_memory(tmp_path), len(os.listdir("/proc/self/fd"))
+    for hour, ids in enumerate(np.arange(1, 100 * 24 * 12 + 1).reshape(-1, 100)):
+        add_ids(memory, ids, hour * 3_600)
+        run_tasks(memory, hour * 3_600)
+        memory.remove_expired_ids(hour * 3_600)
+        assert len(memory.store.list_layouts()) <= 2 * 7 + 8
+        assert sum(item.entry_count for item in memory.store.list_layouts()) <= 8 * 2_400
+    assert len(os.listdir("/proc/self/fd")) <= descriptor_count
+    memory.remove_expired_ids(20 * DAY_S)
+    assert memory.store.list_layouts() == []
 
 
-@pytest.mark.parametrize("kept_bits", [0, 0xFE])
-def test_damaged_filter_forgets_no_id(tmp_path, kept_bits):
-    memory, ids = create_memory(tmp_path, itertools.count()), np.arange(1, 50_001, dtype="u8")
-    add_ids(memory, ids)
-    memory.create_reader()
-    run_tasks(memory)
-    (path,), state = tmp_path.iterdir(), memory.get_state()
-    content = np.fromfile(path, np.uint8)
-    content[1_024 * state.segments[0].block_count :] &= kept_bits
-    content.tofile(path)
-    assert all(add_ids(create_memory(tmp_path, itertools.count(), state), ids))
+def test_failed_merge_does_not_block_smaller_merges(tmp_path, monkeypatch):
+    def write_up_to_limit(descriptor, data, offset, write=os.pwrite):
+        if offset + len(data) > 130_000:
+            raise OSError(errno.EFBIG, "File too large")
+        return write(descriptor, data, offset)
 
-
-def test_damaged_block_is_an_error_and_not_an_unknown_id(tmp_path):
-    memory, ids = create_memory(tmp_path, itertools.count()), np.arange(1, 50_001, dtype="u8")
-    add_ids(memory, ids)
-    memory.create_reader()
-    run_tasks(memory)
-    (path,) = tmp_path.iterdir()
-    path.write_bytes(bytes(8) + path.read_bytes()[8:])
-    with pytest.raises(CorruptionError, match="block 0"):
+    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 500)
+    monkeypatch.setattr(os, "pwrite", write_up_to_limit)
+    memory, failure_count, all_ids = create_memory(tmp_path), 0, np.arange(1, 50_001)
+    for ids in all_ids.reshape(-1, 500):
         add_ids(memory, ids)
+        try:
+            run_tasks(memory)
+        except StorageError:
+            failure_count += 1
+    assert 0 < failure_count < 6
+    assert len(memory.store.list_layouts()) < 16
+    assert all(add_ids(memory, all_ids))
 
 
-def test_filter_matches_every_added_key_and_few_others():
-    keys = np.arange(1, 400_001, dtype="u8") * KEY_MULTIPLIER
-    blocks = np.zeros((200_000 // id_segments.FILTER_BLOCK_ENTRY_COUNT, 1_024), np.uint8)
-    add_to_filter(blocks, 0, len(blocks), keys[:200_000])
-    is_match = find_filter_matches(blocks, keys.tobytes(), 1)
-    assert all(is_match[:200_000])
-    assert sum(is_match) < 200_000 * 1.0005
+def test_changed_content_is_flagged_in_memory_and_on_disk(tmp_path):
+    memory, ids = store_ids(tmp_path)
+    for _ in range(2):
+        assert set(add_ids(memory, ids[:100], content=1)) == {4 | CONTENT_CHANGED}
+        assert set(add_ids(memory, ids[:100], content=0)) == {4}
+
+
+@pytest.mark.parametrize("fault", ["flipped_bit", "read_error"])
+def test_damaged_block_loses_only_its_key_range_until_it_expires(tmp_path, monkeypatch, fault):
+    def fail_first_block(descriptor, length, offset, read=os.pread):
+        if offset == 0:
+            raise OSError(errno.EIO, "I/O error")
+        return read(descriptor, length, offset)
+
+    memory, ids = store_ids(tmp_path)
+    (path,) = tmp_path.iterdir()
+    if fault == "read_error":
+        monkeypatch.setattr(os, "pread", fail_first_block)
+    else:
+        path.write_bytes(bytes(8) + path.read_bytes()[8:])
+    flags = add_ids(memory, ids)
+    assert all(flags)
+    assert sum(item & CLAIMS_LOST != 0 for item in flags) == key_segments.BLOCK_CAPACITY
+    assert not any(add_ids(memory, ids, 8 * DAY_S))
+    memory.remove_expired_ids(8 * DAY_S)
+    assert memory.store.compute_lost_share() == 0
+
+
+def test_lost_range_does_not_hide_the_flags_of_an_entry_in_memory(tmp_path):
+    memory = create_memory(tmp_path)
+    add_ids(memory, [1])
+    memory.store.lost_ranges.add(key_segments.LostRange(0, key_segments.MAX_KEY, 60))
+    assert add_ids(memory, [1])[0] & 4
+
+
+def test_lack_of_descriptors_is_an_error_and_not_damage(tmp_path, monkeypatch):
+    def fail_open(*_):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    memory, ids = store_ids(tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="open files"):
+        patch.setattr(os, "open", fail_open)
+        add_ids(memory, ids)
+    assert set(add_ids(memory, ids)) == {4}
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_version_2_entries_keep_their_flags_and_expiry(tmp_path, is_damaged):
+    keys = np.sort(np.random.default_rng(0).integers(1, 2**64, 200 * 68, dtype="u8"))
+    hours = np.arange(len(keys), dtype="u4") % 500 + 1
+    values = hours << 8 | hours % 31 + 1
+    blocks = np.zeros(200, [("keys", "<u8", 85), ("values", "<u4", 85)])
+    blocks["keys"][:, :68], blocks["values"][:, :68] = keys.reshape(-1, 68), values.reshape(-1, 68)
+    list(SegmentDirectory(LocalFileSystem(), tmp_path).write_segment(1, 1_020, [blocks.tobytes()]))
+    if is_damaged:
+        os.truncate(next(tmp_path.iterdir()), 1_024 * 199)
+    table = np.uint64(KEY_MULTIPLIER).tobytes(), np.uint32(400 << 8 | 5).tobytes()
+    memory = create_memory(
+        tmp_path, IdMemoryState([Version2Layout(1, 200, len(keys), 200)], [table])
+    )
+    assert memory.store.obsolete_segment_ids == [1]
+    memory = create_memory(tmp_path, memory.get_state())
+    logged_value = np.uint32(240 << 8 | 6).tobytes()
+    assert add_ids(memory, [1, 2], 10 * DAY_S, stored_values=bytes(4) + logged_value) == b"\5\6"
+    flags = np.frombuffer(add_ids(memory, keys * INVERSE_MULTIPLIER, 10 * DAY_S), "u1")
+    end = len(keys) - 68 * is_damaged
+    assert (flags[:end] == np.where(hours >= 240, values & 255, 0)[:end]).all()
+    assert (flags[end:] & CLAIMS_LOST).all()
+
+
+@pytest.mark.parametrize(("bit_count", "max_share"), [(10, 0.012), (20, 0.0005)])
+def test_filter_matches_every_added_key_and_few_others(bit_count, max_share):
+    keys = np.random.default_rng(0).integers(2**64, size=400_000, dtype="u8")
+    key_filter = memoryview(bytearray(200_000 * bit_count // 512 * 64))
+    add_to_filter(key_filter, keys[:200_000])
+    matches = find_filter_matches([memoryview(bytes(64)), key_filter], keys.tobytes(), 1)
+    assert matches[:200_000] == list(range(1, 400_000, 2))
+    assert len(matches) < 200_000 * (1 + max_share)
 
 
 def test_full_table_is_an_error():
     keys, values = np.arange(1, 4, dtype="u8"), np.ones(3, "u4")
-    with pytest.raises(ValueError, match="first_slot"):
-        merge_entries(np.zeros(2, "u8"), np.zeros(2, "u4"), keys, 1, values, bytearray(3), 0, 0)
+    with pytest.raises(ValueError, match="slot >= 0"):
+        merge_values(np.zeros(2, "u8"), np.zeros(2, "u4"), keys, 1, b"", values, 0)

@@ -117,7 +117,7 @@ class Ingest:
             return [], None
         self._in_flight, self._unwritten = deque(self._unwritten), []
         records = [pending.record for pending in self._in_flight]
-        return records, partial(_look_up_ids, self._state.scheduler.ids.create_reader(), records)
+        return records, partial(_look_up_ids, self._state.scheduler.create_id_reader(), records)
 
     def apply_durable_records(self, max_row_count: int) -> bool:
         """Apply and answer the records in flight. Return False if `max_row_count` ran out first."""

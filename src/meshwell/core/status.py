@@ -70,6 +70,8 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     fenced_producers: list[str]  # whose last batch in this process had fenced rows
     is_ledger_failing: bool
     is_batch_log_failing: bool
+    damaged_file_count: int = 0  # segments in which this process found damage
+    lost_id_share: float = 0.0  # of all ids; they are fenced, because their entries may be lost
     # Mean log loss, on the rows of `local_loss`, of training alone and of the base rate.
     alone_loss: float | None = None
     base_rate_loss: float | None = None

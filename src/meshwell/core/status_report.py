@@ -50,6 +50,8 @@ def create_status(
         fenced_producers=fenced_producers,
         is_ledger_failing=ledger.is_failing,
         is_batch_log_failing=is_batch_log_failing,
+        damaged_file_count=len(logged.scheduler.damaged_paths),
+        lost_id_share=logged.scheduler.ids.store.compute_lost_share(),
         alone_loss=losses.alone if losses else None,
         base_rate_loss=losses.base_rate if losses else None,
         loss_fraud_count=losses.fraud_count if losses else 0.0,

@@ -34,11 +34,12 @@ COPY_ATTEMPT_COUNT = 10
 
 
 class WriteQueue(StrEnum):
-    """Independent sequences of writes: spend, ingest and merges never wait for each other."""
+    """Spend, ingest, merges and the reads of due rows never wait for each other."""
 
     LEDGER = "ledger"
     BATCH_LOG = "batch_log"
     SEGMENTS = "segments"
+    ROW_READS = "row_reads"
 
 
 class Write(msgspec.Struct):
@@ -79,7 +80,9 @@ class LearnerStore:
     def has_discarded_torn_write(self) -> bool:
         return self._batch_log.has_discarded_torn_write
 
-    def recover_state(self) -> StoredState:
+    def recover_state(self, on_damage: Callable[[Path], object] = lambda path: None) -> StoredState:
+        """Any thread may call `on_damage`, once for each segment that it finds damaged."""
+        self._segments.on_damage = on_damage
         data, encoded_records = self._batch_log.recover_records()
         checkpoint = _decode_checkpoint(data)
         self._segments.retain_segments([shape.segment_id for shape in _list_segments(checkpoint)])
@@ -190,26 +193,37 @@ def read_start_marker(file_system: FileSystem, marker_path: Path) -> list[Ledger
     return [] if data is None else [decode_ledger_record(data)]
 
 
-def copy_rows(file_system: FileSystem, source_directory: Path, target_directory: Path) -> None:
-    """Copy the batch log and its segments. Safe beside a running learner, which may remove some."""
-    segments = SegmentDirectory(file_system, source_directory)
+def copy_rows(
+    file_system: FileSystem, source_directory: Path, target_directory: Path
+) -> list[Path]:
+    """Copy the batch log and its segments. Safe beside a running learner, which may remove some.
+
+    Return the paths of the damaged segments. Their intact blocks are copied.
+    """
+    source = SegmentDirectory(file_system, source_directory)
     copied_shapes: set[SegmentShape] = set()
 
-    def copy_segments(log_directory: Path) -> None:
-        checkpoint = _decode_checkpoint(read_checkpoint(file_system, log_directory))
-        for shape in set(_list_segments(checkpoint)) - copied_shapes:
-            segments.copy_segment(shape, SegmentDirectory(file_system, target_directory))
+    def read_shapes(directory: Path) -> set[SegmentShape]:
+        return set(_list_segments(_decode_checkpoint(read_checkpoint(file_system, directory))))
+
+    def copy_segments(shapes: set[SegmentShape]) -> None:
+        for shape in shapes - copied_shapes:
+            source.copy_segment(shape, SegmentDirectory(file_system, target_directory))
             copied_shapes.add(shape)
 
-    for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
-        try:
-            copy_segments(source_directory)  # first, so that an interrupted restore has them
-            copy_batch_log(file_system, source_directory, target_directory)
-            copy_segments(target_directory)
-            return
-        except CorruptionError:
-            if not remaining_count:
-                raise
+    for _ in range(COPY_ATTEMPT_COUNT):
+        copy_segments(read_shapes(source_directory))  # first, so an interrupted restore has them
+        copy_batch_log(file_system, source_directory, target_directory)
+        copy_segments(shapes := read_shapes(target_directory))
+        damaged = {
+            item for item in shapes if source.get_path(item.segment_id) in source.damaged_paths
+        }
+        if damaged <= read_shapes(source_directory):  # so the learner has removed none of them
+            return sorted(source.get_path(shape.segment_id) for shape in damaged)
+    raise StorageError(
+        f"the learner replaced segments in {source_directory} during each of "
+        f"{COPY_ATTEMPT_COUNT} attempts to copy them"
+    )
 
 
 def _decode_checkpoint(data: bytes | None) -> Checkpoint | None:

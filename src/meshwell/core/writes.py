@@ -44,7 +44,7 @@ class WriteScheduler:
         elif queue is WriteQueue.BATCH_LOG:
             write = self._take_checkpoint() or self._take_group_commit()
         else:
-            write = self._take_segment_task()
+            write = self._take_segment_task(queue)
         if write is not None:
             self._busy_queues.add(queue)
         return write
@@ -90,10 +90,13 @@ class WriteScheduler:
         records = [*self._publisher.take_records(), *batch_records]
         return Write(WriteQueue.BATCH_LOG, records, task=task) if records else None
 
-    def _take_segment_task(self) -> Write | None:
-        if not self._is_attempt_allowed(WriteQueue.SEGMENTS):
+    def _take_segment_task(self, queue: WriteQueue) -> Write | None:
+        if not self._is_attempt_allowed(queue):
             return None
-        if (task := self._state.scheduler.create_task()) is None:
-            self.failure_ages.pop(WriteQueue.SEGMENTS, None)
+        scheduler, is_read = self._state.scheduler, queue is WriteQueue.ROW_READS
+        if (
+            task := scheduler.create_read_task() if is_read else scheduler.create_write_task()
+        ) is None:
+            self.failure_ages.pop(queue, None)
             return None
-        return Write(WriteQueue.SEGMENTS, [], task=task)
+        return Write(queue, [], task=task)

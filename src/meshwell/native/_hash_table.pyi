@@ -1,32 +1,45 @@
 import numpy as np
 from numpy.typing import NDArray
 
-def merge_entries(
+def create_values(
+    flags: bytes, contents: bytes, times: bytes, earliest: float, retention: float, /
+) -> bytes:
+    """Return one uint32 per row: `expiry_day << 16 | fingerprint << 8 | flags`.
+
+    The expiry day is the first to begin after `max(time, earliest) + retention`, where a NaN time
+    is ignored. The fingerprint, from 1 to 255, is a hash of the row's uint16 `contents`.
+    """
+
+def merge_values(
     table_keys: NDArray[np.uint64],
     table_values: NDArray[np.uint32],
     ids: bytes,
     multiplier: int,
     stored_values: bytes,
-    flags: bytearray,
-    expiry: int,
+    values: bytes,
     min_value: int,
     /,
-) -> int:
-    """Merge `expiry | flags` into each id's entry, in order. Return the number of new entries.
+) -> tuple[int, bytes]:
+    """Merge each value into its id's entry, in order. Return the new entries' count, and the
+    previous flags, with 0x80 added if the fingerprints differ.
 
     An id's key is `id * multiplier % 2**64`. Key 0 marks an empty slot, and is never stored. The
-    previous value is the larger of the entry and the stored value, or 0 if that is below
-    `min_value`. Its low 8 bits are written to `flags`. Merging takes the union of the low 8 bits
-    and the maximum of the others.
+    previous value merges the entry and the stored value, if any, and ignores each if it is below
+    `min_value`. Merging takes the later day, the first nonzero fingerprint and all flags.
     """
 
-def add_to_filter(
-    blocks: NDArray[np.uint8], first_block: int, block_count: int, keys: NDArray[np.uint64], /
+def find_values(
+    table_keys: NDArray[np.uint64],
+    table_values: NDArray[np.uint32],
+    ids: bytes,
+    multiplier: int,
+    values: bytearray,
+    /,
 ) -> None:
-    """`blocks` is the part from `first_block` on of a filter with `block_count` blocks of 1 KiB.
+    """Raise each uint32 of `values` to that of its id's entry, if it has one."""
 
-    The last 64 bytes of each block are not used.
-    """
+def add_to_filter(filter: memoryview, keys: NDArray[np.uint64], /) -> None:
+    """`filter` consists of lines of 64 bytes."""
 
-def find_filter_matches(blocks: memoryview, ids: bytes, multiplier: int, /) -> bytes:
-    """Return 1 for each id whose key may have been added or whose line is damaged, else 0."""
+def find_filter_matches(filters: list[memoryview], ids: bytes, multiplier: int, /) -> list[int]:
+    """Return `id_index * len(filters) + filter_index` wherever the key may have been added."""

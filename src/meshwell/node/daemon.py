@@ -73,9 +73,10 @@ def _recover_learner(
     if store.detect_disk_loss(get_start_marker_path(config_path), settings, read_clock().wall_s):
         reason = "the data directory is empty or older than when this member last ran"
         log.write_event("error", "rollback_detected", reason=reason)
-    learner = create_learner(
-        settings, watcher.alliance, store.recover_state(), SystemRandomSource(), read_clock()
+    stored = store.recover_state(
+        lambda path: log.write_event("error", "segment_damaged", path=str(path))
     )
+    learner = create_learner(settings, watcher.alliance, stored, SystemRandomSource(), read_clock())
     if store.has_discarded_torn_write:
         reason = "the batch log ended in an incomplete write that was never acknowledged"
         log.write_event("warning", "torn_write_discarded", reason=reason)

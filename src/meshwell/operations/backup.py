@@ -8,6 +8,7 @@ import hashlib
 import os
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -61,8 +62,15 @@ class BackupManifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     log_hashes: dict[str, str]  # SHA-256 by file name, checked before a restore changes anything.
 
 
-def create_backup(config_path: Path, backup_directory: Path) -> BackupManifest:
-    """Create `backup_directory` atomically. The learner may be running."""
+def create_backup(
+    config_path: Path,
+    backup_directory: Path,
+    on_damage: Callable[[Path], object] = lambda path: None,
+) -> BackupManifest:
+    """Create `backup_directory` atomically. The learner may be running.
+
+    `on_damage` gets each segment of which only the intact blocks could be copied.
+    """
     config = load_member_config(config_path)
     alliance = load_member_alliance(config)
     if is_present(backup_directory):
@@ -80,7 +88,8 @@ def create_backup(config_path: Path, backup_directory: Path) -> BackupManifest:
         for directory in (staging_directory, log_directory, member_directory):
             FILE_SYSTEM.create_directory(directory)
         # The ledger is last, so that it reserves every round that the batch log contains.
-        copy_rows(FILE_SYSTEM, config.data_directory, log_directory)
+        for path in copy_rows(FILE_SYSTEM, config.data_directory, log_directory):
+            on_damage(path)
         copy_ledger(FILE_SYSTEM, config.data_directory, log_directory)
         for path in _list_member_files(config_path, config):
             write_file(member_directory / path.name, read_file(path), SECRET_MODE)

@@ -50,6 +50,12 @@ def check_running_learner(
         yield Finding(WARNING, "learner", message)
     if status["is_batch_log_failing"]:
         yield Finding(FAILURE, "learner", "it cannot write batches; free space or repair the disk")
+    if status.get("damaged_file_count") or status.get("lost_id_share"):  # absent in release 0.3.0
+        message = (
+            f"segment files are damaged, so {status['lost_id_share']:.2%} of all ids are fenced "
+            "until the lost ones expire; see segment_damaged in its log, and check the disk"
+        )
+        yield Finding(WARNING, "disk", message)
     if status["is_rollback_unresolved"]:
         message = "it lost its model, and scores nothing until a neighbor has sent it one"
         yield Finding(WARNING, "learner", message)

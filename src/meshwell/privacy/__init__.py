@@ -9,7 +9,6 @@ from meshwell.privacy.gaussian import (
     is_delta_deliverable,
 )
 from meshwell.privacy.id_rules import NOT_TRAINED
-from meshwell.privacy.id_segments import KeyArray
 from meshwell.privacy.ledger import ReservationError, SpendLedger
 from meshwell.privacy.ledger_record import (
     ALL_PRODUCERS,
@@ -28,6 +27,7 @@ from meshwell.privacy.mechanism import (
 from meshwell.privacy.random_source import RandomSource, SystemRandomSource, draw_integer
 from meshwell.privacy.scheduler import RowScheduler, SchedulerState, SharingCounts, TimedBatch
 from meshwell.privacy.watermark import RoundTime
+from meshwell.storage.key_segments import KeyArray
 
 __all__ = [
     "ALL_PRODUCERS",

@@ -7,12 +7,12 @@ caller does, no row enters and no sum leaves beyond the last durable reservation
 from collections.abc import Callable, Sequence
 
 from meshwell.arrays import BoolArray, ByteArray, Float64Array, IntArray
-from meshwell.privacy.id_segments import KeyArray
 from meshwell.privacy.ledger import ReservationError, SpendLedger
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
 from meshwell.privacy.random_source import RandomSource
 from meshwell.privacy.scheduler import RowScheduler
 from meshwell.privacy.watermark import RoundTime
+from meshwell.storage.key_segments import KeyArray
 
 
 class ReleaseGate:

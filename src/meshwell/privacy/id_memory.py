@@ -1,46 +1,67 @@
-"""An exact map from each recent transaction id to eight flags, with bounded memory.
+"""An exact map from each recent transaction id to its flags and a fingerprint of its content.
 
-It is a log-structured merge tree. New entries are in a hash table, which the batch log and its
-checkpoint make durable. A full table is frozen and written as a segment, and segments are merged.
-A value is the entry's expiry hour above its flags, so the newest value of an id is its largest.
+New entries are in a hash table, which the batch log and its checkpoint make durable. A full table
+is frozen and written to the `KeyStore`. A value is the expiry day, fingerprint and flags, in
+16, 8 and 8 bits. No part decreases before the entry expires, so an id's newest value is largest.
 """
 
 import math
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Iterator
 from functools import partial
 
 import msgspec
 import numpy as np
 
-from meshwell.native._hash_table import merge_entries
-from meshwell.privacy.id_segments import (
-    KEY_MULTIPLIER,
-    Entries,
-    IdSegment,
-    IdSegmentLayout,
-    write_id_segment,
-)
-from meshwell.storage.segments import SegmentDirectory, SegmentTask
+from meshwell.native._hash_table import create_values, find_values, merge_values
+from meshwell.privacy.id_rules import LOST_FLAGS
+from meshwell.storage import key_segments_version_2 as version_2
+from meshwell.storage.key_segments import PAYLOAD_BITS, Entries, KeySegmentLayout, LostRange
+from meshwell.storage.key_store import KEY_MULTIPLIER, KeyStore
+from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
-FLAG_BITS = 8
+DAY_S = 86_400
+MAX_DAY = 2 ** (32 - PAYLOAD_BITS) - 2
 FREEZE_ENTRY_COUNT = 48_000
 MAX_TABLE_LOAD = 0.8
 MAX_FROZEN_TABLE_COUNT = 20  # reached if segment writes hang or fail
-MIN_MERGE_COUNT = 4  # The smallest segments merge once none of them has most of their entries.
-STEPS_PER_TASK = 16  # of a merge, which can take minutes
+STORED_VALUES_SUFFIX = b"\3"  # The logged values of version 2 have none.
 
 
 class IdMemoryState(msgspec.Struct, frozen=True, array_like=True):
-    segments: list[IdSegmentLayout] = []
-    tables: list[tuple[bytes, bytes]] = []  # sorted keys and values; the last is not frozen
+    version_2_segments: list[version_2.Version2Layout] = []
+    version_2_tables: list[tuple[bytes, bytes]] = []
+    segments: list[KeySegmentLayout] = []
+    tables: list[tuple[bytes, bytes]] = []  # keys and values; the last is not frozen
+    lost_ranges: list[LostRange] = []
+
+    def list_segments(self) -> list[SegmentShape]:
+        return [layout.get_shape() for layout in self.version_2_segments + self.segments]
 
 
-def _encode_hour(time_s: float) -> int:
-    return min(max(math.floor(time_s / 3_600), 0), 2 ** (32 - FLAG_BITS) - 1) << FLAG_BITS
+def _get_day(time_s: float) -> int:
+    return math.floor(min(max(time_s / DAY_S, 0), MAX_DAY))
 
 
-def _decode_entries(keys: bytes, values: bytes) -> Entries:
-    return Entries(np.frombuffer(keys, "<u8"), np.frombuffer(values, "<u4"))
+def _convert_values(version_2_values: bytes) -> bytes:
+    return version_2.convert_values(np.frombuffer(version_2_values, "<u4")).tobytes()
+
+
+class _Table:
+    """A hash table with room for `extra_count` more entries. Key 0 marks an empty slot."""
+
+    def __init__(self, keys: bytes, values: bytes, extra_count: int = 0) -> None:
+        size = 2 ** int((len(keys) // 8 + extra_count) / MAX_TABLE_LOAD).bit_length()
+        self.keys, self.values = np.zeros(size, np.uint64), np.zeros(size, np.uint32)
+        self.entry_count, _ = merge_values(self.keys, self.values, keys, 1, b"", values, 0)
+
+    def read_entries(self) -> Iterator[Entries]:
+        slots = np.flatnonzero(self.keys)
+        slots = slots[self.keys[slots].argsort(kind="stable")]  # fast: slots are nearly in order
+        yield Entries(self.keys[slots], self.values[slots])
+
+    def encode_entries(self) -> tuple[bytes, bytes]:
+        slots = np.flatnonzero(self.keys)
+        return self.keys[slots].tobytes(), self.values[slots].tobytes()
 
 
 class IdMemory:
@@ -49,15 +70,22 @@ class IdMemory:
         state: IdMemoryState,
         directory: SegmentDirectory,
         create_segment_id: Callable[[], int],
+        max_expiry_s: float,
     ) -> None:
-        self._directory = directory
+        """No entry in a version 2 segment expires after `max_expiry_s`."""
         self._create_segment_id = create_segment_id
-        self._segments = [IdSegment(directory, layout) for layout in state.segments]
-        self._frozen = [_decode_entries(*table) for table in state.tables or [(b"", b"")]]
-        self._entry_count = 0
-        self._fill_table(self._frozen.pop(), 0)
-        self._merge_task: SegmentTask | None = None
-        self.obsolete_segment_ids: list[int] = []
+        self.store = KeyStore(directory, state.segments, state.lost_ranges, create_segment_id)
+        old_tables = [(keys, _convert_values(values)) for keys, values in state.version_2_tables]
+        tables = old_tables or state.tables or [(b"", b"")]
+        *self._frozen, self._table = (_Table(*table) for table in tables)
+
+        def add_lost_range(first_key: int, last_key: int) -> None:
+            self.store.lost_ranges.add(LostRange(first_key, last_key, _get_day(max_expiry_s) + 1))
+
+        for layout in state.version_2_segments:
+            read_entries = partial(version_2.read_entries, directory, layout, add_lost_range)
+            self.store.write_segments(read_entries, 0, create_segment_id())()
+            self.store.obsolete_segment_ids.append(layout.segment_id)
 
     @property
     def is_full(self) -> bool:
@@ -68,105 +96,82 @@ class IdMemory:
 
         Its results are valid for `add_flags` until the next call of this method.
         """
-        if self._entry_count >= FREEZE_ENTRY_COUNT:
-            self._frozen.append(self._sort_entries())
-            self._fill_table(_decode_entries(b"", b""), FREEZE_ENTRY_COUNT)
-        return partial(_read_values, [*self._segments, *self._frozen])
+        if self._table.entry_count >= FREEZE_ENTRY_COUNT:
+            self._frozen.append(self._table)
+            self._table = _Table(b"", b"", FREEZE_ENTRY_COUNT)
+        return partial(self._read_values, self.store.create_reader(), self._frozen.copy())
 
     def add_flags(
         self,
         id_hashes: bytes,
         flags: bytes,
+        contents: bytes,
+        times: bytes,
         stored_values: bytes,
-        expiry_s: float,
-        time_s: float,
+        *,
+        earliest_s: float,
+        retention_s: float,
+        expiry_limit_s: float,
     ) -> bytes:
-        """Set each id's flags, in order, until `expiry_s`. Return those that it had at `time_s`."""
-        if self._entry_count + len(flags) > MAX_TABLE_LOAD * len(self._keys):
-            self._fill_table(self._sort_entries(), len(flags))
-        stored_values = stored_values or bytes(4 * len(flags))
-        flag_buffer, hours = bytearray(flags), (_encode_hour(expiry_s), _encode_hour(time_s))
-        self._entry_count += merge_entries(
-            self._keys, self._values, id_hashes, KEY_MULTIPLIER, stored_values, flag_buffer, *hours
+        """Set each id's flags, in order, and return those that it had at `expiry_limit_s`.
+
+        They last for `retention_s` from the later of the row's time and `earliest_s`, and for the
+        rest of that day. The result has `CONTENT_CHANGED` if the row's part of `contents` has
+        another fingerprint than that of the id's first row.
+        """
+        if self._table.entry_count + len(flags) > MAX_TABLE_LOAD * len(self._table.keys):
+            self._table = _Table(*self._table.encode_entries(), len(flags))
+        if len(stored_values) % 4:
+            stored_values = stored_values.removesuffix(STORED_VALUES_SUFFIX)
+        elif stored_values:
+            stored_values = _convert_values(stored_values)
+        values = create_values(flags, contents, times, earliest_s, retention_s)
+        table, min_value = self._table, _get_day(expiry_limit_s) + 1 << PAYLOAD_BITS
+        added_count, previous_flags = merge_values(
+            table.keys, table.values, id_hashes, KEY_MULTIPLIER, stored_values, values, min_value
         )
-        return bytes(flag_buffer)
+        table.entry_count += added_count
+        return previous_flags
 
     def create_task(self, time_s: float) -> SegmentTask | None:
-        """Return the next write. It drops the entries that expired before `time_s`."""
-        if self._frozen:
-            return self._create_write_task(list(self._frozen), time_s, is_interruptible=False)
-        task, self._merge_task = self._merge_task, None
-        if task is None and (sources := self._select_merge_sources()):
-            return self._create_write_task(sources, time_s, is_interruptible=True)
-        return task
+        """Return the next write. It may drop the entries that have expired at `time_s`."""
+        if not self._frozen:
+            return self.store.create_merge_task(_get_day(time_s))
+        return partial(
+            self._write_table, self._frozen[0], _get_day(time_s), self._create_segment_id()
+        )
+
+    def remove_expired_ids(self, time_s: float) -> None:
+        self.store.remove_expired_segments(_get_day(time_s))
 
     def get_state(self) -> IdMemoryState:
-        tables = [*self._frozen, self._sort_entries()]
         return IdMemoryState(
-            [segment.layout for segment in self._segments],
-            [(keys.tobytes(), values.tobytes()) for keys, values in tables],
+            segments=self.store.list_layouts(),
+            tables=[table.encode_entries() for table in (*self._frozen, self._table)],
+            lost_ranges=sorted(self.store.lost_ranges.copy()),
         )
 
-    def _sort_entries(self) -> Entries:
-        slots = np.flatnonzero(self._keys)
-        slots = slots[self._keys[slots].argsort(kind="stable")]  # fast: slots are nearly in order
-        return Entries(self._keys[slots], self._values[slots])
+    def _write_table(self, table: _Table, day: int, segment_id: int) -> Callable[[], None]:
+        add_segments = self.store.write_segments(list(table.read_entries()).copy, day, segment_id)
 
-    def _fill_table(self, entries: Entries, extra_count: int) -> None:
-        size = 2 ** int((entries.entry_count + extra_count) / MAX_TABLE_LOAD).bit_length()
-        self._keys, self._values = np.zeros(size, np.uint64), np.zeros(size, np.uint32)
-        keys, flags = entries.keys.tobytes(), bytearray(entries.entry_count)
-        self._entry_count = merge_entries(
-            self._keys, self._values, keys, 1, entries.values.tobytes(), flags, 0, 0
-        )
+        def replace_table() -> None:
+            add_segments()
+            self._frozen.remove(table)
 
-    def _select_merge_sources(self) -> list[IdSegment]:
-        smaller_entry_count = source_count = 0
-        for index, segment in enumerate(self._segments):
-            if index + 1 >= MIN_MERGE_COUNT and smaller_entry_count >= segment.entry_count:
-                source_count = index + 1
-            smaller_entry_count += segment.entry_count
-        return self._segments[:source_count]
+        return replace_table
 
-    def _create_write_task(
-        self, sources: Sequence[Entries | IdSegment], time_s: float, is_interruptible: bool
-    ) -> SegmentTask:
-        segment_id = self._create_segment_id()
-        steps = write_id_segment(self._directory, segment_id, sources, _encode_hour(time_s))
-        return partial(self._run_steps, steps, sources, is_interruptible)
-
-    def _run_steps(
-        self,
-        steps: Generator[None, None, IdSegment],
-        sources: Sequence[Entries | IdSegment],
-        is_interruptible: bool,
-    ) -> Callable[[], None]:
-        step_count = 0
-        try:
-            while not is_interruptible or (step_count := step_count + 1) <= STEPS_PER_TASK:
-                next(steps)
-        except StopIteration as end:
-            return partial(self._replace_sources, sources, end.value)
-        return partial(self._continue_merge, partial(self._run_steps, steps, sources, True))
-
-    def _continue_merge(self, task: SegmentTask) -> None:
-        self._merge_task = task
-
-    def _replace_sources(self, sources: Sequence[Entries | IdSegment], merged: IdSegment) -> None:
-        for source in sources:
-            if isinstance(source, IdSegment):
-                self._segments.remove(source)
-                self.obsolete_segment_ids.append(source.layout.segment_id)
-            else:
-                del self._frozen[0]
-        self._segments = sorted([*self._segments, merged], key=lambda item: item.entry_count)
-
-
-def _read_values(sources: list[Entries | IdSegment], id_hashes: bytes) -> bytes:
-    """Return one uint32 per id, or no bytes if all are 0."""
-    matches = [match for source in sources for match in source.find_values(id_hashes)]
-    if not matches:
-        return b""
-    values, (rows, found_values) = np.zeros(len(id_hashes) // 8, "<u4"), np.array(matches, "<u4").T
-    np.maximum.at(values, rows, found_values)
-    return values.tobytes()
+    def _read_values(
+        self, read_store: Callable[[bytes], dict[int, int]], tables: list[_Table], id_hashes: bytes
+    ) -> bytes:
+        """Return one uint32 per id and the suffix, or no bytes if all are 0."""
+        data = bytearray(len(id_hashes) // 2)
+        values = memoryview(data).cast("I")
+        for index, value in read_store(id_hashes).items():
+            values[index] = value
+        for table in tables:
+            find_values(table.keys, table.values, id_hashes, KEY_MULTIPLIER, data)
+        for index, day in self.store.find_lost_ids(id_hashes).items():
+            payload = values[index] % 2**PAYLOAD_BITS | LOST_FLAGS
+            if day >= values[index] >> PAYLOAD_BITS:  # Otherwise a newer entry has survived.
+                values[index] = day << PAYLOAD_BITS | payload
+        return b"" if data == bytes(len(data)) else bytes(data) + STORED_VALUES_SUFFIX

@@ -12,7 +12,10 @@ from itertools import product
 from meshwell.features import LabelCode
 
 TRANSACTION_CLAIMED, REPORT_CLAIMED, TRANSACTION_TRAINED, REPORT_TRAINED, RETRACTED = 1, 2, 4, 8, 16
-FLAG_SET_COUNT = 2 * RETRACTED
+CLAIMS_LOST = 32  # A damaged block may have had an entry for the id, so it counts as claimed.
+LOST_FLAGS = CLAIMS_LOST | TRANSACTION_CLAIMED | REPORT_CLAIMED
+FLAG_SET_COUNT = 2 * CLAIMS_LOST
+CONTENT_CHANGED = 128  # never stored, and ignored by these rules; see `IdMemory.add_flags`
 NOT_TRAINED = 255
 
 # A row that is not fenced sets these, and is scheduled only if none was set.
@@ -47,8 +50,8 @@ def get_added_flags(label: LabelCode, time_group: RowGroup) -> int:
 
 
 def select_group(label: LabelCode, time_group: RowGroup, flags: int) -> int:
-    if time_group is RowGroup.FENCED:
-        return time_group if SEEN_FLAGS[label] & ~flags else RowGroup.DUPLICATE
+    if time_group is RowGroup.FENCED or flags & CLAIMS_LOST:
+        return RowGroup.FENCED if SEEN_FLAGS[label] & ~flags else RowGroup.DUPLICATE
     return RowGroup.DUPLICATE if CLAIM_FLAGS[label] & flags else time_group
 
 

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.storage.records import Count, UnixTime
-from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
+from meshwell.storage.segments import Block, SegmentDirectory, SegmentShape, SegmentTask
 
 RowArray = NDArray[np.void]
 
@@ -103,6 +103,7 @@ class RowBuffer:
         self._new_rows: list[bytes] = []  # not yet sorted
         self._chunks: list[_Chunk] = []  # a heap
         self._cursors = [_Cursor(layout) for layout in state.segments]  # by their first time
+        self._read_ranges: dict[_Cursor, range] = {}  # of the latest read task
         self.row_count = sum(layout.row_count for layout in state.segments)
         self.skipped_row_count = self._unstored_row_count = 0
         self.add_rows(state.rows)
@@ -142,7 +143,7 @@ class RowBuffer:
 
     def create_read_task(self) -> SegmentTask | None:
         until_s = self._load_until_s
-        ranges = {
+        ranges = self._read_ranges = {
             cursor: indexes
             for cursor in self._list_started_cursors(until_s)
             if (indexes := range(cursor.block_index, cursor.count_started_blocks(until_s)))
@@ -160,6 +161,7 @@ class RowBuffer:
         """Forget the segments with no row after `until_s`, and return their ids."""
         self._skip_blocks(until_s)
         ended = [cursor for cursor in self._cursors if cursor.layout.times_s[-1] <= until_s]
+        ended = [cursor for cursor in ended if cursor not in self._read_ranges]
         self._cursors = [cursor for cursor in self._cursors if cursor not in ended]
         return [cursor.layout.segment_id for cursor in ended]
 
@@ -189,27 +191,35 @@ class RowBuffer:
 
     def _skip_blocks(self, until_s: float) -> None:
         for cursor in self._list_started_cursors(until_s):
-            if (end_index := cursor.count_ended_blocks(until_s)) == cursor.block_index:
-                continue
-            new_index = cursor.count_started_blocks(self._start_s)
-            self.skipped_row_count += cursor.count_rows(new_index, end_index)
-            self.row_count -= cursor.count_rows(cursor.block_index, end_index)
-            cursor.block_index = end_index
+            if (end_index := cursor.count_ended_blocks(until_s)) != cursor.block_index:
+                self._advance_cursor(cursor, end_index)
+
+    def _advance_cursor(self, cursor: _Cursor, end_index: int) -> None:
+        """Skip the blocks before `end_index`."""
+        new_index = cursor.count_started_blocks(self._start_s)
+        self.skipped_row_count += cursor.count_rows(new_index, end_index)
+        self.row_count -= cursor.count_rows(cursor.block_index, end_index)
+        cursor.block_index = end_index
 
     def _read_blocks(self, ranges: dict[_Cursor, range]) -> Callable[[], None]:
-        block_bytes, blocks = BLOCK_ROW_COUNT * self._dtype.itemsize, []
-        for cursor, indexes in ranges.items():
-            with self._directory.open_reader(cursor.layout.segment_id, block_bytes) as reader:
-                data = reader.read_blocks(indexes.start, indexes.stop)
-            rows = np.frombuffer(data, self._dtype, cursor.count_rows(indexes.start, indexes.stop))
-            blocks.append((cursor, indexes, rows))
+        blocks = {
+            cursor: self._directory.read_blocks(cursor.layout.get_shape(), [indexes])
+            for cursor, indexes in ranges.items()
+        }
         return partial(self._add_blocks, blocks)
 
-    def _add_blocks(self, blocks: list[tuple[_Cursor, range, RowArray]]) -> None:
-        for cursor, indexes, rows in blocks:
-            skipped_count = cursor.count_rows(indexes.start, cursor.block_index)  # during the read
-            self._push_chunk(_Chunk(rows[skipped_count:], is_stored=True))
-            cursor.block_index = max(cursor.block_index, indexes.stop)
+    def _add_blocks(self, blocks_by_cursor: dict[_Cursor, list[Block]]) -> None:
+        ranges, self._read_ranges = self._read_ranges, {}
+        for cursor, blocks in blocks_by_cursor.items():
+            for index, block in zip(ranges[cursor], blocks, strict=True):
+                if index < cursor.block_index:  # skipped during the read
+                    continue
+                if block is None:
+                    self._advance_cursor(cursor, index + 1)
+                else:
+                    rows = np.frombuffer(block, self._dtype, cursor.count_rows(index, index + 1))
+                    self._push_chunk(_Chunk(rows, is_stored=True))
+                    cursor.block_index = index + 1
 
     def _write_segment(
         self, segment_id: int, rows_by_chunk: dict[_Chunk, RowArray]

@@ -7,7 +7,8 @@
 Each decision reads only the row itself, earlier rows with its id, the clocks and the settings.
 """
 
-from collections.abc import Sequence
+import math
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -17,7 +18,7 @@ import numpy as np
 from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, LabelCode, RowKind
 from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
-from meshwell.privacy.id_memory import IdMemory, IdMemoryState
+from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
 from meshwell.privacy.id_rules import REPORT_CLAIMED, RowGroup, RuleTables
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
@@ -26,7 +27,6 @@ from meshwell.privacy.watermark import RoundTime, Watermark
 from meshwell.storage.records import UnixTime
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
-DAY_S = 86_400
 MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
 # A report is fenced if its transaction is older, because a labelled row's id may be forgotten.
 MAX_REPORT_DELAY_S = 60 * DAY_S
@@ -76,7 +76,7 @@ class SchedulerState(msgspec.Struct, frozen=True, array_like=True):
 
     def list_segments(self) -> list[SegmentShape]:
         row_segments = [layout for buffer in self.buffers.values() for layout in buffer.segments]
-        return [layout.get_shape() for layout in self.ids.segments + row_segments]
+        return self.ids.list_segments() + [layout.get_shape() for layout in row_segments]
 
 
 def _get_row_kind(labels: bytes) -> RowKind:
@@ -84,6 +84,15 @@ def _get_row_kind(labels: bytes) -> RowKind:
         if not labels.strip(codes):
             return kind
     raise ValueError(f"the label codes {sorted(set(labels))} are not those of one kind of row")
+
+
+def _compute_expiry_limit(watermarks_s: Sequence[float]) -> float:
+    """Ids expire by the watermarks of the kinds that claim a transaction, whatever the delays.
+
+    The watermark of reports is days behind, so a report is fenced if its id may have expired.
+    """
+    pairs = zip(RowKind, watermarks_s, strict=True)
+    return min(time_s for kind, time_s in pairs if kind is not RowKind.FRAUD_REPORTS)
 
 
 class RowScheduler:
@@ -101,7 +110,9 @@ class RowScheduler:
         self._field_count, self._tolerance_s = field_count, tolerance_s
         self._rules, self._dtype = RuleTables(), create_row_dtype(field_count)
         create_segment_id = partial(draw_integer, random_source, 7)
-        self.ids = IdMemory(state.ids, directory, create_segment_id)
+        self.damaged_paths = directory.damaged_paths
+        max_expiry_s = ledger.durable.agreed_time_s + MAX_FUTURE_S + MAX_REPORT_DELAY_S + DAY_S
+        self.ids = IdMemory(state.ids, directory, create_segment_id, max_expiry_s)
         read_ahead_s = 2 * (step_s + tolerance_s)
         self._watermarks: dict[RowKind, Watermark] = {}
         self._buffers: dict[RowKind, RowBuffer] = {}
@@ -113,8 +124,8 @@ class RowScheduler:
             self._buffers[kind] = RowBuffer(
                 buffer_state, self._dtype, used_s, read_ahead_s, directory, create_segment_id
             )
-        # Ids expire by the slowest durable watermark, whatever the clocks and delays.
-        self._expiry_limit_s = min(ledger.durable.watermarks_s)
+        self._expiry_limit_s = _compute_expiry_limit(ledger.used_watermarks_s)
+        self._pending_limit_s = math.inf  # the earliest of a batch whose ids have no reader yet
         self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
         self.reset_counts()
         # Whether new batches must be refused. No accepted row is dropped for lack of memory.
@@ -157,24 +168,40 @@ class RowScheduler:
             times = np.where(is_ahead & (rows.event_times > latest_s), np.nan, new_times).tobytes()
         if is_local_only or kind is RowKind.FRAUD_REPORTS:
             is_too_old = rows.event_times - rows.transaction_times > MAX_REPORT_DELAY_S
+            first_times = np.fmin(rows.event_times, rows.transaction_times)
+            may_be_expired = first_times + MAX_REPORT_DELAY_S < self._expiry_limit_s
+            is_too_old |= may_be_expired & (watermark.position_s < own_times)
             is_excluded = is_too_old | (rows.labels == LabelCode.RETRACTION) | is_local_only
             times = np.where(is_excluded, np.nan, np.frombuffer(times)).tobytes()
+        self._pending_limit_s = min(self._pending_limit_s, self._expiry_limit_s)
         indexes = rows.indexes.tobytes()
         return TimedBatch(indexes, labels, id_hashes, times, wall_s, self._expiry_limit_s)
+
+    def create_id_reader(self) -> Callable[[bytes], bytes]:
+        """Return the lookup for all batches that got their times since the previous call."""
+        self._pending_limit_s = math.inf
+        return self.ids.create_reader()
 
     def add_batch(self, batch: TimedBatch, stored_values: bytes) -> tuple[SharingCounts, bytes]:
         """Schedule a durable batch. Return its counts and each row's `select_training_label`.
 
-        `stored_values` is from a reader of `ids`.
+        `stored_values` is from `create_id_reader`.
         """
         indexes, labels, id_hashes, times, arrival_s, expiry_limit_s = batch
         kind, rules, latest_s = _get_row_kind(labels), self._rules, arrival_s + MAX_FUTURE_S
         position_s = self._watermarks[kind].position_s
-        # Clocks that were ahead together leave `expiry_limit_s` after `latest_s`.
-        expiry_s = max(latest_s, expiry_limit_s) + ID_RETENTIONS_S[kind]
         classes = classify_rows(labels, times, position_s)
         added_flags = classes.translate(rules.added_flags)
-        flags = self.ids.add_flags(id_hashes, added_flags, stored_values, expiry_s, expiry_limit_s)
+        flags = self.ids.add_flags(
+            id_hashes,
+            added_flags,
+            indexes,
+            times,
+            stored_values,
+            earliest_s=max(arrival_s, expiry_limit_s),  # Clocks may have been ahead together.
+            retention_s=ID_RETENTIONS_S[kind],
+            expiry_limit_s=expiry_limit_s,
+        )
         groups = look_up_pairs(rules.groups, classes, flags)
         columns = times, id_hashes, indexes, labels
         self._buffers[kind].add_rows(
@@ -214,24 +241,25 @@ class RowScheduler:
                 self._buffers[kind].skipped_row_count += len(rows) - len(kept_rows)
                 self._counts[kind].shared += len(kept_rows)
                 due_rows.append(kept_rows)
-        self._expiry_limit_s = min(used_times_s)
+        self._expiry_limit_s = _compute_expiry_limit(used_times_s)
         first_s, second_s, third_s = used_times_s
         self._ledger.used_watermarks_s = first_s, second_s, third_s
         return due_rows
 
-    def create_task(self) -> SegmentTask | None:
-        """Return the most urgent read or write of a segment. Run one task at a time."""
+    def create_read_task(self) -> SegmentTask | None:
+        """Return a read of rows that are nearly due. Run one at a time, beside the write tasks."""
+        return next(filter(None, map(RowBuffer.create_read_task, self._buffers.values())), None)
+
+    def create_write_task(self) -> SegmentTask | None:
+        """Return the most urgent write of a segment. Run one at a time."""
         self.is_full = self.ids.is_full or any(item.is_full for item in self._buffers.values())
-        for create_task in (RowBuffer.create_read_task, RowBuffer.create_write_task):
-            for buffer in self._buffers.values():
-                if buffer.row_count and (task := create_task(buffer)):
-                    return task
-        # The margin covers batches that were submitted, with their limit, before this call.
-        return self.ids.create_task(self._expiry_limit_s - DAY_S)
+        task = next(filter(None, map(RowBuffer.create_write_task, self._buffers.values())), None)
+        return task or self.ids.create_task(min(self._expiry_limit_s, self._pending_limit_s))
 
     def create_checkpoint(self) -> tuple[SchedulerState, list[int]]:
         """Return the state, and the ids of the segments that only earlier states refer to."""
-        obsolete_ids, self.ids.obsolete_segment_ids = self.ids.obsolete_segment_ids, []
+        self.ids.remove_expired_ids(min(self._expiry_limit_s, self._pending_limit_s))
+        obsolete_ids, self.ids.store.obsolete_segment_ids = self.ids.store.obsolete_segment_ids, []
         for kind, buffer in self._buffers.items():
             obsolete_ids += buffer.remove_segments(self._watermarks[kind].position_s)
         used_until_s = self._watermarks[RowKind.FRAUD_REPORTS].used_until_s

@@ -1,8 +1,8 @@
 """The system calls that storage uses, behind a protocol so that a simulator can replace them."""
 
 import fcntl
-import mmap
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal, Protocol
 
@@ -36,8 +36,8 @@ class File(ReadableFile, Closeable, Protocol):
     def sync(self) -> None:
         """Make earlier writes durable. After a failure they may never become durable."""
 
-    def map_content(self) -> memoryview:
-        """Return a view of a file that no longer changes. The view outlives `close`."""
+    def prefetch(self, offset: int, length: int) -> None:
+        """Start reading a range into the page cache, without waiting. Raises no error."""
 
 
 class FileSystem(Protocol):
@@ -85,10 +85,9 @@ class _LocalFile:
     def sync(self) -> None:
         os.fdatasync(self.descriptor)
 
-    def map_content(self) -> memoryview:
-        mapping = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
-        mapping.madvise(mmap.MADV_RANDOM)
-        return memoryview(mapping)
+    def prefetch(self, offset: int, length: int) -> None:
+        with suppress(OSError):
+            os.posix_fadvise(self.descriptor, offset, length, os.POSIX_FADV_WILLNEED)
 
     def close(self) -> None:
         # A second close must not hit a descriptor that has been reused since the first.

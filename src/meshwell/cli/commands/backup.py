@@ -17,7 +17,13 @@ def command(directory: Path, config_path: Path) -> None:
     Safe while the learner runs. The copy has every batch acknowledged before the command started.
     It contains your private key and encoded transactions: protect it like the original.
     """
-    manifest = create_backup(config_path, directory)
+    manifest = create_backup(
+        config_path,
+        directory,
+        lambda path: click.echo(
+            f"Warning: {path} is damaged; its intact blocks are kept.", err=True
+        ),
+    )
     click.echo(
         f"Backed up {manifest.member_id} to {directory} "
         f"({manifest.ledger_record_count} ledger records)."

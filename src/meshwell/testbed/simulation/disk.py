@@ -77,8 +77,8 @@ class _SimulatedFile:
     def get_size(self) -> int:
         return len(self._inode.cache)
 
-    def map_content(self) -> memoryview:
-        return memoryview(bytes(self._inode.cache))
+    def prefetch(self, offset: int, length: int) -> None:
+        """Do nothing: every simulated page is cached."""
 
     def read(self, offset: int, length: int) -> bytes:
         data = bytes(self._inode.cache[offset : offset + length])

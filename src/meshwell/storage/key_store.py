@@ -1,0 +1,187 @@
+"""A map on disk from 64-bit keys to 32-bit values, whose entries expire by whole days.
+
+A value is its expiry day above a 16-bit payload, and a key has the largest of its stored values.
+Each segment holds one expiry day, so expiry is a deletion and no merge exceeds a day's entries.
+"""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+from itertools import islice
+
+import numpy as np
+
+from meshwell.native._hash_table import find_filter_matches
+from meshwell.storage.errors import StorageError
+from meshwell.storage.key_segments import (
+    MAX_KEY,
+    PAYLOAD_BITS,
+    Entries,
+    KeySegment,
+    KeySegmentLayout,
+    LostRange,
+    compute_filter_bytes,
+    merge_entries,
+)
+from meshwell.storage.merge_policy import count_entries, select_merge_sources
+from meshwell.storage.segments import SegmentDirectory, SegmentTask
+
+KEY_MULTIPLIER = 0x9E3779B97F4A7C15  # odd, so distinct id hashes have distinct keys
+STEPS_PER_TASK = 16  # of a merge, which can take minutes and must not delay a flush
+MERGE_RETRY_FLUSH_COUNT = 64  # until a merge as large as a failed one is tried again
+
+
+class KeyStore:
+    def __init__(
+        self,
+        directory: SegmentDirectory,
+        layouts: Iterable[KeySegmentLayout],
+        lost_ranges: Iterable[LostRange],
+        create_segment_id: Callable[[], int],
+    ) -> None:
+        self._directory, self._create_segment_id = directory, create_segment_id
+        self.lost_ranges = set(lost_ranges)  # Any thread may add to it.
+        self._segments = [KeySegment(directory, item, self.lost_ranges.add) for item in layouts]
+        for segment in self._segments:
+            segment.load_summary()
+        self.obsolete_segment_ids: list[int] = []
+        self._merge_sources: list[KeySegment] = []
+        self._merge_task: SegmentTask | None = None
+        self._max_merge_entry_count, self._flushes_until_retry = math.inf, 0
+        self._policy_day: int | None = None  # on which no merge was due for these segments
+
+    def list_layouts(self) -> list[KeySegmentLayout]:
+        return [segment.layout for segment in self._segments]
+
+    def create_reader(self) -> Callable[[bytes], dict[int, int]]:
+        """Return a blocking function, for any thread, that finds id hashes' values by index."""
+        return partial(_read_values, self._segments)
+
+    def find_lost_ids(self, id_hashes: bytes) -> dict[int, int]:
+        """Return, by index, the latest expiry day that each id's lost entry may have had."""
+        if not self.lost_ranges:
+            return {}
+        keys = [id_hash * KEY_MULTIPLIER & MAX_KEY for id_hash in memoryview(id_hashes).cast("Q")]
+        indexes, days = sorted(range(len(keys)), key=keys.__getitem__), dict[int, int]()
+        keys.sort()
+        for first_key, last_key, expiry_day in self.lost_ranges.copy():
+            for index in indexes[bisect_left(keys, first_key) : bisect_right(keys, last_key)]:
+                days[index] = max(days.get(index, 0), expiry_day)
+        return days
+
+    def compute_lost_share(self) -> float:
+        """Return the share of all possible keys that lie in a lost range."""
+        key_count = next_key = 0
+        for first_key, last_key, _ in sorted(self.lost_ranges.copy()):
+            key_count += max(0, last_key + 1 - max(first_key, next_key))
+            next_key = max(next_key, last_key + 1)
+        return key_count / (MAX_KEY + 1)
+
+    def write_segments(
+        self, read_entries: Callable[[], Iterable[Entries]], day: int, segment_id: int
+    ) -> Callable[[], None]:
+        """Write a segment per expiry day after `day`, with ids from `segment_id` on. Blocks.
+
+        Return the function that adds them. `read_entries` is called twice, and yields in order.
+        """
+        counts = Counter[int]()
+        for _, values in read_entries():
+            days, day_counts = np.unique(values >> PAYLOAD_BITS, return_counts=True)
+            counts.update(dict(zip(days.tolist(), day_counts.tolist(), strict=True)))
+        segments = [
+            self._create_segment(segment_id + index, expiry_day, day, count)
+            for index, (expiry_day, count) in enumerate(sorted(counts.items()))
+            if expiry_day > day
+        ]
+        parts = deque[Entries | None]()
+        writers = [item.write_entries(iter(parts.popleft, None)) for item in segments]
+        try:
+            for keys, values in read_entries():
+                for segment, writer in zip(segments, writers, strict=True):
+                    is_selected = values >> PAYLOAD_BITS == segment.layout.expiry_day
+                    parts.append(Entries(keys[is_selected], values[is_selected]))
+                    next(writer)
+            for writer in writers:
+                parts.append(None)
+                list(writer)
+        except StorageError:
+            for segment in segments:
+                self._directory.remove_segment(segment.layout.segment_id)
+            raise
+        return partial(self._add_segments, segments)
+
+    def create_merge_task(self, day: int) -> SegmentTask | None:
+        """Return the next steps of a merge. Call only while no task of this store is running."""
+        if (task := self._merge_task) is not None:
+            self._merge_task = None
+            return task
+        if self._merge_sources:  # The merge failed, perhaps for lack of space.
+            entry_count = count_entries(segment.layout for segment in self._merge_sources)
+            self._max_merge_entry_count, self._merge_sources = entry_count // 2, []
+            self._flushes_until_retry = MERGE_RETRY_FLUSH_COUNT
+        if day == self._policy_day:
+            return None
+        layouts = select_merge_sources(self.list_layouts(), day, self._max_merge_entry_count)
+        if not layouts:
+            self._policy_day = day
+            return None
+        self._merge_sources = [item for item in self._segments if item.layout in layouts]
+        flush_day = max(layout.flush_day for layout in layouts)
+        merged = self._create_segment(
+            self._create_segment_id(), layouts[0].expiry_day, flush_day, count_entries(layouts)
+        )
+        parts = merge_entries([source.read_entries() for source in self._merge_sources])
+        return partial(self._run_merge_steps, merged.write_entries(parts), merged)
+
+    def remove_expired_segments(self, day: int) -> None:
+        self.lost_ranges -= {item for item in self.lost_ranges.copy() if item.expiry_day <= day}
+        expired = [item for item in self._segments if item.layout.expiry_day <= day]
+        if expired := [item for item in expired if item not in self._merge_sources]:
+            self._replace_segments(expired, [])
+
+    def _create_segment(
+        self, segment_id: int, expiry_day: int, flush_day: int, entry_count: int
+    ) -> KeySegment:
+        filter_bytes = compute_filter_bytes(entry_count)
+        layout = KeySegmentLayout(segment_id, expiry_day, flush_day, filter_bytes)
+        return KeySegment(self._directory, layout, self.lost_ranges.add, entry_count)
+
+    def _add_segments(self, segments: list[KeySegment]) -> None:
+        self._replace_segments([], segments)
+        self._flushes_until_retry -= 1
+        if self._flushes_until_retry <= 0:
+            self._max_merge_entry_count = math.inf
+
+    def _replace_segments(self, old: list[KeySegment], new: list[KeySegment]) -> None:
+        """Readers keep the previous list."""
+        self._segments = [item for item in self._segments if item not in old] + new
+        self.obsolete_segment_ids += [segment.layout.segment_id for segment in old]
+        self._policy_day = None
+
+    def _run_merge_steps(self, steps: Iterator[None], merged: KeySegment) -> Callable[[], None]:
+        is_complete = len(list(islice(steps, STEPS_PER_TASK))) < STEPS_PER_TASK
+
+        def apply_result() -> None:
+            if is_complete:
+                self._replace_segments(self._merge_sources, [merged])
+                self._merge_sources = []
+            else:
+                self._merge_task = partial(self._run_merge_steps, steps, merged)
+
+        return apply_result
+
+
+def _read_values(segments: Sequence[KeySegment], id_hashes: bytes) -> dict[int, int]:
+    matches = find_filter_matches([item.filter for item in segments], id_hashes, KEY_MULTIPLIER)
+    hashes, values = memoryview(id_hashes).cast("Q"), dict[int, int]()
+    indexes_by_segment = defaultdict[int, list[int]](list)
+    for match in matches:
+        indexes_by_segment[match % len(segments)].append(match // len(segments))
+    for segment_index, indexes in indexes_by_segment.items():
+        keys = [hashes[index] * KEY_MULTIPLIER & MAX_KEY for index in indexes]
+        for index, value in zip(indexes, segments[segment_index].find_values(keys), strict=True):
+            if value > values.get(index, 0):
+                values[index] = value
+    return values
