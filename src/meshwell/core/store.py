@@ -86,10 +86,10 @@ class LearnerStore:
         data, encoded_records = self._batch_log.recover_records()
         checkpoint = _decode_checkpoint(data)
         self._segments.retain_segments([shape.segment_id for shape in _list_segments(checkpoint)])
-        records = (
+        records = [  # An unknown version is refused before a migration writes anything.
             decode_record(record, LOG_DECODER, version_1.decode_log_record)
             for record in encoded_records
-        )
+        ]
         return StoredState(
             self._read_last_record(), checkpoint, filter(None, records), self._segments
         )
