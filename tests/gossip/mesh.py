@@ -48,6 +48,8 @@ class Mesh:
         self.time_s, self.wall_errors_s = 0.0, dict(zip(slots, wall_errors_s, strict=True))
         self.frame_changes = {}  # by sender, a function from a frame to the frame that is sent
         self.stopped_slots, self.frame_sizes = set(), set()
+        self.separated_slots = set()  # one side of a partition
+        self._alliance = alliance
         self.models = {slot: RecordingModel() for slot in slots}
         self.peers = {
             slot: Peers(slot, self.models[slot], alliance, self.read_clock(slot)) for slot in slots
@@ -57,6 +59,13 @@ class Mesh:
         self._rng, self._get_delay_s = random.Random(seed), get_delay_s
         self._deadlines = [(0.0, slot) for slot in slots]
         self._inboxes = {slot: [] for slot in slots}  # of arrival time, sender, link and frame
+
+    def restart_member(self, slot):
+        self.peers[slot] = Peers(slot, self.models[slot], self._alliance, self.read_clock(slot))
+        self.peers[slot].set_roster(self._alliance, (), 1.0)
+        for peers in self.peers.values():
+            if slot in peers.overlay.links:
+                peers.overlay.close_link(slot, peers.tick)
 
     def read_clock(self, slot):
         return Instant(self.time_s, GENESIS_TIME_S + self.time_s + self.wall_errors_s[slot])
@@ -92,7 +101,10 @@ class Mesh:
         for other in map(self.peers.get, changes.close_slots):
             other.overlay.close_link(slot, other.tick)
         for other_slot in changes.dial_slots:
-            if other_slot not in self.stopped_slots and self.peers[other_slot].open_link(slot):
+            is_reachable = other_slot not in self.stopped_slots and (
+                (slot in self.separated_slots) == (other_slot in self.separated_slots)
+            )
+            if is_reachable and self.peers[other_slot].open_link(slot):
                 peers.open_link(other_slot)
             else:
                 peers.overlay.close_link(other_slot, peers.tick)

@@ -5,6 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from meshwell.config.alliance import MAX_SLOT_COUNT
 from meshwell.gossip import (
     Frame,
     PeerProtocolError,
@@ -14,14 +15,16 @@ from meshwell.gossip import (
     encode_frame,
     encode_release,
 )
+from meshwell.gossip.wire import Ballot, Tally
 
+BALLOT = Ballot(True, 7, (Tally(-2, 0x0103, 0x80), Tally(5, 0, 1)))
 RELEASE = Release(9, -3, b"payload")
 FRAME = Frame(2, 1, -3, 1.5, True, False, True, bytes(range(65)), encode_release(RELEASE))
 
 
-def test_byte_layout_of_version_2():
+def test_byte_layout_of_version_3():
     expected = (
-        bytes.fromhex("02 0d 02000000 01000000 fdffffffffffffff 000000000000f83f")
+        bytes.fromhex("03 0d 02000000 01000000 fdffffffffffffff 000000000000f83f")
         + bytes(range(65))
         + bytes.fromhex("17000000 0900000000000000 fdffffffffffffff")
         + b"payloadstate"
@@ -30,14 +33,30 @@ def test_byte_layout_of_version_2():
     assert decode_release(decode_frame(expected).release) == RELEASE
 
 
+def test_byte_layout_of_a_ballot():
+    plain, frame = encode_frame(FRAME), msgspec.structs.replace(FRAME, ballot=BALLOT)
+    ballot = bytes.fromhex("01 07 02 0200 feffffffffffffff 0301 8000 0500000000000000 0000 0100")
+    assert encode_frame(frame) == b"\x03\x15" + plain[2:95] + ballot + plain[95:]
+    assert decode_frame(encode_frame(frame)) == frame
+
+
+@pytest.mark.parametrize("tallies", [(Tally(0, 1, 1),) * 4, (Tally(0, 1 << MAX_SLOT_COUNT, 0),)])
+def test_oversized_ballot_is_refused(tallies):
+    largest = Ballot(tallies=(Tally(0, 2**MAX_SLOT_COUNT - 1, 0),) * 3)
+    assert decode_frame(encode_frame(Frame(1, 0, 0, 0, ballot=largest))).ballot == largest
+    with pytest.raises(PeerProtocolError, match=f"{len(tallies)} tallies"):
+        decode_frame(encode_frame(Frame(1, 0, 0, 0, ballot=Ballot(tallies=tallies))))
+
+
 @given(st.tuples(*[st.booleans()] * 3), st.binary(), st.none() | st.binary())
 def test_decoding_inverts_encoding(flags, release, state):
     frame = Frame(2**32 - 1, 0, -(2**63), 1e308, *flags, release=release, state=state)
     assert decode_frame(encode_frame(frame)) == frame
 
 
-def test_every_truncation_and_a_trailing_byte_are_refused():
-    data = encode_frame(FRAME)
+@pytest.mark.parametrize("frame", [FRAME, msgspec.structs.replace(FRAME, ballot=BALLOT)])
+def test_every_truncation_and_a_trailing_byte_are_refused(frame):
+    data = encode_frame(frame)
     for invalid in (*(data[:length] for length in range(len(data))), data + b"\0"):
         with pytest.raises(PeerProtocolError, match=f"frame has {len(invalid)} bytes"):
             decode_frame(invalid)
@@ -45,7 +64,7 @@ def test_every_truncation_and_a_trailing_byte_are_refused():
         decode_release(FRAME.release[:15])
 
 
-@pytest.mark.parametrize("version", [0, 1, 3])
+@pytest.mark.parametrize("version", [0, 2, 4])
 def test_other_version_is_refused(version):
     with pytest.raises(PeerProtocolError, match=f"wire version {version}"):
         decode_frame(bytes([version]) + encode_frame(FRAME)[1:])

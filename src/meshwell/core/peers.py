@@ -29,7 +29,9 @@ class Peers:
         self, own_slot: int, shared: SharedModel, alliance: Alliance, now: Instant
     ) -> None:
         self.overlay = Overlay(own_slot)
-        self.clock = RoundClock(alliance.genesis_time_s, alliance.schedule.round_interval_s, now)
+        self.clock = RoundClock(
+            alliance.genesis_time_s, alliance.schedule.round_interval_s, now, own_slot
+        )
         self.reachability = Reachability(own_slot)
         self.member_ids: dict[int, str] = {}
         self.alliance_version = self.tick = 0
@@ -50,6 +52,7 @@ class Peers:
                 if member_id not in blocked_members or slot == self._own_slot
             }
         self.overlay.set_roster(alliance.alliance_id, alliance.ring_count, linkable_ids)
+        self.clock.set_roster(self.member_ids)
         self.reachability.set_roster(list(self.member_ids))
         declared_rates, noise_multipliers = np.zeros((2, max(self.member_ids) + 1))
         for member in alliance.members:
@@ -110,6 +113,7 @@ class Peers:
             is_contributor=is_contributor,
             needs_state=self._shared.needs_state,
             reachability=reachability,
+            ballot=clock.ballot,
             release=release,
             state=self._shared.encode_state() if is_state_due else None,
         )

@@ -1,26 +1,33 @@
-"""Schedule time: seconds since genesis, advanced by the monotonic clock, with two corrections.
+"""Schedule time: seconds since genesis, advanced by the monotonic clock.
 
-The coarse correction replaces a wall clock that is wrong by more than the tolerance. The own wall
-clock and each neighbor's are one vote each. A vote is a raw wall clock, never a corrected time, so
-errors do not circulate and repairing the clocks repairs the network. A neighbor whose corrected
-time agrees with the learner's wall clock votes for that clock, not for its own.
+The schedule is the time that most clocks of the alliance show. A learner votes for its raw wall
+clock, never for a corrected time, so repairing the clocks repairs the network. The exception is a
+forward step that has not yet lasted, during which it votes for the schedule. Where the votes or
+schedules of a neighborhood differ, `ballot.py` counts the votes of all members.
 
-The phase correction aligns the rounds of clocks that differ by less. It is the smallest shift that
-brings the schedule close to the median of the neighbors' schedules. Each learner's bias toward its
-own clock is thereby bounded, so the network converges to the median of all clocks.
+The phase correction aligns the rounds of clocks that differ by less than the tolerance. It is the
+smallest shift that brings the schedule close to the median of the neighbors' schedules. Each
+learner's bias toward its own clock is thereby bounded, so the network converges to the median.
 """
 
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
+
+from meshwell.gossip.ballot import BALLOT_HOP_COUNT, TallySet
+from meshwell.gossip.wire import NO_BALLOT, Ballot
 
 # A neighbor's vote is late by the link's delay and by up to two rounds, so smaller differences are
 # not evidence.
 TOLERANCE_S, TOLERANCE_ROUNDS = 2.0, 3
 # Frames read after a pause carry old times. A correction waits until fresh ones confirm it.
 CONFIRMATION_ROUND_COUNT = 5
+VOTE_INTERVAL_ROUNDS = 7  # while no learner disputes the schedule
+# Following a false forward step stops sharing for the step's length, and holding a true one delays
+# rows for as long as it is held. So a step is held for its own length, up to this limit.
+MAX_HOLD_S = 3_600.0
 MAX_SCHEDULE_TIME_S = 1e11
 # Deadlines are spread over this part of the round. The rest is for the frames' transit.
 JITTER_WINDOW_ROUNDS = 0.7
@@ -45,136 +52,207 @@ class PeerClock(msgspec.Struct, gc=False):
     round_samples: list[float] = []
     # Their moving average, minus our monotonic clock in rounds.
     schedule_offset_rounds: float = math.inf
+    ballot: Ballot = NO_BALLOT
 
 
 class RoundClock:
-    def __init__(self, genesis_time_s: float, round_interval_s: float, now: Instant) -> None:
+    """An offset is a round number minus the monotonic clock in rounds, unless it ends in `_s`."""
+
+    def __init__(
+        self, genesis_time_s: float, round_interval_s: float, now: Instant, own_slot: int = 0
+    ) -> None:
         self._genesis_time_s = genesis_time_s
         self._round_interval_s = round_interval_s
-        self._tolerance_s = max(TOLERANCE_S, TOLERANCE_ROUNDS * round_interval_s)
-        self._wall_offset_s = now.wall_s - now.monotonic_s  # after the coarse correction
-        self._phase_rounds = 0.0
-        self._disagreement_count = 0
-        # The neighbors' median wall clock minus our monotonic clock. None without a neighbor.
-        self.neighbor_offset_s: float | None = None
-        self._neighbor_offsets_s: list[float] = []  # the values of that median
-        self.jump_count = 0  # of the monotonic clock, against the own or the neighbors' wall clock
-        self._previous_offsets_s = {"own": self._wall_offset_s}
+        self._tolerance_rounds = max(TOLERANCE_S / round_interval_s, TOLERANCE_ROUNDS)
+        self._offset = self._convert_offset(now.wall_s - now.monotonic_s)  # of the schedule
+        self._phase_rounds = 0.0  # the part of `_offset` that the phase correction has added
+        # The wall clock before a held forward step, and before the last backward step.
+        self._trusted_offset = self._previous_trusted_offset = self._offset
+        self._trusted_time_s, self._is_holding = now.monotonic_s, False
+        self._neighbors: Sequence[PeerClock] = ()
+        self._tallies = TallySet(own_slot, self._tolerance_rounds)
+        self._tick = self._dissent_round_count = self._ballot_round_count = 0
+        self.ballot = NO_BALLOT
         self._locate_round(now)
+
+    @property
+    def is_disputed(self) -> bool:
+        """Whether a ballot is too recent to be complete, or is about to move the schedule."""
+        is_recent = 0 < self._ballot_round_count < self._tallies.epoch_round_count
+        return is_recent or self._dissent_round_count > 0
+
+    def set_roster(self, slots: Iterable[int]) -> None:
+        self._tallies.roster_bitmap = sum(1 << slot for slot in slots)
 
     def advance_round(self, now: Instant, neighbors: Sequence[PeerClock], is_joining: bool) -> None:
-        """Set `schedule_round`, `vote_s` and `next_start_s`.
+        """Set `schedule_round`, `vote_s`, `ballot` and `next_start_s`.
 
-        The round is negative before genesis. Only a coarse correction moves it backward.
+        The round is negative before genesis. Only a vote moves it backward.
         """
-        self._compare_wall_clocks(now, neighbors)
-        self._correct_wall_clock(now, neighbors, is_joining)
+        self._neighbors = neighbors
+        self._tick += 1
         self._locate_round(now)
-        self._correct_phase(neighbors)
+        offsets, has_ballot = self._sample_schedules()
+        if has_ballot or is_joining or self._tick % VOTE_INTERVAL_ROUNDS == 0:
+            self._run_vote(now, offsets, is_joining)
+        self._correct_phase(offsets)
 
     def compute_deadline_s(self, jitter_fraction: float) -> float:
         """Return when to run the next round. No neighbor may predict `jitter_fraction`."""
         return self.next_start_s + jitter_fraction * JITTER_WINDOW_ROUNDS * self._round_interval_s
 
     def get_wall_error_s(self, now: Instant) -> float:
-        """Return how far the wall clock is ahead of the coarsely corrected time."""
-        return now.wall_s - now.monotonic_s - self._wall_offset_s
+        """Return how far the wall clock is ahead of the schedule, or 0 within the tolerance."""
+        offset_s = self._genesis_time_s + self._offset * self._round_interval_s
+        error_s = now.wall_s - now.monotonic_s - offset_s
+        return error_s if abs(error_s) > self._tolerance_rounds * self._round_interval_s else 0.0
 
-    def get_agreed_wall_s(self, now: Instant) -> float | None:
-        """Return the earlier of the own and the neighbors' wall clock, or None if they disagree."""
-        if self.neighbor_offset_s is None:
-            return None
-        neighbor_wall_s = now.monotonic_s + self.neighbor_offset_s
-        if abs(neighbor_wall_s - now.wall_s) > self._tolerance_s:
-            return None
-        # The median of an even count can equal the own clock, however far the middle two are.
-        own_offset_s = now.wall_s - now.monotonic_s
-        if all(abs(item - own_offset_s) > self._tolerance_s for item in self._neighbor_offsets_s):
-            return None
-        return min(now.wall_s, neighbor_wall_s)
+    def _convert_offset(self, wall_offset_s: float) -> float:
+        time_s = _limit_magnitude(wall_offset_s - self._genesis_time_s, MAX_SCHEDULE_TIME_S)
+        return time_s / self._round_interval_s
+
+    def _is_near(self, offset: float, other_offset: float) -> bool:
+        return abs(offset - other_offset) <= self._tolerance_rounds
 
     def _locate_round(self, now: Instant) -> None:
         interval_s = self._round_interval_s
-        offset_s = _limit_magnitude(self._wall_offset_s - self._genesis_time_s, MAX_SCHEDULE_TIME_S)
-        time_s = now.monotonic_s + offset_s + self._phase_rounds * interval_s
-        self.schedule_round = math.floor(time_s / interval_s + 1e-3)
-        elapsed_s = time_s - self.schedule_round * interval_s
+        time_rounds = now.monotonic_s / interval_s + self._offset
+        self.schedule_round = math.floor(time_rounds + 1e-3)
+        elapsed_s = (time_rounds - self.schedule_round) * interval_s
         # The wall clock at the round's start. `now.wall_s` itself would let a neighbor subtract the
         # jitter from a frame's arrival time, which leaves the round's CPU time.
         self.vote_s = round(now.wall_s - elapsed_s, 3)
         self.next_start_s = now.monotonic_s - elapsed_s + interval_s
 
-    def _compare_wall_clocks(self, now: Instant, neighbors: Sequence[PeerClock]) -> None:
-        own_offset_s = now.wall_s - now.monotonic_s
-        self._detect_jump("own", own_offset_s)
-        self.neighbor_offset_s = None
-        if neighbors:
-            self._neighbor_offsets_s = [neighbor.wall_offset_s for neighbor in neighbors]
-            self.neighbor_offset_s = _find_nearest_median(self._neighbor_offsets_s, own_offset_s)
-            self._detect_jump("neighbors", self.neighbor_offset_s)
-
-    def _detect_jump(self, source: str, offset_s: float) -> None:
-        previous_offset_s = self._previous_offsets_s.get(source, offset_s)
-        self.jump_count += abs(offset_s - previous_offset_s) > self._tolerance_s
-        self._previous_offsets_s[source] = offset_s
-
-    def _correct_wall_clock(
-        self, now: Instant, neighbors: Sequence[PeerClock], is_joining: bool
-    ) -> None:
-        own_offset_s, own_time_s = now.wall_s - now.monotonic_s, now.wall_s - self._genesis_time_s
-        votes = [own_offset_s]
-        for neighbor in neighbors:
-            difference_s = abs(neighbor.schedule_round * self._round_interval_s - own_time_s)
-            is_confirming = difference_s <= self._tolerance_s
-            votes.append(own_offset_s if is_confirming else neighbor.wall_offset_s)
-        median_s = _find_nearest_median(votes, self._wall_offset_s)
-        if abs(own_offset_s - median_s) <= self._tolerance_s:
-            median_s = own_offset_s
-        if abs(median_s - self._wall_offset_s) <= self._tolerance_s:
-            self._disagreement_count = 0
-            if median_s == own_offset_s:
-                # The schedule stays continuous, and the phase correction absorbs the step.
-                self._phase_rounds -= (own_offset_s - self._wall_offset_s) / self._round_interval_s
-                self._wall_offset_s = own_offset_s
-        elif neighbors:
-            self._disagreement_count += 1
-            if is_joining or self._disagreement_count >= CONFIRMATION_ROUND_COUNT:
-                self._wall_offset_s, self._phase_rounds = median_s, 0.0
-                self._disagreement_count = 0
-
-    def _correct_phase(self, neighbors: Sequence[PeerClock]) -> None:
-        """Shift the start of the next round."""
-        interval_s, offsets = self._round_interval_s, []
-        start_rounds = self.next_start_s / interval_s - 1
-        tolerance_rounds = self._tolerance_s / interval_s
-        for neighbor in neighbors:
+    def _sample_schedules(self) -> tuple[list[float], bool]:
+        """Return the offset of each neighbor's schedule, and whether anyone sends a ballot."""
+        offsets, has_ballot = [], self.ballot is not NO_BALLOT
+        start_rounds = self.next_start_s / self._round_interval_s - 1
+        for neighbor in self._neighbors:
             offset = neighbor.schedule_offset_rounds
             for round_sample in neighbor.round_samples:
                 sample = round_sample - start_rounds
-                is_step = abs(sample - offset) > tolerance_rounds
+                is_step = abs(sample - offset) > self._tolerance_rounds
                 offset = sample if is_step else offset + SAMPLE_SMOOTHING * (sample - offset)
             neighbor.round_samples.clear()
             neighbor.schedule_offset_rounds = offset
-            if offset != math.inf:
-                offsets.append(offset)
-        if not offsets:
+            if offset == math.inf:  # The link's round trip is not yet known.
+                offset = neighbor.schedule_round + 0.5 - start_rounds
+            offsets.append(offset)
+            has_ballot = has_ballot or neighbor.ballot is not NO_BALLOT
+        return offsets, has_ballot
+
+    def _run_vote(self, now: Instant, schedules: list[float], is_joining: bool) -> None:
+        own_offset = self._convert_offset(now.wall_s - now.monotonic_s)
+        self._follow_own_clock(own_offset, now.monotonic_s)
+        votes = [self._offset if self._is_holding else own_offset]
+        for neighbor, schedule in zip(self._neighbors, schedules, strict=True):
+            is_holding = neighbor.ballot.is_holding
+            votes.append(schedule if is_holding else self._convert_offset(neighbor.wall_offset_s))
+        self._update_ballot(votes, schedules)
+        rival = self._find_rival(votes, schedules) if self.ballot.tallies else None
+        if rival is None:
+            self._dissent_round_count = 0
             return
-        lead_rounds = statistics.median(offsets) + start_rounds - self.schedule_round
-        target = self._phase_rounds + lead_rounds
+        target, is_local = rival
+        self._dissent_round_count += 1
+        # A forward move uses up round numbers, so it needs the own clock or a complete ballot.
+        is_prompt = is_local and (target < self._offset or self._is_near(target, own_offset))
+        round_count = CONFIRMATION_ROUND_COUNT if is_prompt else 2 * self._tallies.epoch_round_count
+        if (is_local and is_joining) or self._dissent_round_count >= round_count:
+            self._offset = own_offset if self._is_near(target, own_offset) else target
+            self._phase_rounds, self._dissent_round_count = 0.0, 0
+            self._locate_round(now)
+            holding_count = sum(neighbor.ballot.is_holding for neighbor in self._neighbors)
+            if is_joining and 2 * holding_count > len(schedules):  # It started during their step.
+                self._trusted_offset = self._previous_trusted_offset = min(target, own_offset)
+            self.ballot = self.ballot._replace(tallies=())  # They refer to the previous round.
+
+    def _follow_own_clock(self, own_offset: float, monotonic_s: float) -> None:
+        # The phase correction returns the schedule to a clock that is near it, and to no other.
+        is_on_schedule = self._is_near(own_offset, self._offset)
+        self._phase_rounds = self._offset - own_offset if is_on_schedule else 0.0
+        step_rounds = own_offset - self._trusted_offset
+        hold_s = min(step_rounds * self._round_interval_s, MAX_HOLD_S)
+        self._is_holding = (
+            step_rounds > self._tolerance_rounds
+            and monotonic_s - self._trusted_time_s < hold_s
+            and not (is_on_schedule or self._is_near(own_offset, self._previous_trusted_offset))
+        )
+        if not self._is_holding:
+            if step_rounds < -self._tolerance_rounds:
+                self._previous_trusted_offset = self._trusted_offset
+            self._trusted_offset, self._trusted_time_s = own_offset, monotonic_s
+
+    def _update_ballot(self, votes: list[float], schedules: list[float]) -> None:
+        """Open, relay or close the ballot. A few wrong clocks on the right schedule open none."""
+        hop_count = max((neighbor.ballot.hop_count for neighbor in self._neighbors), default=0)
+        hop_count = min(hop_count, BALLOT_HOP_COUNT) - 1
+        if schedules and (
+            2 * self._count_near(self._offset, votes) <= len(votes)
+            or self._count_near(self._offset, schedules) < len(schedules)
+        ):
+            hop_count = BALLOT_HOP_COUNT
+        if hop_count <= 0:
+            self._tallies.clear_tallies()
+            self._ballot_round_count = 0
+            self.ballot = Ballot(is_holding=True) if self._is_holding else NO_BALLOT
+            return
+        # Tallies' times derive from round numbers. Arrival times would reveal the send jitter.
+        received = (
+            (schedule + (tally.round - neighbor.schedule_round), tally)
+            for neighbor, schedule in zip(self._neighbors, schedules, strict=True)
+            for tally in neighbor.ballot.tallies
+        )
+        start_rounds = self.next_start_s / self._round_interval_s - 1
+        tallies = self._tallies.merge_tallies(start_rounds, self._offset, votes[0], received)
+        self.ballot = Ballot(self._is_holding, hop_count, tallies)
+        self._ballot_round_count += 1
+
+    def _find_rival(self, votes: list[float], schedules: list[float]) -> tuple[float, bool] | None:
+        """Return the offset that should replace the schedule, and whether the neighborhood agrees.
+
+        A tally outvotes another only with the members that the other lacks, so no false tally
+        outvotes one that has half of the roster. The offset also needs two direct supporters.
+        """
+        own_members, rivals = self._tallies.get_members(self._offset), []
+        for offset in (candidates := [votes[0], *schedules]):
+            if self._is_near(offset, self._offset):
+                continue
+            members = self._tallies.get_members(offset)
+            vote_count = self._count_near(offset, votes)
+            if (own_members & ~members).bit_count() > max(vote_count, members.bit_count()):
+                continue
+            user_count = self._count_near(offset, candidates)
+            is_unanimous = vote_count == len(votes) and offset < self._offset
+            is_local = is_unanimous or 2 * user_count > len(votes)
+            has_won = (members & ~own_members).bit_count() > own_members.bit_count()
+            if is_local or (has_won and max(vote_count, user_count) >= 2):
+                rivals.append((members.bit_count(), is_local, offset))
+        if not rivals:
+            return None
+        _, is_local, offset = max(rivals)
+        return statistics.median(c for c in candidates if self._is_near(c, offset)), is_local
+
+    def _count_near(self, offset: float, offsets: list[float]) -> int:
+        return sum(abs(item - offset) <= self._tolerance_rounds for item in offsets)
+
+    def _correct_phase(self, schedules: list[float]) -> None:
+        """Shift the start of the next round."""
+        offset, tolerance = self._offset, self._tolerance_rounds
+        if not (
+            schedules := [item for item in schedules if -tolerance <= item - offset <= tolerance]
+        ):
+            return
+        target = self._phase_rounds + statistics.median(schedules) - offset
         target -= _limit_magnitude(target, PHASE_DEADBAND_ROUNDS)
-        # Beyond the upper limit, half of the neighbors have a wrong clock.
-        if not MIN_PHASE_ROUNDS < abs(target) < 2 * tolerance_rounds:
+        if abs(target) <= MIN_PHASE_ROUNDS:
             target = 0.0
         step_rounds = _limit_magnitude(target - self._phase_rounds, MAX_PHASE_STEP_ROUNDS)
         self._phase_rounds += step_rounds
-        self.next_start_s -= step_rounds * interval_s
+        self._offset += step_rounds
+        self.next_start_s -= step_rounds * self._round_interval_s
 
 
 def _limit_magnitude(value: float, limit: float) -> float:
     return min(limit, max(-limit, value))
-
-
-def _find_nearest_median(values: list[float], reference: float) -> float:
-    """With an even count, any value between the middle two is a median."""
-    values = sorted(values)
-    return min(values[len(values) // 2], max(values[(len(values) - 1) // 2], reference))

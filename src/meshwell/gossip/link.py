@@ -62,6 +62,7 @@ class Link:
         self.frame = frame
         self.clock.wall_offset_s = frame.wall_s - monotonic_s
         self.clock.schedule_round = frame.schedule_round
+        self.clock.ballot = frame.ballot
         if acknowledged_sequence:
             self._acknowledged_sequence = acknowledged_sequence
             round_trip_ticks = self._sent_sequence + 1 - acknowledged_sequence
@@ -89,4 +90,5 @@ class Link:
             common.reachability,
             common.release if self.is_recipient and is_window_open else b"",
             state,
+            common.ballot,
         )
