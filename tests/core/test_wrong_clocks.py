@@ -11,6 +11,14 @@ MEMBER_COUNT = 40
 YEAR_S = 3.15e7
 
 
+def set_all_clocks(network, error_s):
+    """Running learners would hold a forward step, so they all start again with it."""
+    network.wall_errors_s = dict.fromkeys(network.learners, error_s)
+    if error_s > 0:
+        for slot in network.wall_errors_s:
+            network.restart_learner(slot)
+
+
 def list_slots_off_schedule(network):
     expected_round = network.time_s / ROUND_INTERVAL_S
     return [
@@ -39,7 +47,7 @@ def test_corrected_neighbors_do_not_outvote_a_correct_clock(tmp_path, error_s, i
 def test_repairing_the_clocks_one_by_one_repairs_every_schedule(tmp_path, error_s):
     network = Network(tmp_path, 12)
     network.time_s = 7_200.0  # The wrong schedule is also after genesis, so releases carry it.
-    network.wall_errors_s = dict.fromkeys(network.learners, error_s)
+    set_all_clocks(network, error_s)
     network.run_rounds(40)
     assert list_slots_off_schedule(network) == list(network.learners)
     while network.wall_errors_s:
@@ -61,7 +69,7 @@ def test_start_time_does_not_depend_on_how_late_a_round_runs(lateness_s):
     "label", [LabelCode.LEGITIMATE, LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT]
 )
 def test_new_ids_count_once_while_the_watermarks_are_ahead(network, label, has_restart):
-    network.wall_errors_s = dict.fromkeys(network.learners, YEAR_S)
+    set_all_clocks(network, YEAR_S)
     network.run_rounds(40)
     network.wall_errors_s.clear()
     network.run_rounds(80)

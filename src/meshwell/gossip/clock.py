@@ -156,11 +156,13 @@ class RoundClock:
             return
         target, is_local = rival
         self._dissent_round_count += 1
-        # A forward move uses up round numbers, so it needs the own clock or a complete ballot.
-        is_prompt = is_local and (target < self._offset or self._is_near(target, own_offset))
-        round_count = CONFIRMATION_ROUND_COUNT if is_prompt else 2 * self._tallies.epoch_round_count
+        # Tallies take time to fill, and a forward move uses up round numbers.
+        round_count, is_own = 2 * self._tallies.epoch_round_count, self._is_near(target, own_offset)
+        is_complete = self._ballot_round_count >= round_count
+        if (is_local and target < self._offset) or (is_own and (is_local or is_complete)):
+            round_count = CONFIRMATION_ROUND_COUNT
         if (is_local and is_joining) or self._dissent_round_count >= round_count:
-            self._offset = own_offset if self._is_near(target, own_offset) else target
+            self._offset = own_offset if is_own else target
             self._phase_rounds, self._dissent_round_count = 0.0, 0
             self._locate_round(now)
             holding_count = sum(neighbor.ballot.is_holding for neighbor in self._neighbors)

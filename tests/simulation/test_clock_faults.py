@@ -1,0 +1,51 @@
+"""Clock errors that neighbors share, with whole learners and every checker."""
+
+import pytest
+
+from meshwell.core import LearnerState
+from meshwell.testbed.faults import ClockFault, Crash, Pause
+from tests.simulation.support import get_violations, start_simulation
+
+DAY_S = 86_400
+
+
+def assert_on_schedule(simulation, round_index):
+    statuses = simulation.get_statuses()
+    expected_round = simulation.settings.start_round + round_index
+    assert max(abs(status.schedule_round - expected_round) for status in statuses) <= 2
+    assert {status.state for status in statuses} == {LearnerState.ACTIVE}
+    assert get_violations(simulation) == []
+
+
+@pytest.mark.parametrize(("offset_s", "start_round"), [(4, 0), (3_600, 0), (4, 40), (-4, 40)])
+def test_neighborhood_with_one_error_reaches_the_schedule(offset_s, start_round):
+    with start_simulation(16) as simulation:
+        simulation.run_rounds(20)
+        slots = [0, *(neighbor.slot for neighbor in simulation.get_statuses()[0].neighbors)][:7]
+    fault = ClockFault(members=slots, start_round=start_round, offset_s=offset_s)
+    with start_simulation(16, [fault]) as simulation:
+        simulation.run_rounds(160)
+        assert_on_schedule(simulation, 160)
+        errors_s = [status.wall_clock_error_s for status in simulation.get_statuses()]
+        assert errors_s == pytest.approx([offset_s * (i in slots) for i in range(16)], abs=0.3)
+
+
+def test_restart_during_a_step_of_every_clock_keeps_the_schedule():
+    faults = [
+        ClockFault(members=range(6), start_round=40, duration_rounds=100, offset_s=100 * DAY_S),
+        Crash(members=[0], start_round=60, duration_rounds=5),
+    ]
+    with start_simulation(6, faults) as simulation:
+        for round_index in (100, 200):
+            simulation.run_rounds(100)
+            assert_on_schedule(simulation, round_index)
+        assert [status.pause_reason for status in simulation.get_statuses()] == [None] * 6
+        assert max(snapshot.round for snapshot in simulation.get_snapshots()) < 250
+
+
+@pytest.mark.parametrize(("members", "end_round"), [([0], 180), ([0, 1], 180), (range(4), 360)])
+def test_suspended_machines_rejoin_the_schedule(members, end_round):
+    fault = Pause(members=members, start_round=40, duration_rounds=100, is_clock_suspended=True)
+    with start_simulation(6, [fault]) as simulation:
+        simulation.run_rounds(end_round)
+        assert_on_schedule(simulation, end_round)
