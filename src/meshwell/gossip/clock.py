@@ -25,6 +25,7 @@ TOLERANCE_S, TOLERANCE_ROUNDS = 2.0, 3
 # Frames read after a pause carry old times. A correction waits until fresh ones confirm it.
 CONFIRMATION_ROUND_COUNT = 5
 VOTE_INTERVAL_ROUNDS = 7  # while no learner disputes the schedule
+MAX_DISPUTE_EPOCHS = 8  # Most members may be absent, so no time need get a majority.
 # Following a false forward step stops sharing for the step's length, and holding a true one delays
 # rows for as long as it is held. So a step is held for its own length, up to this limit.
 MAX_HOLD_S = 3_600.0
@@ -77,9 +78,13 @@ class RoundClock:
 
     @property
     def is_disputed(self) -> bool:
-        """Whether a ballot is too recent to be complete, or is about to move the schedule."""
-        is_recent = 0 < self._ballot_round_count < self._tallies.epoch_round_count
-        return is_recent or self._dissent_round_count > 0
+        """Whether a new process should await a ballot, in which its schedule has no majority."""
+        tallies = self._tallies
+        if not self.ballot.tallies or self._tick > MAX_DISPUTE_EPOCHS * tallies.epoch_round_count:
+            return False
+        return (
+            2 * tallies.get_members(self._offset).bit_count() <= tallies.roster_bitmap.bit_count()
+        )
 
     def set_roster(self, slots: Iterable[int]) -> None:
         self._tallies.roster_bitmap = sum(1 << slot for slot in slots)
