@@ -40,13 +40,14 @@ from meshwell.privacy import (
     compute_mu_limit,
 )
 from meshwell.privacy.mechanism import TRANSACTION_SIDE_NORM
+from meshwell.privacy.report_spread import MAX_DELAY_SHARE, compute_report_spreads_s
 from meshwell.testbed.audit.observer import DECLARED_RATES, ObservationError, ObservedLearner
 from meshwell.testbed.cluster import ClusterSettings
 from meshwell.testbed.cluster.fork_server import LearnerHook
 
 CANARY_COUNT = 16_384  # per run
 FEATURE_SPEC = FeatureSpec("is_fraud", tuple(Field((name,), CANARY_COUNT) for name in "ab"))
-ROUND_INTERVAL_S = 0.05
+ROUND_INTERVAL_S, SHARE_DELAY_S = 0.05, 5.0
 # Known rows enter with each canary, because a learner gives no weight to a window that seems
 # empty. Their number grows with the noise multiplier.
 MIN_BACKGROUND_ROW_COUNT, BACKGROUND_ROWS_PER_NOISE_MULTIPLIER = 24, 14
@@ -145,6 +146,7 @@ def _observe_canaries(
             ROUND_INTERVAL_S, base_rate=float(row_counts[:, 1].sum() / row_counts.sum())
         ),
         features=FEATURE_SPEC,
+        share_delay_s=SHARE_DELAY_S,
     )
     with ObservedLearner(cluster_settings, learner_hook) as learner:
         producer, first_id = learner.client.create_producer("audit"), 1
@@ -183,15 +185,17 @@ def _count_rows(settings: MembershipSettings, is_member: BoolArray) -> NDArray[n
 def _send_rows(
     producer: Producer, rows: dict[str, NDArray[Any]], labels: NDArray[Any], has_fraud_reports: bool
 ) -> None:
-    """All rows get the same time, so that they enter the same windows."""
-    times = np.full(len(labels), time.time())
+    """All rows are due at the same time, so that they enter the same windows."""
+    times = np.full(len(labels), time.time() + MAX_DELAY_SHARE * SHARE_DELAY_S)
     rows = {**rows, EVENT_TIME_COLUMN: times}
     if not has_fraud_reports:
         producer.send({**rows, FEATURE_SPEC.label_column: labels})
         return
     producer.send(rows, kind=RowKind.TRANSACTIONS)
-    rows[REPORT_TIME_COLUMN] = times
     reports = {name: values[labels == 1] for name, values in rows.items()}
+    id_hashes = RowEncoder(FEATURE_SPEC).encode_columns(reports, RowKind.TRANSACTIONS).id_hashes
+    reports[EVENT_TIME_COLUMN] -= compute_report_spreads_s(id_hashes, SHARE_DELAY_S)
+    reports[REPORT_TIME_COLUMN] = reports[EVENT_TIME_COLUMN]
     producer.send(reports, kind=RowKind.FRAUD_REPORTS)
 
 
