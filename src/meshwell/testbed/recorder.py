@@ -142,7 +142,7 @@ class _RecordingMechanism(WindowMechanism):
         self._record_discarded()
         return indexes
 
-    def discard_rows(self, parameters: slice = slice(None)) -> None:
+    def discard_rows(self, parameters: IntArray | slice = slice(None)) -> None:
         super().discard_rows(parameters)
         self._record_discarded()
 

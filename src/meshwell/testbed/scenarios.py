@@ -38,7 +38,7 @@ YEAR_S = 365 * 24 * HOUR_S
 RESTART_ROUNDS = 10
 FLAP_COUNT = 6
 MAJORITY_SHARE = 0.8
-INFORMATION_ATTACKS = ("state",)
+INFORMATION_ATTACKS = ("false-lead", "false-lag")
 OPERATIONS = ("write", "sync", "synced", "rename", "send")
 
 

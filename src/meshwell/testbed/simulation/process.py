@@ -44,8 +44,9 @@ class SeededRandomSource:
         self._stream_index, self._draw_count = 1 + stream_index % 2**32, 0
 
     def fill_bytes(self, buffer: ByteArray | bytearray) -> None:
-        rng = np.random.default_rng([self._seed, self._stream_index, self._draw_count])
-        np.frombuffer(buffer, np.uint8)[:] = np.frombuffer(rng.bytes(len(buffer)), np.uint8)
+        generator = np.random.PCG64([self._seed, self._stream_index, self._draw_count])
+        words = generator.random_raw(len(buffer) // 8 + 1)
+        np.frombuffer(buffer, np.uint8)[:] = words.view(np.uint8)[: len(buffer)]
         self._draw_count += 1
 
 
