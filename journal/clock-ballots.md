@@ -52,6 +52,8 @@ needs no special case: it is outvoted. If most machines were suspended, their sc
   split neighbors. With errors of 4 s, schedules did not settle. It now ignores schedules beyond the tolerance.
 - Neighbors' raw clocks were candidates for the schedule. They arrive late by the link's delay, so clocks
   spread over 1.9 s on slow links did not stay aligned. Candidates are now schedules and the own clock.
+- A cold start with 7 of 16 clocks 100 days ahead published rounds 100 days ahead before the ballot ended. A new
+  process now stays `joining` while a ballot is open and its schedule has no majority, for at most eight epochs.
 
 ## Limits
 

@@ -49,3 +49,15 @@ def test_suspended_machines_rejoin_the_schedule(members, end_round):
     with start_simulation(6, [fault]) as simulation:
         simulation.run_rounds(end_round)
         assert_on_schedule(simulation, end_round)
+
+
+@pytest.mark.parametrize("slot", [0, 1])
+def test_cold_start_with_clocks_ahead_publishes_no_future_round(slot):
+    with start_simulation(16) as simulation:
+        simulation.run_rounds(20)
+        slots = [slot, *(item.slot for item in simulation.get_statuses()[slot].neighbors)][:7]
+    fault = ClockFault(members=slots, start_round=0, offset_s=100 * DAY_S)
+    with start_simulation(16, [fault]) as simulation:
+        simulation.run_rounds(160)
+        assert_on_schedule(simulation, 160)
+        assert max(snapshot.round for snapshot in simulation.get_snapshots()) < 250

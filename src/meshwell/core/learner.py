@@ -291,6 +291,9 @@ class Learner:
             is_batch_log_failing=bool(self._writes.failure_ages.keys() - {WriteQueue.LEDGER}),
         )
 
+    def _is_joining(self) -> bool:
+        return self._shared.is_joining or (self.published_round is None and self._clock.is_disputed)
+
     def _get_corrected_wall_s(self) -> float:
         return self._now.wall_s - self._clock.get_wall_error_s(self._now)
 
@@ -312,7 +315,7 @@ class Learner:
     def _read_time(self, round_count: int) -> RoundTime:
         now, had_time = self._now, self._time.is_agreed
         # A learner that is joining may have too few neighbors for their median to mean anything.
-        links = () if self._shared.is_joining else self._peers.overlay.neighbor_links
+        links = () if self._is_joining() else self._peers.overlay.neighbor_links
         votes_s = [link.clock.wall_offset_s for link in links]
         time = self._time.read_time(now, self.schedule_round, votes_s)
         if time.is_resumed and had_time:
@@ -341,7 +344,7 @@ class Learner:
         """Update the state. Return the round's number, if it is unused and durably reserved."""
         ledger, rounds = self._ledger, self._rounds
         is_searching = self.published_round is None and self._peers.tick <= JOIN_TIMEOUT_TICKS
-        is_joining = self._shared.is_joining if has_neighbor else is_searching
+        is_joining = self._is_joining() if has_neighbor else is_searching
         round_number = None
         if not is_joining or time.is_agreed:  # by now the neighbors have corrected a wrong clock
             uptime_s = self._now.monotonic_s - self._start.monotonic_s
