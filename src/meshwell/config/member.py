@@ -74,6 +74,10 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     delta: float = DEFAULT_DELTA
     noise_multiplier: float | None = None  # None: the learner calibrates it from epsilon_cap.
     share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS
+    # False remembers labelled rows for 7 days instead of 60, which takes a seventh of the disk and
+    # memory, but fences reports that arrive later. Set it for a large feed of labelled rows alone.
+    # See journal/id-store.md.
+    has_late_reports: bool = True
     # For synthetic data only: shares rows without a time, again each time that they are submitted.
     is_test_member: bool = False
     peer_listen_address: str = DEFAULT_PEER_LISTEN_ADDRESS

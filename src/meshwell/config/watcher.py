@@ -19,6 +19,7 @@ RESTART_ONLY_KEYS = (
     "api_certificate_path",
     "api_key_path",
     "is_test_member",
+    "has_late_reports",
 )
 
 

@@ -137,6 +137,7 @@ class Learner:
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
         self._state_update_tick = 0
         self._has_current_model = _is_model_current(record, alliance, now)
+        scheduler.set_late_reports(settings.has_late_reports)
         self.apply_settings(settings, alliance)
         self.request_checkpoint()  # stores the identity, and bounds replay in a restart loop
         self._gate.admit_rows(self._read_time(0), model.weighting, is_enabled=False)

@@ -18,6 +18,7 @@ class LearnerSettings:
     blocked_members: tuple[str, ...] = ()
     share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS
     is_test_member: bool = False  # is unfenced at each start, unless its disk was ever lost
+    has_late_reports: bool = True
 
     @classmethod
     def from_config(cls, config: MemberConfig) -> Self:
@@ -29,6 +30,7 @@ class LearnerSettings:
             config.blocked_members,
             config.share_delay_s,
             config.is_test_member,
+            config.has_late_reports,
         )
 
     def list_share_delays(self) -> tuple[float, ...]:

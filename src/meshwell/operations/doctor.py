@@ -19,6 +19,7 @@ from meshwell.config.validation import is_loopback_host, parse_address
 from meshwell.errors import MeshwellError
 from meshwell.features import check_cardholder_columns
 from meshwell.node.sockets import create_listener
+from meshwell.operations.disk_forecast import check_disk_forecast
 from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
 from meshwell.operations.learner_checks import check_running_learner
 from meshwell.operations.peer_checks import check_peers, select_neighbors
@@ -60,6 +61,8 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
     else:
         linked_ids = [neighbor["id"] for neighbor in status["neighbors"]]
         yield from check_running_learner(config, alliance, status)
+        if "row_counts" in status:  # absent in release 0.2.0
+            yield check_disk_forecast(config, alliance, status)
     entries = select_neighbors(config, alliance, linked_ids, include_all_members)
     yield from check_peers(watcher.tls, alliance, entries)
 

@@ -19,6 +19,7 @@ from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, LabelCode, RowKind
 from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
+from meshwell.privacy.id_retention import LONG_RETENTION_S, IdRetention
 from meshwell.privacy.id_rules import REPORT_CLAIMED, RowGroup, RuleTables
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
@@ -28,13 +29,6 @@ from meshwell.storage.records import UnixTime
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
-# A report is fenced if its transaction is older, because a labelled row's id may be forgotten.
-MAX_REPORT_DELAY_S = 60 * DAY_S
-ID_RETENTIONS_S = {
-    RowKind.LABELLED: MAX_REPORT_DELAY_S,
-    RowKind.TRANSACTIONS: 7 * DAY_S,
-    RowKind.FRAUD_REPORTS: MAX_REPORT_DELAY_S,
-}
 LABEL_CODES = {
     RowKind.LABELLED: bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD]),
     RowKind.TRANSACTIONS: bytes([LabelCode.TRANSACTION]),
@@ -73,6 +67,7 @@ class SchedulerState(msgspec.Struct, frozen=True, array_like=True):
     buffers: dict[RowKind, RowBufferState] = {}
     retractions: dict[int, UnixTime] = {}  # by id hash, an upper bound of the report's time
     last_report_s: UnixTime = 0.0  # when a fraud report was last scheduled
+    retention: IdRetention = msgspec.field(default_factory=IdRetention)
 
     def list_segments(self) -> list[SegmentShape]:
         row_segments = [layout for buffer in self.buffers.values() for layout in buffer.segments]
@@ -111,7 +106,7 @@ class RowScheduler:
         self._rules, self._dtype = RuleTables(), create_row_dtype(field_count)
         create_segment_id = partial(draw_integer, random_source, 7)
         self.damaged_paths = directory.damaged_paths
-        max_expiry_s = ledger.durable.agreed_time_s + MAX_FUTURE_S + MAX_REPORT_DELAY_S + DAY_S
+        max_expiry_s = ledger.durable.agreed_time_s + MAX_FUTURE_S + LONG_RETENTION_S + DAY_S
         self.ids = IdMemory(state.ids, directory, create_segment_id, max_expiry_s)
         read_ahead_s = 2 * (step_s + tolerance_s)
         self._watermarks: dict[RowKind, Watermark] = {}
@@ -125,6 +120,7 @@ class RowScheduler:
                 buffer_state, self._dtype, used_s, read_ahead_s, directory, create_segment_id
             )
         self._expiry_limit_s = _compute_expiry_limit(ledger.used_watermarks_s)
+        self._retention, self._has_late_reports = msgspec.structs.replace(state.retention), False
         self._pending_limit_s = math.inf  # the earliest of a batch whose ids have no reader yet
         self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
         self.reset_counts()
@@ -141,6 +137,11 @@ class RowScheduler:
     def set_delays(self, delays_s: Sequence[float]) -> None:
         for watermark, delay_s in zip(self._watermarks.values(), delays_s, strict=True):
             watermark.delay_s = delay_s
+
+    def set_late_reports(self, has_late_reports: bool) -> None:
+        """Call after the replay. A short retention begins at once, and ends at an agreed time."""
+        self._has_late_reports = has_late_reports
+        self._retention.is_labelled_short |= not has_late_reports
 
     def assign_times(
         self, rows: EncodedBatch, producer_id: str, is_local_only: bool, wall_s: float
@@ -167,10 +168,10 @@ class RowScheduler:
             )
             times = np.where(is_ahead & (rows.event_times > latest_s), np.nan, new_times).tobytes()
         if is_local_only or kind is RowKind.FRAUD_REPORTS:
-            is_too_old = rows.event_times - rows.transaction_times > MAX_REPORT_DELAY_S
-            first_times = np.fmin(rows.event_times, rows.transaction_times)
-            may_be_expired = first_times + MAX_REPORT_DELAY_S < self._expiry_limit_s
-            is_too_old |= may_be_expired & (watermark.position_s < own_times)
+            is_too_old = rows.event_times - rows.transaction_times > LONG_RETENTION_S
+            # History is remembered from its arrival, which is after the fence.
+            first_times = np.fmin(rows.event_times, rows.transaction_times).clip(ledger.fence_s)
+            is_too_old |= self._retention.find_expired(first_times, self._expiry_limit_s)
             is_excluded = is_too_old | (rows.labels == LabelCode.RETRACTION) | is_local_only
             times = np.where(is_excluded, np.nan, np.frombuffer(times)).tobytes()
         self._pending_limit_s = min(self._pending_limit_s, self._expiry_limit_s)
@@ -190,6 +191,9 @@ class RowScheduler:
         indexes, labels, id_hashes, times, arrival_s, expiry_limit_s = batch
         kind, rules, latest_s = _get_row_kind(labels), self._rules, arrival_s + MAX_FUTURE_S
         position_s = self._watermarks[kind].position_s
+        self._retention.extend_short_period(
+            latest_s
+        )  # exceeds the agreed time only on a fast clock
         classes = classify_rows(labels, times, position_s)
         added_flags = classes.translate(rules.added_flags)
         flags = self.ids.add_flags(
@@ -199,7 +203,7 @@ class RowScheduler:
             times,
             stored_values,
             earliest_s=max(arrival_s, expiry_limit_s),  # Clocks may have been ahead together.
-            retention_s=ID_RETENTIONS_S[kind],
+            retention_s=self._retention.get_retention_s(kind),
             expiry_limit_s=expiry_limit_s,
         )
         groups = look_up_pairs(rules.groups, classes, flags)
@@ -228,6 +232,9 @@ class RowScheduler:
 
     def take_due_rows(self, now: RoundTime, is_admitting: bool) -> list[RowArray]:
         """Advance the watermarks, and return the rows that enter the mechanism in this round."""
+        if now.is_agreed and self._has_late_reports and self._retention.is_labelled_short:
+            self._retention.extend_short_period(now.time_s + MAX_FUTURE_S + self._tolerance_s)
+            self._retention.is_labelled_short = False
         due_rows, used_times_s = [], []
         reservations_s = self._ledger.durable.watermarks_s
         for (kind, watermark), reserved_s in zip(
@@ -267,7 +274,9 @@ class RowScheduler:
             key: time_s for key, time_s in self._retractions.items() if time_s > used_until_s
         }
         buffers = {kind: buffer.get_state() for kind, buffer in self._buffers.items()}
-        state = SchedulerState(self.ids.get_state(), buffers, self._retractions, self.last_report_s)
+        state = SchedulerState(
+            self.ids.get_state(), buffers, self._retractions, self.last_report_s, self._retention
+        )
         return state, obsolete_ids
 
     def reset_counts(self) -> None:

@@ -1,0 +1,47 @@
+"""Predicts the disk and memory that a member's ids and waiting rows need at its declared rate."""
+
+import shutil
+from contextlib import suppress
+from typing import Any
+
+from meshwell.config import Alliance, MemberConfig
+from meshwell.config.member import DAY_S
+from meshwell.features import RowKind
+from meshwell.operations.findings import OK, WARNING, Finding
+from meshwell.privacy.id_retention import IdRetention
+from meshwell.privacy.row_buffer import create_row_dtype
+from meshwell.storage.segments import SEGMENT_PATTERN
+
+# From `benchmarks/id_store.py replay`, per id of the retention period and one more day.
+DISK_BYTES_PER_ID, MEMORY_BYTES_PER_ID = 13.5, 1.45
+
+
+def check_disk_forecast(
+    config: MemberConfig, alliance: Alliance, status: dict[str, Any]
+) -> Finding:
+    """The feed is of the kind of which the running learner has received most rows."""
+    kinds = RowKind.TRANSACTIONS, RowKind.LABELLED
+    kind = max(kinds, key=lambda kind: sum(status["row_counts"][kind].values()))
+    rate, delay_s = (
+        alliance.get_member(config.member_id).declared_rate,
+        status["share_delay_s"][kind],
+    )
+    retention_s = IdRetention(not config.has_late_reports).get_retention_s(kind)
+    id_count = rate * (retention_s + DAY_S + delay_s)
+    row_bytes = create_row_dtype(len(alliance.features.field_sizes)).itemsize
+    disk_bytes = DISK_BYTES_PER_ID * id_count + row_bytes * rate * delay_s
+    message = (
+        f"{rate:g} rows/s of kind {kind} will need {disk_bytes / 1e9:.1f} GB of disk and "
+        f"{MEMORY_BYTES_PER_ID * id_count / 1e9:.1f} GB of memory"
+    )
+    if kind is RowKind.LABELLED and config.has_late_reports:
+        message += ", or a seventh with has_late_reports = false"
+    available_bytes = shutil.disk_usage(config.data_directory).free
+    for path in config.data_directory.glob(SEGMENT_PATTERN):
+        with suppress(FileNotFoundError):  # The learner has removed it meanwhile.
+            available_bytes += path.stat().st_size
+    if disk_bytes > available_bytes:
+        return Finding(
+            WARNING, "capacity", f"{available_bytes / 1e9:.1f} GB are available, but {message}"
+        )
+    return Finding(OK, "capacity", message)
