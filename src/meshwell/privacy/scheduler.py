@@ -23,6 +23,7 @@ from meshwell.privacy.id_retention import LONG_RETENTION_S, IdRetention
 from meshwell.privacy.id_rules import REPORT_CLAIMED, RowGroup, RuleTables
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
+from meshwell.privacy.report_spread import MAX_SPREAD_S, compute_report_spreads_s
 from meshwell.privacy.row_buffer import RowArray, RowBuffer, RowBufferState, create_row_dtype
 from meshwell.privacy.watermark import RoundTime, Watermark
 from meshwell.storage.records import UnixTime
@@ -34,9 +35,6 @@ LABEL_CODES = {
     RowKind.TRANSACTIONS: bytes([LabelCode.TRANSACTION]),
     RowKind.FRAUD_REPORTS: bytes([LabelCode.FRAUD_REPORT, LabelCode.RETRACTION]),
 }
-# A hash of its id postpones a report by up to this share of its delay, and at most a day. An outage
-# then loses only a part of a file whose reports all have one time.
-REPORT_SPREAD = 1 / 4
 ROW_GROUPS = tuple(RowGroup)
 
 
@@ -155,9 +153,7 @@ class RowScheduler:
         )
         watermark, own_times = self._watermarks[kind], rows.event_times
         if kind is RowKind.FRAUD_REPORTS:
-            spreads_s = (
-                rows.id_hashes % 2**32 / 2**32 * min(REPORT_SPREAD * watermark.delay_s, DAY_S)
-            )
+            spreads_s = compute_report_spreads_s(rows.id_hashes, watermark.delay_s)
             own_times, times = own_times + spreads_s, (np.frombuffer(times) + spreads_s).tobytes()
         if fenced_count and ledger.is_unfenced(producer_id):
             # No row is shared before its own time, at which a later process could share it again.
@@ -227,7 +223,7 @@ class RowScheduler:
             keys = np.frombuffer(id_hashes, np.uint64).tolist()
             for id_hash, label, id_flags in zip(keys, labels, flags, strict=True):
                 if id_flags & REPORT_CLAIMED and label == LabelCode.RETRACTION:
-                    self._retractions[id_hash] = latest_s + DAY_S
+                    self._retractions[id_hash] = latest_s + MAX_SPREAD_S
         return counts, look_up_pairs(rules.training_labels, classes, flags)
 
     def take_due_rows(self, now: RoundTime, is_admitting: bool) -> list[RowArray]:
