@@ -14,7 +14,7 @@ from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import RowScheduler, SpendLedger, WindowMechanism, id_rules
 from meshwell.privacy.watermark import Watermark
-from meshwell.storage import BatchLog
+from meshwell.storage import BatchLog, StorageError
 from meshwell.testbed import faults
 from meshwell.testbed.records import CANARY_TEXT
 from meshwell.testbed.simulation import SimulationSettings, run_simulation
@@ -194,6 +194,16 @@ def test_acknowledgement_before_sync(expect_violation):
         append(log, log.unsynced_writes.pop(0))
 
     expect_violation("P4", "next_sequence", BatchLog, "append", append_earlier_records, POWER_LOSS)
+
+
+def test_refused_batch_that_is_stored(expect_violation):
+    def fail_after_sync(append, log, records):
+        append(log, records)
+        log.append_count = getattr(log, "append_count", 0) + 1
+        if log.append_count > 60:
+            raise StorageError("the sync failed")
+
+    expect_violation("P4", "after its refusal", BatchLog, "append", fail_after_sync, POWER_LOSS)
 
 
 def test_checkpointed_local_model_is_not_loaded(expect_violation):

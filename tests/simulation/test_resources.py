@@ -18,6 +18,7 @@ from tests.simulation.support import get_violations, start_simulation
 
 PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
+MAX_WINDOW_BYTES = 64 * 236  # the sums, hold and plan of every window of the small workload
 
 
 def get_product_bytes():
@@ -70,14 +71,14 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     finally:
         tracemalloc.stop()
     ledger_path = DATA_DIRECTORY / LEDGER_FORMAT.file_name
+    first_log_bytes = reports[0].file_sizes[DATA_DIRECTORY / BATCH_LOG_FORMAT.file_name]
+    assert first_log_bytes < 1.1 * BATCH_LOG_FORMAT.growth_bytes + MAX_WINDOW_BYTES
     for report in reports:
         sizes = report.file_sizes
         id_bytes = sum(size for path, size in sizes.items() if path.match("segment-*"))
         assert 0 < id_bytes < MAX_BYTES_PER_ID * report.row_counts["transaction_count"]
-        assert (
-            sum(sizes.values()) - sizes[ledger_path] - id_bytes
-            < 1.1 * BATCH_LOG_FORMAT.growth_bytes
-        )
+        # The log is its checkpoint, which has the stored windows, and one step of growth.
+        assert sum(sizes.values()) - sizes[ledger_path] - id_bytes < 1.1 * first_log_bytes
         # Recovery passes over a log twice: for its frames, and for a torn tail.
         read_bytes = sum_log_bytes(report.recovery_read_bytes)
         assert read_bytes < 2.01 * sum_log_bytes(sizes)

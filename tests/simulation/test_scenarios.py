@@ -24,7 +24,7 @@ from tests.simulation.support import count_events, get_violations, start_simulat
 SMALL_RUN = ["simulate", "--workload", "small", "--members", "4", "--workers", "1", "--json"]
 
 
-@pytest.mark.parametrize("name", sorted(set(SCENARIOS) - {"none", "random", "clock-step-all"}))
+@pytest.mark.parametrize("name", sorted(set(SCENARIOS) - {"none", "random"}))
 def test_named_fault_breaks_no_promise(name):
     with start_simulation(scenario=name, fault_start_round=50, fault_round_count=70) as simulation:
         faults = plan_run(simulation.settings).faults
@@ -37,7 +37,7 @@ def test_named_fault_breaks_no_promise(name):
     assert check_liveness(simulation.settings, faults, reports, 230) == []
 
 
-@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 5, 6, 8, 9, 10])
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 11])
 def test_random_faults_break_no_promise(seed):
     assert random_seeds.run_seed(seed).violations == []
 

@@ -30,7 +30,8 @@ MAX_RETURN_RATIO = 0.25
 # Nearer than this, it has moved in a few weights only, and noise can return it inexactly.
 MIN_RETURN_DISTANCE = 0.1
 # The intercept alone may return exactly, to a value at which the update rule clamps it.
-MIN_EXACT_RETURN_DISTANCE = 1e-5
+# States are exchanged in steps of 1/2048, so a merge may round a logit back by two of them.
+MIN_EXACT_RETURN_LOGITS = 0.001
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -223,15 +224,18 @@ class _IngestCheck:
         self._learned: tuple[int, int] | None = None  # None without a recording learner.
         self._learned_by_digest: dict[int, tuple[int, int]] = {}
         self._checksums_by_count: dict[int, int] = {}
+        self._resent_row_count, self._has_damaged_ids = 0, False
+        self._unstored: records.BatchNotStored | None = None  # until it is sent again
         self._counts_by_image: dict[int | None, Counter[int]] = {None: Counter()}
 
     def check_entry(self, entry: Entry) -> Iterator[str]:
         match entry:
             case records.BatchSent():
-                counts = self._new_row_counts[entry.producer]
+                counts, self._unstored = self._new_row_counts[entry.producer], None
                 if entry.sequence == len(counts) - 1:
                     counts.append(counts[-1] + entry.row_count * (entry.is_new is True))
                     self._max_distinct_count += entry.row_count * (entry.is_new is not False)
+                    self._resent_row_count += entry.row_count * (entry.is_new is False)
             case records.RowsLearned() if self._learned is not None:
                 count = self._learned[0] + entry.row_count
                 self._learned = count, self._learned[1] + entry.checksum
@@ -250,6 +254,17 @@ class _IngestCheck:
             case records.PositionReported():
                 if entry.next_sequence < (count := self._acknowledged_counts[entry.producer]):
                     yield f"next_sequence is {entry.next_sequence} after {count} acknowledgements"
+                refused = self._unstored
+                if (
+                    refused
+                    and entry.producer == refused.producer
+                    and entry.next_sequence > refused.sequence
+                ):
+                    yield f"sequence {refused.sequence} was recovered after its refusal"
+            case records.BatchNotStored():
+                self._unstored = entry
+            case records.IdsDamaged():
+                self._has_damaged_ids = True
             case records.BatchRefused():
                 yield f"a correct batch was refused: {entry.cause}"
             case records.LocalModelSaved() if self._learned is not None:
@@ -261,6 +276,7 @@ class _IngestCheck:
             case records.DiskLost():
                 self._acknowledged_counts = self._counts_by_image[entry.image_id].copy()
                 self._checksums_by_count.clear()
+                self._unstored = None
 
     def _count_acknowledged_rows(self) -> int:
         counts = self._acknowledged_counts.items()
@@ -271,7 +287,7 @@ class _IngestCheck:
             yield from self._check_count("the local model's", self._learned[0], minimum)
 
     def _check_count(self, owner: str, count: int, minimum: int) -> Iterator[str]:
-        maximum = self._max_distinct_count
+        maximum = self._max_distinct_count + self._resent_row_count * self._has_damaged_ids
         if not minimum <= count <= maximum:
             yield f"{owner} row count is {count}, with {minimum} acknowledged and {maximum} sent"
 
@@ -304,15 +320,15 @@ class ContentHistory:
         distances = np.linalg.norm(points - point, axis=1)
         max_distances, result = self._max_distances, None
         is_return = distances < MAX_RETURN_RATIO * max_distances
-        if is_return.any():
-            is_exact = [item.logits == snapshot.logits for item in self._snapshots]
-            is_return &= max_distances > np.where(
-                is_exact, MIN_EXACT_RETURN_DISTANCE, MIN_RETURN_DISTANCE
-            )
-        if is_return.any():
-            index = int(np.argmax(max_distances * is_return))
-            offset = int(np.linalg.norm(points[index:] - points[index], axis=1).argmax())
-            result = ContentReturn(self._snapshots[index], self._snapshots[index + offset])
+        for index in sorted(np.flatnonzero(is_return), key=lambda item: -max_distances[item]):
+            old, changes = self._snapshots[index], points[index:] - points[index]
+            if max_distances[index] > MIN_RETURN_DISTANCE or (
+                old.logits == snapshot.logits
+                and np.abs(changes).max() * math.sqrt(len(point)) > MIN_EXACT_RETURN_LOGITS
+            ):
+                offset = int(np.linalg.norm(changes, axis=1).argmax())
+                result = ContentReturn(old, self._snapshots[index + offset])
+                break
         kept = slice(-SNAPSHOT_HISTORY_LENGTH, None)
         self._snapshots = [*self._snapshots, snapshot][kept]
         self._points = np.concatenate([points, [point]])[kept]
@@ -354,7 +370,7 @@ class _SnapshotCheck:
                 self._stored_digests.clear()  # It may load an old snapshot, but not serve it.
                 if entry.may_lose_model:
                     self._history = ContentHistory()
-                if entry.is_time_lost:
+                if entry.is_time_lost or entry.may_lose_round:
                     self._last = records.SnapshotServed(0.0, -1, ())
 
 

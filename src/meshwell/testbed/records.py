@@ -59,6 +59,13 @@ class BatchRefused(Entry, frozen=True):
     cause: str
 
 
+class BatchNotStored(Entry, frozen=True):
+    """The learner answered that its disk failed, and that it has not stored this batch."""
+
+    producer: int
+    sequence: int
+
+
 class PositionReported(Entry, frozen=True):
     producer: int
     next_sequence: int
@@ -226,7 +233,12 @@ class DiskLost(Entry, frozen=True):
     image_id: int | None = None
     is_marker_lost: bool = False  # The start marker is gone, or went back to the image too.
     is_time_lost: bool = False  # Neither its own clock nor its neighbors' median was right.
+    may_lose_round: bool = False  # It was isolated, and could not tell if its clock was right.
     may_lose_model: bool = False  # No other member is certain to be reachable and to have it.
+
+
+class IdsDamaged(Entry, frozen=True):
+    """A file with remembered ids was damaged, so resent rows may look new."""
 
 
 class FaultEnded(Entry, frozen=True):

@@ -187,7 +187,7 @@ class SimulatedDisk:
         self._entries = {path: _Inode(content) for path, content in image.items()}
         self._durable_entries = dict(self._entries)
 
-    def flip_bit(self, file_pattern: str = "*") -> None:
+    def flip_bit(self, file_pattern: str = "*") -> Path | None:
         """Flip one bit of a random file's data, half of the time near the end of that data."""
         image = self.get_durable_image()
         paths = [path for path in image if path.match(file_pattern) and image[path].strip(b"\0")]
@@ -197,6 +197,8 @@ class SimulatedDisk:
             offset = self.rng.randrange(self.rng.choice([0, max(0, size - 100)]), size)
             content[offset] ^= 1 << self.rng.randrange(8)
             self.load_image({**image, path: bytes(content)})
+            return path
+        return None
 
     def damage_file(self, file_pattern: str, is_truncation: bool) -> bool:
         """Truncate a random file or flip a bit of it, in place. Return whether one matched."""

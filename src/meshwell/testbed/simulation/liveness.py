@@ -6,9 +6,9 @@ from meshwell.core import LearnerState, LearnerStatus
 from meshwell.core.status import PauseReason
 from meshwell.testbed.checker import Violation
 from meshwell.testbed.faults import ClockFault, Fault, SettingsChange, select_faults
-from meshwell.testbed.promise_limits import FaultTimeline
 from meshwell.testbed.simulation.machine import MachineReport
 from meshwell.testbed.simulation.settings import SimulationSettings
+from meshwell.testbed.simulation.timeline import FaultTimeline
 
 MAX_AGE_ROUNDS = 5  # of the newest snapshot, and of the oldest batch without an acknowledgement
 MAX_SHARING_AGE_ROUNDS = 100
@@ -29,7 +29,7 @@ def check_liveness(
     }
     connected_slots = _find_connected_slots(contributors)
     interval_s = settings.schedule.round_interval_s
-    timeline = FaultTimeline(faults, settings.member_count)
+    timeline = FaultTimeline(settings, faults)
     # The network's time can be as wrong as the clocks that were never repaired.
     lasting_error_s = max(
         (
@@ -60,7 +60,7 @@ def check_liveness(
         # Only on this workload does every member have rows in every round.
         must_share = settings.is_small and not lasting_error_s
         if status.pause_reason is PauseReason.CLOCK_BEHIND_LEDGER:
-            confirmed_round = timeline.find_confirmed_round(slot, interval_s)
+            confirmed_round = timeline.find_confirmed_round(slot)
             if confirmed_round and round_index < confirmed_round + MAX_SHARING_AGE_ROUNDS:
                 return
         delay_s = max(status.share_delay_s.values())

@@ -17,7 +17,6 @@ from meshwell.testbed import attacks, faults, records
 from meshwell.testbed.checker import Violation
 from meshwell.testbed.faults import Fault, FaultType, select_faults
 from meshwell.testbed.feed import Feed, MemberRows
-from meshwell.testbed.promise_limits import FaultTimeline
 from meshwell.testbed.recorder import LedgerReader, Recorder, RecordingLearner
 from meshwell.testbed.simulation.adversary import Adversary
 from meshwell.testbed.simulation.clock import MachineClock
@@ -34,6 +33,7 @@ from meshwell.testbed.simulation.process import (
 from meshwell.testbed.simulation.producer import SimulatedProducer
 from meshwell.testbed.simulation.retention import ModelLoss, ModelTrace
 from meshwell.testbed.simulation.settings import BOOT_ROUND, SimulationError, SimulationSettings
+from meshwell.testbed.simulation.timeline import FaultTimeline
 from meshwell.testbed.workload import RowSource
 
 RESTART_DELAY_ROUNDS = 1
@@ -95,14 +95,14 @@ class Machine:
         self._active_faults: list[Fault] = []
         self._image_rounds: set[int] = set()
         self._images: dict[int, dict[Path, bytes]] = {}  # By the round in which each was saved.
-        self._all_faults: list[Fault] = []  # Of all members.
+        self._timeline = FaultTimeline(settings, [])
         self._is_marker_emptied = False
         self._operation_counts: Counter[Fault] = Counter()
         self._recovery_read_bytes: Counter[Path] = Counter()
 
     def add_faults(self, new_faults: Sequence[Fault]) -> None:
         self._producer.feed.add_faults(new_faults)
-        self._all_faults += new_faults
+        self._timeline.faults += new_faults
         for fault in new_faults:
             if isinstance(fault, faults.Attack):
                 self.network.dishonest_slots |= frozenset(fault.members)
@@ -217,13 +217,17 @@ class Machine:
         is_marker_lost = not keeps_marker or (
             self._is_marker_emptied and not image.get(START_MARKER_PATH)
         )
-        timeline = FaultTimeline(self._all_faults, self._settings.member_count)
-        is_time_lost = timeline.is_time_lost(self.slot, self._round_index)
-        # `check_retention` decides whether the model could be kept, from all members' traces.
-        self._observer.add_entry(
-            records.DiskLost(self._observer.time_s, image_round, is_marker_lost, is_time_lost, True)
-        )
         is_detectable = is_declared or (has_marker and image_round is None)
+        timeline, slot, loss_round = self._timeline, self.slot, self._round_index
+        entry = records.DiskLost(
+            self._observer.time_s,
+            image_round,
+            is_marker_lost,
+            timeline.is_time_lost(slot, loss_round),
+            timeline.may_lose_round(slot, loss_round, None if is_detectable else image_round or 0),
+            may_lose_model=True,  # `check_retention` decides that, from all members' traces.
+        )
+        self._observer.add_entry(entry)
         self._observer.model_trace.append(ModelLoss(self._round_index, image_round, is_detectable))
 
     def _run_process(self, tick: int) -> None:
@@ -283,6 +287,10 @@ class Machine:
         except StorageError:
             self._end_process()
 
+    def _record_segment_damage(self) -> None:
+        self._observer.event_counts["segment_damaged"] += 1
+        self._observer.add_entry(records.IdsDamaged(self._observer.time_s))
+
     def _lose_power(self) -> None:
         self._is_powered = False
         self.disk.lose_power()
@@ -336,10 +344,11 @@ class Machine:
             case faults.BitFlip():
                 self._lose_power()
                 self._end_process()
-                self.disk.flip_bit(fault.file_pattern)
+                if (path := self.disk.flip_bit(fault.file_pattern)) and path.match(SEGMENT_PATTERN):
+                    self._record_segment_damage()
             case faults.SegmentDamage():
-                is_damaged = self.disk.damage_file(SEGMENT_PATTERN, fault.is_truncation)
-                self._observer.event_counts["segment_damaged"] += is_damaged
+                if self.disk.damage_file(SEGMENT_PATTERN, fault.is_truncation):
+                    self._record_segment_damage()
             case faults.DiskWipe():
                 self._replace_disk(None, keeps_marker=not fault.is_machine_replaced)
             case faults.DiskRollback():

@@ -139,6 +139,9 @@ class SimulatedProducer:
                 self.feed.seek_sequence(result.next_sequence)
             case Outcome.OVERLOADED | Outcome.STORAGE_FAILED | Outcome.OUTCOME_UNKNOWN:
                 self._remaining_batch_count = 0
+                if result.outcome is Outcome.STORAGE_FAILED:
+                    position = batch.producer_index, batch.sequence
+                    self._add_entry(records.BatchNotStored(self._get_time(), *position))
             case _:
                 self._remaining_batch_count = 0
                 self._add_entry(records.BatchRefused(self._get_time(), result.outcome.value))

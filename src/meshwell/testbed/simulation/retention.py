@@ -20,8 +20,8 @@ from meshwell.testbed.checker import (
     describe_return,
 )
 from meshwell.testbed.faults import Attack, Fault, InvertedLabels, MissingReports, select_faults
-from meshwell.testbed.promise_limits import FaultTimeline
 from meshwell.testbed.simulation.settings import SimulationSettings
+from meshwell.testbed.simulation.timeline import FaultTimeline
 
 # A model is lost if its gain share falls by this much, and by this ratio of its highest.
 MIN_LOST_GAIN_SHARE, MIN_LOST_RATIO = 0.15, 0.4
@@ -70,7 +70,7 @@ class _RetentionCheck:
         self, settings: SimulationSettings, faults: Sequence[Fault], traces: Sequence[ModelTrace]
     ) -> None:
         self._settings, self._traces = settings, traces
-        self._timeline = FaultTimeline(faults, len(traces))
+        self._timeline = FaultTimeline(settings, faults)
         self._attacks = select_faults(faults, Attack)
         # Wrong labels lower the gain share by learning, and not by going back.
         self._has_true_labels = not any(

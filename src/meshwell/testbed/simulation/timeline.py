@@ -1,0 +1,87 @@
+"""What a member could know in each round, derived from the injected faults alone."""
+
+from collections.abc import Iterator, Sequence
+
+from meshwell.testbed import faults
+from meshwell.testbed.faults import Fault, select_faults
+from meshwell.testbed.promise_limits import SHORT_CLOCK_STEP_S
+from meshwell.testbed.simulation.settings import SimulationSettings
+
+# An isolated start cannot tell a clock that is ahead from an old disk. Up to this difference it
+# must believe its clock, and beyond it its disk.
+MAX_TRUSTED_CLOCK_ROUNDS = 250
+JOIN_ROUNDS = 20  # from a start to the first snapshot of an isolated learner
+
+
+class FaultTimeline:
+    def __init__(self, settings: SimulationSettings, all_faults: Sequence[Fault]) -> None:
+        self.faults, self._member_count = list(all_faults), settings.member_count
+        self._round_interval_s = settings.schedule.round_interval_s
+
+    def list_reachable_slots(self, slot: int, round_index: int) -> list[int]:
+        """Return the other members that run and have a link to `slot` in both directions."""
+        slots = set(range(self._member_count)) - {slot}
+        for fault in self.faults:
+            match fault if fault.is_active(round_index) else None:
+                case faults.Outage() | faults.Pause() | faults.CrashAtOperation(is_repeated=True):
+                    slots.difference_update(fault.members)
+                case faults.LinkFault() as link if link.is_blocked or link.is_reset:
+                    slots -= {
+                        other
+                        for other in slots
+                        if link.matches_link(slot, other) or link.matches_link(other, slot)
+                    }
+        return sorted(slots)
+
+    def is_time_lost(self, slot: int, loss_round: int) -> bool:
+        """Whether it and its neighbors were ahead before the loss, or are behind after it."""
+        return any(
+            offset > 0 if round_index < loss_round else offset < 0
+            for round_index, offset in self._list_shared_errors(slot)
+        )
+
+    def may_lose_round(self, slot: int, loss_round: int, image_round: int | None) -> bool:
+        """Whether isolation hides the right round. `image_round` is None if the loss is evident."""
+        outages = [
+            item for item in select_faults(self.faults, faults.Outage) if slot in item.members
+        ]
+        start_round = loss_round
+        for outage in sorted(outages, key=lambda item: item.start_round):
+            if outage.end_round and outage.is_active(start_round):
+                start_round = outage.end_round
+        for round_index in range(start_round + JOIN_ROUNDS):
+            offset = self._get_offset_rounds(slot, round_index)
+            if round_index < loss_round:
+                is_hidden = (
+                    0 < offset <= MAX_TRUSTED_CLOCK_ROUNDS and round_index + offset >= start_round
+                )
+            else:
+                age = offset + (0 if image_round is None else round_index - image_round)
+                is_hidden = round_index >= start_round and (
+                    offset < 0 or age > MAX_TRUSTED_CLOCK_ROUNDS
+                )
+            if is_hidden and not self.list_reachable_slots(slot, round_index):
+                return True
+        return False
+
+    def find_confirmed_round(self, slot: int) -> float:
+        """Return the latest round that `slot` and half of the others took for the present.
+
+        Only an error that lasts over SHORT_CLOCK_STEP_S counts. The result is 0 if there is none.
+        """
+        rounds = [index + offset for index, offset in self._list_shared_errors(slot) if offset > 0]
+        return max(rounds) if len(rounds) * self._round_interval_s > SHORT_CLOCK_STEP_S else 0
+
+    def _get_offset_rounds(self, slot: int, round_index: int) -> float:
+        steps = select_faults(self.faults, faults.ClockFault)
+        offset_s = sum(s.offset_s for s in steps if slot in s.members and s.is_active(round_index))
+        return offset_s / self._round_interval_s
+
+    def _list_shared_errors(self, slot: int) -> Iterator[tuple[int, float]]:
+        """Yield each round and offset of a wrong clock that half of the reachable members share."""
+        for round_index in range(faults.get_heal_round(self.faults) + 1):
+            if offset := self._get_offset_rounds(slot, round_index):
+                others = self.list_reachable_slots(slot, round_index)
+                count = sum(self._get_offset_rounds(i, round_index) * offset > 0 for i in others)
+                if 2 * count >= len(others) > 0:
+                    yield round_index, offset
