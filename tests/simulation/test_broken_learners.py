@@ -251,10 +251,10 @@ def run_dense_workload(*scripted_faults):
 def test_snapshots_that_fade_to_the_prior(monkeypatch, factor, message):
     publish_snapshot = SnapshotPublisher.publish_snapshot
 
-    def fade_weights(publisher, round_number, parameters, update_count):
+    def fade_weights(publisher, round_number, parameters, update_count, *arguments):
         parameters = parameters.copy()
         parameters[1:] *= factor ** max(0, round_number - 160)
-        publish_snapshot(publisher, round_number, parameters, round_number)
+        publish_snapshot(publisher, round_number, parameters, round_number, *arguments)
 
     monkeypatch.setattr(SnapshotPublisher, "publish_snapshot", fade_weights)
     messages = run_dense_workload()
