@@ -61,7 +61,7 @@ def store_ids(tmp_path):
     return memory, ids
 
 
-@pytest.mark.parametrize("filter_bits", [20, 0])
+@pytest.mark.parametrize("filter_bits", [24, 0])
 @pytest.mark.parametrize("distribution", ["uniform", "sequential", "first_keys", "last_keys"])
 def test_flags_equal_those_of_a_dictionary(tmp_path, monkeypatch, distribution, filter_bits):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 300)
@@ -201,7 +201,7 @@ def test_version_2_entries_keep_their_flags_and_expiry(tmp_path, is_damaged):
     assert (flags[end:] & CLAIMS_LOST).all()
 
 
-@pytest.mark.parametrize(("bit_count", "max_share"), [(10, 0.012), (20, 0.0005)])
+@pytest.mark.parametrize(("bit_count", "max_share"), [(10, 0.012), (24, 0.0002)])
 def test_filter_matches_every_added_key_and_few_others(bit_count, max_share):
     keys = np.random.default_rng(0).integers(2**64, size=400_000, dtype="u8")
     key_filter = memoryview(bytearray(200_000 * bit_count // 512 * 64))

@@ -203,7 +203,7 @@ class RowBuffer:
 
     def _read_blocks(self, ranges: dict[_Cursor, range]) -> Callable[[], None]:
         blocks = {
-            cursor: self._directory.read_blocks(cursor.layout.get_shape(), [indexes])
+            cursor: self._directory.read_blocks(cursor.layout.get_shape(), indexes)
             for cursor, indexes in ranges.items()
         }
         return partial(self._add_blocks, blocks)

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from meshwell.native._hash_table import add_to_filter
 from meshwell.storage.records import Count
-from meshwell.storage.segments import SCAN_BYTES, SegmentDirectory, SegmentShape
+from meshwell.storage.segments import SCAN_BYTES, Block, SegmentDirectory, SegmentShape
 
 KeyArray = NDArray[np.uint64]
 
@@ -30,7 +30,7 @@ BLOCK_DTYPE = np.dtype(
 BLOCK_BYTES, PAYLOADS_OFFSET = BLOCK_DTYPE.itemsize, 8 * BLOCK_CAPACITY
 FILTER_LINE_BYTES = 64
 # Bits per key, by the segment's entry count. Small segments are many, and large ones fill memory.
-FILTER_BITS = {2**20: 20, 2**25: 14, math.inf: 10}
+FILTER_BITS = {2**20: 24, 2**25: 14, math.inf: 10}
 
 
 class Entries(NamedTuple):
@@ -99,7 +99,7 @@ class KeySegment:
     ) -> None:
         """The summary is empty until `load_summary`, or `write_entries` of `max_entry_count`."""
         self.layout, self._directory, self._on_loss = layout, directory, on_loss
-        self._shape = layout.get_shape()
+        self.shape, self._entry_block_count = layout.get_shape(), layout.count_entry_blocks()
         size = layout.count_summary_bytes() + 8 * math.ceil(max_entry_count / BLOCK_CAPACITY)
         memory = np.zeros(FILTER_LINE_BYTES + size + BLOCK_BYTES, np.uint8)
         self._summary = memory[-memory.ctypes.data % FILTER_LINE_BYTES :].data  # cache-aligned
@@ -109,7 +109,7 @@ class KeySegment:
     def load_summary(self) -> None:
         """Read the summary in order. Compute it from the entries if it is damaged."""
         start, offset = self.layout.count_entry_blocks(), 0
-        for blocks in self._directory.scan_blocks(self._shape, start, self._shape.block_count):
+        for blocks in self._directory.scan_blocks(self.shape, start, self.shape.block_count):
             if None in blocks:
                 self._compute_summary()
                 return
@@ -117,32 +117,25 @@ class KeySegment:
             self._summary[offset : offset + len(data)] = data
             offset += len(data)
 
-    def find_values(self, keys: Sequence[int]) -> list[int]:
-        """Return each key's value, or 0 if it is absent or its block is damaged."""
-        first_keys, block_count = self._first_keys, self.layout.count_entry_blocks()
-        if not block_count:
-            return [0] * len(keys)
-        indexes = [bisect_right(first_keys, key, 1, block_count) - 1 for key in keys]
-        ranges = {index: range(index, index + 1) for index in indexes}
-        blocks = self._directory.read_blocks(self._shape, list(ranges.values()))
-        blocks_by_index, values = dict(zip(ranges, blocks, strict=True)), []
-        for key, index in zip(keys, indexes, strict=True):
-            offset = -1
-            if (block := blocks_by_index[index]) is None:
-                end_key = first_keys[index + 1] if index + 1 < block_count else MAX_KEY + 1
-                self._report_loss(first_keys[index], end_key - 1)
-            elif key:  # 0 is the padding of the last block
-                key_bytes = key.to_bytes(8, "little")
-                offset = block.find(key_bytes, 0, PAYLOADS_OFFSET)
-                while offset > 0 and offset % 8:  # a match across two keys
-                    offset = block.find(key_bytes, offset + 1, PAYLOADS_OFFSET)
-            if block is None or offset < 0:
-                values.append(0)
-            else:
-                start = PAYLOADS_OFFSET + offset // 4
-                payload = int.from_bytes(block[start : start + 2], "little")
-                values.append(self.layout.expiry_day << PAYLOAD_BITS | payload)
-        return values
+    def find_block_index(self, key: int) -> int:
+        return bisect_right(self._first_keys, key, 1, self._entry_block_count) - 1
+
+    def find_value(self, key: int, index: int, block: Block) -> int:
+        """Return 0 if `key` is absent, or if its block, which has `index`, is damaged."""
+        if block is None:
+            is_last = index + 1 >= self._entry_block_count
+            last_key = MAX_KEY if is_last else self._first_keys[index + 1] - 1
+            self._report_loss(self._first_keys[index], last_key)
+            return 0
+        key_bytes = key.to_bytes(8, "little")
+        offset = block.find(key_bytes, 0, PAYLOADS_OFFSET)
+        while offset > 0 and offset % 8:  # a match across two keys
+            offset = block.find(key_bytes, offset + 1, PAYLOADS_OFFSET)
+        if offset < 0 or not key:  # 0 is the padding of the last block
+            return 0
+        start = PAYLOADS_OFFSET + offset // 4
+        payload = int.from_bytes(block[start : start + 2], "little")
+        return self.layout.expiry_day << PAYLOAD_BITS | payload
 
     def read_entries(self) -> Iterator[Entries]:
         groups = (
@@ -161,10 +154,10 @@ class KeySegment:
     def _report_loss(self, first_key: int, last_key: int) -> None:
         self._on_loss(LostRange(first_key, last_key, self.layout.expiry_day))
 
-    def _scan_entry_blocks(self) -> Iterator[list[bytes | None]]:
-        return self._directory.scan_blocks(self._shape, 0, self.layout.count_entry_blocks())
+    def _scan_entry_blocks(self) -> Iterator[list[Block]]:
+        return self._directory.scan_blocks(self.shape, 0, self.layout.count_entry_blocks())
 
-    def _decode_blocks(self, data: bytes | None) -> Entries | None:
+    def _decode_blocks(self, data: Block) -> Entries | None:
         if data is None:
             return None
         blocks = np.frombuffer(data, BLOCK_DTYPE)
@@ -192,7 +185,8 @@ class KeySegment:
             yield self._encode_blocks(keys[:end], values[:end])
             keys, values = keys[end:], values[end:]
         yield self._encode_blocks(keys, values)
-        self._shape = self.layout.get_shape()
+        self.shape = self.layout.get_shape()
+        self._entry_block_count = self.layout.count_entry_blocks()
         summary = self._summary[: self.layout.count_summary_bytes()]
         step = BLOCK_BYTES * max(1, SCAN_BYTES // BLOCK_BYTES)
         for start in range(0, len(summary), step):

@@ -29,6 +29,7 @@ from meshwell.storage.merge_policy import count_entries, select_merge_sources
 from meshwell.storage.segments import SegmentDirectory, SegmentTask
 
 KEY_MULTIPLIER = 0x9E3779B97F4A7C15  # odd, so distinct id hashes have distinct keys
+LOOKUP_ID_COUNT = 2_000  # at a time; each may need a block in memory
 STEPS_PER_TASK = 16  # of a merge, which can take minutes and must not delay a flush
 MERGE_RETRY_FLUSH_COUNT = 64  # until a merge as large as a failed one is tried again
 
@@ -57,7 +58,7 @@ class KeyStore:
 
     def create_reader(self) -> Callable[[bytes], dict[int, int]]:
         """Return a blocking function, for any thread, that finds id hashes' values by index."""
-        return partial(_read_values, self._segments)
+        return partial(_read_values, self._directory, self._segments)
 
     def find_lost_ids(self, id_hashes: bytes) -> dict[int, int]:
         """Return, by index, the latest expiry day that each id's lost entry may have had."""
@@ -173,15 +174,31 @@ class KeyStore:
         return apply_result
 
 
-def _read_values(segments: Sequence[KeySegment], id_hashes: bytes) -> dict[int, int]:
+def _read_values(
+    directory: SegmentDirectory, segments: Sequence[KeySegment], id_hashes: bytes
+) -> dict[int, int]:
+    values = {}
+    for start in range(0, len(id_hashes) // 8, LOOKUP_ID_COUNT):
+        part = id_hashes[8 * start : 8 * (start + LOOKUP_ID_COUNT)]
+        for index, value in _look_up_ids(directory, segments, part).items():
+            values[start + index] = value
+    return values
+
+
+def _look_up_ids(
+    directory: SegmentDirectory, segments: Sequence[KeySegment], id_hashes: bytes
+) -> dict[int, int]:
     matches = find_filter_matches([item.filter for item in segments], id_hashes, KEY_MULTIPLIER)
     hashes, values = memoryview(id_hashes).cast("Q"), dict[int, int]()
-    indexes_by_segment = defaultdict[int, list[int]](list)
+    candidates: dict[KeySegment, dict[int, list[tuple[int, int]]]] = defaultdict(dict)  # by block
     for match in matches:
-        indexes_by_segment[match % len(segments)].append(match // len(segments))
-    for segment_index, indexes in indexes_by_segment.items():
-        keys = [hashes[index] * KEY_MULTIPLIER & MAX_KEY for index in indexes]
-        for index, value in zip(indexes, segments[segment_index].find_values(keys), strict=True):
-            if value > values.get(index, 0):
-                values[index] = value
+        index, segment = match // len(segments), segments[match % len(segments)]
+        key = hashes[index] * KEY_MULTIPLIER & MAX_KEY
+        candidates[segment].setdefault(segment.find_block_index(key), []).append((index, key))
+    requests = [(segment.shape, list(by_block)) for segment, by_block in candidates.items()]
+    for segment, blocks in zip(candidates, directory.read_scattered_blocks(requests), strict=True):
+        for (block_index, pairs), block in zip(candidates[segment].items(), blocks, strict=True):
+            for index, key in pairs:
+                if (value := segment.find_value(key, block_index, block)) > values.get(index, 0):
+                    values[index] = value
     return values

@@ -9,7 +9,7 @@ is mapped or stays open between reads, so damage raises no signal and segments c
 
 import errno
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
@@ -25,6 +25,7 @@ Block = bytes | None
 
 SEGMENT_PATTERN = "segment-*.bin"
 SCAN_BYTES = 1 << 17  # per read; bounds the memory of a merge
+MAX_OPEN_FILE_COUNT = 16  # per lookup
 _CHECKSUM_BYTES = 4
 
 
@@ -88,31 +89,37 @@ class SegmentDirectory:
         )
         return self._write_blocks(segment_id, block_bytes, groups)
 
-    def read_blocks(self, shape: SegmentShape, ranges: Sequence[range]) -> list[Block]:
-        """Return the blocks of all `ranges`. The device reads the ranges concurrently."""
-        path, stride = self.get_path(shape.segment_id), shape.block_bytes + _CHECKSUM_BYTES
-        try:
-            file = self._file_system.open_file(path, "read")
-        except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.EIO):
-                raise create_storage_error("open", path, error) from error
-            blocks: list[Block] = [None] * sum(map(len, ranges))
-        else:
-            with closing(file):
-                for indexes in ranges[1:]:
-                    file.prefetch(indexes.start * stride, len(indexes) * stride)
-                blocks = [
-                    block for indexes in ranges for block in _read_range(file, shape, indexes)
+    def read_blocks(self, shape: SegmentShape, indexes: range) -> list[Block]:
+        with ExitStack() as stack:
+            return self._read_checked(self._open_segment(shape, stack), shape, indexes)
+
+    def read_scattered_blocks(
+        self, requests: Sequence[tuple[SegmentShape, Sequence[int]]]
+    ) -> Iterator[list[Block]]:
+        """Yield each request's blocks, by their indexes. The device reads them concurrently."""
+        for start in range(0, len(requests), MAX_OPEN_FILE_COUNT):
+            group = requests[start : start + MAX_OPEN_FILE_COUNT]
+            with ExitStack() as stack:
+                files = [self._open_segment(shape, stack) for shape, _ in group]
+                for file, (shape, indexes) in zip(files, group, strict=True):
+                    stride = shape.block_bytes + _CHECKSUM_BYTES
+                    for index in indexes:
+                        if file is not None:
+                            file.prefetch(index * stride, stride)
+                results = [
+                    [
+                        self._read_checked(file, shape, range(index, index + 1))[0]
+                        for index in indexes
+                    ]
+                    for file, (shape, indexes) in zip(files, group, strict=True)
                 ]
-        if None in blocks:
-            self._report_damage(path)
-        return blocks
+            yield from results
 
     def scan_blocks(self, shape: SegmentShape, start: int, end: int) -> Iterator[list[Block]]:
         """Yield the blocks with indexes from `start` up to `end`, one read at a time."""
         step = max(1, SCAN_BYTES // shape.block_bytes)
         for index in range(start, end, step):
-            yield self.read_blocks(shape, [range(index, min(index + step, end))])
+            yield self.read_blocks(shape, range(index, min(index + step, end)))
 
     def copy_segment(self, shape: SegmentShape, target: "SegmentDirectory") -> None:
         """Write a durable copy. A damaged block is damaged in the copy too."""
@@ -137,6 +144,24 @@ class SegmentDirectory:
 
     def get_path(self, segment_id: int) -> Path:
         return _get_segment_path(self._directory, segment_id)
+
+    def _open_segment(self, shape: SegmentShape, stack: ExitStack) -> File | None:
+        """Return None if the file is lost. Other errors, such as EMFILE, are not damage."""
+        path = self.get_path(shape.segment_id)
+        try:
+            file = self._file_system.open_file(path, "read")
+        except OSError as error:
+            if error.errno in (errno.ENOENT, errno.EIO):
+                return None
+            raise create_storage_error("open", path, error) from error
+        stack.callback(file.close)
+        return file
+
+    def _read_checked(self, file: File | None, shape: SegmentShape, indexes: range) -> list[Block]:
+        blocks = _read_range(file, shape, indexes) if file else [None for _ in indexes]
+        if None in blocks:
+            self._report_damage(self.get_path(shape.segment_id))
+        return blocks
 
     def _report_damage(self, path: Path) -> None:
         if path not in self.damaged_paths:
