@@ -83,7 +83,7 @@ def test_replay_looks_up_no_id_and_still_knows_the_duplicates(network, monkeypat
     send_batches(network, range(3))
     write_checkpoint(network)
     assert network.send_rows(network.create_rows([1, 10**6], 20)) == (1, 0, 0, 1)
-    monkeypatch.delattr(KeySegment, "find_values")
+    monkeypatch.delattr(KeySegment, "find_value")
     status = network.restart_learner(0).get_status()
     assert status.transaction_count == status.waiting_row_count == 1_501
 

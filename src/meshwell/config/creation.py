@@ -88,6 +88,7 @@ def create_member(
     share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS,
     api_hosts: Sequence[str] = (),
     is_test_member: bool = False,
+    has_late_reports: bool = True,
 ) -> MemberCard:
     """Write a member's files into `directory` and return its card. Never replaces a member.
 
@@ -123,6 +124,8 @@ def create_member(
         "certificate_path": certificate_path.name,
     }
     optional_values: dict[str, object] = {"is_test_member": True} if is_test_member else {}
+    if not has_late_reports:
+        optional_values["has_late_reports"] = False
     if api_hosts or not is_loopback_host(parse_address(api_listen_address)[0]):
         hosts = (*api_hosts, parse_address(advertised_address)[0])
         optional_values |= generate_api_certificate(directory, api_listen_address, hosts)

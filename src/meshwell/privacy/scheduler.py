@@ -117,7 +117,8 @@ class RowScheduler:
             self._buffers[kind] = RowBuffer(
                 buffer_state, self._dtype, used_s, read_ahead_s, directory, create_segment_id
             )
-        self._expiry_limit_s = _compute_expiry_limit(ledger.used_watermarks_s)
+        # It never decreases, and no earlier process removed ids by a later one.
+        self._expiry_limit_s = _compute_expiry_limit(ledger.durable.watermarks_s)
         self._retention, self._has_late_reports = msgspec.structs.replace(state.retention), False
         self._pending_limit_s = math.inf  # the earliest of a batch whose ids have no reader yet
         self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
@@ -244,7 +245,7 @@ class RowScheduler:
                 self._buffers[kind].skipped_row_count += len(rows) - len(kept_rows)
                 self._counts[kind].shared += len(kept_rows)
                 due_rows.append(kept_rows)
-        self._expiry_limit_s = _compute_expiry_limit(used_times_s)
+        self._expiry_limit_s = max(self._expiry_limit_s, _compute_expiry_limit(used_times_s))
         first_s, second_s, third_s = used_times_s
         self._ledger.used_watermarks_s = first_s, second_s, third_s
         return due_rows

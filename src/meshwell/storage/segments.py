@@ -158,7 +158,9 @@ class SegmentDirectory:
         return file
 
     def _read_checked(self, file: File | None, shape: SegmentShape, indexes: range) -> list[Block]:
-        blocks = _read_range(file, shape, indexes) if file else [None for _ in indexes]
+        blocks: list[Block] = [None] * len(indexes)
+        if file is not None:
+            blocks = _read_range(file, shape, indexes)
         if None in blocks:
             self._report_damage(self.get_path(shape.segment_id))
         return blocks

@@ -70,6 +70,7 @@ def create_cluster_settings(
         placement=placement,
         share_delay_s=settings.get_share_delay_s(),
         has_test_members=False,
+        has_late_reports=settings.label_delay_s > 0,
     )
 
 

@@ -54,6 +54,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     placement: Placement | None = None
     share_delay_s: float = 5.0  # for every kind of row
     has_test_members: bool = True  # which also share rows without a time
+    has_late_reports: bool = False
 
 
 class MemberPorts(msgspec.Struct, frozen=True):
@@ -188,6 +189,7 @@ def _create_member(
         data_directory=data_directory,
         share_delay_s=ShareDelays(*[settings.share_delay_s] * 3),
         is_test_member=settings.has_test_members,
+        has_late_reports=settings.has_late_reports,
     )
     config = load_member_config(member_directory / MEMBER_FILE_NAME)
     member = ClusterMember(
