@@ -107,6 +107,7 @@ def run_demo(
         genesis_delay_s=4 + 0.03 * settings.member_count,
         has_proxies=True,
         share_delay_s=1.0,
+        has_late_reports=True,
     )
     with Cluster(directory, cluster_settings) as cluster:
         cluster.start()
