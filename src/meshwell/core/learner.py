@@ -250,6 +250,7 @@ class Learner:
 
     def stop_sharing(self) -> None:
         """Queue the process's last writes. No round may follow."""
+        self._gate.admit_deferred_rows(self._shared.weighting)
         self._store_sharing_state(min_round_count=0)
         self._ledger.record_stop(self._rounds.last_used_round)
 
@@ -310,7 +311,8 @@ class Learner:
         round_number = self._select_round_number(time, has_neighbor)
         is_releasing = self._authorize_release(round_number, time)
         is_enabled = self.schedule_round > 0 and not self.is_suspended
-        self._gate.admit_rows(time, self._shared.weighting, is_enabled)
+        cycle, is_deferred = self.schedule_round // CYCLE_ROUND_COUNT, self._shared.is_outdated
+        self._gate.admit_rows(time, self._shared.weighting, is_enabled, cycle, is_deferred)
         return round_number, is_releasing
 
     def _read_time(self, round_count: int) -> RoundTime:

@@ -86,6 +86,11 @@ class SharedModel:
         return self._exchange.needs_state
 
     @property
+    def is_outdated(self) -> bool:
+        """Whether the neighbors' state is likely to replace this one."""
+        return self.is_joining or self._exchange.is_behind
+
+    @property
     def is_state_lost(self) -> bool:
         return self._exchange.is_state_lost
 
@@ -204,7 +209,7 @@ class SharedModel:
             self._inboxes = {cycle: self._inboxes.get(cycle) or CycleInbox()}
         if self.is_joining:
             if cycle != previous_cycle:
-                self.rule.planner.end_cycle()  # Rows still enter the open windows.
+                self.rule.planner.end_cycle()  # Its rows still enter the open windows.
             return b""
         if previous_step < MERGE_STEP <= end_step:
             self._exchange.merge_parts(inbox.state_parts, neighbor_slots, self._windows is not None)

@@ -7,9 +7,11 @@ caller does, no row enters and no sum leaves beyond the last durable reservation
 from collections.abc import Callable, Sequence
 
 from meshwell.arrays import BoolArray, ByteArray, Float64Array, IntArray
+from meshwell.privacy.deferred_rows import DeferredRows
 from meshwell.privacy.ledger import ReservationError, SpendLedger
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
 from meshwell.privacy.random_source import RandomSource
+from meshwell.privacy.row_buffer import RowArray
 from meshwell.privacy.scheduler import RowScheduler
 from meshwell.privacy.watermark import RoundTime
 from meshwell.storage.key_segments import KeyArray
@@ -32,6 +34,7 @@ class ReleaseGate:
         self._mechanism = create_mechanism(field_sizes, self.noise_multiplier, random_source)
         self._mechanism.load_windows(windows)
         self._earlier_end_s = ledger.reserved_time_s  # No process in the ledger got further.
+        self._deferred = DeferredRows()
         self._has_time = False
         self._round_number: int | None = None
 
@@ -41,6 +44,7 @@ class ReleaseGate:
             return None
         discarded_indexes = None
         if now.is_resumed or not self._has_time:
+            self._deferred = DeferredRows()
             discarded_indexes = self._mechanism.retain_windows(
                 max(now.start_s, self._earlier_end_s)
             )
@@ -48,10 +52,30 @@ class ReleaseGate:
         self._mechanism.time_s = min(now.time_s, self._ledger.reserved_time_s)
         return discarded_indexes
 
-    def admit_rows(self, now: RoundTime, weighting: RowWeighting, is_enabled: bool) -> None:
-        """Advance the watermarks. The rows that they pass enter the mechanism, or are skipped."""
+    def admit_rows(
+        self,
+        now: RoundTime,
+        weighting: RowWeighting,
+        is_enabled: bool,
+        cycle: int = 0,
+        is_deferred: bool = False,
+    ) -> None:
+        """Advance the watermarks. The rows that they pass enter the mechanism, or are skipped.
+
+        With `is_deferred`, `weighting` may be outdated, so they enter in a later `cycle`.
+        """
         is_admitting = is_enabled and self._has_time and self._ledger.is_open
-        for rows in self._scheduler.take_due_rows(now, is_admitting):
+        due_rows = self._scheduler.take_due_rows(now, is_admitting)
+        if is_admitting:
+            due_rows = self._deferred.exchange_rows(due_rows, cycle, is_deferred)
+        self._add_rows(due_rows, weighting)
+
+    def admit_deferred_rows(self, weighting: RowWeighting) -> None:
+        """Call before the last `store_windows`, which stores sums only."""
+        self._add_rows(self._deferred.take_all(), weighting)
+
+    def _add_rows(self, row_arrays: Sequence[RowArray], weighting: RowWeighting) -> None:
+        for rows in row_arrays:
             labels = rows["label"].copy()
             self._mechanism.add_rows(weighting, rows["indexes"].copy(), labels)
             if self._on_rows_shared is not None:

@@ -1,0 +1,35 @@
+"""Rows that passed the watermark while the learner had no current model to sum them at.
+
+They wait in memory only. When a row enters depends on the cycle in which it fell due, and never on
+the number of other rows.
+"""
+
+from collections import deque
+
+from meshwell.privacy.row_buffer import RowArray
+
+MAX_DEFERRED_CYCLE_COUNT = 256  # 6 minutes, or 22 MB at 1,500 rows per second
+CATCH_UP_CYCLE_COUNT = 3  # that enter in one cycle, besides its own rows
+
+
+class DeferredRows:
+    def __init__(self) -> None:
+        self._cycles: deque[list[RowArray]] = deque()  # oldest first
+        self._cycle: int | None = None
+
+    def exchange_rows(self, rows: list[RowArray], cycle: int, is_deferred: bool) -> list[RowArray]:
+        """Take the `rows` that fell due in `cycle`, and return those that enter the sums now."""
+        is_new_cycle, self._cycle = cycle != self._cycle, cycle
+        if not is_deferred:
+            return rows + self._take_cycles(CATCH_UP_CYCLE_COUNT * is_new_cycle)
+        if is_new_cycle or not self._cycles:
+            self._cycles.append([])
+        self._cycles[-1] += rows
+        return self._take_cycles(len(self._cycles) - MAX_DEFERRED_CYCLE_COUNT)
+
+    def take_all(self) -> list[RowArray]:
+        return self._take_cycles(len(self._cycles))
+
+    def _take_cycles(self, count: int) -> list[RowArray]:
+        count = min(count, len(self._cycles))
+        return [rows for _ in range(count) for rows in self._cycles.popleft()]
