@@ -13,7 +13,7 @@ from meshwell.arrays import Float64Array
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.windows import CycleWindows
 
-CLEAR_RATIO, CLEAR_MARGIN = 1.5, 1.0  # of a lead that chance does not explain
+CLEAR_RATIO, CLEAR_MARGIN = 1.2, 1.0  # of a lead that chance does not explain
 MIN_HALF_LIFE_CYCLES, MAX_HALF_LIFE_TIME_SCALES = 8, 2
 MAX_HALF_LIFE_COUNT = 8  # of one gap, so that a wrong date cannot erase the information
 SIGNIFICANCE_DEVIATIONS = 4.0
@@ -82,7 +82,7 @@ class Information:
 
     def add_gain(self, gain: float, is_alliance_split: bool) -> None:
         self._present[:2] += gain
-        self._missed += is_alliance_split * max(0.0, self._mean_gain - gain)
+        self._missed += is_alliance_split * max(0.0, self._mean_gain / 2 - gain)  # beyond a lull
         self._commit_values()
 
     def set_total(self, total: Float64Array) -> None:

@@ -199,8 +199,11 @@ class SharedModel:
             self._exchange.start_cycle(cycle, self.reachable_count)
         round_count = abs(schedule_round - previous_round)
         self._unmixed_round_count = (self._unmixed_round_count + 1) * is_releasing
+        own_information = self._information.total.item(0)
         if self._exchange.advance_rounds(round_count, neighbor_slots, listener_slots):
-            self._complete_join(cycle)
+            self._complete_join(
+                max(previous_cycle, cycle - 1), self._information.total[0] > own_information
+            )
         if not neighbor_slots or not 0 < schedule_round - previous_round <= CYCLE_ROUND_COUNT:
             self._windows = None
         end_step = step if cycle == previous_cycle else CYCLE_ROUND_COUNT
@@ -227,12 +230,14 @@ class SharedModel:
             return b""
         return self._start_cycle(cycle, updated_indexes, is_releasing)
 
-    def _complete_join(self, cycle: int) -> None:
+    def _complete_join(self, cycle: int, has_missed_cycles: bool) -> None:
         outdated_indexes = self.rule.planner.list_outdated_windows()
         self._source.discard_rows(outdated_indexes)
         self.reset_windows(outdated_indexes)
         self.rule.updater.exposures.reset_maturity()
         self.rule.plan_cycle(cycle)
+        if has_missed_cycles:
+            self.rule.planner.align_windows(cycle)
         self._windows = None
         self._update_snapshot()
 
@@ -252,7 +257,7 @@ class SharedModel:
         sums = self.averager.get_sums()
         is_alliance_split = self._member_count - self.reachable_count >= 2
         self._information.add_gain(compute_gain(windows, sums), is_alliance_split)
-        if not self.rule.end_cycle(windows, sums):
+        if not self.rule.end_cycle(windows, sums, self._exchange.is_settling):
             self._source.discard_rows()
             self.reset_windows(slice(None))
 

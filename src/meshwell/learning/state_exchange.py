@@ -27,6 +27,7 @@ MIN_REQUEST_INTERVAL_CYCLES = 8
 # For this long after its own or other members' return, a learner may adopt from a minority.
 RECOVERY_CYCLE_COUNT = 24
 RECOVERY_REQUEST_INTERVAL_CYCLES = 3
+SETTLING_CYCLE_COUNT = 5  # at its start, in which the volume of rows still changes
 FIRST_RECOVERY_CYCLE = 4  # Before it, nobody can have missed anything.
 UNDO_TIMEOUT_CYCLES = 12  # in which most neighbors do not follow an adoption
 
@@ -66,6 +67,10 @@ class StateExchange:
         self._full_states: dict[int, Vote] = {}
         self._waiting_round_count = self._isolated_round_count = self._cycles_since_request = 0
         self._recovery_cycle_count = self._unconfirmed_cycle_count = self._reachable_count = 0
+
+    @property
+    def is_settling(self) -> bool:
+        return self._recovery_cycle_count > RECOVERY_CYCLE_COUNT - SETTLING_CYCLE_COUNT
 
     def encode_vote(self, indexes: IntArray | None = None) -> bytes:
         """Return the state at `indexes`, or nothing while the learner may be behind."""

@@ -30,8 +30,12 @@ class StateUpdater:
         sums: AllianceSums,
         time_scale_cycles: float,
         label_delay_cycles: float,
+        is_settling: bool,
     ) -> bool:
-        """Return False if an intercept was so wrong that only the intercepts were updated."""
+        """Return False if an intercept was so wrong that only the intercepts were updated.
+
+        With `is_settling`, members have just returned, so only the total exposure is measured.
+        """
         state, has_sums = self._state, windows.is_due | (sums.curvatures > sums.variances / 4)
         windows = windows.select_windows(has_sums)
         # The sums do not show this learner's deviation from the others. Correcting them by its own
@@ -45,6 +49,8 @@ class StateUpdater:
         is_weight, common_squares = ~windows.is_intercept, np.square(common_ratios - 1)
         observations.noise_variances[:] += constants.COMMON_ERROR_FACTOR * common_squares
         is_measured = common_squares <= MAX_MEASURABLE_COMMON_SQUARE
+        if is_settling:
+            is_measured &= windows.is_intercept
         self.exposures.update_exposures(
             windows, curvatures / np.sqrt(variances), is_measured & windows.is_due
         )

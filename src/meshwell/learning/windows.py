@@ -61,9 +61,26 @@ class WindowPlanner:
 
     def count_remaining_cycles(self, cycle: int) -> IntArray:
         """Return the cycles from `cycle` until each window is due at its present coupling."""
-        exponents = np.ceil(np.log2(DUE_THRESHOLD / self._couplings)).clip(0, 29)
-        lengths = 1 << exponents.astype(np.int64)
+        lengths = self._compute_lengths()
         return np.asarray(lengths - (self._phases + (cycle % 2**30 + 1)) % lengths)
+
+    def align_windows(self, cycle: int) -> None:
+        """Give each open window the age that it has at the members who were running.
+
+        The averaged sums are theirs, so a younger window would overestimate the exposure.
+        """
+        counts, mean_sums = (
+            self._cycle_counts,
+            np.stack([self._odds, self._odds * self.weighting.curvature_gains]),
+        )
+        np.divide(self._sums[2:], counts, out=mean_sums, where=counts > 0)
+        counts[:] = self._compute_lengths() - self.count_remaining_cycles(cycle)
+        self._volumes[:] = counts * self._total_exposure * self._budgets
+        self._sums[2:] = counts * mean_sums
+
+    def _compute_lengths(self) -> IntArray:
+        exponents = np.ceil(np.log2(DUE_THRESHOLD / self._couplings)).clip(0, 29)
+        return np.asarray(1 << exponents.astype(np.int64))
 
     def end_cycle(self) -> None:
         """Record that the open windows have summed one more cycle's rows at `weighting`."""

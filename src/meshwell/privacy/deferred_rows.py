@@ -4,12 +4,15 @@ They wait in memory only. When a row enters depends on the cycle in which it fel
 the number of other rows.
 """
 
+import math
 from collections import deque
 
 from meshwell.privacy.row_buffer import RowArray
 
 MAX_DEFERRED_CYCLE_COUNT = 256  # 6 minutes, or 22 MB at 1,500 rows per second
-CATCH_UP_CYCLE_COUNT = 3  # that enter in one cycle, besides its own rows
+# The part of the waiting cycles that enters in each cycle, rounded up. A constant rate would end
+# abruptly, and leave the exposures too high.
+CATCH_UP_SHARE = 1 / 40
 
 
 class DeferredRows:
@@ -21,7 +24,8 @@ class DeferredRows:
         """Take the `rows` that fell due in `cycle`, and return those that enter the sums now."""
         is_new_cycle, self._cycle = cycle != self._cycle, cycle
         if not is_deferred:
-            return rows + self._take_cycles(CATCH_UP_CYCLE_COUNT * is_new_cycle)
+            count = math.ceil(CATCH_UP_SHARE * len(self._cycles))
+            return rows + self._take_cycles(count * is_new_cycle)
         if is_new_cycle or not self._cycles:
             self._cycles.append([])
         self._cycles[-1] += rows
