@@ -113,3 +113,16 @@ def test_learner_that_mixes_with_nobody_is_not_active(network, monkeypatch):
         assert network.learners[0].get_status().state is LearnerState.ISOLATED
     network.run_rounds(15)
     assert network.learners[0].get_status().state is LearnerState.ACTIVE
+
+
+def test_rows_of_an_isolated_learner_enter_once_after_it_has_rejoined(network):
+    for slot in range(1, 5):
+        network.kill_learner(slot)
+    network.run_rounds(30)
+    network.send_rows(network.create_rows(range(1, 101), np.linspace(0, 15, 100)))
+    network.run_rounds(100)
+    assert network.shared_rows == []
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    network.run_rounds(200)
+    assert sorted(row_id for row_id, _ in network.shared_rows) == list(range(1, 101))

@@ -147,6 +147,14 @@ def test_wrong_date_does_not_erase_information():
     np.testing.assert_array_equal(information.total, expected)
 
 
+def test_trained_state_stays_ahead_of_an_empty_one_through_any_gaps():
+    information = Member().information
+    for cycle in (-(10**8), 300, *range(10**6, 10**8, 10**6)):
+        information.set_cycle(cycle, TIME_SCALE_CYCLES)
+        information.add_gain(0, False)
+        assert is_ahead(information.total, np.zeros(3))
+
+
 @pytest.mark.parametrize("value", [np.nan, np.inf, -1])
 def test_invalid_information_is_refused(value):
     state = SharedState(PARAMETER_COUNT)

@@ -15,7 +15,8 @@ from meshwell.learning.windows import CycleWindows
 
 CLEAR_RATIO, CLEAR_MARGIN = 1.2, 1.0  # of a lead that chance does not explain
 MIN_HALF_LIFE_CYCLES, MAX_HALF_LIFE_TIME_SCALES = 8, 2
-MAX_HALF_LIFE_COUNT = 8  # of one gap, so that a wrong date cannot erase the information
+MAX_HALF_LIFE_COUNTS = (2, 4, 8)  # of one gap, so that a wrong date cannot erase the information
+RESIDUAL_INFORMATION = 2 * CLEAR_MARGIN  # which never decays, so no trained state counts as empty
 SIGNIFICANCE_DEVIATIONS = 4.0
 # Of a trained state that was stored without any. It is about an hour of a small alliance's gains.
 ASSUMED_INFORMATION = (10_000.0, 0.0, 0.0)
@@ -66,13 +67,15 @@ class Information:
 
     def set_cycle(self, cycle: int, time_scale_cycles: float) -> None:
         """Decay the values. `cycle` may be wrong, so that is reversible until they change."""
-        longest = MAX_HALF_LIFE_TIME_SCALES * time_scale_cycles
+        cycle, longest = max(0, cycle), MAX_HALF_LIFE_TIME_SCALES * time_scale_cycles
         half_lives = np.array(
             [longest, (longest * MIN_HALF_LIFE_CYCLES) ** 0.5, MIN_HALF_LIFE_CYCLES]
         )
         elapsed = max(0.0, cycle - self._cycle)
-        retentions = 0.5 ** np.minimum(elapsed / half_lives, MAX_HALF_LIFE_COUNT)
+        retentions = 0.5 ** np.minimum(elapsed / half_lives, MAX_HALF_LIFE_COUNTS)
         self._present_cycle, self._present = cycle, self._values * retentions
+        residuals = np.minimum(self._values[:2, 0], RESIDUAL_INFORMATION)
+        self._present[:2, 0] = np.maximum(self._present[:2, 0], residuals)
         self.total, self.gathered, self._missed = self._present
         # The mean gain since genesis stands for that of a cycle which the learner did not see.
         age_share = 1 - 0.5 ** (max(1.0, min(cycle, self._cycle)) / longest)
