@@ -18,6 +18,7 @@ ADOPTION_QUORUM = 3
 # Rounds with a neighbor but no quorum before a learner continues with what it has. One without a
 # stored state waits longer, so that after a general restart it gets the others' state first.
 ADOPTION_TIMEOUT_ROUNDS, STATELESS_ADOPTION_TIMEOUT_ROUNDS = 8, 14
+RELAY_ROUNDS = 3  # One that adopts waits this much less, and so answers the others in time.
 # One that lost its disk continues without adopting only after this. Every member may have lost it.
 LOST_STATE_TIMEOUT_ROUNDS = 40
 MAX_ISOLATED_ROUNDS = 25  # after this the state counts as old
@@ -141,7 +142,11 @@ class StateExchange:
 
     def _select_leading_votes(self, votes: Sequence[Vote], neighbor_count: int) -> list[Vote]:
         """Return the votes with clearly more information, if they are too many to be a lie."""
-        leading = [vote for vote in votes if is_ahead(vote.information, self._information.total)]
+        total = self._information.total
+        if self.is_joining and not total.any():
+            leading = [vote for vote in votes if vote.information.any()]
+        else:
+            leading = [vote for vote in votes if is_ahead(vote.information, total)]
         min_count = neighbor_count // 2 + 1
         if self._recovery_cycle_count:
             min_count = min(min_count, self._get_min_minority_count())
@@ -179,6 +184,7 @@ class StateExchange:
         )
         is_current = self.has_state and not self.is_state_lost
         timeout = ADOPTION_TIMEOUT_ROUNDS if is_current else STATELESS_ADOPTION_TIMEOUT_ROUNDS
+        timeout -= RELAY_ROUNDS * bool(leading_votes)
         if not has_quorum and self._waiting_round_count < timeout:
             return False
         if not leading_votes and self._recovery_cycle_count and self._information.is_deficient:
