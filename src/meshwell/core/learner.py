@@ -19,10 +19,11 @@ from meshwell.arrays import ByteArray, Float64Array, IndexArray
 from meshwell.config import Alliance
 from meshwell.core.agreed_clock import AgreedClock
 from meshwell.core.ingest import BatchRequest, Ingest, Outcome, ProducerStatus, ResultCallback
-from meshwell.core.logged_state import LoggedState, check_identity
+from meshwell.core.logged_state import check_identity
 from meshwell.core.peers import Peers
 from meshwell.core.publisher import Snapshot, SnapshotPublisher
-from meshwell.core.records import Checkpoint, Identity, SharingCheckpoint
+from meshwell.core.records import Checkpoint, SharingCheckpoint
+from meshwell.core.recovery import get_identity, is_model_current, recover_models
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.status import LearnerState, LearnerStatus, LogEvent, PauseReason
@@ -38,7 +39,6 @@ from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import (
     ALL_PRODUCERS,
     KeyArray,
-    LedgerRecord,
     RandomSource,
     ReleaseGate,
     RoundTime,
@@ -50,8 +50,6 @@ from meshwell.privacy import (
 from meshwell.storage import StorageError
 
 JOIN_TIMEOUT_TICKS = 15  # without any neighbor, before the stored snapshot is published
-# After a longer downtime, or a larger share of the alliance's age, scores wait for the join too.
-MAX_CURRENT_DOWNTIME_S, MAX_CURRENT_DOWNTIME_SHARE = 60.0, 0.1
 CHECKPOINT_INTERVAL_TICKS = 600
 HEALTHY_STATES = (LearnerState.JOINING, LearnerState.WAITING, LearnerState.ACTIVE)
 CONTRIBUTOR_STATES = (*HEALTHY_STATES, LearnerState.ISOLATED)
@@ -80,7 +78,7 @@ class Learner:
         on_rows_shared: Callable[[KeyArray, ByteArray], object] | None = None,
     ) -> None:
         """`on_rows_shared` gets the id hashes and labels of the rows that enter the mechanism."""
-        identity = _get_identity(settings, alliance)
+        identity = get_identity(settings, alliance)
         checkpoint, record = stored.checkpoint or Checkpoint(identity), stored.ledger_record
         check_identity(checkpoint.identity, identity)
         interval_s, field_sizes = alliance.schedule.round_interval_s, alliance.features.field_sizes
@@ -108,21 +106,10 @@ class Learner:
             on_rows_shared,
         )
         create_model = partial(create_shared_model, alliance.schedule, field_sizes, self._gate)
-        model = None if checkpoint.snapshot else create_model(None, b"")
-        snapshot = model.parameters if model else np.frombuffer(checkpoint.snapshot, "<f4")
-        local_model = create_local_model(
-            snapshot, field_sizes, alliance.schedule.base_rate, checkpoint.local_model
+        logged, model = recover_models(
+            alliance, checkpoint, stored, scheduler, create_model, create_local_model
         )
-        self._logged = logged = LoggedState(checkpoint, snapshot, scheduler, local_model)
-        logged.replay_records(stored.log_records, len(field_sizes))
-        if model is None or not np.array_equal(logged.snapshot, snapshot):
-            model = create_model(
-                logged.snapshot.copy(), checkpoint.shared_model, logged.snapshot_summary
-            )
-        if record.is_state_lost:
-            model.mark_state_lost()
-        model.load_windows(checkpoint.windows.decode_indexes(), checkpoint.window_plan)
-        self._shared = model
+        self._logged, self._shared = logged, model
         self._ingest, self._publisher = Ingest(logged, ledger), SnapshotPublisher(logged)
         self._writes = WriteScheduler(ledger, logged, self._ingest, self._publisher)
         self._peers = Peers(alliance.get_member(settings.member_id).slot, model, alliance, now)
@@ -136,7 +123,7 @@ class Learner:
         self._events: list[LogEvent] = []
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
         self._state_update_tick = 0
-        self._has_current_model = _is_model_current(record, alliance, now)
+        self._has_current_model = is_model_current(record, alliance, now.wall_s)
         scheduler.set_late_reports(settings.has_late_reports)
         self.apply_settings(settings, alliance)
         self.request_checkpoint()  # stores the identity, and bounds replay in a restart loop
@@ -166,7 +153,7 @@ class Learner:
 
     def apply_settings(self, settings: LearnerSettings, alliance: Alliance) -> None:
         """Apply a new roster, cap, delay or block list. Other settings apply at the next start."""
-        if _get_identity(settings, alliance) != self._logged.identity:
+        if get_identity(settings, alliance) != self._logged.identity:
             raise MeshwellError("the member id, alliance id and features cannot change")
         alliance.get_member(settings.member_id)  # raises if this member was removed
         self._ledger.set_cap(settings.epsilon_cap, settings.delta)
@@ -412,15 +399,3 @@ class Learner:
 
     def _add_event(self, level: str, name: str, **fields: str | int | float) -> None:
         self._events.append(LogEvent(level, name, fields))
-
-
-def _is_model_current(record: LedgerRecord, alliance: Alliance, now: Instant) -> bool:
-    """Return whether the stored model may score before the neighbors have been asked."""
-    stored_age_s = record.reserved_round * alliance.schedule.round_interval_s
-    downtime_s = now.wall_s - alliance.genesis_time_s - stored_age_s
-    max_downtime_s = min(MAX_CURRENT_DOWNTIME_S, MAX_CURRENT_DOWNTIME_SHARE * stored_age_s)
-    return record.reserved_round > 0 and not record.is_state_lost and downtime_s <= max_downtime_s
-
-
-def _get_identity(settings: LearnerSettings, alliance: Alliance) -> Identity:
-    return Identity(settings.member_id, alliance.alliance_id, alliance.features.compute_hash())

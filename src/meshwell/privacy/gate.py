@@ -74,13 +74,6 @@ class ReleaseGate:
         """Call before the last `store_windows`, which stores sums only."""
         self._add_rows(self._deferred.take_all(), weighting)
 
-    def _add_rows(self, row_arrays: Sequence[RowArray], weighting: RowWeighting) -> None:
-        for rows in row_arrays:
-            labels = rows["label"].copy()
-            self._mechanism.add_rows(weighting, rows["indexes"].copy(), labels)
-            if self._on_rows_shared is not None:
-                self._on_rows_shared(rows["id"].copy(), labels)
-
     def start_release(self, round_number: int) -> None:
         """Allow `close_windows` until `commit_release`. Raises ReservationError."""
         self._ledger.check_release(round_number)
@@ -109,3 +102,10 @@ class ReleaseGate:
     def store_windows(self, durations_s: Float64Array) -> StoredWindows:
         """Return exact sums, for the checkpoint only. See `WindowMechanism.store_windows`."""
         return self._mechanism.store_windows(durations_s * self._has_time)
+
+    def _add_rows(self, row_arrays: Sequence[RowArray], weighting: RowWeighting) -> None:
+        for rows in row_arrays:
+            labels = rows["label"].copy()
+            self._mechanism.add_rows(weighting, rows["indexes"].copy(), labels)
+            if self._on_rows_shared is not None:
+                self._on_rows_shared(rows["id"].copy(), labels)

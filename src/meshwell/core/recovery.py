@@ -1,0 +1,56 @@
+"""Rebuilds a learner's models from what it stored."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from meshwell.config import Alliance
+from meshwell.core.logged_state import LoggedState
+from meshwell.core.records import Checkpoint, Identity
+from meshwell.core.settings import LearnerSettings
+from meshwell.core.store import StoredState
+from meshwell.learning import SharedModel
+from meshwell.learning.local_model import LocalModel
+from meshwell.privacy import LedgerRecord, RowScheduler
+
+# After a longer downtime, or a larger share of the alliance's age, scores wait for the join too.
+MAX_CURRENT_DOWNTIME_S, MAX_CURRENT_DOWNTIME_SHARE = 60.0, 0.1
+
+
+def get_identity(settings: LearnerSettings, alliance: Alliance) -> Identity:
+    return Identity(settings.member_id, alliance.alliance_id, alliance.features.compute_hash())
+
+
+def recover_models(
+    alliance: Alliance,
+    checkpoint: Checkpoint,
+    stored: StoredState,
+    scheduler: RowScheduler,
+    create_shared_model: Callable[..., SharedModel],
+    create_local_model: Callable[..., LocalModel],
+) -> tuple[LoggedState, SharedModel]:
+    """Replay the log. `create_shared_model` takes the arguments from `snapshot` on."""
+    field_sizes = alliance.features.field_sizes
+    model = None if checkpoint.snapshot else create_shared_model(None, b"")
+    snapshot = model.parameters if model else np.frombuffer(checkpoint.snapshot, "<f4")
+    local_model = create_local_model(
+        snapshot, field_sizes, alliance.schedule.base_rate, checkpoint.local_model
+    )
+    logged = LoggedState(checkpoint, snapshot, scheduler, local_model)
+    logged.replay_records(stored.log_records, len(field_sizes))
+    if model is None or not np.array_equal(logged.snapshot, snapshot):
+        model = create_shared_model(
+            logged.snapshot.copy(), checkpoint.shared_model, logged.snapshot_summary
+        )
+    if stored.ledger_record.is_state_lost:
+        model.mark_state_lost()
+    model.load_windows(checkpoint.windows.decode_indexes(), checkpoint.window_plan)
+    return logged, model
+
+
+def is_model_current(record: LedgerRecord, alliance: Alliance, wall_s: float) -> bool:
+    """Return whether the stored model may score before the neighbors have been asked."""
+    stored_age_s = record.reserved_round * alliance.schedule.round_interval_s
+    downtime_s = wall_s - alliance.genesis_time_s - stored_age_s
+    max_downtime_s = min(MAX_CURRENT_DOWNTIME_S, MAX_CURRENT_DOWNTIME_SHARE * stored_age_s)
+    return record.reserved_round > 0 and not record.is_state_lost and downtime_s <= max_downtime_s
