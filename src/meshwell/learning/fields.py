@@ -9,6 +9,9 @@ from meshwell.learning import constants
 
 INTERCEPTS = [0, -1]  # among the fields, and among the parameters
 TUNED_FIELD_COUNT, MAX_FIELD_COUNT_FACTOR = 17, 5.0
+# A larger field has rare values, whose weights one member's false sums would move in proportion
+# to their prior variance. Its prior therefore does not widen with fewer fields.
+MAX_SMALL_FIELD_SIZE = 64
 
 
 class Fields:
@@ -31,7 +34,8 @@ class Fields:
         self.budgets = scale(constants.BUDGET, constants.INTERCEPT_BUDGET)
         # With fewer fields, each explains more, and fewer respond to the same error.
         factor = min(MAX_FIELD_COUNT_FACTOR, TUNED_FIELD_COUNT / len(field_sizes))
-        self.prior_variances[1:-1] *= factor
+        is_small = self.sizes[1:-1] <= MAX_SMALL_FIELD_SIZE
+        self.prior_variances[1:-1] *= np.where(is_small, factor, min(factor, 1))
         self.max_gains[1:-1] *= factor
 
     def expand_values(self, field_values: Float32Array) -> Float32Array:
