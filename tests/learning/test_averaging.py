@@ -127,16 +127,49 @@ def test_kernel_equals_its_twin(seed):
     assert np.all((low <= decode_values(codes)) & (decode_values(codes) <= high))
 
 
-@pytest.mark.parametrize(("rate", "noise_multiplier"), [(0, 1e6), (1e7, 1e-3), (1e7, 1.5)])
-def test_one_declaration_changes_another_members_limits_by_a_bounded_factor(rate, noise_multiplier):
-    rates, noise_multipliers = np.full(600, 1_500.0), np.full(600, 1.5)
-    honest = MemberLimits(rates, noise_multipliers)
-    rates[0], noise_multipliers[0] = rate, noise_multiplier
-    changed = MemberLimits(rates, noise_multipliers)
-    assert 0.99 < changed.declared_amplitude / honest.declared_amplitude < 7
-    np.testing.assert_allclose(
-        *(item.get_step_limits(0, (1,)).deviations for item in (changed, honest)), rtol=0.01
+def list_limits(rates, noise_multipliers):
+    """Return every limit that depends on the declarations. A larger value admits more."""
+    member_limits, slots = MemberLimits(rates, noise_multipliers), tuple(range(len(rates)))
+    values = (
+        member_limits.declared_amplitude,
+        *(member_limits.get_step_limits(step, slots).deviations for step in (0, 1)),
+        member_limits.compute_flow_limits(slots),
+        1 / member_limits.compute_energy_weights(ONES),
+        1 / member_limits.compute_min_variances(ONES),
     )
+    return np.concatenate([np.ravel(item) for item in values])
+
+
+@pytest.mark.parametrize(("rate", "noise_multiplier"), [(1e7, 1e-3), (1e7, 1.5), (1_500, 1e-3)])
+@pytest.mark.parametrize(
+    ("member_count", "extreme_count", "factor"), [(2, 1, 1), (64, 1, 1), (600, 1, 1), (600, 6, 2)]
+)
+@pytest.mark.parametrize("deviation", [0, 0.4, 1.8])
+def test_extreme_declarations_are_capped_by_the_largest_other_one(
+    deviation, member_count, extreme_count, factor, rate, noise_multiplier
+):
+    rates = 1_500 * np.random.default_rng(0).lognormal(0, deviation, member_count)
+    noise_multipliers = np.full(member_count, 1.5)
+    rates[:extreme_count] = factor * rates[extreme_count:].max()
+    expected = list_limits(rates, noise_multipliers)
+    rates[:extreme_count], noise_multipliers[:extreme_count] = rate, noise_multiplier
+    np.testing.assert_allclose(list_limits(rates, noise_multipliers), expected, rtol=1e-6)
+
+
+@pytest.mark.parametrize(("rate", "noise_multiplier"), [(0, 1e6), (1e7, 1e-3), (1e7, 1.5)])
+def test_one_declaration_leaves_the_limits_of_equal_members_unchanged(rate, noise_multiplier):
+    rates, noise_multipliers = np.full(600, 1_500.0), np.full(600, 1.5)
+    expected = list_limits(rates, noise_multipliers)
+    rates[0], noise_multipliers[0] = rate, noise_multiplier
+    np.testing.assert_allclose(list_limits(rates, noise_multipliers), expected, rtol=0.01)
+
+
+def test_local_member_of_a_large_alliance_keeps_its_weight():
+    member_limits = MemberLimits(np.ones(600), np.ones(600))
+    sums = np.zeros((3, 400), np.float32)
+    sums[:, 0] = expected = 0.3, 0.15, 0.15
+    member_limits.fit_own_sums(sums, limits.compute_scales(np.ones(400, np.float32)), 0)
+    np.testing.assert_allclose(sums[:, 0], expected, rtol=1e-6)
 
 
 @pytest.mark.parametrize("has_vote", [False, True])

@@ -1,5 +1,6 @@
 """The real learners against each simulated attack, from a cold start."""
 
+from copy import copy
 from dataclasses import replace
 
 import numpy as np
@@ -11,14 +12,14 @@ from meshwell.testbed.simulation import Simulation, SimulationSettings
 from meshwell.testbed.simulation.settings import SimulationError
 
 SETTINGS = SimulationSettings(member_count=12, round_count=200, workload_name="small")
-MAX_TARGET_SHIFT = 0.5
+MAX_TARGET_SHIFT, MAX_DECLARED_RMS_SHIFT = 0.5, 0.75
 REPORTED_ATTACKS = ("extreme", "equivocate", "adaptive", "oscillate", "overconfident", "masks")
 
 
-def run_attack(name=None, settings=SETTINGS):
+def run_attack(name=None, settings=SETTINGS, workload=None):
     """Return the snapshots and reports of all members but slot 0, which attacks."""
     adversary = name and create_adversary(name, 1, settings.member_count, settings.seed)
-    with Simulation(settings, adversary=adversary) as simulation:
+    with Simulation(settings, workload, adversary) as simulation:
         simulation.run_rounds(settings.round_count)
         snapshots = np.array([item.parameters for item in simulation.get_snapshots()[1:]])
         return snapshots, simulation.get_reports()[1:]
@@ -55,15 +56,24 @@ def test_attack_has_bounded_effect_and_breaks_no_promise(name, control):
     assert len(limited_slots) >= 4 or name not in REPORTED_ATTACKS
 
 
-def test_one_member_barely_moves_a_rare_weight(monkeypatch):
-    """With the default specification's priors. Those for few fields allow three times the shift."""
-    monkeypatch.setattr("meshwell.learning.fields.MAX_FIELD_COUNT_FACTOR", 1)
+def test_one_member_barely_moves_a_rare_weight():
     settings = replace(SETTINGS, round_count=1_000)  # The target's first window has 448 rounds.
     expected, *weights = (
         run_attack(name, settings)[0][:, get_target_index(settings.features)].mean()
         for name in (None, "targeted", "false-campaign")
     )
     assert weights == pytest.approx([expected] * 2, abs=MAX_TARGET_SHIFT)
+
+
+@pytest.mark.parametrize("name", ["oscillate", "masks"])
+@pytest.mark.parametrize("declaring_slot", [0, 1], ids=["attacker", "honest"])
+def test_extreme_declared_rate_does_not_strengthen_an_attack(name, declaring_slot, control):
+    workload = copy(SETTINGS.create_workload())
+    workload.declared_rates = workload.rates.copy()
+    workload.declared_rates[declaring_slot] *= 100
+    shifts = run_attack(name, workload=workload)[0] - control[0]
+    assert np.sqrt(np.mean(shifts**2, axis=1)).max() < MAX_DECLARED_RMS_SHIFT
+    assert abs(shifts).max() < 3
 
 
 def test_attack_succeeds_without_the_limits(monkeypatch, control):

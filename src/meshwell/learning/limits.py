@@ -3,17 +3,19 @@
 Limits are in units of the sum that the whole alliance is expected to reach, which is public.
 """
 
+import math
 from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array, compute_median
+from meshwell.arrays import Float32Array, Float64Array
 
 # A member may hold this multiple of its nominal share of one parameter's information, because a
 # few members have most of a local merchant's rows. Its score may be this many of its deviations.
 MAX_SHARE_FACTOR, MAX_SCORE_DEVIATIONS = 25.0, 3.0
+MIN_INFORMATION_LIMIT = 0.2  # of a curvature or variance: a local member's share in any alliance
 # Over all of a cycle's parameters, the mean square may be this multiple of the nominal share.
 MEAN_SQUARE_FACTOR = 2.0
 CHANNEL_WEIGHTS = np.array([[1], [4], [4]], np.float32)  # in that mean square, before squaring
@@ -30,13 +32,17 @@ MEDIAN_ENERGY_FACTORS = (1.0, 1.0, 1.05, 1.1, 1.13, 1.15, 1.17)
 # An energy is a mean over at least this many windows, since one honest fraud can dominate a few.
 MIN_ENERGY_WINDOW_COUNT = 64.0
 # A member's curvatures and variances grow with its share, but its scores with the share's root.
+# The weight of their energies is this factor over the square of the largest share.
 INFORMATION_ENERGY_FACTOR, MAX_INFORMATION_ENERGY_WEIGHT = 0.25, 16.0
 FULL_WEIGHT_AMPLITUDE = 1.0  # A window with less has little effect, and counts less in an energy.
 MAX_LONG_FLOW_DEVIATIONS = 6.0  # of one parameter, at the member's nominal share
 LONG_FLOW_TIME_SCALES = 0.5
 MIN_PEAK_SHARE = 0.2  # Below MIN_SCALE, that limit falls with the amplitude, to this part.
-MAX_RATIO_TO_MEDIAN = 100.0  # of a member's declared rate over its noise multiplier
+# The largest declarations of this share of the members count at most this multiple of the next.
+MAX_COLLUDER_SHARE, MAX_COLLUDER_FACTOR = 0.01, 2.0
 MIN_SCALE, MAX_SCALE = 0.5, 30.0
+# For curvatures and variances. A false variance of MIN_SCALE**2 would hide rare merchants' fraud.
+MIN_INFORMATION_SCALE = 0.15
 # No sum is trusted to have less than this part of its expected variance.
 MIN_VARIANCE_SHARE = 0.03
 # A false curvature with a low variance raises the expected amplitude, and so its own next limit.
@@ -53,8 +59,16 @@ class StepLimits(NamedTuple):
 
 def compute_scales(expected_amplitudes: Float32Array) -> Float32Array:
     """Return the (channel, parameter) units of the limits."""
-    amplitudes = np.clip(expected_amplitudes, MIN_SCALE, MAX_SCALE)
-    return np.stack([amplitudes, amplitudes**2, amplitudes**2])
+    squares = np.square(expected_amplitudes.clip(MIN_INFORMATION_SCALE, MAX_SCALE))
+    return np.stack([expected_amplitudes.clip(MIN_SCALE, MAX_SCALE), squares, squares])
+
+
+def cap_declarations(ratios: Float64Array) -> Float64Array:
+    """Return `ratios` with a maximum that one member cannot choose, and colluders barely raise."""
+    descending = np.sort(ratios)[::-1]
+    colluder_count = math.ceil(MAX_COLLUDER_SHARE * len(ratios))
+    second_ratio, honest_ratio = descending.take([1, colluder_count], mode="clip")
+    return np.asarray(np.minimum(ratios, min(second_ratio, MAX_COLLUDER_FACTOR * honest_ratio)))
 
 
 class MemberLimits:
@@ -62,8 +76,8 @@ class MemberLimits:
         """Both arrays are indexed by slot, and are 0 for a former member."""
         self.is_member = noise_multipliers > 0
         self.member_count = int(self.is_member.sum())
-        ratios = declared_rates[self.is_member] / noise_multipliers[self.is_member] + 1e-9
-        ratios = np.minimum(ratios, MAX_RATIO_TO_MEDIAN * compute_median(ratios))
+        ratios = declared_rates[self.is_member] / noise_multipliers[self.is_member]
+        ratios = cap_declarations(ratios + 1e-9)
         self.declared_amplitude = float(np.sqrt(ratios @ ratios))  # in rows per second over z
         # Declarations are estimates, so no member is held below the average share.
         self._shares = np.full(len(declared_rates), 1 / self.member_count, np.float32)
@@ -71,7 +85,7 @@ class MemberLimits:
         self._shares[self.is_member] = np.maximum(shares, 1 / self.member_count)
         self._max_share = float(self._shares.max())
         self.get_step_limits = lru_cache(32)(self._compute_step_limits)
-        weight = min(INFORMATION_ENERGY_FACTOR / self._max_share, MAX_INFORMATION_ENERGY_WEIGHT)
+        weight = min(INFORMATION_ENERGY_FACTOR / self._max_share**2, MAX_INFORMATION_ENERGY_WEIGHT)
         self._flow_weights = np.array([[1], [weight], [weight], [1]], np.float32)
 
     def _compute_step_limits(self, step: int, slots: Sequence[int]) -> StepLimits:
@@ -84,7 +98,9 @@ class MemberLimits:
         if step > 0:
             shares.fill(self._max_share)
         largest = np.minimum(MAX_SHARE_FACTOR * shares, 4)
-        deviations = reach * np.stack([MAX_SCORE_DEVIATIONS * np.sqrt(largest), largest, largest])
+        scores = MAX_SCORE_DEVIATIONS * np.sqrt(largest)
+        information = np.maximum(largest, MIN_INFORMATION_LIMIT)
+        deviations = reach * np.stack([scores, information, information])
         probe_deviations = np.full_like(deviations, 2 * STEP_VARIANCES[step] ** 0.5)
         deviations = np.stack([deviations, probe_deviations])
         return StepLimits(deviations, RANGE_FACTOR, MEDIAN_ENERGY_FACTORS[step])
