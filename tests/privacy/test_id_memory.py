@@ -31,7 +31,7 @@ def create_memory(tmp_path, state=None):
     data = msgspec.msgpack.encode(state or IdMemoryState())
     directory = SegmentDirectory(LocalFileSystem(), tmp_path)
     state = msgspec.msgpack.decode(data, type=IdMemoryState)
-    return IdMemory(state, directory, SEGMENT_IDS.__next__, 90 * DAY_S)
+    return IdMemory(state, directory, SEGMENT_IDS.__next__, 5 * DAY_S, 90 * DAY_S)
 
 
 def add_ids(memory, ids, time_s=0, flags=None, content=0, times=None, stored_values=None):
@@ -192,6 +192,7 @@ def test_version_2_entries_keep_their_flags_and_expiry(tmp_path, is_damaged):
         tmp_path, IdMemoryState([Version2Layout(1, 200, len(keys), 200)], [table])
     )
     assert memory.store.obsolete_segment_ids == [1]
+    assert [item.expiry_day for item in memory.store.list_layouts()] == list(range(6, 22))
     memory = create_memory(tmp_path, memory.get_state())
     logged_value = np.uint32(240 << 8 | 6).tobytes()
     assert add_ids(memory, [1, 2], 10 * DAY_S, stored_values=bytes(4) + logged_value) == b"\5\6"

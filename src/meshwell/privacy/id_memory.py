@@ -70,9 +70,13 @@ class IdMemory:
         state: IdMemoryState,
         directory: SegmentDirectory,
         create_segment_id: Callable[[], int],
+        expiry_limit_s: float,
         max_expiry_s: float,
     ) -> None:
-        """No entry in a version 2 segment expires after `max_expiry_s`."""
+        """Rewrite the version 2 segments, without the entries that expired at `expiry_limit_s`.
+
+        None of their entries expires after `max_expiry_s`.
+        """
         self._create_segment_id = create_segment_id
         self.store = KeyStore(directory, state.segments, state.lost_ranges, create_segment_id)
         old_tables = [(keys, _convert_values(values)) for keys, values in state.version_2_tables]
@@ -84,7 +88,7 @@ class IdMemory:
 
         for layout in state.version_2_segments:
             read_entries = partial(version_2.read_entries, directory, layout, add_lost_range)
-            self.store.write_segments(read_entries, 0, create_segment_id())()
+            self.store.write_segments(read_entries, _get_day(expiry_limit_s), create_segment_id())()
             self.store.obsolete_segment_ids.append(layout.segment_id)
 
     @property

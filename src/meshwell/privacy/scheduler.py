@@ -104,8 +104,12 @@ class RowScheduler:
         self._rules, self._dtype = RuleTables(), create_row_dtype(field_count)
         create_segment_id = partial(draw_integer, random_source, 7)
         self.damaged_paths = directory.damaged_paths
+        # It never decreases, and no earlier process removed ids by a later one.
+        self._expiry_limit_s = _compute_expiry_limit(ledger.durable.watermarks_s)
         max_expiry_s = ledger.durable.agreed_time_s + MAX_FUTURE_S + LONG_RETENTION_S + DAY_S
-        self.ids = IdMemory(state.ids, directory, create_segment_id, max_expiry_s)
+        self.ids = IdMemory(
+            state.ids, directory, create_segment_id, self._expiry_limit_s, max_expiry_s
+        )
         read_ahead_s = 2 * (step_s + tolerance_s)
         self._watermarks: dict[RowKind, Watermark] = {}
         self._buffers: dict[RowKind, RowBuffer] = {}
@@ -117,8 +121,6 @@ class RowScheduler:
             self._buffers[kind] = RowBuffer(
                 buffer_state, self._dtype, used_s, read_ahead_s, directory, create_segment_id
             )
-        # It never decreases, and no earlier process removed ids by a later one.
-        self._expiry_limit_s = _compute_expiry_limit(ledger.durable.watermarks_s)
         self._retention, self._has_late_reports = msgspec.structs.replace(state.retention), False
         self._pending_limit_s = math.inf  # the earliest of a batch whose ids have no reader yet
         self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
