@@ -75,8 +75,10 @@ labelled feed 61 days of ids instead of 8.
 | Fence all rows until the segment expires | One bit stops sharing for up to 61 days. |
 | **Fence the block's range of keys** | One block of a full day is 0.00016% of all ids. |
 
-The range is kept in the checkpoint, so it outlives a merge of the damaged segment. A damaged filter is
-computed again from the entries. Which range is lost depends on the other ids in the segment, so the
+The range is kept in the checkpoint, so it outlives a merge of the damaged segment. The first version kept
+only the range, and the simulator showed one flipped bit stopping all sharing: a small segment's only
+block spans every key. So the range of a small segment keeps its filter too. A truncation loses the
+filter, and still fences the whole range. A damaged filter is computed again from the entries. Which range is lost depends on the other ids in the segment, so the
 proof holds for a given lost range, as it does for given write failures.
 
 Rows that are nearly due are read on their own thread. They shared one with the writes, so a sync of

@@ -128,11 +128,14 @@ def test_damaged_id_segment_refuses_no_batch_and_shares_no_id_twice(
     assert status.damaged_file_count == ((damage, recovery) != ("last_bit", "none"))
     assert not status.is_batch_log_failing
     assert len({id_hash for id_hash, _ in network.shared_rows}) == len(network.shared_rows)
-    expected_share = {"missing": 1, "truncated": 0.18, "first_bit": 0.41, "last_bit": 0}[damage]
+    expected_share = {"missing": 1, "truncated": 0.18, "first_bit": 0, "last_bit": 0}[damage]
+    expected_share *= recovery != "none"  # A running learner still has the filter.
     assert status.lost_id_share == pytest.approx(expected_share, abs=0.03)
     assert len(network.shared_rows) == pytest.approx(7_000 - 6_000 * expected_share, abs=200)
     write_checkpoint(network)
     assert network.restart_learner(0).get_status().lost_id_share == status.lost_id_share
+    network.run_rounds(60)
+    assert network.send_rows(network.create_rows(range(1, 1_001)))[:2] == (0, 0)
 
 
 @pytest.mark.parametrize("damage", ["missing", "truncated", "first_bit", "last_bit"])

@@ -159,6 +159,21 @@ def test_damaged_block_loses_only_its_key_range_until_it_expires(tmp_path, monke
     assert memory.store.compute_lost_share() == 0
 
 
+def test_damaged_block_of_a_small_segment_loses_only_its_own_ids(tmp_path, monkeypatch):
+    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 100)
+    memory = create_memory(tmp_path)
+    for ids in np.arange(1, 1_001).reshape(-1, 100):
+        add_ids(memory, ids)
+        run_tasks(memory)
+        if ids[0] == 101:  # A merge finds the damage, and replaces the segment.
+            (path,) = tmp_path.iterdir()
+            path.write_bytes(bytes(8) + path.read_bytes()[8:])
+    assert len(memory.store.obsolete_segment_ids) == 8
+    flags = add_ids(create_memory(tmp_path, memory.get_state()), np.arange(1, 11_001))
+    assert all(item & CLAIMS_LOST for item in flags[:100])
+    assert flags[1_000:].count(0) >= 9_990
+
+
 def test_lost_range_does_not_hide_the_flags_of_an_entry_in_memory(tmp_path):
     memory = create_memory(tmp_path)
     add_ids(memory, [1])

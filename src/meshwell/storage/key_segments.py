@@ -32,6 +32,9 @@ FILTER_LINE_BYTES = 64
 # Bits per key, by the segment's entry count. Small segments are many, and large ones fill memory.
 FILTER_BITS = {2**20: 24, 2**25: 14, math.inf: 10}
 
+# A block of a small segment spans many keys, so its lost range keeps the filter.
+MAX_LOST_FILTER_BYTES = 32 * 1_024
+
 
 class Entries(NamedTuple):
     """Sorted by key."""
@@ -46,6 +49,7 @@ class LostRange(NamedTuple):
     first_key: int
     last_key: int
     expiry_day: int
+    filter: bytes = b""  # If not empty, it matches each of those keys.
 
 
 class KeySegmentLayout(msgspec.Struct, array_like=True):
@@ -103,6 +107,7 @@ class KeySegment:
         size = layout.count_summary_bytes() + 8 * math.ceil(max_entry_count / BLOCK_CAPACITY)
         memory = np.zeros(FILTER_LINE_BYTES + size + BLOCK_BYTES, np.uint8)
         self._summary = memory[-memory.ctypes.data % FILTER_LINE_BYTES :].data  # cache-aligned
+        self._is_filter_complete = True
         self.filter = self._summary[: layout.filter_bytes]
         self._first_keys = self._summary[layout.filter_bytes : size].cast("Q")
 
@@ -152,7 +157,9 @@ class KeySegment:
         return self._directory.write_segment(self.layout.segment_id, BLOCK_BYTES, chunks)
 
     def _report_loss(self, first_key: int, last_key: int) -> None:
-        self._on_loss(LostRange(first_key, last_key, self.layout.expiry_day))
+        is_kept = self._is_filter_complete and len(self.filter) <= MAX_LOST_FILTER_BYTES
+        key_filter = self.filter.tobytes() if is_kept else b""
+        self._on_loss(LostRange(first_key, last_key, self.layout.expiry_day, key_filter))
 
     def _scan_entry_blocks(self) -> Iterator[list[Block]]:
         return self._directory.scan_blocks(self.shape, 0, self.layout.count_entry_blocks())
@@ -167,6 +174,7 @@ class KeySegment:
         return Entries(keys[:count], values[:count])
 
     def _compute_summary(self) -> None:
+        self._is_filter_complete = False  # It will lack the keys of damaged blocks.
         for keys, _ in self.read_entries():
             add_to_filter(self.filter, keys)
         next_key = 0

@@ -67,15 +67,20 @@ class KeyStore:
         keys = [id_hash * KEY_MULTIPLIER & MAX_KEY for id_hash in memoryview(id_hashes).cast("Q")]
         indexes, days = sorted(range(len(keys)), key=keys.__getitem__), dict[int, int]()
         keys.sort()
-        for first_key, last_key, expiry_day in self.lost_ranges.copy():
-            for index in indexes[bisect_left(keys, first_key) : bisect_right(keys, last_key)]:
+        for first_key, last_key, expiry_day, key_filter in self.lost_ranges.copy():
+            found = set(indexes[bisect_left(keys, first_key) : bisect_right(keys, last_key)])
+            if key_filter:
+                filters = [memoryview(key_filter)]
+                found &= set(find_filter_matches(filters, id_hashes, KEY_MULTIPLIER))
+            for index in found:
                 days[index] = max(days.get(index, 0), expiry_day)
         return days
 
     def compute_lost_share(self) -> float:
-        """Return the share of all possible keys that lie in a lost range."""
+        """Return the share of all possible keys that lie in a lost range without a filter."""
         key_count = next_key = 0
-        for first_key, last_key, _ in sorted(self.lost_ranges.copy()):
+        ranges = [item[:2] for item in self.lost_ranges.copy() if not item.filter]
+        for first_key, last_key in sorted(ranges):
             key_count += max(0, last_key + 1 - max(first_key, next_key))
             next_key = max(next_key, last_key + 1)
         return key_count / (MAX_KEY + 1)
