@@ -10,6 +10,7 @@ from functools import partial
 from unittest import mock
 
 import click
+import numpy as np
 
 from meshwell.learning import limits
 from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
@@ -70,8 +71,9 @@ def format_row(case, result, attacker_count, target_index):
 @click.option("--rounds", "round_count", default=3_000)
 @click.option("--seed", default=0)
 @click.option("--workers", "worker_count", default=1, help="Processes per case.")
+@click.option("--declared-factor", type=float, help="Slot 0 declares this times the median rate.")
 @click.argument("cases", nargs=-1)
-def measure_attacks(member_count, round_count, seed, worker_count, cases):
+def measure_attacks(member_count, round_count, seed, worker_count, declared_factor, cases):
     """Each case is ATTACK:COUNT, or "unlimited" for no attacker and the widest limits.
 
     Cases run in parallel on the usable cores. At 600 members each needs about 5 GB.
@@ -80,6 +82,9 @@ def measure_attacks(member_count, round_count, seed, worker_count, cases):
         member_count=member_count, round_count=round_count, seed=seed, worker_count=worker_count
     )
     workload = StandardWorkload(member_count, seed)
+    if declared_factor is not None:
+        workload.declared_rates = workload.rates.copy()
+        workload.declared_rates[0] = declared_factor * np.median(workload.rates)
     evaluator = create_evaluator(workload, plan_run(settings).measured_rounds)
     cases, control = (CONTROL, *(cases or DEFAULT_CASES)), None
     click.echo(f"| {' | '.join(COLUMNS)} |")

@@ -12,7 +12,7 @@ from meshwell.testbed.simulation import Simulation, SimulationSettings
 from meshwell.testbed.simulation.settings import SimulationError
 
 SETTINGS = SimulationSettings(member_count=12, round_count=200, workload_name="small")
-MAX_TARGET_SHIFT, MAX_DECLARED_RMS_SHIFT = 0.5, 0.75
+MAX_TARGET_SHIFT, MAX_RMS_SHIFT, MAX_SHIFT = 0.5, 0.25, 2.0
 REPORTED_ATTACKS = ("extreme", "equivocate", "adaptive", "oscillate", "overconfident", "masks")
 
 
@@ -29,6 +29,11 @@ def get_limited_slots(reports):
     return [item.slot for report in reports for item in report.status.neighbors if item.is_limited]
 
 
+def assert_bounded_shifts(shifts, max_rms_shift=MAX_RMS_SHIFT, max_shift=MAX_SHIFT):
+    assert np.sqrt(np.mean(shifts**2, axis=1)).max() < max_rms_shift
+    assert abs(shifts).max() < max_shift
+
+
 @pytest.fixture(scope="module")
 def control():
     return run_attack()
@@ -41,9 +46,7 @@ def test_nobody_is_reported_without_an_attacker(control):
 @pytest.mark.parametrize("name", ATTACK_NAMES)
 def test_attack_has_bounded_effect_and_breaks_no_promise(name, control):
     snapshots, reports = run_attack(name)
-    shifts = snapshots - control[0]
-    assert np.sqrt(np.mean(shifts**2, axis=1)).max() < 0.75
-    assert abs(shifts).max() < 3
+    assert_bounded_shifts(snapshots - control[0])
     for report, control_report in zip(reports, control[1], strict=True):
         status, expected = report.status, control_report.status
         assert report.violations == []
@@ -67,13 +70,14 @@ def test_one_member_barely_moves_a_rare_weight():
 
 @pytest.mark.parametrize("name", ["oscillate", "masks"])
 @pytest.mark.parametrize("declaring_slot", [0, 1], ids=["attacker", "honest"])
-def test_extreme_declared_rate_does_not_strengthen_an_attack(name, declaring_slot, control):
+def test_extreme_declared_rate_keeps_an_attack_bounded(name, declaring_slot, control):
+    """The declaring member gets the limits of the largest other one, and nobody else does."""
     workload = copy(SETTINGS.create_workload())
     workload.declared_rates = workload.rates.copy()
     workload.declared_rates[declaring_slot] *= 100
     shifts = run_attack(name, workload=workload)[0] - control[0]
-    assert np.sqrt(np.mean(shifts**2, axis=1)).max() < MAX_DECLARED_RMS_SHIFT
-    assert abs(shifts).max() < 3
+    max_shifts = (MAX_RMS_SHIFT, MAX_SHIFT) if declaring_slot else (0.5, 3.0)
+    assert_bounded_shifts(shifts, *max_shifts)
 
 
 def test_attack_succeeds_without_the_limits(monkeypatch, control):

@@ -1,0 +1,79 @@
+# Limits that a declaration cannot widen
+
+## The problem
+
+At 75f0767 a declared rate over its noise multiplier counted up to 100 times the median. One member of
+64 that declared as much got 99% of the nominal information, and drove the gain share to -13. The
+largest share also set the limits of relayed values and the floor on variances, so an honest member's
+large declaration helped every attacker. Apart from that, the limits cost honest members about 0.008,
+and with four fields one member of 12 moved a rare weight by 1.3.
+
+## Method
+
+`experiments/declarations/options.patch` makes the options constants of the limits, at
+75f0767. *Shared* figures come from a variant of `tune_limits.py`, over 3,000 rounds.
+*Lockstep* figures come from 64 `SharedModel`s over 600 rounds on seed 3. Most are one or two runs. Runs
+with other noise differ by about 0.005 (shared, 64 members), 0.02 (lockstep) and 0.03 (`uneven`), so many
+differences below are only indications.
+
+## Which declarations count
+
+A multiple of the median cannot work: honest members of `uneven` declare up to 280 times the median.
+The cap is now the second largest declaration. With 600 members six may collude, so it is also at most
+twice the seventh largest.
+
+| Cap | Result |
+| --- | --- |
+| Second largest | `uneven`, 64 members, seeds 3 to 5: 0.479 against 0.480 before |
+| Third largest | 0.455 |
+| Seventh largest of 600, without the factor | Seeds 3 and 4: 0.678, 0.639. With it: 0.681, 0.637. The factor is for seed 0, whose cap would fall from 100 medians to 55; that was not run. |
+| Also the lowest cap that keeps 97% of the declared information | Attacks cost 0.01 to 0.04 in lockstep, but no attacker costs 0.011 (shared). Rejected. |
+
+The cap alone was not enough. In the simulator, with the largest honest member's limits, attacks cost
+up to 0.19 after 600 rounds. The wrong guess was that false scores reach the attacker's neighbors most.
+The median member lost as much as the worst, and false curvatures and variances were the strongest.
+
+## False curvatures and variances
+
+Lockstep costs, for an attacker that declares 100 times the median:
+
+| Change, each added to the one above | `masks` | `underconfident` |
+| --- | --- | --- |
+| A floor of 0.2 times the expected variance, at any largest share (not kept) | 0.13 | 0.09 |
+| Their energies' weight four times as high | 0 | 0.07 |
+| The weight at its maximum of 16 | 0 | 0.04, 0.05 |
+| Their unit's minimum amplitude at 0.25 instead of 0.5 | | 0.04, 0.03 |
+| At 0.15 | 0 | 0.02, 0.04 |
+
+A rare parameter has almost no weight in an energy, and its unit was many times its honest variance. A false
+variance there hid new campaigns. The weight is now 0.25 over the *square* of the largest share, which is 16 on
+the standard workload and still low on `uneven`.
+
+## Honest members
+
+With 600 members a merchant's home members each have about 0.15 of its information, and the limit was 0.04.
+
+| 600 members, seed 4, shared | Exact sums after `fit_own_sums` | With the averaging |
+| --- | --- | --- |
+| No limits | 0.943 | |
+| 75f0767 | 0.930 | 0.932 |
+| Curvatures and variances up to 0.17 (left) or 0.2 (right) | 0.939 | 0.934 |
+| And the lower unit (chosen) | | 0.936 |
+| Looser mean squares and energies for those two channels as well | 0.941 to 0.943 | 0.932 to 0.934 |
+
+Exact sums misled us. What a member does not scale down itself, its neighbors' flow limits refuse, for the
+whole link and in some steps only, which costs more. Wider limits on score flows were not tried.
+
+## The target's shift
+
+A trace showed a false curvature of 1.7 beside a variance of 0.02. It raised the expected amplitude, and so
+its own next limit.
+
+| Option | Largest shift | Cost with 12 members and the default fields |
+| --- | --- | --- |
+| Variances at least 0.2 times their expected value | 0.68 | Not separated |
+| At least their expected value | 0.31 | 0.015 more |
+| Half of it, and a long flow's peak of 1 | 0.26 | 0.03 more |
+| Fields of over 64 values keep their prior with few fields (chosen) | 0.42; 0.36 with the lower unit | None: it changes nothing there |
+
+A floor on variances mutes honest campaigns just as a false variance does. The prior acts at the cold start only.
