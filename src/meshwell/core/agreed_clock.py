@@ -64,4 +64,5 @@ class AgreedClock:
             schedule_round + round(self.tolerance_s / self.round_interval_s),
         )
         time_s = self._genesis_time_s + round_count * self.round_interval_s
-        return RoundTime(time_s, self._start_s + self.tolerance_s, True, is_resumed)
+        start_s = self._start_s + self.tolerance_s
+        return RoundTime(time_s, start_s, True, is_resumed, self.tolerance_s)

@@ -35,7 +35,7 @@ class ReleaseGate:
         self._mechanism.load_windows(windows)
         self._earlier_end_s = ledger.reserved_time_s  # No process in the ledger got further.
         self._deferred = DeferredRows()
-        self._has_time = False
+        self._has_time, self._start_s = False, 0.0
         self._round_number: int | None = None
 
     def advance_time(self, now: RoundTime) -> IntArray | None:
@@ -48,7 +48,9 @@ class ReleaseGate:
             discarded_indexes = self._mechanism.retain_windows(
                 max(now.start_s, self._earlier_end_s)
             )
-        self._has_time = True
+        elif now.start_s > self._start_s:  # after a pause
+            discarded_indexes = self._mechanism.discard_missed_holds(now.start_s)
+        self._has_time, self._start_s = True, now.start_s
         self._mechanism.time_s = min(now.time_s, self._ledger.reserved_time_s)
         return discarded_indexes
 

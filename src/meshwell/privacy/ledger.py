@@ -90,12 +90,13 @@ class SpendLedger:
         self.wall_s = wall_s
         self._in_flight_round_count += round_count * (self._in_flight is not None)
         self._is_write_due |= self.has_failed and self._in_flight is None
-        if not self.draft.fence_s:
-            is_confirmed = now.is_agreed and now.start_s <= now.time_s
-            latest_s = own_wall_s if is_confirmed else max(own_wall_s, wall_s)
-            self.fence_s = max(1.0, latest_s - uptime_s)
-            if is_confirmed:
-                self.update_draft(fence_s=self.fence_s)
+        if self.draft.fence_s:
+            return
+        if now.is_agreed and now.start_s <= now.time_s:
+            self.fence_s = max(1.0, now.start_s - now.tolerance_s)  # by the later clock
+            self.update_draft(fence_s=self.fence_s)
+        else:
+            self.fence_s = max(1.0, max(own_wall_s, wall_s) - uptime_s)
 
     def reserve_ahead(
         self, schedule_round: int, round_offset: int, now: RoundTime, has_neighbor: bool

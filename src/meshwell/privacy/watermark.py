@@ -15,6 +15,7 @@ class RoundTime(NamedTuple):
     start_s: float  # No earlier process has reached this time.
     is_agreed: bool  # False until the process has read its neighbors' clocks
     is_resumed: bool = False  # in the first agreed round, and after a forward jump of the clocks
+    tolerance_s: float = 0.0  # included in `start_s`
 
 
 class Watermark:
