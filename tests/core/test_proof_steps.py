@@ -1,11 +1,15 @@
 """Fault sequences at the boundaries of the proof in docs/privacy.md."""
 
+import shutil
+
+import numpy as np
 import pytest
 
 from meshwell.features import LabelCode
-from tests.core.test_id_retention import send_report
-from tests.core.test_rollback import lose_disk
-from tests.core.test_sharing import DAY_S, skip_time
+from tests.core.network import Network
+from tests.core.test_id_retention import send_report, set_late_reports
+from tests.core.test_rollback import lose_disk, run_until_published
+from tests.core.test_sharing import DAY_S, remove_fence, skip_time
 from tests.core.test_stored_windows import add_rows, get_mechanism, old_network  # noqa: F401
 
 
@@ -50,3 +54,64 @@ def test_own_clock_does_not_move_the_fence_before_the_start(network, kind, clock
     network.run_rounds(200)
     assert send_report(network, 1, rows.event_times) == (0, 0, 1, 0)
     assert network.send_rows(network.create_rows([2])) == (1, 0, 0, 0)
+
+
+def test_older_data_directory_does_not_lower_the_round_offset(network):
+    copy = network.copy_disk(0)
+    for error_s in (DAY_S, 0):
+        network.wall_errors_s = dict.fromkeys(network.learners, error_s)
+        for slot in range(5):
+            network.kill_learner(slot)
+        for slot in range(5):
+            network.start_learner(slot)
+        network.run_rounds(60)
+    previous_round = network.learners[0].get_snapshot().round
+    assert previous_round > DAY_S
+    network.kill_learner(0)
+    shutil.rmtree(network.directory / "0" / "data")
+    shutil.copytree(copy / "data", network.directory / "0" / "data")
+    network.start_learner(0)
+    assert run_until_published(network).round > previous_round
+
+
+@pytest.mark.parametrize(("has_late_reports", "age_days"), [(False, 9), (True, 62)])
+def test_unfenced_report_without_a_transaction_time_is_fenced_once_its_id_may_have_expired(
+    network, has_late_reports, age_days
+):
+    set_late_reports(network, has_late_reports)
+    assert network.send_rows(network.create_rows([1])) == (1, 0, 0, 0)
+    network.run_rounds(30)
+    skip_time(network, age_days * DAY_S)
+    remove_fence(network, "producer")
+    assert send_report(network, 1, np.full(1, np.nan))[:2] == (0, 0)
+
+
+@pytest.mark.parametrize("clock_error_s", [0, 10 * DAY_S])
+def test_one_row_does_not_extend_the_short_retention_of_others(tmp_path, clock_error_s):
+    receipts = []
+    for has_row in (False, True):
+        network = Network(tmp_path / str(has_row), 5)
+        set_late_reports(network, False)
+        network.wall_errors_s[0] = clock_error_s
+        network.restart_learner(0, has_late_reports=False)
+        if has_row:
+            network.send_rows(network.create_rows([1]))
+        network.wall_errors_s.clear()
+        network.run_rounds(60)
+        set_late_reports(network, True)
+        skip_time(network, 2 * DAY_S)
+        times = network.create_rows([2]).event_times
+        skip_time(network, 30 * DAY_S)
+        receipts.append(send_report(network, 2, times))
+    assert receipts[0] == receipts[1]
+
+
+def test_labelled_row_that_arrives_on_a_fast_clock_still_claims_its_report(network):
+    network.wall_errors_s[0] = 10 * DAY_S
+    network.restart_learner(0, has_late_reports=False)
+    rows = network.create_rows([1], 10 * DAY_S)
+    assert network.send_rows(rows) == (1, 0, 0, 0)
+    network.wall_errors_s.clear()
+    set_late_reports(network, True)
+    skip_time(network, 40 * DAY_S)
+    assert send_report(network, 1, rows.event_times)[:2] == (0, 0)

@@ -138,7 +138,7 @@ class LearnerStore:
         self._ledger.append(encode_record(record))
 
     def detect_disk_loss(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
-        """Mark the ledger as restored if it is empty, or lacks spend that the start marker shows.
+        """Mark the ledger as restored if it is empty, or lacks the marker's spend or round offset.
 
         The marker is a copy of a ledger record outside the data directory. It tells a wipe from a
         first start, so that a wiped learner serves no untrained model. No row's privacy needs it.
@@ -157,6 +157,7 @@ class LearnerStore:
             is_newer = marker.reserved_round > record.reserved_round
             spend = marker.compute_max_mu_squared() if is_newer else marker.mu_squared
             is_lost |= spend > record.mu_squared
+            is_lost |= is_newer and marker.round_offset > record.round_offset
         if is_lost:
             self.mark_restored(settings, wall_s, markers)
         return is_lost

@@ -20,14 +20,14 @@ class IdRetention(msgspec.Struct, array_like=True):
     is_labelled_short: bool = False
     short_until_s: UnixTime = 0.0  # No labelled row with a later time had the short retention.
 
-    def get_retention_s(self, kind: RowKind) -> float:
-        is_short = self.is_labelled_short and kind is RowKind.LABELLED
+    def get_retention_s(self, kind: RowKind, is_clock_ahead: bool = False) -> float:
+        """With `is_clock_ahead`, a row's time may be after the end of the short period."""
+        is_short = self.is_labelled_short and kind is RowKind.LABELLED and not is_clock_ahead
         return SHORT_RETENTION_S if is_short or kind is RowKind.TRANSACTIONS else LONG_RETENTION_S
 
-    def extend_short_period(self, latest_s: float) -> None:
-        """Call with the latest time that a row can have."""
-        if self.is_labelled_short:
-            self.short_until_s = max(self.short_until_s, latest_s)
+    def end_short_period(self, latest_s: float) -> None:
+        """`latest_s` bounds the times of rows with the short retention, and depends on no row."""
+        self.is_labelled_short, self.short_until_s = False, max(self.short_until_s, latest_s)
 
     def find_expired(self, times_s: Float64Array, expiry_limit_s: float) -> NDArray[np.bool_]:
         """Return whether the id of a labelled row or a report with each time may have expired."""

@@ -30,6 +30,7 @@ from meshwell.storage.records import UnixTime
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
+MAX_ARRIVAL_LEAD_S = 3_600  # over the ledger's time, for a labelled row with the short retention
 LABEL_CODES = {
     RowKind.LABELLED: bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD]),
     RowKind.TRANSACTIONS: bytes([LabelCode.TRANSACTION]),
@@ -168,9 +169,11 @@ class RowScheduler:
             times = np.where(is_ahead & (rows.event_times > latest_s), np.nan, new_times).tobytes()
         if is_local_only or kind is RowKind.FRAUD_REPORTS:
             is_too_old = rows.event_times - rows.transaction_times > LONG_RETENTION_S
-            # History is remembered from its arrival, which is after the fence.
-            first_times = np.fmin(rows.event_times, rows.transaction_times).clip(ledger.fence_s)
-            is_too_old |= self._retention.find_expired(first_times, self._expiry_limit_s)
+            # History, and a row with an unknown time, is remembered from the fence or later.
+            first_times = np.minimum(rows.event_times, rows.transaction_times)
+            first_times = np.fmax(first_times, ledger.fence_s)
+            is_expired = self._retention.find_expired(first_times, self._expiry_limit_s)
+            is_too_old |= is_expired & (rows.id_hashes != 0)
             is_excluded = is_too_old | (rows.labels == LabelCode.RETRACTION) | is_local_only
             times = np.where(is_excluded, np.nan, np.frombuffer(times)).tobytes()
         self._pending_limit_s = min(self._pending_limit_s, self._expiry_limit_s)
@@ -190,9 +193,7 @@ class RowScheduler:
         indexes, labels, id_hashes, times, arrival_s, expiry_limit_s = batch
         kind, rules, latest_s = _get_row_kind(labels), self._rules, arrival_s + MAX_FUTURE_S
         position_s = self._watermarks[kind].position_s
-        self._retention.extend_short_period(
-            latest_s
-        )  # exceeds the agreed time only on a fast clock
+        is_clock_ahead = arrival_s > self._ledger.reserved_time_s + MAX_ARRIVAL_LEAD_S
         classes = classify_rows(labels, times, position_s)
         added_flags = classes.translate(rules.added_flags)
         flags = self.ids.add_flags(
@@ -202,7 +203,7 @@ class RowScheduler:
             times,
             stored_values,
             earliest_s=max(arrival_s, expiry_limit_s),  # Clocks may have been ahead together.
-            retention_s=self._retention.get_retention_s(kind),
+            retention_s=self._retention.get_retention_s(kind, is_clock_ahead),
             expiry_limit_s=expiry_limit_s,
         )
         groups = look_up_pairs(rules.groups, classes, flags)
@@ -232,8 +233,8 @@ class RowScheduler:
     def take_due_rows(self, now: RoundTime, is_admitting: bool) -> list[RowArray]:
         """Advance the watermarks, and return the rows that enter the mechanism in this round."""
         if now.is_agreed and self._has_late_reports and self._retention.is_labelled_short:
-            self._retention.extend_short_period(now.time_s + MAX_FUTURE_S + self._tolerance_s)
-            self._retention.is_labelled_short = False
+            arrival_s = max(now.time_s, self._ledger.reserved_time_s) + MAX_ARRIVAL_LEAD_S
+            self._retention.end_short_period(arrival_s + MAX_FUTURE_S)
         due_rows, used_times_s = [], []
         reservations_s = self._ledger.durable.watermarks_s
         for (kind, watermark), reserved_s in zip(
