@@ -61,7 +61,7 @@ def test_repairing_the_clocks_one_by_one_repairs_every_schedule(tmp_path, error_
 def test_start_time_does_not_depend_on_how_late_a_round_runs(lateness_s):
     clock = AgreedClock(0, 0.2, 0, Instant(0, 1_000))
     time = clock.read_time(Instant(3 + lateness_s, 1_003 + lateness_s), 5_015, [1_000])
-    assert time == pytest.approx((1_003, 1_000 + clock.tolerance_s, True, True))
+    assert time == pytest.approx((1_003, 1_000 + clock.tolerance_s, True, True, clock.tolerance_s))
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
@@ -74,7 +74,8 @@ def test_new_ids_count_once_while_the_watermarks_are_ahead(network, label, has_r
     network.wall_errors_s.clear()
     network.run_rounds(80)
     rows = network.create_rows([1], label=label)
-    assert network.send_rows(rows) == (0, 1, 0, 0)
+    is_report = label is LabelCode.FRAUD_REPORT  # Its labelled row's id may have expired.
+    assert network.send_rows(rows) == ((0, 0, 1, 0) if is_report else (0, 1, 0, 0))
     if has_restart:
         network.restart_learner(0)
     assert network.send_rows(rows) == (0, 0, 0, 1)
