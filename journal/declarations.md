@@ -77,3 +77,21 @@ its own next limit.
 | Fields of over 64 values keep their prior with few fields (chosen) | 0.42; 0.36 with the lower unit | None: it changes nothing there |
 
 A floor on variances mutes honest campaigns just as a false variance does. The prior acts at the cold start only.
+
+## Result
+
+In the simulator, with 64 members and seed 0, when slot 0 attacks:
+
+| Declaration of 100 times the median | Attack | Cost after 600 rounds | After 3,000 |
+| --- | --- | --- | --- |
+| None | `oscillate` | 0.019 | |
+| An honest member | `oscillate` | 0.000, against the run without that declaration | |
+| The attacker | `oscillate` | 0.034 | 0.015 |
+| The attacker | `oscillate-merchant` | 0.024 | 0.014 |
+| The attacker | `underconfident` | 0.045 | -0.003 |
+| The attacker | `masks`; `adaptive-split` | -0.012; not run | Not run; 0.014 |
+
+Without attackers (shared), 64 standard members lost 0.004 in the mean of four runs. With 600 members, `uneven`
+changed by -0.003, +0.005 and -0.010 on seeds 0, 3 and 4, the last a mean of -0.025 and +0.005. Limits on the
+*mean* of a link's curvatures and variances, not their mean square, might separate a large honest member's
+sparse flows from a broad lie. They were not built.
