@@ -95,6 +95,17 @@ def test_learner_that_missed_part_of_the_alliance_adopts_from_a_minority(
     assert member.weight == (-1 if is_adopted else OWN_WEIGHT)
 
 
+def test_rejoining_learner_keeps_a_small_lead_until_the_others_have_caught_up():
+    member = Member()
+    member.exchange.advance_rounds(30, ())
+    member.exchange.start_cycle(member.cycle, MEMBER_COUNT)
+    member.answer_request({})
+    for ratio, expected in ((0.98, OWN_WEIGHT), (1, -1)):
+        for _ in range(3):
+            member.run_cycle([(-1, ratio)] * 6, gain=0)
+        assert member.weight == expected
+
+
 def test_learner_that_is_behind_neither_votes_nor_answers():
     member = Member()
     member.run_cycle(list_neighbors(4), answers=False)

@@ -45,8 +45,9 @@ class Information:
     def __init__(self, record: bytes = b"", is_trained: bool = False) -> None:
         """`record` is empty or from `encode_record`. Raises ValueError if it is malformed."""
         self._cycle: float = math.inf  # of `_values`. Nothing decays before it.
-        # The total, the part that this learner gathered itself, and its estimate of what it missed.
-        self._values = np.zeros((3, 3))
+        # The total, the part that this learner gathered itself, its estimate of what it missed,
+        # and the total with which it last joined.
+        self._values = np.zeros((4, 3))
         if record:
             if len(record) != _RECORD.size:
                 raise ValueError(f"information has {len(record)} bytes, expected {_RECORD.size}")
@@ -76,7 +77,7 @@ class Information:
         self._present_cycle, self._present = cycle, self._values * retentions
         residuals = np.minimum(self._values[:2, 0], RESIDUAL_INFORMATION)
         self._present[:2, 0] = np.maximum(self._present[:2, 0], residuals)
-        self.total, self.gathered, self._missed = self._present
+        self.total, self.gathered, self._missed, self.at_join = self._present
         # The mean gain since genesis stands for that of a cycle which the learner did not see.
         age_share = 1 - 0.5 ** (max(1.0, min(cycle, self._cycle)) / longest)
         self._mean_gain = self._values.item(0) * math.log(2) / (longest * age_share)
@@ -93,6 +94,10 @@ class Information:
         self._missed[:] = np.maximum(self._missed - np.maximum(total - self.total, 0), 0)
         self.total[:] = total
         self._commit_values()
+
+    def record_join(self) -> None:
+        self.at_join[:] = self.total
+        self._values[3] = self._values[0]
 
     def _commit_values(self) -> None:
         self._cycle, self._values = self._present_cycle, self._present.copy()

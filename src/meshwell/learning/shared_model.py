@@ -247,6 +247,8 @@ class SharedModel:
         self.rule.planner.end_cycle()
         if windows is not None and not self._exchange.is_ahead_of_majority:
             self._apply_sums(windows)
+        elif windows is not None:
+            self._information.add_gain(0, is_alliance_split=False)
         if abs(self.rule.updater.common_errors.last_excess) > MAX_IGNORED_COMMON_EXCESS:
             self._contribution.reset_reporting()  # The error is not this member's.
         self.rule.plan_cycle(next_cycle)

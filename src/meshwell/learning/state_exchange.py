@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
-from meshwell.learning.information import Information, is_ahead
+from meshwell.learning.information import CLEAR_MARGIN, Information, is_ahead
 from meshwell.learning.payload import INFORMATION_BYTES, decode_information, encode_information
 from meshwell.learning.state import SharedState, StatePart
 
@@ -134,10 +134,18 @@ class StateExchange:
     def _split_votes(
         self, votes: Mapping[int, Vote], slots: Sequence[int]
     ) -> tuple[list[Vote], list[Vote]]:
-        """Return the votes of `slots` that count, and those with clearly less information."""
+        """Return the votes of `slots` that count, and those with less information.
+
+        Votes lag by a cycle's gain, so a lead must be clear, unless the learner joined with it.
+        """
+        information = self._information
+        floor = (information.at_join[0] - CLEAR_MARGIN) * (self._recovery_cycle_count > 0)
         groups: tuple[list[Vote], list[Vote]] = [], []
         for vote in filter(None, map(votes.get, slots)):
-            groups[is_ahead(self._information.total, vote.information)].append(vote)
+            is_refused = vote.information[0] < floor or is_ahead(
+                information.total, vote.information
+            )
+            groups[bool(is_refused)].append(vote)
         return groups
 
     def _select_leading_votes(self, votes: Sequence[Vote], neighbor_count: int) -> list[Vote]:
@@ -155,7 +163,11 @@ class StateExchange:
     def _undo_unconfirmed_adoption(self, refused: Sequence[Vote], neighbor_count: int) -> None:
         """Follow a lasting majority if it has all the information that the learner gathered."""
         information = self._information
-        count = sum(not is_ahead(information.gathered, vote.information) for vote in refused)
+        count = sum(
+            is_ahead(information.total, vote.information)
+            and not is_ahead(information.gathered, vote.information)
+            for vote in refused
+        )
         is_outvoted = 2 * count > neighbor_count
         self._unconfirmed_cycle_count = (self._unconfirmed_cycle_count + 1) * is_outvoted
         if self._unconfirmed_cycle_count >= UNDO_TIMEOUT_CYCLES:
@@ -175,6 +187,8 @@ class StateExchange:
 
     def _merge_full_states(self, slots: Sequence[int], listener_slots: Sequence[int]) -> bool:
         self._waiting_round_count += 1
+        if self.is_joining:
+            self._information.record_join()
         votes, refused_votes = self._split_votes(self._full_states, slots)
         leading_votes = self._select_leading_votes(votes, len(slots))
         answer_count = len(votes) + len(refused_votes)
