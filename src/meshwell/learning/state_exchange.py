@@ -27,7 +27,7 @@ DISAGREEMENT_COUNT, DISAGREEMENT_LOGITS = 24, 0.08
 MIN_REQUEST_INTERVAL_CYCLES = 8
 # For this long after its own or other members' return, a learner may adopt from a minority.
 RECOVERY_CYCLE_COUNT = 24
-RECOVERY_REQUEST_INTERVAL_CYCLES = 3
+RECOVERY_DISAGREEMENT_LOGITS, RECOVERY_REQUEST_INTERVAL_CYCLES = 0.01, 3
 SETTLING_CYCLE_COUNT = 5  # at its start, in which the volume of rows still changes
 FIRST_RECOVERY_CYCLE = 4  # Before it, nobody can have missed anything.
 UNDO_TIMEOUT_CYCLES = 12  # in which most neighbors do not follow an adoption
@@ -121,10 +121,10 @@ class StateExchange:
             self.is_behind = self.needs_state = True
         elif 2 * len(votes) > len(neighbor_slots):
             changes = self._merge_votes(votes, has_vote or len(votes) < ADOPTION_QUORUM)
-            moved_count = np.count_nonzero(np.abs(changes) > DISAGREEMENT_LOGITS)
-            interval = MIN_REQUEST_INTERVAL_CYCLES
+            logits, interval = DISAGREEMENT_LOGITS, MIN_REQUEST_INTERVAL_CYCLES
             if self._recovery_cycle_count:
-                interval = RECOVERY_REQUEST_INTERVAL_CYCLES
+                logits, interval = RECOVERY_DISAGREEMENT_LOGITS, RECOVERY_REQUEST_INTERVAL_CYCLES
+            moved_count = np.count_nonzero(np.abs(changes) > logits)
             if moved_count >= DISAGREEMENT_COUNT and self._cycles_since_request >= interval:
                 self.needs_state = True
 
