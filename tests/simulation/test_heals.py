@@ -1,0 +1,33 @@
+"""Partitions of any shape agree within 150 rounds, also when no row follows the heal."""
+
+import pytest
+
+from meshwell.testbed.faults import ProducerStall, create_partition
+from meshwell.testbed.simulation import SimulationSettings, run_simulation
+
+SLOTS = list(range(12))
+HEAL_ROUND = 200
+
+
+@pytest.mark.parametrize(
+    ("sides", "idle_slots"),
+    [
+        ([SLOTS[:6], SLOTS[6:]], []),
+        ([SLOTS[:2], SLOTS[2:]], SLOTS[2:]),
+        ([SLOTS[:3], *([slot] for slot in SLOTS[3:])], []),
+    ],
+    ids=["halves", "busy-minority", "singles"],
+)
+def test_sides_agree_after_a_heal_with_idle_feeds(sides, idle_slots):
+    faults = [
+        *create_partition(sides, 20, HEAL_ROUND - 20),
+        ProducerStall(members=idle_slots, start_round=20),
+        ProducerStall(members=SLOTS, start_round=HEAL_ROUND - 10),
+    ]
+    settings = SimulationSettings(12, 1, workload_name="small-dense", max_recovery_rounds=150)
+    result = run_simulation(settings, faults=faults)
+    first, last = result.recovery_samples[0], result.recovery_samples[-1]
+    assert first.disagreement_max > 0.1
+    assert last.round_count == 150
+    assert last.disagreement_max < min(0.1, first.disagreement_max / 2)
+    assert [item for item in result.violations if item.promise == "P5"] == []
