@@ -39,7 +39,8 @@ rounds), because most weights are sent rarely.
 | 0.02 | 0.200, 0.077, 0.055 | 18,144 |
 | Any amount | 0.200, 0.038, 0.021 | 24,392 |
 
-The threshold is 0.01.
+The threshold is 0.01. With 600 members, disagreement then falls from 0.143 to 0.064 in 150 rounds,
+against 0.152 to 0.116 with 0.08.
 
 ## The rows of an isolated learner
 
