@@ -65,12 +65,13 @@ def test_inverted_labels_at_one_of_three_members_cost_only_its_rows():
 
 
 @pytest.mark.parametrize("factor", [0.01, 100])
-def test_wrong_base_rate_is_learned_in_150_rounds_and_recovered_from_in_500_more(factor):
+def test_wrong_base_rate_is_recovered_from_within_500_rounds(factor):
     workload = StandardWorkload(8, SEED)
     workload.declared_base_rate *= factor
-    shares, _ = run_alliance(workload, [150, 650])
+    shares, _ = run_alliance(workload, [150, 500, 650])
     assert shares[0].min() > MIN_SHARE
-    assert shares[1].min() > 0.8 * compute_undisturbed_share(8, 650)
+    assert shares[1].min() > 0.75 * compute_undisturbed_share(8, 500)
+    assert shares[2].min() > 0.8 * compute_undisturbed_share(8, 650)
 
 
 @pytest.mark.parametrize("label_delay_s", [2, 20, 200])

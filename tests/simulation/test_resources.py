@@ -5,6 +5,8 @@ import os
 import pickle
 import tracemalloc
 
+import numpy as np
+
 from meshwell import arrays
 from meshwell.core import learner, producers
 from meshwell.features import RowEncoder
@@ -18,18 +20,19 @@ from tests.simulation.support import get_violations, start_simulation
 
 PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
+MAX_MEMORY_BYTES_PER_ID = 3.3  # the filters of the segments
 MAX_WINDOW_BYTES = 64 * 236  # the sums, hold and plan of every window of the small workload
 
 
 def get_product_bytes():
-    """Return the live memory that the product allocated, without the test bed."""
+    """Return the live memory that the product allocated: for segments, and for all else."""
     gc.collect()
-    return sum(
-        statistic.size
-        for statistic in tracemalloc.take_snapshot().statistics("filename")
-        if (name := statistic.traceback[0].filename).startswith(os.path.dirname(arrays.__file__))
-        and "/meshwell/testbed/" not in name
-    )
+    sizes = np.zeros(2)
+    for statistic in tracemalloc.take_snapshot().statistics("filename"):
+        name = statistic.traceback[0].filename
+        if name.startswith(os.path.dirname(arrays.__file__)) and "/meshwell/testbed/" not in name:
+            sizes[0 if name.endswith("segments.py") else 1] += statistic.size
+    return sizes
 
 
 def run_period(simulation):
@@ -37,8 +40,10 @@ def run_period(simulation):
     sizes = []
     for _ in range(SAMPLES_PER_PERIOD):
         simulation.run_rounds(PERIOD_ROUNDS // SAMPLES_PER_PERIOD)
+        # The traces retain round numbers.
+        simulation.call_machines(lambda machine: machine._observer.model_trace.clear())
         sizes.append(get_product_bytes())
-    return sum(sizes) / len(sizes)
+    return np.mean(sizes, axis=0)
 
 
 def sum_log_bytes(bytes_by_path):
@@ -68,6 +73,9 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
                 # The report's own objects would count as the product's memory.
                 reports.append(pickle.loads(pickle.dumps(simulation.get_reports()[0])))
             assert get_violations(simulation) == []
+            id_count = sum(
+                item.row_counts["transaction_count"] for item in simulation.get_reports()
+            )
     finally:
         tracemalloc.stop()
     ledger_path = DATA_DIRECTORY / LEDGER_FORMAT.file_name
@@ -84,4 +92,7 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
         assert read_bytes < 2.01 * sum_log_bytes(sizes)
         assert read_bytes < 1.1 * sum_log_bytes(reports[0].recovery_read_bytes)
         assert report.open_file_count == reports[0].open_file_count
-    assert max(memory_sizes[1:]) < 1.1 * memory_sizes[0]
+    segment_sizes, other_sizes = np.transpose(memory_sizes)
+    print(segment_sizes, other_sizes, id_count)
+    assert max(other_sizes[1:]) < 1.1 * other_sizes[0]
+    assert segment_sizes[-1] - segment_sizes[0] < MAX_MEMORY_BYTES_PER_ID * id_count

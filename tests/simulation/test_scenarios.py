@@ -83,13 +83,14 @@ def test_result_depends_on_the_seed_and_not_on_the_worker_count():
 def test_failure_prints_a_command_that_replays_it(monkeypatch):
     publish_snapshot = SnapshotPublisher.publish_snapshot
 
-    def wrap_round(publisher, snapshot, update_count):
-        publish_snapshot(publisher, snapshot._replace(round=snapshot.round % 40), update_count)
+    def wrap_round(publisher, round_number, *arguments):
+        publish_snapshot(publisher, round_number % 40, *arguments)
 
     monkeypatch.setattr(SnapshotPublisher, "publish_snapshot", wrap_round)
     first = CliRunner().invoke(root_command, [*SMALL_RUN, "--rounds", "60", "--seed", "17"])
     assert first.exit_code == 1
     assert "seed 17 failed" in first.stderr
+    assert "the snapshot round fell" in first.stderr
     assert json.loads(first.stdout)["violations"] > 0
 
     arguments = shlex.split(first.stderr.partition("replay: meshwell ")[2])

@@ -55,7 +55,7 @@ def test_noise_costs_almost_nothing_with_nothing_to_learn(epsilon, fraud_rate, r
         models = [prior + factor * (snapshots - prior) for factor in (scale, -scale)]
         return np.mean([compute_true_shares(workload, rounds, item) for item in models], 0).min()
 
-    assert compute_worst_share(1) > -MAX_LOSS_SHARE > compute_worst_share(1_000)
+    assert compute_worst_share(1) > -MAX_LOSS_SHARE > compute_worst_share(100)
     assert compute_true_shares(workload, rounds, snapshots).min() > -5 * MAX_LOSS_SHARE
 
 
