@@ -21,6 +21,7 @@ from tests.simulation.support import get_violations, start_simulation
 PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
 MAX_MEMORY_BYTES_PER_ID = 3.3  # the filters of the segments
+MAX_MEMORY_BYTES_PER_SEGMENT = 3_000  # a block of padding, and its objects
 MAX_WINDOW_BYTES = 64 * 236  # the sums, hold and plan of every window of the small workload
 
 
@@ -31,7 +32,7 @@ def get_product_bytes():
     for statistic in tracemalloc.take_snapshot().statistics("filename"):
         name = statistic.traceback[0].filename
         if name.startswith(os.path.dirname(arrays.__file__)) and "/meshwell/testbed/" not in name:
-            sizes[0 if name.endswith("segments.py") else 1] += statistic.size
+            sizes[0 if name.endswith(("segments.py", "key_store.py")) else 1] += statistic.size
     return sizes
 
 
@@ -73,9 +74,7 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
                 # The report's own objects would count as the product's memory.
                 reports.append(pickle.loads(pickle.dumps(simulation.get_reports()[0])))
             assert get_violations(simulation) == []
-            id_count = sum(
-                item.row_counts["transaction_count"] for item in simulation.get_reports()
-            )
+            final_reports = simulation.get_reports()
     finally:
         tracemalloc.stop()
     ledger_path = DATA_DIRECTORY / LEDGER_FORMAT.file_name
@@ -92,7 +91,13 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
         assert read_bytes < 2.01 * sum_log_bytes(sizes)
         assert read_bytes < 1.1 * sum_log_bytes(reports[0].recovery_read_bytes)
         assert report.open_file_count == reports[0].open_file_count
+    id_count = sum(report.row_counts["transaction_count"] for report in final_reports)
+    segment_count = sum(
+        path.match("segment-*") for item in final_reports for path in item.file_sizes
+    )
     segment_sizes, other_sizes = np.transpose(memory_sizes)
-    print(segment_sizes, other_sizes, id_count)
     assert max(other_sizes[1:]) < 1.1 * other_sizes[0]
-    assert segment_sizes[-1] - segment_sizes[0] < MAX_MEMORY_BYTES_PER_ID * id_count
+    assert (
+        segment_sizes[-1]
+        < MAX_MEMORY_BYTES_PER_ID * id_count + MAX_MEMORY_BYTES_PER_SEGMENT * segment_count
+    )

@@ -239,7 +239,8 @@ class _IngestCheck:
             case records.RowsLearned() if self._learned is not None:
                 count = self._learned[0] + entry.row_count
                 self._learned = count, self._learned[1] + entry.checksum
-                if self._checksums_by_count.setdefault(count, self._learned[1]) != self._learned[1]:
+                checksum = self._checksums_by_count.setdefault(count, self._learned[1])
+                if checksum != self._learned[1] and not self._count_unrecognizable_rows():
                     yield f"the local model's first {count} rows differ after a restart"
             case records.BatchAcknowledged():
                 if entry.sequence >= self._acknowledged_counts[entry.producer]:
@@ -278,6 +279,9 @@ class _IngestCheck:
                 self._checksums_by_count.clear()
                 self._unstored = None
 
+    def _count_unrecognizable_rows(self) -> int:
+        return self._resent_row_count * self._has_damaged_ids
+
     def _count_acknowledged_rows(self) -> int:
         counts = self._acknowledged_counts.items()
         return sum(self._new_row_counts[producer][count] for producer, count in counts)
@@ -287,7 +291,7 @@ class _IngestCheck:
             yield from self._check_count("the local model's", self._learned[0], minimum)
 
     def _check_count(self, owner: str, count: int, minimum: int) -> Iterator[str]:
-        maximum = self._max_distinct_count + self._resent_row_count * self._has_damaged_ids
+        maximum = self._max_distinct_count + self._count_unrecognizable_rows()
         if not minimum <= count <= maximum:
             yield f"{owner} row count is {count}, with {minimum} acknowledged and {maximum} sent"
 
