@@ -11,7 +11,7 @@ so there was nothing to lose.
 | --- | --- |
 | An exact return, if the last step moved a logit by 0.005 | The old rule. It misses a gradual return. |
 | An exact return from any distance | False alarms: merges round a weight back and forth by one step of 1/2048. Up to 0.001 is now ignored. |
-| A return to within a quarter of the farthest distance, from 0.1 RMS on | Kept. It needs no labels, so it also runs on real processes. |
+| A return to within a quarter of the farthest distance, from 0.1 RMS on | Kept. It needs no labels, so it also runs on real processes. Half of the probes must have moved: in one run all members learned 0.27 on one weight, and unlearned it in the next cycle. |
 | A fall of the gain share on a holdout | Kept for the small workloads. It also sees the intercept, and a state that was never served. |
 | The same, below zero | Dropped. An untrained member at -0.19 has a bad first step, but has lost nothing. |
 

@@ -241,7 +241,7 @@ def test_restart_returns_to_the_checkpointed_snapshot(expect_violation):
 
 
 def run_dense_workload(*scripted_faults):
-    settings = SimulationSettings(4, 260, workload_name="small-dense", max_recovery_rounds=60)
+    settings = SimulationSettings(4, 350, workload_name="small-dense", max_recovery_rounds=60)
     return [item.message for item in run_simulation(settings, faults=scripted_faults).violations]
 
 
@@ -253,7 +253,7 @@ def test_snapshots_that_fade_to_the_prior(monkeypatch, factor, message):
 
     def fade_weights(publisher, round_number, parameters, update_count, *arguments):
         parameters = parameters.copy()
-        parameters[1:] *= factor ** max(0, round_number - 160)
+        parameters[1:] *= factor ** max(0, round_number - 250)
         publish_snapshot(publisher, round_number, parameters, round_number, *arguments)
 
     monkeypatch.setattr(SnapshotPublisher, "publish_snapshot", fade_weights)
@@ -363,5 +363,7 @@ def test_snapshots_that_stay_apart_after_a_heal(monkeypatch, defect):
         monkeypatch.setattr(Learner, "get_snapshot", shift_one_member)
     else:
         monkeypatch.setattr(SharedModel, "receive_payload", lambda *_: None)
-    settings = SimulationSettings(4, 30, 0, "small", faults="partition-half", fault_round_count=10)
+    settings = SimulationSettings(
+        4, 30, 0, "small-dense", faults="partition-half", fault_round_count=10
+    )
     assert any("not met" in violation.message for violation in run_simulation(settings).violations)

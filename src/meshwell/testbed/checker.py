@@ -27,8 +27,9 @@ SNAPSHOT_HISTORY_LENGTH = 1_000
 # Distances are RMS differences of the probes' logits, less their mean. Content goes back if it
 # returns to within this ratio of the farthest distance that it had from an earlier snapshot.
 MAX_RETURN_RATIO = 0.25
-# Nearer than this, it has moved in a few weights only, and noise can return it inexactly.
-MIN_RETURN_DISTANCE = 0.1
+# Learning can undo a short move, or a move of one or two weights, but only inexactly. A move counts
+# from this distance on, if half of the probes take part in it by the second number of logits.
+MIN_RETURN_DISTANCE, MIN_MEDIAN_RETURN_LOGITS = 0.1, 0.01
 # The intercept alone may return exactly, to a value at which the update rule clamps it.
 # States are exchanged in steps of 1/2048, so a merge may round a logit back by two of them.
 MIN_EXACT_RETURN_LOGITS = 0.001
@@ -326,11 +327,15 @@ class ContentHistory:
         is_return = distances < MAX_RETURN_RATIO * max_distances
         for index in sorted(np.flatnonzero(is_return), key=lambda item: -max_distances[item]):
             old, changes = self._snapshots[index], points[index:] - points[index]
-            if max_distances[index] > MIN_RETURN_DISTANCE or (
-                old.logits == snapshot.logits
-                and np.abs(changes).max() * math.sqrt(len(point)) > MIN_EXACT_RETURN_LOGITS
-            ):
-                offset = int(np.linalg.norm(changes, axis=1).argmax())
+            offset = int(np.linalg.norm(changes, axis=1).argmax())
+            logits = changes[offset] * math.sqrt(len(point))
+            if old.logits == snapshot.logits:
+                is_rollback = np.abs(logits).max() > MIN_EXACT_RETURN_LOGITS
+            else:
+                is_rollback = max_distances[index] > MIN_RETURN_DISTANCE and (
+                    np.median(np.abs(logits - np.median(logits))) > MIN_MEDIAN_RETURN_LOGITS
+                )
+            if is_rollback:
                 result = ContentReturn(old, self._snapshots[index + offset])
                 break
         kept = slice(-SNAPSHOT_HISTORY_LENGTH, None)
