@@ -63,7 +63,8 @@ def check_liveness(
             confirmed_round = timeline.find_confirmed_round(slot)
             if confirmed_round and round_index < confirmed_round + MAX_SHARING_AGE_ROUNDS:
                 return
-        if any(slot in f.members and f.is_truncation for f in select_faults(faults, SegmentDamage)):
+        damages = select_faults(faults, SegmentDamage)
+        if status.lost_id_share and any(slot in f.members and f.is_truncation for f in damages):
             return  # Any id may be among the lost ones, and could return with another time.
         delay_s = max(status.share_delay_s.values())
         if any(  # After a raised delay, sharing waits for the watermark.
