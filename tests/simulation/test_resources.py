@@ -21,7 +21,7 @@ from tests.simulation.support import get_violations, start_simulation
 PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
 MAX_MEMORY_BYTES_PER_ID = 3.3  # the filters of the segments
-MAX_MEMORY_BYTES_PER_SEGMENT = 3_000  # a block of padding, and its objects
+MAX_MEMORY_BYTES_PER_SEGMENT = 4_500  # 2.1 kB of padding, and as much in objects
 MAX_WINDOW_BYTES = 64 * 236  # the sums, hold and plan of every window of the small workload
 
 

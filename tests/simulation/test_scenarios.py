@@ -37,7 +37,7 @@ def test_named_fault_breaks_no_promise(name):
     assert check_liveness(simulation.settings, faults, reports, 230) == []
 
 
-@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 11])
+@pytest.mark.parametrize("seed", range(12))
 def test_random_faults_break_no_promise(seed):
     assert random_seeds.run_seed(seed).violations == []
 
