@@ -3,8 +3,15 @@
 import numpy as np
 import pytest
 
-from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
+from meshwell.native._rows import (
+    classify_rows,
+    count_outcomes,
+    look_up_pairs,
+    mask_times,
+    pack_rows,
+)
 from meshwell.privacy.row_buffer import create_row_dtype
+from meshwell.privacy.row_counts import ROW_OUTCOMES, encode_fenced_time
 
 TIMES = [np.nan, -np.inf, 0.5, 1.0, 1.5, 2.0, 2.5, np.inf]
 
@@ -32,11 +39,35 @@ def test_kernels_equal_numpy(row_count):
     assert pack_rows(times, ids, indexes, labels, 3, groups, 2) == rows[groups == 2].tobytes()
 
 
+def test_outcome_counts_equal_a_plain_count():
+    rng = np.random.default_rng(0)
+    times, start_times = rng.choice(TIMES, (2, 2_000))
+    ids, groups = rng.integers(3, size=2_000, dtype="u8"), rng.integers(4, size=2_000, dtype="u1")
+    conditions = {
+        "old_transaction": rng.random(2_000) < 0.1,
+        "local_only": rng.random(2_000) < 0.1,
+        "no_time": np.isnan(times) | np.isnan(start_times),
+        "no_id": ids == 0,
+        "future_time": times > 2,
+        "before_fence": (times <= 1) | (start_times <= 1),
+    }
+    causes = np.select(list(conditions.values()), list(conditions), "lost_id")
+    share_times = np.frombuffer(mask_times(times, start_times, ids, 1, 2)[0]).copy()
+    for cause in ("old_transaction", "local_only"):
+        share_times[causes == cause] = encode_fenced_time(cause)
+    group_names = np.array(["scheduled", "late", "fenced", "duplicate"])[groups]
+    outcomes = np.where((groups == 2) | (causes == "local_only"), causes, group_names).tolist()
+    expected_counts = tuple(map(outcomes.count, ROW_OUTCOMES))
+    assert all(expected_counts)
+    assert count_outcomes(groups, share_times) == (expected_counts, 1.5)
+
+
 @pytest.mark.parametrize(
     ("kernel", "arguments"),
     [
         (mask_times, [bytes(8), bytes(8), bytes(8), 0, 0]),
         (classify_rows, [bytes(1), bytes(8), 0]),
+        (count_outcomes, [bytes(1), bytes(8)]),
         (look_up_pairs, [bytes(256), bytes(1), bytes(1)]),
         (pack_rows, [bytes(8), bytes(8), bytes(6), bytes(1), 3, bytes(1), 0]),
     ],

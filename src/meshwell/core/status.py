@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from meshwell.privacy import SharingCounts
+from meshwell.privacy import RecentRows, SharingCounts
 
 
 class LearnerState(StrEnum):
@@ -24,7 +24,7 @@ class PauseReason(StrEnum):
     NOT_ACTIVE = "not_active"  # `state` has the cause
     SETTINGS_UNREADABLE = "settings_unreadable"
     LEDGER_BEHIND = "ledger_behind"  # ledger writes are too slow to reserve the present time
-    CLOCK_DISAGREES = "clock_disagrees"  # with the median of the neighbors' clocks
+    CLOCK_DISAGREES = "clock_disagrees"  # at the start; the difference is being waited out
     CLOCK_BEHIND_LEDGER = "clock_behind_ledger"  # after a restart or a raised delay
 
 
@@ -84,9 +84,11 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     duplicate_row_count: int = 0
     shared_row_count: int = 0
     skipped_row_count: int = 0
-    waiting_row_count: int = 0  # in the buffer now, including those of earlier processes
+    waiting_row_count: int = 0  # yet to be shared or skipped, including earlier processes' rows
     row_counts: dict[str, SharingCounts] = {}  # by kind
-    max_lateness_s: dict[str, float] = {}  # behind the watermark, by kind
+    fenced_counts: dict[str, dict[str, int]] = {}  # by kind and by `RowOutcome`
+    recent_rows: dict[str, RecentRows] = {}  # by kind
+    max_lateness_s: dict[str, float] = {}  # of `recent_rows`
     report_silence_s: float = 0.0  # since a fraud report was last scheduled, or since the fence
     share_delay_s: dict[str, float] = {}  # by kind
     pause_reason: PauseReason | None = None  # why rows that fall due now are not shared

@@ -1,6 +1,7 @@
 """Collects a learner's status from its parts."""
 
 import math
+from copy import copy
 
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.peers import Peers
@@ -21,11 +22,14 @@ def create_status(
     fenced_producers: list[str],
     is_batch_log_failing: bool,
 ) -> LearnerStatus:
-    losses, counts, draft = (
-        logged.local_model.get_losses(),
-        logged.scheduler.get_counts(),
-        ledger.draft,
-    )
+    losses, draft = logged.local_model.get_losses(), ledger.draft
+    counters = logged.scheduler.get_counters()
+    counts = {kind: copy(counter.totals) for kind, counter in counters.items()}
+    share_delays_s = dict(zip(counters, draft.share_delays_s, strict=True))
+    recent_rows = {
+        kind: counter.get_recent_rows(ledger.wall_s, share_delays_s[kind])
+        for kind, counter in counters.items()
+    }
     return LearnerStatus(
         member_id=logged.identity.member_id,
         state=state,
@@ -64,10 +68,12 @@ def create_status(
         skipped_row_count=sum(item.skipped for item in counts.values()),
         waiting_row_count=logged.scheduler.count_waiting_rows(),
         row_counts=counts,
-        max_lateness_s={kind: logged.scheduler.max_lateness_s[kind] for kind in counts},
+        fenced_counts={kind: dict(counter.fenced_totals) for kind, counter in counters.items()},
+        recent_rows=recent_rows,
+        max_lateness_s={kind: rows.max_lateness_s for kind, rows in recent_rows.items()},
         report_silence_s=max(
             0.0, ledger.wall_s - max(logged.scheduler.last_report_s, ledger.fence_s)
         ),
-        share_delay_s=dict(zip(counts, draft.share_delays_s, strict=True)),
+        share_delay_s=share_delays_s,
         pause_reason=pause_reason,
     )

@@ -1,6 +1,11 @@
 /* Elementwise operations on the columns of a batch. See _rows.pyi. */
 #include "native.h"
 
+/* As in `RowOutcome` and `RowGroup`. */
+enum { NO_TIME, NO_ID, BEFORE_FENCE, FUTURE_TIME, OLD_TRANSACTION, LOCAL_ONLY, LOST_ID,
+       SCHEDULED, LATE, DUPLICATE, OUTCOME_COUNT };
+enum { GROUP_SCHEDULED, GROUP_LATE, GROUP_FENCED, GROUP_DUPLICATE };
+
 static PyObject *mask_times(PyObject *self, PyObject *args) {
     BUFFER(times); BUFFER(start_times); BUFFER(ids);
     double after, until;
@@ -14,8 +19,13 @@ static PyObject *mask_times(PyObject *self, PyObject *args) {
     Py_ssize_t masked_count = 0;
     for (Py_ssize_t i = 0; i < COUNT(times, double); i++) {
         int is_kept = id[i] && after < start[i] && after < time[i] && time[i] <= until;
-        output[i] = is_kept ? time[i] : NAN;
-        masked_count += !is_kept;
+        output[i] = time[i];
+        if (is_kept) continue;
+        int cause = isnan(time[i]) || isnan(start[i]) ? NO_TIME
+                    : !id[i] ? NO_ID : time[i] > until ? FUTURE_TIME : BEFORE_FENCE;
+        uint64_t nan_bits = UINT64_C(0x7FF8) << 48 | cause;
+        memcpy(output + i, &nan_bits, sizeof nan_bits);
+        masked_count++;
     }
     return Py_BuildValue("Nn", result, masked_count);
 }
@@ -45,6 +55,26 @@ static PyObject *look_up_pairs(PyObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *count_outcomes(PyObject *self, PyObject *args) {
+    BUFFER(groups); BUFFER(times);
+    if (!PyArg_ParseTuple(args, "y*y*", &groups, &times)) return NULL;
+    REQUIRE(COUNT(times, double) == groups.len);
+    const uint8_t *group = groups.buf;
+    const double *time = times.buf;
+    Py_ssize_t counts[OUTCOME_COUNT] = {0};
+    double earliest = INFINITY;
+    for (Py_ssize_t i = 0; i < groups.len; i++) {
+        uint8_t payload = ((const uint8_t *)times.buf)[8 * i];
+        int cause = isnan(time[i]) && payload < LOST_ID ? payload : LOST_ID;
+        if (group[i] == GROUP_LATE && time[i] < earliest) earliest = time[i];
+        counts[group[i] == GROUP_FENCED || cause == LOCAL_ONLY ? cause
+               : group[i] == GROUP_SCHEDULED ? SCHEDULED
+               : group[i] == GROUP_LATE ? LATE : DUPLICATE]++;
+    }
+    return Py_BuildValue("(nnnnnnnnnn)d", counts[0], counts[1], counts[2], counts[3], counts[4],
+                         counts[5], counts[6], counts[7], counts[8], counts[9], earliest);
+}
+
 static PyObject *pack_rows(PyObject *self, PyObject *args) {
     BUFFER(times); BUFFER(ids); BUFFER(indexes); BUFFER(labels); BUFFER(groups);
     Py_ssize_t field_count, count = 0;
@@ -71,4 +101,5 @@ static PyObject *pack_rows(PyObject *self, PyObject *args) {
     return result;
 }
 
-DEFINE_MODULE(_rows, METHOD(mask_times), METHOD(classify_rows), METHOD(look_up_pairs), METHOD(pack_rows))
+DEFINE_MODULE(_rows, METHOD(mask_times), METHOD(classify_rows), METHOD(look_up_pairs),
+              METHOD(count_outcomes), METHOD(pack_rows))

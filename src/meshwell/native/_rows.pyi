@@ -3,7 +3,7 @@
 def mask_times(
     times: bytes, start_times: bytes, ids: bytes, after: float, until: float, /
 ) -> tuple[bytes, int]:
-    """Return `times` with NaN for the masked rows, and the number of those.
+    """Return `times` with a NaN for each masked row (see `encode_fenced_time`), and their number.
 
     A row is kept if its id is not 0, `after < start_time` and `after < time <= until`.
     """
@@ -13,6 +13,9 @@ def classify_rows(labels: bytes, times: bytes, limit: float, /) -> bytes:
 
 def look_up_pairs(table: bytes, rows: bytes, columns: bytes, /) -> bytes:
     """Return `table[256 * row + column]` for each pair."""
+
+def count_outcomes(groups: bytes, times: bytes, /) -> tuple[tuple[int, ...], float]:
+    """Return the row count of each `RowOutcome`, and the earliest late time, or infinity."""
 
 def pack_rows(
     times: bytes,

@@ -25,7 +25,8 @@ from meshwell.privacy.mechanism import (
     WindowSource,
 )
 from meshwell.privacy.random_source import RandomSource, SystemRandomSource, draw_integer
-from meshwell.privacy.scheduler import RowScheduler, SchedulerState, SharingCounts, TimedBatch
+from meshwell.privacy.row_counts import FENCED_OUTCOMES, RecentRows, RowOutcome, SharingCounts
+from meshwell.privacy.scheduler import RowScheduler, SchedulerState, TimedBatch
 from meshwell.privacy.watermark import RoundTime
 from meshwell.storage.key_segments import KeyArray
 
@@ -33,14 +34,17 @@ __all__ = [
     "ALL_PRODUCERS",
     "COUNT_GAIN",
     "DEFAULT_DELTA",
+    "FENCED_OUTCOMES",
     "NOT_TRAINED",
     "KeyArray",
     "LedgerRecord",
     "NoisedSums",
     "RandomSource",
+    "RecentRows",
     "ReleaseGate",
     "ReservationError",
     "RoundTime",
+    "RowOutcome",
     "RowScheduler",
     "RowWeighting",
     "SchedulerState",

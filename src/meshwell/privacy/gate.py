@@ -44,6 +44,8 @@ class ReleaseGate:
             return None
         discarded_indexes = None
         if now.is_resumed or not self._has_time:
+            for rows in self._deferred.take_all():
+                self._scheduler.count_due_rows(rows, is_shared=False)
             self._deferred = DeferredRows()
             discarded_indexes = self._mechanism.retain_windows(
                 max(now.start_s, self._earlier_end_s)
@@ -109,5 +111,6 @@ class ReleaseGate:
         for rows in row_arrays:
             labels = rows["label"].copy()
             self._mechanism.add_rows(weighting, rows["indexes"].copy(), labels)
+            self._scheduler.count_due_rows(rows, is_shared=True)
             if self._on_rows_shared is not None:
                 self._on_rows_shared(rows["id"].copy(), labels)

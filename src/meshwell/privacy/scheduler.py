@@ -8,6 +8,7 @@ Each decision reads only the row itself, earlier rows with its id, the clocks an
 """
 
 import math
+import struct
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -25,6 +26,7 @@ from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
 from meshwell.privacy.report_spread import MAX_SPREAD_S, compute_report_spreads_s
 from meshwell.privacy.row_buffer import RowArray, RowBuffer, RowBufferState, create_row_dtype
+from meshwell.privacy.row_counts import RowCounter, RowOutcome, SharingCounts, encode_fenced_time
 from meshwell.privacy.watermark import RoundTime, Watermark
 from meshwell.storage.records import UnixTime
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
@@ -36,18 +38,10 @@ LABEL_CODES = {
     RowKind.TRANSACTIONS: bytes([LabelCode.TRANSACTION]),
     RowKind.FRAUD_REPORTS: bytes([LabelCode.FRAUD_REPORT, LabelCode.RETRACTION]),
 }
-ROW_GROUPS = tuple(RowGroup)
-
-
-class SharingCounts(msgspec.Struct):
-    """Each accepted row is in one of the first four counts."""
-
-    scheduled: int = 0  # put in the buffer, to be shared when the watermark passes
-    late: int = 0  # arrived behind the watermark
-    fenced: int = 0  # no id or time, history from before the first start, or sent as local only
-    duplicate: int = 0  # its id is already known
-    shared: int = 0  # entered the mechanism
-    skipped: int = 0  # scheduled, but retracted, or due while sharing was paused
+KINDS_BY_LABEL = {code: kind for kind, codes in LABEL_CODES.items() for code in codes}
+FUTURE_TIME, OLD_TRANSACTION_TIME, LOCAL_ONLY_TIME = map(
+    encode_fenced_time, (RowOutcome.FUTURE_TIME, RowOutcome.OLD_TRANSACTION, RowOutcome.LOCAL_ONLY)
+)
 
 
 class TimedBatch(NamedTuple):
@@ -56,7 +50,7 @@ class TimedBatch(NamedTuple):
     indexes: bytes  # This and the next two are the arrays of `EncodedBatch`.
     labels: bytes
     id_hashes: bytes
-    share_times: bytes  # float64; NaN for a fenced row
+    share_times: bytes  # float64; `encode_fenced_time` for a fenced row
     arrival_s: float
     expiry_limit_s: float  # Ids that expired before this time count as unknown.
 
@@ -166,16 +160,23 @@ class RowScheduler:
             new_times = np.where(
                 is_ahead | ~np.isnan(np.frombuffer(times)), own_times, random_times
             )
-            times = np.where(is_ahead & (rows.event_times > latest_s), np.nan, new_times).tobytes()
-        if is_local_only or kind is RowKind.FRAUD_REPORTS:
+            is_future = is_ahead & (rows.event_times > latest_s)
+            times = np.where(is_future, FUTURE_TIME, new_times).tobytes()
+        if is_local_only:
+            times = struct.pack("d", LOCAL_ONLY_TIME) * len(labels)
+        elif kind is RowKind.FRAUD_REPORTS:
             is_too_old = rows.event_times - rows.transaction_times > LONG_RETENTION_S
             # History, and a row with an unknown time, is remembered from the fence or later.
             first_times = np.minimum(rows.event_times, rows.transaction_times)
             first_times = np.fmax(first_times, ledger.fence_s)
             is_expired = self._retention.find_expired(first_times, self._expiry_limit_s)
             is_too_old |= is_expired & (rows.id_hashes != 0)
-            is_excluded = is_too_old | (rows.labels == LabelCode.RETRACTION) | is_local_only
-            times = np.where(is_excluded, np.nan, np.frombuffer(times)).tobytes()
+            if is_too_old.any():
+                is_too_old &= ~np.isnan(np.frombuffer(times))
+                times = np.where(is_too_old, OLD_TRANSACTION_TIME, np.frombuffer(times)).tobytes()
+            if LabelCode.RETRACTION in labels:
+                is_retraction = rows.labels == LabelCode.RETRACTION
+                times = np.where(is_retraction, LOCAL_ONLY_TIME, np.frombuffer(times)).tobytes()
         self._pending_limit_s = min(self._pending_limit_s, self._expiry_limit_s)
         indexes = rows.indexes.tobytes()
         return TimedBatch(indexes, labels, id_hashes, times, wall_s, self._expiry_limit_s)
@@ -212,16 +213,8 @@ class RowScheduler:
             pack_rows(*columns, self._field_count, groups, RowGroup.SCHEDULED)
         )
         self.is_full |= self._buffers[kind].is_full or self.ids.is_full
-        counts, totals = SharingCounts(*map(groups.count, ROW_GROUPS)), self._counts[kind]
-        totals.scheduled += counts.scheduled
-        totals.late += counts.late
-        totals.fenced += counts.fenced
-        totals.duplicate += counts.duplicate
-        if counts.late:
-            late_times = np.frombuffer(times)[np.frombuffer(groups, np.uint8) == RowGroup.LATE]
-            due_s = max(position_s, arrival_s - self._watermarks[kind].delay_s)
-            lateness_s = due_s - late_times.min().item()
-            self.max_lateness_s[kind] = max(self.max_lateness_s[kind], lateness_s)
+        due_s = max(position_s, arrival_s - self._watermarks[kind].delay_s)
+        counts = self._counters[kind].count_batch(groups, times, due_s, self._ledger.wall_s)
         if kind is RowKind.FRAUD_REPORTS:
             self.last_report_s = arrival_s if counts.scheduled else self.last_report_s
             keys = np.frombuffer(id_hashes, np.uint64).tolist()
@@ -231,7 +224,7 @@ class RowScheduler:
         return counts, look_up_pairs(rules.training_labels, classes, flags)
 
     def take_due_rows(self, now: RoundTime, is_admitting: bool) -> list[RowArray]:
-        """Advance the watermarks, and return the rows that enter the mechanism in this round."""
+        """Advance the watermarks, and return the rows that they pass, for `count_due_rows`."""
         if now.is_agreed and self._has_late_reports and self._retention.is_labelled_short:
             arrival_s = max(now.time_s, self._ledger.reserved_time_s) + MAX_ARRIVAL_LEAD_S
             self._retention.end_short_period(arrival_s + MAX_FUTURE_S)
@@ -245,9 +238,11 @@ class RowScheduler:
             if records := self._buffers[kind].take_rows(*interval_s):
                 rows = np.frombuffer(records, self._dtype)
                 kept_rows = self._remove_retracted(rows) if kind is RowKind.FRAUD_REPORTS else rows
-                self._buffers[kind].skipped_row_count += len(rows) - len(kept_rows)
-                self._counts[kind].shared += len(kept_rows)
+                self._counters[kind].totals.skipped += len(rows) - len(kept_rows)
+                self._counters[kind].deferred_count += len(kept_rows)
                 due_rows.append(kept_rows)
+            if self._buffers[kind].skipped_row_count:
+                self._count_skipped_rows(kind)
         self._expiry_limit_s = max(self._expiry_limit_s, _compute_expiry_limit(used_times_s))
         first_s, second_s, third_s = used_times_s
         self._ledger.used_watermarks_s = first_s, second_s, third_s
@@ -280,19 +275,30 @@ class RowScheduler:
         return state, obsolete_ids
 
     def reset_counts(self) -> None:
-        self._counts = {kind: SharingCounts() for kind in RowKind}
-        self.max_lateness_s: dict[str, float] = dict.fromkeys(RowKind, 0.0)
+        self._counters = {kind: RowCounter() for kind in RowKind}
 
-    def get_counts(self) -> dict[str, SharingCounts]:
-        return {
-            kind.value: msgspec.structs.replace(
-                counts, skipped=self._buffers[kind].skipped_row_count
-            )
-            for kind, counts in self._counts.items()
-        }
+    def count_due_rows(self, rows: RowArray, is_shared: bool) -> None:
+        """Call once for each array of `take_due_rows`: when it enters the sums, or is dropped."""
+        if row_count := len(rows):
+            counter = self._counters[KINDS_BY_LABEL[rows["label"].item(0)]]
+            counter.deferred_count -= row_count
+            count_rows = counter.count_shared if is_shared else counter.count_skipped
+            count_rows(row_count, self._ledger.wall_s)
+
+    def get_counters(self) -> dict[str, RowCounter]:
+        for kind, buffer in self._buffers.items():
+            if buffer.skipped_row_count:  # by a read since the last round
+                self._count_skipped_rows(kind)
+        return {kind.value: counter for kind, counter in self._counters.items()}
 
     def count_waiting_rows(self) -> int:
-        return sum(buffer.row_count for buffer in self._buffers.values())
+        deferred_count = sum(counter.deferred_count for counter in self._counters.values())
+        return deferred_count + sum(buffer.row_count for buffer in self._buffers.values())
+
+    def _count_skipped_rows(self, kind: RowKind) -> None:
+        buffer = self._buffers[kind]
+        self._counters[kind].count_skipped(buffer.skipped_row_count, self._ledger.wall_s)
+        buffer.skipped_row_count = 0
 
     def _remove_retracted(self, rows: RowArray) -> RowArray:
         return rows.compress([key not in self._retractions for key in rows["id"].tolist()])
