@@ -68,6 +68,12 @@ label_column_option = click.option(
     "--label-column",
     help="The label's column.  [default: is_fraud, fraud, label, class or a similar name]",
 )
+reports_option = click.option(
+    "--fraud-reports",
+    "reports_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="The dispute file for FILE, which then has no label column. Ids and report times suffice.",
+)
 exclude_option = click.option(
     "--exclude", "excluded_columns", multiple=True, help="Ignore this column. Repeatable."
 )

@@ -38,6 +38,7 @@ from meshwell.features.cardholders import (
 from meshwell.features.errors import HeaderNotFoundError
 from meshwell.features.rules import ZERO_PADDED_PATTERN, NumberRule
 from meshwell.features.spec import LATEST_SPEC_VERSION, MAX_FIELD_COUNT, MAX_PARAMETER_COUNT
+from meshwell.features.transactions import IdRule
 from meshwell.importer.columns import imply_decimals
 from meshwell.importer.cursor import DATE_PATTERN
 from meshwell.importer.identity import describe_many_categories
@@ -47,6 +48,7 @@ from meshwell.importer.inferred_fields import (
     fit_categorical_field,
 )
 from meshwell.importer.options import ReadOptions
+from meshwell.importer.protected_attributes import find_protected_columns
 from meshwell.importer.sample import read_sample
 
 LABEL_NAMES = (
@@ -243,11 +245,13 @@ def infer_feature_spec(
     excluded_columns: Collection[str] = (),
     report_omission: Callable[[str, str], None] = lambda name, reason: None,
     test_rows: Collection[int] = (),
+    fraud_ids: Collection[int] | None = None,
 ) -> FeatureSpec:
     """Return a specification with a field per useful column in the first rows of `path`.
 
     If the file's columns fit the default specification, its fields are returned instead.
-    The labels of the rows with the indexes in `test_rows` influence no field.
+    The labels of the rows with the indexes in `test_rows` influence no field. `fraud_ids`, the
+    hashes of the reported ids, replaces the label column.
     """
     options = options or ReadOptions()
     label_names = (label_column,) if label_column else LABEL_NAMES
@@ -262,6 +266,11 @@ def infer_feature_spec(
 
     labels, row_columns = find_columns(label_names), find_columns(ROW_COLUMNS)
     # Transactions whose fraud reports come later have an id, but no label.
+    if fraud_ids is not None and ID_COLUMN not in row_columns:
+        raise InvalidInputError(
+            f"the transactions have no {ID_COLUMN} by which to match the fraud reports; name it "
+            f"with --column {ID_COLUMN}=FILE_COLUMN"
+        )
     if not labels and (label_column or ID_COLUMN not in row_columns):
         raise InvalidInputError(
             f"the file has no label column named {' or '.join(label_names)}; "
@@ -275,12 +284,15 @@ def infer_feature_spec(
         cells = imply_decimals(pa.array(columns[file_column]), options.implied_decimals[name])
         columns[file_column] = cells.to_pylist()
     label_cells = columns.get(labels.get(label_name, ""), [])
+    if fraud_ids is not None:
+        label_cells = _label_ids(columns[row_columns[ID_COLUMN]], fraud_ids)
     time_cells = columns.get(row_columns.get(EVENT_TIME_COLUMN, ""), [])
     known_labels = ["0" if row in test_rows else cell for row, cell in enumerate(label_cells)]
     sample = _Sample(columns, mark, known_labels, time_cells, options.anonymous_columns)
     unused_names = {labels.get(label_name), *row_columns.values(), *excluded.values()}
     candidates = {name: cells for name, cells in columns.items() if name not in unused_names}
-    reasons = find_cardholder_columns(candidates) | _find_label_copies(candidates, label_cells)
+    reasons = find_protected_columns(candidates) | find_cardholder_columns(candidates)
+    reasons |= _find_label_copies(candidates, label_cells)
     fitting_names = {
         default_name
         for default_name, name in find_columns(DEFAULT_FEATURE_SPEC.column_names).items()
@@ -299,6 +311,16 @@ def infer_feature_spec(
     if sample.has_time_of_day and not has_hour and not is_time_excluded:
         fields.append(_DEFAULT_FIELDS["hour"])  # The file reader derives it from the event time.
     return _build_spec(label_name, fields)
+
+
+def _label_ids(id_cells: list[str], fraud_ids: Collection[int]) -> list[str]:
+    """Return the label of each id. An invalid id matches no report."""
+    rule, labels = IdRule(ID_COLUMN, is_required=False), ["0"] * len(id_cells)
+    for row, cell in enumerate(id_cells):
+        with suppress(ValueError):
+            if rule.compute_code(rule.parse_value(cell, DecimalMark.POINT)) in fraud_ids:
+                labels[row] = "1"
+    return labels
 
 
 def _find_label_copies(columns: dict[str, list[str]], label_cells: list[str]) -> dict[str, str]:

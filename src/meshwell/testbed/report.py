@@ -15,13 +15,28 @@ from meshwell.testbed.evaluation import RoundEvaluation, compute_gain_shares, su
 
 _STYLE = """
 body { font: 15px/1.5 system-ui, sans-serif; color: #1c2430; background: #fff;
-       max-width: 72rem; margin: 2rem auto; padding: 0 1rem; }
+       max-width: 72rem; margin: 2rem auto; padding: 0 1rem; overflow-wrap: anywhere; }
+h1 { font-size: 1.6rem; line-height: 1.2; }
+h1 + p { font-weight: 600; }
 table { border-collapse: collapse; margin: 1rem 0; font-variant-numeric: tabular-nums; }
 th, td { padding: .25rem .9rem; border-bottom: 1px solid #dde2e8; text-align: right; }
 th:first-child, td:first-child { text-align: left; padding-left: 0; }
 .plots { display: grid; grid-template-columns: repeat(auto-fill, minmax(min(28rem, 100%), 1fr)); }
 dt { font-weight: 600; }
+dd { margin: 0 0 .5rem; }
 img { width: 100%; }
+/* On a narrow screen, each row of a wide table becomes a block of labelled values. */
+@media (max-width: 48rem) {
+  table { width: 100%; }
+  th, td { padding-right: 0; }
+  td + td { min-width: 7rem; }
+  .wide tr:first-child { display: none; }
+  .wide tr { display: block; margin-bottom: 1rem; }
+  .wide td { display: flex; justify-content: space-between; gap: 1rem; padding: .1rem 0; }
+  .wide td:empty { display: none; }
+  .wide td:first-child { font-weight: 600; }
+  .wide td + td::before { content: attr(data-heading); text-align: left; }
+}
 """
 
 
@@ -97,7 +112,7 @@ def render_plot(plot: Plot) -> bytes:
 
     output = io.BytesIO()
     with rc_context({"text.parse_math": False, "svg.hashsalt": "meshwell"}):
-        figure = Figure(figsize=(6.4, 3.8), layout="constrained")
+        figure = Figure(figsize=(5.4, 3.8), layout="constrained")
         axes = figure.subplots()
         for label, (x_values, y_values) in plot.lines.items():
             axes.plot(x_values, y_values, label=label, marker="." if np.size(x_values) < 12 else "")
@@ -153,9 +168,16 @@ def write_report(path: Path, report: Report) -> None:
 
 
 def _render_table(table: Table) -> str:
-    def render_row(tag: str, values: Sequence[object]) -> str:
-        cells = (f"<{tag}>{escape(format_figure(value))}</{tag}>" for value in values)
+    is_wide, headings = len(table.headings) > 2, list(map(escape, table.headings))
+    attributes = [f' data-heading="{heading}"' if is_wide else "" for heading in headings]
+
+    def render_row(values: Sequence[object]) -> str:
+        cells = (
+            f"<td{attribute}>{escape(format_figure(value))}</td>"
+            for attribute, value in zip(attributes, values, strict=True)
+        )
         return f"<tr>{''.join(cells)}</tr>"
 
-    rows = "\n".join(render_row("td", row) for row in table.rows)
-    return f"<table>{render_row('th', table.headings)}\n{rows}</table>"
+    header = "".join(f"<th>{heading}</th>" for heading in headings)
+    rows = "\n".join(map(render_row, table.rows))
+    return f'<table class="{"wide" if is_wide else ""}"><tr>{header}</tr>\n{rows}</table>'

@@ -21,6 +21,7 @@ from meshwell.cli.options import (
 )
 from meshwell.testbed import bench
 from meshwell.testbed.bench.injector import list_supported_scenarios
+from meshwell.testbed.bench.verdict import describe_verdict
 from meshwell.testbed.cluster import Placement
 from meshwell.testbed.report import Report, create_accuracy_plots, write_report
 from meshwell.testbed.workload import WORKLOAD_NAMES
@@ -182,7 +183,10 @@ def _print_result(
             if value is not None:
                 click.echo(f"{name:26} {round(value, 4) if isinstance(value, float) else value}")
     plots = create_accuracy_plots(result.evaluations) if result.evaluations else []
-    write_report(report_path, Report("meshwell bench", result.figures, plots))
+    notes = [describe_verdict(result.figures, result.violations)]
+    notes += map(str, result.violations[:MAX_PRINTED_VIOLATIONS])
+    figures = {name: value for name, value in result.figures.items() if value is not None}
+    write_report(report_path, Report("meshwell bench", figures, plots, notes))
     report_progress(f"report: {report_path}")
     for violation in result.violations[:MAX_PRINTED_VIOLATIONS]:
         click.echo(violation, err=True)

@@ -17,6 +17,7 @@ from meshwell.cli.read_options import (
     input_argument,
     kind_option,
     label_column_option,
+    reports_option,
 )
 from meshwell.config import load_alliance, load_member_config
 from meshwell.config.member import DAY_S
@@ -33,6 +34,7 @@ from meshwell.features import (
 from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.inference import infer_feature_spec
 from meshwell.importer.profile import FileProfile, profile_file
+from meshwell.importer.report_statements import find_fraud_ids, read_statements
 from meshwell.paths import is_present
 from meshwell.testbed.sample_files import generate_sample_files, write_sample_files
 
@@ -84,11 +86,13 @@ def check_file(
 
 @command.command("infer")
 @input_argument
+@reports_option
 @label_column_option
 @exclude_option
 @add_read_options
 def infer_features(
     input_path: Path | None,
+    reports_path: Path | None,
     label_column: str | None,
     excluded_columns: tuple[str, ...],
     read_options: ReadOptions,
@@ -102,8 +106,16 @@ def infer_features(
     def report_omission(name: str, reason: str) -> None:
         click.echo(f"Left out {format_value(name)}: {reason}.", err=True)
 
+    fraud_ids = (
+        find_fraud_ids(read_statements(reports_path, read_options)) if reports_path else None
+    )
     spec = infer_feature_spec(
-        input_path, label_column, read_options, excluded_columns, report_omission
+        input_path,
+        label_column,
+        read_options,
+        excluded_columns,
+        report_omission,
+        fraud_ids=fraud_ids,
     )
     click.echo(format_feature_spec(spec), nl=False)
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import ByteArray, Float64Array, IntArray
+from meshwell.arrays import BoolArray, ByteArray, Float64Array, IntArray
 from meshwell.config.member import DAY_S
 from meshwell.errors import MeshwellError
 from meshwell.features import (
@@ -25,6 +25,7 @@ from meshwell.features.cardholders import is_cardholder_key
 from meshwell.features.spelling import normalize_number
 from meshwell.importer import FileRows, ReadOptions, read_file
 from meshwell.importer.inference import LABEL_NAMES, infer_feature_spec
+from meshwell.importer.report_statements import find_fraud_ids, read_statements, sort_statements
 from meshwell.importer.sample import read_sample
 
 DEFAULT_LABEL_DELAY_S, MAX_DEFAULT_DELAY_SHARE = 7 * DAY_S, 0.1  # the latter of the file's period
@@ -62,6 +63,7 @@ class History:
     """`transactions` are in the order of their times, and have their final labels.
 
     Without `reports`, each label is known at once. Without `has_times`, a time is a row's number.
+    `file_rows` has each transaction's index in the file, by which `id_cells` is indexed.
     """
 
     features: FeatureSpec
@@ -71,6 +73,13 @@ class History:
     present_scores: Float64Array | None = None
     has_times: bool = True
     notes: Sequence[str] = ()
+    file_rows: IntArray | None = None
+    id_cells: Sequence[str] = ()
+    report_end_s: float | None = None  # the last time in the file of reports
+
+    @property
+    def test_start(self) -> int:
+        return compute_test_start(self.transactions.row_count)
 
     def compute_median_delay_s(self) -> float:
         if self.reports is None:
@@ -78,6 +87,10 @@ class History:
         return float(
             np.median(self.reports.times - self.transactions.event_times[self.reports.rows])
         )
+
+
+def compute_test_start(row_count: int) -> int:
+    return int((1 - TEST_SHARE) * row_count)
 
 
 def read_history(files: HistoryFiles, seed: int) -> History:
@@ -94,27 +107,36 @@ def read_history(files: HistoryFiles, seed: int) -> History:
     score_column = _find_column(list(sample), files.score_column, SCORE_NAMES)
     extra_columns = [name for name in (card_column, score_column) if name]
     excluded = [*files.excluded_columns, *extra_columns]
-    infer_features = partial(infer_feature_spec, files.path, files.label_column, options, excluded)
+    extra_columns.append(ID_COLUMN)
+    statements = read_statements(files.reports_path, options) if files.reports_path else None
+    infer_features = partial(
+        infer_feature_spec,
+        files.path,
+        files.label_column,
+        options,
+        excluded,
+        fraud_ids=find_fraud_ids(statements) if statements else None,
+    )
     features = features or infer_features()
     kind = RowKind.TRANSACTIONS if files.reports_path else RowKind.LABELLED
     rows = read_file(files.path, features, options, kind, extra_columns)
     order, has_times = _order_rows(files, rows, seed)
+    order = order[_find_distinct_rows(rows)[order]]
     if not files.features_path:
         # The test period is known only now. Its labels must not choose a field's edges.
-        test_rows = set(order[int((1 - TEST_SHARE) * len(order)) :].tolist())
+        test_rows = set(order[compute_test_start(len(order)) :].tolist())
         first_features, features = features, infer_features(test_rows=test_rows)
         if features != first_features:
             rows = read_file(files.path, features, options, kind, extra_columns)
     transactions, notes = rows.batch.select_rows(order), list(rows.notes)
+    if repeat_count := rows.batch.row_count - len(order):
+        notes.append(f"{repeat_count:,} rows repeat a transaction, which counts once.")
     reports = cards = scores = None
     if not has_times:
-        transactions = EncodedBatch(
-            transactions.indexes, transactions.labels, None, np.arange(len(order), dtype=float)
-        )
-    elif files.reports_path:
-        all_reports = read_file(files.reports_path, features, options, RowKind.FRAUD_REPORTS).batch
-        transactions, reports = match_reports(transactions, all_reports)
-        if unmatched_count := all_reports.row_count - len(reports.rows):
+        transactions.event_times = transactions.transaction_times = np.arange(float(len(order)))
+    elif statements:
+        transactions, reports = match_reports(transactions, statements)
+        if unmatched_count := statements.row_count - len(reports.rows):
             notes.append(f"{unmatched_count:,} reports are repeats or match no {ID_COLUMN}.")
     else:
         reports = create_reports(transactions, files.label_delay_s)
@@ -124,7 +146,35 @@ def read_history(files: HistoryFiles, seed: int) -> History:
     if score_column:
         scores = _parse_scores(score_column, rows.extra_columns[score_column], decimal_mark)[order]
         notes.append(f"The present score is {score_column!r}.")
-    return History(features, transactions, reports, cards, scores, has_times, notes)
+    return History(
+        *(features, transactions, reports, cards, scores, has_times, notes),
+        file_rows=order,
+        id_cells=rows.extra_columns.get(ID_COLUMN, ()),
+        report_end_s=float(statements.event_times.max()) if statements else None,
+    )
+
+
+def _find_distinct_rows(rows: FileRows) -> BoolArray:
+    """Return a mask of each id's last row, whose label stands. Refuse an id of two transactions."""
+    batch = rows.batch
+    order = np.argsort(batch.id_hashes, kind="stable")
+    ids = batch.id_hashes[order]
+    positions = np.flatnonzero((ids[:-1] == ids[1:]) & (ids[1:] != 0))
+    earlier, later = order[positions], order[positions + 1]
+    times = np.nan_to_num(batch.event_times)
+    is_changed = (batch.indexes[earlier] != batch.indexes[later]).any(axis=1)
+    is_changed |= times[earlier] != times[later]
+    if is_changed.any():
+        index = np.flatnonzero(is_changed)[later[is_changed].argmin()]
+        raise BacktestError(
+            f"{is_changed.sum():,} rows repeat the {ID_COLUMN} of an earlier row with another time "
+            f"or other features, first row {later[index] + 1:,} that of row {earlier[index] + 1:,}."
+            " A learner would skip them. Name a unique column with "
+            f"--column {ID_COLUMN}=NAME, or none with --column {ID_COLUMN}="
+        )
+    is_distinct = np.ones(batch.row_count, bool)
+    is_distinct[earlier] = False
+    return is_distinct
 
 
 def create_reports(transactions: EncodedBatch, delay_s: float | None) -> Reports | None:
@@ -143,7 +193,7 @@ def match_reports(
     transactions: EncodedBatch, reports: EncodedBatch
 ) -> tuple[EncodedBatch, Reports]:
     """Return the transactions with their final labels, and the reports that change a label."""
-    reports = reports.select_rows(np.lexsort((reports.labels, reports.event_times)))
+    reports = sort_statements(reports)
     ids, times = transactions.id_hashes, transactions.event_times
     candidates = np.flatnonzero(np.isin(ids, reports.id_hashes))
     rows_by_id = dict(zip(ids[candidates].tolist(), candidates.tolist(), strict=True))
@@ -159,7 +209,7 @@ def match_reports(
     # A report whose time is only a date could otherwise precede its transaction.
     report_times = np.fmax(reports.event_times[indexes], times[rows])
     return (
-        EncodedBatch(transactions.indexes, labels, None, times),
+        EncodedBatch(transactions.indexes, labels, ids, times),
         Reports(rows, report_times, reports.labels[indexes]),
     )
 

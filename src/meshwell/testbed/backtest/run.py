@@ -5,19 +5,19 @@ training on that step, as it would in production.
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import pairwise
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array
+from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.learning import ScheduleSettings
+from meshwell.config.member import DEFAULT_SHARE_DELAYS
 from meshwell.learning.local_model import LocalModel
+from meshwell.testbed.backtest.clock import ReplayClock
 from meshwell.testbed.backtest.history import TEST_SHARE, BacktestError, History
-from meshwell.testbed.backtest.split import SplitHistory
+from meshwell.testbed.backtest.split import SharedRows, SplitHistory
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.evaluation import compute_logits
 from meshwell.testbed.simulation import Simulation, SimulationSettings, limit_worker_count
@@ -29,9 +29,9 @@ MIN_CLASS_ROW_COUNT = 5
 @dataclass(frozen=True)
 class BacktestSettings:
     member_count: int
-    round_count: int = 1_000
     epsilon: float = DEFAULT_EPSILON_CAP
     seed: int = 0
+    report_delay_s: float = DEFAULT_SHARE_DELAYS.fraud_reports  # `share_delay_s.fraud_reports`
 
 
 @dataclass(frozen=True)
@@ -48,29 +48,36 @@ class Predictions:
 
 
 def run_backtest(
-    history: History, settings: BacktestSettings, on_step: Callable[[], None] = lambda: None
+    history: History,
+    settings: BacktestSettings,
+    clock: ReplayClock,
+    on_step: Callable[[], None] = lambda: None,
 ) -> Predictions:
-    bounds = np.linspace(0, settings.round_count, STEP_COUNT + 1).astype(int).tolist()
-    steps = [range(start, end) for start, end in pairwise(bounds) if start < end]
-    test_round, batch = math.ceil((1 - TEST_SHARE) * settings.round_count), history.transactions
-    test_start = math.ceil(test_round * batch.row_count / settings.round_count)
+    batch, test_start = history.transactions, history.test_start
     _check_labels(history, test_start)
     base_rate = float(batch.labels[:test_start].mean())
+    test_step = round((1 - TEST_SHARE) * STEP_COUNT)
+    bounds = np.append(
+        np.linspace(0, test_start, test_step, endpoint=False),
+        np.linspace(test_start, batch.row_count, STEP_COUNT - test_step + 1),
+    ).astype(np.int64)
     # A child stream, or a synthetic file from the same seed would be split by its first column.
     (rng,) = np.random.default_rng(settings.seed).spawn(1)
-    split = SplitHistory(history, settings.member_count, settings.round_count, base_rate, rng)
+    split = SplitHistory(history, settings.member_count, rng)
+    arrivals = split.schedule_arrivals(bounds)
     prior = np.zeros(history.features.parameter_count, np.float32)
     prior[0] = math.log(base_rate / (1 - base_rate))
-    members = range(settings.member_count)
     create_model = partial(LocalModel, prior, history.features.field_sizes, base_rate)
-    joined, alone = ([create_model() for _ in members] for _ in range(2))
+    joined, alone = ([create_model() for _ in range(settings.member_count)] for _ in range(2))
     pooled = create_model()
     names = ("base rate", "alone", "snapshot", "local model", "pooled")
     logits = np.empty((len(names), batch.row_count - test_start))
-    for rounds, snapshots in zip(
-        steps, _generate_snapshots(history, split, settings, steps, prior), strict=True
+    shared_rows = SharedRows(split, clock, settings.report_delay_s, base_rate)
+    start_rounds = clock.compute_rounds(batch.event_times[bounds[:-1]])
+    for step, snapshots in enumerate(
+        _generate_snapshots(history, shared_rows, settings, clock, start_rounds, prior)
     ):
-        rows = np.arange(*split.rounds.searchsorted([max(rounds.start, test_round), rounds.stop]))
+        rows = np.arange(max(bounds[step], test_start), bounds[step + 1])
         for member, snapshot in enumerate(snapshots):
             own_rows = rows[split.members[rows] == member]
             indexes = batch.indexes[own_rows]
@@ -81,10 +88,10 @@ def run_backtest(
                 joined[member].compute_logits(snapshot, indexes),
                 pooled.compute_logits(prior, indexes),
             )
-            new = split.get_rows(rounds, [member])
+            new = arrivals.get_rows(step, member)
             joined[member].learn_rows(snapshot, new.indexes, new.labels, new.transaction_times)
             alone[member].learn_rows(prior, new.indexes, new.labels, new.transaction_times)
-        new = split.get_rows(rounds, members)
+        new = arrivals.get_rows(step)
         pooled.learn_rows(prior, new.indexes, new.labels, new.transaction_times)
         on_step()
     return Predictions(history, slice(test_start, None), dict(zip(names, logits, strict=True)))
@@ -112,26 +119,26 @@ def _check_labels(history: History, test_start: int) -> None:
 
 def _generate_snapshots(
     history: History,
-    split: SplitHistory,
+    shared_rows: SharedRows,
     settings: BacktestSettings,
-    steps: Sequence[range],
+    clock: ReplayClock,
+    start_rounds: IntArray,
     prior: Float32Array,
 ) -> Iterator[list[Float32Array]]:
-    """Yield every member's snapshot from before each step."""
+    """Yield every member's snapshot from before each of `start_rounds`."""
     simulation_settings = SimulationSettings(
         member_count=settings.member_count,
-        round_count=settings.round_count,
+        round_count=clock.round_count,
         seed=settings.seed,
         epsilon_caps=(settings.epsilon,),
-        schedule=ScheduleSettings(drift_horizon=settings.round_count),
-        label_delay_s=split.median_delay_s,
+        schedule=clock.compress_schedule(),
         custom_features=history.features,
         worker_count=limit_worker_count(count_usable_cores(), settings.member_count),
     )
-    with Simulation(simulation_settings, split) as simulation:
-        for rounds in steps:
+    with Simulation(simulation_settings, shared_rows) as simulation:
+        for start_round in start_rounds.tolist():
+            simulation.run_rounds(start_round - simulation.round_index)
             yield [item.parameters if item else prior for item in simulation.get_snapshots()]
-            simulation.run_rounds(len(rounds))
         for report in simulation.get_reports():
             if report.violations:
                 raise BacktestError(f"a simulated learner failed: {report.violations[0]}")

@@ -1,4 +1,4 @@
-"""A history's rows, divided among simulated members and over rounds."""
+"""A history's rows, divided among simulated members and over time."""
 
 from collections.abc import Sequence
 
@@ -6,70 +6,84 @@ import numpy as np
 
 from meshwell.arrays import IntArray
 from meshwell.features import EncodedBatch, LabelCode, RowEncoder, concatenate_batches
+from meshwell.privacy.report_spread import compute_report_spreads_s
+from meshwell.testbed.backtest.clock import ReplayClock
 from meshwell.testbed.backtest.history import History
-from meshwell.testbed.workload import STANDARD_SCHEDULE
+
+
+class RowSchedule:
+    """Assigns each row of `batch` to a member and to one of `interval_count` intervals."""
+
+    def __init__(
+        self, batch: EncodedBatch, members: IntArray, intervals: IntArray, interval_count: int
+    ) -> None:
+        order = np.lexsort((batch.event_times, intervals))
+        self._batch, self._members = batch.select_rows(order), members[order]
+        self._offsets = np.searchsorted(intervals[order], np.arange(interval_count + 1))
+
+    def get_rows(self, interval: int, member: int | None = None) -> EncodedBatch:
+        """Return the rows of `member`, or of all members, in the order of arrival."""
+        rows = np.arange(*self._offsets[interval : interval + 2])
+        return self._batch.select_rows(
+            rows if member is None else rows[self._members[rows] == member]
+        )
 
 
 class SplitHistory:
-    """Rounds take equally many consecutive transactions, and the reports that arrived meanwhile.
+    """The transactions, followed by the reports. Each card goes to a member drawn at random."""
 
-    Each card goes to a member drawn at random. This is a row source for the simulator.
-    """
-
-    def __init__(
-        self,
-        history: History,
-        member_count: int,
-        round_count: int,
-        base_rate: float,
-        rng: np.random.Generator,
-    ) -> None:
-        self.member_count, self.declared_base_rate = member_count, base_rate
-        batch, count = history.transactions, history.transactions.row_count
-        members = rng.integers(member_count, size=count)
+    def __init__(self, history: History, member_count: int, rng: np.random.Generator) -> None:
+        self.member_count, self._history = member_count, history
+        batch = history.transactions
+        members = rng.integers(member_count, size=batch.row_count)
         # By transaction.
         self.members: IntArray = members if history.cards is None else members[history.cards]
-        self.rounds: IntArray = np.arange(count) * round_count // count
-        self.median_delay_s = 0.0
-        members, rounds = self.members, self.rounds
+        self._batch, self._row_members = batch, self.members
         if reports := history.reports:
-            times, codes = batch.event_times, np.full_like(batch.labels, LabelCode.TRANSACTION)
-            batch = concatenate_batches(
+            codes = np.full_like(batch.labels, LabelCode.TRANSACTION)
+            reported = batch.select_rows(reports.rows)
+            self._batch = concatenate_batches(
                 [
-                    EncodedBatch(batch.indexes, codes, None, times),
+                    EncodedBatch(batch.indexes, codes, batch.id_hashes, batch.event_times),
                     EncodedBatch(
-                        batch.indexes[reports.rows],
+                        reported.indexes,
                         reports.codes,
-                        None,
+                        reported.id_hashes,
                         reports.times,
-                        times[reports.rows],
+                        reported.event_times,
                     ),
                 ]
             )
-            report_rounds = times.searchsorted(reports.times, "right") * round_count // count
-            delay_rounds = np.median(report_rounds - rounds[reports.rows])
-            self.median_delay_s = float(delay_rounds) * STANDARD_SCHEDULE.round_interval_s
-            members, rounds = (
-                np.append(members, members[reports.rows]),
-                np.append(rounds, report_rounds),
-            )
-        cells = rounds * member_count + members
-        order = np.argsort(cells, kind="stable")
-        self._batch = batch.select_rows(order)
-        self._offsets = np.searchsorted(cells[order], np.arange(round_count * member_count + 1))
-        duration_s = round_count * STANDARD_SCHEDULE.round_interval_s
-        self.declared_rates = (np.bincount(self.members, minlength=member_count) + 1) / duration_s
+            self._row_members = np.append(self.members, self.members[reports.rows])
 
-    def get_rows(self, rounds: range, members: Sequence[int]) -> EncodedBatch:
-        """Return what `members` receive in `rounds`, in the order of arrival."""
-        cells = (index * self.member_count + member for index in rounds for member in members)
-        rows = np.concatenate([np.arange(*self._offsets[cell : cell + 2]) for cell in cells])
-        return self._batch.select_rows(
-            rows[np.argsort(self._batch.event_times[rows], kind="stable")]
-        )
+    def schedule_arrivals(self, step_bounds: IntArray) -> RowSchedule:
+        """A step has the transactions between two bounds, and the reports that arrive meanwhile."""
+        times = self._history.transactions.event_times
+        preceding_rows = times.searchsorted(self._batch.event_times[len(times) :], "right") - 1
+        steps = step_bounds.searchsorted(np.append(np.arange(len(times)), preceding_rows), "right")
+        return RowSchedule(self._batch, self._row_members, steps - 1, len(step_bounds) - 1)
+
+    def schedule_sharing(self, clock: ReplayClock, report_delay_s: float) -> RowSchedule:
+        """A round has the rows that are due in it. A live feed's share delay is negligible."""
+        times, reports = self._batch.event_times.copy(), slice(len(self.members), None)
+        spreads_s = compute_report_spreads_s(self._batch.id_hashes[reports], report_delay_s)
+        times[reports] += report_delay_s + spreads_s
+        rounds = clock.compute_rounds(times)
+        return RowSchedule(self._batch, self._row_members, rounds, clock.round_count)
+
+
+class SharedRows:
+    """The simulator's row source. A row reaches its learner when its share delay has passed."""
+
+    def __init__(
+        self, split: SplitHistory, clock: ReplayClock, report_delay_s: float, base_rate: float
+    ) -> None:
+        self.member_count, self.declared_base_rate = split.member_count, base_rate
+        row_counts = np.bincount(split.members, minlength=split.member_count) + 1
+        self.declared_rates = row_counts / (clock.round_count * clock.schedule.round_interval_s)
+        self._schedule = split.schedule_sharing(clock, report_delay_s)
 
     def encode_round(
         self, round_number: int, member_indexes: Sequence[int], encoder: RowEncoder
     ) -> list[EncodedBatch]:
-        rounds = range(round_number, round_number + 1)
-        return [self.get_rows(rounds, [index]) for index in member_indexes]
+        return [self._schedule.get_rows(round_number, index) for index in member_indexes]

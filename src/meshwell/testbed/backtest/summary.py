@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshwell.config.member import DAY_S
+from meshwell.testbed.backtest.clock import ReplayClock
 from meshwell.testbed.backtest.figures import (
     BLOCK_COUNT,
     MIN_RELEVANT_GAIN,
@@ -40,13 +41,19 @@ DEFINITIONS = {
 }
 
 
-def describe_labels(history: History) -> str:
+def describe_timing(history: History, clock: ReplayClock, report_delay_s: float) -> str:
     if not history.has_times:
-        return "Rows are replayed without times, each with its label at once."
+        return (
+            "Rows are replayed without times, each with its label at once, and the drift horizon "
+            "is the whole file."
+        )
+    horizon = f"The drift horizon is {clock.horizon_s / DAY_S:.3g} days."
     if history.reports is None:
-        return "Each label is known at once."
-    day_count = history.compute_median_delay_s() / DAY_S
-    return f"Fraud is reported after a median of {day_count:.3g} days."
+        return f"Each label is known at once. {horizon}"
+    return (
+        f"Fraud is reported after a median of {history.compute_median_delay_s() / DAY_S:.3g} days, "
+        f"and shared {report_delay_s / DAY_S:.3g} days later. {horizon}"
+    )
 
 
 def create_table(figures: dict[str, ModelFigures], alert_rate: float, top_card_count: int) -> Table:
