@@ -54,7 +54,8 @@ def test_backtest_maps_the_columns_that_only_reports_have(tmp_path, monkeypatch)
     run_command("data", "sample", ".", "--rows", 5_000)
     path = tmp_path / "fraud_reports.csv"
     path.write_text(path.read_text().replace("reported_at,is_retracted", "Opened,Closed"))
-    options = "--column reported_at=Opened --column is_retracted=Closed --members 2 --rounds 100"
+    options = "--column reported_at=Opened --column is_retracted=Closed --members 2"
+    options += " --drift-horizon 0"
     result = run_command("backtest", "transactions.csv", "--fraud-reports", path, *options.split())
     assert "local model" in result.output
 

@@ -1,13 +1,16 @@
 import json
 import subprocess
 import sys
+from dataclasses import replace
 
 import numpy as np
+import pandas as pd
 import pytest
 from scipy import stats
 
 from meshwell.features import EncodedBatch, FeatureSpec, Field, LabelCode, RowEncoder
 from meshwell.importer import ReadOptions
+from meshwell.testbed.backtest.clock import create_clock
 from meshwell.testbed.backtest.figures import (
     compare_losses,
     compute_card_precision,
@@ -53,15 +56,24 @@ def create_history(merchants, labels, delay_s=0.0, cards=None):
     return History(FEATURES, batch, create_reports(batch, delay_s), cards)
 
 
+def run_short_backtest(history, member_count, round_count, epsilon=4):
+    """Uses fewer rounds than the command, and no share delay."""
+    clock = replace(create_clock(history, None, 0), round_count=round_count)
+    return run_backtest(history, BacktestSettings(member_count, epsilon, report_delay_s=0), clock)
+
+
 @pytest.mark.parametrize("row_count", [7, 5_000])
 def test_split_keeps_each_card_at_one_member_and_delays_its_reports(row_count):
     rows = np.arange(row_count)
     history = create_history(rows % 9, rows % 2, delay_s=2.5, cards=rows % 5)
-    split = SplitHistory(history, 3, 100, 0.5, np.random.default_rng(0))
-    parts = [split.get_rows(range(100), [member]) for member in range(3)]
+    split = SplitHistory(history, 3, np.random.default_rng(0))
+    parts = [
+        split.schedule_arrivals(np.array([0, row_count])).get_rows(0, member) for member in range(3)
+    ]
     cards = [card for part in parts for card in set(part.transaction_times % 5)]
     assert sorted(cards) == list(range(5))
-    batches = [split.get_rows(range(index, index + 1), range(3)) for index in range(100)]
+    arrivals = split.schedule_arrivals(np.linspace(0, row_count, 101).astype(int))
+    batches = [arrivals.get_rows(step) for step in range(100)]
     times = np.concatenate([batch.event_times for batch in batches])
     assert times.tolist() == sorted([*rows, *np.arange(3.5, row_count - 1, 2)])
 
@@ -101,7 +113,7 @@ def test_no_model_sees_a_label_before_it_is_known(burst_row_count, delay_s):
     """Each merchant has one burst of rows with one label. A burst of 200 spans several steps."""
     merchants = np.arange(20_000) // burst_row_count
     labels = (np.random.default_rng(0).permutation(1_000) % 5 == 0)[merchants]
-    predictions = run_backtest(create_history(merchants, labels, delay_s), BacktestSettings(2, 200))
+    predictions = run_short_backtest(create_history(merchants, labels, delay_s), 2, 200)
     assert len(predictions.labels) == 4_000
     for name, figures in compute_figures(predictions, 0.1, 10).items():
         assert figures.auc < 0.7, name
@@ -121,7 +133,7 @@ def test_joining_helps_only_if_the_snapshot_has_information(
     history = create_history(
         merchants, rng.permutation(labels) if are_labels_shuffled else labels, delay_s
     )
-    predictions = run_backtest(history, BacktestSettings(16, 600, epsilon))
+    predictions = run_short_backtest(history, 16, 600, epsilon)
     assert describe_verdict(predictions).startswith("Joining helps") == is_helpful
     figures = compute_figures(predictions, 0.1, 10)
     assert figures["pooled"].loss_change < figures["pooled"].loss_change_margin
@@ -185,9 +197,7 @@ def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):
         "--label-column",
         "Chargeback",
         "--members",
-        4,
-        "--rounds",
-        400,
+        2,
     )
     result = run_command(tmp_path, *arguments, "--json")
     assert result.returncode == 0, result.stderr
@@ -200,7 +210,8 @@ def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):
     report = (tmp_path / "meshwell-backtest.html").read_text()
     assert "<b>" not in report
     assert all(text in report for text in ("&lt;b&gt;", "not your own gain", "<dt>pooled"))
-    assert f"{models['snapshot']['log_loss']:.5f}" in run_command(tmp_path, *arguments).stdout
+    text_result = run_command(tmp_path, *arguments, "--rounds", 200)
+    assert f"{models['snapshot']['log_loss']:.5f}" in text_result.stdout
 
 
 def test_command_replays_a_pair_of_files_in_any_row_order(tmp_path):
@@ -219,8 +230,10 @@ def test_command_replays_a_pair_of_files_in_any_row_order(tmp_path):
         files.reports_path,
         "--members",
         2,
-        "--rounds",
-        100,
+        "--drift-horizon",
+        0,
+        "--scores",
+        "scores.csv",
         "--top-cards",
         10,
     )
@@ -237,6 +250,14 @@ def test_command_replays_a_pair_of_files_in_any_row_order(tmp_path):
         history.present_scores[rows], history.transactions.labels[rows]
     )
     assert constant["auc"] == 0.5
+    assert "the reports are cut off" in output["verdict"]
+    written = pd.read_csv(tmp_path / "scores.csv")
+    source = pd.read_csv(files.path).iloc[written["row"] - 1]
+    assert written["transaction_id"].tolist() == source["transaction_id"].tolist()
+    for name, figures in output["models"].items():
+        scores = written[name.replace(" ", "_")].to_numpy()
+        auc = compute_auc(scores, written["is_fraud"].to_numpy(float))
+        assert auc == pytest.approx(figures["auc"], abs=1e-3)
     fraud_rate = output["test_fraud_rows"] / output["test_rows"]
     assert constant["card_precision"] == pytest.approx(fraud_rate, rel=0.4)
     is_alert = history.present_scores[rows] > present["alert_threshold"]
@@ -255,6 +276,8 @@ def test_command_replays_a_pair_of_files_in_any_row_order(tmp_path):
         (("--label-delay", "a week"), "such as 7d"),
         (("--label-delay", "1d", "--shuffle"), "only one of"),
         (("--report", "export.csv"), "would overwrite"),
+        (("--scores", "export.csv"), "would overwrite"),
+        (("--scores", "meshwell-backtest.html"), "would overwrite"),
         (("--report", "missing/report.html"), "cannot write"),
     ],
 )

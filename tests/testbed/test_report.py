@@ -5,6 +5,8 @@ from xml.etree import ElementTree
 import pytest
 
 from meshwell.errors import MeshwellError
+from meshwell.testbed.bench.verdict import describe_verdict
+from meshwell.testbed.checker import Violation
 from meshwell.testbed.report import Plot, Report, Table, write_report
 
 TEXT = '<img src="x"> & $\\undefined$'
@@ -29,3 +31,9 @@ def test_report_is_self_contained_and_keeps_text_as_text(tmp_path):
 def test_unwritable_path_is_named(tmp_path):
     with pytest.raises(MeshwellError, match=r"missing/report\.html: No such file"):
         write_report(tmp_path / "missing/report.html", Report("title", {}))
+
+
+def test_bench_verdict_names_the_violated_promises():
+    figures = {"missing_member_count": 2, "gain_share_p1": None, "faults": "random"}
+    verdict = describe_verdict(figures, [Violation("P4", 7, 1, "lost"), Violation("P4", 8, 2, "")])
+    assert verdict.startswith("Failed: the record shows violations of P4 (2). 2 members")

@@ -49,7 +49,9 @@ def test_a_run_ingests_the_whole_stream_and_reports_every_figure(tmp_path):
     assert figures["violations"] == 0
     assert figures["transaction_count"] == count_stream_rows()
     assert all(isinstance(figures[key], float) for key in MEASURED_KEYS.split())
-    assert "gain_share_p1" in (tmp_path / "meshwell-bench.html").read_text()
+    report = (tmp_path / "meshwell-bench.html").read_text()
+    assert "gain_share_p1" in report
+    assert "</h1>\n<p>Passed: " in report
 
 
 @pytest.mark.parametrize("faults", ["kill-all", "combined", "disk-rollback-all"])

@@ -60,6 +60,7 @@ class SplitHistory:
         """A step has the transactions between two bounds, and the reports that arrive meanwhile."""
         times = self._history.transactions.event_times
         preceding_rows = times.searchsorted(self._batch.event_times[len(times) :], "right") - 1
+        preceding_rows += preceding_rows == len(times) - 1  # too late for any score
         steps = step_bounds.searchsorted(np.append(np.arange(len(times)), preceding_rows), "right")
         return RowSchedule(self._batch, self._row_members, steps - 1, len(step_bounds) - 1)
 
