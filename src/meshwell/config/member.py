@@ -1,5 +1,6 @@
 """The member file: one member's private settings."""
 
+import os
 import re
 import tomllib
 from pathlib import Path
@@ -146,9 +147,16 @@ def check_listen_addresses(peer_listen_address: str, api_listen_address: str) ->
         )
 
 
+def get_start_marker_name(config_path: Path) -> str:
+    return f".{config_path.name}.started"
+
+
 def get_start_marker_path(config_path: Path) -> Path:
-    """Return the file whose existence shows that this member's learner has run before."""
-    return config_path.with_name(f".{config_path.name}.started")
+    """Return the file whose existence shows that this member's learner has run before.
+
+    It is replaced by renaming, so a link is followed: the member directory can then be read-only.
+    """
+    return Path(os.path.realpath(config_path.with_name(get_start_marker_name(config_path))))
 
 
 def get_card_path(directory: Path, member_id: str) -> Path:

@@ -16,6 +16,7 @@ import msgspec
 from meshwell.config import (
     MemberConfig,
     get_card_path,
+    get_start_marker_name,
     get_start_marker_path,
     load_member_alliance,
     load_member_config,
@@ -96,7 +97,7 @@ def create_backup(
         # A learner started from these files without a restore then knows that its logs are lost.
         marker_path = get_start_marker_path(config_path)
         marker = marker_path.read_bytes() if is_present(marker_path) else b""
-        write_file(member_directory / marker_path.name, marker, SECRET_MODE)
+        write_file(member_directory / get_start_marker_name(config_path), marker, SECRET_MODE)
         manifest = BackupManifest(
             member_id=config.member_id,
             alliance_id=alliance.alliance_id,
