@@ -88,23 +88,42 @@ groups:
         annotations:
           summary: No transaction arrived in a period that had traffic last week. Check the producers.
 
-      # The result has the most frequent cause as its outcome label.
+      # The result has the most frequent cause as a label. Local-only rows are no fault.
       - alert: MeshwellRowsNotShared
-        expr: topk without (outcome) (1, increase(meshwell_rows_total{outcome=~"late|fenced|skipped"}[1h])) > 10
-          and ignoring (outcome)
-          sum without (outcome) (increase(meshwell_rows_total{outcome=~"late|fenced|skipped"}[1h]))
-          > max without (outcome) (increase(meshwell_rows_total{outcome="shared"}[1h])
-          or increase(meshwell_rows_total{outcome="scheduled"}[1h])
-          - ignoring (outcome) increase(meshwell_rows_total{outcome="skipped"}[1h]))
+        expr: topk without (cause) (1, increase(meshwell_unshared_rows_total{cause!~"local_only|duplicate"}[15m]))
+          and ignoring (cause)
+          sum without (cause) (increase(meshwell_unshared_rows_total{cause!~"local_only|duplicate"}[1h])) > 10
+          and ignoring (cause)
+          sum without (cause) (increase(meshwell_unshared_rows_total{cause!~"local_only|duplicate"}[15m]))
+          > max without (outcome) (increase(meshwell_rows_total{outcome="shared"}[15m])
+          or increase(meshwell_rows_total{outcome="scheduled"}[15m])
+          - ignoring (outcome) increase(meshwell_rows_total{outcome="skipped"}[15m]))
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: >-
-            Most {{ $labels.kind }} rows train only the local model.
-            {{ if eq $labels.outcome "late" }}They arrive late: raise share_delay_s.{{ $labels.kind }}
-            in the member file, or send them sooner.{{ else if eq $labels.outcome "fenced" }}They are
-            fenced: send transaction_id and event_time, or see meshwell unfence.{{ else }}They fell due
-            while sharing was paused: meshwell_sharing_paused has the reason.{{ end }}
+            Most recent {{ $labels.kind }} rows train only the local model.
+            {{ if eq $labels.cause "late" }}They are late by meshwell_max_lateness_seconds: raise
+            share_delay_s.{{ $labels.kind }} in the member file, or send them sooner.
+            {{ else if eq $labels.cause "no_id" }}They have no id: send transaction_id.
+            {{ else if eq $labels.cause "no_time" }}They have no time: send event_time.
+            {{ else if eq $labels.cause "before_fence" }}They are older than the first start or the
+            last restore: send history with --local-only, or see meshwell unfence.
+            {{ else if eq $labels.cause "skipped" }}They fell due while sharing was paused:
+            meshwell_sharing_paused has the reason.
+            {{ else }}The cause is {{ $labels.cause }}: run meshwell doctor.{{ end }}
+
+      # One resent file leaves the range before the alert fires.
+      - alert: MeshwellRowsDuplicated
+        expr: sum without (cause) (increase(meshwell_unshared_rows_total{cause="duplicate"}[1h]))
+          > 9 * (sum without (outcome) (increase(meshwell_rows_total{outcome="scheduled"}[1h]))
+          + sum without (cause) (increase(meshwell_unshared_rows_total{cause!~"local_only|duplicate|skipped"}[1h])))
+        for: 90m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Over 90% of {{ $labels.kind }} rows are duplicates. Check that the export advances and
+            that transaction_id is unique.
 
       - alert: MeshwellFraudReportsStopped
         expr: meshwell_report_silence_seconds > 5 * 86400
@@ -122,6 +141,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Since a restore or wipe, the learner has no model to serve. Run meshwell doctor.
+
+      - alert: MeshwellNeighborDown
+        expr: meshwell_neighbor_down == 1 and ignoring (neighbor) meshwell_neighbors > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Neighbor {{ $labels.neighbor }} is unreachable or shares nothing. Run meshwell doctor.
+
+      - alert: MeshwellCertificateExpiring
+        expr: meshwell_api_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The API certificate expires within 30 days. Renew it, and restart the learner.
 
       - alert: MeshwellNeighborLimited
         expr: avg_over_time(meshwell_neighbor_limited[15m]) > 0.8
@@ -144,7 +176,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The wall clock differs from the alliance's by over 2 s, which stops sharing. Fix it.
+          summary: The wall clock differs from the alliance's by over 2 s, which can skip rows. Fix it.
 
       - alert: MeshwellConfigurationRefused
         expr: meshwell_settings_refused == 1

@@ -1,6 +1,11 @@
 """The status of a healthy learner."""
 
+import msgspec
+
 from meshwell.core import LearnerState, LearnerStatus, NeighborStatus, SharingCounts
+from meshwell.node.counters import TransportCounters
+from meshwell.node.status_warnings import list_warnings
+from meshwell.privacy import RecentRows
 
 NEIGHBOR = NeighborStatus(
     id="lakeside", slot=7, is_mixed=True, is_limited=False, limited_share=0.125, delay_rounds=1.0
@@ -28,6 +33,7 @@ STATUS = LearnerStatus(
     loss_fraud_count=500,
     row_counts={"labelled": SharingCounts(scheduled=900, shared=800)},
     share_delay_s={"labelled": 60.0, "transactions": 60.0, "fraud_reports": 60.0},
+    recent_rows={"labelled": RecentRows({"scheduled": 90, "shared": 80})},
     max_lateness_s={"labelled": 300.0},
     alone_loss=0.02,
     base_rate_loss=0.025,
@@ -36,3 +42,19 @@ STATUS = LearnerStatus(
     is_ledger_failing=False,
     is_batch_log_failing=False,
 )
+
+
+def create_recent_rows(kind="labelled", **counts):
+    """Return the change of STATUS that gives it these recent rows. Late ones are 300 s late."""
+    return {"recent_rows": {kind: RecentRows(counts, max_lateness_s=300.0)}}
+
+
+def create_status_document(settings_error=None, **changes):
+    """Return what /v1/status answers for STATUS with `changes`."""
+    status = msgspec.structs.replace(STATUS, **changes)
+    additions = {
+        "warnings": list_warnings(status),
+        "settings_error": settings_error,
+        "transport": TransportCounters(),
+    }
+    return msgspec.to_builtins(msgspec.structs.asdict(status) | additions)

@@ -14,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from meshwell.core import LearnerState, SharingCounts
 from meshwell.node.counters import TransportCounters
 from meshwell.node.metrics import MAX_PENDING_COUNT, Metrics
+from meshwell.privacy import FENCED_OUTCOMES
 from tests.node.sample_status import NEIGHBOR, STATUS
 from tests.programs import find_program
 
@@ -85,8 +86,16 @@ def record_series(scenario):
             metrics.observe_request("put_batch", status_code, 0.002)
         status = replace(STATUS, transaction_count=transaction_count, **changes.get("status", {}))
         kind = scenario.get("kind", "transactions")
-        status = replace(status, row_counts={kind: SharingCounts(**row_counts)})
-        samples = parse_samples(metrics.render_text(status, counters, "settings_error" in changes))
+        fenced_counts = {str(cause): row_counts[cause] for cause in FENCED_OUTCOMES}
+        counts = {name: row_counts[name] for name in SharingCounts.__struct_fields__}
+        counts["fenced"] += sum(fenced_counts.values())
+        status = replace(
+            status, row_counts={kind: SharingCounts(**counts)}, fenced_counts={kind: fenced_counts}
+        )
+        expiry_s = 86_400 * changes.get("certificate_days", 31)
+        samples = parse_samples(
+            metrics.render_text(status, counters, "settings_error" in changes, expiry_s)
+        )
         samples["up",], samples["process_start_time_seconds",] = changes.get("up", 1), start_time_s
         for (name, *labels), value in samples.items():
             label_text = "".join(f',{key}="{text}"' for key, text in labels)
@@ -95,9 +104,9 @@ def record_series(scenario):
     return [{"series": key, "values": " ".join(values)} for key, values in series.items()]
 
 
-def check_alerts(tmp_path, input_series, expected_names, minute):
-    """Check the set of alerts that fired at any time up to `minute`."""
-    expression = 'group by (alertname) (count_over_time(ALERTS{alertstate="firing"}[2w]))'
+def check_alerts(tmp_path, input_series, expected_names, minute, period="2w"):
+    """Check the set of alerts that fired in the `period` up to `minute`."""
+    expression = f'group by (alertname) (count_over_time(ALERTS{{alertstate="firing"}}[{period}]))'
     samples = [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in expected_names]
     check = {"expr": expression, "eval_time": f"{minute}m", "exp_samples": samples}
     test = {"interval": "1m", "input_series": input_series, "promql_expr_test": [check]}
@@ -128,9 +137,16 @@ FAULTS = [
     ("MeshwellStateLost", {"status": {"is_rollback_unresolved": True}}),
     ("MeshwellLearnerSuperseded", {"status": {"state": LearnerState.SUPERSEDED}}),
     ("MeshwellRowsNotShared", {"rows": {"late": 120}}),
-    ("MeshwellRowsNotShared", {"rows": {"fenced": 120}}),
+    *(
+        ("MeshwellRowsNotShared", {"rows": {cause: 120}})
+        for cause in FENCED_OUTCOMES
+        if cause != "local_only"
+    ),
+    ("MeshwellRowsDuplicated", {"rows": {"scheduled": 1, "shared": 1, "duplicate": 999}}),
+    ("MeshwellNeighborDown", {"status": {"down_neighbor_ids": ["hillside"]}}),
+    ("MeshwellCertificateExpiring", {"certificate_days": 29}),
     ("MeshwellRowsNotShared", {"rows": {"scheduled": 120, "skipped": 70, "shared": 50}}),
-    ("MeshwellRowsNotShared", {"rows": {"scheduled": 50, "shared": 50, "late": 35, "fenced": 35}}),
+    ("MeshwellRowsNotShared", {"rows": {"scheduled": 50, "shared": 50, "late": 35, "no_id": 35}}),
     ("MeshwellRowsNotShared", {"rows": {"late": 10**6}, "minutes": 1}),
     ("MeshwellNeighborLimited", {"status": LIMITED_NEIGHBOR}),
     ("MeshwellSnapshotInaccurate", {"status": {"snapshot_loss": 0.04}}),
@@ -142,6 +158,9 @@ HARMLESS_SCENARIOS = {
     "labelled rows need no reports": {"kind": "labelled", "status": NO_REPORTS},
     "weekly reports": {"status": {**NO_REPORTS, "share_delay_s": {"fraud_reports": 864_000}}},
     "long weekend": {"status": {"report_silence_s": 4 * 86_400}},
+    "local-only rows": {"rows": {"local_only": 10**6}},
+    "local-only duplicates": {"rows": {"local_only": 999, "fenced": -999, "duplicate": 999}},
+    "neighbor restarts": {"status": {"down_neighbor_ids": ["hillside"]}, "minutes": 10},
     "one restart": {"up": 0, "restarts": 1, "minutes": 1},
     "short partition": {"status": ISOLATION, "minutes": 2},
     "neighbor limited briefly": {"status": LIMITED_NEIGHBOR, "minutes": 5},
@@ -159,6 +178,12 @@ HARMLESS_SCENARIOS = {
 @pytest.mark.parametrize(("alert_name", "scenario"), FAULTS)
 def test_fault_fires_its_alert_and_no_other(tmp_path, alert_name, scenario):
     check_alerts(tmp_path, record_series(scenario), [alert_name], END_MINUTE)
+
+
+def test_alert_follows_a_feed_that_loses_its_ids_and_recovers(tmp_path):
+    series = record_series({"rows": {"no_id": 10**6}, "minutes": 60})
+    check_alerts(tmp_path, series, ["MeshwellRowsNotShared"], ONSET_MINUTE + 12, period="1m")
+    check_alerts(tmp_path, series, [], ONSET_MINUTE + 60 + 16, period="1m")
 
 
 @pytest.mark.parametrize("name", HARMLESS_SCENARIOS)

@@ -1,8 +1,10 @@
 """The status page in Chromium."""
 
+import itertools
 import os
 import re
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import msgspec
@@ -11,10 +13,14 @@ from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from meshwell.core import PauseReason, SharingCounts
-from meshwell.node.counters import TransportCounters
+from meshwell.client import Client
+from meshwell.core import PauseReason
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
-from tests.node.sample_status import NEIGHBOR, STATUS
+from meshwell.operations import Severity, run_checks
+from meshwell.privacy.row_counts import RECENT_PERIOD_S
+from meshwell.testbed.cluster import Cluster, ClusterSettings
+from tests.node.certificates import install_certificate_chain
+from tests.node.sample_status import NEIGHBOR, STATUS, create_recent_rows, create_status_document
 from tests.node.support import generate_columns, run_cluster
 from tests.programs import find_program
 from tests.waiting import wait_until
@@ -30,6 +36,7 @@ def browser():
     options.add_argument("--disable-dev-shm-usage")
     options.add_argument("--disable-background-networking")
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    options.accept_insecure_certs = True  # The learners' certificates are self-signed.
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")  # Chromium's sandbox does not support root.
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
@@ -83,6 +90,67 @@ def test_page_follows_a_real_learner(browser, tmp_path):
         assert get_text(browser, "error") == ""
 
 
+def test_page_and_doctor_follow_a_feed_over_tls(browser, tmp_path):
+    """The rows without ids are a minority of all rows, and outnumber those that follow."""
+    sequences = itertools.count()
+
+    def send_rows(row_count, has_ids=True, **options):
+        sequence = next(sequences)
+        columns = generate_columns(row_count) | {"event_time": [time.time()] * row_count}
+        columns["transaction_id"] = [
+            f"{sequence}-{index}" if has_ids else None for index in range(row_count)
+        ]
+        client.put_batch("producer", sequence, columns, **options)
+
+    def list_doctor_warnings():
+        findings = run_checks(member.config)
+        return {item.subject: item.message for item in findings if item.severity is not Severity.OK}
+
+    settings = ClusterSettings(declared_rates=(1500.0,) * 3, has_test_members=False)
+    with Cluster(tmp_path, settings) as cluster:
+        member = cluster.members[0]
+        config = install_certificate_chain(member.config, [20])
+        cluster.start()
+        with Client.from_config(config) as client:
+            wait_until(client.is_ready)
+            browser.get(config.api_url)
+            assert browser.current_url.startswith("https://")
+            enter_token(browser, member.tokens.monitor)
+            wait_until(lambda: get_text(browser, "state") == "active, 1 warning")
+            assert "certificate in use expires in 20.0 days" in get_text(browser, "warnings")
+            install_certificate_chain(member.config, [365])
+            cluster.kill([0])
+            cluster.start([0])
+        with Client.from_config(config) as client:
+            wait_until(lambda: get_text(browser, "state") == "active", timeout_s=60)
+            wait_until(lambda: client.get_status()["pause_reason"] is None)
+            time.sleep(2)  # A start skips the rows of 2 s.
+            for _ in range(4):
+                send_rows(10_000)
+            send_rows(10_000, has_ids=False, local_only=True)
+            wait_until(lambda: "Local only 10,000" in get_text(browser, "rows"))
+            assert get_text(browser, "state") == "active"
+
+            time.sleep(RECENT_PERIOD_S)
+            send_rows(5_000, has_ids=False)
+            wait_until(lambda: "they have no id" in get_text(browser, "warnings"))
+            assert get_state_class(browser) == "bad"
+            assert "5,000 of 5,000 recent rows" in list_doctor_warnings()["sharing"]
+            assert (
+                client.get_status()["fenced_row_count"] < client.get_status()["scheduled_row_count"]
+            )
+
+            time.sleep(RECENT_PERIOD_S)
+            send_rows(500)
+            wait_until(lambda: get_state_class(browser) == "good")
+            assert "sharing" not in list_doctor_warnings()
+
+            cluster.kill([2])
+            wait_until(lambda: f"down: {cluster.members[2].id}." in get_text(browser, "warnings"))
+            cluster.start([2])
+            wait_until(lambda: "down" not in get_text(browser, "status"))
+
+
 class StatusHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         self.send_response(200)
@@ -97,8 +165,7 @@ def show_status(browser):
     """Return a function that opens the page on a healthy status with the given changes."""
 
     def open_page(**changes):
-        status = msgspec.structs.asdict(STATUS) | {"transport": TransportCounters()} | changes
-        server.status_body = msgspec.json.encode(status)
+        server.status_body = msgspec.json.encode(create_status_document(**changes))
         browser.get(f"http://127.0.0.1:{server.server_port}/")
         enter_token(browser, "token")
         wait_until(lambda: get_text(browser, "state"))
@@ -117,11 +184,30 @@ def get_state_class(browser):
 
 def test_ids_and_errors_are_shown_as_text(browser, show_status):
     neighbor = msgspec.structs.replace(NEIGHBOR, id=MARKUP, is_limited=True)
-    show_status(member_id=MARKUP, neighbors=[neighbor], settings_error=MARKUP)
-    assert get_text(browser, "neighbors") == f"{MARKUP} limited"
+    show_status(
+        member_id=MARKUP, neighbors=[neighbor], down_neighbor_ids=[MARKUP], settings_error=MARKUP
+    )
+    assert get_text(browser, "neighbors") == f"{MARKUP} limited\n{MARKUP} down, or sharing nothing"
     assert get_text(browser, "member-id") == MARKUP
     assert get_text(browser, "warnings").endswith(MARKUP)
     assert browser.find_elements(By.ID, "injected") == []
+
+
+@pytest.mark.parametrize("width", [320, 390, 768])
+def test_page_fits_a_narrow_screen(browser, show_status, width):
+    metrics = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        rows = create_recent_rows("fraud_reports", old_transaction=10**9, late=10**10)
+        show_status(
+            **rows, member_id="m" * 64, down_neighbor_ids=["n" * 64], settings_error="e" * 200
+        )
+        script = """return [...document.querySelectorAll("body *")]
+            .map((element) => element.getBoundingClientRect().right)"""
+        assert max(browser.execute_script(script)) <= width
+        assert browser.execute_script("return document.documentElement.scrollWidth") == width
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
 
 
 def test_healthy_status_is_green_and_has_no_placeholder(browser, show_status):
@@ -140,19 +226,14 @@ def test_healthy_status_is_green_and_has_no_placeholder(browser, show_status):
         ({"state": "superseded"}, "Another copy"),
         ({"is_rollback_unresolved": True}, "restored or wiped"),
         ({"is_batch_log_failing": True}, "stops ingest"),
+        (create_recent_rows(late=9, scheduled=8), "share_delay_s.labelled"),
+        (create_recent_rows(no_id=9, late=1), "send transaction_id"),
+        (create_recent_rows(scheduled=9, shared=4, skipped=5), "was paused"),
         (
-            {"row_counts": {"labelled": SharingCounts(late=9, scheduled=8)}},
-            "share_delay_s.labelled",
+            create_recent_rows("transactions", scheduled=9) | {"report_silence_s": 518_400},
+            "no fraud report was scheduled for 6 days",
         ),
-        ({"row_counts": {"labelled": SharingCounts(fenced=9, late=1)}}, "Send transaction_id"),
-        ({"row_counts": {"labelled": SharingCounts(scheduled=9, skipped=5)}}, "was paused"),
-        (
-            {
-                "row_counts": {"transactions": SharingCounts(scheduled=9)},
-                "report_silence_s": 518_400,
-            },
-            "No fraud report was scheduled for 6 d",
-        ),
+        ({"state": "isolated", "down_neighbor_ids": ["a", "b"]}, "that are down: a, b."),
         *(
             ({"pause_reason": reason}, "Sharing is paused")
             for reason in PauseReason

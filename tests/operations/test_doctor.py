@@ -5,21 +5,21 @@ import socket
 import threading
 import time
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from meshwell.config import ConfigWatcher, encode_probe_reply, parse_address
 from meshwell.config.building import build_alliance
 from meshwell.config.member_edits import update_member_file
-from meshwell.core import PauseReason, SharingCounts
+from meshwell.core import PauseReason
 from meshwell.features import FeatureSpec, Field
 from meshwell.gossip import WIRE_VERSION
 from meshwell.operations import Severity, peer_checks, run_checks
 from meshwell.operations.learner_checks import check_running_learner
 from meshwell.testbed.cluster.ports import PortReservation
 from tests.config.support import create_card, distribute_alliance, get_config_path
-from tests.node.sample_status import STATUS
+from tests.node.certificates import install_certificate_chain
+from tests.node.sample_status import create_recent_rows, create_status_document
 
 
 @pytest.fixture
@@ -129,9 +129,19 @@ def test_learner_that_was_not_restarted_after_the_upgrade_is_diagnosed(tmp_path,
             for reason in PauseReason
             if reason is not PauseReason.NOT_ACTIVE
         ),
-        ({"row_counts": {"labelled": SharingCounts(scheduled=4, late=5)}}, "up to 360 s after"),
-        ({"row_counts": {"labelled": SharingCounts(scheduled=4, fenced=5)}}, "send transaction_id"),
-        ({"row_counts": {"labelled": SharingCounts(shared=4, skipped=5)}}, "5 of 9 rows"),
+        (create_recent_rows(scheduled=4, late=5), "late by up to 5 minutes"),
+        (create_recent_rows(scheduled=4, late=5), "share_delay_s.labelled above 360"),
+        (create_recent_rows(scheduled=4, no_id=5), "send transaction_id"),
+        (create_recent_rows(scheduled=4, no_id=5, local_only=99, duplicate=9), "5 of 9 recent"),
+        (create_recent_rows(scheduled=4, no_time=3, no_id=2), "send event_time"),
+        (create_recent_rows(before_fence=1), "too old, from before the first start"),
+        (create_recent_rows(future_time=1), "26 hours ahead"),
+        (create_recent_rows("fraud_reports", old_transaction=1), "within 60 days"),
+        (create_recent_rows(lost_id=1), "damaged segment"),
+        (create_recent_rows(scheduled=9, duplicate=91), "are duplicates"),
+        (create_recent_rows(shared=4, skipped=5), "5 of 9 recent rows"),
+        (create_recent_rows("transactions", scheduled=1), "no fraud report;"),
+        (create_recent_rows("transactions", shared=1) | {"report_silence_s": 518_400}, "6 days"),
         ({"state": "storage_failed"}, "cannot write its ledger"),
         ({"is_batch_log_failing": True}, "cannot write batches"),
         ({"is_rollback_unresolved": True}, "lost its model"),
@@ -140,11 +150,38 @@ def test_learner_that_was_not_restarted_after_the_upgrade_is_diagnosed(tmp_path,
     ],
 )
 def test_each_problem_in_the_status_gives_one_finding(watchers, changes, expected_text):
-    status = msgspec.to_builtins(STATUS) | {"settings_error": None} | msgspec.to_builtins(changes)
-    status["row_counts"]["transactions"] = msgspec.to_builtins(SharingCounts())
+    status = create_status_document(**changes)
     findings = check_running_learner(watchers["alder"].config, watchers["alder"].alliance, status)
     (message,) = (finding.message for finding in findings if finding.severity is not Severity.OK)
     assert expected_text in message
+
+
+@pytest.mark.parametrize(
+    "counts", [{"local_only": 999}, {"scheduled": 1, "duplicate": 6}, {"scheduled": 5, "late": 5}]
+)
+def test_normal_feed_gives_no_warning(watchers, counts):
+    status = create_status_document(**create_recent_rows(**counts))
+    findings = check_running_learner(watchers["alder"].config, watchers["alder"].alliance, status)
+    assert [finding[:2] for finding in findings] == [
+        (Severity.OK, "learner"),
+        (Severity.OK, "sharing"),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("remaining_days", "severity", "expected_text"),
+    [
+        ([30.1], Severity.OK, "is valid until"),
+        ([29.9], Severity.WARNING, "expires in 29.9 days"),
+        ([365, 10], Severity.WARNING, "expires in 10.0 days"),
+        ([-1], Severity.FAILURE, "has expired"),
+    ],
+)
+def test_certificate_expiry_is_diagnosed(
+    tmp_path, watchers, remaining_days, severity, expected_text
+):
+    install_certificate_chain(get_config_path(tmp_path, "alder"), remaining_days)
+    assert expected_text in find_message(tmp_path, severity, "certificate")
 
 
 def test_installed_alliance_with_a_cardholder_feature_is_diagnosed(tmp_path, watchers):

@@ -91,4 +91,5 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     max_lateness_s: dict[str, float] = {}  # of `recent_rows`
     report_silence_s: float = 0.0  # since a fraud report was last scheduled, or since the fence
     share_delay_s: dict[str, float] = {}  # by kind
+    down_neighbor_ids: list[str] = []  # unreachable, or sharing nothing; others replace them
     pause_reason: PauseReason | None = None  # why rows that fall due now are not shared

@@ -75,5 +75,10 @@ def create_status(
             0.0, ledger.wall_s - max(logged.scheduler.last_report_s, ledger.fence_s)
         ),
         share_delay_s=share_delays_s,
+        down_neighbor_ids=[
+            peers.member_ids[slot]
+            for slot in peers.overlay.list_failed_slots()
+            if slot in peers.member_ids
+        ],
         pause_reason=pause_reason,
     )

@@ -133,6 +133,10 @@ class Overlay:
                 return NO_CHANGES
         return self._update_links(tick)
 
+    def list_failed_slots(self) -> list[int]:
+        """Return the members that would be neighbors, had their last dial or link not failed."""
+        return sorted(self._skipped_slots)
+
     def _update_links(self, tick: int) -> OverlayChanges:
         close_slots = [
             slot

@@ -39,6 +39,7 @@ from meshwell.node.jobs import JobQueue
 from meshwell.node.metrics import METRICS_CONTENT_TYPE, Metrics
 from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
+from meshwell.node.status_warnings import list_warnings
 
 NUMBERS_PER_STEP = 8192
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
@@ -75,6 +76,7 @@ class MemberApi:
         metrics: Metrics,
         counters: TransportCounters,
         log: EventLog,
+        certificate_expiry_s: float | None = None,
     ) -> None:
         self._learner = learner
         self._features = features
@@ -86,6 +88,7 @@ class MemberApi:
         self._metrics = metrics
         self._counters = counters
         self._log = log
+        self._certificate_expiry_s = certificate_expiry_s
 
     def create_routes(self) -> list[Route]:
         """Each scope has its own queue and body budget, so ingest overload spares scoring."""
@@ -194,13 +197,19 @@ class MemberApi:
         respond(create_json_response(self._features))
 
     def _get_status(self, _: Request, respond: Responder) -> None:
-        status = msgspec.structs.asdict(self._learner.get_status())
-        status |= {"settings_error": self._reloader.error, "transport": self._counters}
-        respond(create_json_response(status))
+        status = self._learner.get_status()
+        document = msgspec.structs.asdict(status) | {
+            "warnings": list_warnings(status, self._certificate_expiry_s),
+            "settings_error": self._reloader.error,
+            "transport": self._counters,
+        }
+        respond(create_json_response(document))
 
     def _get_metrics(self, _: Request, respond: Responder) -> None:
         has_error = self._reloader.error is not None
-        text = self._metrics.render_text(self._learner.get_status(), self._counters, has_error)
+        text = self._metrics.render_text(
+            self._learner.get_status(), self._counters, has_error, self._certificate_expiry_s
+        )
         respond(Response(text, head_lines=METRICS_HEAD_LINES))
 
     def _get_liveness(self, _: Request, respond: Responder) -> None:

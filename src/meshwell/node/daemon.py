@@ -15,6 +15,7 @@ from typing import Any
 import uvloop
 
 from meshwell.config import ConfigWatcher, get_start_marker_path
+from meshwell.config.api_certificate import read_expiry_time_s
 from meshwell.core import Learner, LearnerSettings, LearnerStore
 from meshwell.node.api import MemberApi
 from meshwell.node.api_tls import create_api_tls_context
@@ -50,12 +51,14 @@ def run_learner(config_path: Path, create_learner: Callable[..., Learner] = Lear
         api_listener = create_listener("api_listen_address", config.api_listen_address)
         resources.enter_context(api_listener)
         api_tls_context = create_api_tls_context(config, api_listener)
+        certificate_path = config.api_certificate_path
+        expiry_s = read_expiry_time_s(certificate_path) if certificate_path else None
         learner = _recover_learner(config_path, watcher, store, create_learner)
         # Last, because a neighbor's dial that waited in the backlog would duplicate our own.
         with create_listener("peer_listen_address", config.peer_listen_address) as peer_listener:
 
             async def run_daemon() -> None:
-                await Daemon(learner, store, watcher).serve_until_stopped(
+                await Daemon(learner, store, watcher, expiry_s).serve_until_stopped(
                     api_listener, api_tls_context, peer_listener
                 )
 
@@ -86,7 +89,13 @@ def _recover_learner(
 class Daemon:
     """An exception from a round or a completed write ends the process: it recovers from disk."""
 
-    def __init__(self, learner: Learner, store: LearnerStore, watcher: ConfigWatcher) -> None:
+    def __init__(
+        self,
+        learner: Learner,
+        store: LearnerStore,
+        watcher: ConfigWatcher,
+        certificate_expiry_s: float | None,
+    ) -> None:
         config, alliance = watcher.config, watcher.alliance
         self._learner = learner
         self._watcher = watcher
@@ -122,6 +131,7 @@ class Daemon:
             metrics,
             counters,
             log,
+            certificate_expiry_s,
         )
         self._router.add_routes(api.create_routes())
         self._http = HttpServer(self._router.route_request, metrics.observe_request)

@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from meshwell.core import LearnerState, LearnerStatus, PauseReason
 from meshwell.node.counters import TransportCounters
+from meshwell.privacy import FENCED_OUTCOMES
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 BUCKET_BOUNDS_S = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 2.0)
@@ -24,7 +25,7 @@ _STATUS_GAUGES = (
     ("epsilon_spent", "epsilon_spent", "Privacy cost of one transaction. It does not accumulate."),
     ("epsilon_cap", "epsilon_cap", "Declared privacy cap."),
     ("reachable_members", "reachable_member_count", "Members heard recently, with this one."),
-    ("waiting_rows", "waiting_row_count", "Scheduled rows that the watermark has yet to pass."),
+    ("waiting_rows", "waiting_row_count", "Scheduled rows yet to be shared or skipped."),
     ("report_silence_seconds", "report_silence_s", "Time since a fraud report was scheduled."),
     ("members", "member_count", "Members in the alliance file."),
     ("alliance_version", "alliance_version", "Version of the alliance file in use."),
@@ -99,7 +100,11 @@ class Metrics:
         self._pending_requests, self._pending_rounds = [], []
 
     def render_text(
-        self, status: LearnerStatus, counters: TransportCounters, has_settings_error: bool = False
+        self,
+        status: LearnerStatus,
+        counters: TransportCounters,
+        has_settings_error: bool = False,
+        certificate_expiry_s: float | None = None,
     ) -> bytes:
         self._flush_observations()
         requests = CounterMetricFamily(
@@ -114,7 +119,13 @@ class Metrics:
                 "1 while the member file or the alliance file is not fully applied.",
                 has_settings_error,
             ),
+            GaugeMetricFamily(
+                "meshwell_api_certificate_expiry_timestamp_seconds",
+                "When the API's certificate chain in use expires.",
+                certificate_expiry_s,
+            ),
             _collect_row_counts(status),
+            _collect_unshared_counts(status),
             *_collect_fields(status, counters),
             *_collect_derived_gauges(status),
             *(family for collector in self._collectors for family in collector.collect()),
@@ -131,6 +142,20 @@ def _collect_row_counts(status: LearnerStatus) -> Metric:
     for kind, counts in status.row_counts.items():
         for outcome, row_count in msgspec.structs.asdict(counts).items():
             family.add_metric([kind, outcome], row_count)
+    return family
+
+
+def _collect_unshared_counts(status: LearnerStatus) -> Metric:
+    family = CounterMetricFamily(
+        "meshwell_unshared_rows", "Rows that are never shared, by cause.", labels=["kind", "cause"]
+    )
+    for kind, counts in status.row_counts.items():
+        causes = dict.fromkeys(map(str, FENCED_OUTCOMES), 0) | status.fenced_counts.get(kind, {})
+        # Local-only duplicates are already among the causes.
+        duplicate_count = counts.fenced + counts.duplicate - sum(causes.values())
+        causes |= {"late": counts.late, "duplicate": duplicate_count, "skipped": counts.skipped}
+        for cause, row_count in causes.items():
+            family.add_metric([kind, cause], row_count)
     return family
 
 
@@ -165,6 +190,15 @@ def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:
     )
     yield _create_labelled_gauge(
         "meshwell_share_delay_seconds", "The share_delay_s setting.", "kind", status.share_delay_s
+    )
+    yield _create_labelled_gauge(
+        "meshwell_max_lateness_seconds", "Lateness of recent rows.", "kind", status.max_lateness_s
+    )
+    yield _create_labelled_gauge(
+        "meshwell_neighbor_down",
+        "1 for a member that would be a neighbor, but is unreachable or shares nothing.",
+        "neighbor",
+        dict.fromkeys(status.down_neighbor_ids, 1),
     )
     yield _create_labelled_gauge(
         "meshwell_neighbor_limited",

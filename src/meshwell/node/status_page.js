@@ -6,7 +6,7 @@ const REQUEST_TIMEOUT_MS = 5000;
 const SAMPLE_LIMIT = 300;
 const RATE_SAMPLE_COUNT = 5;
 const CLOCK_ERROR_LIMIT_S = 2;
-const MAX_REPORT_SILENCE_S = 5 * 86400;
+const MAX_NAMED_NEIGHBOR_COUNT = 8;
 const MIN_REACHABLE_SHARE = 0.9;
 const MIN_VERDICT_FRAUD_COUNT = 30;
 const MODEL_NAMES = {
@@ -15,17 +15,24 @@ const MODEL_NAMES = {
   alone: "Training alone",
   base_rate: "Base rate",
 };
-const ROW_OUTCOMES = ["scheduled", "late", "fenced", "duplicate", "shared", "skipped"];
+const OUTCOME_NAMES = {
+  scheduled: "Scheduled",
+  late: "Late",
+  no_id: "No id",
+  no_time: "No time",
+  before_fence: "Too old",
+  future_time: "Future time",
+  old_transaction: "Transaction too old",
+  lost_id: "Id lost",
+  local_only: "Local only",
+  duplicate: "Duplicate",
+  shared: "Shared",
+  skipped: "Skipped",
+};
 const STATE_WARNINGS = {
   isolated: "No neighbor is reachable, so the snapshot is frozen. Run meshwell doctor.",
   exhausted: "epsilon_cap is below the cost of a transaction, so nothing is shared. Ingest and scoring continue.",
   superseded: "Another copy of this member ran, so this one stopped sharing. Run meshwell audit.",
-};
-const PAUSE_WARNINGS = {
-  settings_unreadable: "Sharing is paused until the member file and the alliance file are usable.",
-  ledger_behind: "Sharing is paused, because ledger writes are too slow. Check the disk.",
-  clock_disagrees: "Sharing is paused, because the clock differs from the neighbors'.",
-  clock_behind_ledger: "Sharing is paused until the watermark passes the ledger's, after a restart or a raised share_delay_s.",
 };
 const samples = [];
 
@@ -142,34 +149,37 @@ function showLosses(status) {
     `with about ${formatInteger(status.loss_fraud_count)} frauds.`);
 }
 
-function getUnsharedWarning(kind, counts, status) {
-  const { scheduled, late, fenced, shared, skipped } = counts;
-  if (late + fenced + skipped <= Math.max(shared, scheduled - skipped)) return null;
-  const advice = {
-    [skipped]: "they fell due while sharing was paused.",
-    [fenced]: "they are fenced. Send transaction_id and event_time, or see meshwell unfence --help.",
-    [late]: `they arrive up to ${formatDuration(status.max_lateness_s[kind])} late. ` +
-      `Raise share_delay_s.${kind} in the member file, or send them sooner.`,
-  }[Math.max(late, fenced, skipped)];
-  return `Most rows of kind ${kind} are not shared: ${advice}`;
+/** One table per kind, so that a narrow screen stacks them. */
+function showRows(status) {
+  setText("shared", `${formatInteger(status.shared_row_count)} shared, ${formatInteger(status.waiting_row_count)} waiting`);
+  getElement("rows").replaceChildren(...Object.entries(status.recent_rows).map(([kind, { counts, age_s: ageS }]) => {
+    const rows = Object.entries(OUTCOME_NAMES).filter(([outcome]) => counts[outcome])
+      .map(([outcome, name]) => createRow([name, formatInteger(counts[outcome])]));
+    const age = rows.length === 0 ? "No recent rows" : ageS < 10 ? "Recent rows" : `Rows until ${formatDuration(ageS)} ago`;
+    const detail = createElement("p", `${age}. Share delay ${formatDuration(status.share_delay_s[kind])}.`);
+    detail.className = "detail";
+    return createElement("div", createElement("h3", kind), detail, createElement("table", ...rows));
+  }));
+}
+
+function describeDownNeighbors({ down_neighbor_ids: ids }) {
+  const names = ids.slice(0, MAX_NAMED_NEIGHBOR_COUNT).join(", ");
+  const rest = ids.length > MAX_NAMED_NEIGHBOR_COUNT ? ` and ${ids.length - MAX_NAMED_NEIGHBOR_COUNT} more` : "";
+  return ids.length ? ` Neighbors that are down: ${names}${rest}.` : "";
 }
 
 function listWarnings(status) {
   const unreachableCount = status.member_count - status.reachable_member_count;
   return [
-    STATE_WARNINGS[status.state],
-    PAUSE_WARNINGS[status.pause_reason],
+    STATE_WARNINGS[status.state]?.concat(status.state === "isolated" ? describeDownNeighbors(status) : ""),
+    ...status.warnings.map(({ message }) => `${message[0].toUpperCase()}${message.slice(1)}.`),
     status.settings_error && `The settings were not applied: ${status.settings_error}`,
     status.is_ledger_failing && "Ledger writes are failing, which stops releases. Check the disk.",
     status.is_batch_log_failing && "Batch log writes are failing, which stops ingest. Check the disk.",
     status.is_rollback_unresolved &&
       "The data directory was restored or wiped. Scores are refused until the model has caught up.",
-    ...Object.entries(status.row_counts).map(([kind, counts]) => getUnsharedWarning(kind, counts, status)),
     status.neighbors.length > 0 && status.reachable_member_count < MIN_REACHABLE_SHARE * status.member_count &&
-      `${unreachableCount} of ${status.member_count} members are unreachable. Run meshwell doctor.`,
-    status.row_counts.transactions?.scheduled > 0 &&
-      status.report_silence_s > Math.max(MAX_REPORT_SILENCE_S, status.share_delay_s.fraud_reports) &&
-      `No fraud report was scheduled for ${formatDuration(status.report_silence_s)}. Check the job that loads them.`,
+      `${unreachableCount} of ${status.member_count} members are unreachable. Run meshwell doctor.${describeDownNeighbors(status)}`,
     Math.abs(status.wall_clock_error_s) > CLOCK_ERROR_LIMIT_S &&
       `The wall clock differs from the alliance's by ${formatInteger(status.wall_clock_error_s)} s.`,
   ].filter(Boolean);
@@ -194,9 +204,7 @@ function showStatus(status) {
   getElement("warnings").replaceChildren(...warnings.map((text) => createElement("li", text)));
   showLosses(status);
   showSpend(status);
-  setText("shared", `${formatInteger(status.shared_row_count)} shared, ${formatInteger(status.waiting_row_count)} waiting`);
-  getElement("rows").replaceChildren(...Object.entries(status.row_counts).map(([kind, counts]) =>
-    createRow([kind, formatDuration(status.share_delay_s[kind]), ...ROW_OUTCOMES.map((name) => formatInteger(counts[name]))])));
+  showRows(status);
   setText("round", `Round ${formatInteger(status.round)}, ` +
     `${formatPercent(transport.on_time_round_count / (dueRoundCount || 1))} on time. ` +
     `Alliance file version ${status.alliance_version}.`);
@@ -206,7 +214,8 @@ function showStatus(status) {
   setText("transactions", `${formatInteger(status.transaction_count)} acknowledged in total`);
   drawLines({ "ingest-line": (sample) => sample.ingestRate }, 0, "ingest-range", formatNumber);
   getElement("neighbors").replaceChildren(...status.neighbors.map((neighbor) =>
-    createRow([neighbor.id, neighbor.is_limited ? "limited" : neighbor.is_mixed ? "mixed" : "no release"])));
+    createRow([neighbor.id, neighbor.is_limited ? "limited" : neighbor.is_mixed ? "mixed" : "no release"])),
+    ...status.down_neighbor_ids.map((id) => Object.assign(createRow([id, "down, or sharing nothing"]), { className: "bad" })));
   setText("traffic", sentRate === null ? "" :
     `Sending ${formatInteger(sentRate / 1000)} kB/s, receiving ${formatInteger(receivedRate / 1000)} kB/s`);
   getElement("status").hidden = false;

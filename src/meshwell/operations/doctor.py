@@ -12,6 +12,7 @@ from pathlib import Path
 
 from meshwell.client import ApiError, Client, ClientError, TransportError
 from meshwell.config import Alliance, ConfigWatcher, MemberConfig, get_card_path
+from meshwell.config.api_certificate import describe_expiry, read_expiry_time_s
 from meshwell.config.card_signing import load_card, verify_alliance
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.description import format_time
@@ -45,6 +46,8 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
         message = "an API off loopback needs TLS; run `meshwell card api-certificate HOST`"
         yield Finding(FAILURE, "configuration", message)
         return
+    if config.api_certificate_path is not None:
+        yield _check_certificate(config.api_certificate_path)
     yield from _check_alliance(config_path, config, alliance)
     yield from _check_disk(config.data_directory)
     linked_ids = []
@@ -72,6 +75,17 @@ def _check_secret_modes(config_path: Path, config: MemberConfig) -> Iterator[Fin
         if path and is_present(path) and path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
             message = f"other users have access to {path}; run `chmod go= {shlex.quote(str(path))}`"
             yield Finding(FAILURE, "permissions", message)
+
+
+def _check_certificate(path: Path) -> Finding:
+    """The learner reports on the certificate that it loaded, which may be an older one."""
+    try:
+        expiry_s = read_expiry_time_s(path)
+    except MeshwellError as error:
+        return Finding(FAILURE, "certificate", str(error))
+    if (text := describe_expiry(expiry_s)) is None:
+        return Finding(OK, "certificate", f"{path} is valid until {format_time(expiry_s)}")
+    return Finding(WARNING if expiry_s > time.time() else FAILURE, "certificate", f"{path} {text}")
 
 
 def _check_alliance(

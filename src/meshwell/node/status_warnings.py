@@ -1,0 +1,123 @@
+"""The warnings that the status page and the doctor both show. They judge recent rows only."""
+
+import math
+from collections.abc import Iterator
+
+import msgspec
+
+from meshwell.config.api_certificate import describe_expiry
+from meshwell.config.member import DAY_S, FEED_SHARE_DELAYS_S
+from meshwell.core import LearnerStatus, PauseReason
+from meshwell.privacy import RecentRows, RowOutcome
+from meshwell.privacy.id_retention import LONG_RETENTION_S
+from meshwell.privacy.scheduler import MAX_FUTURE_S
+
+MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office hours.
+MAX_DUPLICATE_SHARE = 0.9  # A daily export of the last week has 86%.
+PAUSE_CAUSES = {
+    None: "the learner was stopped, starting or without a neighbor then; see its log",
+    PauseReason.NOT_ACTIVE: "the learner is not active; see its state",
+    PauseReason.SETTINGS_UNREADABLE: (
+        "the member file or the alliance file is unreadable or refused; "
+        "see reload_failed in the learner's log"
+    ),
+    PauseReason.LEDGER_BEHIND: "ledger writes are too slow; use a faster disk",
+    PauseReason.CLOCK_DISAGREES: (
+        "the learner started or resumed with a clock that differed from its neighbors', and waits "
+        "out the difference; if a clock is still ahead, correct it to end the wait"
+    ),
+    PauseReason.CLOCK_BEHIND_LEDGER: (
+        "the ledger has reserved the present time, as after a restart or a raised share_delay_s; "
+        "check the clock, or wait"
+    ),
+}
+UNSHARED_CAUSES = {
+    RowOutcome.NO_ID: "they have no id; send transaction_id",
+    RowOutcome.NO_TIME: "they have no time; send event_time",
+    RowOutcome.BEFORE_FENCE: (
+        "they are too old, from before the first start or the last restore; check event_time, "
+        "and send history with --local-only or see `meshwell unfence --help`"
+    ),
+    RowOutcome.FUTURE_TIME: (
+        f"their time is over {MAX_FUTURE_S // 3_600} hours ahead; check the format of event_time"
+    ),
+    RowOutcome.OLD_TRANSACTION: (
+        "their transactions are too old for their ids to be remembered; send reports within "
+        f"{LONG_RETENTION_S / DAY_S:.0f} days, and check has_late_reports in the member file"
+    ),
+    RowOutcome.LOST_ID: "a damaged segment may have had their ids; see segment_damaged in the log",
+    RowOutcome.LATE: (
+        "they are late by up to {lateness}; send them sooner, check their time zone, "
+        "or raise share_delay_s.{kind} above {age_s}"
+    ),
+}
+
+
+class StatusWarning(msgspec.Struct, frozen=True):
+    subject: str
+    message: str
+
+
+def list_warnings(
+    status: LearnerStatus, certificate_expiry_s: float | None = None
+) -> list[StatusWarning]:
+    """`certificate_expiry_s` is the Unix time at which the API's certificate expires, if any."""
+    warnings = []
+    if status.pause_reason not in (None, PauseReason.NOT_ACTIVE):
+        message = f"sharing is paused: {PAUSE_CAUSES[status.pause_reason]}"
+        warnings.append(StatusWarning("sharing", message))
+    for kind, rows in status.recent_rows.items():
+        warnings += (StatusWarning("sharing", text) for text in _check_rows(kind, rows, status))
+    if _have_reports_stopped(status):
+        message = (
+            "transactions arrive, but no fraud report was scheduled for "
+            f"{_format_duration(status.report_silence_s)}; check the job that loads them"
+        )
+        warnings.append(StatusWarning("fraud reports", message))
+    if certificate_expiry_s is not None and (text := describe_expiry(certificate_expiry_s)):
+        warnings.append(StatusWarning("certificate", f"the API certificate in use {text}"))
+    return warnings
+
+
+def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[str]:
+    """Local-only rows are never a fault."""
+
+    def get_count(name: str) -> int:
+        return rows.counts.get(name, 0)
+
+    def format_share(count: int, total_count: int) -> str:
+        return f"{count:,} of {total_count:,} recent rows of kind {kind}"
+
+    unshared_count = sum(map(get_count, UNSHARED_CAUSES))
+    new_count = unshared_count + get_count(RowOutcome.SCHEDULED)
+    if 2 * unshared_count > new_count:
+        cause = UNSHARED_CAUSES[max(UNSHARED_CAUSES, key=get_count)].format(
+            kind=kind,
+            lateness=_format_duration(rows.max_lateness_s),
+            age_s=math.ceil(status.share_delay_s[kind] + rows.max_lateness_s),
+        )
+        yield f"{format_share(unshared_count, new_count)} are not shared: {cause}"
+    duplicate_count = get_count(RowOutcome.DUPLICATE)
+    if duplicate_count > MAX_DUPLICATE_SHARE * (duplicate_count + new_count):
+        yield (
+            f"{format_share(duplicate_count, duplicate_count + new_count)} are duplicates; unless "
+            "you resent them, check that the export advances and that transaction_id is unique"
+        )
+    if (skipped_count := get_count("skipped")) > get_count("shared"):
+        yield (
+            f"{format_share(skipped_count, skipped_count + get_count('shared'))} fell due while "
+            f"sharing was paused: {PAUSE_CAUSES[status.pause_reason]}"
+        )
+
+
+def _have_reports_stopped(status: LearnerStatus) -> bool:
+    counts = status.recent_rows.get("transactions", RecentRows()).counts
+    max_silence_s = max(MAX_REPORT_SILENCE_S, status.share_delay_s["fraud_reports"])
+    return bool(counts.keys() & {"scheduled", "shared"}) and status.report_silence_s > max_silence_s
+
+
+def _format_duration(duration_s: float) -> str:
+    for unit, unit_s in (("days", DAY_S), ("hours", 3_600), ("minutes", 60)):
+        if duration_s >= 2 * unit_s:
+            return f"{duration_s / unit_s:.3g} {unit}"
+    return f"{math.ceil(duration_s)} s"
