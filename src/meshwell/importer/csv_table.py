@@ -15,13 +15,25 @@ from meshwell.importer.chunk import LineNumbers, TableChunk
 from meshwell.importer.csv_header import CsvLayout, check_quoted_line_breaks, split_line
 from meshwell.importer.text_input import MAX_ROW_LENGTH
 
+# Above the length of a block. Only blank lines, which Arrow expands to whole rows, can exceed it.
+MAX_BLOCK_CELL_COUNT = 2**22
+
 
 def read_csv_chunks(blocks: Iterable[str], layout: CsvLayout) -> Iterator[TableChunk]:
     """Parse `blocks` of whole lines, the first of which follows the header."""
-    first_line_number, open_record = layout.line_count + 1, ""
+    next_line_number, open_record = layout.line_count + 1, ""
+    open_line_numbers = np.empty(0, np.int64)
     for block in blocks:
+        line_count = block.count("\n")
+        line_indexes = np.arange(line_count)
+        if line_count * layout.row_width > MAX_BLOCK_CELL_COUNT:
+            block, line_indexes = _remove_blank_lines(block)
         # The last record is the blank line added here, unless a quoted cell is still open.
         text = f"{open_record}{block}\n"
+        text_line_numbers = np.concatenate(
+            [open_line_numbers, next_line_number + line_indexes, [next_line_number + line_count]]
+        )
+        next_line_number += line_count
         cells, irregular_records = _parse_records(text, layout)
         is_regular = np.ones(len(cells) + len(irregular_records), bool)
         is_regular[list(irregular_records)] = False
@@ -30,8 +42,12 @@ def read_csv_chunks(blocks: Iterable[str], layout: CsvLayout) -> Iterator[TableC
             line_counts[is_regular] += sum(pc.count_substring(x, "\n").to_numpy() for x in cells)
             for index, record in irregular_records.items():
                 line_counts[index] += record.count("\n")
-            open_record = _check_multiline_records(text, line_counts, first_line_number, layout)
-        line_numbers = first_line_number + np.cumsum(line_counts) - line_counts
+            open_record = _check_multiline_records(text, line_counts, text_line_numbers, layout)
+        starts = np.cumsum(line_counts) - line_counts
+        line_numbers, open_line_numbers = (
+            text_line_numbers[starts],
+            text_line_numbers[starts[-1] : -1],
+        )
         if open_record:
             cells = cells[: is_regular[:-1].sum()]
             irregular_records.pop(len(is_regular) - 1, None)
@@ -42,14 +58,20 @@ def read_csv_chunks(blocks: Iterable[str], layout: CsvLayout) -> Iterator[TableC
         yield _select_data_rows(
             cells, line_numbers[is_regular][: len(cells)], irregular_rows, layout
         )
-        first_line_number = int(line_numbers[-1])
         if len(open_record) > MAX_ROW_LENGTH:
             break
     if open_record:
         raise InvalidInputError(
-            f"line {first_line_number}: a quoted cell does not end; check the quotation marks, "
+            f"line {open_line_numbers[0]}: a quoted cell does not end; check the quotation marks, "
             "and that the file is complete"
         )
+
+
+def _remove_blank_lines(block: str) -> tuple[str, LineNumbers]:
+    """Return the other lines and their indexes. No value depends on a quoted blank line."""
+    lines = block.split("\n")
+    indexes = [index for index, line in enumerate(lines) if line]
+    return "".join(f"{lines[index]}\n" for index in indexes), np.array(indexes, np.int64)
 
 
 def _parse_records(text: str, layout: CsvLayout) -> tuple[pa.RecordBatch, dict[int, str]]:
@@ -78,14 +100,14 @@ def _parse_records(text: str, layout: CsvLayout) -> tuple[pa.RecordBatch, dict[i
 
 
 def _check_multiline_records(
-    text: str, line_counts: LineNumbers, first_line_number: int, layout: CsvLayout
+    text: str, line_counts: LineNumbers, line_numbers: LineNumbers, layout: CsvLayout
 ) -> str:
     """Check the complete records, and return the text of the last one if it is incomplete."""
     lines, starts = re.findall(".*\n", text), np.cumsum(line_counts) - line_counts
     for index in np.flatnonzero(line_counts[:-1] > 1):
         check_quoted_line_breaks(
             lines[starts[index] : starts[index + 1]],
-            first_line_number + starts[index],
+            line_numbers[starts[index]],
             layout.delimiter,
             len(layout.header),
         )

@@ -8,50 +8,80 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from meshwell.features import InputTooLargeError, InvalidInputError
 from meshwell.features.limits import MAX_COLUMN_COUNT
 from meshwell.importer.chunk import UNSUPPORTED_CELL, TableChunk
 
+MAX_CHUNK_CELL_COUNT = 2**23
 _CONSTANT_CELLS = {None: "", True: "true", False: "false"}
 
 
+class _SparseRows:
+    """The values that rows have, in order. `widths` and `defects` are by line number."""
+
+    def __init__(self) -> None:
+        self.values: list[Any] = []
+        self.column_indexes: list[int] = []
+        self.widths: dict[int, int] = {}
+        self.defects: dict[int, str] = {}
+
+    def create_chunk(self, names: list[str]) -> TableChunk:
+        values, row_count = self.values, len(self.widths)
+        if not set(map(type, values)) <= {str, type(None)}:
+            values = [value if type(value) is str else _format_cell(value) for value in values]
+        cells = pa.array([*values, ""], pa.string()).fill_null("")
+        row_indexes = np.repeat(np.arange(row_count), np.fromiter(self.widths.values(), int))
+        column_indexes = np.array(self.column_indexes, np.intp)
+        value_indexes = np.full((len(names), row_count), len(values), np.int32)
+        value_indexes[column_indexes, row_indexes] = np.arange(len(values))
+        columns = [pa.repeat("", row_count)] * len(names)
+        for index in np.flatnonzero(np.bincount(column_indexes)):
+            columns[index] = cells.take(value_indexes[index])
+        line_numbers = np.fromiter(self.widths, np.int64)
+        return TableChunk(pa.record_batch(columns, names), line_numbers, self.defects)
+
+
 def read_json_chunks(blocks: Iterable[str], mark_character: str) -> Iterator[TableChunk]:
-    """Parse `blocks` of whole lines. A chunk's header has every key so far."""
+    """Parse `blocks` of whole lines. A chunk's header has every key so far. `{}` is a blank row."""
     decoder = json.JSONDecoder(
         parse_float=methodcaller("replace", ".", mark_character),
         parse_int=str,
         parse_constant=str,
         object_pairs_hook=tuple,
     )
-    names: list[str] = []
+    indexes_by_name: dict[str, int] = {}
+    keys: list[str] = []  # Those of the latest row, whose columns are `key_indexes`.
+    key_indexes: list[int] = []
     line_count = 0
     for block in blocks:
-        values: list[Any] = []  # Row after row, each in the order of `names`.
-        row_widths, defects = {}, {}
+        rows = _SparseRows()
         for line_number, line in enumerate(block.split("\n"), line_count + 1):
             try:
-                row = _decode_row(decoder, line)
+                row = _decode_row(decoder, line) if line.strip() else {}
             except (ValueError, RecursionError) as error:
-                if line.strip():
-                    reason = getattr(error, "msg", error)
-                    defects[line_number] = f"expected one JSON object per line ({reason})"
+                reason = getattr(error, "msg", error)
+                rows.defects[line_number] = f"expected one JSON object per line ({reason})"
                 continue
-            if list(row) != names:
-                row = dict.fromkeys(names) | row
-                if len(names := list(row)) > MAX_COLUMN_COUNT:
+            if not row:
+                continue
+            if list(row) != keys:
+                keys = list(row)
+                key_indexes = [indexes_by_name.setdefault(x, len(indexes_by_name)) for x in keys]
+                if len(indexes_by_name) > MAX_COLUMN_COUNT:
                     raise InputTooLargeError(f"the file has more than {MAX_COLUMN_COUNT} columns")
-            values += row.values()
-            row_widths[line_number] = len(row)
+            if len(rows.widths) * len(indexes_by_name) > MAX_CHUNK_CELL_COUNT:
+                yield rows.create_chunk(list(indexes_by_name))
+                rows = _SparseRows()
+            rows.values += row.values()
+            rows.column_indexes += key_indexes
+            rows.widths[line_number] = len(row)
         line_count += block.count("\n")
-        if names:
-            columns = _split_columns(values, np.fromiter(row_widths.values(), int), len(names))
-            line_numbers = np.fromiter(row_widths, np.int64)
-            yield TableChunk(pa.record_batch(columns, names), line_numbers, defects)
-        elif defects:
-            raise InvalidInputError(f"line {min(defects)}: {defects[min(defects)]}")
-    if not names:
+        if indexes_by_name:
+            yield rows.create_chunk(list(indexes_by_name))
+        elif rows.defects:
+            raise InvalidInputError(f"line {min(rows.defects)}: {rows.defects[min(rows.defects)]}")
+    if not indexes_by_name:
         raise InvalidInputError("the file has no columns")
 
 
@@ -65,16 +95,6 @@ def _decode_row(decoder: json.JSONDecoder, line: str) -> dict[str, Any]:
     if "\\u" in line:
         "".join(map(_format_cell, chain(row, row.values()))).encode()  # Refuses a lone surrogate.
     return row
-
-
-def _split_columns(values: list[Any], widths: NDArray[Any], column_count: int) -> list[pa.Array]:
-    if not set(map(type, values)) <= {str, type(None)}:
-        values = [value if type(value) is str else _format_cell(value) for value in values]
-    cells, starts = pa.array(values, pa.string()), np.cumsum(widths) - widths
-    return [
-        cells.take(pa.array(starts + index, mask=widths <= index)).fill_null("")
-        for index in range(column_count)
-    ]
 
 
 def _format_cell(value: Any) -> str:

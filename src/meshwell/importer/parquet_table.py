@@ -12,8 +12,11 @@ import pyarrow.parquet
 from meshwell.features import InputTooLargeError, InvalidInputError
 from meshwell.features.limits import MAX_COLUMN_COUNT
 from meshwell.importer.chunk import UNSUPPORTED_CELL, TableChunk
+from meshwell.importer.text_input import MAX_ROW_LENGTH
 
 CHUNK_ROW_COUNT = 15_000
+CHUNK_BYTES = 2**25
+READ_ROW_COUNT = 250
 BUFFER_BYTES = 2**20
 
 
@@ -27,28 +30,54 @@ def read_parquet_chunks(stream: BinaryIO, mark_character: str) -> Iterator[Table
         if len(file.schema_arrow) > MAX_COLUMN_COUNT:
             raise InputTooLargeError(f"the file has more than {MAX_COLUMN_COUNT} columns")
         row_count = 0
-        batches = file.iter_batches(CHUNK_ROW_COUNT, use_threads=False)
-        if file.metadata.num_rows == 0:
-            batches = [pa.RecordBatch.from_pylist([], file.schema_arrow)]
-        for batch in batches:
-            columns = [_format_column(column, mark_character).fill_null("") for column in batch]
+        # INT96 has no zone in the schema. Spark and Hive write it in UTC.
+        utc_names = {column.path for column in file.schema if column.physical_type == "INT96"}
+        for batch in _read_batches(file):
+            columns = [
+                _format_column(column, mark_character, name in utc_names).fill_null("")
+                for name, column in zip(batch.schema.names, batch, strict=True)
+            ]
             row_numbers = np.arange(row_count, row_count + len(batch)) + 1
             yield TableChunk(pa.record_batch(columns, batch.schema.names), row_numbers)
             row_count += len(batch)
         if row_count != file.metadata.num_rows:
             raise ValueError(f"{row_count} rows, expected {file.metadata.num_rows}")
+    except InputTooLargeError:
+        raise
     except (pa.ArrowException, OSError, ValueError) as error:
         raise InvalidInputError(
             f"cannot read the Parquet file, which is damaged or incomplete: {error}"
         ) from None
 
 
-def _format_column(column: pa.Array, mark_character: str) -> pa.Array:
+def _read_batches(file: pyarrow.parquet.ParquetFile) -> Iterator[pa.RecordBatch]:
+    """Yield batches of bounded size. The metadata does not show how far a dictionary expands."""
+    batches, row_count, byte_count = [pa.RecordBatch.from_pylist([], file.schema_arrow)], 0, 0
+    for batch in file.iter_batches(READ_ROW_COUNT, use_threads=False):
+        if row_count >= CHUNK_ROW_COUNT or byte_count >= CHUNK_BYTES:
+            yield _concatenate_batches(batches)
+            batches, row_count, byte_count = [], 0, 0
+        batch_bytes = batch.get_total_buffer_size()
+        if batch_bytes > READ_ROW_COUNT * MAX_ROW_LENGTH:
+            raise InputTooLargeError(f"a row is longer than {MAX_ROW_LENGTH} bytes")
+        batches.append(batch)
+        row_count, byte_count = row_count + len(batch), byte_count + batch_bytes
+    yield _concatenate_batches(batches)
+
+
+def _concatenate_batches(batches: list[pa.RecordBatch]) -> pa.RecordBatch:
+    table = pa.Table.from_batches(batches)
+    return pa.record_batch(
+        [column.combine_chunks() for column in table.columns], table.schema.names
+    )
+
+
+def _format_column(column: pa.Array, mark_character: str, is_utc: bool) -> pa.Array:
     if isinstance(column, pa.ExtensionArray):
         column = column.storage
     if column.type == pa.binary(16):
         return pa.array([x and str(UUID(bytes=x)) for x in column.to_pylist()], pa.string())
-    if pa.types.is_timestamp(column.type) and column.type.tz:
+    if pa.types.is_timestamp(column.type) and (column.type.tz or is_utc):
         # The values are UTC whatever the zone is, and Arrow does not know the zone "Z".
         utc_text = column.view(pa.timestamp(column.type.unit)).cast(pa.string())
         return pc.binary_join_element_wise(utc_text, "Z", "")
