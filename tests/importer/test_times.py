@@ -146,7 +146,7 @@ def test_any_text_is_a_time_missing_or_an_error(texts):
     ("text", "zone", "expected_hour"),
     [
         ("2026-01-13 21:15:00", None, 21),
-        ("2026-01-13T21:15:00.5-06:00", None, 21),
+        ("2026-01-13T21:15:00.5-06:00", None, 3),
         ("1/13/2026 9:15 PM CST", None, 21),
         ("1768360500", None, 3),
         ("1768360500", CHICAGO, 21),

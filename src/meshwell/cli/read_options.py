@@ -10,6 +10,7 @@ import click
 
 from meshwell.features import DecimalMark, RowKind
 from meshwell.importer import ReadOptions
+from meshwell.importer.options import DIGIT_LAYOUTS
 from meshwell.importer.times import parse_time_zone
 
 RESOLUTIONS_S = {"minute": 60, "hour": 3_600, "day": 86_400}
@@ -120,6 +121,12 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
         help="How to read a date such as 01/02/2026, if the file's other dates do not show it.",
     )
     @click.option(
+        "--time-digits",
+        metavar="LAYOUT",
+        type=click.Choice(["unix", *DIGIT_LAYOUTS]),
+        help="How to read a time of only digits: unix, or a layout such as YYMMDDhhmm or hhmm.",
+    )
+    @click.option(
         "--time-resolution",
         type=click.Choice(list(RESOLUTIONS_S)),
         help="The times are truncated to this unit, so spread the rows over it.",
@@ -142,6 +149,7 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
             implied_decimals=arguments.pop("implied_decimals"),
             time_zone=arguments.pop("time_zone"),
             date_order=arguments.pop("date_order"),
+            time_digits=arguments.pop("time_digits"),
             time_resolution_s=RESOLUTIONS_S.get(arguments.pop("time_resolution"), 0),
             anonymous_columns=arguments.pop("anonymous_columns"),
         )

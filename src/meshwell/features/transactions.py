@@ -5,6 +5,7 @@ import math
 import re
 import struct
 import unicodedata
+from decimal import Decimal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,6 +23,7 @@ MAX_UNIX_TIME_S = 1e10
 _INTEGER_ID_PATTERN = re.compile(
     r"([-+]?)([0-9]{1,3}(?:[,' ][0-9]{3})+|[0-9]{1,3}(?:\.[0-9]{3}){2,}|[0-9]+)(?:[.,]0+)?"
 )
+_ROUNDED_ID_REASON = "a float may have rounded this id; send it as text or an integer"
 _DAMAGED_PATTERN = re.compile(r"[0-9](?:[.,][0-9]+e\+?|e\+)[0-9]+|#{3,}|\W*\*{4,}\W*")
 
 
@@ -40,7 +42,7 @@ class IdRule(ColumnRule):
         if not isinstance(scalar, str):
             limit = 2**24 if isinstance(value, np.float32) else 2**53
             if isinstance(scalar, float) and (abs(scalar) >= limit or not scalar.is_integer()):
-                raise ValueError("a float may have rounded this id; send it as text or an integer")
+                raise ValueError(_ROUNDED_ID_REASON)
             return str(int(scalar))
         if _DAMAGED_PATTERN.fullmatch(scalar):
             raise ValueError("a spreadsheet has rounded or masked this id; export it as text")
@@ -51,11 +53,21 @@ class IdRule(ColumnRule):
         if text.startswith("{") and text.endswith("}"):  # A GUID.
             text = text[1:-1]
         if match := _INTEGER_ID_PATTERN.fullmatch(text):
-            return str(int(match[1] + re.sub("[^0-9]", "", match[2])))
+            number = int(match[1] + re.sub("[^0-9]", "", match[2]))
+            if match.end(2) < len(text) and is_rounded_float(number):
+                raise ValueError(_ROUNDED_ID_REASON)
+            return str(number)
         return text or None
 
     def compute_code(self, value: str | None) -> int:
         return 0 if value is None else _encoder.compute_id_hash(value)
+
+
+def is_rounded_float(number: int) -> bool:
+    """Return whether `number` is a float64 from 2^53 on, exactly or in its shortest form."""
+    if not 2**53 <= abs(number) < 1e308:
+        return False
+    return number in (int(float(number)), int(Decimal(repr(float(number)))))
 
 
 class TimeRule(ColumnRule):

@@ -26,12 +26,14 @@ class TableChunk:
 
     `defects` describes, by line number, the rows that could not be split into cells, and
     `summary_line_numbers` lists the totals and footers. Neither kind is in `cells`.
+    `joined_index` is the column, if any, that has been joined into the event time's.
     """
 
     cells: pa.RecordBatch
     line_numbers: LineNumbers
     defects: dict[int, str] = field(default_factory=dict)
     summary_line_numbers: list[int] = field(default_factory=list)
+    joined_index: int | None = None
 
     @property
     def header(self) -> list[str]:

@@ -1,5 +1,6 @@
 """Converts the text columns of a chunk to the canonical values that the learner accepts."""
 
+import math
 import re
 from collections.abc import Mapping
 from functools import lru_cache
@@ -19,12 +20,16 @@ from meshwell.features import (
 )
 from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN
 from meshwell.features.rules import DEFERRED_CODE
+from meshwell.features.transactions import is_rounded_float
 from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL, ConvertedColumn
+from meshwell.importer.digit_times import check_unix_times, expand_digit_times
 from meshwell.importer.options import ReadOptions
 from meshwell.importer.times import extract_hours, find_date_order, parse_times
 
 # A spreadsheet keeps 15 digits of a number. So many longer ids end in 0 by chance once in 1e6.
 MIN_ROUNDED_ID_COUNT = 6
+MAX_TESTED_ID_COUNT = 64
+MIN_ROUNDING_ODDS = 1e9  # An integer is a float64 by chance once in the spacing of floats near it.
 MIN_SUMMED_ROW_COUNT = 8  # Fewer amounts can add up to the next one by chance.
 MIN_PLAIN_TIME_S = 1e9  # A number with fewer than 10 digits is not taken for Unix seconds.
 _PLACEHOLDER_REASONS = {
@@ -38,6 +43,7 @@ class ColumnConverter:
         self._rules = rules
         self._options = options
         self._date_order, self._is_first_chunk = options.date_order, True
+        self._checked_time_names: set[str] = set()
         self._number_sum, self._number_count = 0.0, 0
 
     def convert_columns(
@@ -50,6 +56,9 @@ class ColumnConverter:
         converted: dict[str, ConvertedColumn] = {}
         time_names = [name for name in columns if self._rules[name].role is Role.TIME]
         self._find_date_order([columns[name] for name in time_names or derived_hour_names])
+        for name in {*(time_names or derived_hour_names)} - self._checked_time_names:
+            if check_unix_times(name, columns[name], self._options):
+                self._checked_time_names.add(name)
         for name, cells in columns.items():  # The id precedes the times.
             if self._rules[name].role is Role.TIME:
                 converted[name] = self.convert_times(name, cells, converted.get(ID_COLUMN))
@@ -79,12 +88,13 @@ class ColumnConverter:
     ) -> ConvertedColumn:
         """Return Unix seconds. A coarse time is spread over its interval by the row's id."""
         rule, errors = self._rules[name], {}
-        times = rule.convert_plain_values(cells.to_pylist()).view(np.float64)
+        expanded_cells = expand_digit_times(cells, self._options)
+        times = rule.convert_plain_values(expanded_cells.to_pylist()).view(np.float64)
         resolutions_s = np.full(len(cells), self._options.time_resolution_s, np.float64)
         # DEFERRED_CODE is a negative float.
         if len(rows := np.flatnonzero(times < MIN_PLAIN_TIME_S)):
             zone, order = self._options.time_zone, self._date_order
-            times[rows], lengths_s, row_errors = parse_times(cells.take(rows), zone, order)
+            times[rows], lengths_s, row_errors = parse_times(expanded_cells.take(rows), zone, order)
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
         if ids is not None:
@@ -93,14 +103,14 @@ class ColumnConverter:
 
     def _derive_hours(self, name: str, cells: pa.Array) -> ConvertedColumn:
         zone, order = self._options.time_zone, self._date_order
-        hours, _, errors = extract_hours(cells, zone, order)
+        hours, _, errors = extract_hours(expand_digit_times(cells, self._options), zone, order)
         return _convert_floats(self._rules[name], cells, hours, errors)
 
     def _find_date_order(self, time_columns: list[pa.Array]) -> None:
         """Only the first chunk decides, or one row could select the chunk that does."""
         if self._is_first_chunk and self._date_order is None and time_columns:
             cells = pa.concat_arrays([column.cast(pa.string()) for column in time_columns])
-            if pc.match_substring_regex(cells, r"^\D*\d\d?\D").true_count:
+            if pc.match_substring_regex(cells, r"^\D*\d\d?\D|^\d{4}20\d\d\b").true_count:
                 self._date_order = find_date_order(cells)
         self._is_first_chunk = False
 
@@ -163,9 +173,31 @@ def _convert_floats(
 
 def _check_rounded_ids(name: str, distinct_cells: pa.Array) -> None:
     long_ids = distinct_cells.filter(pc.match_substring_regex(distinct_cells, r"^[1-9]\d{15,}$"))
-    is_rounded = pc.match_substring_regex(long_ids, r"^\d{15}0+$")
-    if len(long_ids) >= MIN_ROUNDED_ID_COUNT and pc.all(is_rounded).as_py():
+    if len(long_ids) < MIN_ROUNDED_ID_COUNT:
+        return
+    if pc.all(pc.match_substring_regex(long_ids, r"^\d{15}0+$")).as_py():
         raise InvalidInputError(
             f"column {name!r}: every long identifier has zeros after its 15th digit, so a "
             "spreadsheet has rounded them; export the column as text"
         )
+    long_ids = long_ids.filter(pc.match_substring_regex(long_ids, r"^\d{17,40}$"))
+    if _are_rounded_floats(list(map(int, long_ids[:MAX_TESTED_ID_COUNT].to_pylist()))):
+        raise InvalidInputError(
+            f"column {name!r}: every long identifier is the value of a float64, which has "
+            "rounded them; export the column as text or as integers, without a float in between"
+        )
+
+
+def _are_rounded_floats(ids: list[int]) -> bool:
+    """Return whether each id is a float64, exactly or in its shortest form, and not by chance.
+
+    Ids that end in zero bits or zero digits by design leave some of a float's precision unused.
+    """
+    ids = [x for x in ids if x >= 2**54]
+    return (
+        len(ids) >= MIN_ROUNDED_ID_COUNT
+        and all(map(is_rounded_float, ids))
+        and math.prod(math.ulp(x) for x in ids) >= MIN_ROUNDING_ODDS
+        and any(float(x) / math.ulp(x) % 2 for x in ids)
+        and any(len(str(x).rstrip("0")) >= 17 for x in ids)
+    )

@@ -18,6 +18,12 @@ from meshwell.features.spelling import normalize_column_name
 
 FileFormat = Literal["csv", "jsonl", "parquet"]
 DateOrder = Literal["dmy", "mdy", "ymd"]
+# The last two describe a column with the time of day.
+DIGIT_LAYOUTS = (
+    *("YYMMDD", "DDMMYY", "MMDDYY", "YYYYMMDDhh", "YYMMDDhhmm", "DDMMYYhhmm", "MMDDYYhhmm"),
+    *("YYYYMMDDhhmm", "DDMMYYYYhhmm", "MMDDYYYYhhmm", "YYMMDDhhmmss", "DDMMYYhhmmss"),
+    *("MMDDYYhhmmss", "DDMMYYYYhhmmss", "MMDDYYYYhhmmss", "YYYYMMDDhhmmssff", "hhmm", "hhmmss"),
+)
 
 _TRANSACTION_WORDS = ("transaction", "trans", "tran", "txn", "trx", "tx")
 _TIME_WORDS = ("timestamp", "datetime", "date", "time")
@@ -48,7 +54,9 @@ COLUMN_ALIASES = {
 class ReadOptions:
     """`file_format`, `decimal_mark` and `date_order` are found from the content if they are None.
 
-    `column_mapping` maps a column to its name in the file, or to "" if it is not to be read.
+    `column_mapping` maps a column to its name in the file, or to "" if it is not to be read. The
+    event time can be mapped to "DATE_COLUMN+TIME_COLUMN". `time_digits` is "unix" or one of
+    DIGIT_LAYOUTS.
     `implied_decimals` gives the number of fraction digits of a column without a decimal mark.
     `time_zone` applies to the times that state none. `anonymous_columns` identify no cardholder,
     however many categories they have.
@@ -63,6 +71,7 @@ class ReadOptions:
     date_order: DateOrder | None = None
     time_resolution_s: float = 0.0
     anonymous_columns: Sequence[str] = ()
+    time_digits: str | None = None
 
     def find_column_indexes(self, header: Sequence[str], names: Sequence[str]) -> dict[str, int]:
         """Map each of `names` that the file has to its index in `header`."""
@@ -89,6 +98,8 @@ class ReadOptions:
         for name in names:
             if name in self.column_mapping:
                 file_columns.append(self.column_mapping[name])
+                if name == EVENT_TIME_COLUMN and "+" in self.column_mapping[name]:
+                    file_columns.append(self.column_mapping[name].partition("+")[0])
             else:
                 file_columns += [name, *COLUMN_ALIASES.get(name, ())]
         return [normalize_column_name(name) for name in file_columns if name]

@@ -6,12 +6,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import IndexArray
-from meshwell.features import LabelCode, Role, RowEncoder, redact_text
+from meshwell.features import EVENT_TIME_COLUMN, LabelCode, Role, RowEncoder, redact_text
+from meshwell.features.cardholders import has_card_number
 from meshwell.importer.chunk import FileChunk
 from meshwell.importer.identity import read_anonymous_chunks
 from meshwell.importer.reader import FileReader
 
 MAX_EXAMPLE_COUNT = 10
+TIME_READING_COUNT = 3  # Of each time column.
 MAX_DISTINCT_COUNT = 100_000
 _KIND_BY_ROLE = {
     Role.CATEGORY: "categorical",
@@ -45,6 +47,16 @@ class FieldProfile:
 
 
 @dataclass
+class TimeReading:
+    """How the text `cell` of a time column was read. `hour` is the row's hour feature, if any."""
+
+    name: str
+    cell: str
+    time_s: int
+    hour: str | None
+
+
+@dataclass
 class FileProfile:
     """Counts cover the valid rows. `rejections` describes the first few invalid ones."""
 
@@ -58,6 +70,7 @@ class FileProfile:
     rejected_row_count: int = 0
     rejections: list[str] = field(default_factory=list)
     time_range: tuple[int, int] | None = None  # Unix seconds.
+    first_times: list[TimeReading] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
 
 
@@ -74,6 +87,7 @@ def profile_file(reader: FileReader) -> FileProfile:
     id_hashes = bytearray()
     for chunk in read_anonymous_chunks(reader):
         _add_counts(profile, reader, chunk)
+        profile.first_times = profile.first_times or _list_time_readings(reader, chunk)
         for column in profile.columns:
             _update_column(column, reader, chunk, missing_indexes, distinct_codes[column.name])
         batch = chunk.batch
@@ -100,13 +114,30 @@ def _add_counts(profile: FileProfile, reader: FileReader, chunk: FileChunk) -> N
     profile.rejected_row_count += len(chunk.rejections)
     line_numbers = list(chunk.rejections)[: MAX_EXAMPLE_COUNT - len(profile.rejections)]
     profile.rejections += [reader.describe_rejection(chunk, number) for number in line_numbers]
-    used_indexes = set(reader.column_indexes.values())
+    used_indexes = {*reader.column_indexes.values(), chunk.source.joined_index}
     profile.ignored_columns = [
         redact_text(name) for i, name in enumerate(chunk.source.header) if i not in used_indexes
     ]
     times = np.append(chunk.batch.event_times, profile.time_range or ())
     if not np.isnan(times).all():
         profile.time_range = (int(np.nanmin(times)), int(np.nanmax(times)))
+
+
+def _list_time_readings(reader: FileReader, chunk: FileChunk) -> list[TimeReading]:
+    readings = []
+    hour_columns = [x for name, x in chunk.columns.items() if reader.rules[name].format == "hour"]
+    for name, column in chunk.columns.items():
+        if reader.rules[name].role is not Role.TIME:
+            continue
+        for row_index in np.flatnonzero(~column.is_missing)[:TIME_READING_COUNT]:
+            index, hour = column.indexes[row_index], None
+            if hour_columns and name == EVENT_TIME_COLUMN:
+                value = hour_columns[0].distinct_values[hour_columns[0].indexes[row_index]]
+                hour = None if value is None else str(value).removesuffix(".0")
+            cell = column.distinct_cells[index].as_py()
+            cell = redact_text(cell) if has_card_number(cell) else cell
+            readings.append(TimeReading(name, cell, int(column.distinct_values[index]), hour))
+    return readings
 
 
 def _update_column(

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from datetime import UTC
 from itertools import chain
 from pathlib import Path
@@ -33,7 +33,8 @@ from meshwell.importer.decimal_mark import DecimalMarkDetector
 from meshwell.importer.options import DateOrder, ReadOptions
 from meshwell.importer.rejects import REJECT_COLUMNS, unescape_cells
 from meshwell.importer.tables import FileTable, open_table
-from meshwell.importer.times import UndeclaredTimeError, join_date_and_time, parse_times
+from meshwell.importer.time_columns import describe_unjoined_time, join_time_columns
+from meshwell.importer.times import UndeclaredTimeError, parse_times
 
 MAX_LISTED_COLUMN_COUNT = 40
 # Further from the present, a date such as 1970-01-01 or 9999-12-31 means "not reported".
@@ -60,7 +61,9 @@ class FileReader:
         self._blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
         self._check_kind()
         self._locate_columns(self.head.header)
-        self._drop_unreadable_time_alias()
+        joined_head = join_time_columns(self.head, options)
+        self._drop_unreadable_time_alias(joined_head)
+        self._add_time_notes(joined_head)
 
     def read_chunks(self) -> Iterator[FileChunk]:
         """Yield every chunk from the head on. Call it once."""
@@ -103,7 +106,6 @@ class FileReader:
 
     def _locate_columns(self, header: list[str]) -> None:
         self.column_indexes = indexes = self.options.find_column_indexes(header, list(self.rules))
-        self._time_index = indexes.get(EVENT_TIME_COLUMN)
         self._derived_hour_names = [
             name
             for name, rule in self.rules.items()
@@ -132,12 +134,12 @@ class FileReader:
                 f"{file_columns}; {advice}"
             )
 
-    def _drop_unreadable_time_alias(self) -> None:
+    def _drop_unreadable_time_alias(self, head: TableChunk) -> None:
         """Ignore a column that only its name suggests to be the time, if it has no valid one."""
         index = self.column_indexes.get(EVENT_TIME_COLUMN)
         if index is None or EVENT_TIME_COLUMN in self.options.column_mapping:
             return
-        name, cells = self.head.header[index], self.head.cells[index]
+        name, cells = head.header[index], head.cells[index]
         is_alias = normalize_column_name(name) != normalize_column_name(EVENT_TIME_COLUMN)
         if self.options.time_zone or (ID_COLUMN in self.column_indexes and not is_alias):
             return
@@ -150,18 +152,20 @@ class FileReader:
                 f"{errors[min(errors)]}."
             )
 
-    def _join_time_of_day(self, source: TableChunk) -> TableChunk:
-        """If the event time is a column such as "Txn Date", add "Txn Time" to its cells."""
-        keys = list(map(normalize_column_name, source.header))
-        index = self._time_index
-        if index is None or (time_key := keys[index].removesuffix("date") + "time") not in keys:
-            return source
-        times = join_date_and_time(source.cells[index], source.cells[keys.index(time_key)])
-        return replace(source, cells=source.cells.set_column(index, source.header[index], times))
+    def _add_time_notes(self, head: TableChunk) -> None:
+        if (index := self.column_indexes.get(EVENT_TIME_COLUMN)) is None:
+            return
+        if warning := describe_unjoined_time(head, index, set(self.column_indexes.values())):
+            self.table.notes.append(warning)
+        if self._derived_hour_names and self.options.time_zone is None:
+            self.table.notes.append(
+                f"Column {self._derived_hour_names[0]!r} is the hour of {EVENT_TIME_COLUMN} in "
+                "UTC; pass --time-zone for the local hour."
+            )
 
     def _encode_chunk(self, source: TableChunk) -> FileChunk:
         self._locate_columns(source.header)
-        source = self._join_time_of_day(source)
+        source = join_time_columns(source, self.options)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
         cells |= {name: pa.repeat("", len(source.cells)) for name in self._blank_names}
         if source.header[0] == REJECT_COLUMNS[0]:

@@ -7,8 +7,10 @@ from pathlib import Path
 import pyarrow.compute as pc
 
 from meshwell.features import REPORT_TIME_COLUMN, RETRACTION_COLUMN, DecimalMark, InvalidInputError
+from meshwell.features.spelling import MAX_TEXT_LENGTH
 from meshwell.importer.options import ReadOptions
 from meshwell.importer.tables import open_table
+from meshwell.importer.time_columns import join_time_columns
 
 # A number with a fraction. Three digits after a mark could also be a group of thousands.
 _FRACTION_PATTERNS = {
@@ -27,10 +29,11 @@ def read_sample(
     columns: dict[int, list[str]] = {}
     mark_counts: Counter[DecimalMark] = Counter({DecimalMark.POINT: 0})
     with open_table(path, names, options) as table:
-        for chunk in table.chunks:
+        for chunk in (join_time_columns(chunk, options) for chunk in table.chunks):
             earlier_row_count, header = len(columns.get(0, ())), chunk.header
             for index, cells in enumerate(chunk.cells[: row_count - earlier_row_count].columns):
-                columns.setdefault(index, [""] * earlier_row_count).extend(cells.to_pylist())
+                short_cells = pc.utf8_slice_codeunits(cells, 0, MAX_TEXT_LENGTH + 1)
+                columns.setdefault(index, [""] * earlier_row_count).extend(short_cells.to_pylist())
                 for mark, pattern in _FRACTION_PATTERNS.items():
                     mark_counts[mark] += pc.match_substring_regex(cells, pattern).true_count
             if len(columns[0]) == row_count:
@@ -44,6 +47,7 @@ def read_sample(
     names_by_index = {
         index: name
         for name, index in (options.find_column_indexes(header, own_names) | indexes).items()
+        if index != chunk.joined_index or index in indexes.values()
     }
     sample = {name: columns[index] for index, name in sorted(names_by_index.items())}
     return sample, table.decimal_mark or mark_counts.most_common(1)[0][0]

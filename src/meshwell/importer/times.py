@@ -6,7 +6,7 @@ from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import lru_cache
 from typing import NamedTuple
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError, available_timezones
 
 import numpy as np
 import pyarrow as pa
@@ -19,15 +19,34 @@ from meshwell.importer.options import DateOrder
 
 SPREADSHEET_EPOCH = np.datetime64("1899-12-30T00:00:00")
 
-_UNIX_TIME_PATTERN = r"^\d{10}(\d{3}){0,3}([.,]\d*)?$"  # Seconds to nanoseconds, since 2001.
+# Seconds to nanoseconds since 2001. With an exponent, the digits must reach the seconds.
+_UNIX_TIME_PATTERN = r"^\d{10}(\d{3}){0,3}([.,]\d*)?$|^\d[.,]\d{9,}e\+?(0?9|12|15|18)$"
 _SPREADSHEET_DAY_PATTERN = r"^[3-6]\d{4}([.,]\d*)?$"
-_COMPACT_TIME_PATTERN = r"^(\d{8})[t ]?(\d\d)(\d\d)(\d\d)([^\d].*)?$"
+# Patterns and their replacements, applied in order.
+_REWRITE_RULES = (
+    (r"[\t\n\x{a0}\x{202f}]| +at +", " "),
+    (r"^/date\((\d{13})([-+]\d{4})?\)/$", r"\1"),  # .NET
+    (r"^(\d{8}|20\d{10}|20\d{12})[.,]0*$", r"\1"),  # A numeric column.
+    (r"^(\d{8})(\d{6})(\d{3}|\d{6})$", r"\1\2.\3"),
+    # From 2013 on, neither the century nor the year can be a month.
+    (r"^(20(?:1[3-9]|[2-9]\d)\d{4})(\d{4})([a-z].*|[-+].*)?$", r"\1t\2\3"),
+    (r"^(\d{8})(\d{6})([^\d].*)?$", r"\1 \2\3"),
+    (r"^(\d{8}|\d{4}-\d\d-\d\d)[t _-](\d\d)(\d\d)(\d\d)([^\d].*)?$", r"\1 \2:\3:\4\5"),
+    (r"^(\d{8}|\d{4}-\d\d-\d\d)t(\d\d)(\d\d)([^\d].*)?$", r"\1 \2:\3\4"),
+    (r"^(\d\d)(\d\d)(\d\d)([t ]\d\d?:)", r"\1-\2-\3\4"),
+    (r"( \d\d?)( ?[ap]\.?m\b)", r"\1:00\2"),
+    (r"( \d\d?)h(\d\d)$", r"\1:\2"),
+    (r"^([a-z ,]+\d\d?) (\d\d?:\d\d.*) (\d{4})$", r"\1 \3 \2"),  # ctime and java.util.Date
+    (r"^(\d\d?:[\d:]+(?: ?[ap]m)?),? (\d+[-/. ]\w+[-/. ]\d+)$", r"\2 \1"),
+    (r"(:\d\d:\d\d):(\d{3})", r"\1.\2"),  # SQL Server
+    (r"([-+]\d\d:?\d\d) (\(.*\)|[a-z]+)$", r"\1"),  # JavaScript and Go also name the zone.
+)
 _TIME_PATTERN = (
     r"(?s)^(?P<date>.*?)(?:[t ,_:-]+(?P<hour>\d{1,2})[:.](?P<minute>[0-5]\d)"
     r"(?:[:.](?P<second>(?:[0-5]\d|60)(?:[.,]\d+)?))?"
     r" *(?P<suffix>[a-z][^\d]*(?:[-+][\d:]+)?|[-+]\d\d(?::?\d\d)?(?:\[.*\])?)?)?$"
 )
-_CLOCK_PATTERN = r"(:\d\d(?:[:.,]\d+)*(?: ?[ap]\.?m\b)?).*$"
+_ZONE_NAME_PATTERN = r"(:\d\d(?:[:.,]\d+)*(?: ?[ap]\.?m\b\.?)?) *[a-z]{1,4}t$"
 _SUFFIX_PATTERN = re.compile(r"(?:([ap])\.?m\.?)? *(.*?)(?:\[.*\])?", re.DOTALL)
 _OFFSET_PATTERN = re.compile(r"(?i)(?:utc|gmt)? ?([-+])(\d{1,2})(?::?([0-5]\d))?")
 _DATE_FORMATS = (
@@ -71,21 +90,15 @@ def _parse_offset(text: str) -> tzinfo | None:
     return UTC if text.lower() in ("z", "utc", "gmt") else None
 
 
-def join_date_and_time(dates: pa.Array, times: pa.Array) -> pa.Array:
-    """Complete each date alone with the time of day from a second column, if that has one."""
-    times = pc.replace_substring_regex(times, r"^\s*(\d\d?)(\d\d)(\d\d)\s*$", r"\1:\2:\3")
-    clocks = pc.extract_regex(times, r"(?P<clock>\d\d?:\d\d.*)").flatten()[0]
-    is_incomplete = pc.and_(clocks.is_valid(), pc.match_substring_regex(dates, r"^[^:]{5,}\d\s*$"))
-    return pc.if_else(is_incomplete, pc.binary_join_element_wise(dates, clocks, " "), dates)
-
-
 def find_date_order(cells: pa.Array) -> DateOrder | None:
     """Return the order of day and month if 2 cells fit only that one, and none only another.
 
     One row more or less then cannot replace an order by another, as the privacy proof requires.
     """
     cell_counts = Counter[DateOrder]()
-    for item in pc.value_counts(_split_times(_normalize_cells(cells)).field("date")).to_pylist():
+    for item in pc.value_counts(
+        _split_times(normalize_time_cells(cells)).field("date")
+    ).to_pylist():
         if len(readings := _list_date_readings(item["values"])) == 1:
             cell_counts.update(dict.fromkeys(readings, item["counts"]))
     return next(iter(cell_counts)) if len(cell_counts) == 1 and cell_counts.total() >= 2 else None
@@ -93,7 +106,7 @@ def find_date_order(cells: pa.Array) -> DateOrder | None:
 
 def parse_times(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -> ParsedTimes:
     """Parse a text column. Python code runs once per distinct hour, and Arrow does the rest."""
-    cells = _normalize_cells(cells)
+    cells = normalize_time_cells(cells)
     is_unix_time = pc.match_substring_regex(cells, _UNIX_TIME_PATTERN)
     parts = _split_times(pc.if_else(is_unix_time, "", cells))
     hour_parts = map(parts.field, ("date", "hour", "suffix"))
@@ -118,9 +131,12 @@ def parse_times(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -
 
 
 def extract_hours(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -> ParsedTimes:
-    """Return as `times` the hour of day in `zone`, or else as written. A date alone has none."""
+    """Return as `times` the hour of day in `zone`, or else in UTC. A date alone has none.
+
+    Without `zone`, a time that states no offset is no instant, and has its hour as written.
+    """
     if zone is None:
-        cells = pc.replace_substring_regex(_normalize_cells(cells), _CLOCK_PATTERN, r"\1")
+        cells = pc.replace_substring_regex(normalize_time_cells(cells), _ZONE_NAME_PATTERN, r"\1")
     times, resolutions_s, errors = parse_times(cells, zone or UTC, order)
     has_hour = np.isfinite(times) & (resolutions_s == 0)
     # Every UTC offset is a multiple of a quarter of an hour.
@@ -132,11 +148,13 @@ def extract_hours(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None)
     return ParsedTimes(hours, resolutions_s, errors)
 
 
-def _normalize_cells(cells: pa.Array) -> pa.Array:
-    """Lower the case, and write spreadsheet day numbers and 20260301091500 as ISO 8601."""
-    cells = pc.replace_substring_regex(pc.ascii_lower(cells), "[\t\n\u00a0\u202f]", " ")
-    cells = pc.ascii_trim(cells, " =\"'")
-    cells = pc.replace_substring_regex(cells, _COMPACT_TIME_PATTERN, r"\1 \2:\3:\4\5")
+def normalize_time_cells(cells: pa.Array) -> pa.Array:
+    """Lower the case, and write the date, the time of day with colons, and the zone in order."""
+    cells = pc.ascii_trim(pc.ascii_lower(cells), " =\"'")
+    # One pass finds the few columns that need any rule.
+    if pc.match_substring_regex(cells, "|".join(x for x, _ in _REWRITE_RULES)).true_count:
+        for pattern, replacement in _REWRITE_RULES:
+            cells = pc.ascii_trim(pc.replace_substring_regex(cells, pattern, replacement), " ")
     is_day_number = pc.match_substring_regex(cells, _SPREADSHEET_DAY_PATTERN)
     seconds = np.round(DAY_S * _parse_floats(cells.filter(is_day_number))).astype(np.int64)
     text = np.datetime_as_string(SPREADSHEET_EPOCH + seconds, unit="auto")  # Midnight is a date.
@@ -162,25 +180,43 @@ def _parse_hour(text: str, zone: tzinfo | None, order: DateOrder | None) -> tupl
     date_text, hour_text, suffix = text.split("\n")
     date = _parse_date(date_text, order)
     meridiem, zone_text = _SUFFIX_PATTERN.fullmatch(suffix).groups()  # type: ignore[union-attr]
-    if zone_text and (stated_zone := _parse_offset(zone_text)):
+    if zone_text and (stated_zone := _parse_offset(zone_text) or _find_zone(zone_text)):
         zone, zone_text = stated_zone, ""
     if zone is None:
         raise UndeclaredTimeError(
             "the time has no UTC offset; pass --time-zone, such as --time-zone America/Chicago"
         )
     hour = int(hour_text or 0)
+    if meridiem == "a" and hour > 12:
+        raise ValueError("an hour above 12 contradicts AM")
     if meridiem and hour <= 12:
         hour = hour % 12 + 12 * (meridiem == "p")
     start = date.replace(hour=hour, tzinfo=zone)
     if not hour_text:
         return start.timestamp(), (start + timedelta(days=1)).timestamp() - start.timestamp()
     for candidate in (start, start.replace(fold=1)):
-        if zone_text in ("", str(candidate.tzname()).lower(), str(zone).lower()):
+        name = str(candidate.tzname()).lower()
+        # "CT" is either of "CST" and "CDT".
+        if zone_text in ("", name, re.sub("(?<=.)[sd]t$", "t", name), str(zone).lower()):
             return candidate.timestamp(), 0.0
     raise ValueError(f"the time's zone is not that of --time-zone {zone} on this date")
 
 
+@lru_cache(maxsize=1)
+def _get_zone_names() -> dict[str, str]:
+    """Abbreviations such as "EST" are left out, because several zones share them."""
+    return {name.lower(): name for name in available_timezones() if "/" in name}
+
+
+def _find_zone(text: str) -> tzinfo | None:
+    return ZoneInfo(_get_zone_names()[text]) if "/" in text and text in _get_zone_names() else None
+
+
 def _parse_date(text: str, order: DateOrder | None) -> datetime:
+    if re.fullmatch(r"\d{12}", text):
+        raise ValueError("ambiguous digits; pass their layout, such as --time-digits YYMMDDhhmmss")
+    if re.fullmatch(r".*\d[-/. ]\w+[-/. ]\d+ \d{1,4}|\d{6,8} \d{1,4}", text):
+        raise ValueError("ambiguous time of day; pass --time-digits hhmm or hhmmss")
     readings = _list_date_readings(text)
     dates = {date for date_order, date in readings.items() if order in (None, date_order)}
     if len(dates) > 1:
@@ -202,6 +238,7 @@ def _list_date_readings(text: str) -> dict[DateOrder, datetime]:
     text = re.sub(
         r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*|(?<=\d)(st|nd|rd|th)\b|(?<=sep)t\b", "", text
     )
+    text = re.sub(r"^(\d\d)(\d\d)(20\d\d)$", r"\1 \2 \3", text)  # 20 is no month.
     text = re.sub(r"^(\d{4})(\d\d)(\d\d)$", r"\1 \2 \3", text)
     words = " ".join(re.findall(r"\d+|[^\W\d]+", text))
     readings = {}

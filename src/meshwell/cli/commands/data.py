@@ -193,6 +193,11 @@ def _print_profile(profile: FileProfile, spec_source: str) -> None:
                 f"{format_value(column.missing_collision)}.",
                 soft_wrap=True,
             )
+    for reading in profile.first_times:
+        read_time = datetime.fromtimestamp(reading.time_s, UTC)
+        text = f"Read {reading.name} {reading.cell!r} as {read_time:%d %B %Y %H:%M:%S} UTC"
+        hour_text = "" if reading.hour is None else f", hour {reading.hour}"
+        console.print(f"{text}{hour_text}.", soft_wrap=True)
     if profile.time_range:
         first, last = (datetime.fromtimestamp(time_s, UTC) for time_s in profile.time_range)
         console.print(f"Times: {first:%Y-%m-%d %H:%M:%S} to {last:%Y-%m-%d %H:%M:%S} UTC.")

@@ -1,0 +1,133 @@
+"""Joins the two columns of an event time that a file splits into a date and a time of day."""
+
+import re
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from meshwell.config.member import DAY_S
+from meshwell.features import EVENT_TIME_COLUMN, InvalidInputError, format_value
+from meshwell.features.spelling import MISSING_WORDS, normalize_column_name
+from meshwell.importer.chunk import TableChunk
+from meshwell.importer.options import COLUMN_ALIASES, ReadOptions
+from meshwell.importer.times import normalize_time_cells
+
+PREVIEW_ROW_COUNT = 100
+
+_NAME_PAIRS = (("date", "time"), ("date", "timeofday"), ("dt", "tm"), ("dt", "time"))
+_ALIAS_KEYS = list(
+    map(normalize_column_name, (EVENT_TIME_COLUMN, *COLUMN_ALIASES[EVENT_TIME_COLUMN]))
+)
+_TIME_KEYS = [*(key for key in _ALIAS_KEYS if "time" in key), "timeofday", "localtime"]
+_DATE_KEYS = [key for key in _ALIAS_KEYS if key.endswith("date")]
+# A date alone, or with the midnight that spreadsheets and databases append to one.
+_DATE_PATTERN = (
+    r"(?i)^(?P<date>[^:]{5,}?\d)"
+    r"(?:[t ,]+(?:00?:00(?::00(?:[.,:]0+)?)?|12:00(?::00(?:[.,:]0+)?)? ?am)"
+    r" ?(?P<zone>z|utc|[-+][\d:]+)?)?\s*$"
+)
+_DATED_PATTERN = (
+    r"(?i)^[^:]*(\d{8}|\d[-/]\w+[-/]\d|\d\.\d+\.\d{4}|[a-z]{3})|^[^:]{6,}:|^\d{5}[.,]\d*[1-9]"
+)
+_CLOCK_PATTERN = r"(?i)^\s*\d\d?(:\d\d.*| ?[ap]\.?m\.?\s*)$"
+
+
+def join_time_columns(chunk: TableChunk, options: ReadOptions) -> TableChunk:
+    """Return `chunk` with both parts in the event time's column, and the other column's index."""
+    index = options.find_column_indexes(chunk.header, [EVENT_TIME_COLUMN]).get(EVENT_TIME_COLUMN)
+    if index is None or (indexes := _find_time_columns(chunk, index, options)) is None:
+        return chunk
+    date_index, time_index = indexes
+    cells, dates, times = chunk.cells[index], chunk.cells[date_index], chunk.cells[time_index]
+    joined_cells = _join_cells(dates, times, options)
+    if index == time_index:  # A complete time needs no date.
+        joined_cells = pc.if_else(
+            pc.match_substring_regex(cells, _DATED_PATTERN), cells, joined_cells
+        )
+    return replace(
+        chunk,
+        cells=chunk.cells.set_column(index, chunk.header[index], joined_cells),
+        joined_index=date_index if index == time_index else time_index,
+    )
+
+
+def describe_unjoined_time(chunk: TableChunk, index: int, used_indexes: set[int]) -> str | None:
+    """Return a warning if column `index` has only dates, and an unused one has times of day."""
+    cells = chunk.cells[:PREVIEW_ROW_COUNT]
+    dates = normalize_time_cells(cells[index])
+    if chunk.joined_index is not None or not _has_pattern(dates, _DATE_PATTERN):
+        return None
+    for other_index, name in enumerate(chunk.header):
+        if other_index not in used_indexes and _has_pattern(cells[other_index], _CLOCK_PATTERN):
+            option = f"{EVENT_TIME_COLUMN}={chunk.header[index]}+{name}"
+            return (
+                f"Warning: {EVENT_TIME_COLUMN} has only dates. If column {format_value(name)} is "
+                f"its time of day, pass --column {format_value(option)}."
+            )
+    return None
+
+
+def _find_time_columns(
+    chunk: TableChunk, index: int, options: ReadOptions
+) -> tuple[int, int] | None:
+    """Return the indexes of the date and the time of day. Only names decide, and no row does."""
+    keys = list(map(normalize_column_name, chunk.header))
+    key, mapped_name = keys[index], options.column_mapping.get(EVENT_TIME_COLUMN, "")
+    if mapped_name and normalize_column_name(mapped_name) != key:
+        if not (time_name := mapped_name.partition("+")[2]):
+            return None
+        if normalize_column_name(time_name) not in keys:
+            raise InvalidInputError(f"the file has no column {time_name!r} for the time of day")
+        return index, keys.index(normalize_column_name(time_name))
+    if "date" in key and "time" in key:
+        return None
+    is_time = bool(re.search("time|tm$", key))
+    pairs = [pair[::-1] if is_time else pair for pair in _NAME_PAIRS]
+    candidates = [new.join(key.rsplit(old, 1)) for old, new in pairs]
+    if is_time or key in _DATE_KEYS:
+        candidates += _DATE_KEYS if is_time else _TIME_KEYS
+    for candidate in candidates:
+        if candidate != key and candidate in keys:
+            return (keys.index(candidate), index) if is_time else (index, keys.index(candidate))
+    return None
+
+
+def _join_cells(dates: pa.Array, times: pa.Array, options: ReadOptions) -> pa.Array:
+    """Complete each date with its time of day. An unreadable one makes the result invalid."""
+    is_day_number = pc.match_substring_regex(dates, r"^\d{5}([.,]0*)?$")
+    parts = pc.extract_regex(
+        pc.if_else(is_day_number, normalize_time_cells(dates), dates), _DATE_PATTERN
+    )
+    date_cells, zones = parts.flatten()
+    clocks = _normalize_clocks(times, options)
+    zones = pc.if_else(pc.match_substring_regex(clocks, r"(?i)^[\d:., apm]*$"), zones, "")
+    joined = pc.binary_join_element_wise(date_cells, " ", clocks, zones, "")
+    is_missing = pc.is_in(pc.ascii_lower(clocks), pa.array(sorted(MISSING_WORDS)))
+    return pc.if_else(is_missing, dates, pc.coalesce(joined, dates))
+
+
+def _normalize_clocks(cells: pa.Array, options: ReadOptions) -> pa.Array:
+    """Write digits and fractions of a day with colons, and drop the date of a timestamp."""
+    cells = pc.ascii_trim(cells, " \t=\"'")
+    # A numeric column has lost its leading zeros, so 1500 is 15:00 or 00:15:00.
+    if options.time_digits in ("hhmm", "hhmmss"):
+        is_digits = pc.match_substring_regex(cells, r"^\d+$")
+        cells = pc.if_else(is_digits, pc.utf8_lpad(cells, len(options.time_digits), "0"), cells)
+    if options.time_digits == "hhmm":
+        cells = pc.replace_substring_regex(cells, r"^(\d\d)(\d\d)$", r"\1:\2")
+    else:
+        cells = pc.replace_substring_regex(cells, r"^(\d\d?)(\d\d)(\d\d)$", r"\1:\2:\3")
+    is_fraction = pc.match_substring_regex(cells, r"^0[.,]\d{3,}$")
+    fractions = pc.replace_substring(cells.filter(is_fraction), ",", ".").cast(pa.float64())
+    seconds = np.round(DAY_S * np.asarray(fractions)).clip(0, DAY_S - 1).astype(np.int32)
+    clocks = pa.array(seconds).cast(pa.time32("s")).cast(pa.string())
+    cells = pc.replace_with_mask(cells, is_fraction, clocks)
+    return pc.coalesce(pc.extract_regex(cells, r"(?P<clock>\d\d?:\d\d.*)").flatten()[0], cells)
+
+
+def _has_pattern(cells: pa.Array, pattern: str) -> bool:
+    """Return whether there is a value, and every value matches."""
+    values = cells.filter(pc.not_equal(cells, ""))
+    return bool(pc.all(pc.match_substring_regex(values, pattern)).as_py())
