@@ -37,6 +37,7 @@ from meshwell.client import (
     ApiError,
     Client,
     ClientError,
+    InvalidBatchError,
     Producer,
     RowCounts,
     RowKind,
@@ -128,12 +129,14 @@ def send_batch(producer: Producer, kind: RowKind, messages: list[Message]) -> Ro
     try:
         # A message without a value is a tombstone of a compacted topic.
         rows = [json.loads(value) for message in messages if (value := message.value())]
-    except ValueError:
+    except (ValueError, RecursionError):
         raise InvalidMessageError("the message is not JSON") from None
     try:
         return (
             producer.send(rows, str(messages[-1].offset() + 1), kind=kind) if rows else RowCounts()
         )
+    except InvalidBatchError as error:
+        raise InvalidMessageError(error) from None
     except ApiError as error:
         if error.code in ("invalid_input", "too_large"):
             raise InvalidMessageError(error) from None

@@ -2,7 +2,13 @@
 
 from meshwell.client.asynchronous import AsyncClient, AsyncProducer
 from meshwell.client.blocking import Client, Producer
-from meshwell.client.errors import ApiError, ClientError, SequenceError, TransportError
+from meshwell.client.errors import (
+    ApiError,
+    ClientError,
+    InvalidBatchError,
+    SequenceError,
+    TransportError,
+)
 from meshwell.client.messages import (
     Batch,
     BatchReceipt,
@@ -27,6 +33,7 @@ __all__ = [
     "Body",
     "Client",
     "ClientError",
+    "InvalidBatchError",
     "ModelName",
     "Producer",
     "ProducerStatus",

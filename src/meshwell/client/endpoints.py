@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from meshwell.client.calls import Call, send_request
-from meshwell.client.errors import ApiError, ClientError, TransportError
+from meshwell.client.errors import ApiError, ClientError, InvalidBatchError, TransportError
 from meshwell.client.messages import (
     Batch,
     BatchReceipt,
@@ -171,7 +171,7 @@ class Endpoints:
         if batch is not None:
             body = encode_body(batch)
             if len(content := body.data) > MAX_BODY_BYTES:
-                raise ClientError(
+                raise InvalidBatchError(
                     f"the body has {len(content)} bytes; the limit is {MAX_BODY_BYTES}"
                 )
             headers["Content-Type"] = _check_header_value("content_type", body.content_type)

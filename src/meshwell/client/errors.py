@@ -7,6 +7,10 @@ class ClientError(MeshwellError):
     """Base class of the client's errors. Raised directly for a request that cannot be built."""
 
 
+class InvalidBatchError(ClientError):
+    """The batch has no JSON form, or is too large. Nothing was sent."""
+
+
 class TransportError(ClientError):
     """No complete response arrived. The learner may or may not have applied the request."""
 

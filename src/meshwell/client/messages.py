@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime
 from typing import Any, Literal
 
@@ -9,7 +10,7 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float64Array
-from meshwell.client.errors import ClientError
+from meshwell.client.errors import InvalidBatchError
 from meshwell.features import (
     EVENT_TIME_COLUMN,
     ID_COLUMN,
@@ -22,6 +23,7 @@ ModelName = Literal["local", "snapshot"]
 Row = Mapping[str, Any]
 
 _EXACT_COLUMNS = (ID_COLUMN, EVENT_TIME_COLUMN, REPORT_TIME_COLUMN)
+_BYTES_TYPES = (bytes, bytearray, memoryview)
 
 
 class Body(msgspec.Struct, frozen=True):
@@ -42,6 +44,9 @@ class RowCounts(msgspec.Struct, frozen=True, kw_only=True):
     late_row_count: int = 0  # They arrived over `share_delay_s` after their time.
     fenced_row_count: int = 0  # No id or time, history from before joining, or `local_only`.
     duplicate_row_count: int = 0  # Their ids were known, so they train no model.
+    # Among all of these, rows whose id came earlier with other features: the id was reused, or a
+    # fraud report misdescribes its transaction.
+    changed_row_count: int = 0
 
     def __add__(self, other: "RowCounts") -> "RowCounts":
         names = RowCounts.__struct_fields__
@@ -97,7 +102,7 @@ _ENCODER = msgspec.json.Encoder(enc_hook=_convert_value)
 
 
 def encode_body(batch: Batch) -> Body:
-    """Encode rows or columns as JSON, keeping NaN and infinity for the learner to refuse."""
+    """Encode rows or columns as JSON, with bytes as UTF-8 text."""
     if isinstance(batch, Body):
         return batch
     try:
@@ -108,11 +113,34 @@ def encode_body(batch: Batch) -> Body:
                 else values
                 for name, values in batch.items()
             }
-        data = _ENCODER.encode(batch)
-        # msgspec also writes NaN and infinity as null; json writes their names.
-        if b"null" in data:
-            document = msgspec.to_builtins(batch, enc_hook=_convert_value)
-            data = json.dumps(document, ensure_ascii=False, separators=(",", ":")).encode()
-        return Body(data)
-    except (InvalidInputError, TypeError, UnicodeEncodeError) as error:
-        raise ClientError(f"cannot encode the batch as JSON: {error}") from error
+        return Body(_encode_json(batch))
+    except (InvalidInputError, TypeError, ValueError, RecursionError) as error:
+        raise InvalidBatchError(f"cannot encode the batch as JSON: {error}") from error
+
+
+def _encode_json(batch: Sequence[Row] | Mapping[str, Any]) -> bytes:
+    """msgspec writes bytes as base64 and NaN as null, and refuses a lone surrogate.
+
+    The slower json module keeps all three, so that the learner refuses only a value that it reads.
+    """
+    with suppress(UnicodeEncodeError):
+        if b"null" not in (data := _ENCODER.encode(batch)) and not _has_bytes(batch):
+            return data
+    document = msgspec.to_builtins(batch, builtin_types=_BYTES_TYPES, enc_hook=_convert_value)
+    text = json.dumps(
+        document,
+        ensure_ascii=False,
+        separators=(",", ":"),
+        default=lambda value: str(value, "utf-8", "surrogateescape"),
+    )
+    return text.encode(errors="backslashreplace")  # A surrogate gets its JSON escape.
+
+
+def _has_bytes(batch: Sequence[Row] | Mapping[str, Any]) -> bool:
+    value_types: set[type] = set()
+    for item in batch.values() if isinstance(batch, Mapping) else batch:
+        if isinstance(item, dict | Mapping):
+            value_types.update(map(type, item.values()))
+        elif isinstance(item, list | tuple):
+            value_types.update(map(type, item))
+    return any(issubclass(value_type, _BYTES_TYPES) for value_type in value_types)

@@ -1,5 +1,6 @@
 """A producer numbers its batches, so that each is applied once however often it is retried."""
 
+import logging
 from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import islice
@@ -14,6 +15,8 @@ from meshwell.features import MAX_ROW_COUNT, RowKind
 T = TypeVar("T")
 
 DEFAULT_BATCH_ROW_COUNT = 2_000
+
+logger = logging.getLogger("meshwell.client")
 
 
 class ProducerCalls:
@@ -61,6 +64,12 @@ class ProducerCalls:
         self.next_sequence += 1
         self.cursor = self.cursor if cursor is None else cursor
         self.is_fenced = receipt.is_fenced
+        if receipt.changed_row_count:
+            logger.warning(
+                "producer %r: %d rows have a known transaction_id with other features",
+                self.producer_id,
+                receipt.changed_row_count,
+            )
         return receipt
 
     def _send_records(

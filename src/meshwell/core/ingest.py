@@ -54,6 +54,7 @@ class BatchResult(Struct, frozen=True, gc=False):
     late_row_count: int = 0
     fenced_row_count: int = 0
     duplicate_row_count: int = 0
+    changed_row_count: int = 0  # These rows are also in one of the counts above.
 
 
 class ProducerStatus(NamedTuple):
@@ -105,7 +106,7 @@ class Ingest:
     ) -> BatchResult:
         next_sequence, _, is_fenced = self.get_producer(producer_id)
         row_counts = counts.scheduled, counts.late, counts.fenced, counts.duplicate
-        return BatchResult(outcome, next_sequence, is_fenced, *row_counts)
+        return BatchResult(outcome, next_sequence, is_fenced, *row_counts, counts.changed)
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback, wall_s: float) -> None:
         if (outcome := self._queue_request(request, on_done, wall_s)) is not None:

@@ -60,7 +60,12 @@ def _create_kind_rules(label_column: str, kind: RowKind) -> list[ColumnRule]:
         return [*rules, LabelRule(label_column, (0, 1), reason)]
     if kind == RowKind.TRANSACTIONS:
         reason = "rows of kind 'transactions' have no label; remove it, or use kind 'labelled'"
-        return [*rules, LabelRule(label_column, (None,), reason)]
+        report_reason = "a row with a report time is a fraud report; use kind 'fraud_reports'"
+        return [
+            *rules,
+            LabelRule(label_column, (None,), reason),
+            LabelRule(REPORT_TIME_COLUMN, (None,), report_reason),
+        ]
     reason = f"every row of kind 'fraud_reports' is a fraud; withdraw one with {RETRACTION_COLUMN}"
     return [
         *rules,

@@ -16,6 +16,7 @@ from meshwell.features import (
     EVENT_TIME_COLUMN,
     ID_COLUMN,
     REPORT_TIME_COLUMN,
+    ColumnRule,
     EncodedBatch,
     FeatureSpec,
     InvalidInputError,
@@ -51,7 +52,7 @@ class FileReader:
         self, table: FileTable, spec: FeatureSpec, options: ReadOptions, kind: RowKind
     ) -> None:
         self.table, self.spec, self.kind = table, spec, kind
-        self.rules = create_column_rules(spec, kind)
+        self.rules = _create_file_rules(spec, kind)
         self.head = next(table.chunks)
         self.options = options
         self._schema = get_row_schema(spec, kind)
@@ -200,6 +201,14 @@ class FileReader:
         return FileChunk(source, rejections, invalid_cells, is_valid, columns, batch)
 
 
+def _create_file_rules(spec: FeatureSpec, kind: RowKind) -> dict[str, ColumnRule]:
+    """An export of transactions may have a report time in some rows; see `_check_kind`."""
+    rules = create_column_rules(spec, kind)
+    if kind is RowKind.TRANSACTIONS:
+        rules.popitem()  # The last rule refuses a report time.
+    return rules
+
+
 def _has_only_times(cells: pa.Array) -> bool:
     readings = (parse_times(cells, UTC, order)[0] for order in get_args(DateOrder))
     return any((np.abs(times - time.time()) < MAX_REPORT_AGE_S).all() for times in readings)
@@ -210,7 +219,7 @@ def open_file_reader(
     path: Path | None, spec: FeatureSpec, options: ReadOptions, kind: RowKind = RowKind.LABELLED
 ) -> Iterator[FileReader]:
     """Open `path`, or standard input if it is None."""
-    rules = create_column_rules(spec, kind)
+    rules = _create_file_rules(spec, kind)
     # A backtest reads transactions and fraud reports with the same options.
     for name in options.column_mapping.keys() - create_column_rules(spec, RowKind.FRAUD_REPORTS):
         raise InvalidInputError(f"cannot map {name!r}: the columns are {', '.join(rules)}")

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshwell.client import BatchReceipt
-from meshwell.features import EncodedBatch, LabelCode
+from meshwell.features import ID_COLUMN, EncodedBatch, LabelCode, RowKind
 from meshwell.importer.reader import FileReader
 
 
@@ -18,6 +18,7 @@ class IngestSummary:
     fenced_row_count: int = 0
     duplicate_row_count: int = 0
     rejected_row_count: int = 0
+    changed_row_count: int = 0
     retraction_count: int = 0  # Among the fenced rows.
     max_late_age_s: float = 0.0
 
@@ -34,11 +35,25 @@ class IngestSummary:
         self.late_row_count += receipt.late_row_count
         self.fenced_row_count += receipt.fenced_row_count
         self.duplicate_row_count += receipt.duplicate_row_count
+        self.changed_row_count += receipt.changed_row_count
         retraction_count = int(np.count_nonzero(batch.labels == LabelCode.RETRACTION))
         self.retraction_count += min(retraction_count, receipt.fenced_row_count)
         if receipt.late_row_count:
             age_s = np.nanmax(time.time() - batch.event_times, initial=self.max_late_age_s)
             self.max_late_age_s = float(age_s)
+
+    def describe_changes(self, kind: RowKind) -> str:
+        """Return the error message for a nonzero `changed_row_count`."""
+        advice = (
+            "They do not describe their transactions as the feed did; pass --transactions FILE."
+            if kind is RowKind.FRAUD_REPORTS
+            else "The earlier features stand. If these are new transactions, export ids that are "
+            "unique across days and terminals, and ingest them again."
+        )
+        return (
+            f"{self.changed_row_count} rows have a {ID_COLUMN} that the learner first received "
+            f"with other features. {advice}"
+        )
 
     def describe_sharing(self, reader: FileReader, is_local_only: bool) -> str:
         """Return one line with the four counts and the advice that applies."""

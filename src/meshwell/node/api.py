@@ -242,6 +242,7 @@ def _send_batch_result(respond: Responder, result: BatchResult) -> None:
             "late_row_count": result.late_row_count,
             "fenced_row_count": result.fenced_row_count,
             "duplicate_row_count": result.duplicate_row_count,
+            "changed_row_count": result.changed_row_count,
         }
         respond(create_json_response(receipt))
     else:

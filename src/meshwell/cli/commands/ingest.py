@@ -1,5 +1,6 @@
 """`meshwell ingest`."""
 
+import logging
 from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import quote
@@ -81,6 +82,7 @@ def command(
         raise click.UsageError("--rejects would overwrite FILE; choose another path.")
     if local_only and unfence:
         raise click.UsageError("--local-only and --unfence exclude each other.")
+    logging.getLogger("meshwell.client").setLevel(logging.ERROR)  # The summary has its warnings.
     client.create_producer(SHARED_PRODUCER_ID, CONNECT_TIMEOUT_S)  # Waits for the learner.
     spec = client.get_features()
     console = Console(stderr=True)
@@ -113,6 +115,8 @@ def command(
         click.echo(f"The rejected rows are in {rejects_path}.")
     for line in (*reader.table.notes, summary.describe_sharing(reader, local_only)):
         click.echo(line)
+    if summary.changed_row_count:
+        raise click.ClickException(summary.describe_changes(kind))
 
 
 def _get_history_path() -> Path:
