@@ -51,6 +51,7 @@ class AsyncClient(Endpoints):
     """`Client` with coroutines for methods. Concurrent calls use separate connections."""
 
     put_batch = _create_method(Endpoints._put_batch)
+    check_reports = _create_method(Endpoints._check_reports)
     get_producer = _create_method(Endpoints._get_producer)
     remove_fence = _create_method(Endpoints._remove_fence)
     score = _create_method(Endpoints._score)

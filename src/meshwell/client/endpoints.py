@@ -3,6 +3,7 @@
 import os
 import ssl
 from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
@@ -11,13 +12,14 @@ import httpx
 import msgspec
 import numpy as np
 
-from meshwell.client.calls import Call, send_request
+from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S, Call, retry_call, send_request
 from meshwell.client.errors import ApiError, ClientError, InvalidBatchError, TransportError
 from meshwell.client.messages import (
     Batch,
     BatchReceipt,
     ModelName,
     ProducerStatus,
+    ReportCheck,
     Scores,
     Snapshot,
     encode_body,
@@ -106,6 +108,12 @@ class Endpoints:
         }
         body = yield from self._call_endpoint("PUT", path, "ingest", query, batch)
         return _decode_json(body, BatchReceipt)
+
+    def _check_reports(self, batch: Batch) -> Call[ReportCheck]:
+        """Compare fraud reports with the learner's transactions, without ingesting them."""
+        call = partial(self._call_endpoint, "POST", "/v1/check-reports", "ingest", {}, batch)
+        body, _ = yield from retry_call(call, DEFAULT_RETRY_TIMEOUT_S)
+        return _decode_json(body, ReportCheck)
 
     def _get_producer(self, producer_id: str) -> Call[ProducerStatus]:
         path = f"/v1/producers/{_quote_segment(producer_id)}"

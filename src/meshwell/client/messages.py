@@ -61,6 +61,14 @@ class BatchReceipt(RowCounts, frozen=True):
     is_fenced: bool
 
 
+class ReportCheck(msgspec.Struct, frozen=True):
+    """How fraud reports compare with the feed. Send them only if `differences` is empty."""
+
+    known_row_count: int  # among a sample, the reports whose transaction the learner remembers
+    changed_row_count: int  # among those, the reports with other features than it had
+    differences: dict[str, str]  # by column
+
+
 class ProducerStatus(msgspec.Struct, frozen=True):
     """`cursor` is the last one stored with an accepted batch."""
 

@@ -9,7 +9,7 @@ After its constructor it does no I/O, and it reads no clock. One thread drives i
 """
 
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
 from functools import partial
 
 import msgspec
@@ -24,6 +24,7 @@ from meshwell.core.peers import Peers
 from meshwell.core.publisher import Snapshot, SnapshotPublisher
 from meshwell.core.records import Checkpoint, SharingCheckpoint
 from meshwell.core.recovery import get_identity, is_model_current, recover_models
+from meshwell.core.report_check import ReportCheck, check_reports
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.status import LearnerState, LearnerStatus, LogEvent, PauseReason
@@ -31,7 +32,7 @@ from meshwell.core.status_report import create_status
 from meshwell.core.store import StoredState, Write, WriteQueue
 from meshwell.core.writes import WriteScheduler
 from meshwell.errors import MeshwellError
-from meshwell.features import compute_probabilities
+from meshwell.features import EncodedBatch, FeatureSpec, compute_probabilities
 from meshwell.gossip import Instant, Release, encode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.local_model import LocalModel
@@ -228,6 +229,11 @@ class Learner:
 
     def get_producer(self, producer_id: str) -> ProducerStatus:
         return self._ingest.get_producer(producer_id)
+
+    def check_reports(
+        self, spec: FeatureSpec, reports: EncodedBatch
+    ) -> Generator[None, None, ReportCheck]:
+        return check_reports(self._logged, spec, reports)
 
     def request_checkpoint(self) -> None:
         """Queue a checkpoint, and a ledger record that commits to the last releases."""

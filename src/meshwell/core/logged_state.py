@@ -16,6 +16,7 @@ from meshwell.core.records import (
     SnapshotRecord,
 )
 from meshwell.features import EncodedBatch, LabelCode
+from meshwell.features.feed_profile import FeedProfile
 from meshwell.learning.local_model import LocalModel
 from meshwell.privacy import NOT_TRAINED, RowScheduler, SharingCounts
 from meshwell.storage.records import RecordError, encode_record
@@ -44,6 +45,7 @@ class LoggedState:
         self.transaction_count = checkpoint.transaction_count
         self.fraud_report_count = checkpoint.fraud_report_count
         self.snapshot, self.snapshot_summary = snapshot.copy(), checkpoint.snapshot_summary
+        self.feed = FeedProfile(len(snapshot), checkpoint.feed_profile)
         self.scheduler = scheduler
         self.local_model = local_model
 
@@ -74,6 +76,8 @@ class LoggedState:
         counts, label_bytes = self.scheduler.add_batch(
             record.get_timed_batch(), record.stored_id_values
         )
+        if max(record.labels[:1], default=0) < LabelCode.FRAUD_REPORT:
+            self.feed.add_rows(rows, seed=record.digest[0])
         if label_bytes != record.labels:
             labels = np.frombuffer(label_bytes, np.uint8)
             rows = rows.select_rows(labels != NOT_TRAINED)
@@ -104,6 +108,7 @@ class LoggedState:
             self.snapshot.astype("<f4", copy=False).tobytes(),
             scheduler=scheduler_state,
             snapshot_summary=self.snapshot_summary,
+            feed_profile=self.feed.encode_state(),
             **sharing._asdict(),
         )
         return encode_record(checkpoint), obsolete_segment_ids

@@ -81,6 +81,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     windows: StoredWindows = StoredWindows()  # as old as `shared_model`
     window_plan: bytes = b""  # from `SharedModel.encode_windows`
     snapshot_summary: bytes = b""
+    feed_profile: bytes = b""
 
 
 LogRecord = BatchRecord | SnapshotRecord

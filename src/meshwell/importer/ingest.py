@@ -21,7 +21,7 @@ from meshwell.features import (
     RowKind,
     concatenate_batches,
 )
-from meshwell.importer.chunk import ConvertedColumn, LineNumbers, format_json_columns
+from meshwell.importer.chunk import ConvertedColumn, FileChunk, LineNumbers, format_json_columns
 from meshwell.importer.cursor import (
     CURSOR_VERSION,
     READABLE_VERSIONS,
@@ -32,9 +32,10 @@ from meshwell.importer.cursor import (
 )
 from meshwell.importer.history import IngestHistory, sample_windows
 from meshwell.importer.identity import read_anonymous_chunks
+from meshwell.importer.join import ReportJoin
 from meshwell.importer.reader import FileReader
 from meshwell.importer.rejects import RejectsWriter
-from meshwell.importer.summary import IngestSummary
+from meshwell.importer.summary import IngestSummary, describe_report_check
 
 SHARED_PRODUCER_ID = "meshwell-ingest"  # Of all files with ids.
 BATCH_ROW_COUNT = 5_000
@@ -70,6 +71,8 @@ class FileIngest:
     is_local_only: bool = False
     is_overlap_allowed: bool = False
     is_unfenced: bool = False
+    join: ReportJoin | None = None  # of `reader`
+    is_difference_allowed: bool = False
     summary: IngestSummary = field(default_factory=IngestSummary)
 
     def __post_init__(self) -> None:
@@ -102,8 +105,7 @@ class FileIngest:
         return self.summary
 
     def _read_valid_rows(self, on_progress: Callable[[IngestSummary], None]) -> Iterator[ValidRows]:
-        read_chunks = FileReader.read_chunks if self.is_local_only else read_anonymous_chunks
-        for chunk in read_chunks(self.reader):
+        for chunk in self._read_chunks():
             source, is_valid = chunk.source, chunk.is_valid
             self.summary.rejected_row_count += len(chunk.rejections)
             if self.rejects is not None:
@@ -113,10 +115,30 @@ class FileIngest:
                     f"{self.reader.describe_rejection(chunk, min(chunk.rejections))}. "
                     "Correct the row or pass --rejects FILE"
                 )
-            cells = source.cells.filter(is_valid) if chunk.rejections else source.cells
+            cells = source.cells if is_valid.all() else source.cells.filter(is_valid)
             on_progress(self.summary)
             if chunk.batch.row_count:
-                yield ValidRows(source.line_numbers[is_valid], cells, chunk.columns, chunk.batch)
+                rows = ValidRows(source.line_numbers[is_valid], cells, chunk.columns, chunk.batch)
+                if self.reader.kind is RowKind.FRAUD_REPORTS and not self.is_difference_allowed:
+                    self._check_reports(rows)
+                yield rows
+
+    def _read_chunks(self) -> Iterator[FileChunk]:
+        if self.join:
+            return self.join.read_chunks(not self.is_local_only, self.rejects is not None)
+        return (
+            self.reader.read_chunks() if self.is_local_only else read_anonymous_chunks(self.reader)
+        )
+
+    def _check_reports(self, rows: ValidRows) -> None:
+        """Refuse reports that do not describe their transactions as the feed did."""
+        for start in range(0, rows.batch.row_count, BATCH_ROW_COUNT):
+            body = Body(
+                format_json_columns(rows.slice_rows(start, start + BATCH_ROW_COUNT).columns)
+            )
+            check = self.client.check_reports(body)
+            if check.changed_row_count or (check.differences and not self.join):
+                raise InvalidInputError(describe_report_check(check, self.join is not None))
 
     def _find_producer(self, first_rows: ValidRows) -> Producer:
         """Return the producer of an earlier run over this file, or else a suitable one."""

@@ -6,9 +6,27 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from meshwell.client import BatchReceipt
+from meshwell.client import BatchReceipt, ReportCheck
 from meshwell.features import ID_COLUMN, EncodedBatch, LabelCode, RowKind
 from meshwell.importer.reader import FileReader
+
+
+def describe_report_check(check: ReportCheck, is_joined: bool) -> str:
+    findings = [f"column {name!r} {reason}" for name, reason in check.differences.items()]
+    if check.changed_row_count:
+        findings.append(
+            f"{check.changed_row_count} of {check.known_row_count} compared reports have other "
+            "features than their transactions"
+        )
+    advice = (
+        "Pass the transaction files and the options with which the feed was ingested"
+        if is_joined
+        else "Pass --transactions FILE... to take these columns from your transactions"
+    )
+    return (
+        f"the fraud reports differ from the feed: {'; '.join(findings)}. {advice}, or "
+        "--allow-differences if the reports are right"
+    )
 
 
 @dataclass
@@ -55,7 +73,9 @@ class IngestSummary:
             f"with other features. {advice}"
         )
 
-    def describe_sharing(self, reader: FileReader, is_local_only: bool) -> str:
+    def describe_sharing(
+        self, reader: FileReader, is_local_only: bool, is_joined: bool = False
+    ) -> str:
         """Return one line with the four counts and the advice that applies."""
         sentences = [
             f"Sharing: {self.scheduled_row_count} scheduled, {self.late_row_count} late, "
@@ -70,7 +90,7 @@ class IngestSummary:
             )
         if self.fenced_row_count > self.retraction_count and not is_local_only:
             sentences.append(
-                reader.describe_absent_columns()
+                (None if is_joined else reader.describe_absent_columns())
                 or "Rows are fenced if their time is missing, over a day ahead, or before the "
                 "learner's first start or a restore. Check --time-zone. Run again with --unfence "
                 "only if they were not sent before a restore, reinstallation or upgrade, or they "

@@ -108,6 +108,7 @@ class MemberApi:
         return [
             create_route(b"PUT", batch_path, "ingest", self._put_batch, *batch_query_names),
             create_route(b"POST", "/v1/score", "score", self._score_rows, "model", "explain"),
+            create_route(b"POST", "/v1/check-reports", "ingest", self._check_reports),
             create_route(b"GET", "/v1/producers/*", "ingest", self._get_producer),
             create_route(b"DELETE", "/v1/producers/*/fence", "ingest", self._remove_fence),
             create_route(b"DELETE", "/v1/fence", "ingest", self._remove_fence),
@@ -153,6 +154,11 @@ class MemberApi:
             partial(_send_batch_result, respond),
         )
         self._writer.start_batch_write(batch.row_count)
+
+    def _check_reports(self, request: Request, respond: Responder) -> Job:
+        reports = yield from self._encode_rows(request, RowKind.FRAUD_REPORTS)
+        check = yield from self._learner.check_reports(self._features, reports)
+        respond(create_json_response(check._asdict()))
 
     def _get_producer(self, request: Request, respond: Responder) -> None:
         producer = self._learner.get_producer(parse_producer_id(request))

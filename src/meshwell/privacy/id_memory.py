@@ -24,6 +24,7 @@ MAX_DAY = 2 ** (32 - PAYLOAD_BITS) - 2
 FREEZE_ENTRY_COUNT = 48_000
 MAX_TABLE_LOAD = 0.8
 MAX_FROZEN_TABLE_COUNT = 20  # reached if segment writes hang or fail
+FINGERPRINT_OFFSET = 1  # in the bytes of a value
 STORED_VALUES_SUFFIX = b"\3"  # The logged values of version 2 have none.
 
 
@@ -136,6 +137,14 @@ class IdMemory:
         )
         table.entry_count += added_count
         return previous_flags
+
+    def compare_content(self, id_hash: bytes, content: bytes) -> bool | None:
+        """Return whether one id has the fingerprint of `content`, or None without one. Blocks."""
+        tables = [*self._frozen, self._table]
+        stored_value = self._read_values(self.store.create_reader(), tables, id_hash)
+        if not stored_value or not (fingerprint := stored_value[FINGERPRINT_OFFSET]):
+            return None
+        return fingerprint == create_values(b"\0", content, bytes(8), 0, 0)[FINGERPRINT_OFFSET]
 
     def create_task(self, time_s: float) -> SegmentTask | None:
         """Return the next write. It may drop the entries that have expired at `time_s`."""

@@ -50,6 +50,7 @@ class SharingCounts(msgspec.Struct):
     duplicate: int = 0  # its id is already known
     shared: int = 0  # entered the mechanism
     skipped: int = 0  # scheduled, but retracted, or due while sharing was paused
+    changed: int = 0  # its features differ from those of the first row with its id
 
 
 class RecentRows(msgspec.Struct, frozen=True):

@@ -21,7 +21,7 @@ from meshwell.features import EncodedBatch, LabelCode, RowKind
 from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
 from meshwell.privacy.id_retention import LONG_RETENTION_S, IdRetention
-from meshwell.privacy.id_rules import REPORT_CLAIMED, RowGroup, RuleTables
+from meshwell.privacy.id_rules import CONTENT_CHANGED, REPORT_CLAIMED, RowGroup, RuleTables
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
 from meshwell.privacy.report_spread import MAX_SPREAD_S, compute_report_spreads_s
@@ -33,6 +33,7 @@ from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTas
 
 MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
 MAX_ARRIVAL_LEAD_S = 3_600  # over the ledger's time, for a labelled row with the short retention
+UNCHANGED_FLAGS = bytes(range(CONTENT_CHANGED))
 LABEL_CODES = {
     RowKind.LABELLED: bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD]),
     RowKind.TRANSACTIONS: bytes([LabelCode.TRANSACTION]),
@@ -215,6 +216,8 @@ class RowScheduler:
         self.is_full |= self._buffers[kind].is_full or self.ids.is_full
         due_s = max(position_s, arrival_s - self._watermarks[kind].delay_s)
         counts = self._counters[kind].count_batch(groups, times, due_s, self._ledger.wall_s)
+        counts.changed = len(flags.translate(None, UNCHANGED_FLAGS))
+        self._counters[kind].totals.changed += counts.changed
         if kind is RowKind.FRAUD_REPORTS:
             self.last_report_s = arrival_s if counts.scheduled else self.last_report_s
             keys = np.frombuffer(id_hashes, np.uint64).tolist()
