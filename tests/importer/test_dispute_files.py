@@ -9,7 +9,7 @@ import pytest
 from click.testing import CliRunner
 
 from meshwell.cli import root_command
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder, RowKind
+from meshwell.features import DEFAULT_FEATURE_SPEC, InvalidInputError, RowEncoder, RowKind
 from meshwell.features.feed_profile import MAX_ROW_COUNT, FeedProfile
 from meshwell.importer import join
 from meshwell.testbed.cluster import Cluster, ClusterSettings
@@ -71,7 +71,11 @@ class Member:
         arguments += ["--config", member.config]
         with member.create_client() as client:
             report_count = client.get_status()["fraud_report_count"]
-            result = CliRunner().invoke(root_command, map(str, arguments), catch_exceptions=False)
+            result = CliRunner().invoke(root_command, map(str, arguments))
+            if isinstance(error := result.exception, InvalidInputError):
+                result.output_bytes += str(error).encode()
+            else:
+                assert isinstance(error, SystemExit | None), error
             return result, client.get_status()["fraud_report_count"] - report_count
 
     def feed_transactions(self, prefix):
@@ -117,7 +121,8 @@ def test_one_report_that_differs_from_a_known_transaction_is_refused(member):
     reports[3]["txn_count_1h"] = 500
     result, report_count = member.ingest_rows(reports, "fraud_reports")
     assert (result.exit_code, report_count) == (1, 0)
-    assert "1 of 60 compared reports" in result.output
+    assert "1 of 60 compared reports, first line 5" in result.output
+    assert "'txn_count_1h'" in result.output
     result, report_count = member.ingest_rows(reports, "fraud_reports", "--allow-differences")
     assert (result.exit_code, report_count) == (1, 60)
     assert "1 rows have a transaction_id" in result.output
@@ -168,7 +173,7 @@ def test_a_join_with_other_options_than_the_feed_is_refused(member):
     options = "--transactions", member.write_file(rows), "--time-zone", "Asia/Tokyo"
     result, report_count = member.ingest_rows(create_reports(rows), "fraud_reports", *options)
     assert (result.exit_code, report_count) == (1, 0)
-    assert "60 of 60 compared reports" in result.output
+    assert "probably in column 'hour'." in result.output
 
 
 def test_reused_ids_fail_the_command_and_a_resend_does_not(member):

@@ -62,10 +62,10 @@ class BatchReceipt(RowCounts, frozen=True):
 
 
 class ReportCheck(msgspec.Struct, frozen=True):
-    """How fraud reports compare with the feed. Send them only if `differences` is empty."""
+    """How fraud reports compare with the feed. Send them only if both mappings are empty."""
 
     known_row_count: int  # among a sample, the reports whose transaction the learner remembers
-    changed_row_count: int  # among those, the reports with other features than it had
+    changed_rows: dict[int, int]  # by row index, the fingerprint of a transaction that differs
     differences: dict[str, str]  # by column
 
 

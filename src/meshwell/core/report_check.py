@@ -5,15 +5,15 @@ from typing import NamedTuple
 
 from meshwell.core.logged_state import LoggedState
 from meshwell.features import EncodedBatch, FeatureSpec
+from meshwell.privacy.id_memory import compute_fingerprints
 
 MAX_LOOKUP_COUNT = 128
 MIN_VERIFIED_ROW_COUNT = 8  # So many equal rows show that the reports have the feed's format.
-SUSPECTED_COLUMN_COUNT = 3
 
 
 class ReportCheck(NamedTuple):
     known_row_count: int  # among at most MAX_LOOKUP_COUNT evenly spaced rows
-    changed_row_count: int  # among the known rows
+    changed_rows: dict[int, int]  # by row index, the other fingerprint that its id has
     differences: dict[str, str]  # by column
 
 
@@ -25,18 +25,16 @@ def check_reports(
     The generator yields after each id, whose lookup may read a block from the disk.
     """
     if not reports.row_count:
-        return ReportCheck(0, 0, {})
-    sample = reports.select_rows(slice(0, None, -(-reports.row_count // MAX_LOOKUP_COUNT)))
-    results = []
-    for id_hash, indexes in zip(sample.id_hashes, sample.indexes, strict=True):
-        results.append(state.scheduler.ids.compare_content(id_hash.tobytes(), indexes.tobytes()))
+        return ReportCheck(0, {}, {})
+    row_indexes = range(0, reports.row_count, -(-reports.row_count // MAX_LOOKUP_COUNT))
+    known_count, changed_rows = 0, {}
+    for index in row_indexes:
+        fingerprint = state.scheduler.ids.read_fingerprint(reports.id_hashes[index].tobytes())
+        known_count += bool(fingerprint)
+        if fingerprint not in (0, *compute_fingerprints(reports.indexes[index].tobytes(), 1)):
+            changed_rows[index] = fingerprint
         yield
-    equal_count, changed_count, profile = results.count(True), results.count(False), state.feed
-    differences = {}
-    if changed_count or equal_count < min(sample.row_count, MIN_VERIFIED_ROW_COUNT):
-        differences = profile.compare_features(spec, reports)
-    if changed_count and not differences:
-        names = profile.rank_columns(spec, reports)[:SUSPECTED_COLUMN_COUNT]
-        differences = dict.fromkeys(names, "may differ")
-    differences = profile.compare_times(reports) | differences
-    return ReportCheck(equal_count + changed_count, changed_count, differences)
+    differences = state.feed.compare_times(reports)
+    if changed_rows or known_count < min(len(row_indexes), MIN_VERIFIED_ROW_COUNT):
+        differences |= state.feed.compare_features(spec, reports)
+    return ReportCheck(known_count, changed_rows, differences)

@@ -109,15 +109,6 @@ class FeedProfile:
                 differences[field.name] = reason
         return differences
 
-    def rank_columns(self, spec: FeatureSpec, reports: EncodedBatch) -> list[str]:
-        """Order the columns by falling total variation distance, less that of sampling noise."""
-        distances = {}
-        for field, counts, feed_counts in self._list_counts(spec, reports):
-            shares = feed_counts / max(self.row_count, 1)
-            noise = np.minimum(2 * shares, np.sqrt(shares / reports.row_count))
-            distances[field.name] = (abs(counts / reports.row_count - shares) - noise).sum()
-        return sorted(distances, key=distances.__getitem__, reverse=True)
-
     def _list_counts(
         self, spec: FeatureSpec, reports: EncodedBatch
     ) -> Iterator[tuple[Field, Counts, Counts]]:

@@ -21,6 +21,7 @@ from meshwell.features import (
     RowKind,
     concatenate_batches,
 )
+from meshwell.importer.changed_columns import find_changed_columns
 from meshwell.importer.chunk import ConvertedColumn, FileChunk, LineNumbers, format_json_columns
 from meshwell.importer.cursor import (
     CURSOR_VERSION,
@@ -133,12 +134,14 @@ class FileIngest:
     def _check_reports(self, rows: ValidRows) -> None:
         """Refuse reports that do not describe their transactions as the feed did."""
         for start in range(0, rows.batch.row_count, BATCH_ROW_COUNT):
-            body = Body(
-                format_json_columns(rows.slice_rows(start, start + BATCH_ROW_COUNT).columns)
-            )
-            check = self.client.check_reports(body)
-            if check.changed_row_count or (check.differences and not self.join):
-                raise InvalidInputError(describe_report_check(check, self.join is not None))
+            columns = rows.slice_rows(start, start + BATCH_ROW_COUNT).columns
+            check = self.client.check_reports(Body(format_json_columns(columns)))
+            if check.changed_rows or (check.differences and not self.join):
+                names = find_changed_columns(self.reader.spec, columns, check.changed_rows)
+                line_number = rows.line_numbers[start + min(check.changed_rows, default=0)]
+                location = f"{self.reader.table.location_unit} {line_number}"
+                message = describe_report_check(check, names, location, self.join is not None)
+                raise InvalidInputError(message)
 
     def _find_producer(self, first_rows: ValidRows) -> Producer:
         """Return the producer of an earlier run over this file, or else a suitable one."""

@@ -11,12 +11,16 @@ from meshwell.features import ID_COLUMN, EncodedBatch, LabelCode, RowKind
 from meshwell.importer.reader import FileReader
 
 
-def describe_report_check(check: ReportCheck, is_joined: bool) -> str:
+def describe_report_check(
+    check: ReportCheck, changed_names: list[str], location: str, is_joined: bool
+) -> str:
+    """`changed_names` explain `check.changed_rows`, and `location` is that of the first."""
     findings = [f"column {name!r} {reason}" for name, reason in check.differences.items()]
-    if check.changed_row_count:
+    if check.changed_rows:
+        cause = f", probably in column {' or '.join(map(repr, changed_names))}"
         findings.append(
-            f"{check.changed_row_count} of {check.known_row_count} compared reports have other "
-            "features than their transactions"
+            f"{len(check.changed_rows)} of {check.known_row_count} compared reports, first "
+            f"{location}, differ from their transactions{cause if changed_names else ''}"
         )
     advice = (
         "Pass the transaction files and the options with which the feed was ingested"

@@ -47,6 +47,12 @@ def _convert_values(version_2_values: bytes) -> bytes:
     return version_2.convert_values(np.frombuffer(version_2_values, "<u4")).tobytes()
 
 
+def compute_fingerprints(contents: bytes, row_count: int) -> bytes:
+    """Return one nonzero byte for each row of `contents`."""
+    values = create_values(bytes(row_count), contents, bytes(8 * row_count), 0, 0)
+    return values[FINGERPRINT_OFFSET::4]
+
+
 class _Table:
     """A hash table with room for `extra_count` more entries. Key 0 marks an empty slot."""
 
@@ -138,13 +144,11 @@ class IdMemory:
         table.entry_count += added_count
         return previous_flags
 
-    def compare_content(self, id_hash: bytes, content: bytes) -> bool | None:
-        """Return whether one id has the fingerprint of `content`, or None without one. Blocks."""
+    def read_fingerprint(self, id_hash: bytes) -> int:
+        """Return the fingerprint of one id's first row, or 0 if it is unknown. Blocks."""
         tables = [*self._frozen, self._table]
         stored_value = self._read_values(self.store.create_reader(), tables, id_hash)
-        if not stored_value or not (fingerprint := stored_value[FINGERPRINT_OFFSET]):
-            return None
-        return fingerprint == create_values(b"\0", content, bytes(8), 0, 0)[FINGERPRINT_OFFSET]
+        return stored_value[FINGERPRINT_OFFSET] if stored_value else 0
 
     def create_task(self, time_s: float) -> SegmentTask | None:
         """Return the next write. It may drop the entries that have expired at `time_s`."""
