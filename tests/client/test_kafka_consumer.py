@@ -129,6 +129,8 @@ def test_invalid_message_stops_the_consumer_unless_it_may_be_skipped(cluster):
     member, broker = cluster.members[0], Broker()
     values = generate_transactions(100, seed=1)
     values[40]["amount"], values[70] = "twelve", b"\xff"
+    values[10]["memo"] = values[80]["merchant_id"] = "\ud83d"  # Only the second column is read.
+    values[90] = b"[" * 100_000
     broker.publish_values(values, partition_count=1)
     with start_consumer(member, broker) as consumer:
         assert consumer.wait(60) == 1
@@ -136,4 +138,4 @@ def test_invalid_message_stops_the_consumer_unless_it_may_be_skipped(cluster):
     assert last_line.startswith("transactions[0] offset 40") and "amount" in last_line
     assert get_status(member)["transaction_count"] == 40
     with start_consumer(member, broker, "--skip-invalid"):
-        wait_for_count(member, "transaction_count", 98)
+        wait_for_count(member, "transaction_count", 96)

@@ -99,6 +99,8 @@ def send_timed_batch(member, producer_id, kind, ids):
         if kind is not RowKind.LABELLED:
             del row["is_fraud"]
         times = dict.fromkeys(("event_time", "reported_at"), time.time())
+        if kind is RowKind.TRANSACTIONS:
+            del times["reported_at"]
         rows.append(row | times | {"transaction_id": f"t{transaction_id}"})
     return member.call_api("put_batch", f"{producer_id}-{kind}", 0, rows, None, False, kind)
 

@@ -129,7 +129,7 @@ class FileReader:
             if self.spec.label_column in absent_names:
                 advice += ", or pass --kind for rows without a label"
             if self.kind is RowKind.FRAUD_REPORTS and absent_names[0] in self.spec.column_names:
-                advice += f", or join on {ID_COLUMN} with ingest --transactions FILE..."
+                advice += ", or join each report with its transaction: ingest --transactions FILE"
             raise InvalidInputError(
                 f"required columns are absent: {', '.join(map(repr, absent_names))}. The file has "
                 f"{file_columns}; {advice}"
