@@ -26,8 +26,8 @@ const OUTCOME_NAMES = {
   lost_id: "Id lost",
   local_only: "Local only",
   duplicate: "Duplicate",
-  shared: "Shared",
-  skipped: "Skipped",
+  shared: "Last due: shared",
+  skipped: "Last due: skipped",
 };
 const STATE_WARNINGS = {
   isolated: "No neighbor is reachable, so the snapshot is frozen. Run meshwell doctor.",
@@ -155,7 +155,7 @@ function showRows(status) {
   getElement("rows").replaceChildren(...Object.entries(status.recent_rows).map(([kind, { counts, age_s: ageS }]) => {
     const rows = Object.entries(OUTCOME_NAMES).filter(([outcome]) => counts[outcome])
       .map(([outcome, name]) => createRow([name, formatInteger(counts[outcome])]));
-    const age = rows.length === 0 ? "No recent rows" : ageS < 10 ? "Recent rows" : `Rows until ${formatDuration(ageS)} ago`;
+    const age = rows.length === 0 ? "No recent rows" : ageS < 10 ? "Recent rows" : `Recent rows, until ${formatDuration(ageS)} ago`;
     const detail = createElement("p", `${age}. Share delay ${formatDuration(status.share_delay_s[kind])}.`);
     detail.className = "detail";
     return createElement("div", createElement("h3", kind), detail, createElement("table", ...rows));
