@@ -26,6 +26,14 @@ def test_each_cause_of_a_fenced_row_is_counted(network, label):
     assert get_status(network).recent_rows[kind].counts == expected | {"scheduled": 1}
 
 
+def test_reused_id_is_counted_as_changed(network):
+    rows = network.create_rows([1, 2, 1])
+    assert (rows.indexes[0] != rows.indexes[2]).any()
+    network.send_rows(rows)
+    expected = {"scheduled": 2, "duplicate": 1, "changed": 1}
+    assert get_status(network).recent_rows["labelled"].counts == expected
+
+
 def test_retraction_is_neither_a_fault_nor_a_pause(network):
     for label in (LabelCode.FRAUD_REPORT, LabelCode.RETRACTION):
         network.send_rows(network.create_rows([1], label=label))

@@ -67,6 +67,11 @@ class Mesh:
             if slot in peers.overlay.links:
                 peers.overlay.close_link(slot, peers.tick)
 
+    def resume_members(self):
+        for slot in self.stopped_slots - {slot for _, slot in self._deadlines}:
+            heapq.heappush(self._deadlines, (self.time_s, slot))
+        self.stopped_slots = set()
+
     def read_clock(self, slot):
         return Instant(self.time_s, GENESIS_TIME_S + self.time_s + self.wall_errors_s[slot])
 

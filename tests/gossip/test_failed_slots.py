@@ -18,6 +18,6 @@ def test_exactly_the_stopped_members_are_listed_until_they_return(member_count):
         mesh.run_rounds(1)
         for slot in mesh.peers.keys() - stopped_slots:
             assert selections[slot] & stopped_slots <= list_failed_slots(slot) <= stopped_slots
-    mesh.stopped_slots = set()
+    mesh.resume_members()
     mesh.run_rounds(100)
     assert not any(map(list_failed_slots, mesh.peers))

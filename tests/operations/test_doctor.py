@@ -139,6 +139,8 @@ def test_learner_that_was_not_restarted_after_the_upgrade_is_diagnosed(tmp_path,
         (create_recent_rows("fraud_reports", old_transaction=1), "within 60 days"),
         (create_recent_rows(lost_id=1), "damaged segment"),
         (create_recent_rows(scheduled=9, duplicate=91), "are duplicates"),
+        (create_recent_rows(scheduled=8, duplicate=2, changed=2), "2 of 10 recent rows"),
+        (create_recent_rows(duplicate=9, changed=9), "known id with other features"),
         (create_recent_rows(shared=4, skipped=5), "5 of 9 recent rows"),
         (create_recent_rows("transactions", scheduled=1), "no fraud report;"),
         (create_recent_rows("transactions", shared=1) | {"report_silence_s": 518_400}, "6 days"),
@@ -157,7 +159,12 @@ def test_each_problem_in_the_status_gives_one_finding(watchers, changes, expecte
 
 
 @pytest.mark.parametrize(
-    "counts", [{"local_only": 999}, {"scheduled": 1, "duplicate": 6}, {"scheduled": 5, "late": 5}]
+    "counts",
+    [
+        {"local_only": 999, "changed": 999},
+        {"scheduled": 1, "duplicate": 6},
+        {"scheduled": 5, "late": 5},
+    ],
 )
 def test_normal_feed_gives_no_warning(watchers, counts):
     status = create_status_document(**create_recent_rows(**counts))

@@ -136,7 +136,8 @@ class Metrics:
 def _collect_row_counts(status: LearnerStatus) -> Metric:
     family = CounterMetricFamily(
         "meshwell_rows",
-        "A row is scheduled, late, fenced or duplicate. A scheduled one is then shared or skipped.",
+        "A row is scheduled, late, fenced or duplicate. A scheduled one is then shared or skipped. "
+        "A row whose id came earlier with other features also counts as changed.",
         labels=["kind", "outcome"],
     )
     for kind, counts in status.row_counts.items():

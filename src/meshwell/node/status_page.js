@@ -26,6 +26,7 @@ const OUTCOME_NAMES = {
   lost_id: "Id lost",
   local_only: "Local only",
   duplicate: "Duplicate",
+  changed: "Known id, other features",
   shared: "Last due: shared",
   skipped: "Last due: skipped",
 };

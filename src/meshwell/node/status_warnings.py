@@ -14,6 +14,7 @@ from meshwell.privacy.scheduler import MAX_FUTURE_S
 
 MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office hours.
 MAX_DUPLICATE_SHARE = 0.9  # A daily export of the last week has 86%.
+MAX_CHANGED_SHARE = 0.1  # Some amounts change between authorization and posting.
 PAUSE_CAUSES = {
     None: "the learner was stopped, starting or without a neighbor then; see its log",
     PauseReason.NOT_ACTIVE: "the learner is not active; see its state",
@@ -98,9 +99,16 @@ def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[
         )
         yield f"{format_share(unshared_count, new_count)} are not shared: {cause}"
     duplicate_count = get_count(RowOutcome.DUPLICATE)
-    if duplicate_count > MAX_DUPLICATE_SHARE * (duplicate_count + new_count):
+    row_count = duplicate_count + new_count
+    changed_count = get_count("changed") - get_count(RowOutcome.LOCAL_ONLY)
+    if changed_count > MAX_CHANGED_SHARE * row_count:
         yield (
-            f"{format_share(duplicate_count, duplicate_count + new_count)} are duplicates; unless "
+            f"{format_share(changed_count, row_count)} have a known id with other features; check "
+            "that ids are not reused, and that reports repeat their transactions' columns"
+        )
+    elif duplicate_count > MAX_DUPLICATE_SHARE * row_count:
+        yield (
+            f"{format_share(duplicate_count, row_count)} are duplicates; unless "
             "you resent them, check that the export advances and that transaction_id is unique"
         )
     if (skipped_count := get_count("skipped")) > get_count("shared"):

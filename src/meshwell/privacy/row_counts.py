@@ -54,7 +54,7 @@ class SharingCounts(msgspec.Struct):
 
 
 class RecentRows(msgspec.Struct, frozen=True):
-    counts: dict[str, int] = {}  # by `RowOutcome`, and of the shared and the skipped rows
+    counts: dict[str, int] = {}  # by `RowOutcome`, and of the changed, shared and skipped rows
     max_lateness_s: float = 0.0  # behind the watermark
     age_s: float = 0.0  # of the newest arrival
 
@@ -125,6 +125,10 @@ class RowCounter:
                 if outcome in FENCED_OUTCOMES:
                     self.fenced_totals[outcome] += row_count
         return SharingCounts(scheduled_count, late_count, fenced_count, duplicate_count)
+
+    def count_changed(self, row_count: int, time_s: float) -> None:
+        self.totals.changed += row_count
+        self._arrivals.get_bucket(time_s).counts["changed"] += row_count
 
     def count_shared(self, row_count: int, time_s: float) -> None:
         self.totals.shared += row_count

@@ -216,8 +216,9 @@ class RowScheduler:
         self.is_full |= self._buffers[kind].is_full or self.ids.is_full
         due_s = max(position_s, arrival_s - self._watermarks[kind].delay_s)
         counts = self._counters[kind].count_batch(groups, times, due_s, self._ledger.wall_s)
-        counts.changed = len(flags.translate(None, UNCHANGED_FLAGS))
-        self._counters[kind].totals.changed += counts.changed
+        if changed_count := len(flags.translate(None, UNCHANGED_FLAGS)):
+            counts.changed = changed_count
+            self._counters[kind].count_changed(changed_count, self._ledger.wall_s)
         if kind is RowKind.FRAUD_REPORTS:
             self.last_report_s = arrival_s if counts.scheduled else self.last_report_s
             keys = np.frombuffer(id_hashes, np.uint64).tolist()
