@@ -174,3 +174,15 @@ def test_long_ids_that_end_in_zeros_by_design_are_valid(first_id, step, write_in
     rows = [ROW | {"transaction_id": first_id + step * index, "hour": 1} for index in range(50)]
     path = write_input(format_parquet(rows, {"transaction_id": pyarrow.int64()}))
     assert len(set(read_file(path, SPEC, ReadOptions()).batch.id_hashes)) == len(rows)
+
+
+@pytest.mark.parametrize("value", [INSTANT, INSTANT.isoformat(), "2026-12-15T15:15:00Z", "9:15", 9])
+def test_timestamp_in_the_hour_column_follows_the_time_zone_option(value, write_input):
+    path = write_input(format_parquet([ROW | {"event_time": INSTANT, "hour": value}]))
+    assert_instant(path, time_zone=CHICAGO)
+
+
+def test_check_warns_of_an_hour_column_in_utc(write_input):
+    row = dict.fromkeys(DEFAULT_FEATURE_SPEC.column_names, 1) | ROW | {"hour": INSTANT}
+    output = run_command("data", "check", write_input(format_parquet([row]))).output
+    assert "Warning: 'hour' is in UTC" in output

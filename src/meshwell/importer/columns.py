@@ -24,7 +24,7 @@ from meshwell.features.transactions import is_rounded_float
 from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL, ConvertedColumn
 from meshwell.importer.digit_times import check_unix_times, expand_digit_times
 from meshwell.importer.options import ReadOptions
-from meshwell.importer.times import extract_hours, find_date_order, parse_times
+from meshwell.importer.times import extract_hours, find_date_order, localize_hours, parse_times
 
 # A spreadsheet keeps 15 digits of a number. So many longer ids end in 0 by chance once in 1e6.
 MIN_ROUNDED_ID_COUNT = 6
@@ -121,6 +121,8 @@ class ColumnConverter:
         distinct_cells = encoded_cells.dictionary
         if name in self._options.implied_decimals:
             distinct_cells = imply_decimals(distinct_cells, self._options.implied_decimals[name])
+        if rule.format == "hour" and self._options.time_zone:
+            distinct_cells = localize_hours(distinct_cells, self._options.time_zone)
         if rule.role is not Role.NUMBER:
             _check_rounded_ids(name, distinct_cells)
         values, errors = distinct_cells.to_numpy(zero_copy_only=False, writable=True), {}

@@ -103,6 +103,18 @@ def profile_file(reader: FileReader) -> FileProfile:
         for name, activity in zip(spec.field_names[1:], field_activity[1:], strict=True)
     ]
     profile.notes = list(filter(None, [*reader.table.notes, reader.describe_absent_columns()]))
+    for column in profile.columns:
+        is_utc_hour = reader.rules[column.name].format == "hour" and (
+            column.example or ""
+        ).endswith("Z")
+        is_derived = reader.column_indexes.get(column.name) == reader.column_indexes.get(
+            EVENT_TIME_COLUMN
+        )
+        is_mapped = column.name in reader.options.column_mapping
+        if is_utc_hour and (is_mapped or not is_derived) and reader.options.time_zone is None:
+            profile.notes.append(
+                f"Warning: {column.name!r} is in UTC; pass --time-zone for the local hour."
+            )
     return profile
 
 

@@ -46,6 +46,7 @@ _TIME_PATTERN = (
     r"(?:[:.](?P<second>(?:[0-5]\d|60)(?:[.,]\d+)?))?"
     r" *(?P<suffix>[a-z][^\d]*(?:[-+][\d:]+)?|[-+]\d\d(?::?\d\d)?(?:\[.*\])?)?)?$"
 )
+_INSTANT_PATTERN = r"(?i)^\s*\d{4}-\d\d-\d\d[t ][\d:.,]+ ?(z|utc|[-+][\d:]+)\s*$"
 _ZONE_NAME_PATTERN = r"(:\d\d(?:[:.,]\d+)*(?: ?[ap]\.?m\b\.?)?) *[a-z]{1,4}t$"
 _SUFFIX_PATTERN = re.compile(r"(?:([ap])\.?m\.?)? *(.*?)(?:\[.*\])?", re.DOTALL)
 _OFFSET_PATTERN = re.compile(r"(?i)(?:utc|gmt)? ?([-+])(\d{1,2})(?::?([0-5]\d))?")
@@ -146,6 +147,16 @@ def extract_hours(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None)
         [datetime.fromtimestamp(x, zone or UTC).hour for x in starts], indexes
     )
     return ParsedTimes(hours, resolutions_s, errors)
+
+
+def localize_hours(cells: pa.Array, zone: tzinfo) -> pa.Array:
+    """Replace each timestamp that has a UTC offset by its hour in `zone`."""
+    is_instant = pc.match_substring_regex(cells, _INSTANT_PATTERN)
+    hours = extract_hours(cells.filter(is_instant), zone, None).times
+    hour_cells = pa.array(hours, from_pandas=True).cast(pa.string())
+    return pc.replace_with_mask(
+        cells, is_instant, pc.coalesce(hour_cells, cells.filter(is_instant))
+    )
 
 
 def normalize_time_cells(cells: pa.Array) -> pa.Array:
