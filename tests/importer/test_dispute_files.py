@@ -142,11 +142,11 @@ def test_ids_and_dates_are_joined(member, monkeypatch, block_row_count):
     monkeypatch.setattr(join, "BLOCK_ROW_COUNT", block_row_count)
     rows = member.feed_transactions(f"join-{block_row_count}-")
     paths = member.write_file(rows[:2_000]), member.write_file(rows[1_000:])
-    reports = [
-        {"Ref": row["transaction_id"], "Dispute Date": "2026-12-20", "amount": "n.a."}
+    reports = [  # The amount is not read, and its length gives the file several chunks.
+        {"Ref": row["transaction_id"], "Dispute Date": "2026-12-20", "amount": "n" * 12_000}
         for row in rows[::-7]
     ]
-    options = "--transactions", *paths, "--time-zone", "UTC", "--report-id-column", "Ref"
+    options = "--transactions", *paths, "--report-id-column", "Ref"
     result, report_count = member.ingest_rows(reports, "fraud_reports", *options)
     assert (result.exit_code, report_count) == (0, len(reports)), result.output
 

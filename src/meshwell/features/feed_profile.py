@@ -16,6 +16,7 @@ from meshwell.features.spec import FeatureSpec, Field
 from meshwell.features.transactions import spread_times
 
 MAX_SAMPLE_ROW_COUNT = 4_096  # of one batch
+MAX_WHOLE_BATCH_ROW_COUNT = 1_024  # Up to it, batches are sampled, which is faster than rows.
 MAX_ROW_COUNT = 2**16 - 1 - MAX_SAMPLE_ROW_COUNT  # Above it, every count is halved.
 MAX_ODDS_RATIO = 30  # by which fraud may favor a missing value, a refund or an unused code
 MAX_P_VALUE = 1e-3
@@ -84,7 +85,12 @@ class FeedProfile:
     def add_rows(self, rows: EncodedBatch, seed: int) -> None:
         """Count a sample of `rows` that `seed` selects. Its rate falls as the counts grow."""
         step = 1 + max(self.row_count, rows.row_count) // MAX_SAMPLE_ROW_COUNT
-        sample = rows.select_rows(slice(seed % step, None, step))
+        if rows.row_count > MAX_WHOLE_BATCH_ROW_COUNT:
+            sample = rows.select_rows(slice(seed % step, None, step))
+        elif seed % step == 0:
+            sample = rows
+        else:
+            return
         np.add.at(self._counts, sample.indexes.ravel(), np.uint16(1))
         self._counts[-len(TIME_DEFECTS) :] += np.array(_count_time_defects(sample), np.uint16)
         if self.row_count > MAX_ROW_COUNT:

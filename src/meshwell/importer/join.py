@@ -6,6 +6,7 @@ The transaction files are read once per block of reports, so memory depends on n
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from datetime import UTC
 from pathlib import Path
 
 import numpy as np
@@ -166,6 +167,8 @@ def open_report_join(
     mapping = {**options.column_mapping, EVENT_TIME_COLUMN: ""}
     mapping |= dict.fromkeys(spec.column_names, "")
     mapping |= {ID_COLUMN: report_id_column} if report_id_column else {}
-    report_options = replace(options, column_mapping=mapping)
+    report_options = replace(options, column_mapping=mapping, time_zone=options.time_zone or UTC)
     with open_file_reader(reports_path, spec, report_options, RowKind.FRAUD_REPORTS) as reports:
+        if options.time_zone is None:  # To demand one would shift the transactions' derived hours.
+            reports.table.notes.append("A report time without a UTC offset is read as UTC.")
         yield ReportJoin(reports, transaction_paths, options)
