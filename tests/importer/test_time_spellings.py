@@ -64,6 +64,7 @@ def test_hour_of_an_instant_depends_only_on_the_time_zone_option(zone, expected_
     [
         *(("YYMMDDhhmm", "%y%m%d%H%M"), ("DDMMYYhhmm", "%d%m%y%H%M"), ("MMDDYYhhmm", "%m%d%y%H%M")),
         *(("YYYYMMDDhh", "%Y%m%d%H"), ("YYYYMMDDhhmmssff", "%Y%m%d%H%M%S00")),
+        ("CYYMMDDhhmmss", "1%y%m%d%H%M%S"),
         ("MMDDhhmmss", "%m%d%H%M%S"),
     ],
 )
@@ -104,6 +105,9 @@ def test_unix_times_that_partly_fit_a_layout_are_read(write_input):
         ({"Date": "2026-12-14", "Timestamp": "2026-12-15 09:15"}, {}),
         ({"Date": "2026-12-14", "event_time": 1797347700}, {}),
         ({"Date": "261215", "Time": 91500}, {"date_order": "ymd"}),
+        ({"event_time": "20261215 0915"}, {"time_digits": "hhmm"}),
+        ({"event_time": "2026-12-15 09:15 Central Standard Time"}, {}),
+        ({"event_time": "2026-12-15T09:15\u221206:00"}, {}),
         ({"Date": 20261215, "Time": 915}, {"time_digits": "hhmm"}),
         ({"TRAN_DT": 20261215, "TRAN_TM": "091500"}, {"column_mapping": {"event_time": "TRAN_DT"}}),
         ({"Tag": "15.12.2026", "Zeit": "9:15"}, {"column_mapping": {"event_time": "Tag+Zeit"}}),
@@ -130,6 +134,7 @@ def test_typed_date_and_time_are_joined(date_value, write_input):
         ({"event_time": "261215091500"}, {}, "--time-digits"),
         ({"event_time": "151220230915"}, {"date_order": "dmy"}, "--time-digits"),
         ({"event_time": "2613150915"}, {"time_digits": "YYMMDDhhmm"}, "expected a date"),
+        ({"event_time": "2026-12-15-06:00"}, {}, "expected a date"),
         ({"event_time": "2026-12-15 21:15 AM"}, {}, "contradicts AM"),
     ],
 )

@@ -17,6 +17,7 @@ MIN_FITTING_FRACTION = 0.9
 RECENT_PERIOD_S = 366 * DAY_S
 
 _FIELD_PATTERNS = {
+    "C": "1",  # The century of IBM i.
     "YYYY": r"20\d\d",
     "YY": r"\d\d",
     "MM": r"0[1-9]|1[0-2]",
@@ -27,7 +28,7 @@ _FIELD_PATTERNS = {
     "ff": r"\d\d",
 }
 _YEARLESS_LAYOUT = "MMDDhhmmss"  # Field 7 of ISO 8583.
-_UNIX_DIGIT_COUNTS = (10, 16)
+_UNIX_DIGIT_COUNTS = (10, 13, 16)
 _TWELVE_DIGIT_LAYOUTS = {
     "ymd": ("YYMMDDhhmmss", "YYYYMMDDhhmm"),
     "dmy": ("DDMMYYhhmmss", "DDMMYYYYhhmm"),
@@ -48,6 +49,8 @@ def expand_digit_times(cells: pa.Array, options: ReadOptions) -> pa.Array:
         return pc.if_else(
             has_length, pc.coalesce(_format_digits(digits, layout), invalid_cells), cells
         )
+    if options.time_digits == "hhmm":
+        cells = pc.replace_substring_regex(cells, r"^(\S{5,}\d \d\d?)(\d\d)$", r"\1:\2")
     if options.date_order is None:
         return cells
     digits = _trim_digits(cells)
@@ -62,7 +65,7 @@ def check_unix_times(name: str, cells: pa.Array, options: ReadOptions) -> bool:
     if options.time_digits and options.time_digits not in ("hhmm", "hhmmss"):
         return True
     digits = _trim_digits(cells)
-    digits = digits.filter(pc.match_substring_regex(digits, r"^(\d{9,10}|\d{16})$")).unique()
+    digits = digits.filter(pc.match_substring_regex(digits, r"^(\d{9,10}|\d{13}|\d{16})$")).unique()
     if not len(digits):
         return False
     digits = pc.utf8_lpad(digits, 10, "0")

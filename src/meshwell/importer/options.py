@@ -22,7 +22,8 @@ DateOrder = Literal["dmy", "mdy", "ymd"]
 DIGIT_LAYOUTS = (
     *("YYMMDD", "DDMMYY", "MMDDYY", "YYYYMMDDhh", "YYMMDDhhmm", "DDMMYYhhmm", "MMDDYYhhmm"),
     *("YYYYMMDDhhmm", "DDMMYYYYhhmm", "MMDDYYYYhhmm", "YYMMDDhhmmss", "DDMMYYhhmmss"),
-    *("MMDDYYhhmmss", "DDMMYYYYhhmmss", "MMDDYYYYhhmmss", "YYYYMMDDhhmmssff", "hhmm", "hhmmss"),
+    *("MMDDYYhhmmss", "DDMMYYYYhhmmss", "MMDDYYYYhhmmss", "YYYYMMDDhhmmssff", "CYYMMDDhhmmss"),
+    *("hhmm", "hhmmss"),
 )
 
 _TRANSACTION_WORDS = ("transaction", "trans", "tran", "txn", "trx", "tx")

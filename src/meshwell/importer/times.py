@@ -25,6 +25,13 @@ _SPREADSHEET_DAY_PATTERN = r"^[3-6]\d{4}([.,]\d*)?$"
 # Patterns and their replacements, applied in order.
 _REWRITE_RULES = (
     (r"[\t\n\x{a0}\x{202f}]| +at +", " "),
+    (r"\x{2212}", "-"),
+    (r"^(\d{4}-\d\d-\d\d)(-\d\d:\d\d)$", r"\1?\2?"),  # An offset or a time of day, so invalid.
+    (r"(\dt\d\d)(z|[-+][\d:]+)?$", r"\1:00\2"),
+    (
+        r" (?:(c)entral|(e)astern|(m)ountain|(p)acific) (?:(s)tandard|(d)aylight) time$",
+        r" \1\2\3\4\5\6t",
+    ),
     (r"^/date\((\d{13})([-+]\d{4})?\)/$", r"\1"),  # .NET
     (r"^(\d{8}|20\d{10}|20\d{12})[.,]0*$", r"\1"),  # A numeric column.
     (r"^(\d{8})(\d{6})(\d{3}|\d{6})$", r"\1\2.\3"),
