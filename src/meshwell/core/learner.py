@@ -392,11 +392,13 @@ class Learner:
         return False
 
     def _publish_snapshot(self, round_number: int) -> None:
-        """After a known disk loss, wait for the neighbors' model, if there are other members."""
+        """After a known disk loss, wait for the model and the time of any other members."""
         if self._ledger.draft.is_state_lost:
             if self.published_round is not None:
                 self._ledger.update_draft(is_state_lost=False)
-            elif self._shared.is_state_lost and len(self._peers.member_ids) > 1:
+            elif len(self._peers.member_ids) > 1 and (
+                self._shared.is_state_lost or not self._time.is_agreed
+            ):
                 return
         shared = self._shared
         self._publisher.publish_snapshot(

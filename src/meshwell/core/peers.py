@@ -117,7 +117,11 @@ class Peers:
             release=release,
             state=self._shared.encode_state() if is_state_due else None,
         )
-        return [(slot, encode_frame(link.create_frame(common))) for slot, link in links.items()]
+        answered_slots = self._shared.answered_slots
+        return [
+            (slot, encode_frame(link.create_frame(common, slot in answered_slots)))
+            for slot, link in links.items()
+        ]
 
     def list_neighbors(self) -> list[NeighborStatus]:
         return [

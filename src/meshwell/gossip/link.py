@@ -7,8 +7,8 @@ SILENCE_TIMEOUT_TICKS = 15
 # With more unacknowledged frames than the first limit, frames carry a header only, so that a link
 # of low bandwidth drains. Beyond the second, the link is closed.
 SEND_WINDOW_FRAMES, MAX_UNACKNOWLEDGED_FRAMES = 12, 25
-# A state is acknowledged within this interval, so a later request was made after its arrival.
-STATE_INTERVAL_FRAMES = MAX_UNACKNOWLEDGED_FRAMES
+# A peer gets one state per interval on average. A burst replaces states whose frames were lost.
+STATE_INTERVAL_FRAMES, MAX_STATE_BURST_COUNT = 25, 5
 
 
 class Link:
@@ -20,7 +20,8 @@ class Link:
         self.last_selected_tick = tick  # by either end
         self.frame = Frame(0, 0, 0, 0.0)  # the peer's newest
         self.clock = PeerClock()
-        self._sent_sequence = self._acknowledged_sequence = self._next_state_sequence = 0
+        self._sent_sequence = self._acknowledged_sequence = 0
+        self._last_state_sequence = self._state_debt_sequence = 0
         self._last_frame_tick = tick
         self._has_requested_state = False
 
@@ -35,10 +36,13 @@ class Link:
 
     @property
     def is_state_due(self) -> bool:
+        """A request counts only if the peer made it after the previous state was due to arrive."""
+        debt_frames = self._state_debt_sequence - self._sent_sequence
         return (
             self.frame.needs_state
             and self.is_recipient
-            and self._sent_sequence >= self._next_state_sequence
+            and self._acknowledged_sequence >= self._last_state_sequence
+            and debt_frames <= (MAX_STATE_BURST_COUNT - 1) * STATE_INTERVAL_FRAMES
         )
 
     def has_timed_out(self, tick: int) -> bool:
@@ -69,13 +73,18 @@ class Link:
             self.clock.round_samples.append(frame.schedule_round + round_trip_ticks / 2)
         return True
 
-    def create_frame(self, common: Frame) -> Frame:
+    def create_frame(self, common: Frame, has_peer_state: bool = False) -> Frame:
         """Return this link's next frame. `common` has the fields that all links share."""
         state = common.state if self.is_state_due else None
         if state:
-            self._next_state_sequence = self._sent_sequence + STATE_INTERVAL_FRAMES
+            self._last_state_sequence = self._sent_sequence + 1
+            self._state_debt_sequence = STATE_INTERVAL_FRAMES + max(
+                self._state_debt_sequence, self._sent_sequence
+            )
         is_listener = self.is_recipient and not self.frame.is_contributor
-        needs_state = common.needs_state and (self.is_neighbor or is_listener)
+        needs_state = (
+            common.needs_state and not has_peer_state and (self.is_neighbor or is_listener)
+        )
         self._has_requested_state |= needs_state
         is_window_open = self._sent_sequence - self._acknowledged_sequence < SEND_WINDOW_FRAMES
         self._sent_sequence += 1

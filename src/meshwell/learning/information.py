@@ -18,6 +18,8 @@ MIN_HALF_LIFE_CYCLES, MAX_HALF_LIFE_TIME_SCALES = 8, 2
 MAX_HALF_LIFE_COUNTS = (2, 4, 8)  # of one gap, so that a wrong date cannot erase the information
 RESIDUAL_INFORMATION = 2 * CLEAR_MARGIN  # which never decays, so no trained state counts as empty
 SIGNIFICANCE_DEVIATIONS = 4.0
+# Each cycle adds this at the shortest half-life, so that the newer of two idle states has more.
+RECENCY_GAIN = 0.01
 # Of a trained state that was stored without any. It is about an hour of a small alliance's gains.
 ASSUMED_INFORMATION = (10_000.0, 0.0, 0.0)
 _RECORD = struct.Struct("<7d")  # the cycle, the total and the gathered information
@@ -85,7 +87,7 @@ class Information:
         self._missed += self._values.item(0) * missed_share / age_share
 
     def add_gain(self, gain: float, is_alliance_split: bool) -> None:
-        self._present[:2] += gain
+        self._present[:2] += gain, gain, gain + RECENCY_GAIN
         self._missed += is_alliance_split * max(0.0, self._mean_gain / 2 - gain)  # beyond a lull
         self._commit_values()
 

@@ -33,13 +33,17 @@ class InformationFilter:
         self.state.log_exposures[INTERCEPTS] = math.log(exposure / 2 + 1e-6)
 
     def end_cycle(
-        self, windows: CycleWindows, sums: AllianceSums, is_settling: bool = False
+        self,
+        windows: CycleWindows,
+        sums: AllianceSums,
+        is_settling: bool = False,
+        observed_cycle_count: float = math.inf,
     ) -> bool:
         """Apply the sums. Return False if the open windows must be discarded."""
         # In a young alliance all exposure is new, and the intercept accounts for that.
         delay_cycles = min(self._settings.label_delay_cycles, self._calibration.age_cycles / 8)
         is_usable = self.updater.apply_sums(
-            windows, sums, self.time_scale_cycles, delay_cycles, is_settling
+            windows, sums, self.time_scale_cycles, delay_cycles, is_settling, observed_cycle_count
         )
         self._calibration.advance_cycle(
             self.time_scale_cycles, self.updater.common_errors.last_excess

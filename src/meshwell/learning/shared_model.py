@@ -1,6 +1,7 @@
 """The shared model of one learner: noised sums and payloads in, payloads and snapshots out."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -23,6 +24,7 @@ from meshwell.storage.records import RecordError
 MAX_IGNORED_COMMON_EXCESS = 0.35
 MERGE_STEP = CYCLE_ROUND_COUNT - 2  # late, for slow links, and apart from step 0's work
 MIN_REPORTED_LIMITED_SHARE = 0.25
+MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
 
 
@@ -70,10 +72,11 @@ class SharedModel:
         self._exchange = StateExchange(state, self._information, has_state=snapshot is not None)
         self._contribution = MemberWeighting(state.parameter_count, source.noise_multiplier)
         self._has_exposure = bool(checkpoint)
+        self._cycles_since_join = math.inf  # the last one at which the learner had missed cycles
         self._roster_key = b""
         self._inboxes: dict[int, CycleInbox] = {}
         self._round: int | None = None
-        self._member_count = self._unmixed_round_count = 0
+        self._member_count = self._unmixed_round_count = self._absent_cycle_count = 0
         self.reachable_count = 1  # the members that release into this part of the network
         self._windows: CycleWindows | None = None  # those being averaged
 
@@ -84,6 +87,11 @@ class SharedModel:
     @property
     def needs_state(self) -> bool:
         return self._exchange.needs_state
+
+    @property
+    def answered_slots(self) -> Collection[int]:
+        """The members whose whole state has arrived for the present request."""
+        return self._exchange.full_states.keys()
 
     @property
     def is_outdated(self) -> bool:
@@ -124,6 +132,11 @@ class SharedModel:
 
     def reset_windows(self, indexes: IntArray | slice) -> None:
         """Record that the source has discarded the rows in these windows."""
+        self._reset_plan(indexes)
+        if self._round is not None and self._cycles_since_join <= 1:  # The others kept theirs.
+            self.rule.planner.align_windows(self._round // CYCLE_ROUND_COUNT)
+
+    def _reset_plan(self, indexes: IntArray | slice) -> None:
         self.rule.planner.reset_windows(indexes)
         self.rule.updater.common_errors.reset_windows(indexes)
 
@@ -199,11 +212,10 @@ class SharedModel:
             self._exchange.start_cycle(cycle, self.reachable_count)
         round_count = abs(schedule_round - previous_round)
         self._unmixed_round_count = (self._unmixed_round_count + 1) * is_releasing
-        own_information = self._information.total.item(0)
+        own_information = self._information.total.copy()
         if self._exchange.advance_rounds(round_count, neighbor_slots, listener_slots):
-            self._complete_join(
-                max(previous_cycle, cycle - 1), self._information.total[0] > own_information
-            )
+            has_missed_cycles = bool((self._information.total > own_information).any())
+            self._complete_join(max(previous_cycle, cycle - 1), has_missed_cycles)
         if not neighbor_slots or not 0 < schedule_round - previous_round <= CYCLE_ROUND_COUNT:
             self._windows = None
         end_step = step if cycle == previous_cycle else CYCLE_ROUND_COUNT
@@ -225,7 +237,7 @@ class SharedModel:
                 self._windows = None
         if cycle == previous_cycle:
             return encode_payload(Payload(codes)) if codes and is_releasing else b""
-        updated_indexes = self._end_cycle(cycle)
+        updated_indexes = self._end_cycle(cycle, self._is_majority_absent(inbox, neighbor_slots))
         if step or not neighbor_slots or schedule_round <= 0:
             return b""
         return self._start_cycle(cycle, updated_indexes, is_releasing)
@@ -233,19 +245,28 @@ class SharedModel:
     def _complete_join(self, cycle: int, has_missed_cycles: bool) -> None:
         outdated_indexes = self.rule.planner.list_outdated_windows()
         self._source.discard_rows(outdated_indexes)
-        self.reset_windows(outdated_indexes)
+        self._reset_plan(outdated_indexes)
         self.rule.updater.exposures.reset_maturity()
         self.rule.plan_cycle(cycle)
         if has_missed_cycles:
             self.rule.planner.align_windows(cycle)
+            self._cycles_since_join = 0
         self._windows = None
         self._update_snapshot()
 
-    def _end_cycle(self, next_cycle: int) -> IntArray:
+    def _is_majority_absent(self, inbox: CycleInbox, neighbor_slots: Sequence[int]) -> bool:
+        """Neighbors that missed the cycle will outvote its update, unless they stay away."""
+        absent_count = sum(slot not in inbox.columns for slot in neighbor_slots)
+        is_absent = 2 * absent_count > len(neighbor_slots)
+        self._absent_cycle_count = (self._absent_cycle_count + 1) * is_absent
+        return 0 < self._absent_cycle_count <= MAX_ABSENT_CYCLE_COUNT
+
+    def _end_cycle(self, next_cycle: int, is_majority_absent: bool) -> IntArray:
         """Return the parameters that the cycle updated."""
         windows, self._windows = self._windows, None
         self.rule.planner.end_cycle()
-        if windows is not None and not self._exchange.is_ahead_of_majority:
+        self._cycles_since_join += 1
+        if windows is not None and not (is_majority_absent or self._exchange.is_ahead_of_majority):
             self._apply_sums(windows)
         elif windows is not None:
             self._information.add_gain(0, is_alliance_split=False)
@@ -259,9 +280,10 @@ class SharedModel:
         sums = self.averager.get_sums()
         is_alliance_split = self._member_count - self.reachable_count >= 2
         self._information.add_gain(compute_gain(windows, sums), is_alliance_split)
-        if not self.rule.end_cycle(windows, sums, self._exchange.is_settling):
+        observed_cycle_count = self._cycles_since_join - 2
+        if not self.rule.end_cycle(windows, sums, self._exchange.is_settling, observed_cycle_count):
             self._source.discard_rows()
-            self.reset_windows(slice(None))
+            self._reset_plan(slice(None))
 
     def _start_cycle(self, cycle: int, updated_indexes: IntArray, is_releasing: bool) -> bytes:
         """A learner that does not release adds nothing, and only listens to the averaging."""

@@ -89,6 +89,11 @@ class SharedState:
         weight_changes: Float32Array = changes[0]
         return weight_changes
 
+    def approach_part(self, part: StatePart, max_change: float) -> None:
+        """Move each of `part`'s weights, and the mean odds, by at most `max_change` logits."""
+        changes = (part.codes[0] - self._compute_codes(part.columns)[0]) / CODES_PER_UNIT[0]
+        self._table[0, part.columns] += changes.clip(-max_change, max_change)
+
     def _compute_codes(self, columns: IntArray) -> Float32Array:
         codes: Float32Array = np.rint(self._table.take(columns, axis=1) * CODES_PER_UNIT)
         return codes.clip(-32_767, 32_767)

@@ -15,10 +15,13 @@ ROTATION_CYCLE_COUNT = 64  # in which every parameter's state is sent at least o
 ROTATED_COUNT = 320  # per cycle at most, unless that would take longer
 ALWAYS_SENT_EXPOSURE = 0.1  # One with half as much is sent in every second cycle, and so on.
 ADOPTION_QUORUM = 3
+QUORUM_WAIT_ROUNDS = 3  # for the remaining answers
 # Rounds with a neighbor but no quorum before a learner continues with what it has. One without a
 # stored state waits longer, so that after a general restart it gets the others' state first.
 ADOPTION_TIMEOUT_ROUNDS, STATELESS_ADOPTION_TIMEOUT_ROUNDS = 8, 14
-RELAY_ROUNDS = 3  # One that adopts waits this much less, and so answers the others in time.
+# One that adopts waits this much less, and so answers the others in time. One that has heard of no
+# newer state by then offers its own.
+RELAY_ROUNDS = 3
 # One that lost its disk continues without adopting only after this. Every member may have lost it.
 LOST_STATE_TIMEOUT_ROUNDS = 40
 MAX_ISOLATED_ROUNDS = 25  # after this the state counts as old
@@ -65,7 +68,7 @@ class StateExchange:
         self.is_state_lost = self.is_behind = False
         # Whether most neighbors are clearly behind, so that their sums are those of another model.
         self.is_ahead_of_majority = False
-        self._full_states: dict[int, Vote] = {}
+        self.full_states: dict[int, Vote] = {}
         self._waiting_round_count = self._isolated_round_count = self._cycles_since_request = 0
         self._recovery_cycle_count = self._unconfirmed_cycle_count = self._reachable_count = 0
 
@@ -73,15 +76,22 @@ class StateExchange:
     def is_settling(self) -> bool:
         return self._recovery_cycle_count > RECOVERY_CYCLE_COUNT - SETTLING_CYCLE_COUNT
 
+    @property
+    def _is_current(self) -> bool:
+        return self.has_state and not self.is_state_lost
+
     def encode_vote(self, indexes: IntArray | None = None) -> bytes:
         """Return the state at `indexes`, or nothing while the learner may be behind."""
-        if self.is_joining or self.is_behind:
+        is_offering = self._is_current and (
+            self._waiting_round_count >= ADOPTION_TIMEOUT_ROUNDS - RELAY_ROUNDS
+        )
+        if self.is_behind or (self.is_joining and not is_offering):
             return b""
         return encode_vote(self._information.total, self._state.encode_part(indexes))
 
     def receive_state(self, slot: int, data: bytes) -> None:
         if data:
-            self._full_states[slot] = decode_vote(self._state, data)
+            self.full_states[slot] = decode_vote(self._state, data)
 
     def start_cycle(self, cycle: int, reachable_count: int) -> None:
         self._cycles_since_request += 1
@@ -102,7 +112,7 @@ class StateExchange:
         self._isolated_round_count += round_count
         if self._isolated_round_count > MAX_ISOLATED_ROUNDS:
             self.is_joining = self.needs_state = True
-            self._waiting_round_count, self._full_states = 0, {}
+            self._waiting_round_count, self.full_states = 0, {}
         if not (neighbor_slots or listener_slots):
             return False
         self._isolated_round_count = 0
@@ -158,7 +168,13 @@ class StateExchange:
         min_count = neighbor_count // 2 + 1
         if self._recovery_cycle_count:
             min_count = min(min_count, self._get_min_minority_count())
-        return leading if len(leading) >= min_count else []
+        if len(leading) < min_count:
+            return []
+        # Leads can differ. A single vote sets the level only if no majority can.
+        rank = max(2, min_count) if 2 * len(leading) > neighbor_count else min_count
+        leading.sort(key=lambda vote: -vote.information[0])
+        level = leading[:rank][-1].information
+        return [vote for vote in leading if not is_ahead(level, vote.information)]
 
     def _undo_unconfirmed_adoption(self, refused: Sequence[Vote], neighbor_count: int) -> None:
         """Follow a lasting majority if it has all the information that the learner gathered."""
@@ -185,24 +201,35 @@ class StateExchange:
         )
         return self._state.merge_parts(parts, len(parts) // 2 + 1, has_vote, is_bridging)
 
+    def _approach_newest_vote(self, votes: Sequence[Vote]) -> None:
+        """Most neighbors were away too, so one alone may have the last cycles, or may be lying."""
+        newest = max(votes, key=lambda vote: vote.information[-1], default=None)
+        if newest and newest.information[-1] > self._information.total[-1]:
+            self._state.approach_part(newest.part, DISAGREEMENT_LOGITS)
+
     def _merge_full_states(self, slots: Sequence[int], listener_slots: Sequence[int]) -> bool:
         self._waiting_round_count += 1
         if self.is_joining:
             self._information.record_join()
-        votes, refused_votes = self._split_votes(self._full_states, slots)
+        votes, refused_votes = self._split_votes(self.full_states, slots)
         leading_votes = self._select_leading_votes(votes, len(slots))
         answer_count = len(votes) + len(refused_votes)
         has_quorum = answer_count >= ADOPTION_QUORUM and (
             answer_count == len(slots)
-            or (2 * len(leading_votes or votes) > len(slots) and self._waiting_round_count > 3)
+            or (
+                2 * len(leading_votes or votes) > len(slots)
+                and self._waiting_round_count > QUORUM_WAIT_ROUNDS
+            )
         )
-        is_current = self.has_state and not self.is_state_lost
+        if self.is_joining:
+            votes = [vote for vote in votes if (vote.information > self._information.total).any()]
+        is_current = self._is_current
         timeout = ADOPTION_TIMEOUT_ROUNDS if is_current else STATELESS_ADOPTION_TIMEOUT_ROUNDS
         timeout -= RELAY_ROUNDS * bool(leading_votes)
         if not has_quorum and self._waiting_round_count < timeout:
             return False
         if not leading_votes and self._recovery_cycle_count and self._information.is_deficient:
-            listener_votes, _ = self._split_votes(self._full_states, listener_slots)
+            listener_votes, _ = self._split_votes(self.full_states, listener_slots)
             leading_votes = self._select_leading_votes(listener_votes, len(slots))
         was_replaced = self.is_joining or self.is_behind
         # Between two votes the learner's own decides, or either could choose the result.
@@ -213,8 +240,10 @@ class StateExchange:
             self._merge_votes(votes, has_vote=not (was_replaced and is_sufficient))
         elif self.is_state_lost and self._waiting_round_count < LOST_STATE_TIMEOUT_ROUNDS:
             return False
+        if self.is_joining and self._waiting_round_count > QUORUM_WAIT_ROUNDS + 1:
+            self._approach_newest_vote(votes)
         self.is_joining = self.needs_state = self.is_state_lost = self.is_behind = False
-        self.has_state, self._waiting_round_count, self._full_states = True, 0, {}
+        self.has_state, self._waiting_round_count, self.full_states = True, 0, {}
         self._cycles_since_request = 0
         self.is_ahead_of_majority = 2 * len(refused_votes) > len(slots)
         return was_replaced or bool(leading_votes)

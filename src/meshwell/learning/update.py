@@ -16,6 +16,8 @@ MIN_WEIGHT, MAX_WEIGHT = -14.0, 8.0
 MIN_VARIANCE, MAX_EXCESS, MAX_SIGNIFICANT_EXCESS = 1e-6, 1e4, 30
 # Above this squared error of the intercept, members may have withheld all other sums.
 MAX_MEASURABLE_COMMON_SQUARE = 0.1
+# Assumed for a window whose start the learner missed, because the rate of reports changes fast.
+UNOBSERVED_COMMON_SQUARE = 0.25
 
 
 class StateUpdater:
@@ -31,10 +33,12 @@ class StateUpdater:
         time_scale_cycles: float,
         label_delay_cycles: float,
         is_settling: bool,
+        observed_cycle_count: float,
     ) -> bool:
         """Return False if an intercept was so wrong that only the intercepts were updated.
 
         With `is_settling`, members have just returned, so only the total exposure is measured.
+        The learner saw only the end of windows that are longer than `observed_cycle_count`.
         """
         state, has_sums = self._state, windows.is_due | (sums.curvatures > sums.variances / 4)
         windows = windows.select_windows(has_sums)
@@ -47,8 +51,11 @@ class StateUpdater:
         )
         common_ratios = self.common_errors.update_ratios(windows, observations)
         is_weight, common_squares = ~windows.is_intercept, np.square(common_ratios - 1)
+        is_unobserved = is_weight & (windows.cycle_counts > observed_cycle_count)
+        if state.intercept_index:
+            common_squares[is_unobserved] += UNOBSERVED_COMMON_SQUARE
         observations.noise_variances[:] += constants.COMMON_ERROR_FACTOR * common_squares
-        is_measured = common_squares <= MAX_MEASURABLE_COMMON_SQUARE
+        is_measured = (common_squares <= MAX_MEASURABLE_COMMON_SQUARE) & ~is_unobserved
         if is_settling:
             is_measured &= windows.is_intercept
         self.exposures.update_exposures(
