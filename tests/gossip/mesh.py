@@ -16,7 +16,7 @@ class RecordingModel:
 
     def __init__(self):
         self.needs_state, self.state = False, b"state"
-        self.payloads, self.states = [], []
+        self.payloads, self.states, self.answered_slots = [], [], set()
 
     def set_roster(self, *_):
         pass

@@ -4,6 +4,7 @@ import pytest
 
 from meshwell.gossip import Frame, Link, PeerProtocolError
 from meshwell.gossip.link import (
+    MAX_STATE_BURST_COUNT,
     MAX_UNACKNOWLEDGED_FRAMES,
     SEND_WINDOW_FRAMES,
     STATE_INTERVAL_FRAMES,
@@ -70,16 +71,29 @@ def test_payload_that_the_model_refuses_is_a_protocol_error():
 
 
 @pytest.mark.parametrize("delay_s", [0.001, 0.5])
-def test_each_neighbor_answers_a_state_request_once_per_interval(delay_s):
+def test_each_neighbor_answers_a_state_request_once(delay_s):
     mesh = Mesh([0] * 20, get_delay_s=lambda *_: delay_s)
     mesh.run_rounds(40)
     model, expected = mesh.models[0], [(s, b"state") for s in mesh.peers[0].overlay.neighbor_slots]
     model.needs_state = True
-    mesh.run_rounds(2 * STATE_INTERVAL_FRAMES - 1)
-    model.needs_state = False
+    model.receive_state = lambda *args: (
+        model.states.append(args),
+        model.answered_slots.add(args[0]),
+    )
     mesh.run_rounds(2 * STATE_INTERVAL_FRAMES)
-    assert sorted(model.states) == sorted(2 * expected)
+    assert sorted(model.states) == sorted(expected)
     assert sum(bool(other.states) for other in mesh.models.values()) == 1
+
+
+def test_lost_state_is_sent_again_at_once_but_at_a_bounded_rate():
+    mesh = Mesh([0, 0])
+    mesh.run_rounds(10)
+    model = mesh.models[0]
+    model.needs_state = True  # No answer is recorded, as if each was lost.
+    mesh.run_rounds(3 * MAX_STATE_BURST_COUNT)
+    assert len(model.states) == MAX_STATE_BURST_COUNT
+    mesh.run_rounds(4 * STATE_INTERVAL_FRAMES)
+    assert len(model.states) == MAX_STATE_BURST_COUNT + 4
 
 
 def test_empty_answer_does_not_delay_the_first_state():

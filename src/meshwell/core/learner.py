@@ -348,7 +348,8 @@ class Learner:
                 int(uptime_s / self._time.round_interval_s),
                 self.schedule_round,
             )
-            if not time.is_agreed and len(self._peers.member_ids) > 1:
+            rounds.is_confirmed |= time.is_agreed or self._peers.is_round_confirmed()
+            if not rounds.is_confirmed:
                 base_round = rounds.limit_unconfirmed_round(base_round, uptime_rounds)
             is_unused = rounds.advance_round(base_round, uptime_rounds)
             ledger.reserve_ahead(base_round, rounds.offset, time, has_neighbor)
@@ -397,7 +398,7 @@ class Learner:
             if self.published_round is not None:
                 self._ledger.update_draft(is_state_lost=False)
             elif len(self._peers.member_ids) > 1 and (
-                self._shared.is_state_lost or not self._time.is_agreed
+                self._shared.is_state_lost or not self._rounds.is_confirmed
             ):
                 return
         shared = self._shared

@@ -95,6 +95,15 @@ class Peers:
             if slot in links and not links[slot].frame.is_contributor
         ]
 
+    def is_round_confirmed(self) -> bool:
+        """Return whether the learner is the only member, or a listener is in the same cycle."""
+        rounds = (
+            self.overlay.links[slot].frame.schedule_round for slot in self.list_listener_slots()
+        )
+        return len(self.member_ids) == 1 or any(
+            abs(other - self.clock.schedule_round) <= CYCLE_ROUND_COUNT for other in rounds
+        )
+
     def create_frames(self, release: bytes, is_contributor: bool) -> list[tuple[int, bytes]]:
         links, clock = self.overlay.links, self.clock
         reachability = self.reachability.advance_round(

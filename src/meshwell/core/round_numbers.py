@@ -18,6 +18,7 @@ class RoundNumbers:
         self.offset = self._min_offset = stored.round_offset
         self._tolerance_rounds = tolerance_rounds
         self._has_started = False
+        self.is_confirmed = False  # whether another member has shown this process the round
 
     def take_next_round(self) -> int:
         """Call only if the previous round's number was unused, and no round was skipped."""

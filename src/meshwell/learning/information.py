@@ -43,6 +43,11 @@ def is_ahead(first: Float64Array, second: Float64Array) -> bool:
     return False
 
 
+def is_older(first: Float64Array, second: Float64Array) -> bool:
+    """Return whether `first` is less at some half-life and more at none, by however little."""
+    return bool((first <= second).all() and (first < second).any())
+
+
 class Information:
     def __init__(self, record: bytes = b"", is_trained: bool = False) -> None:
         """`record` is empty or from `encode_record`. Raises ValueError if it is malformed."""

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
-from meshwell.learning.information import CLEAR_MARGIN, Information, is_ahead
+from meshwell.learning.information import CLEAR_MARGIN, Information, is_ahead, is_older
 from meshwell.learning.payload import INFORMATION_BYTES, decode_information, encode_information
 from meshwell.learning.state import SharedState, StatePart
 
@@ -222,7 +222,9 @@ class StateExchange:
             )
         )
         if self.is_joining:
-            votes = [vote for vote in votes if (vote.information > self._information.total).any()]
+            votes = [
+                vote for vote in votes if not is_older(vote.information, self._information.total)
+            ]
         is_current = self._is_current
         timeout = ADOPTION_TIMEOUT_ROUNDS if is_current else STATELESS_ADOPTION_TIMEOUT_ROUNDS
         timeout -= RELAY_ROUNDS * bool(leading_votes)
