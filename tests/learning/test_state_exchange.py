@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
-from meshwell.learning.information import Information, is_ahead
+from meshwell.learning.information import Information, is_ahead, is_older
 from meshwell.learning.state import SharedState
 from meshwell.learning.state_exchange import (
+    ADOPTION_TIMEOUT_ROUNDS,
+    DISAGREEMENT_LOGITS,
     RECOVERY_CYCLE_COUNT,
     STATELESS_ADOPTION_TIMEOUT_ROUNDS,
     UNDO_TIMEOUT_CYCLES,
@@ -104,6 +106,61 @@ def test_rejoining_learner_keeps_a_small_lead_until_the_others_have_caught_up():
         for _ in range(3):
             member.run_cycle([(-1, ratio)] * 6, gain=0)
         assert member.weight == expected
+
+
+def rejoin_member(member, answers):
+    """Each answer is a weight, and its information over the member's."""
+    member.exchange.advance_rounds(30, ())
+    member.exchange.start_cycle(member.cycle, MEMBER_COUNT)
+    member.exchange.advance_rounds(1, SLOTS)
+    state, data = SharedState(PARAMETER_COUNT), {}
+    for slot, (weight, ratio) in enumerate(answers):
+        state.weights[:] = weight
+        data[slot] = encode_vote(ratio * member.information.total, state.encode_part())
+    member.answer_request(data)
+
+
+@pytest.mark.parametrize(
+    ("answers", "expected_change"),
+    [
+        ([(OWN_WEIGHT + 0.05, 1.001)], 0.05),
+        ([(OWN_WEIGHT + 0.05, 0.999)], 0),
+        ([(OWN_WEIGHT + 0.05, 0.9999)] * 6, 0),
+        ([(8, 1.001)], DISAGREEMENT_LOGITS),
+        ([(8, 1e9)], DISAGREEMENT_LOGITS),
+        ([(8, 1.1), *[(OWN_WEIGHT, 1.001)] * 5], 0),
+    ],
+)
+def test_joiner_follows_a_single_newer_state_by_a_bounded_step(answers, expected_change):
+    member = Member()
+    rejoin_member(member, answers)
+    assert member.weight - OWN_WEIGHT == pytest.approx(expected_change, abs=1e-3)
+
+
+def test_newer_of_two_idle_states_has_more_information():
+    member = Member(cycle_count=0)
+    older = member.information.total.copy()
+    member.run_cycle([], gain=0)
+    assert is_older(older, member.information.total)
+    assert not is_ahead(member.information.total, older)
+
+
+def test_joiner_offers_its_stored_state_before_the_others_time_out():
+    exchange = Member().exchange
+    exchange.advance_rounds(30, ())
+    assert not exchange.encode_vote()
+    for _ in range(ADOPTION_TIMEOUT_ROUNDS - 2):
+        exchange.advance_rounds(1, SLOTS)
+    assert exchange.is_joining
+    assert exchange.encode_vote()
+
+
+def test_learner_that_missed_much_adopts_the_better_of_two_unequal_sources():
+    member = Member()
+    for _ in range(300):
+        member.run_cycle([], MEMBER_COUNT - 5, gain=0)
+    rejoin_member(member, [(-1, 2), (-2, 4)])
+    assert member.weight == -2
 
 
 def test_learner_that_is_behind_neither_votes_nor_answers():

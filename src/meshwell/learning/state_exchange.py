@@ -201,11 +201,15 @@ class StateExchange:
         )
         return self._state.merge_parts(parts, len(parts) // 2 + 1, has_vote, is_bridging)
 
-    def _approach_newest_vote(self, votes: Sequence[Vote]) -> None:
-        """Most neighbors were away too, so one alone may have the last cycles, or may be lying."""
+    def _find_newer_vote(self, votes: Sequence[Vote]) -> Vote | None:
         newest = max(votes, key=lambda vote: vote.information[-1], default=None)
-        if newest and newest.information[-1] > self._information.total[-1]:
-            self._state.approach_part(newest.part, DISAGREEMENT_LOGITS)
+        return newest if newest and newest.information[-1] > self._information.total[-1] else None
+
+    def _approach_vote(self, vote: Vote) -> None:
+        """Most neighbors were away too, so one alone may have the last cycles, or may be lying."""
+        self._state.approach_part(vote.part, DISAGREEMENT_LOGITS)
+        if not is_ahead(vote.information, self._information.total):
+            self._information.set_total(vote.information)
 
     def _merge_full_states(self, slots: Sequence[int], listener_slots: Sequence[int]) -> bool:
         self._waiting_round_count += 1
@@ -227,7 +231,9 @@ class StateExchange:
             ]
         is_current = self._is_current
         timeout = ADOPTION_TIMEOUT_ROUNDS if is_current else STATELESS_ADOPTION_TIMEOUT_ROUNDS
-        timeout -= RELAY_ROUNDS * bool(leading_votes)
+        timeout -= RELAY_ROUNDS * bool(
+            leading_votes or (is_current and self._find_newer_vote(votes))
+        )
         if not has_quorum and self._waiting_round_count < timeout:
             return False
         if not leading_votes and self._recovery_cycle_count and self._information.is_deficient:
@@ -242,8 +248,9 @@ class StateExchange:
             self._merge_votes(votes, has_vote=not (was_replaced and is_sufficient))
         elif self.is_state_lost and self._waiting_round_count < LOST_STATE_TIMEOUT_ROUNDS:
             return False
-        if self.is_joining and self._waiting_round_count > QUORUM_WAIT_ROUNDS + 1:
-            self._approach_newest_vote(votes)
+        is_late_join = self.is_joining and self._waiting_round_count > QUORUM_WAIT_ROUNDS + 1
+        if is_late_join and (newer_vote := self._find_newer_vote(votes)):
+            self._approach_vote(newer_vote)
         self.is_joining = self.needs_state = self.is_state_lost = self.is_behind = False
         self.has_state, self._waiting_round_count, self.full_states = True, 0, {}
         self._cycles_since_request = 0

@@ -1,0 +1,26 @@
+"""Joins that set a model or a round back, each reduced from a failing random seed."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshwell.testbed.simulation import run_simulation
+from tests.simulation.random_seeds import create_settings
+
+
+@pytest.mark.parametrize(
+    ("seed", "round_count"),
+    [
+        pytest.param(123, 130, id="frames with states are lost"),
+        pytest.param(146, 215, id="an idle majority is rolled back by a cycle"),
+        pytest.param(2032, 300, id="the only holder is not a neighbor"),
+        pytest.param(604, 80, id="survivors learn while a wiped majority joins"),
+        pytest.param(545, 170, id="late labels in a window that was open at the join"),
+        pytest.param(406, 200, id="a wiped learner with a wrong clock loses its neighbor"),
+    ],
+)
+def test_join_sets_nothing_back(seed, round_count):
+    settings = create_settings(seed)
+    faults = [fault for fault in settings.create_faults() if fault.start_round < round_count]
+    result = run_simulation(replace(settings, round_count=round_count), faults=faults)
+    assert result.violations == []
