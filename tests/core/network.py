@@ -92,7 +92,7 @@ class Network:
     def send_rows(self, rows, producer_id="producer", slot=0, **options):
         """Return the numbers of scheduled, late, fenced and duplicate rows."""
         sequence = self.learners[slot].get_producer(producer_id).next_sequence
-        return astuple(self.submit_batch(slot, sequence, rows, producer_id, **options))[3:]
+        return astuple(self.submit_batch(slot, sequence, rows, producer_id, **options))[3:7]
 
     def start_learner(self, slot, **settings):
         self._start_count += 1
