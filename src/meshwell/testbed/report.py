@@ -15,7 +15,7 @@ from meshwell.testbed.evaluation import RoundEvaluation, compute_gain_shares, su
 
 _STYLE = """
 body { font: 15px/1.5 system-ui, sans-serif; color: #1c2430; background: #fff;
-       max-width: 72rem; margin: 2rem auto; padding: 0 1rem; overflow-wrap: anywhere; }
+       max-width: 72rem; margin: 2rem auto; padding: 0 1rem; overflow-wrap: break-word; }
 h1 { font-size: 1.6rem; line-height: 1.2; }
 h1 + p { font-weight: 600; }
 table { border-collapse: collapse; margin: 1rem 0; font-variant-numeric: tabular-nums; }
@@ -24,12 +24,12 @@ th:first-child, td:first-child { text-align: left; padding-left: 0; }
 .plots { display: grid; grid-template-columns: repeat(auto-fill, minmax(min(28rem, 100%), 1fr)); }
 dt { font-weight: 600; }
 dd { margin: 0 0 .5rem; }
-img { width: 100%; }
+img { width: 100%; margin-bottom: 1rem; }
 /* On a narrow screen, each row of a wide table becomes a block of labelled values. */
 @media (max-width: 48rem) {
-  table { width: 100%; }
+  table { width: 100%; table-layout: fixed; }
   th, td { padding-right: 0; }
-  td + td { min-width: 7rem; }
+  th:first-child { width: 60%; }
   .wide tr:first-child { display: none; }
   .wide tr { display: block; margin-bottom: 1rem; }
   .wide td { display: flex; justify-content: space-between; gap: 1rem; padding: .1rem 0; }
