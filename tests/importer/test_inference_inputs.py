@@ -62,3 +62,11 @@ def test_no_protected_attribute_is_proposed(tmp_path, frame, name, values, is_pr
     frame[name] = np.random.default_rng(1).choice(list(values), ROW_COUNT)
     frame.to_csv(tmp_path / "rows.csv", index=False)
     assert (name in infer_feature_spec(tmp_path / "rows.csv").column_names) == is_proposed
+
+
+@pytest.mark.parametrize("time_format", ["%H:%M:%S", "%H%M%S"])
+def test_date_and_time_columns_give_the_hour(tmp_path, frame, time_format):
+    times = pd.date_range("2026-03-01", periods=ROW_COUNT, freq="397s")
+    frame["Txn Date"], frame["Txn Time"] = times.strftime("%Y-%m-%d"), times.strftime(time_format)
+    frame.to_csv(tmp_path / "rows.csv", index=False)
+    assert list(infer_feature_spec(tmp_path / "rows.csv").column_names) == ["amount", "hour"]

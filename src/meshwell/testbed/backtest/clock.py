@@ -14,7 +14,7 @@ from meshwell.testbed.backtest.history import BacktestError, History
 
 # The update rule's time scale is at least MIN_TIME_SCALE_ROUNDS. With fewer rounds per horizon it
 # would assume slower drift than in production. See journal/backtest-clock.md.
-MIN_ROUND_COUNT, MAX_ROUND_COUNT = 2 * MIN_TIME_SCALE_ROUNDS, 1_000_000
+MIN_ROUND_COUNT, MAX_ROUND_COUNT = 2 * MIN_TIME_SCALE_ROUNDS, 500_000
 
 
 @dataclass(frozen=True)
@@ -65,6 +65,6 @@ def create_clock(history: History, drift_horizon: int | None, report_delay_s: fl
         raise BacktestError(
             f"the times from {first} to {last} UTC need {round_count:,} rounds at a horizon of "
             f"{horizon_s / DAY_S:.3g} days, expected at most {MAX_ROUND_COUNT:,}; remove rows with "
-            "a wrong time, or use a shorter file"
+            "a wrong time, use a shorter file, or raise --drift-horizon"
         )
     return ReplayClock(float(times[0]), period_s, round_count, schedule, horizon_s)
