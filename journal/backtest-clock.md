@@ -1,4 +1,43 @@
 # The backtest's clock
 
 0.3.0 spread a file's rows evenly over `--rounds` rounds, with the whole file as the drift horizon and no
-share delay. The verdict depended on that option.
+share delay. The verdict depended on that option. The cause: the update rule's time scale is at least 3,000
+rounds, so 200 rounds assumed a fifteenth of the file's drift, and more rounds assumed more.
+
+## Options
+
+- **A larger default.** The horizon would still be the whole file, and not the alliance's.
+- **Real rounds of 0.2 s.** 90 days are 39 million rounds, at about 1 ms per member and round.
+- **A lower minimum time scale.** The backtest would no longer run the shipped rule.
+- **Compress time until the horizon is 3,000 rounds** (chosen). Every delay keeps its proportion. `--rounds`
+  can only raise the count. 90 days at a 12-day horizon are 22,500 rounds, against 1,000 before.
+
+Only the last was built. The local models follow the rows, so "alone" and "pooled" do not depend on the rounds.
+
+## Do more rounds change anything?
+
+The snapshot's log loss, one run per cell, with the local model of 0.3.0. 1x is the chosen count.
+
+| File | Seed | 200 rounds | About 1,000 | 1x | 2x | 4x |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 merchants, 2 days, prompt labels, 10 members, epsilon 8; 1x = 6,001 | 3 | 0.0833 | 0.0828 | 0.0845 | 0.0849 | 0.0848 |
+| | 4 | | | 0.0844 | 0.0845 | |
+| 200 merchants, 21 days, 2-day delay, 6 members; 1x = 9,001 | 3 | 0.0825 | 0.0815 | 0.0825 | 0.0828 | 0.0829 |
+| | 4 | | 0.0813 | 0.0824 | 0.0827 | |
+| | 5 | | | 0.0826 | 0.0826 | |
+| Terminals, 48 days, 7-day delay, 4 members; 1x = 12,000 | 3 | 0.0498 | 0.0501 | 0.0500 | 0.0455 | 0.0493 |
+| | 4 | | | 0.0504 | 0.0502 | |
+| | 5 | | | 0.0431 | | |
+
+From 1x on, every verdict is "no gain". The first file said "Joining helps" at 200 and 1,000 rounds: too few
+rounds flatter a stationary file. On the merchant files, 2x is up to 0.4% worse than 1x and never better, so
+a small dependence remains. We did not find its cause.
+
+## A wrong guess
+
+On the terminals file the snapshot's average precision was 0.015 at 1x and 0.224 at 2x, which looked like too
+few rounds. Other seeds gave 0.227 at 1x and 0.017 at 2x. One weight decides it: amounts above 220, with 877
+frauds in 881 rows. Members weight its window by the frauds that they *expect*, so the averaged sum has a
+variance of about 0.00004, which the limits on dishonest members raise to 0.0075. A sum of five deviations then
+reads as 0.3, and the weight stays at zero until a lucky draw. That is the update rule's behavior, and the
+backtest reports it. The verdict's interval covers the test rows, not this variation between noise draws.
