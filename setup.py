@@ -7,7 +7,7 @@ from setuptools import Extension, setup
 # -ffast-math lets the compiler vectorize reductions and call the vector math library. It is not
 # passed to the linker, where it would change the floating-point mode of the whole process.
 # A module on which privacy depends, or that reads untrusted numbers, must not be listed.
-FAST_MATH_MODULES = {"_evaluation", "_local_model", "_workload"}
+FAST_MATH_MODULES = {"_evaluation", "_workload"}
 
 
 def create_extension(source: Path) -> Extension:

@@ -20,7 +20,7 @@ from meshwell.features import (
     RowEncoder,
     concatenate_batches,
 )
-from meshwell.learning.local_model import LocalModel
+from meshwell.local_model import LocalModel
 from meshwell.testbed.evaluation import compute_log_loss, compute_ranking_quality
 from meshwell.testbed.workload import create_workload
 from tests.importer.simulated_terminals import generate_transactions

@@ -16,10 +16,10 @@ import numpy as np
 from meshwell.consensus import Mixer, NeighborRelease, Quantizer, SnapshotAverage, StepRule
 from meshwell.consensus.schedule import MemberScale
 from meshwell.core.shared_model import SharedModel
-from meshwell.local_model import LocalModel
 
 from meshwell.core.ingest import pack_indexes
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.local_model import LocalModel
 from meshwell.privacy import Accountant, ResidualMechanism, SystemRandomSource
 from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
 

@@ -5,7 +5,7 @@ from msgspec.structs import astuple
 from meshwell.core import BatchRequest, Outcome, WriteQueue, producers
 from meshwell.core.ingest import MAX_PENDING_ROW_COUNT
 from meshwell.features import concatenate_batches
-from meshwell.learning.local_model import LocalModel
+from meshwell.local_model import LocalModel
 from tests.core.network import create_batch
 
 
@@ -84,7 +84,7 @@ def test_completion_in_steps_trains_each_row_once_before_its_answer(
 ):
     learner, results, trained_rows = network.learners[0], [], []
     monkeypatch.setattr(
-        LocalModel, "learn_rows", lambda _, __, indexes, *___: trained_rows.extend(indexes)
+        LocalModel, "learn_rows", lambda _, rows, __: trained_rows.extend(rows.indexes)
     )
     batches = [create_batch(seed, row_count) for seed, row_count in enumerate((20, 0, 333, 1))]
     for sequence, batch in enumerate(batches):

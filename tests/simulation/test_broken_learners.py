@@ -11,7 +11,7 @@ from meshwell.core.records import BatchRecord
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
 from meshwell.learning import SharedModel
-from meshwell.learning.local_model import LocalModel
+from meshwell.local_model import LocalModel
 from meshwell.privacy import RowScheduler, SpendLedger, WindowMechanism, id_rules
 from meshwell.privacy.watermark import Watermark
 from meshwell.storage import BatchLog, StorageError

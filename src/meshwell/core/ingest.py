@@ -131,7 +131,8 @@ class Ingest:
             (counts, rows), start = pending.result, pending.trained_row_count
             pending.trained_row_count = end = start + max_row_count
             is_split = start or end < rows.row_count
-            self._state.learn_rows(rows.select_rows(slice(start, end)) if is_split else rows)
+            part = rows.select_rows(slice(start, end)) if is_split else rows
+            self._state.learn_rows(pending.record, part)
             if end < rows.row_count:
                 return False
             max_row_count = (

@@ -5,7 +5,8 @@ After its constructor it does no I/O, and it reads no clock. One thread drives i
 1. At `next_deadline_s`, deliver the frames that have arrived, call `run_round`, send its frames,
    and make its dials. Each dial ends in `open_link` or `close_link`.
 2. After any call, poll `take_write` on every queue. Execute each write with `LearnerStore`, on any
-   thread, and report it to `complete_write`. A batch or a completion need only poll its own queue.
+   thread, and report it to `complete_write`. A batch or a completion need only poll its own queue,
+   and a completion in the batch log also `REFITS`.
 """
 
 import sys
@@ -35,8 +36,8 @@ from meshwell.errors import MeshwellError
 from meshwell.features import EncodedBatch, FeatureSpec, compute_probabilities
 from meshwell.gossip import Instant, Release, encode_release
 from meshwell.learning import SharedModel
-from meshwell.learning.local_model import LocalModel
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
+from meshwell.local_model import LocalModel
 from meshwell.privacy import (
     ALL_PRODUCERS,
     KeyArray,
@@ -263,7 +264,15 @@ class Learner:
         snapshot = self._logged.snapshot
         if use_snapshot:
             return compute_probabilities(snapshot[indexes].sum(1, dtype=np.float64))
-        return compute_probabilities(self._logged.local_model.compute_logits(snapshot, indexes))
+        logits = self._logged.local_model.compute_current_logits(snapshot, indexes)
+        return compute_probabilities(logits)
+
+    def get_local_model(self) -> Snapshot | None:
+        """Return the local model's parameters, which have no noise and must stay private."""
+        if (round_number := self.scoring_round) is None:
+            return None
+        logged = self._logged
+        return Snapshot(round_number, logged.local_model.compute_weights(logged.snapshot))
 
     def get_snapshot(self) -> Snapshot | None:
         if self.published_round is None:

@@ -17,7 +17,7 @@ from meshwell.core.records import (
 )
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.features.feed_profile import FeedProfile
-from meshwell.learning.local_model import LocalModel
+from meshwell.local_model import LocalModel
 from meshwell.privacy import NOT_TRAINED, RowScheduler, SharingCounts
 from meshwell.storage.records import RecordError, encode_record
 
@@ -48,6 +48,8 @@ class LoggedState:
         self.feed = FeedProfile(len(snapshot), checkpoint.feed_profile)
         self.scheduler = scheduler
         self.local_model = local_model
+        # The labels and reports, in the batch that is being applied, whose ids were seen before.
+        self._restated_rows: EncodedBatch | None = None
 
     def replay_records(self, records: Iterable[LogRecord], field_count: int) -> None:
         """Rows return to the buffer only if they are later than the ledger's watermarks."""
@@ -57,15 +59,14 @@ class LoggedState:
                     self.apply_snapshot(record)
                 else:
                     _, rows = self.start_batch(record, record.decode_rows(field_count))
-                    self.learn_rows(rows)
+                    self.learn_rows(record, rows)
                     self.finish_batch(record, rows)
-            self.local_model.train_queued_rows()
+            self.local_model.refit_model(self.snapshot)
         except (ValueError, IndexError) as error:
             raise RecordError(f"a stored record does not fit the features: {error}") from error
         self.scheduler.reset_counts()
 
     def apply_snapshot(self, record: SnapshotRecord) -> None:
-        self.local_model.train_queued_rows()
         self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")
         self.snapshot_summary = record.summary
 
@@ -80,16 +81,19 @@ class LoggedState:
             self.feed.add_rows(rows, seed=record.digest[0])
         if label_bytes != record.labels:
             labels = np.frombuffer(label_bytes, np.uint8)
+            is_restated = (labels != rows.labels) & (rows.labels != LabelCode.TRANSACTION)
+            self._restated_rows = rows.select_rows(is_restated) if is_restated.any() else None
             rows = rows.select_rows(labels != NOT_TRAINED)
             rows.labels = labels[labels != NOT_TRAINED]
         return counts, rows
 
-    def learn_rows(self, rows: EncodedBatch) -> None:
-        self.local_model.learn_rows(
-            self.snapshot, rows.indexes, rows.labels, rows.transaction_times
-        )
+    def learn_rows(self, record: BatchRecord, rows: EncodedBatch) -> None:
+        self.local_model.learn_rows(rows, record.arrival_s)
 
     def finish_batch(self, record: BatchRecord, trained_rows: EncodedBatch) -> None:
+        if self._restated_rows is not None:
+            self.local_model.restate_rows(self._restated_rows, record.arrival_s)
+            self._restated_rows = None
         self.producers.apply_batch(record)
         labels = trained_rows.labels.tobytes()
         report_count = labels.count(LabelCode.FRAUD_REPORT) + labels.count(LabelCode.RETRACTION)

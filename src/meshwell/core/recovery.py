@@ -10,7 +10,7 @@ from meshwell.core.records import Checkpoint, Identity
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.store import StoredState
 from meshwell.learning import SharedModel
-from meshwell.learning.local_model import LocalModel
+from meshwell.local_model import LocalModel
 from meshwell.privacy import LedgerRecord, RowScheduler
 
 # After a longer downtime, or a larger share of the alliance's age, scores wait for the join too.

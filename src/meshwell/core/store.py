@@ -34,12 +34,13 @@ COPY_ATTEMPT_COUNT = 10
 
 
 class WriteQueue(StrEnum):
-    """Spend, ingest, merges and the reads of due rows never wait for each other."""
+    """Spend, ingest, merges, the reads of due rows and refits never wait for each other."""
 
     LEDGER = "ledger"
     BATCH_LOG = "batch_log"
     SEGMENTS = "segments"
     ROW_READS = "row_reads"
+    REFITS = "refits"  # of the local model, which use no disk
 
 
 class Write(msgspec.Struct):

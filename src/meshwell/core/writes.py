@@ -32,6 +32,7 @@ class WriteScheduler:
         self._is_checkpoint_due, self._sharing = True, sharing
 
     def advance_rounds(self, round_count: int) -> None:
+        self._state.local_model.advance_rounds(round_count, self._state.snapshot)
         for operation in self.failure_ages:
             self.failure_ages[operation] += round_count
 
@@ -43,6 +44,9 @@ class WriteScheduler:
             write = None if record is None else Write(queue, [record])
         elif queue is WriteQueue.BATCH_LOG:
             write = self._take_checkpoint() or self._take_group_commit()
+        elif queue is WriteQueue.REFITS:
+            task = self._state.local_model.create_refit_task(self._state.snapshot)
+            write = None if task is None else Write(queue, [], task=task)
         else:
             write = self._take_segment_task(queue)
         if write is not None:

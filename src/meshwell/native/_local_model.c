@@ -1,159 +1,197 @@
-/* The per-row loop of the local model's two filters and their blend. Each row depends on the update
- * by the previous one, so NumPy cannot batch it. The twin is tests/learning/local_model_twin.py, and
- * _local_model.pyi describes the arguments. */
+/* The loops of the local model. _local_model.pyi describes the arguments, and the twins are in
+ * tests/local_model/test_kernels.py. */
 #include "native.h"
 
-#define FILTER_COUNT 2
-#define LEVEL_COUNT 2
-#define PREFETCH_ROW_COUNT 4
-#define MIN_ODDS 1e-12f /* keeps the odds of busy parameters out of the slow subnormal range */
+#define LANE_COUNT 4
+#define HALF_LIFE_COUNT 2
+#define UNTIMED_SPREAD_S 3600.0
+#define MAX_FUTURE_S 86400.0
+enum { LEGITIMATE, FRAUD, TRANSACTION, FRAUD_REPORT, RETRACTION }; /* as in features/batch.py */
 
-typedef float PerFilter __attribute__((vector_size(4 * FILTER_COUNT), aligned(4)));
-typedef float PerLevelAndFilter __attribute__((vector_size(4 * LEVEL_COUNT * FILTER_COUNT), aligned(4)));
+typedef float Lanes __attribute__((vector_size(4 * LANE_COUNT), aligned(4)));
+typedef struct __attribute__((packed)) { /* as in local_model/sample.py */
+    uint64_t key;
+    double time_s;
+    float delay_s, rate;
+    uint8_t code, is_restated;
+    uint16_t indexes[];
+} Row;
 
-typedef struct {
-    PerFilter *means, *variances, *blend_means, *blend_variances;
-    PerLevelAndFilter *jump_odds, jump_factors;
-    float jump_end_probability, min_blend;
-    const float *snapshot;
-    Py_ssize_t field_count;
-} Arguments;
-
-typedef struct {
-    float snapshot_logit, local_logit;
-    PerFilter logits, variance;
-    PerLevelAndFilter jump_odds;
-    PerFilter likelihoods[2]; /* of each label, without a jump */
-    PerLevelAndFilter jump_likelihoods[2];
-} Prediction;
-
-INLINE PerLevelAndFilter repeat_per_level(PerFilter values) {
-    return (PerLevelAndFilter){values[0], values[1], values[0], values[1]};
-}
-
-INLINE PerLevelAndFilter sum_levels(PerLevelAndFilter values) {
-    return values + (PerLevelAndFilter){values[2], values[3], values[0], values[1]};
-}
-
-INLINE PerFilter mix_levels(PerFilter without_jump, PerLevelAndFilter with_jump, PerLevelAndFilter odds) {
-    PerLevelAndFilter sums = sum_levels(odds * with_jump);
-    return without_jump + (PerFilter){sums[0], sums[1]};
-}
-
-INLINE PerLevelAndFilter clip_negative(PerLevelAndFilter values) {
-    __auto_type is_positive = values > 0;
-    return (PerLevelAndFilter)((__typeof__(is_positive))values & is_positive);
-}
-
-INLINE float clip_logit(float logit) { return fminf(MAX_LOGIT, fmaxf(-MAX_LOGIT, logit)); }
-
-INLINE float compute_odds(float logit) { return expf(clip_logit(logit)); }
-
-INLINE Prediction predict_row(const Arguments *model, const uint16_t *indexes) {
-    Prediction row = {0};
-    PerFilter logits = {0};
-    for (Py_ssize_t field = 0; field < model->field_count; field++) {
-        row.snapshot_logit += model->snapshot[indexes[field]];
-        logits += model->means[indexes[field]];
-        row.variance += model->variances[indexes[field]];
-        row.jump_odds += model->jump_odds[indexes[field]];
-    }
-    PerFilter odds = {compute_odds(logits[0] + row.snapshot_logit), compute_odds(logits[1])};
-    PerLevelAndFilter raised_odds = repeat_per_level(odds) * model->jump_factors;
-    row.likelihoods[0] = 1 / (1 + odds), row.likelihoods[1] = odds * row.likelihoods[0];
-    row.jump_likelihoods[0] = 1 / (1 + raised_odds), row.jump_likelihoods[1] = raised_odds * row.jump_likelihoods[0];
-    odds = mix_levels(row.likelihoods[1], row.jump_likelihoods[1], row.jump_odds) /
-           mix_levels(row.likelihoods[0], row.jump_likelihoods[0], row.jump_odds);
-    row.logits = (PerFilter){logf(odds[0]), logf(odds[1])};
-    PerFilter terms = *model->blend_means * (row.logits - row.snapshot_logit);
-    row.local_logit = row.snapshot_logit + terms[0] + terms[1];
-    return row;
-}
-
-/* An extended Kalman step on the means, and Bayes' rule on the jump odds. */
-INLINE void update_filters(const Arguments *model, const uint16_t *indexes, Prediction row, int label, float weight) {
-    PerFilter likelihood = row.likelihoods[label], error = row.likelihoods[!label];
-    PerLevelAndFilter jump_likelihood = row.jump_likelihoods[label], jump_error = row.jump_likelihoods[!label];
-    PerFilter evidence = mix_levels(likelihood, jump_likelihood, row.jump_odds), share = likelihood / evidence;
-    PerLevelAndFilter jump_share = jump_likelihood / repeat_per_level(evidence);
-    PerFilter gradient = (label ? -weight : weight) * mix_levels(share * error, jump_share * jump_error, row.jump_odds);
-    PerFilter curvature = fmaxf(0, weight) * mix_levels(share * error * likelihood,
-                                                        jump_share * jump_error * jump_likelihood, row.jump_odds);
-    PerFilter gain = 1 / (1 + curvature * row.variance), step = gain * gradient, information = gain * curvature;
-    float exponent = label ? truncf(weight) : weight; /* a fraction of a fraud is no evidence of a jump */
-    for (Py_ssize_t field = 0; field < model->field_count; field++) {
-        uint16_t index = indexes[field];
-        PerFilter variance = model->variances[index];
-        model->means[index] -= variance * step;
-        model->variances[index] = variance * (1 - variance * information);
-        /* The label's likelihood with this parameter's jump and without it, times a common factor. */
-        PerLevelAndFilter odds = model->jump_odds[index], other_odds = clip_negative(row.jump_odds - odds);
-        PerLevelAndFilter with_jump = jump_likelihood * (1 + sum_levels(other_odds));
-        PerLevelAndFilter without_jump = repeat_per_level(likelihood) + sum_levels(other_odds * jump_likelihood);
-        if (exponent != 1) { /* raises their ratio to `exponent`, to first order */
-            PerLevelAndFilter difference = with_jump - without_jump;
-            PerLevelAndFilter smaller = with_jump * (without_jump / (without_jump + clip_negative(difference)));
-            with_jump = without_jump * ((smaller + clip_negative(exponent * difference)) /
-                                        (smaller + clip_negative(-exponent * difference)));
-        }
-        with_jump *= odds;
-        model->jump_odds[index] =
-            MIN_ODDS + with_jump / (without_jump + model->jump_end_probability * sum_levels(with_jump));
-    }
-}
-
-INLINE void update_blend(const Arguments *model, Prediction row, int label, float weight) {
-    float odds = compute_odds(row.local_logit), probability = odds / (1 + odds);
-    float curvature = fmaxf(0, weight) * probability / (1 + odds);
-    PerFilter inputs = row.logits - row.snapshot_logit, covariances = *model->blend_variances * inputs;
-    float gain = 1 / (1 + curvature * (covariances[0] * inputs[0] + covariances[1] * inputs[1]));
-    PerFilter means = *model->blend_means - covariances * (gain * weight * (probability - label));
-    *model->blend_means = (PerFilter){fminf(1, fmaxf(model->min_blend, means[0])),
-                                      fminf(1, fmaxf(model->min_blend, means[1]))};
-    *model->blend_variances -= covariances * covariances * (gain * curvature);
-}
-
-VECTORIZED static void run_rows(Arguments model, const uint16_t *indexes, const uint8_t *labels, const float *weights,
-                                Py_ssize_t row_count, float *local_logits, float *snapshot_logits, float *alone_logits) {
-    for (Py_ssize_t i = 0; i < row_count; i++, indexes += model.field_count) {
-        for (Py_ssize_t field = 0; i + PREFETCH_ROW_COUNT < row_count && field < model.field_count; field++) {
-            uint16_t index = indexes[PREFETCH_ROW_COUNT * model.field_count + field];
-            __builtin_prefetch(model.snapshot + index), __builtin_prefetch(model.means + index);
-            __builtin_prefetch(model.variances + index), __builtin_prefetch(model.jump_odds + index);
-        }
-        Prediction row = predict_row(&model, indexes);
-        local_logits[i] = clip_logit(row.local_logit), snapshot_logits[i] = clip_logit(row.snapshot_logit);
-        alone_logits[i] = clip_logit(row.logits[1]);
-        if (labels == NULL) continue;
-        update_filters(&model, indexes, row, labels[i] != 0, weights[i]);
-        update_blend(&model, row, labels[i] != 0, weights[i]);
-    }
-}
-
-static PyObject *run_filters(PyObject *self, PyObject *args) {
-    BUFFER(means); BUFFER(variances); BUFFER(jump_odds); BUFFER(blend_means); BUFFER(blend_variances);
-    BUFFER(snapshot); BUFFER(indexes); BUFFER(labels); BUFFER(weights);
-    BUFFER(local_logits); BUFFER(snapshot_logits); BUFFER(alone_logits);
-    Arguments model;
-    float factors[LEVEL_COUNT];
-    if (!PyArg_ParseTuple(args, "w*w*w*w*w*(ff)ffy*y*y*y*w*w*w*", &means, &variances, &jump_odds, &blend_means,
-                          &blend_variances, &factors[0], &factors[1], &model.jump_end_probability, &model.min_blend,
-                          &snapshot, &indexes, &labels, &weights, &local_logits, &snapshot_logits, &alone_logits))
+static PyObject *pack_rows(PyObject *self, PyObject *args) {
+    BUFFER(indexes); BUFFER(labels); BUFFER(ids); BUFFER(times); BUFFER(report_times);
+    BUFFER(counts); BUFFER(weights); BUFFER(fraud_sums); BUFFER(coefficients);
+    double arrival_s;
+    float rate;
+    int is_restated;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*dfpw*w*w*y*", &indexes, &labels, &ids, &times, &report_times, &arrival_s,
+                          &rate, &is_restated, &counts, &weights, &fraud_sums, &coefficients))
         return NULL;
-    Py_ssize_t parameter_count = COUNT(snapshot, float), row_count = COUNT(local_logits, float);
-    REQUIRE(COUNT(means, PerFilter) == parameter_count && variances.len == means.len);
-    REQUIRE(COUNT(jump_odds, PerLevelAndFilter) == parameter_count);
-    REQUIRE(COUNT(blend_means, PerFilter) == 1 && blend_variances.len == blend_means.len);
-    REQUIRE(snapshot_logits.len == local_logits.len && alone_logits.len == local_logits.len);
-    REQUIRE((labels.len == 0 || labels.len == row_count) && COUNT(weights, float) == labels.len);
-    REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), parameter_count));
-    model.means = means.buf, model.variances = variances.buf, model.jump_odds = jump_odds.buf;
-    model.blend_means = blend_means.buf, model.blend_variances = blend_variances.buf, model.snapshot = snapshot.buf;
-    model.jump_factors = (PerLevelAndFilter){factors[0], factors[0], factors[1], factors[1]};
-    model.field_count = row_count ? COUNT(indexes, uint16_t) / row_count : 0;
-    run_rows(model, indexes.buf, labels.len ? labels.buf : NULL, weights.buf, row_count, local_logits.buf,
-             snapshot_logits.buf, alone_logits.buf);
+    Py_ssize_t row_count = labels.len, parameter_count = COUNT(weights, float);
+    Py_ssize_t field_count = COUNT(coefficients, float) / HALF_LIFE_COUNT, row_bytes = sizeof(Row) + 2 * field_count;
+    REQUIRE(COUNT(indexes, uint16_t) == row_count * field_count && COUNT(ids, uint64_t) == row_count);
+    REQUIRE(times.len == ids.len && report_times.len == ids.len);
+    REQUIRE(COUNT(counts, uint32_t) == parameter_count && fraud_sums.len == HALF_LIFE_COUNT * weights.len);
+    REQUIRE(parameter_count > 0 && are_indexes_valid(indexes.buf, row_count * field_count, parameter_count));
+    char *output = PyMem_Malloc(row_count * row_bytes + 1), *end = output;
+    if (output == NULL) return PyErr_NoMemory();
+    uint32_t *row_counts = counts.buf;
+    Py_ssize_t statement_count = 0;
+    for (Py_ssize_t i = 0; i < row_count; i++) {
+        const uint16_t *row_indexes = (uint16_t *)indexes.buf + i * field_count;
+        uint8_t code = ((uint8_t *)labels.buf)[i];
+        uint64_t key;
+        double time_s, report_s;
+        memcpy(&key, (char *)ids.buf + 8 * i, 8), memcpy(&time_s, (char *)times.buf + 8 * i, 8);
+        memcpy(&report_s, (char *)report_times.buf + 8 * i, 8);
+        int has_time = time_s <= arrival_s + MAX_FUTURE_S, has_id = key != 0;
+        if (!has_id) { /* The content stands in for the id, and the row's number for a missing time. */
+            key = has_time ? (uint64_t)(int64_t)(time_s * 1e6) : row_counts[0] + (uint64_t)(code > TRANSACTION) * i;
+            for (Py_ssize_t field = 0; field < field_count; field++) key = key * GOLDEN_RATIO + row_indexes[field];
+        }
+        key = mix_bits(key + GOLDEN_RATIO);
+        key = (key & ~1ULL) | has_id;
+        if (code <= TRANSACTION && !is_restated)
+            for (Py_ssize_t field = 0; field < field_count; field++) row_counts[row_indexes[field]]++;
+        int is_fraud = code == FRAUD || code == FRAUD_REPORT, is_statement = is_fraud || code == RETRACTION;
+        if (!is_statement && !is_restated && (key >> 40) * 0x1p-24f >= rate) continue;
+        /* The spread is far longer than the load of a file, so the order of its rows has no effect. */
+        if (!has_time) time_s = arrival_s - UNTIMED_SPREAD_S * (uint32_t)key * 0x1p-32;
+        if (!(report_s <= arrival_s + MAX_FUTURE_S)) report_s = arrival_s;
+        Row *row = (Row *)end;
+        *row = (Row){key, time_s, code > TRANSACTION ? report_s - time_s : 0, is_statement ? 1 : rate, code, is_restated};
+        memcpy(end + sizeof(Row), row_indexes, 2 * field_count);
+        end += row_bytes, statement_count += is_statement;
+        for (Py_ssize_t field = 0; is_fraud && !is_restated && field < field_count; field++) {
+            for (int scale = 0; scale < HALF_LIFE_COUNT; scale++) {
+                float *sum = (float *)fraud_sums.buf + HALF_LIFE_COUNT * row_indexes[field] + scale;
+                float coefficient = ((float *)coefficients.buf)[HALF_LIFE_COUNT * field + scale];
+                if (coefficient > 0) ((float *)weights.buf)[row_indexes[field]] += coefficient * log1pf(1 / *sum), *sum += 1;
+            }
+        }
+    }
+    PyObject *result = Py_BuildValue("y#n", output, end - output, statement_count);
+    PyMem_Free(output);
+    return result;
+}
+
+typedef struct {
+    const uint16_t *columns;
+    const int64_t *bounds;
+    const float *labels;
+    const Lanes *row_weights;
+    Lanes *odds, *weights, *variances, (*sums)[2];
+    Py_ssize_t row_count, field_count;
+    float min_variance, max_variance;
+} Regression;
+
+INLINE Lanes clip_lanes(Lanes values, float low, float high) {
+    for (int lane = 0; lane < LANE_COUNT; lane++)
+        values[lane] = values[lane] < low ? low : values[lane] > high ? high : values[lane];
+    return values;
+}
+
+/* Takes a Newton step in one field, and leaves each parameter's factor on the odds in `sums`. */
+INLINE void update_field(const Regression *fit, Py_ssize_t field) {
+    Lanes precision = 1 / fit->variances[field], square_sum = {0}, learned_count = {0};
+    for (int64_t index = fit->bounds[field]; index < fit->bounds[field + 1]; index++) {
+        Lanes gradient = fit->sums[index][0], curvature = fit->sums[index][1], gain = 1 / (curvature + precision);
+        Lanes step = clip_lanes((gradient - precision * fit->weights[index]) * gain, -1, 1);
+        Lanes factor = (2 + step) / (2 - step), square = step * step / 4; /* exp(2 atanh(step / 2)) */
+        fit->weights[index] += step * (1 + square * (1 / 3.f + square * (1 / 5.f + square * (1 / 7.f + square / 7.2f))));
+        square_sum += fit->weights[index] * fit->weights[index], learned_count += curvature * gain;
+        fit->sums[index][0] = factor;
+    }
+    if (field) /* MacKay's evidence update */
+        fit->variances[field] = clip_lanes((square_sum + 0.3f) / (learned_count + 3), fit->min_variance, fit->max_variance);
+}
+
+VECTORIZED static void run_sweeps(Regression fit, int sweep_count) {
+    for (Py_ssize_t step = 0; step < sweep_count * fit.field_count; step++) {
+        Py_ssize_t field = step % fit.field_count;
+        const uint16_t *column = fit.columns + field * fit.row_count;
+        memset(fit.sums + fit.bounds[field], 0, (fit.bounds[field + 1] - fit.bounds[field]) * sizeof *fit.sums);
+        for (Py_ssize_t row = 0; row < fit.row_count; row++) {
+            Lanes complement = 1 / (1 + fit.odds[row]), expected = fit.row_weights[row] * fit.odds[row] * complement;
+            fit.sums[column[row]][0] += fit.labels[row] * fit.row_weights[row] - expected;
+            fit.sums[column[row]][1] += expected * complement;
+        }
+        update_field(&fit, field);
+        for (Py_ssize_t row = 0; row < fit.row_count; row++) fit.odds[row] *= fit.sums[column[row]][0];
+    }
+}
+
+static PyObject *fit_regressions(PyObject *self, PyObject *args) {
+    BUFFER(columns); BUFFER(bounds); BUFFER(labels); BUFFER(row_weights); BUFFER(odds); BUFFER(weights); BUFFER(variances);
+    Regression fit;
+    int sweep_count;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*w*w*(ff)i", &columns, &bounds, &labels, &row_weights, &odds, &weights,
+                          &variances, &fit.min_variance, &fit.max_variance, &sweep_count))
+        return NULL;
+    fit.columns = columns.buf, fit.bounds = bounds.buf, fit.labels = labels.buf, fit.row_weights = row_weights.buf;
+    fit.odds = odds.buf, fit.weights = weights.buf, fit.variances = variances.buf;
+    fit.row_count = COUNT(labels, float), fit.field_count = COUNT(variances, Lanes);
+    Py_ssize_t parameter_count = COUNT(weights, Lanes);
+    REQUIRE(COUNT(odds, Lanes) == fit.row_count && row_weights.len == odds.len);
+    REQUIRE(COUNT(columns, uint16_t) == fit.row_count * fit.field_count && COUNT(bounds, int64_t) == fit.field_count + 1);
+    REQUIRE(are_indexes_valid(columns.buf, COUNT(columns, uint16_t), parameter_count));
+    for (Py_ssize_t field = 0; field < fit.field_count; field++)
+        REQUIRE(0 <= fit.bounds[field] && fit.bounds[field] <= fit.bounds[field + 1] && fit.bounds[field + 1] <= parameter_count);
+    if ((fit.sums = PyMem_Calloc(parameter_count, sizeof *fit.sums)) == NULL) return PyErr_NoMemory();
+    Py_BEGIN_ALLOW_THREADS
+    run_sweeps(fit, sweep_count);
+    Py_END_ALLOW_THREADS
+    PyMem_Free(fit.sums);
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_local_model, METHOD(run_filters))
+static PyObject *sum_weights(PyObject *self, PyObject *args) {
+    BUFFER(columns); BUFFER(weights); BUFFER(sums);
+    if (!PyArg_ParseTuple(args, "y*y*w*", &columns, &weights, &sums)) return NULL;
+    Py_ssize_t row_count = COUNT(sums, Lanes), index_count = COUNT(columns, uint16_t);
+    REQUIRE(row_count > 0 && index_count % row_count == 0);
+    REQUIRE(are_indexes_valid(columns.buf, index_count, COUNT(weights, Lanes)));
+    const Lanes *restrict terms = weights.buf;
+    Lanes *restrict output = sums.buf;
+    Py_BEGIN_ALLOW_THREADS
+    for (const uint16_t *column = columns.buf; index_count; column += row_count, index_count -= row_count)
+        for (Py_ssize_t row = 0; row < row_count; row++) output[row] += terms[column[row]];
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+static PyObject *replay_ratios(PyObject *self, PyObject *args) {
+    BUFFER(added_columns); BUFFER(terms); BUFFER(query_columns); BUFFER(ends); BUFFER(priors); BUFFER(smoothing);
+    BUFFER(sums); BUFFER(ratios);
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*w*w*", &added_columns, &terms, &query_columns, &ends, &priors, &smoothing,
+                          &sums, &ratios))
+        return NULL;
+    Py_ssize_t added_count = COUNT(terms, Lanes), query_count = COUNT(ends, int64_t), parameter_count = COUNT(sums, Lanes);
+    REQUIRE(query_count > 0 && COUNT(priors, float) == HALF_LIFE_COUNT * query_count);
+    Py_ssize_t field_count = COUNT(query_columns, uint16_t) / query_count;
+    REQUIRE(COUNT(added_columns, uint16_t) == field_count * added_count && COUNT(smoothing, float) == 2 * parameter_count);
+    REQUIRE(COUNT(ratios, float) == HALF_LIFE_COUNT * field_count * query_count);
+    REQUIRE(are_indexes_valid(added_columns.buf, COUNT(added_columns, uint16_t), parameter_count));
+    REQUIRE(are_indexes_valid(query_columns.buf, COUNT(query_columns, uint16_t), parameter_count));
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t field = 0; field < field_count; field++) {
+        const uint16_t *added = (uint16_t *)added_columns.buf + field * added_count;
+        const uint16_t *queried = (uint16_t *)query_columns.buf + field * query_count;
+        Lanes *table = sums.buf, total = {0};
+        for (Py_ssize_t query = 0, row = 0; query <= query_count; query++) {
+            int64_t end = query < query_count ? ((int64_t *)ends.buf)[query] : added_count;
+            for (; row < end && row < added_count; row++)
+                table[added[row]] += ((Lanes *)terms.buf)[row], total += ((Lanes *)terms.buf)[row];
+            for (int scale = 0; query < query_count && scale < HALF_LIFE_COUNT; scale++) {
+                const float *mix = (float *)smoothing.buf + 2 * queried[query];
+                float prior = ((float *)priors.buf)[HALF_LIFE_COUNT * query + scale];
+                float expected = mix[0] * table[queried[query]][2 + scale] + mix[1] * total[2 + scale];
+                ((float *)ratios.buf)[(HALF_LIFE_COUNT * field + scale) * query_count + query] =
+                    (table[queried[query]][scale] + prior) / (expected + prior);
+            }
+        }
+    }
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+DEFINE_MODULE(_local_model, METHOD(pack_rows), METHOD(fit_regressions), METHOD(sum_weights), METHOD(replay_ratios))

@@ -1,22 +1,54 @@
-from meshwell.arrays import ByteArray, Float32Array, IndexArray
+import numpy as np
+from numpy.typing import NDArray
 
-# Writes each row's logits, and then trains on the row unless `labels` and `weights` are empty.
-# Filter 0 adds its logit to the snapshot's, and filter 1 does not.
-def run_filters(
-    means: Float32Array,  # by parameter and filter
-    variances: Float32Array,
-    jump_odds: Float32Array,  # by parameter, level and filter
-    blend_means: Float32Array,  # by filter
-    blend_variances: Float32Array,
-    jump_factors: tuple[float, float],  # by level
-    jump_end_probability: float,
-    min_blend: float,
-    snapshot: Float32Array,
+from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
+
+# Counts the transactions by parameter. Returns the sampled rows, and how many are frauds or
+# retractions. Each new fraud adds 1 to its `fraud_sums`, and their change to `weights`.
+def pack_rows(
     indexes: IndexArray,
     labels: ByteArray,
-    weights: Float32Array,  # a negative weight undoes an earlier row
-    local_logits: Float32Array,
-    snapshot_logits: Float32Array,
-    alone_logits: Float32Array,
+    id_hashes: NDArray[np.uint64],
+    transaction_times: Float64Array,
+    report_times: Float64Array,
+    arrival_s: float,
+    rate: float,  # the share of the other rows that is sampled
+    is_restated: bool,
+    row_counts: NDArray[np.uint32],
+    weights: Float32Array,
+    fraud_sums: Float32Array,  # by parameter and half-life
+    coefficients: Float32Array,  # of log(fraud_sums), by field and half-life
+    /,
+) -> tuple[bytes, int]: ...
+
+# Block coordinate descent on four ridge regressions, which are the last axis of each Float32Array
+# except `labels`. This function and the following ones release the GIL.
+def fit_regressions(
+    columns: IndexArray,  # by field and row
+    field_bounds: IntArray,
+    labels: Float32Array,
+    row_weights: Float32Array,
+    odds: Float32Array,  # by row; they follow `weights`
+    weights: Float32Array,
+    field_variances: Float32Array,
+    variance_range: tuple[float, float],
+    sweep_count: int,
+    /,
+) -> None: ...
+
+# Adds `weights[columns].sum(0)` to `sums`. Both have four lanes.
+def sum_weights(columns: IndexArray, weights: Float32Array, sums: Float32Array, /) -> None: ...
+
+# Adds each row's `terms` to the `sums` of its parameters. A query gets its parameters' ratios of
+# observed to expected frauds from the first `ends[query]` rows.
+def replay_ratios(
+    added_columns: IndexArray,
+    terms: Float32Array,  # by row: observed at both half-lives, then expected at both
+    query_columns: IndexArray,
+    ends: IntArray,
+    priors: Float32Array,  # by query and half-life; added to both sides of a ratio
+    smoothing: Float32Array,  # by parameter: the factors on its own and on the total expected sum
+    sums: Float32Array,
+    ratios: Float32Array,  # by field, half-life and query
     /,
 ) -> None: ...

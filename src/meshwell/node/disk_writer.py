@@ -27,6 +27,7 @@ class QueueWriter:
         report_failure: Callable[[Exception], None],
     ) -> None:
         self.write: Write | None = None
+        self.follower: QueueWriter | None = None  # whose writes this queue's completions cause
         self._error: StorageError | None = None
         self._queue, self._learner = queue, learner
         self._report_failure = report_failure
@@ -76,6 +77,8 @@ class QueueWriter:
                 eventfd_read(self._done_event)
                 self.write = self._error = None
                 self.start_write()
+                if self.follower is not None:
+                    self.follower.start_write()
         except Exception as failure:
             asyncio.get_running_loop().remove_reader(self._done_event)
             self._report_failure(failure)
@@ -91,6 +94,7 @@ class DiskWriter:
         self._writers = {
             queue: QueueWriter(queue, learner, store, report_failure) for queue in WriteQueue
         }
+        self._writers[WriteQueue.BATCH_LOG].follower = self._writers[WriteQueue.REFITS]
 
     @property
     def is_idle(self) -> bool:

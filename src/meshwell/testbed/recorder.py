@@ -11,12 +11,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
+from meshwell.arrays import ByteArray, Float64Array, IndexArray, IntArray
 from meshwell.core import BatchRequest, Instant, Learner, RoundOutput, decode_ledger_record
 from meshwell.core.ingest import ResultCallback
+from meshwell.features import EncodedBatch
 from meshwell.gossip import decode_frame, decode_release
 from meshwell.learning import SharedModel
-from meshwell.learning.local_model import LocalModel
+from meshwell.local_model import LocalModel
+from meshwell.local_model.model import NO_ARRIVAL_S
 from meshwell.privacy import RandomSource
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
 from meshwell.storage import LEDGER_FORMAT, CorruptionError, ReadableFile
@@ -185,16 +187,10 @@ class _RecordingLocalModel(LocalModel):
         recorder.add_entry(records.LocalModelSaved(recorder.get_time(), zlib.crc32(state)))
         return state
 
-    def learn_rows(
-        self,
-        snapshot: Float32Array,
-        indexes: IndexArray,
-        labels: ByteArray,
-        transaction_times: NDArray[np.float64] | None = None,
-    ) -> None:
-        super().learn_rows(snapshot, indexes, labels, transaction_times)
-        checksum, recorder = int(indexes.sum()) + int(labels.sum()), self._recorder
-        recorder.add_entry(records.RowsLearned(recorder.get_time(), len(labels), checksum))
+    def learn_rows(self, rows: EncodedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
+        super().learn_rows(rows, arrival_s)
+        checksum, recorder = int(rows.indexes.sum()) + int(rows.labels.sum()), self._recorder
+        recorder.add_entry(records.RowsLearned(recorder.get_time(), rows.row_count, checksum))
 
 
 class RecordingLearner(Learner):

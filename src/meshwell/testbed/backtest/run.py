@@ -14,7 +14,7 @@ import numpy as np
 from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.config.member import DEFAULT_SHARE_DELAYS
-from meshwell.learning.local_model import LocalModel
+from meshwell.local_model import LocalModel
 from meshwell.testbed.backtest.clock import ReplayClock
 from meshwell.testbed.backtest.history import TEST_SHARE, BacktestError, History
 from meshwell.testbed.backtest.split import SharedRows, SplitHistory
@@ -89,10 +89,10 @@ def run_backtest(
                 pooled.compute_logits(prior, indexes),
             )
             new = arrivals.get_rows(step, member)
-            joined[member].learn_rows(snapshot, new.indexes, new.labels, new.transaction_times)
-            alone[member].learn_rows(prior, new.indexes, new.labels, new.transaction_times)
+            joined[member].learn_rows(new)
+            alone[member].learn_rows(new)
         new = arrivals.get_rows(step)
-        pooled.learn_rows(prior, new.indexes, new.labels, new.transaction_times)
+        pooled.learn_rows(new)
         on_step()
     return Predictions(history, slice(test_start, None), dict(zip(names, logits, strict=True)))
 

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder, concatenate_batches
-from meshwell.learning.local_model import LocalModel
+from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder, concatenate_batches
+from meshwell.local_model import LocalModel
 from meshwell.testbed.evaluation.accuracy import encode_holdout
 from meshwell.testbed.evaluation.measures import Holdout, compute_log_loss
 from meshwell.testbed.workload import Columns, StandardWorkload
@@ -36,7 +36,8 @@ def compute_alone_loss(workload: StandardWorkload, member: int, rounds: Sequence
         batch = concatenate_batches(
             [workload.encode_member_round(member, index, encoder) for index in range(start, end)]
         )
-        model.learn_rows(prior, batch.indexes, batch.labels)
+        times = np.linspace(start, end, batch.row_count, False) * workload.round_interval_s
+        model.learn_rows(EncodedBatch(batch.indexes, batch.labels, None, times))
         holdout = create_member_holdout(workload, member, end)
         losses.append(
             compute_log_loss(model.compute_logits(prior, holdout.indexes), holdout.targets)

@@ -103,7 +103,7 @@ class LearnerProcess:
         if (write := self.learner.take_write(queue)) is None:
             return None
         pending = self._pending_writes[queue] = _PendingWrite(write, self._tick, self._tick)
-        if delay_ticks:
+        if delay_ticks and queue is not WriteQueue.REFITS:  # which use no disk
             pending.completion_tick += int(delay_ticks + rng.random())
             pending.execution_tick = rng.randint(self._tick, pending.completion_tick)
         return pending

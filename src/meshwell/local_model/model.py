@@ -1,0 +1,181 @@
+"""The member's private model: the snapshot, improved by the set of the member's own rows.
+
+A batch only adds to a sample and to exact counts. A refit, which any thread may run, turns them
+into one weight vector.
+"""
+
+import zlib
+from collections.abc import Callable, Sequence
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from meshwell.arrays import Float32Array, Float64Array, IndexArray
+from meshwell.features import EncodedBatch
+from meshwell.local_model.fit import StreamLosses, create_empty_fit, fit_model
+from meshwell.local_model.formats import InheritedModel, State, decode_state
+from meshwell.local_model.sample import (
+    Rows,
+    compute_control_rates,
+    create_row_dtype,
+    find_frauds,
+    merge_rows,
+)
+from meshwell.local_model.schedule import BULK_ROW_COUNT, RefitSchedule
+from meshwell.local_model.training_set import create_training_set
+from meshwell.native import _local_model
+from meshwell.storage.records import RecordError
+
+MAX_NEW_BYTES = 8 << 20
+MAX_COUNTED_ROW_COUNT = 2**30
+NO_ARRIVAL_S = 1e10  # later than every valid time
+
+
+class LocalModel:
+    """Trained without noise. No value of this class may reach the shared model or a peer."""
+
+    def __init__(
+        self,
+        snapshot: Float32Array,
+        field_sizes: Sequence[int],
+        base_rate: float,
+        state: bytes | None = None,
+    ) -> None:
+        self._field_sizes, self._base_rate = field_sizes, base_rate
+        self._sample: Rows = np.empty(0, create_row_dtype(len(field_sizes)))
+        self._new_rows = bytearray()
+        self._row_counts = np.zeros(len(snapshot), np.uint32)
+        self._row_shares = np.zeros(len(snapshot), np.float32)  # at the last refit
+        self._merged_row_count = 0
+        self._inherited: InheritedModel | None = None
+        self._fit, self._fitted_snapshot = create_empty_fit(field_sizes), snapshot.copy()
+        self._rate, self._schedule, self._is_refitting = 1.0, RefitSchedule(), False
+        if state is not None:
+            try:
+                self._load_state(*decode_state(state, snapshot, len(field_sizes)))
+            except (msgspec.DecodeError, KeyError, ValueError) as error:
+                raise RecordError(f"the stored local model is invalid: {error}") from error
+
+    def _load_state(self, state: State, reports: EncodedBatch | None) -> None:
+        self._sample = np.frombuffer(state.sample, self._sample.dtype)
+        self._new_rows += np.frombuffer(state.new_rows, self._sample.dtype).tobytes()
+        self._row_counts[:] = np.frombuffer(state.row_counts, "<u4")
+        self._inherited = state.inherited
+        self._set_sample(self._sample, 0, state.row_count)
+        self._schedule.add_batch(BULK_ROW_COUNT, 0)
+        if reports is not None:
+            self._add_rows(reports, NO_ARRIVAL_S, is_restated=False)
+
+    def encode_state(self) -> bytes:
+        """Return the state for the member's own checkpoint. The fit follows from it."""
+        rows = self._sample.tobytes(), bytes(self._new_rows)
+        counts = self._row_counts.astype("<u4").tobytes(), self._merged_row_count
+        return msgspec.msgpack.encode(State(3, *rows, *counts, self._inherited))
+
+    def learn_rows(self, rows: EncodedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
+        """Add transactions and reports that are new. `arrival_s` replaces missing times."""
+        self._add_rows(rows, arrival_s, is_restated=False)
+
+    def restate_rows(self, rows: EncodedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
+        """Add labels, reports and retractions for ids that were seen before. The latest stands."""
+        self._add_rows(rows, arrival_s, is_restated=True)
+
+    def _add_rows(self, rows: EncodedBatch, arrival_s: float, is_restated: bool) -> None:
+        fit = self._fit
+        packed_rows, statement_count = _local_model.pack_rows(
+            rows.indexes,
+            rows.labels,
+            rows.id_hashes,
+            rows.transaction_times,
+            rows.event_times,
+            arrival_s,
+            self._rate,
+            is_restated,
+            self._row_counts,
+            fit.weights,
+            fit.fraud_sums,
+            fit.ratio_coefficients,
+        )
+        self._new_rows += packed_rows
+        self._schedule.add_batch(len(rows.labels), statement_count)
+        if len(self._new_rows) > MAX_NEW_BYTES and not self._is_refitting:
+            row_count = self._count_rows()
+            sample = merge_rows(self._sample, bytes(self._new_rows), row_count)
+            self._set_sample(sample, len(self._new_rows), row_count)
+
+    def advance_rounds(self, round_count: int, snapshot: Float32Array) -> None:
+        """Call about once per cycle."""
+        if self._fit.regressions is None:
+            self._schedule.advance_rounds(round_count, 0.0)
+        else:
+            changes = snapshot - self._fitted_snapshot
+            squared_change = (changes * changes) @ self._row_shares
+            self._schedule.advance_rounds(round_count, float(squared_change))
+
+    def create_refit_task(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]] | None:
+        """Return a refit if one is due. Run it on any thread, and its result on this one."""
+        if self._is_refitting or not self._schedule.is_due:
+            return None
+        return self._start_refit(snapshot)
+
+    def refit_model(self, snapshot: Float32Array) -> None:
+        """Refit on this thread, unless the rows and `snapshot` are those of the last refit."""
+        if self._schedule.has_new_rows or not np.array_equal(snapshot, self._fitted_snapshot):
+            self._start_refit(snapshot)()()
+
+    def compute_logits(self, snapshot: Float32Array, indexes: IndexArray) -> Float64Array:
+        """Refit, and score. For replays: a running learner must not wait for a refit."""
+        self.refit_model(snapshot)
+        return self.compute_current_logits(snapshot, indexes)
+
+    def compute_current_logits(self, snapshot: Float32Array, indexes: IndexArray) -> Float64Array:
+        terms = self._fit.snapshot_factor * snapshot[indexes] + self._fit.weights[indexes]
+        return np.asarray(terms.sum(1, dtype=np.float64))
+
+    def compute_weights(self, snapshot: Float32Array) -> Float32Array:
+        """Return the parameters behind `compute_current_logits`."""
+        return self._fit.snapshot_factor * snapshot + self._fit.weights
+
+    def get_losses(self) -> StreamLosses | None:
+        """Return the losses of the last refit, or None before any fraud."""
+        return self._fit.losses
+
+    def _count_rows(self) -> int:
+        """Return the number of transactions. Halving the counts keeps them within 32 bits."""
+        if self._row_counts[0] > MAX_COUNTED_ROW_COUNT:
+            self._row_counts >>= 1
+        return int(self._row_counts[0])
+
+    def _set_sample(self, sample: Rows, merged_byte_count: int, row_count: int) -> None:
+        self._sample, self._merged_row_count = sample, row_count
+        del self._new_rows[:merged_byte_count]
+        self._rate = compute_control_rates(np.zeros(1), row_count).item()
+
+    def _start_refit(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]]:
+        row_count = self._count_rows()
+        change = self._schedule.start_refit(row_count, zlib.crc32(self._new_rows[:8]) / 2**32)
+        self._is_refitting, self._fitted_snapshot = True, snapshot.copy()
+        self._row_shares = self._row_counts.astype(np.float32) / max(1, row_count)
+        return partial(self._run_refit, bytes(self._new_rows), row_count, change)
+
+    def _run_refit(self, new_rows: bytes, row_count: int, change: float) -> Callable[[], None]:
+        """Changes no attribute, and reads no value that changes while `_is_refitting` is set."""
+        sample = merge_rows(self._sample, new_rows, row_count) if new_rows else self._sample
+        if (rows := create_training_set(sample, row_count)) is None:
+            fit = create_empty_fit(self._field_sizes)
+        else:
+            arguments = self._fitted_snapshot, self._field_sizes, self._base_rate, self._row_shares
+            fit = fit_model(rows, *arguments, self._fit if change < 1 else None, change)
+        inherited = self._inherited
+        if inherited and (share := inherited.compute_share(find_frauds(sample["code"]).sum())):
+            fit.snapshot_factor += float(share) * (inherited.snapshot_factor - fit.snapshot_factor)
+            fit.weights += share * (np.frombuffer(inherited.weights, "<f4") - fit.weights)
+        else:
+            inherited = None
+
+        def apply_refit() -> None:
+            self._set_sample(sample, len(new_rows), row_count)
+            self._fit, self._inherited, self._is_refitting = fit, inherited, False
+
+        return apply_refit

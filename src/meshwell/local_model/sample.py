@@ -1,0 +1,119 @@
+"""A bounded sample of a member's rows, which depends on their set and not on their order.
+
+A row is kept while a hash of its id is below its `rate`, which falls with the number of newer rows.
+Frauds and retractions are sampled apart from the other rows, the *controls*.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshwell.arrays import BoolArray, Float32Array, Float64Array
+from meshwell.features import LabelCode
+
+CONTROL_COUNT, FRAUD_COUNT = 24_576, 6_144
+# The rate of controls halves within this share of all rows, or within this many.
+FLAT_SHARE, MAX_FLAT_ROW_COUNT = 1 / 4, 2**20
+
+Rows = NDArray[Any]
+
+
+def create_row_dtype(field_count: int) -> np.dtype[Any]:
+    """The lowest bit of `key` says if the row has an id. `delay_s` runs until its report."""
+    numbers = [("key", "<u8"), ("time_s", "<f8"), ("delay_s", "<f4"), ("rate", "<f4")]
+    flags = [("code", "u1"), ("is_restated", "?")]
+    return np.dtype([*numbers, *flags, ("indexes", "<u2", (field_count,))])
+
+
+def find_frauds(codes: NDArray[np.uint8]) -> BoolArray:
+    return np.asarray((codes == LabelCode.FRAUD.value) | (codes == LabelCode.FRAUD_REPORT.value))
+
+
+def compute_uniforms(rows: Rows) -> Float32Array:
+    return np.asarray((rows["key"] >> 40).astype(np.float32) / 2**24)
+
+
+def compute_control_rates(ranks: Float64Array, row_count: float) -> Float64Array:
+    """Return the rates of controls after which `ranks` of all `row_count` rows follow."""
+    return _compute_rates(
+        ranks, row_count, CONTROL_COUNT, min(FLAT_SHARE * row_count, MAX_FLAT_ROW_COUNT)
+    )
+
+
+def _compute_rates(
+    ranks: Float64Array, row_count: float, capacity: int, offset: float
+) -> Float64Array:
+    """Return min(1, scale / (rank + offset)), with the scale that keeps `capacity` rows."""
+    if row_count <= capacity:
+        return np.ones(len(ranks))
+    scale = capacity / 2
+    for _ in range(30):
+        start = max(scale, offset)
+        scale *= capacity / (start - offset + scale * math.log((row_count + offset) / start))
+        scale = min(scale, row_count + offset)
+    return np.minimum(1, scale / (ranks + offset))
+
+
+def compute_ranks(row_counts: NDArray[Any]) -> Float64Array:
+    """Return how many rows follow each sampled row, which stands for `row_counts` rows."""
+    return np.cumsum(row_counts[::-1], dtype=np.float64)[::-1] - row_counts
+
+
+def merge_rows(sample: Rows, new_rows: bytes, row_count: int) -> Rows:
+    """Return the sample with `new_rows`, which are in order of arrival, in order of time."""
+    rows = np.frombuffer(sample.tobytes() + new_rows, sample.dtype).copy()
+    kept = np.flatnonzero(_apply_statements(rows))
+    times = rows["time_s"][kept]
+    kept = kept[order := times.argsort(kind="stable")]
+    if (np.diff(times[order]) == 0).any():
+        kept = kept[np.lexsort((rows["key"][kept], times[order]))]
+    codes, rates, uniforms = rows["code"][kept], rows["rate"][kept], compute_uniforms(rows)[kept]
+    is_statement = find_frauds(codes) | (codes == LabelCode.RETRACTION.value)
+    ranks = compute_ranks((uniforms < rates) / rates)
+    limits = compute_control_rates(ranks * row_count / (ranks[:1].sum() + 1), row_count)
+    fraud_ranks = compute_ranks(1 / rates[is_statement]) + 1
+    limits[is_statement] = _compute_rates(fraud_ranks, fraud_ranks[:1].sum(), FRAUD_COUNT, 0)
+    rates = np.minimum(rates, limits, dtype=np.float32)
+    rows = rows.take(kept[is_kept := uniforms < rates])
+    rows["rate"] = rates[is_kept]
+    return rows
+
+
+def _apply_statements(rows: Rows) -> BoolArray:
+    """Return the row that stands for each transaction."""
+    is_kept, keys = np.ones(len(rows), bool), rows["key"].copy()
+    ordered = np.sort(keys)
+    repeated_keys = ordered[1:][ordered[1:] == ordered[:-1]]
+    if len(repeated_keys) == 0:
+        return is_kept
+    # A filter on a few bits is far faster than a search for every key.
+    is_candidate = np.zeros(2**16, bool)
+    is_candidate[repeated_keys.astype(np.uint16)] = True
+    indexes = np.flatnonzero(is_candidate[keys.astype(np.uint16)])
+    candidates = rows[["key", "time_s", "delay_s", "code", "is_restated"]][indexes].tolist()
+    standing: dict[int, tuple[int, int, float]] = {}
+    for index, (key, time_s, delay_s, code, is_restated) in zip(
+        indexes.tolist(), candidates, strict=True
+    ):
+        if key in standing:
+            old_index, old_code, old_time_s = standing[key]
+            if not key & 1 and (code == old_code or max(code, old_code) <= LabelCode.TRANSACTION):
+                continue  # Without ids, equal rows are different transactions.
+            if not _is_superseding(code, is_restated, old_code, time_s + delay_s - old_time_s):
+                is_kept[index] = False
+                continue
+            is_kept[old_index] = False
+        standing[key] = index, code, time_s + delay_s
+    return is_kept
+
+
+def _is_superseding(code: int, is_restated: bool, old_code: int, lead_s: float) -> bool:
+    """`lead_s` is the difference of the two rows' `reported_at`, if both have one."""
+    if code <= LabelCode.TRANSACTION:
+        is_reported = code == LabelCode.FRAUD and old_code == LabelCode.FRAUD_REPORT
+        return is_restated and not (is_reported and lead_s < 0)  # which would lose the delay
+    if old_code <= LabelCode.TRANSACTION:
+        return True
+    return lead_s >= 0 if code == LabelCode.RETRACTION else lead_s > 0

@@ -1,0 +1,92 @@
+"""Turns the sample into weighted, labelled rows."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from meshwell.arrays import BoolArray, Float32Array, Float64Array, IndexArray
+from meshwell.features import LabelCode
+from meshwell.local_model.sample import (
+    MAX_FLAT_ROW_COUNT,
+    Rows,
+    compute_control_rates,
+    compute_ranks,
+    compute_uniforms,
+    find_frauds,
+)
+
+MAX_REPORT_LEAD_S = 60.0
+MIN_OBSERVABLE_SHARE = 0.1
+# A row's weight halves within this share of all rows.
+WEIGHT_HALVING_SHARE = 0.7
+
+
+class TrainingSet(NamedTuple):
+    """Rows in order of time."""
+
+    columns: IndexArray  # by field and row
+    is_fraud: BoolArray
+    times: Float64Array
+    delays: Float32Array  # until a fraud was reported
+    ranks: Float64Array  # the number of newer transactions
+    counts: Float32Array  # the transactions that a row stands for
+    weights: Float32Array  # `counts`, reduced for age and for reports that are still to come
+
+
+def create_training_set(sample: Rows, row_count: int) -> TrainingSet | None:
+    """Return None while no row has a known outcome."""
+    codes, times, rates = sample["code"].copy(), sample["time_s"].copy(), sample["rate"].copy()
+    is_used = np.ones(len(sample), bool)
+    if len(retracted := np.flatnonzero(codes == LabelCode.RETRACTION.value)):
+        # These are sampled like frauds, but must count like transactions that nobody reported.
+        ranks = compute_ranks(1 / rates)
+        limits = compute_control_rates(ranks[retracted] * row_count / (ranks[0] + 1), row_count)
+        rates[retracted] = np.minimum(rates[retracted], limits)
+        is_used[retracted] = compute_uniforms(sample[retracted]) < rates[retracted]
+    if len(own := np.flatnonzero(codes <= LabelCode.TRANSACTION.value)) == 0:
+        return None
+    # A report from outside the period of the transactions has no controls.
+    margin_s = MAX_REPORT_LEAD_S + 8 * (times[own[-1]] - times[own[0]]) / len(own)
+    is_used &= (times[own[0]] - margin_s <= times) & (times <= times[own[-1]] + margin_s)
+    if not is_used.all():
+        sample, codes, times, rates = (item[is_used] for item in (sample, codes, times, rates))
+    is_fraud, counts, delays = find_frauds(codes), 1 / rates, sample["delay_s"].clip(0)
+    ranks, is_report = compute_ranks(counts), codes == LabelCode.FRAUD_REPORT.value
+    is_open = (codes == LabelCode.TRANSACTION.value) | (codes == LabelCode.RETRACTION.value)
+    maturities = np.ones(len(sample))
+    if is_report.any():
+        if not (codes == LabelCode.FRAUD.value).any():  # Then a label of 0 is only a default.
+            is_open = ~is_fraud
+        maturities[is_open] = _estimate_maturities(times, delays, counts, is_report)[is_open]
+    else:
+        maturities[is_open] = 0
+    halving_rank = min(WEIGHT_HALVING_SHARE * (ranks[0] + 1), 2 * MAX_FLAT_ROW_COUNT)
+    weights = counts * maturities / (1 + ranks / halving_rank)
+    if not weights.any():
+        return None
+    if is_fraud.any():  # A sampled fraud is the evidence of at most one fraud.
+        weights /= max(weights[is_fraud].mean(), weights[is_fraud][-1])
+    columns = np.ascontiguousarray(sample["indexes"].T)
+    return TrainingSet(columns, is_fraud, times, delays, ranks, counts, weights.astype(np.float32))
+
+
+def _estimate_maturities(
+    times: Float64Array, delays: Float32Array, counts: Float32Array, is_report: BoolArray
+) -> Float64Array:
+    """Return for each row the probability that a fraud at its time has been reported."""
+    delays = delays[is_report]
+    last_report_s, order = (times[is_report] + delays).max(), delays.argsort()
+    older_counts = np.cumsum(counts, dtype=np.float64)
+    # Only old transactions can show a long delay, so each such report stands for several.
+    ends = times.searchsorted(last_report_s - delays[order]).clip(max=len(times) - 1)
+    shares = (older_counts[ends] / older_counts[-1]).clip(MIN_OBSERVABLE_SHARE)
+    sums = np.append(0, np.cumsum(counts[is_report][order] / shares))
+    known_times = (last_report_s - delays[order])[::-1]
+    maturities = (sums[::-1] / sums[-1])[known_times.searchsorted(times)]
+    # Reports that come in one file have long delays, although those of new rows are complete.
+    # The rate of reports among newer rows, against that in the older half, is a lower bound.
+    report_counts, middle = counts * is_report, older_counts.searchsorted(older_counts[-1] / 2)
+    old_rate = (report_counts[: middle + 1].sum() + 1) / older_counts[middle]
+    confidences = 1 - 2 / np.sqrt(compute_ranks(is_report) + 4)
+    rates = confidences * compute_ranks(report_counts) / (older_counts[-1] - older_counts + 1)
+    return np.asarray(np.maximum(maturities, np.minimum(1, rates / old_rate)))
