@@ -15,6 +15,7 @@ from river import linear_model, optim
 
 from meshwell.features import (
     DEFAULT_FEATURE_SPEC,
+    EncodedBatch,
     FeatureSpec,
     Field,
     RowEncoder,
@@ -55,9 +56,13 @@ def create_stream(name, seed):
 def run_local_model(spec, batch):
     prior = np.float32([BIAS, *np.zeros(spec.parameter_count - 1)])
     model = LocalModel(prior, spec.field_sizes, BASE_RATE)
-    for row, label in zip(batch.indexes[:, None], batch.labels[:, None], strict=True):
-        yield model.compute_logits(prior, row)[0]
-        model.learn_rows(prior, row, label)
+    for start in range(0, batch.row_count, 100):
+        rows = batch.select_rows(slice(start, start + 100))
+        yield from model.compute_current_logits(prior, rows.indexes)
+        times = start + np.arange(rows.row_count, dtype=float)
+        model.learn_rows(EncodedBatch(rows.indexes, rows.labels, None, times))
+        if task := model.create_refit_task(prior):
+            task()()
 
 
 def run_river(setting, batch):

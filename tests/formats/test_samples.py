@@ -23,6 +23,7 @@ from tests.formats.generate import (
     CHECKPOINT_BATCHES,
     FEATURES,
     FILE_ROW_COUNT,
+    FRAUD_RATES,
     LOG_BATCHES,
     PROBE_ROWS,
     SAMPLE_DIRECTORY,
@@ -77,7 +78,11 @@ def test_learner_continues_from_the_data_directory(member, expected):
     wait_until(lambda: member.call_api("is_ready"))
     probabilities = member.call_api("score", PROBE_ROWS).probabilities
     if "local_probabilities" in expected:
-        assert probabilities == pytest.approx(expected["local_probabilities"], rel=0.05)
+        # Release 0.3.0 scored 0.029 for "chip": the 4 reports in the log tripled its score. Its
+        # checkpoint, whose exact migration is tested in tests/local_model, was at the true rate.
+        chip, online = probabilities
+        assert chip == pytest.approx(FRAUD_RATES["chip"], abs=0.0015)
+        assert online == pytest.approx(FRAUD_RATES["online"], rel=0.05)
         chip_score, online_score = member.call_api("score", PROBE_ROWS, "snapshot").probabilities
         assert online_score > 2 * chip_score  # The prior gives equal scores.
     else:  # The rates in the rows are 0.01 and 0.6, and the untrained model gives 0.003 for both.

@@ -257,14 +257,14 @@ def test_snapshot_encodings_agree(member):
     assert numbers["parameters"] == snapshot.parameters.tolist()
 
 
-def test_explanation_is_offered_for_the_snapshot_only(member):
+def test_explanation_is_offered_for_both_models(member):
     def score_rows(query):
         return send_request(member, "POST", f"/v1/score?{query}", member.tokens.score, body)
 
     body = encode_rows(2)
     contributions = score_rows("model=snapshot&explain=3").decode_json()["contributions"]
     assert [len(row) for row in contributions] == [3, 3]
-    check_error(score_rows("explain=3"), 400, "invalid_request")
+    assert [len(row) for row in score_rows("explain=2").decode_json()["contributions"]] == [2, 2]
 
 
 @pytest.mark.parametrize(

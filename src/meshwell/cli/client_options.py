@@ -14,11 +14,22 @@ from meshwell.config import load_member_config
 from meshwell.config.member import check_alliance_installed
 
 
-def pass_client(scope: str) -> Callable[[Command], Command]:
-    """Add --config, --api-url and --api-certificate, and pass the command a `client` instead."""
-    token_variable = f"MESHWELL_{scope.upper()}_TOKEN"
+def _get_token_variable(scope: str) -> str:
+    return f"MESHWELL_{scope.upper()}_TOKEN"
 
-    def create_client(config_path: Path, api_url: str | None, ca_path: Path | None) -> Client:
+
+def pass_client(
+    default_scope: str, select_scope: Callable[[dict[str, object]], str | None] = lambda _: None
+) -> Callable[[Command], Command]:
+    """Add --config, --api-url and --api-certificate, and pass the command a `client` instead.
+
+    `select_scope` may choose another scope from the command's options.
+    """
+
+    def create_client(
+        scope: str, config_path: Path, api_url: str | None, ca_path: Path | None
+    ) -> Client:
+        token_variable = _get_token_variable(scope)
         if api_url is None:
             config = load_member_config(config_path)
             check_alliance_installed(config)
@@ -34,7 +45,8 @@ def pass_client(scope: str) -> Callable[[Command], Command]:
             "--api-url",
             envvar="MESHWELL_API_URL",
             show_envvar=True,
-            help=f"A learner on another host, used in place of --config. Set {token_variable}.",
+            help="A learner on another host, used in place of --config. "
+            f"Set {_get_token_variable(default_scope)}.",
         )
         @click.option(
             "--api-certificate",
@@ -48,7 +60,8 @@ def pass_client(scope: str) -> Callable[[Command], Command]:
         def run_command(
             config_path: Path, api_url: str | None, ca_path: Path | None, **options: object
         ) -> None:
-            with create_client(config_path, api_url, ca_path) as client:
+            scope = select_scope(options) or default_scope
+            with create_client(scope, config_path, api_url, ca_path) as client:
                 command(client=client, **options)
 
         return run_command

@@ -56,6 +56,7 @@ class AsyncClient(Endpoints):
     remove_fence = _create_method(Endpoints._remove_fence)
     score = _create_method(Endpoints._score)
     get_snapshot = _create_method(Endpoints._get_snapshot)
+    get_local_model = _create_method(Endpoints._get_local_model)
     get_features = _create_method(Endpoints._get_features)
     get_status = _create_method(Endpoints._get_status)
     get_metrics = _create_method(Endpoints._get_metrics)

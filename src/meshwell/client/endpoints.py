@@ -138,6 +138,13 @@ class Endpoints:
         )
         return _decode_json(body, Snapshot)
 
+    def _get_local_model(self) -> Call[Snapshot]:
+        """Return the local model's parameters. They have no noise: protect them like the rows."""
+        body = yield from self._call_endpoint(
+            "GET", "/v1/local-model", "score", {"encoding": "base64"}
+        )
+        return _decode_json(body, Snapshot)
+
     def _get_features(self) -> Call[FeatureSpec]:
         """Return the alliance's feature specification. The token of any scope is accepted."""
         scope = next(iter(self._tokens), "monitor")

@@ -17,6 +17,7 @@ from meshwell.arrays import Float64Array, IndexArray
 from meshwell.client.messages import Row, Snapshot
 from meshwell.config import ConfigError
 from meshwell.config.files import (
+    SECRET_MODE,
     lock_file,
     read_file,
     read_file_stamp,
@@ -32,12 +33,13 @@ from meshwell.features import (
 )
 
 SNAPSHOT_FORMAT = "meshwell-snapshot/1"
+LOCAL_MODEL_FORMAT = "meshwell-private-local-model/1"
 
 _logger = logging.getLogger(__name__)
 
 
 class SnapshotFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Everything that scoring needs. It holds published values only."""
+    """Everything that scoring needs. In `SNAPSHOT_FORMAT` it holds published values only."""
 
     round: int
     features: FeatureSpec
@@ -54,8 +56,14 @@ class OlderSnapshotError(ConfigError):
     """A snapshot would replace one of a later round."""
 
 
-def save_snapshot(snapshot: Snapshot, spec: FeatureSpec, path: Path) -> None:
-    """Replace `path` atomically and durably, unless it holds a later round."""
+def save_snapshot(
+    snapshot: Snapshot, spec: FeatureSpec, path: Path, is_local: bool = False
+) -> None:
+    """Replace `path` atomically and durably, unless it holds a later round.
+
+    A local model is readable by its owner only, and never replaces a snapshot, whose path others
+    may copy from.
+    """
     if snapshot.feature_spec_hash != spec.compute_hash():
         raise ConfigError("the snapshot's feature specification differs from the given one")
     content = SnapshotFile(snapshot.round, spec, snapshot.parameters.tolist())
@@ -63,8 +71,15 @@ def save_snapshot(snapshot: Snapshot, spec: FeatureSpec, path: Path) -> None:
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):  # No model to keep.
             stack.enter_context(lock_file(path))
             header = msgspec.json.decode(read_file(path), type=_SnapshotHeader)
+            if is_local and header.format == SNAPSHOT_FORMAT:
+                raise ConfigError(
+                    f"{path} holds the shared snapshot; use another file for the local model"
+                )
             _check_round(path, snapshot.round, header.round)
-        write_json_file(path, content, SNAPSHOT_FORMAT)
+        if is_local:
+            write_json_file(path, content, LOCAL_MODEL_FORMAT, SECRET_MODE)
+        else:
+            write_json_file(path, content, SNAPSHOT_FORMAT)
 
 
 def _check_round(path: Path, new_round: int, current_round: int) -> None:
@@ -77,6 +92,7 @@ def _check_round(path: Path, new_round: int, current_round: int) -> None:
 
 class _SnapshotHeader(msgspec.Struct):
     round: int
+    format: str = ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -153,7 +169,7 @@ class Scorer:
             _logger.warning("keeping the snapshot of round %d: %s", self._model.round, error)
 
     def _load_model(self, encoder: RowEncoder | None) -> _Model:
-        content = read_json_file(self._path, SnapshotFile, SNAPSHOT_FORMAT)
+        content = read_json_file(self._path, SnapshotFile, SNAPSHOT_FORMAT, LOCAL_MODEL_FORMAT)
         if encoder is None or encoder.spec != content.features:
             encoder = RowEncoder(content.features)
         return _Model(content.round, np.array(content.parameters), encoder)

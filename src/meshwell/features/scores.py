@@ -29,15 +29,11 @@ class Contribution(msgspec.Struct, frozen=True, gc=False):
 
 def find_top_contributions(
     spec: FeatureSpec,
-    snapshot_parameters: Float32Array | Float64Array,
+    parameters: Float32Array | Float64Array,
     indexes: IndexArray,
     field_count: int,
 ) -> list[list[Contribution]]:
-    """Return each row's `field_count` largest terms in descending order, without the bias.
-
-    The terms are parameter values, so they must come from the public snapshot and never from the
-    local model.
-    """
+    """Return each row's `field_count` largest terms in descending order, without the bias."""
     if field_count < 1:
         raise InvalidInputError(f"the number of fields to explain is {field_count}, expected >= 1")
     field_count = min(field_count, len(spec.fields))
@@ -47,7 +43,7 @@ def find_top_contributions(
             f"{MAX_CONTRIBUTION_COUNT} contributions per call"
         )
     field_names = spec.field_names[1:]
-    terms = snapshot_parameters[indexes[:, 1:]]
+    terms = parameters[indexes[:, 1:]]
     top_fields = np.argsort(-terms, axis=1, kind="stable")[:, :field_count]
     top_terms = np.take_along_axis(terms, top_fields, axis=1)
     return [

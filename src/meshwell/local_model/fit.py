@@ -96,7 +96,10 @@ def fit_model(
     snapshot_logits = _sum_weights(rows, offsets)[:, CORRECTION].copy()
     parts = np.ascontiguousarray(logits.T) - snapshot_logits
     past_correction = regressions.weights[:, PAST_CORRECTION].copy()
-    inputs = [np.ones((1, len(labels) - start), np.float32), parts[PAST_CORRECTION:, start:]]
+    inputs: list[Float32Array] = [
+        np.ones((1, len(labels) - start), np.float32),
+        parts[PAST_CORRECTION:, start:],
+    ]
     if len(fields):
         corrected = snapshot + regressions.weights[:, CORRECTION]
         probabilities = _apply_sigmoid(parts[[PAST_CORRECTION, CORRECTION]] + snapshot_logits)
@@ -104,7 +107,10 @@ def fit_model(
             rows,
             fields,
             probabilities,
-            [_compute_fraud_shares(row_shares, item, sizes) for item in (snapshot + past_correction, corrected)],
+            [
+                _compute_fraud_shares(row_shares, item, sizes)
+                for item in (snapshot + past_correction, corrected)
+            ],
             row_shares,
             start,
             delay_s,

@@ -1,6 +1,7 @@
 """The stored state, and the migration of the filters that releases 0.2.0 and 0.3.0 stored."""
 
 import math
+from collections.abc import Sequence
 from typing import Any, Literal
 
 import msgspec
@@ -10,18 +11,24 @@ from meshwell.arrays import Float32Array
 from meshwell.features import EncodedBatch
 
 MIN_INHERITED_FRAUD_COUNT, MAX_INHERITED_FRAUD_COUNT = 300.0, 1_000.0
+INHERITED_SQUARED_CHANGE = 8.0
 VERSION_2_JUMP_FACTORS = (13.0, 4_000.0)
 
 
 class InheritedModel(msgspec.Struct, frozen=True):
-    """A migrated model. Its rows are unknown, so it fades as new frauds replace its own."""
+    """A migrated model. Its rows are unknown, so it fades with new frauds and new snapshots."""
 
-    snapshot_factor: float
     weights: bytes  # float32
+    snapshot: bytes  # at the migration
     fraud_count: float
 
-    def compute_share(self, new_fraud_count: int) -> float:
-        return max(0.0, 1 - new_fraud_count / (2 * self.fraud_count))
+    def compute_share(
+        self, new_fraud_count: int, snapshot: Float32Array, field_sizes: Sequence[int]
+    ) -> float:
+        squares = (snapshot - np.frombuffer(self.snapshot, "<f4")) ** 2
+        squared_change = float((squares / np.repeat(field_sizes, field_sizes)).sum())
+        share = max(0.0, 1 - new_fraud_count / (2 * self.fraud_count))
+        return share * math.exp(-squared_change / INHERITED_SQUARED_CHANGE)
 
 
 class State(msgspec.Struct, frozen=True):
@@ -55,7 +62,7 @@ def decode_state(
     if len(data) == 16 * (len(snapshot) + 1):  # Version 1 had no header.
         values = np.frombuffer(data, "<f4").reshape(-1, 4)[:, :2].copy()
         values[0, 1] += snapshot[0]
-        return _inherit_filters(values[:-1], values[-1], MAX_INHERITED_FRAUD_COUNT), None
+        return _inherit_filters(snapshot, values[:-1], values[-1], MAX_INHERITED_FRAUD_COUNT), None
     if msgspec.msgpack.decode(data, type=_Version).version != 2:
         return msgspec.msgpack.decode(data, type=State), None
     old = msgspec.msgpack.decode(data, type=_Version2)
@@ -67,7 +74,7 @@ def decode_state(
     shares = odds / (1 + probability * (factors - 1))
     jumps = np.log((1 + (shares * factors).sum(1)) / (1 + shares.sum(1)))
     means = arrays["means"].reshape(len(snapshot), 2) + jumps
-    state = _inherit_filters(means, arrays["blend_means"], old.fraud_count)
+    state = _inherit_filters(snapshot, means, arrays["blend_means"], old.fraud_count)
     if old.sample is None:
         return state, None
     dtype = np.dtype([("indexes", "<u2", (field_count,)), ("time", "<f8"), ("label", "u1")])
@@ -76,9 +83,9 @@ def decode_state(
     return state, EncodedBatch(reports["indexes"].copy(), reports["label"].copy(), None, times)
 
 
-def _inherit_filters(means: Any, blend: Any, fraud_count: float) -> State:
+def _inherit_filters(snapshot: Float32Array, means: Any, blend: Any, fraud_count: float) -> State:
     """`means` has a correction to the snapshot and a model trained alone, by parameter."""
-    weights = (means @ blend).astype("<f4").tobytes()
+    weights = ((1 - blend[1]) * snapshot + means @ blend).astype("<f4").tobytes()
     fraud_count = min(max(fraud_count, MIN_INHERITED_FRAUD_COUNT), MAX_INHERITED_FRAUD_COUNT)
-    inherited = InheritedModel(1 - float(blend[1]), weights, fraud_count)
+    inherited = InheritedModel(weights, snapshot.astype("<f4").tobytes(), fraud_count)
     return State(3, b"", b"", bytes(4 * len(means)), 0, inherited)

@@ -46,7 +46,7 @@ class LocalModel:
         self._sample: Rows = np.empty(0, create_row_dtype(len(field_sizes)))
         self._new_rows = bytearray()
         self._row_counts = np.zeros(len(snapshot), np.uint32)
-        self._row_shares = np.zeros(len(snapshot), np.float32)  # at the last refit
+        self._row_shares: Float32Array = np.zeros_like(snapshot)  # at the last refit
         self._merged_row_count = 0
         self._inherited: InheritedModel | None = None
         self._fit, self._fitted_snapshot = create_empty_fit(field_sizes), snapshot.copy()
@@ -106,12 +106,8 @@ class LocalModel:
 
     def advance_rounds(self, round_count: int, snapshot: Float32Array) -> None:
         """Call about once per cycle."""
-        if self._fit.regressions is None:
-            self._schedule.advance_rounds(round_count, 0.0)
-        else:
-            changes = snapshot - self._fitted_snapshot
-            squared_change = (changes * changes) @ self._row_shares
-            self._schedule.advance_rounds(round_count, float(squared_change))
+        changes = snapshot - self._fitted_snapshot
+        self._schedule.advance_rounds(round_count, float((changes * changes) @ self._row_shares))
 
     def create_refit_task(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]] | None:
         """Return a refit if one is due. Run it on any thread, and its result on this one."""
@@ -156,7 +152,8 @@ class LocalModel:
         row_count = self._count_rows()
         change = self._schedule.start_refit(row_count, zlib.crc32(self._new_rows[:8]) / 2**32)
         self._is_refitting, self._fitted_snapshot = True, snapshot.copy()
-        self._row_shares = self._row_counts.astype(np.float32) / max(1, row_count)
+        prior_counts = 1 / np.repeat(self._field_sizes, self._field_sizes)
+        self._row_shares = ((self._row_counts + prior_counts) / (row_count + 1)).astype(np.float32)
         return partial(self._run_refit, bytes(self._new_rows), row_count, change)
 
     def _run_refit(self, new_rows: bytes, row_count: int, change: float) -> Callable[[], None]:
@@ -167,12 +164,12 @@ class LocalModel:
         else:
             arguments = self._fitted_snapshot, self._field_sizes, self._base_rate, self._row_shares
             fit = fit_model(rows, *arguments, self._fit if change < 1 else None, change)
-        inherited = self._inherited
-        if inherited and (share := inherited.compute_share(find_frauds(sample["code"]).sum())):
-            fit.snapshot_factor += float(share) * (inherited.snapshot_factor - fit.snapshot_factor)
+        if inherited := self._inherited:
+            fraud_count = int(find_frauds(sample["code"]).sum())
+            share = inherited.compute_share(fraud_count, self._fitted_snapshot, self._field_sizes)
+            fit.snapshot_factor *= 1 - share
             fit.weights += share * (np.frombuffer(inherited.weights, "<f4") - fit.weights)
-        else:
-            inherited = None
+            inherited = inherited if share else None
 
         def apply_refit() -> None:
             self._set_sample(sample, len(new_rows), row_count)

@@ -42,8 +42,7 @@ def compute_ratios(
     gains = np.exp2(exponents.clip(-MAX_EXPONENT))  # Rising gains replace a decay of all sums.
 
     def get_gains(query_times: Float64Array) -> Float32Array:
-        indexes = times.searchsorted(query_times - delay_s) if delay_s else None
-        return gains[len(times) - len(query_times) :] if indexes is None else gains.take(indexes, 0)
+        return np.asarray(gains.take(times.searchsorted(query_times - delay_s), 0))
 
     frauds = np.flatnonzero(rows.is_fraud)
     report_times = times[frauds] + rows.delays[frauds]

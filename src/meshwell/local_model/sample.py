@@ -58,12 +58,12 @@ def _compute_rates(
 
 def compute_ranks(row_counts: NDArray[Any]) -> Float64Array:
     """Return how many rows follow each sampled row, which stands for `row_counts` rows."""
-    return np.cumsum(row_counts[::-1], dtype=np.float64)[::-1] - row_counts
+    return np.asarray(np.cumsum(row_counts[::-1], dtype=np.float64)[::-1] - row_counts)
 
 
 def merge_rows(sample: Rows, new_rows: bytes, row_count: int) -> Rows:
     """Return the sample with `new_rows`, which are in order of arrival, in order of time."""
-    rows = np.frombuffer(sample.tobytes() + new_rows, sample.dtype).copy()
+    rows: Rows = np.frombuffer(b"".join((sample.view(np.uint8).data, new_rows)), sample.dtype)
     kept = np.flatnonzero(_apply_statements(rows))
     times = rows["time_s"][kept]
     kept = kept[order := times.argsort(kind="stable")]
@@ -76,9 +76,9 @@ def merge_rows(sample: Rows, new_rows: bytes, row_count: int) -> Rows:
     fraud_ranks = compute_ranks(1 / rates[is_statement]) + 1
     limits[is_statement] = _compute_rates(fraud_ranks, fraud_ranks[:1].sum(), FRAUD_COUNT, 0)
     rates = np.minimum(rates, limits, dtype=np.float32)
-    rows = rows.take(kept[is_kept := uniforms < rates])
-    rows["rate"] = rates[is_kept]
-    return rows
+    merged: Rows = rows.take(kept[is_kept := uniforms < rates])
+    merged["rate"] = rates[is_kept]
+    return merged
 
 
 def _apply_statements(rows: Rows) -> BoolArray:

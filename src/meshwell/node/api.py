@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 
 from meshwell.arrays import Float64Array
-from meshwell.core import BatchRequest, BatchResult, Learner, Outcome
+from meshwell.core import BatchRequest, BatchResult, Learner, Outcome, Snapshot
 from meshwell.features import (
     EncodedBatch,
     FeatureSpec,
@@ -113,6 +113,7 @@ class MemberApi:
             create_route(b"DELETE", "/v1/producers/*/fence", "ingest", self._remove_fence),
             create_route(b"DELETE", "/v1/fence", "ingest", self._remove_fence),
             create_route(b"GET", "/v1/snapshot", "monitor", self._get_snapshot, "encoding"),
+            create_route(b"GET", "/v1/local-model", "score", self._get_local_model, "encoding"),
             create_route(b"GET", "/v1/features", ANY_SCOPE, self._get_features),
             create_route(b"GET", "/v1/status", "monitor", self._get_status),
             create_route(b"GET", "/metrics", "monitor", self._get_metrics),
@@ -172,8 +173,6 @@ class MemberApi:
     def _score_rows(self, request: Request, respond: Responder) -> Job:
         use_snapshot = parse_choice(request, "model", ("local", "snapshot")) == "snapshot"
         explain = request.query.get("explain")
-        if explain is not None and not use_snapshot:
-            raise HttpError(400, "invalid_request", "explain requires model=snapshot")
         batch = yield from self._encode_rows(request, kind=None)
         learner = self._learner
         round_number = learner.published_round if use_snapshot else learner.scoring_round
@@ -181,16 +180,23 @@ class MemberApi:
         probabilities = self._learner.score_rows(batch.indexes, use_snapshot)
         if explain is not None:
             count = parse_integer("explain", explain)
-            snapshot = _require_ready(self._learner.get_snapshot())
+            model = learner.get_snapshot() if use_snapshot else learner.get_local_model()
             result["contributions"] = find_top_contributions(
-                self._features, snapshot.parameters, batch.indexes, count
+                self._features, _require_ready(model).parameters, batch.indexes, count
             )
         result["probabilities"] = yield from _encode_numbers(probabilities)
         respond(create_json_response(result))
 
     def _get_snapshot(self, request: Request, respond: Responder) -> Job:
+        return self._send_model(request, respond, self._learner.get_snapshot())
+
+    def _get_local_model(self, request: Request, respond: Responder) -> Job:
+        """It has no noise, so it needs the score token, whose queries reveal it anyway."""
+        return self._send_model(request, respond, self._learner.get_local_model())
+
+    def _send_model(self, request: Request, respond: Responder, model: Snapshot | None) -> Job:
         encoding = parse_choice(request, "encoding", ("numbers", "base64"))
-        snapshot = _require_ready(self._learner.get_snapshot())
+        snapshot = _require_ready(model)
         parameters: object
         if encoding == "base64":  # msgspec encodes bytes as base64.
             parameters = snapshot.parameters.astype("<f4", copy=False).tobytes()

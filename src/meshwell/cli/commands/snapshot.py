@@ -14,35 +14,48 @@ from meshwell.client.scorer import OlderSnapshotError, save_snapshot
 
 @click.group()
 def command() -> None:
-    """Export the shared model for scoring in another process."""
+    """Export a model for scoring in another process."""
 
 
 @command.command("export")
-@click.argument("output_path", metavar="[FILE]", type=FILE_PATH, default="snapshot.json")
-@pass_client("monitor")
+@click.argument("output_path", metavar="[FILE]", type=FILE_PATH, required=False)
+@pass_client("monitor", lambda options: "score" if options["model"] == "local" else None)
+@click.option(
+    "--model",
+    type=click.Choice(["snapshot", "local"]),
+    default="snapshot",
+    show_default=True,
+    help="The local model has no noise: protect its file like your rows. With --api-url it needs "
+    "MESHWELL_SCORE_TOKEN.",
+)
 @click.option(
     "--interval",
     "interval_s",
     type=FiniteRange(0.1, 86_400),
     help="Keep running and export every so many seconds, also across restarts of the learner.",
 )
-def export_snapshot(output_path: Path, client: Client, interval_s: float | None) -> None:
-    """Write the learner's snapshot and feature specification to FILE (default: snapshot.json).
+def export_snapshot(
+    output_path: Path | None, client: Client, model: str, interval_s: float | None
+) -> None:
+    """Write a model and the feature specification to FILE.
 
-    FILE is replaced atomically, and never by an older round. A `meshwell.client.Scorer` that reads
-    it reloads it.
+    FILE is snapshot.json or private-local-model.json by default. It is replaced atomically, and
+    never by an older round. A `meshwell.client.Scorer` that reads it reloads it.
     """
+    is_local = model == "local"
+    name = "private local model" if is_local else "snapshot"
+    output_path = output_path or Path(name.replace(" ", "-") + ".json")
     while True:
         try:
-            snapshot = client.get_snapshot()
-            save_snapshot(snapshot, client.get_features(), output_path)
+            snapshot = client.get_local_model() if is_local else client.get_snapshot()
+            save_snapshot(snapshot, client.get_features(), output_path, is_local)
         except (ApiError, TransportError, OlderSnapshotError) as error:
             is_permanent = isinstance(error, ApiError) and error.status not in RETRYABLE_STATUSES
             if interval_s is None or is_permanent:
                 raise
             click.echo(f"Keeping {output_path}: {error}", err=True)
         else:
-            click.echo(f"Wrote the snapshot of round {snapshot.round} to {output_path}.")
+            click.echo(f"Wrote the {name} of round {snapshot.round} to {output_path}.")
         if interval_s is None:
             return
         time.sleep(interval_s)

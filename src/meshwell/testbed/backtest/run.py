@@ -81,13 +81,14 @@ def run_backtest(
         for member, snapshot in enumerate(snapshots):
             own_rows = rows[split.members[rows] == member]
             indexes = batch.indexes[own_rows]
-            logits[:, own_rows - test_start] = (
-                compute_logits(prior, indexes),
-                alone[member].compute_logits(prior, indexes),
-                compute_logits(snapshot, indexes),
-                joined[member].compute_logits(snapshot, indexes),
-                pooled.compute_logits(prior, indexes),
-            )
+            if len(indexes):  # Scoring refits a model.
+                logits[:, own_rows - test_start] = (
+                    compute_logits(prior, indexes),
+                    alone[member].compute_logits(prior, indexes),
+                    compute_logits(snapshot, indexes),
+                    joined[member].compute_logits(snapshot, indexes),
+                    pooled.compute_logits(prior, indexes),
+                )
             new = arrivals.get_rows(step, member)
             joined[member].learn_rows(new)
             alone[member].learn_rows(new)
