@@ -22,6 +22,8 @@ The snapshot's log loss, one run per cell, with the local model of 0.3.0. 1x is 
 | --- | --- | --- | --- | --- | --- | --- |
 | 200 merchants, 2 days, prompt labels, 10 members, epsilon 8; 1x = 6,001 | 3 | 0.0833 | 0.0828 | 0.0845 | 0.0849 | 0.0848 |
 | | 4 | | | 0.0844 | 0.0845 | |
+| The same at epsilon 30 | 3 | | | 0.0794 | 0.0811 | |
+| | 4 | | | 0.0802 | 0.0812 | |
 | 200 merchants, 21 days, 2-day delay, 6 members; 1x = 9,001 | 3 | 0.0825 | 0.0815 | 0.0825 | 0.0828 | 0.0829 |
 | | 4 | | 0.0813 | 0.0824 | 0.0827 | |
 | | 5 | | | 0.0826 | 0.0826 | |
@@ -29,9 +31,13 @@ The snapshot's log loss, one run per cell, with the local model of 0.3.0. 1x is 
 | | 4 | | | 0.0504 | 0.0502 | |
 | | 5 | | | 0.0431 | | |
 
-From 1x on, every verdict is "no gain". The first file said "Joining helps" at 200 and 1,000 rounds: too few
-rounds flatter a stationary file. On the merchant files, 2x is up to 0.4% worse than 1x and never better, so
-a small dependence remains. We did not find its cause.
+From 1x on, each file has one verdict: "Joining helps" at epsilon 30, and otherwise "no gain". The first file
+said "Joining helps" at 200 and 1,000 rounds: too few rounds flatter a stationary file.
+
+A dependence remains. On the merchant files 2x is never better than 1x: up to 0.4% worse at epsilon 4 and 8,
+and 1.3% and 2.1% at epsilon 30. So a close verdict leans toward joining. The untested explanation is the first
+horizon: these files span two or three, and a real alliance's time scale starts at ten minutes, where 1x starts
+at a whole horizon.
 
 ## A wrong guess
 
