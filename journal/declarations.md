@@ -45,6 +45,9 @@ Lockstep costs, for an attacker that declares 100 times the median:
 | Their unit's minimum amplitude at 0.25 instead of 0.5 | | 0.04, 0.03 |
 | At 0.15 | 0 | 0.02, 0.04 |
 
+The minimum is 0.25. At 0.15, a backlog of 10,000 rows at a declared 20 per second left a share of -0.27,
+against 0.28 at 0.2 and 0.34 at 0.3: honest variances were scaled down below their floor.
+
 A rare parameter has almost no weight in an energy, and its unit was many times its honest variance. A false
 variance there hid new campaigns. The weight is now 0.25 over the *square* of the largest share, which is 16 on
 the standard workload and still low on `uneven`.

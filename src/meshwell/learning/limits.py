@@ -42,7 +42,7 @@ MIN_PEAK_SHARE = 0.2  # Below MIN_SCALE, that limit falls with the amplitude, to
 MAX_COLLUDER_SHARE, MAX_COLLUDER_FACTOR = 0.01, 2.0
 MIN_SCALE, MAX_SCALE = 0.5, 30.0
 # For curvatures and variances. A false variance of MIN_SCALE**2 would hide rare merchants' fraud.
-MIN_INFORMATION_SCALE = 0.15
+MIN_INFORMATION_SCALE = 0.25
 # No sum is trusted to have less than this part of its expected variance.
 MIN_VARIANCE_SHARE = 0.03
 # A false curvature with a low variance raises the expected amplitude, and so its own next limit.
