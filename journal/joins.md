@@ -15,7 +15,6 @@ listed with the seeds that it repaired. Changes that were made together were not
 | The first agreed time discarded the windows after the join had aligned their ages | Align again | 7, 519, 545, with the next |
 | With late labels, a joiner lacks the intercept's errors during the open windows (0.38 against a step of 0.02) | Assume an error of a half there, and measure no exposure | 405 |
 | A wiped learner published with a round that no member had confirmed | Wait for a neighbor or an exhausted member | 406 |
-| Two unequal sources were merged with the empty state, and the median was the worse | Use only the best informed group | 424, in part |
 
 ## The bounded step
 
@@ -32,6 +31,8 @@ An idle alliance gains nothing, so its states had equal information and no order
 
 ## Wrong guesses
 
+- Adopting the better informed of two unequal sources repaired most of seed 424, but gives one liar
+  the victory over an honest source. A lead now excludes other votes only if two votes have it.
 - Not measuring exposures in the windows that were open at a join repaired only seed 405. The ages
   that the join had set were being reset a cycle later.
 - Requiring an agreed time after a wipe kept a learner beside exhausted members from ever scoring.

@@ -155,12 +155,15 @@ def test_joiner_offers_its_stored_state_before_the_others_time_out():
     assert exchange.encode_vote()
 
 
-def test_learner_that_missed_much_adopts_the_better_of_two_unequal_sources():
+@pytest.mark.parametrize(
+    ("answers", "expected"), [([(-1, 2)] * 3 + [(-2, 4)] * 2, -2), ([(-1, 2), (-9, 1e9)], -1)]
+)
+def test_two_better_informed_sources_prevail_but_one_does_not(answers, expected):
     member = Member()
     for _ in range(300):
         member.run_cycle([], MEMBER_COUNT - 5, gain=0)
-    rejoin_member(member, [(-1, 2), (-2, 4)])
-    assert member.weight == -2
+    rejoin_member(member, answers)
+    assert member.weight == pytest.approx(expected, abs=DISAGREEMENT_LOGITS + 1e-3)
 
 
 def test_learner_that_is_behind_neither_votes_nor_answers():

@@ -170,10 +170,9 @@ class StateExchange:
             min_count = min(min_count, self._get_min_minority_count())
         if len(leading) < min_count:
             return []
-        # Leads can differ. A single vote sets the level only if no majority can.
-        rank = max(2, min_count) if 2 * len(leading) > neighbor_count else min_count
+        # Leads can differ. The highest may be a lie, so it never excludes the others by itself.
         leading.sort(key=lambda vote: -vote.information[0])
-        level = leading[:rank][-1].information
+        level = leading[: max(2, min_count)][-1].information
         return [vote for vote in leading if not is_ahead(level, vote.information)]
 
     def _undo_unconfirmed_adoption(self, refused: Sequence[Vote], neighbor_count: int) -> None:
