@@ -11,9 +11,9 @@ from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings, SharedModel
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.calibration import Calibration
 from meshwell.learning.payload import CODE_VALUES
+from meshwell.learning.planning import MAX_CLOSING_COUNT
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.state import StatePart
-from meshwell.learning.windows import MAX_CLOSING_COUNT
 from meshwell.privacy import WindowMechanism
 
 FIELD_SIZE = 4_000
@@ -23,8 +23,8 @@ BASE_RATE, ROWS_PER_CYCLE = 0.003, 100_000
 
 def end_cycle(rule, cycle, open_sums, rng):
     """Apply the due windows of predicted and observed frauds, and return their indexes."""
-    rule.planner.end_cycle()
-    windows = rule.planner.close_windows(cycle)
+    rule.windows.end_cycle()
+    windows = rule.windows.close_windows(cycle)
     predicted, observed = open_sums[:, windows.indexes]
     open_sums[:, windows.indexes[windows.is_due]] = 0
     scores = predicted - observed + rng.normal(size=len(predicted))
@@ -32,7 +32,7 @@ def end_cycle(rule, cycle, open_sums, rng):
     sums[2] = np.maximum(sums[2], 1)
     if not rule.end_cycle(windows, AllianceSums(*sums, 1.0)):
         open_sums.fill(0)
-        rule.planner.reset_windows(slice(None))
+        rule.windows.reset_windows(slice(None))
     rule.plan_cycle(cycle)
     return windows.indexes[windows.is_due]
 
@@ -186,9 +186,9 @@ def test_own_deviation_that_a_merge_removed_leaves_the_next_steps_unchanged(devi
         for cycle in range(51, 55):
             rule.state.weights += own_deviation
             rule.plan_cycle(cycle)
-            windows = rule.planner.close_windows(cycle)
+            windows = rule.windows.close_windows(cycle)
             rule.state.weights -= own_deviation
-            rule.planner.end_cycle()
+            rule.windows.end_cycle()
             sums = np.outer(np.float32([0, 400, 400]), np.ones(len(windows.indexes), np.float32))
             sums[1, -1] = 0
             rule.end_cycle(windows, AllianceSums(*sums, 1.0))
@@ -210,7 +210,7 @@ def test_windows_per_cycle_are_limited_at_any_volume():
     rule = InformationFilter(ScheduleSettings(), (1, 65_535))
     rule.set_declared_amplitude(1e12)
     rule.plan_cycle(10**6)
-    counts = [len(rule.planner.close_windows(10**6 + cycle).indexes) for cycle in range(50)]
+    counts = [len(rule.windows.close_windows(10**6 + cycle).indexes) for cycle in range(50)]
     assert MAX_CLOSING_COUNT / 2 < max(counts) < 2 * MAX_CLOSING_COUNT
 
 
@@ -223,8 +223,8 @@ def test_any_state_and_sums_that_a_frame_can_hold_give_finite_results(seed, max_
     rule.state.merge_parts([StatePart(np.arange(66), codes)], 1, has_vote=False)
     for cycle in range(1, 20):
         rule.plan_cycle(cycle)
-        rule.planner.end_cycle()
-        windows = rule.planner.close_windows(cycle)
+        rule.windows.end_cycle()
+        windows = rule.windows.close_windows(cycle)
         scores, curvatures, variances = rng.choice(CODE_VALUES, (3, len(windows.indexes)))
         sums = AllianceSums(scores, curvatures, np.maximum(variances, 1e-6), inflation)
         rule.end_cycle(windows, sums)

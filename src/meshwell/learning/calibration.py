@@ -9,8 +9,8 @@ import math
 
 import numpy as np
 
+from meshwell.learning.planning import WindowPlanner
 from meshwell.learning.state import SharedState
-from meshwell.learning.windows import WindowPlanner
 
 CERTAIN_VARIANCE = 0.005  # of an intercept that is published as it is
 MAX_LOGIT = 30.0

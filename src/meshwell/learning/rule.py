@@ -9,10 +9,11 @@ from meshwell.arrays import Float32Array
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.calibration import Calibration
 from meshwell.learning.fields import INTERCEPTS, Fields
+from meshwell.learning.planning import WindowPlanner
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.state import SharedState
 from meshwell.learning.update import StateUpdater
-from meshwell.learning.windows import CycleWindows, WindowPlanner
+from meshwell.learning.windows import CycleWindows, OpenWindows
 
 
 class InformationFilter:
@@ -23,6 +24,7 @@ class InformationFilter:
         state.log_variances[:] = fields.expand_values(np.log(fields.prior_variances))
         state.log_exposures[:] = fields.expand_values(np.log(fields.initial_exposures))
         self.planner, self.updater = WindowPlanner(state, fields), StateUpdater(state, fields)
+        self.windows = OpenWindows(state, fields, self.planner)
         self._calibration = Calibration(state, self.planner, settings.label_delay_cycles)
         self.plan_cycle(0)
 

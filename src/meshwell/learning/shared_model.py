@@ -134,20 +134,20 @@ class SharedModel:
         """Record that the source has discarded the rows in these windows."""
         self._reset_plan(indexes)
         if self._round is not None and self._cycles_since_join <= 1:  # The others kept theirs.
-            self.rule.planner.align_windows(self._round // CYCLE_ROUND_COUNT)
+            self.rule.windows.align_windows(self._round // CYCLE_ROUND_COUNT)
 
     def _reset_plan(self, indexes: IntArray | slice) -> None:
-        self.rule.planner.reset_windows(indexes)
+        self.rule.windows.reset_windows(indexes)
         self.rule.updater.common_errors.reset_windows(indexes)
 
     def count_remaining_rounds(self) -> IntArray:
         """Return the rounds for which each open window is planned to stay open."""
         cycle, step = divmod(self._round or 0, CYCLE_ROUND_COUNT)
-        return self.rule.planner.count_remaining_cycles(cycle) * CYCLE_ROUND_COUNT - step
+        return self.rule.windows.count_remaining_cycles(cycle) * CYCLE_ROUND_COUNT - step
 
     def encode_windows(self, indexes: IntArray) -> bytes:
         """Return what the rule knows about the open windows at `indexes`. It depends on no row."""
-        parts = self.rule.planner, self.rule.updater.common_errors
+        parts = self.rule.windows, self.rule.updater.common_errors
         return b"".join(part.get_window_sums(indexes).astype("<f4").tobytes() for part in parts)
 
     def load_windows(self, indexes: IntArray, data: bytes) -> None:
@@ -155,7 +155,7 @@ class SharedModel:
             sums = np.frombuffer(data, "<f4").reshape(7, len(indexes))
         except ValueError as error:
             raise RecordError(f"the stored window plan is malformed: {error}") from error
-        self.rule.planner.set_window_sums(indexes, sums[:4])
+        self.rule.windows.set_window_sums(indexes, sums[:4])
         self.rule.updater.common_errors.set_window_sums(indexes, sums[4:])
 
     def receive_payload(self, slot: int, data: bytes, schedule_round: int) -> None:
@@ -224,7 +224,7 @@ class SharedModel:
             self._inboxes = {cycle: self._inboxes.get(cycle) or CycleInbox()}
         if self.is_joining:
             if cycle != previous_cycle:
-                self.rule.planner.end_cycle()  # Its rows still enter the open windows.
+                self.rule.windows.end_cycle()  # Its rows still enter the open windows.
             return b""
         if previous_step < MERGE_STEP <= end_step:
             self._exchange.merge_parts(inbox.state_parts, neighbor_slots, self._windows is not None)
@@ -243,13 +243,13 @@ class SharedModel:
         return self._start_cycle(cycle, updated_indexes, is_releasing)
 
     def _complete_join(self, cycle: int, has_missed_cycles: bool) -> None:
-        outdated_indexes = self.rule.planner.list_outdated_windows()
+        outdated_indexes = self.rule.windows.list_outdated_windows()
         self._source.discard_rows(outdated_indexes)
         self._reset_plan(outdated_indexes)
         self.rule.updater.exposures.reset_maturity()
         self.rule.plan_cycle(cycle)
         if has_missed_cycles:
-            self.rule.planner.align_windows(cycle)
+            self.rule.windows.align_windows(cycle)
             self._cycles_since_join = 0
         self._windows = None
         self._update_snapshot()
@@ -264,7 +264,7 @@ class SharedModel:
     def _end_cycle(self, next_cycle: int, is_majority_absent: bool) -> IntArray:
         """Return the parameters that the cycle updated."""
         windows, self._windows = self._windows, None
-        self.rule.planner.end_cycle()
+        self.rule.windows.end_cycle()
         self._cycles_since_join += 1
         if windows is not None and not (is_majority_absent or self._exchange.is_ahead_of_majority):
             self._apply_sums(windows)
@@ -288,7 +288,7 @@ class SharedModel:
     def _start_cycle(self, cycle: int, updated_indexes: IntArray, is_releasing: bool) -> bytes:
         """A learner that does not release adds nothing, and only listens to the averaging."""
         state = self.rule.state
-        self._windows = windows = self.rule.planner.close_windows(cycle, self._source)
+        self._windows = windows = self.rule.windows.close_windows(cycle, self._source)
         sums = np.zeros((CHANNEL_COUNT, len(windows.indexes)), np.float32)
         if is_releasing:
             sums[:, windows.is_due] = self._release_sums(windows.select_windows(windows.is_due))
