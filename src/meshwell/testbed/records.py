@@ -250,6 +250,11 @@ class FaultEnded(Entry, frozen=True):
 
 class CpuSampled(Entry, frozen=True):
     cpu_s: float
+    device_bytes: int = 0  # written to the host's device, per member of the host
+
+
+class StepsSampled(Entry, frozen=True):
+    cpu_s: tuple[float, ...]  # the mean of each step of the cycle
 
 
 class MemorySampled(Entry, frozen=True):

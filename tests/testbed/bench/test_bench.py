@@ -20,7 +20,7 @@ MEASURED_KEYS = """gain_share_p1 gain_share_median gain_share_alone disagreement
     cpu_ms_per_round rounds_on_time ack_p99_ms sent_bytes_per_round pss_mb average_precision
     recall_at_alert_rate score_p99_ms scoring_cpu_ms_per_round start_s gain_share_min
     worst_10s_ack_p99_ms calibration local_per_snapshot_loss local_per_alone_loss local_excess_p99
-    local_calibration_p1"""
+    local_calibration_p1 step_0_cpu_ms peak_step_cpu_ratio"""
 
 
 @pytest.fixture(autouse=True)

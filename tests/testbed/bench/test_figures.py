@@ -51,6 +51,21 @@ def test_latency_counts_from_the_due_time_and_skipped_rounds_count_as_late():
     assert figures["start_s"] == create_approximation(2)
 
 
+def test_written_bytes_and_the_cpu_of_each_step_are_means_over_the_members():
+    figures = compute_run_figures(
+        *(
+            [
+                records.CpuSampled(0.0, 0.0, 500),
+                records.CpuSampled(2.0, 0.0, 500 + 10_000 * factor),
+                records.StepsSampled(2.0, (0.001 * factor, 0.001, 0.0)),
+            ]
+            for factor in (1, 3)
+        )
+    )
+    assert figures["written_bytes_per_round"] == create_approximation(2_000)
+    assert figures["step_0_cpu_ms"] == figures["peak_step_cpu_ratio"] == create_approximation(2)
+
+
 def test_each_restart_counts_until_its_first_acknowledgement():
     entries = create_batch_entries(0, 9.0)
     for start_s, latency_s in [(10, 0.3), (20, 0.5), (30, 4.0)]:

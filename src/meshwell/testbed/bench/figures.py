@@ -33,6 +33,7 @@ class MemberCosts(msgspec.Struct, frozen=True):
     ack_latencies: bytes
     send_lags: bytes  # sorted, which compresses better
     score_latencies: bytes  # sorted
+    step_cpu_s: list[tuple[float, ...]] = []  # as in `StepsSampled`
 
     @property
     def is_disturbed(self) -> bool:
@@ -77,7 +78,10 @@ def summarize_costs(entries: Sequence[records.Entry]) -> MemberCosts:
         start_s,
         restart_times_s,
         np.diff(due_times_ms).tolist(),
-        *map(_encode_durations, (latencies_s, sorted(lags_s), sorted(score_latencies_s))),
+        _encode_durations(latencies_s),
+        _encode_durations(sorted(lags_s)),
+        _encode_durations(sorted(score_latencies_s)),
+        [entry.cpu_s for entry in entries if isinstance(entry, records.StepsSampled)],
     )
 
 
@@ -89,6 +93,7 @@ def _sum_counters(entries: Sequence[records.Entry]) -> Counter[str]:
         match entry:
             case records.CpuSampled():
                 values = {"cpu_us": int(1e6 * entry.cpu_s), "time_us": int(1e6 * entry.time_s)}
+                values["written"] = entry.device_bytes
             case records.StatusReceived():
                 values = msgspec.structs.asdict(entry.status.transport)
             case records.ProcessStarted():
@@ -111,8 +116,10 @@ def compute_figures(run: Run, members: Sequence[MemberCosts]) -> Figures:
     totals = _sum_totals(undisturbed)
     round_count = totals["round_count"] + totals["skipped_round_count"]  # Skipped is late.
     return {
-        "cpu_ms_per_round": _compute_cpu_ms_per_round(run, training),
-        "scoring_cpu_ms_per_round": _compute_cpu_ms_per_round(run, scoring),
+        "cpu_ms_per_round": _compute_per_round(run, training, "cpu_us", 1e-3),
+        "scoring_cpu_ms_per_round": _compute_per_round(run, scoring, "cpu_us", 1e-3),
+        **_compute_step_figures(training),
+        "written_bytes_per_round": _compute_per_round(run, undisturbed, "written") or None,
         "rounds_on_time": _compute_ratio(totals["on_time_round_count"], round_count),
         "sent_bytes_per_round": _compute_ratio(totals["sent_bytes"], round_count),
         "ack_p50_ms": _compute_latency_ms(latencies_s, 0.5),
@@ -146,9 +153,21 @@ def _compute_ratio(numerator: float, denominator: float) -> float | None:
     return numerator / denominator if denominator else None
 
 
-def _compute_cpu_ms_per_round(run: Run, members: Sequence[MemberCosts]) -> float | None:
-    totals, interval_ms = _sum_totals(members), 1_000 * run.settings.schedule.round_interval_s
-    return _compute_ratio(interval_ms * totals["cpu_us"], totals["time_us"])
+def _compute_per_round(
+    run: Run, members: Sequence[MemberCosts], key: str, scale: float = 1.0
+) -> float | None:
+    totals, interval_us = _sum_totals(members), 1e6 * run.settings.schedule.round_interval_s
+    return _compute_ratio(scale * interval_us * totals[key], totals["time_us"])
+
+
+def _compute_step_figures(members: Sequence[MemberCosts]) -> Figures:
+    if not (samples := [sample for member in members for sample in member.step_cpu_s]):
+        return {"peak_step_cpu_ratio": None}
+    steps_ms = (1_000 * np.mean(samples, axis=0)).tolist()
+    return {
+        **{f"step_{step}_cpu_ms": cpu_ms for step, cpu_ms in enumerate(steps_ms)},
+        "peak_step_cpu_ratio": _compute_ratio(max(steps_ms), statistics.mean(steps_ms)),
+    }
 
 
 def _compute_latency_ms(latencies_s: Float64Array, quantile: float = 0.99) -> float | None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -21,6 +22,7 @@ from meshwell.testbed.bench.monitor import (
     record_final_states,
     run_monitor_tasks,
 )
+from meshwell.testbed.bench.sampling import read_device_bytes, read_pss, sample_cpu, sample_steps
 from meshwell.testbed.bench.settings import (
     RECORD_DIRECTORY_NAME,
     BenchSettings,
@@ -144,16 +146,23 @@ class _HostRun:
             workers = [resources.enter_context(group) for group in self._start_workers()]
             self._start_learners()
             injector = FaultInjector(self._cluster, self._run, self._writers)
-            faults = resources.enter_context(ThreadPoolExecutor(1)).submit(injector.inject_faults)
+            executor, stop = resources.enter_context(ThreadPoolExecutor(2)), threading.Event()
+            faults, slots = executor.submit(injector.inject_faults), list(self._writers)
+            steps = executor.submit(sample_steps, self._run, slots, self._cluster.get_pid, stop)
+            resources.callback(stop.set)
+            data_directory = self._members[0].data_directory.parent  # which no fault removes
             resources.callback(injector.cancel_faults)
             for index in range(CPU_SAMPLE_COUNT):
                 round_number = index * settings.round_count // (CPU_SAMPLE_COUNT - 1)
                 self._wait_until(self._run.get_round_time(round_number), faults)
-                self._record_samples(_sample_cpu)
+                device_bytes = read_device_bytes(data_directory) // len(slots)
+                self._record_samples(functools.partial(sample_cpu, device_bytes=device_bytes))
                 if index == MEMORY_SAMPLE_INDEX:
                     self._record_memory()
                 self._report(f"round {round_number} of {settings.round_count}")
             faults.result()
+            for slot, entry in steps.result().items():
+                self._writers[slot].add_entry(entry)
             for group in workers:
                 while not group.wait_for_replies(LIVENESS_INTERVAL_S):
                     self._cluster.check_running()
@@ -217,17 +226,9 @@ class _HostRun:
     def _record_memory(self) -> None:
         """Each learner's PSS includes an equal share of the preloaded parent's."""
         parent = psutil.Process(self._cluster.fork_server_pid)
-        parent_bytes = _read_pss(parent) // len(self._members)
+        parent_bytes = read_pss(parent) // len(self._members)
         self._record_samples(
             lambda process: records.MemorySampled(
-                time.time(), _read_pss(process) + parent_bytes, process.num_fds()
+                time.time(), read_pss(process) + parent_bytes, process.num_fds()
             )
         )
-
-
-def _sample_cpu(process: psutil.Process) -> records.CpuSampled:
-    return records.CpuSampled(time.time(), sum(process.cpu_times()[:2]))
-
-
-def _read_pss(process: psutil.Process) -> int:
-    return int(process.memory_full_info().pss)
