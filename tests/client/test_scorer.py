@@ -9,10 +9,11 @@ import pytest
 from click.testing import CliRunner
 
 from meshwell.cli import root_command
-from meshwell.client import Scorer, Snapshot, TransportError
+from meshwell.client import ApiError, Client, Scorer, Snapshot, TransportError
 from meshwell.client.scorer import OlderSnapshotError, save_snapshot
 from meshwell.config import ConfigError
 from meshwell.features import DEFAULT_FEATURE_SPEC, InvalidInputError
+from tests.cli.members import wait_until
 from tests.features.samples import ENCODER, ROW, SPEC, convert_to_columns, generate_rows
 from tests.node.support import run_cluster
 
@@ -142,3 +143,33 @@ def test_snapshot_of_another_specification_is_not_saved(path):
         save_snapshot(
             Snapshot(1, np.zeros(20_000), SPEC.compute_hash()), DEFAULT_FEATURE_SPEC, path
         )
+
+
+def test_local_model_is_exported_as_a_private_file_that_scores_like_the_learner(tmp_path, path):
+    rows, local_path = generate_rows(5_000), tmp_path / "local.json"
+    with run_cluster(tmp_path / "cluster", 1, features=SPEC) as cluster:
+        member = cluster.members[0]
+
+        def export_model(output_path, model):
+            arguments = ["snapshot", "export", str(output_path), "--model", model]
+            arguments += ["--config", str(member.config)]
+            CliRunner().invoke(root_command, arguments, catch_exceptions=False)
+
+        def compare_scores():
+            scores = client.score(rows).probabilities
+            export_model(local_path, "local")
+            is_equal = Scorer(local_path).score(rows) == pytest.approx(scores, rel=1e-5)
+            return is_equal and len(set(scores)) > 100
+
+        with member.create_client() as client:
+            client.put_batch("test", 0, rows, local_only=True)
+            wait_until(compare_scores)
+        with Client(member.api_url, score_token=member.tokens.monitor) as monitor:
+            with pytest.raises(ApiError) as error:
+                monitor.get_local_model()
+            assert error.value.status == 403
+        assert local_path.stat().st_mode & 0o777 == 0o600
+        assert "private" in json.loads(local_path.read_text())["format"]
+        export_model(path, "snapshot")
+        with pytest.raises(ConfigError, match="holds the shared snapshot"):
+            export_model(path, "local")

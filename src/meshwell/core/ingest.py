@@ -16,7 +16,7 @@ from meshwell.core import version_1
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.producers import DIGEST_BYTES
 from meshwell.core.records import BatchRecord
-from meshwell.features import EncodedBatch
+from meshwell.features import EncodedBatch, LabelCode
 from meshwell.privacy import SharingCounts, SpendLedger, TimedBatch
 
 MAX_PENDING_ROW_COUNT = 200_000
@@ -79,7 +79,12 @@ def _create_record(request: BatchRequest, digest: bytes, batch: TimedBatch) -> B
     columns = batch.indexes, batch.labels, batch.id_hashes, batch.share_times
     if (transaction_times := request.batch.transaction_times.tobytes()) == batch.share_times:
         transaction_times = b""
-    return BatchRecord(*header, *columns, transaction_times, batch.arrival_s, batch.expiry_limit_s)
+    record = BatchRecord(
+        *header, *columns, transaction_times, batch.arrival_s, batch.expiry_limit_s
+    )
+    if max(batch.labels[:1], default=0) >= LabelCode.FRAUD_REPORT:
+        record.report_times = request.batch.event_times.tobytes()
+    return record
 
 
 def _look_up_ids(read_values: Callable[[bytes], bytes], records: list[BatchRecord]) -> None:

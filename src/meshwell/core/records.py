@@ -24,6 +24,7 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     expiry_limit_s: UnixTime = 0.0
     # What `IdMemory`'s reader found, so that a replay reads no segment. Set just before the write.
     stored_id_values: bytes = b""
+    report_times: bytes = b""  # `reported_at`, in a batch of reports
 
     def get_timed_batch(self) -> TimedBatch:
         columns = self.indexes, self.labels, self.id_hashes, self.share_times
@@ -31,13 +32,13 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
 
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""
-        row_count = len(self.labels)
+        row_count, times = len(self.labels), self.transaction_times or self.share_times
         return EncodedBatch(
             np.frombuffer(self.indexes, "<u2").reshape(row_count, field_count),
             np.frombuffer(self.labels, np.uint8),
             np.frombuffer(self.id_hashes, "<u8").reshape(row_count),
-            np.frombuffer(self.share_times, "<f8").reshape(row_count),
-            np.frombuffer(self.transaction_times or self.share_times, "<f8").reshape(row_count),
+            np.frombuffer(self.report_times or times, "<f8").reshape(row_count),
+            np.frombuffer(times, "<f8").reshape(row_count),
         )
 
 

@@ -7,28 +7,29 @@ part limited to what was known before: so a burst that is reported late is not t
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.features.scores import MAX_LOGIT
-from meshwell.local_model.ratios import PRIOR_FRAUD_COUNT, compute_ratios
+from meshwell.local_model.ratios import compute_ratios
 from meshwell.local_model.training_set import TrainingSet
+from meshwell.local_model.weights import Weights
 from meshwell.native import _local_model
 
 # The lanes of the regressions. The last two do not see the validation rows.
 CORRECTION, ALONE, PAST_CORRECTION, PAST_ALONE = range(4)
 BIAS_VARIANCE, INITIAL_VARIANCE, VARIANCE_RANGE = 4.0, 0.2, (0.01, 4.0)
-COLD_SWEEP_COUNT = 12
+COLD_SWEEP_COUNT, WARM_SWEEP_COUNT = 12, 5
 VALIDATION_SHARE, MAX_VALIDATION_FRAUD_COUNT = 0.25, 1_000
 MIN_LARGE_FIELD_SIZE = 100
 # Means and precisions for the intercept, the correction, training alone, a large field's further
 # share of the correction, and each ratio.
 BLEND_PRIORS = ((0.0, 1.0), (0.6, 10.0), (0.15, 10.0), (-0.1, 10.0), (0.05, 20.0))
 BLEND_STEP_COUNT, BLEND_TOLERANCE = 12, 0.02
-MAX_UPDATED_EXPECTED_COUNT = 1.0
+LEVEL_SQUARED_SCORE = 3.0
 
 
 class StreamLosses(NamedTuple):
@@ -46,24 +47,17 @@ class Regressions(NamedTuple):
     field_variances: Float32Array
 
 
-@dataclass
-class Fit:
-    """The model's weights are `snapshot_factor * snapshot + weights`."""
-
-    snapshot_factor: float
-    weights: Float32Array
-    # With these, `pack_rows` follows new frauds at rare parameters until the next fit.
-    fraud_sums: Float32Array
-    ratio_coefficients: Float32Array
+class Fit(NamedTuple):
+    weights: Weights
     regressions: Regressions | None = None
     blend: Float32Array | None = None
     losses: StreamLosses | None = None
 
 
-def create_empty_fit(field_sizes: Sequence[int]) -> Fit:
-    count = sum(field_sizes)
-    sums = np.full((count, 2), np.inf, np.float32)
-    return Fit(1.0, np.zeros(count, np.float32), sums, np.zeros((len(field_sizes), 2), np.float32))
+class _Split(NamedTuple):
+    past_count: int  # the rows whose labels were known when the validation period began
+    start: int  # the first validation row
+    delay_s: float  # of a typical report
 
 
 def fit_model(
@@ -76,75 +70,86 @@ def fit_model(
     change: float,
 ) -> Fit:
     """Starting from `previous` saves time. `change`, from 0 to 1, is how much it is outdated."""
-    labels, frauds = rows.is_fraud.astype(np.float32), np.flatnonzero(rows.is_fraud)
-    validation_count = min(math.ceil(VALIDATION_SHARE * len(frauds)), MAX_VALIDATION_FRAUD_COUNT)
-    # The period starts just after a fraud: starting with one would bias its rate.
-    start = int(frauds[-validation_count - 1]) + 1 if len(frauds) > 1 else 0
-    delay_s = float(np.median(rows.delays[frauds[-validation_count:]])) if len(frauds) else 0.0
-    past_count = int(rows.times.searchsorted(rows.times[start] - delay_s))
-    past_count = max(past_count, start // 2)
+    sizes, has_fraud = np.array(field_sizes), rows.is_fraud.any()
+    past_count, start, delay_s = _split_rows(rows)
     offsets = np.zeros((len(snapshot), 4), np.float32)
     offsets[:, CORRECTION] = offsets[:, PAST_CORRECTION] = snapshot
     offsets[0, [ALONE, PAST_ALONE]] = math.log(base_rate / (1 - base_rate))
     initial = previous.regressions if previous else None
-    sweep_count = max(1, round(COLD_SWEEP_COUNT * (change if initial else 1)))
+    sweep_count = math.ceil(WARM_SWEEP_COUNT * change + 1e-6) if initial else COLD_SWEEP_COUNT
     regressions, logits = _fit_regressions(
         rows, offsets, field_sizes, past_count, initial, sweep_count
     )
-    sizes, validation = np.array(field_sizes), slice(start, None)
-    fields = np.flatnonzero(sizes >= MIN_LARGE_FIELD_SIZE) if len(frauds) else sizes[:0]
     snapshot_logits = _sum_weights(rows, offsets)[:, CORRECTION].copy()
-    parts = np.ascontiguousarray(logits.T) - snapshot_logits
-    past_correction = regressions.weights[:, PAST_CORRECTION].copy()
-    inputs: list[Float32Array] = [
-        np.ones((1, len(labels) - start), np.float32),
-        parts[PAST_CORRECTION:, start:],
-    ]
+    lanes = np.ascontiguousarray(regressions.weights.T)
+
+    fields = np.flatnonzero((sizes >= MIN_LARGE_FIELD_SIZE) & has_fraud)
+    parts = logits[PAST_CORRECTION:, start:] - snapshot_logits[start:]
+    inputs: list[NDArray[np.floating]] = [np.ones_like(parts[:1]), parts]
     if len(fields):
-        corrected = snapshot + regressions.weights[:, CORRECTION]
-        probabilities = _apply_sigmoid(parts[[PAST_CORRECTION, CORRECTION]] + snapshot_logits)
-        ratios = compute_ratios(
-            rows,
-            fields,
-            probabilities,
-            [
-                _compute_fraud_shares(row_shares, item, sizes)
-                for item in (snapshot + past_correction, corrected)
-            ],
-            row_shares,
-            start,
-            delay_s,
-        )
-        inputs += [past_correction.take(rows.columns[fields, start:]), ratios.past_logs]
+        pair = [PAST_CORRECTION, CORRECTION]
+        shares = [_compute_fraud_shares(row_shares, snapshot + item, sizes) for item in lanes[pair]]
+        probabilities = _apply_sigmoid(logits[pair])
+        ratios = compute_ratios(rows, fields, probabilities, shares, row_shares, start, delay_s)
+        inputs += [lanes[PAST_CORRECTION].take(rows.columns[fields, start:]), ratios.past_logs]
     features = np.concatenate(inputs)
     priors = np.repeat(BLEND_PRIORS, [1, 1, 1, len(fields), 2 * len(fields)], axis=0)
-    validation_rows = snapshot_logits[validation], labels[validation], rows.weights[validation]
-    blend = _fit_blend(features, priors, *validation_rows, previous.blend if previous else None)
-    local_logits = snapshot_logits[validation] + blend @ features
+    validation = rows.is_fraud[start:].astype(np.float32), rows.weights[start:]
+    initial_blend = previous.blend if previous else None
+    blend = _fit_blend(features, priors, snapshot_logits[start:], *validation, initial_blend)
 
-    fit = create_empty_fit(field_sizes)
-    fit.regressions, fit.blend, fit.snapshot_factor = regressions, blend, 1 - float(blend[2])
-    factors = np.full(len(sizes), blend[1])
+    weights, alone_factor = Weights(field_sizes), float(blend[2])
+    factors, coefficients = np.full(len(sizes), blend[1]), np.zeros_like(weights.coefficients)
     factors[fields] += blend[3 : 3 + len(fields)]
-    blended = regressions.weights[:, ::2] * factors.repeat(sizes)[:, None]
-    blended += blend[2] * regressions.weights[:, 1::2]
-    blended[0] += blend[0] + blend[2] * offsets[0, ALONE]
-    fit.weights += blended[:, 0]
-    # The intercept is that of the past regressions, so the full ones are brought to their level.
-    sums = _sum_weights(rows, np.tile(blended, 2))[: past_count or None].T[:2]
-    sums = sums + fit.snapshot_factor * snapshot_logits[: past_count or None]
-    level, past_level = _apply_sigmoid(sums) @ rows.weights[: past_count or None] + 1e-9
-    fit.weights[0] += math.log(past_level / level)
+    coefficients[:, fields] = blend[3 + len(fields) :].reshape(-1, 2).T
+    full, past = lanes[::2] * factors.repeat(sizes) + alone_factor * lanes[1::2]
+    bias = blend[0] + alone_factor * offsets[0, ALONE]
+    weights.snapshot_factor, weights.values = 1 - alone_factor, full
+    base_logits = weights.snapshot_factor * snapshot_logits + bias
+    full[0] += bias + _match_levels(rows, base_logits, full, past, past_count)
+    # The level departs from that of all rows, and that from the snapshot's, only on evidence.
+    full[0] -= _estimate_level_noise(rows, logits[CORRECTION], start)
+    full[0] -= _estimate_level_noise(rows, snapshot_logits, 0)
     if len(fields):
-        fit.ratio_coefficients[fields] = blend[3 + len(fields) :].reshape(-1, 2)
-        coefficients = fit.ratio_coefficients.T.repeat(sizes, axis=1)
-        fit.weights += (coefficients * np.log(ratios.observed / ratios.expected)).sum(0)
-        is_rare = ratios.expected[0] < MAX_UPDATED_EXPECTED_COUNT + PRIOR_FRAUD_COUNT
-        fit.fraud_sums[:] = np.where(is_rare, ratios.observed, np.inf).T
-    if len(frauds):
-        candidates = local_logits, snapshot_logits[validation], logits[validation, PAST_ALONE]
-        fit.losses = _compute_losses(candidates, labels[validation], rows.weights[validation])
-    return fit
+        weights.add_ratios(ratios, coefficients, delay_s)
+    local_logits = snapshot_logits[start:] + blend @ features
+    candidates = local_logits, snapshot_logits[start:], logits[PAST_ALONE, start:]
+    losses = _compute_losses(candidates, *validation) if has_fraud else None
+    return Fit(weights, regressions, blend, losses)
+
+
+def _split_rows(rows: TrainingSet) -> _Split:
+    if len(frauds := np.flatnonzero(rows.is_fraud)) == 0:
+        return _Split(0, 0, 0.0)
+    count = min(math.ceil(VALIDATION_SHARE * len(frauds)), MAX_VALIDATION_FRAUD_COUNT)
+    # The period starts just after a fraud: starting with one would bias its rate.
+    start = int(frauds[-count - 1]) + 1 if len(frauds) > 1 else 0
+    delay_s = float(np.median(rows.delays[frauds[-count:]]))
+    past_count = int(rows.times.searchsorted(rows.times[start] - delay_s))
+    return _Split(max(past_count, start // 2), start, delay_s)
+
+
+def _match_levels(
+    rows: TrainingSet, offsets: Float32Array, full: Float32Array, past: Float32Array, count: int
+) -> float:
+    """Return the bias with which `full` expects as many frauds as `past` in `count` rows."""
+    sums = _sum_weights(rows, np.stack([full, past, full, past], axis=1))
+    period = slice(count or None)
+    level, past_level = (
+        _apply_sigmoid(sums[period, lane] + offsets[period]) @ rows.weights[period] + 1e-9
+        for lane in range(2)
+    )
+    return math.log(past_level / level)
+
+
+def _estimate_level_noise(rows: TrainingSet, logits: Float32Array, start: int) -> float:
+    """Return the part of log(observed / expected frauds), from row `start`, that may be chance."""
+    weights = rows.weights[start:]
+    observed = float(weights[rows.is_fraud[start:]].sum())
+    expected = float(weights @ _apply_sigmoid(logits[start:]))
+    squared_score = (observed - expected) ** 2 / (expected + 1e-9)
+    noise_share = LEVEL_SQUARED_SCORE / (LEVEL_SQUARED_SCORE + squared_score)
+    return noise_share * math.log((observed + 0.5) / (expected + 0.5))
 
 
 def _compute_fraud_shares(
@@ -174,7 +179,7 @@ def _fit_regressions(
     previous: Regressions | None,
     sweep_count: int,
 ) -> tuple[Regressions, Float32Array]:
-    """Also return the logits by row and lane."""
+    """Also return the logits by lane and row."""
     row_weights = rows.weights.repeat(4).reshape(-1, 4)
     row_weights[past_count:, PAST_CORRECTION:] = 0
     labels, bounds = rows.is_fraud.astype(np.float32), np.cumsum([0, *field_sizes])
@@ -193,7 +198,7 @@ def _fit_regressions(
     _local_model.fit_regressions(
         rows.columns, bounds, *arguments, variances, VARIANCE_RANGE, sweep_count
     )
-    return Regressions(weights, variances), np.log(odds.clip(1e-20, 1e20))
+    return Regressions(weights, variances), np.log(np.ascontiguousarray(odds.T).clip(1e-20, 1e20))
 
 
 def _fit_blend(

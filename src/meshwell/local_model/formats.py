@@ -11,6 +11,7 @@ from meshwell.arrays import Float32Array
 from meshwell.features import EncodedBatch
 
 MIN_INHERITED_FRAUD_COUNT, MAX_INHERITED_FRAUD_COUNT = 300.0, 1_000.0
+NO_ARRIVALS = math.inf, -math.inf
 INHERITED_SQUARED_CHANGE = 8.0
 VERSION_2_JUMP_FACTORS = (13.0, 4_000.0)
 
@@ -38,6 +39,7 @@ class State(msgspec.Struct, frozen=True):
     row_counts: bytes  # uint32
     row_count: int  # in `sample`, before sampling
     inherited: InheritedModel | None
+    arrival_period_s: tuple[float, float] = NO_ARRIVALS  # of the first and the last batch
 
 
 class _Version(msgspec.Struct):

@@ -13,8 +13,8 @@ import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IndexArray
 from meshwell.features import EncodedBatch
-from meshwell.local_model.fit import StreamLosses, create_empty_fit, fit_model
-from meshwell.local_model.formats import InheritedModel, State, decode_state
+from meshwell.local_model.fit import Fit, StreamLosses, fit_model
+from meshwell.local_model.formats import NO_ARRIVALS, InheritedModel, State, decode_state
 from meshwell.local_model.sample import (
     Rows,
     compute_control_rates,
@@ -24,6 +24,7 @@ from meshwell.local_model.sample import (
 )
 from meshwell.local_model.schedule import BULK_ROW_COUNT, RefitSchedule
 from meshwell.local_model.training_set import create_training_set
+from meshwell.local_model.weights import Weights
 from meshwell.native import _local_model
 from meshwell.storage.records import RecordError
 
@@ -48,8 +49,9 @@ class LocalModel:
         self._row_counts = np.zeros(len(snapshot), np.uint32)
         self._row_shares: Float32Array = np.zeros_like(snapshot)  # at the last refit
         self._merged_row_count = 0
+        self._first_arrival_s, self._last_arrival_s = NO_ARRIVALS
         self._inherited: InheritedModel | None = None
-        self._fit, self._fitted_snapshot = create_empty_fit(field_sizes), snapshot.copy()
+        self._fit, self._fitted_snapshot = Fit(Weights(field_sizes)), snapshot.copy()
         self._rate, self._schedule, self._is_refitting = 1.0, RefitSchedule(), False
         if state is not None:
             try:
@@ -62,6 +64,7 @@ class LocalModel:
         self._new_rows += np.frombuffer(state.new_rows, self._sample.dtype).tobytes()
         self._row_counts[:] = np.frombuffer(state.row_counts, "<u4")
         self._inherited = state.inherited
+        self._first_arrival_s, self._last_arrival_s = state.arrival_period_s
         self._set_sample(self._sample, 0, state.row_count)
         self._schedule.add_batch(BULK_ROW_COUNT, 0)
         if reports is not None:
@@ -71,7 +74,8 @@ class LocalModel:
         """Return the state for the member's own checkpoint. The fit follows from it."""
         rows = self._sample.tobytes(), bytes(self._new_rows)
         counts = self._row_counts.astype("<u4").tobytes(), self._merged_row_count
-        return msgspec.msgpack.encode(State(3, *rows, *counts, self._inherited))
+        arrival_period_s = self._first_arrival_s, self._last_arrival_s
+        return msgspec.msgpack.encode(State(3, *rows, *counts, self._inherited, arrival_period_s))
 
     def learn_rows(self, rows: EncodedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
         """Add transactions and reports that are new. `arrival_s` replaces missing times."""
@@ -82,7 +86,7 @@ class LocalModel:
         self._add_rows(rows, arrival_s, is_restated=True)
 
     def _add_rows(self, rows: EncodedBatch, arrival_s: float, is_restated: bool) -> None:
-        fit = self._fit
+        weights = self._fit.weights
         packed_rows, statement_count = _local_model.pack_rows(
             rows.indexes,
             rows.labels,
@@ -93,11 +97,17 @@ class LocalModel:
             self._rate,
             is_restated,
             self._row_counts,
-            fit.weights,
-            fit.fraud_sums,
-            fit.ratio_coefficients,
+            weights.values,
+            weights.fraud_sums,
+            weights.coefficients,
+            weights.timing,
         )
+        if not is_restated:
+            weights.count_rows(len(rows.labels))
         self._new_rows += packed_rows
+        if arrival_s != NO_ARRIVAL_S:
+            self._first_arrival_s = min(self._first_arrival_s, arrival_s)
+            self._last_arrival_s = arrival_s
         self._schedule.add_batch(len(rows.labels), statement_count)
         if len(self._new_rows) > MAX_NEW_BYTES and not self._is_refitting:
             row_count = self._count_rows()
@@ -126,12 +136,13 @@ class LocalModel:
         return self.compute_current_logits(snapshot, indexes)
 
     def compute_current_logits(self, snapshot: Float32Array, indexes: IndexArray) -> Float64Array:
-        terms = self._fit.snapshot_factor * snapshot[indexes] + self._fit.weights[indexes]
+        weights = self._fit.weights
+        terms = weights.snapshot_factor * snapshot[indexes] + weights.values[indexes]
         return np.asarray(terms.sum(1, dtype=np.float64))
 
     def compute_weights(self, snapshot: Float32Array) -> Float32Array:
         """Return the parameters behind `compute_current_logits`."""
-        return self._fit.snapshot_factor * snapshot + self._fit.weights
+        return self._fit.weights.snapshot_factor * snapshot + self._fit.weights.values
 
     def get_losses(self) -> StreamLosses | None:
         """Return the losses of the last refit, or None before any fraud."""
@@ -146,7 +157,7 @@ class LocalModel:
     def _set_sample(self, sample: Rows, merged_byte_count: int, row_count: int) -> None:
         self._sample, self._merged_row_count = sample, row_count
         del self._new_rows[:merged_byte_count]
-        self._rate = compute_control_rates(np.zeros(1), row_count).item()
+        self._rate = compute_control_rates(np.zeros(1), row_count, sample).item()
 
     def _start_refit(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]]:
         row_count = self._count_rows()
@@ -154,21 +165,23 @@ class LocalModel:
         self._is_refitting, self._fitted_snapshot = True, snapshot.copy()
         prior_counts = 1 / np.repeat(self._field_sizes, self._field_sizes)
         self._row_shares = ((self._row_counts + prior_counts) / (row_count + 1)).astype(np.float32)
-        return partial(self._run_refit, bytes(self._new_rows), row_count, change)
+        arrival_period_s = self._first_arrival_s, self._last_arrival_s
+        return partial(self._run_refit, bytes(self._new_rows), row_count, arrival_period_s, change)
 
-    def _run_refit(self, new_rows: bytes, row_count: int, change: float) -> Callable[[], None]:
+    def _run_refit(
+        self, new_rows: bytes, row_count: int, arrival_period_s: tuple[float, float], change: float
+    ) -> Callable[[], None]:
         """Changes no attribute, and reads no value that changes while `_is_refitting` is set."""
         sample = merge_rows(self._sample, new_rows, row_count) if new_rows else self._sample
-        if (rows := create_training_set(sample, row_count)) is None:
-            fit = create_empty_fit(self._field_sizes)
+        if (rows := create_training_set(sample, row_count, arrival_period_s)) is None:
+            fit = Fit(Weights(self._field_sizes))
         else:
             arguments = self._fitted_snapshot, self._field_sizes, self._base_rate, self._row_shares
             fit = fit_model(rows, *arguments, self._fit if change < 1 else None, change)
         if inherited := self._inherited:
             fraud_count = int(find_frauds(sample["code"]).sum())
             share = inherited.compute_share(fraud_count, self._fitted_snapshot, self._field_sizes)
-            fit.snapshot_factor *= 1 - share
-            fit.weights += share * (np.frombuffer(inherited.weights, "<f4") - fit.weights)
+            fit.weights.mix_values(np.frombuffer(inherited.weights, "<f4"), share)
             inherited = inherited if share else None
 
         def apply_refit() -> None:

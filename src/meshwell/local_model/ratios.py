@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.arrays import Float32Array, IntArray
 from meshwell.local_model.training_set import TrainingSet
 from meshwell.native import _local_model
 
@@ -13,13 +13,20 @@ HALF_LIVES = (1 / 12, 1 / 2)  # as shares of the transactions in the validation 
 PRIOR_FRAUD_COUNT = 0.3
 # With this many sampled rows, a parameter's expected frauds are half from its exact row count.
 SMOOTHING_ROW_COUNT = 20.0
+# A score uses labels that are older by this share of half the validation period.
+LAG_SHARE = 0.04
+# Scores use the full regression, which already expects the newest frauds. The blend shrinks it, so
+# the expected frauds are a geometric mean that gives the past regression's this weight.
+PAST_EXPONENT = 0.25
 MAX_EXPONENT = 40
 
 
 class Ratios(NamedTuple):
     past_logs: Float32Array  # by field and half-life, and by validation row at its own time
-    observed: Float32Array  # by parameter and half-life, with the prior
+    observed: Float32Array  # by half-life and parameter, with the prior
     expected: Float32Array
+    decay_rates: Float32Array  # in half-lives per transaction
+    row_interval_s: float
 
 
 def compute_ratios(
@@ -34,51 +41,52 @@ def compute_ratios(
     """Replay the sample in time: a fraud counts from its report, and any row after `delay_s`.
 
     Validation begins at row `start`. `probabilities` and `fraud_shares` are those of the past and
-    of the full regression. Shares are each parameter's part of the expected frauds and of all rows.
+    the full regression. A share is a parameter's part of the expected frauds, or of all rows.
     """
-    times = rows.times
-    rates = np.float32(1 / (np.array(HALF_LIVES) * (rows.ranks[start] + 1)))
-    exponents = np.multiply.outer((rows.ranks[start] - rows.ranks).astype(np.float32), rates)
-    gains = np.exp2(exponents.clip(-MAX_EXPONENT))  # Rising gains replace a decay of all sums.
-
-    def get_gains(query_times: Float64Array) -> Float32Array:
-        return np.asarray(gains.take(times.searchsorted(query_times - delay_s), 0))
-
+    times, ages = rows.times, (rows.ranks - rows.ranks[start]).astype(np.float32)
+    rates = (1 / (np.array(HALF_LIVES) * (rows.ranks[start] + 1))).astype(np.float32)
+    # Rising gains replace a decay of all sums.
+    gains = np.exp2(np.maximum(-np.outer(rates, ages), -MAX_EXPONENT))
     frauds = np.flatnonzero(rows.is_fraud)
     report_times = times[frauds] + rows.delays[frauds]
     end_s = max(times[-1], min(report_times.max(), times[-1] + delay_s))
     mature_count = max(1, int(times.searchsorted(end_s - delay_s, "right")))
-    terms = np.zeros((mature_count + len(frauds), 4), np.float32)
+    known_times = np.append(times[:mature_count] + delay_s, report_times)
+    order, columns = known_times.argsort(kind="stable"), rows.columns[fields]
+    sources, is_report = np.append(np.arange(mature_count), frauds)[order], order >= mature_count
     # A report that is faster than `delay_s` counts like one of age 0.
     newest = np.minimum(frauds, times.searchsorted(report_times - delay_s))
-    terms[mature_count:, :2] = gains[newest] * rows.counts[frauds, None]
-    known_times = np.append(times[:mature_count] + delay_s, report_times)
-    order = known_times.argsort(kind="stable")
-    sources, terms = np.append(np.arange(mature_count), frauds)[order], terms.take(order, 0)
-    columns = rows.columns[fields]
-    added_columns = columns.take(sources, 1)
-    row_gains = gains.take(sources, 0).T * (rows.counts[sources] * (order < mature_count))
+    row_gains = gains.take(np.append(np.arange(mature_count), newest)[order], 1)
+    row_gains *= rows.counts.take(sources)
+    terms, added_columns = np.empty((len(order), 4), np.float32), columns.take(sources, 1)
+    terms[:, 0], terms[:, 1] = row_gains * is_report
     sampled_counts = row_shares * len(times)
     own_shares = sampled_counts / (sampled_counts + SMOOTHING_ROW_COUNT)
+    middle, final_gains = (start + len(times)) // 2, gains[:, mature_count - 1, None]
+    half_period_s = float(times[middle] - times[start])
 
-    def replay_rows(model: int, query_start: int) -> tuple[Float32Array, Float32Array]:
-        terms.T[2:] = row_gains * probabilities[model].take(sources)
+    def replay_rows(model: int, query_start: int) -> tuple[Float32Array, ...]:
+        expected_terms = row_gains * (probabilities[model].take(sources) * ~is_report)
+        terms[:, 2], terms[:, 3] = expected_terms
+        smoothing = np.stack([own_shares, (1 - own_shares) * fraud_shares[model]])
+        query_times = times[query_start:] - LAG_SHARE * half_period_s
         sums = np.zeros((len(row_shares), 4), np.float32)
-        ratios = np.empty((2 * len(fields), len(times) - query_start), np.float32)
+        ratios = np.empty((2 * len(fields), len(query_times)), np.float32)
         _local_model.replay_ratios(
             added_columns,
             terms,
             np.ascontiguousarray(columns[:, query_start:]),
-            known_times[order].searchsorted(times[query_start:]),
-            PRIOR_FRAUD_COUNT * get_gains(times[query_start:]),
-            np.stack([own_shares, (1 - own_shares) * fraud_shares[model]], axis=1),
+            known_times[order].searchsorted(query_times),
+            PRIOR_FRAUD_COUNT * gains.take(times.searchsorted(query_times - delay_s), 1),
+            smoothing,
             sums,
             ratios,
         )
-        return ratios, np.ascontiguousarray(sums.T)
+        sums = np.ascontiguousarray(sums.T)
+        sums[2:] = own_shares * sums[2:] + expected_terms.sum(1, keepdims=True) * smoothing[1]
+        return ratios, *(sums.reshape(2, 2, -1) / final_gains + PRIOR_FRAUD_COUNT)
 
-    past_ratios, sums = replay_rows(0, start)[0], replay_rows(1, len(times) - 1)[1]
-    totals = np.array([terms[:, 2].sum(), terms[:, 3].sum()])[:, None]
-    sums[2:] = own_shares * sums[2:] + totals * ((1 - own_shares) * fraud_shares[1])
-    sums = sums / np.tile(gains[mature_count - 1], 2)[:, None] + PRIOR_FRAUD_COUNT
-    return Ratios(np.log(past_ratios), sums[:2], sums[2:])
+    (ratios, observed, past), (*_, full) = replay_rows(0, start), replay_rows(1, len(times) - 1)
+    row_interval_s = half_period_s / (1 - float(ages[middle]))
+    expected = full * (past / full) ** PAST_EXPONENT
+    return Ratios(np.log(ratios), observed, expected, rates, row_interval_s)

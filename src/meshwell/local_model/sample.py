@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from meshwell.arrays import BoolArray, Float32Array, Float64Array
 from meshwell.features import LabelCode
 
-CONTROL_COUNT, FRAUD_COUNT = 24_576, 6_144
+CONTROL_BYTES, MIN_CONTROL_COUNT, FRAUD_COUNT = 900_000, 12_000, 6_144
 # The rate of controls halves within this share of all rows, or within this many.
 FLAT_SHARE, MAX_FLAT_ROW_COUNT = 1 / 4, 2**20
 
@@ -35,11 +35,11 @@ def compute_uniforms(rows: Rows) -> Float32Array:
     return np.asarray((rows["key"] >> 40).astype(np.float32) / 2**24)
 
 
-def compute_control_rates(ranks: Float64Array, row_count: float) -> Float64Array:
+def compute_control_rates(ranks: Float64Array, row_count: float, sample: Rows) -> Float64Array:
     """Return the rates of controls after which `ranks` of all `row_count` rows follow."""
-    return _compute_rates(
-        ranks, row_count, CONTROL_COUNT, min(FLAT_SHARE * row_count, MAX_FLAT_ROW_COUNT)
-    )
+    capacity = max(MIN_CONTROL_COUNT, CONTROL_BYTES // sample.itemsize)
+    offset = min(FLAT_SHARE * row_count, MAX_FLAT_ROW_COUNT)
+    return _compute_rates(ranks, row_count, capacity, offset)
 
 
 def _compute_rates(
@@ -72,7 +72,7 @@ def merge_rows(sample: Rows, new_rows: bytes, row_count: int) -> Rows:
     codes, rates, uniforms = rows["code"][kept], rows["rate"][kept], compute_uniforms(rows)[kept]
     is_statement = find_frauds(codes) | (codes == LabelCode.RETRACTION.value)
     ranks = compute_ranks((uniforms < rates) / rates)
-    limits = compute_control_rates(ranks * row_count / (ranks[:1].sum() + 1), row_count)
+    limits = compute_control_rates(ranks * row_count / (ranks[:1].sum() + 1), row_count, rows)
     fraud_ranks = compute_ranks(1 / rates[is_statement]) + 1
     limits[is_statement] = _compute_rates(fraud_ranks, fraud_ranks[:1].sum(), FRAUD_COUNT, 0)
     rates = np.minimum(rates, limits, dtype=np.float32)

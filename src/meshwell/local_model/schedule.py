@@ -1,10 +1,12 @@
 """Decides when to refit. A live feed gets a fixed budget, and a file or a pause gets no wait."""
 
 # A refit is due after this many rows or rounds, or when the rows have grown by this share.
-REFIT_ROW_COUNT, REFIT_ROUND_COUNT, REFIT_GROWTH = 30_000, 150, 0.5
+REFIT_ROW_COUNT, REFIT_ROUND_COUNT, REFIT_GROWTH = 30_000, 150, 2.0
 # A batch with this many rows, or frauds and retractions, is part of a file.
 BULK_ROW_COUNT, BULK_STATEMENT_COUNT = 4_000, 32
 MAX_SQUARED_CHANGE = 0.25  # of the snapshot's terms, per row
+# After this share of the rows was fitted only from earlier fits, a pause starts one from scratch.
+MAX_WARM_SHARE = 0.05
 MAX_CREDIT = 4.0  # the refits that pauses of the feed may cause in a row
 
 
@@ -13,14 +15,17 @@ class RefitSchedule:
         self.is_due = self.has_new_rows = False
         self._new_row_count = self._round_count = self._fitted_row_count = 0
         self._interval_share, self._credit, self._squared_change = 1.0, MAX_CREDIT, 0.0
-        self._is_bulk = False
+        self._is_bulk, self._warm_row_count = False, 0
         # No batch has come since the last call of `advance_rounds`, or since the one before.
         self._is_idle = self._is_paused = True
 
     def add_batch(self, row_count: int, statement_count: int) -> None:
         self._new_row_count += row_count
+        self._warm_row_count += row_count
         self._is_bulk |= row_count >= BULK_ROW_COUNT or statement_count >= BULK_STATEMENT_COUNT
-        interval = min(REFIT_ROW_COUNT, REFIT_GROWTH * self._fitted_row_count)
+        interval = REFIT_GROWTH * self._fitted_row_count
+        if self._round_count:  # However fast the feed, this limit applies once per cycle.
+            interval = min(interval, REFIT_ROW_COUNT)
         self.is_due |= self._is_bulk or self._new_row_count >= self._interval_share * interval
         if self._is_paused:
             self._spend_credit()
@@ -31,7 +36,9 @@ class RefitSchedule:
         self._round_count += round_count
         self._squared_change = squared_change
         self._credit = min(MAX_CREDIT, self._credit + round_count / REFIT_ROUND_COUNT)
-        if squared_change > MAX_SQUARED_CHANGE or (self._is_idle and self.has_new_rows):
+        if self._is_idle and self._warm_row_count > MAX_WARM_SHARE * self._fitted_row_count:
+            self._is_bulk = self._spend_credit()  # A file has come in small batches.
+        elif squared_change > MAX_SQUARED_CHANGE or (self._is_idle and self.has_new_rows):
             self._spend_credit()
         if self._round_count >= self._interval_share * REFIT_ROUND_COUNT:
             self.is_due |= self.has_new_rows or squared_change > 0
@@ -44,12 +51,14 @@ class RefitSchedule:
         """
         change = self._new_row_count / max(1, row_count) + self._squared_change / 4
         change = 1.0 if self._is_bulk else min(1.0, change)
+        self._warm_row_count *= change < 1
         self.is_due = self.has_new_rows = self._is_bulk = False
         self._new_row_count = self._round_count = 0
         self._fitted_row_count, self._interval_share = row_count, 0.5 + uniform
         self._squared_change = 0.0
         return change
 
-    def _spend_credit(self) -> None:
+    def _spend_credit(self) -> bool:
         if not self.is_due and self._credit >= 1:
             self.is_due, self._credit = True, self._credit - 1
+        return self.is_due

@@ -16,7 +16,9 @@ from meshwell.local_model.sample import (
 )
 
 MAX_REPORT_LEAD_S = 60.0
+MIN_FEED_LAG_S = 3_600.0
 MIN_OBSERVABLE_SHARE = 0.1
+FILE_S = 60.0  # Reports that are this close in time came together.
 # A row's weight halves within this share of all rows.
 WEIGHT_HALVING_SHARE = 0.7
 
@@ -33,14 +35,18 @@ class TrainingSet(NamedTuple):
     weights: Float32Array  # `counts`, reduced for age and for reports that are still to come
 
 
-def create_training_set(sample: Rows, row_count: int) -> TrainingSet | None:
-    """Return None while no row has a known outcome."""
+def create_training_set(
+    sample: Rows, row_count: int, arrival_period_s: tuple[float, float]
+) -> TrainingSet | None:
+    """Return None while no row has a known outcome. Batches arrived during `arrival_period_s`."""
     codes, times, rates = sample["code"].copy(), sample["time_s"].copy(), sample["rate"].copy()
     is_used = np.ones(len(sample), bool)
     if len(retracted := np.flatnonzero(codes == LabelCode.RETRACTION.value)):
         # These are sampled like frauds, but must count like transactions that nobody reported.
         ranks = compute_ranks(1 / rates)
-        limits = compute_control_rates(ranks[retracted] * row_count / (ranks[0] + 1), row_count)
+        limits = compute_control_rates(
+            ranks[retracted] * row_count / (ranks[0] + 1), row_count, sample
+        )
         rates[retracted] = np.minimum(rates[retracted], limits)
         is_used[retracted] = compute_uniforms(sample[retracted]) < rates[retracted]
     if len(own := np.flatnonzero(codes <= LabelCode.TRANSACTION.value)) == 0:
@@ -52,7 +58,8 @@ def create_training_set(sample: Rows, row_count: int) -> TrainingSet | None:
         sample, codes, times, rates = (item[is_used] for item in (sample, codes, times, rates))
     is_fraud, counts, delays = find_frauds(codes), 1 / rates, sample["delay_s"].clip(0)
     ranks, is_report = compute_ranks(counts), codes == LabelCode.FRAUD_REPORT.value
-    is_open = (codes == LabelCode.TRANSACTION.value) | (codes == LabelCode.RETRACTION.value)
+    is_open = codes == LabelCode.TRANSACTION.value
+    is_open[codes == LabelCode.RETRACTION.value] = 2 * is_open.sum() > len(own)  # like most rows
     maturities = np.ones(len(sample))
     if is_report.any():
         if not (codes == LabelCode.FRAUD.value).any():  # Then a label of 0 is only a default.
@@ -66,6 +73,11 @@ def create_training_set(sample: Rows, row_count: int) -> TrainingSet | None:
         return None
     if is_fraud.any():  # A sampled fraud is the evidence of at most one fraud.
         weights /= max(weights[is_fraud].mean(), weights[is_fraud][-1])
+    # Labelled rows do not say when their label was known, so their delay is that of the whole feed.
+    # A feed cannot have lagged for longer than it has run, which tells it from a load of history.
+    first_s, last_s = arrival_period_s
+    if (lag_s := last_s - max(first_s, float(times[-1]))) > MIN_FEED_LAG_S:
+        delays = np.maximum(delays, np.float32(lag_s))
     columns = np.ascontiguousarray(sample["indexes"].T)
     return TrainingSet(columns, is_fraud, times, delays, ranks, counts, weights.astype(np.float32))
 
@@ -74,8 +86,12 @@ def _estimate_maturities(
     times: Float64Array, delays: Float32Array, counts: Float32Array, is_report: BoolArray
 ) -> Float64Array:
     """Return for each row the probability that a fraud at its time has been reported."""
-    delays = delays[is_report]
-    last_report_s, order = (times[is_report] + delays).max(), delays.argsort()
+    delays, report_times = delays[is_report], times[is_report] + delays[is_report]
+    # A report that waited for the next file was ready at some time since the previous one.
+    file_times, files = np.unique(np.round(report_times / FILE_S), return_inverse=True)
+    gaps = FILE_S * (np.diff(file_times, prepend=-np.inf) - 1)
+    delays = delays - np.minimum(delays, gaps[files]) / 2
+    last_report_s, order = report_times.max(), delays.argsort()
     older_counts = np.cumsum(counts, dtype=np.float64)
     # Only old transactions can show a long delay, so each such report stands for several.
     ends = times.searchsorted(last_report_s - delays[order]).clip(max=len(times) - 1)

@@ -21,10 +21,11 @@ static PyObject *pack_rows(PyObject *self, PyObject *args) {
     BUFFER(indexes); BUFFER(labels); BUFFER(ids); BUFFER(times); BUFFER(report_times);
     BUFFER(counts); BUFFER(weights); BUFFER(fraud_sums); BUFFER(coefficients);
     double arrival_s;
-    float rate;
+    float rate, usual_delay_s, decay_rates[HALF_LIFE_COUNT];
     int is_restated;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*dfpw*w*w*y*", &indexes, &labels, &ids, &times, &report_times, &arrival_s,
-                          &rate, &is_restated, &counts, &weights, &fraud_sums, &coefficients))
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*dfpw*w*w*y*(fff)", &indexes, &labels, &ids, &times, &report_times, &arrival_s,
+                          &rate, &is_restated, &counts, &weights, &fraud_sums, &coefficients, &usual_delay_s,
+                          &decay_rates[0], &decay_rates[1]))
         return NULL;
     Py_ssize_t row_count = labels.len, parameter_count = COUNT(weights, float);
     Py_ssize_t field_count = COUNT(coefficients, float) / HALF_LIFE_COUNT, row_bytes = sizeof(Row) + 2 * field_count;
@@ -61,11 +62,14 @@ static PyObject *pack_rows(PyObject *self, PyObject *args) {
         *row = (Row){key, time_s, code > TRANSACTION ? report_s - time_s : 0, is_statement ? 1 : rate, code, is_restated};
         memcpy(end + sizeof(Row), row_indexes, 2 * field_count);
         end += row_bytes, statement_count += is_statement;
-        for (Py_ssize_t field = 0; is_fraud && !is_restated && field < field_count; field++) {
-            for (int scale = 0; scale < HALF_LIFE_COUNT; scale++) {
-                float *sum = (float *)fraud_sums.buf + HALF_LIFE_COUNT * row_indexes[field] + scale;
-                float coefficient = ((float *)coefficients.buf)[HALF_LIFE_COUNT * field + scale];
-                if (coefficient > 0) ((float *)weights.buf)[row_indexes[field]] += coefficient * log1pf(1 / *sum), *sum += 1;
+        for (int scale = 0; is_fraud && !is_restated && scale < HALF_LIFE_COUNT; scale++) {
+            float gain = exp2f(-decay_rates[scale] * fmaxf(0, row->delay_s - usual_delay_s));
+            for (Py_ssize_t field = 0; field < field_count; field++) {
+                float coefficient = ((float *)coefficients.buf)[scale * field_count + field];
+                if (coefficient == 0) continue;
+                float *sum = (float *)fraud_sums.buf + scale * parameter_count + row_indexes[field];
+                ((float *)weights.buf)[row_indexes[field]] += coefficient * log1pf(gain / *sum);
+                *sum += gain;
             }
         }
     }
@@ -182,9 +186,9 @@ static PyObject *replay_ratios(PyObject *self, PyObject *args) {
             for (; row < end && row < added_count; row++)
                 table[added[row]] += ((Lanes *)terms.buf)[row], total += ((Lanes *)terms.buf)[row];
             for (int scale = 0; query < query_count && scale < HALF_LIFE_COUNT; scale++) {
-                const float *mix = (float *)smoothing.buf + 2 * queried[query];
-                float prior = ((float *)priors.buf)[HALF_LIFE_COUNT * query + scale];
-                float expected = mix[0] * table[queried[query]][2 + scale] + mix[1] * total[2 + scale];
+                const float *mix = (float *)smoothing.buf + queried[query];
+                float prior = ((float *)priors.buf)[scale * query_count + query];
+                float expected = mix[0] * table[queried[query]][2 + scale] + mix[parameter_count] * total[2 + scale];
                 ((float *)ratios.buf)[(HALF_LIFE_COUNT * field + scale) * query_count + query] =
                     (table[queried[query]][scale] + prior) / (expected + prior);
             }

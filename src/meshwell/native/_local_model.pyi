@@ -4,7 +4,7 @@ from numpy.typing import NDArray
 from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 
 # Counts the transactions by parameter. Returns the sampled rows, and how many are frauds or
-# retractions. Each new fraud adds 1 to its `fraud_sums`, and their change to `weights`.
+# retractions. Each new fraud adds up to 1 to its `fraud_sums`, and their change to `weights`.
 def pack_rows(
     indexes: IndexArray,
     labels: ByteArray,
@@ -16,8 +16,9 @@ def pack_rows(
     is_restated: bool,
     row_counts: NDArray[np.uint32],
     weights: Float32Array,
-    fraud_sums: Float32Array,  # by parameter and half-life
-    coefficients: Float32Array,  # of log(fraud_sums), by field and half-life
+    fraud_sums: Float32Array,  # by half-life and parameter
+    coefficients: Float32Array,  # of log(fraud_sums), by half-life and field
+    timing: tuple[float, float, float],  # the usual delay, and both half-lives per second of more
     /,
 ) -> tuple[bytes, int]: ...
 
@@ -46,8 +47,8 @@ def replay_ratios(
     terms: Float32Array,  # by row: observed at both half-lives, then expected at both
     query_columns: IndexArray,
     ends: IntArray,
-    priors: Float32Array,  # by query and half-life; added to both sides of a ratio
-    smoothing: Float32Array,  # by parameter: the factors on its own and on the total expected sum
+    priors: Float32Array,  # by half-life and query; added to both sides of a ratio
+    smoothing: Float32Array,  # the factors on each parameter's expected sum, then on the total
     sums: Float32Array,
     ratios: Float32Array,  # by field, half-life and query
     /,

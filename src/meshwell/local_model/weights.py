@@ -1,0 +1,53 @@
+"""The fitted weights, which follow new frauds until the next refit."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from meshwell.arrays import Float32Array
+from meshwell.local_model.ratios import PRIOR_FRAUD_COUNT, Ratios
+
+# Old frauds fade in steps of this share of the shorter half-life, and of at least this many rows.
+DECAY_STEP, MIN_STEP_ROW_COUNT = 0.2, 1_500
+
+
+class Weights:
+    """The model's parameters are `snapshot_factor * snapshot + values`.
+
+    `pack_rows` adds each new fraud to `fraud_sums`, and their change to `values`. The expected
+    frauds need no update, because a steady feed renews them as fast as they decay.
+    """
+
+    def __init__(self, field_sizes: Sequence[int]) -> None:
+        self.snapshot_factor, self.values = 1.0, np.zeros(sum(field_sizes), np.float32)
+        self.fraud_sums = np.ones((2, len(self.values)), np.float32)
+        self.coefficients = np.zeros((2, len(field_sizes)), np.float32)  # of log(fraud_sums)
+        self.timing = 0.0, 0.0, 0.0  # the usual delay of a report, and both decay rates per second
+        self._field_sizes, self._decay_rates = field_sizes, np.zeros((2, 1), np.float32)
+        self._row_count, self._step_row_count = 0, np.inf
+
+    def add_ratios(self, ratios: Ratios, coefficients: Float32Array, delay_s: float) -> None:
+        self.fraud_sums, self.coefficients = ratios.observed, coefficients
+        self._add_logs(ratios.observed / ratios.expected)
+        short_rate, long_rate = ratios.decay_rates.tolist()
+        interval_s = max(ratios.row_interval_s, 1e-6)
+        self.timing = delay_s, short_rate / interval_s, long_rate / interval_s
+        self._decay_rates[:, 0], self._step_row_count = ratios.decay_rates, DECAY_STEP / short_rate
+
+    def count_rows(self, row_count: int) -> None:
+        """Let old frauds fade as `row_count` rows arrive."""
+        self._row_count += row_count
+        if self._row_count >= max(self._step_row_count, MIN_STEP_ROW_COUNT):
+            factors = np.exp2(-self._row_count * self._decay_rates)
+            sums = factors * self.fraud_sums + (1 - factors) * PRIOR_FRAUD_COUNT
+            self._add_logs(sums / self.fraud_sums)
+            self.fraud_sums, self._row_count = sums, 0
+
+    def mix_values(self, other_parameters: Float32Array, share: float) -> None:
+        self.snapshot_factor *= 1 - share
+        self.coefficients *= 1 - share
+        self.values += share * (other_parameters - self.values)
+
+    def _add_logs(self, ratios: Float32Array) -> None:
+        short, long = self.coefficients.repeat(self._field_sizes, axis=1) * np.log(ratios)
+        self.values += short + long

@@ -1,0 +1,68 @@
+"""The native loops against plain twins."""
+
+import numpy as np
+import pytest
+from scipy.optimize import minimize
+from scipy.special import expit
+
+from meshwell.features import EncodedBatch
+from meshwell.local_model import LocalModel
+from meshwell.native import _local_model
+from tests.local_model.support import PARAMETER_COUNT, SIZES, create_prior
+
+BOUNDS = np.array([0, 1, 6, 30])
+
+
+def create_columns(rng, row_count):
+    return np.uint16(rng.integers(BOUNDS[:-1, None], BOUNDS[1:, None], (3, row_count)))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_regressions_reach_the_optimum_of_a_general_solver(seed):
+    rng = np.random.default_rng(seed)
+    columns, labels = create_columns(rng, 400), np.float32(rng.random(400) < 0.2)
+    row_weights, offsets = np.float32(rng.random((400, 4))), rng.normal(-1, 1, (400, 4))
+    odds, weights = np.float32(np.exp(offsets)), np.zeros((30, 4), np.float32)
+    variances = np.full((3, 4), 0.5, np.float32)
+    _local_model.fit_regressions(
+        columns, BOUNDS, labels, row_weights, odds, weights, variances, (0.5, 0.5), 300
+    )
+    sums = np.zeros((400, 4), np.float32)
+    _local_model.sum_weights(columns, weights, sums)
+    np.testing.assert_allclose(sums, weights[columns].sum(0), atol=1e-6)
+    np.testing.assert_allclose(np.log(odds), offsets + sums, atol=2e-3)
+
+    def compute_loss(values, lane):
+        logits = offsets[:, lane] + values[columns].sum(0)
+        errors = np.tile(row_weights[:, lane] * (expit(logits) - labels), 3)
+        loss = row_weights[:, lane] @ (np.logaddexp(0, logits) - labels * logits) + values @ values
+        return loss, np.bincount(columns.ravel(), errors, 30) + 2 * values
+
+    for lane in range(4):
+        expected = minimize(compute_loss, np.zeros(30), lane, jac=True).x
+        np.testing.assert_allclose(weights[:, lane], expected, atol=3e-3)
+
+
+def test_ratios_use_only_the_rows_before_each_query():
+    rng = np.random.default_rng(0)
+    added, queried = create_columns(rng, 200), create_columns(rng, 50)
+    terms, priors, smoothing = (rng.random(s, np.float32) for s in ((200, 4), (2, 50), (2, 30)))
+    ends = np.sort(rng.integers(0, 201, 50))
+    sums, ratios = np.zeros((30, 4), np.float32), np.zeros((3, 2, 50), np.float32)
+    _local_model.replay_ratios(added, terms, queried, ends, priors, smoothing, sums, ratios)
+    for (field, query), index in np.ndenumerate(queried):
+        known = terms[: ends[query]]
+        own = known[added[field, : ends[query]] == index].sum(0)
+        expected = smoothing[:, index] @ [own[2:], known[:, 2:].sum(0)]
+        expected = (own[:2] + priors[:, query]) / (expected + priors[:, query])
+        np.testing.assert_allclose(ratios[field, :, query], expected, 1e-4)
+    np.testing.assert_allclose(sums[0], terms.sum(0), 1e-4)
+
+
+@pytest.mark.parametrize("code", range(5))
+def test_index_outside_the_model_is_refused(code):
+    model = LocalModel(create_prior(0.01), SIZES, 0.01)
+    state, indexes = model.encode_state(), [[0, 1, 11, 51]] * 99 + [[0, 1, 11, PARAMETER_COUNT]]
+    with pytest.raises(ValueError, match="indexes"):
+        model.learn_rows(EncodedBatch(np.uint16(indexes), np.uint8([code] * 100)))
+    assert model.encode_state() == state

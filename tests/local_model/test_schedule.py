@@ -1,0 +1,39 @@
+import numpy as np
+import pytest
+
+from meshwell.local_model.schedule import RefitSchedule
+
+
+def list_refit_rounds(row_counts, squared_change=0.0, seed=0):
+    schedule, rng, rounds, total = RefitSchedule(), np.random.default_rng(seed), [], 0
+    for index, row_count in enumerate(row_counts):
+        if row_count:
+            schedule.add_batch(row_count, 0)
+            total += row_count
+        if index % 8 == 0:
+            schedule.advance_rounds(8, squared_change)
+        if schedule.is_due:
+            schedule.start_refit(total, rng.random())
+            rounds.append(index)
+    return rounds
+
+
+@pytest.mark.parametrize(
+    "pattern", [[300], [1_500, 0, 0, 0, 0], [1, *[0] * 20]], ids=["steady", "each-second", "rare"]
+)
+def test_live_feed_has_a_bounded_number_of_refits_at_its_own_phase(pattern):
+    first, second = (list_refit_rounds(np.resize(pattern, 3_000), seed=seed) for seed in (0, 1))
+    assert 15 <= len(first) <= 45
+    assert np.diff(first).max() <= 240
+    assert first != second
+
+
+def test_every_batch_of_a_file_and_the_end_of_a_feed_are_fitted():
+    assert list_refit_rounds([5_000] * 20) == list(range(20))
+    assert 400 <= list_refit_rounds([300] * 400 + [0] * 400)[-1] <= 416
+
+
+def test_idle_model_is_refitted_only_if_the_snapshot_moves():
+    assert list_refit_rounds([0] * 1_000) == []
+    assert 3 <= len(list_refit_rounds([0] * 1_000, 0.01)) <= 13
+    assert list_refit_rounds([0] * 1_000, 1.0)[0] == 0
