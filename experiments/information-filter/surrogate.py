@@ -14,14 +14,15 @@ from pathlib import Path
 import numba
 import numpy as np
 
+from meshwell.features import DEFAULT_FEATURE_SPEC
 from meshwell.learning import ScheduleSettings, constants
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.contribution import MIN_NOISE_VARIANCE
-from meshwell.learning.limits import MIN_VARIANCE_SHARE, compute_scales
+from meshwell.learning.limits import MemberLimits
 from meshwell.learning.rule import InformationFilter
 from meshwell.privacy.mechanism import COUNT_GAIN, MAX_EXPOSURE, REPORT_GAIN, TRANSACTION_SIDE_NORM
 
-FIELD_SIZES = (1, 17, 13, 11, 11, 25, 33, 12, 13, 33, 24, 66, 128, 442, 1500, 3000, 14671)
+FIELD_SIZES = tuple(DEFAULT_FEATURE_SPEC.field_sizes)
 EVALUATION_CYCLES = (3, 6, 12, 20, 39, 71, 143, 215, 260, 300, 330, 357, 371, 386, 400, 414, 429)
 COLUMN_NAMES = ("indexes", "labels", "weights", "owners")
 NORMALS = np.random.default_rng(0).standard_normal(1 << 18).astype(np.float32)
@@ -108,7 +109,7 @@ def set_constants(overrides):
         setattr(constants, name, value)
 
 
-def run_surrogate(stream_name, overrides, seed=0):
+def run_surrogate(stream_name, overrides, seed=0, on_evaluation=None):
     """Return gain shares (lowest; rounds 273; 1,000; from 1,800; from 2,500), and windows/cycle."""
     set_constants(overrides)
     directory, *options = stream_name.split("@")
@@ -119,7 +120,8 @@ def run_surrogate(stream_name, overrides, seed=0):
     report_cycles = np.int16(stream["offsets"].searchsorted(frauds, "right") + delays + 0.5)
     settings = ScheduleSettings(0.2, 3_000, float(stream["base_rate"]), delay_s or 1e6)
     rule = InformationFilter(settings, FIELD_SIZES)
-    rule.set_declared_amplitude(np.linalg.norm(stream["declared_rates"]) / z)
+    limits = MemberLimits(stream["declared_rates"], np.full(len(stream["declared_rates"]), z))
+    rule.set_declared_amplitude(limits.declared_amplitude)
     rule.plan_cycle(0)
     member_count, size = len(stream["declared_rates"]), sum(FIELD_SIZES) + 1
     sums, budget_sums = (
@@ -146,12 +148,12 @@ def run_surrogate(stream_name, overrides, seed=0):
             columns[1], reports[1] = np.full_like(columns[1], 2), np.full_like(reports[1], 3)
             add_rows(*reports, table, sums, budget_sums)
         add_rows(*columns, table, sums, budget_sums)
-        rule.windows.end_cycle()
+        rule.planner.end_cycle()
         if pending and not rule.end_cycle(*pending):
             sums[:] = 0
-            rule.windows.reset_windows()
+            rule.planner.reset_windows(slice(None))
         rule.plan_cycle(cycle)
-        windows = rule.windows.close_windows(cycle)
+        windows = rule.planner.close_windows(cycle)
         due = windows.select_windows(windows.is_due)
         curvatures = due.probabilities * (1 - due.probabilities)
         arrays = due.indexes, due.cycle_counts, due.budget_sums, due.curvature_units, curvatures
@@ -168,23 +170,18 @@ def run_surrogate(stream_name, overrides, seed=0):
             member_constants,
             (NORMALS, starts),
         )
-        totals[2] = np.maximum(
-            totals[2], MIN_VARIANCE_SHARE * compute_scales(windows.amplitudes)[2]
-        )
+        totals[2] = np.maximum(totals[2], limits.compute_min_variances(windows.amplitudes))
         pending = windows, AllianceSums(*totals, 1.0)
         window_count += len(windows.indexes)
         if cycle in EVALUATION_CYCLES:
             index = EVALUATION_CYCLES.index(cycle)
             logits = rule.compute_snapshot()[stream["holdout_indexes"][index]].sum(1, dtype=float)
-            if overrides.get("TRACE"):
-                calibration = np.exp(logits).mean() / stream["holdout_targets"][index].mean()
-                print(cycle, calibration, rule.state.weights[[0, -1]], rule.state.calibration)
+            if on_evaluation:
+                on_evaluation(rule, stream, index)
             losses.append(
                 (np.logaddexp(0, logits) - stream["holdout_targets"][index] * logits).mean()
             )
     gains, pooled = stream["base_losses"] - losses, stream["base_losses"] - stream["pooled_losses"]
-    if overrides.get("TRACE"):
-        print((gains / pooled).round(2))
     shares = [
         gains[part].sum() / pooled[part].sum() for part in (4, 6, slice(8, None), slice(11, None))
     ]
@@ -205,7 +202,7 @@ if __name__ == "__main__":
     separator = sys.argv.index("--")
     names, variants = sys.argv[1:separator], ["", *sys.argv[separator + 1 :]]
     jobs = [(name, parse_overrides(variant)) for variant in variants for name in names]
-    with multiprocessing.Pool(min(16, multiprocessing.cpu_count())) as pool:
+    with multiprocessing.Pool(min(8, multiprocessing.cpu_count())) as pool:
         results = np.reshape(pool.starmap(run_surrogate, jobs, 1), (len(variants), len(names), -1))
     np.set_printoptions(suppress=True, precision=3, linewidth=250)
     for variant, rows in zip(variants, results, strict=True):
