@@ -148,12 +148,12 @@ def run_surrogate(stream_name, overrides, seed=0, on_evaluation=None):
             columns[1], reports[1] = np.full_like(columns[1], 2), np.full_like(reports[1], 3)
             add_rows(*reports, table, sums, budget_sums)
         add_rows(*columns, table, sums, budget_sums)
-        rule.planner.end_cycle()
+        rule.windows.end_cycle()
         if pending and not rule.end_cycle(*pending):
             sums[:] = 0
-            rule.planner.reset_windows(slice(None))
+            rule.windows.reset_windows(slice(None))
         rule.plan_cycle(cycle)
-        windows = rule.planner.close_windows(cycle)
+        windows = rule.windows.close_windows(cycle)
         due = windows.select_windows(windows.is_due)
         curvatures = due.probabilities * (1 - due.probabilities)
         arrays = due.indexes, due.cycle_counts, due.budget_sums, due.curvature_units, curvatures
