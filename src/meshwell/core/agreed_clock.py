@@ -5,13 +5,19 @@ Without neighbors, their last median continues on the monotonic clock.
 """
 
 import math
-import statistics
 from collections.abc import Sequence
 
 from meshwell.gossip import Instant
 from meshwell.gossip.clock import TOLERANCE_ROUNDS, TOLERANCE_S
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import RoundTime
+
+
+def _select_median_s(votes_s: Sequence[float], own_offset_s: float) -> float:
+    """Of the two middle votes, return the one that is nearer to `own_offset_s`."""
+    votes_s = sorted(votes_s)
+    low_s, high_s = votes_s[(len(votes_s) - 1) // 2], votes_s[len(votes_s) // 2]
+    return low_s if abs(low_s - own_offset_s) <= abs(high_s - own_offset_s) else high_s
 
 
 class AgreedClock:
@@ -33,12 +39,17 @@ class AgreedClock:
     def is_agreed(self) -> bool:
         return self._neighbor_offset_s is not None
 
+    def has_jumped(self, now: Instant, votes_s: Sequence[float]) -> bool:
+        """Return whether `read_time` would report `is_resumed`. `votes_s` must not be empty."""
+        own_offset_s = now.wall_s - now.monotonic_s
+        later_offset_s = max(own_offset_s, _select_median_s(votes_s, own_offset_s))
+        return later_offset_s - self._later_offset_s > self.tolerance_s
+
     def read_time(self, now: Instant, schedule_round: int, votes_s: Sequence[float]) -> RoundTime:
         """`votes_s` are the offsets of the neighbors' own wall clocks."""
         own_offset_s, monotonic_s = now.wall_s - now.monotonic_s, now.monotonic_s
         if votes_s:
-            medians_s = statistics.median_low(votes_s), statistics.median_high(votes_s)
-            self._neighbor_offset_s = min(medians_s, key=lambda vote_s: abs(vote_s - own_offset_s))
+            self._neighbor_offset_s = _select_median_s(votes_s, own_offset_s)
         is_paused = monotonic_s - self._last_monotonic_s > self._max_gap_s
         self._last_monotonic_s = monotonic_s
         if self._neighbor_offset_s is None:

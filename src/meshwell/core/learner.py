@@ -37,6 +37,7 @@ from meshwell.features import EncodedBatch, FeatureSpec, compute_probabilities
 from meshwell.gossip import Instant, Release, encode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
+from meshwell.learning.shared_model import ADMISSION_STEP
 from meshwell.local_model import LocalModel
 from meshwell.privacy import (
     ALL_PRODUCERS,
@@ -186,12 +187,15 @@ class Learner:
         changes = peers.start_round(now, self._publisher.published_round is None)
         schedule_round, neighbor_slots = clock.schedule_round, peers.overlay.neighbor_slots
         round_number: int | None
-        if (  # Within a cycle no row enters and no window closes, so releases just continue.
+        step = schedule_round % CYCLE_ROUND_COUNT
+        if (  # Rows enter once per cycle. In the other rounds, releases just continue.
             schedule_round == next_round
-            and schedule_round % CYCLE_ROUND_COUNT
+            and step != ADMISSION_STEP
             and neighbor_slots
             and not (self._pause_reason or self.is_suspended or shared.is_joining)
             and ledger.is_release_allowed(self._rounds.current_round + 1)
+            # Step 0 closes windows, which another process may have closed during a jump.
+            and (step or not self._time.has_jumped(now, peers.list_wall_offsets_s()))
         ):
             round_number, is_releasing = self._rounds.take_next_round(), True
         else:
@@ -320,8 +324,7 @@ class Learner:
     def _read_time(self, round_count: int) -> RoundTime:
         now, had_time = self._now, self._time.is_agreed
         # A learner that is joining may have too few neighbors for their median to mean anything.
-        links = () if self._is_joining() else self._peers.overlay.neighbor_links
-        votes_s = [link.clock.wall_offset_s for link in links]
+        votes_s = [] if self._is_joining() else self._peers.list_wall_offsets_s()
         time = self._time.read_time(now, self.schedule_round, votes_s)
         if time.is_resumed and had_time:
             self._add_event("warning", "clock_jumped", consequence="unstored sums are discarded")

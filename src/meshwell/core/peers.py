@@ -86,6 +86,10 @@ class Peers:
         self.clock.advance_round(now, clocks, is_joining)
         return changes
 
+    def list_wall_offsets_s(self) -> list[float]:
+        """Return each neighbor's wall clock minus our monotonic clock."""
+        return [link.clock.wall_offset_s for link in self.overlay.neighbor_links]
+
     def list_listener_slots(self) -> list[int]:
         """Return the subscribers that release nothing, such as exhausted members."""
         links = self.overlay.links

@@ -19,9 +19,8 @@ INFORMATION_BYTES, MAX_INFORMATION = 12, 1e12
 
 class Payload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     codes: Annotated[bytes, msgspec.Meta(min_length=1)]  # (channel, column)
-    # In a cycle's first round only: the parameters of its columns, and a part of the state
-    # after its information. A learner that knows that it is behind sends no state.
-    indexes: bytes | None = None
+    indexes: bytes | None = None  # in a cycle's first round only: the parameters of its columns
+    # Once per cycle: the information and a part of the state, unless the learner may be behind.
     state: bytes = b""
 
 

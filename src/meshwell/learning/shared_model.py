@@ -3,12 +3,13 @@
 import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.learning import payload
-from meshwell.learning.averaging import Averager, Codes, list_columns
+from meshwell.learning.averaging import AllianceSums, Averager, Codes, list_columns
 from meshwell.learning.calibration import CERTAIN_VARIANCE
 from meshwell.learning.contribution import MemberWeighting
 from meshwell.learning.information import RECORD_BYTES, Information, compute_gain
@@ -22,7 +23,9 @@ from meshwell.privacy import RowWeighting, WindowSource
 from meshwell.storage.records import RecordError
 
 MAX_IGNORED_COMMON_EXCESS = 0.35
-MERGE_STEP = CYCLE_ROUND_COUNT - 2  # late, for slow links, and apart from step 0's work
+# A cycle's work is spread over its rounds, because all learners are in the same step. Step 0 closes
+# the windows. The merge is late, for slow links. Rows enter last, at the newest plan.
+UPDATE_STEP, VOTE_STEP, PLAN_STEP, MERGE_STEP, ADMISSION_STEP = 1, 2, 3, 5, 6
 MIN_REPORTED_LIMITED_SHARE = 0.25
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
@@ -35,6 +38,11 @@ class CycleInbox:
     columns: dict[int, IntArray] = field(default_factory=dict)
     state_parts: dict[int, Vote] = field(default_factory=dict)
     codes: dict[tuple[int, int], Codes] = field(default_factory=dict)  # by slot and step
+
+
+class CycleResult(NamedTuple):
+    windows: CycleWindows
+    sums: AllianceSums | None  # None if they must not be applied
 
 
 class SharedModel:
@@ -79,6 +87,8 @@ class SharedModel:
         self._member_count = self._unmixed_round_count = self._absent_cycle_count = 0
         self.reachable_count = 1  # the members that release into this part of the network
         self._windows: CycleWindows | None = None  # those being averaged
+        self._are_windows_outdated = False  # whether their rows were summed at too wrong a model
+        self._result: CycleResult | None = None  # of the previous cycle
 
     @property
     def is_joining(self) -> bool:
@@ -172,8 +182,8 @@ class SharedModel:
         if message.indexes is not None:
             indexes = payload.decode_indexes(message.indexes, state.parameter_count)
             inbox.columns[slot] = list_columns(indexes, state.parameter_count)
-            if message.state:
-                inbox.state_parts[slot] = decode_vote(state, message.state)
+        if message.state:
+            inbox.state_parts[slot] = decode_vote(state, message.state)
         if (columns := inbox.columns.get(slot)) is not None:
             if len(message.codes) != CHANNEL_COUNT * len(columns):
                 raise ValueError(f"got {len(message.codes)} codes for {len(columns)} columns")
@@ -208,11 +218,12 @@ class SharedModel:
         cycle, step = divmod(schedule_round, CYCLE_ROUND_COUNT)
         previous_cycle, previous_step = divmod(previous_round, CYCLE_ROUND_COUNT)
         if cycle != previous_cycle or self.is_joining:
-            self._information.set_cycle(cycle, self.rule.compute_time_scale_cycles(cycle))
             self._exchange.start_cycle(cycle, self.reachable_count)
+        if self.is_joining or schedule_round != previous_round + 1:
+            self._decay_information()
         round_count = abs(schedule_round - previous_round)
         self._unmixed_round_count = (self._unmixed_round_count + 1) * is_releasing
-        own_information = self._information.total.copy()
+        own_information = self._information.total.tolist()
         if self._exchange.advance_rounds(round_count, neighbor_slots, listener_slots):
             has_missed_cycles = bool((self._information.total > own_information).any())
             self._complete_join(max(previous_cycle, cycle - 1), has_missed_cycles)
@@ -226,8 +237,7 @@ class SharedModel:
             if cycle != previous_cycle:
                 self.rule.windows.end_cycle()  # Its rows still enter the open windows.
             return b""
-        if previous_step < MERGE_STEP <= end_step:
-            self._exchange.merge_parts(inbox.state_parts, neighbor_slots, self._windows is not None)
+        self._run_stages(previous_cycle, previous_step, end_step, inbox, neighbor_slots)
         if self._windows is not None:
             keys = [key for slot in neighbor_slots if (key := (slot, end_step - 1)) in inbox.codes]
             codes = self.averager.mix_step(end_step - 1, {key[0]: inbox.codes[key] for key in keys})
@@ -236,11 +246,31 @@ class SharedModel:
             elif not is_releasing:
                 self._windows = None
         if cycle == previous_cycle:
-            return encode_payload(Payload(codes)) if codes and is_releasing else b""
-        updated_indexes = self._end_cycle(cycle, self._is_majority_absent(inbox, neighbor_slots))
+            if not (codes and is_releasing):
+                return b""
+            vote = self._encode_vote(cycle) if previous_step < VOTE_STEP <= step else b""
+            return encode_payload(Payload(codes, None, vote))
+        self._end_cycle(self._is_majority_absent(inbox, neighbor_slots))
+        self._run_stages(cycle, 0, step, self._inboxes[cycle], neighbor_slots)
         if step or not neighbor_slots or schedule_round <= 0:
             return b""
-        return self._start_cycle(cycle, updated_indexes, is_releasing)
+        return self._start_cycle(cycle, is_releasing)
+
+    def _run_stages(
+        self, cycle: int, previous_step: int, step: int, inbox: CycleInbox, slots: Sequence[int]
+    ) -> None:
+        """Do the work of the steps after `previous_step` up to `step`, also of skipped ones."""
+        if previous_step < UPDATE_STEP <= step:
+            self._update_state()
+        if previous_step < PLAN_STEP <= step:
+            self.rule.plan_cycle(cycle)
+            self._update_snapshot()
+        if previous_step < MERGE_STEP <= step:
+            self._exchange.merge_parts(inbox.state_parts, slots, self._windows is not None)
+
+    def _decay_information(self) -> None:
+        cycle = (self._round or 0) // CYCLE_ROUND_COUNT
+        self._information.set_cycle(cycle, self.rule.compute_time_scale_cycles(cycle))
 
     def _complete_join(self, cycle: int, has_missed_cycles: bool) -> None:
         outdated_indexes = self.rule.windows.list_outdated_windows()
@@ -251,7 +281,7 @@ class SharedModel:
         if has_missed_cycles:
             self.rule.windows.align_windows(cycle)
             self._cycles_since_join = 0
-        self._windows = None
+        self._windows = self._result = None
         self._update_snapshot()
 
     def _is_majority_absent(self, inbox: CycleInbox, neighbor_slots: Sequence[int]) -> bool:
@@ -261,31 +291,41 @@ class SharedModel:
         self._absent_cycle_count = (self._absent_cycle_count + 1) * is_absent
         return 0 < self._absent_cycle_count <= MAX_ABSENT_CYCLE_COUNT
 
-    def _end_cycle(self, next_cycle: int, is_majority_absent: bool) -> IntArray:
-        """Return the parameters that the cycle updated."""
-        windows, self._windows = self._windows, None
+    def _end_cycle(self, is_majority_absent: bool) -> None:
+        windows, self._windows, self._result = self._windows, None, None
         self.rule.windows.end_cycle()
         self._cycles_since_join += 1
-        if windows is not None and not (is_majority_absent or self._exchange.is_ahead_of_majority):
-            self._apply_sums(windows)
-        elif windows is not None:
+        if windows is not None:
+            is_refused = is_majority_absent or self._exchange.is_ahead_of_majority
+            is_refused |= self._are_windows_outdated
+            self._result = CycleResult(windows, None if is_refused else self.averager.get_sums())
+        self._are_windows_outdated = False
+
+    def _update_state(self) -> None:
+        """Apply the previous cycle's sums."""
+        self._decay_information()
+        if self._result is not None and self._result.sums is not None:
+            self._apply_sums(self._result.windows, self._result.sums)
+            self._result = self._result._replace(sums=None)
+        elif self._result is not None:
             self._information.add_gain(0, is_alliance_split=False)
         if abs(self.rule.updater.common_errors.last_excess) > MAX_IGNORED_COMMON_EXCESS:
             self._contribution.reset_reporting()  # The error is not this member's.
-        self.rule.plan_cycle(next_cycle)
-        self._update_snapshot()
-        return np.zeros(0, np.int64) if windows is None else windows.indexes
 
-    def _apply_sums(self, windows: CycleWindows) -> None:
-        sums = self.averager.get_sums()
+    def _apply_sums(self, windows: CycleWindows, sums: AllianceSums) -> None:
         is_alliance_split = self._member_count - self.reachable_count >= 2
         self._information.add_gain(compute_gain(windows, sums), is_alliance_split)
         observed_cycle_count = self._cycles_since_join - 2
         if not self.rule.end_cycle(windows, sums, self._exchange.is_settling, observed_cycle_count):
             self._source.discard_rows()
             self._reset_plan(slice(None))
+            self._are_windows_outdated = True
 
-    def _start_cycle(self, cycle: int, updated_indexes: IntArray, is_releasing: bool) -> bytes:
+    def _encode_vote(self, cycle: int) -> bytes:
+        indexes = np.zeros(0, np.int64) if self._result is None else self._result.windows.indexes
+        return self._exchange.encode_vote(list_sent_indexes(self.rule.state, indexes, cycle))
+
+    def _start_cycle(self, cycle: int, is_releasing: bool) -> bytes:
         """A learner that does not release adds nothing, and only listens to the averaging."""
         state = self.rule.state
         self._windows = windows = self.rule.windows.close_windows(cycle, self._source)
@@ -298,8 +338,7 @@ class SharedModel:
         codes = self.averager.start_cycle(columns, sums, windows.amplitudes, durations)
         if not is_releasing:
             return b""
-        part = self._exchange.encode_vote(list_sent_indexes(state, updated_indexes, cycle))
-        return encode_payload(Payload(codes, payload.encode_indexes(indexes), part))
+        return encode_payload(Payload(codes, payload.encode_indexes(indexes)))
 
     def _release_sums(self, due_windows: CycleWindows) -> Float32Array:
         noised = self._source.close_windows(due_windows.indexes)

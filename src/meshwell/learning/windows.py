@@ -31,7 +31,7 @@ class CycleWindows(NamedTuple):
     budget_sums: Float32Array  # the count that one row per cycle gives
     amplitudes: Float32Array  # expected
     curvature_units: Float32Array  # the curvature per unit of the mechanism's sum
-    weights: Float32Array  # when the window closed
+    weights: Float32Array  # in the plan with which the window closed
     odds_ratios: Float32Array  # of that weight to its mean in the window
     probabilities: Float32Array  # of fraud in a typical row
 
@@ -135,7 +135,7 @@ class OpenWindows:
             cycle_counts * self._planner.budgets[indexes],
             volumes * self._planner.exposures[indexes],
             odds_sums / gain_sums,
-            self._state.weights[indexes],
+            self._planner.weighting.weights[indexes],
             np.where(cycle_counts >= 1, cycle_counts * odds / odds_sums, 1),
             row_odds / (1 + row_odds),
         )
