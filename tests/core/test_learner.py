@@ -10,6 +10,7 @@ from meshwell.errors import MeshwellError
 from meshwell.gossip import decode_release
 from meshwell.privacy import SystemRandomSource, WindowMechanism
 from tests.core.network import Network, create_batch
+from tests.core.test_rollback import train_model
 
 
 @pytest.mark.parametrize("member_count", [2, 3, 5, 8, 12])
@@ -150,17 +151,16 @@ def test_restarted_learner_does_not_publish_its_older_checkpoint(network):
     network.learners[0].request_checkpoint()
     network.execute_writes(0)
     checkpoint = network.learners[0].get_snapshot().parameters
-    for sequence in range(100):
-        for slot in range(1, 5):
-            network.submit_batch(slot, sequence, create_batch(sequence, 200))
-        network.run_rounds(1)
-    network.run_rounds(200)
+    train_model(network)
+    network.run_rounds(40)
     learner = network.restart_learner(0)
     while learner.get_snapshot() is None:
         network.run_rounds(1)
     expected = network.learners[1].get_snapshot().parameters
     error = np.linalg.norm(learner.get_snapshot().parameters - expected)
-    assert error < 0.4 * np.linalg.norm(checkpoint - expected)
+    progress = np.linalg.norm(checkpoint - expected)
+    assert progress > 0.1
+    assert error < 0.4 * progress
 
 
 def test_discarded_learner_is_freed_without_the_cycle_collector(network):

@@ -177,7 +177,7 @@ def test_unfence_is_logged_spreads_the_rows_and_lapses_with_the_process(network)
     assert network.send_rows(history) == (3_000, 0, 0, 0)
     assert network.send_rows(history) == (0, 0, 0, 3_000)
     counts = []
-    for _ in range(30):
+    for _ in range(25 + CYCLE_ROUND_COUNT):  # the tolerance and the delay, then one admission
         network.run_rounds(1)
         counts.append(len(network.shared_rows))
     assert list_shared_ids(network) == list(range(1, 3_001))
@@ -264,7 +264,7 @@ def test_suspended_learner_releases_nothing(network):
 def test_slow_ledger_loses_no_row_or_is_reported(network, write_round_count, is_too_slow):
     network.stalled_queues.add((0, WriteQueue.LEDGER))
     learner, write, end_index, states = network.learners[0], None, 0, set()
-    for index in range(220):
+    for index in range(215 + CYCLE_ROUND_COUNT):  # The last row is due at 215.
         if index < 200:
             network.send_rows(network.create_rows([1 + index]))
         release_count = get_status(network).release_count
