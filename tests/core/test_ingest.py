@@ -84,7 +84,9 @@ def test_completion_in_steps_trains_each_row_once_before_its_answer(
 ):
     learner, results, trained_rows = network.learners[0], [], []
     monkeypatch.setattr(
-        LocalModel, "learn_rows", lambda _, rows, __: trained_rows.extend(rows.indexes)
+        LocalModel,
+        "learn_rows",
+        lambda _, rows, __: trained_rows.extend(rows.unpack_columns().indexes),
     )
     batches = [create_batch(seed, row_count) for seed, row_count in enumerate((20, 0, 333, 1))]
     for sequence, batch in enumerate(batches):

@@ -67,7 +67,7 @@ def create_body(rows, body_format):
 
 def encode_body(body, content_type="application/json", **options):
     body = body.encode() if isinstance(body, str) else body
-    return run_to_completion(ENCODER.encode_body(body, content_type, **options))
+    return run_to_completion(ENCODER.encode_body(body, content_type, **options)).unpack_columns()
 
 
 def assert_batch_matches(batch, rows):

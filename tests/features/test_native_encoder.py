@@ -87,7 +87,11 @@ def encode_with_twin(spec, row, decimal_mark):
 def encode_natively(spec, rows, body=None):
     encoder = RowEncoder(spec)
     with contextlib.suppress(InvalidInputError):
-        batch = run_to_completion(encoder.encode_body(*body)) if body else encoder.encode_rows(rows)
+        batch = (
+            run_to_completion(encoder.encode_body(*body)).unpack_columns()
+            if body
+            else encoder.encode_rows(rows)
+        )
         arrays = (
             batch.indexes[0],
             batch.labels,
@@ -186,5 +190,5 @@ def test_damaged_body_is_refused_or_gives_valid_indexes(body_format):
         inserted = bytes(rng.choices(b'\0\xff"\\,:[]{}-.e0 a\r\n', k=rng.randrange(3)))
         damaged = body[:start] + inserted + body[start + rng.choice([0, 1, 1, 8, len(body)]) :]
         with contextlib.suppress(InvalidInputError):
-            batch = run_to_completion(encoder.encode_body(damaged, content_type))
+            batch = run_to_completion(encoder.encode_body(damaged, content_type)).unpack_columns()
             assert (batch.indexes < SPEC.parameter_count).all() and (batch.labels <= 1).all()

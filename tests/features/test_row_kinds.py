@@ -194,6 +194,7 @@ def test_version_1_feature_may_have_a_reserved_name():
     fields = (Field(("event_time",), 24),)
     body = create_body([{"event_time": 9, "row_event_time": TIME_S, "label": 0}], "rows")
     batch = run_to_completion(RowEncoder(FeatureSpec("label", fields)).encode_body(*body))
+    batch = batch.unpack_columns()
     assert (batch.indexes[0, 1], batch.event_times[0]) == (10, TIME_S)
     with pytest.raises(FeatureSpecError, match="'event_time' is reserved"):
         FeatureSpec("label", fields, version=2)

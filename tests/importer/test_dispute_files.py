@@ -191,10 +191,10 @@ def test_the_profile_is_bounded_follows_the_feed_and_survives_a_restart():
         for changes in ({"mcc": None}, {})
     )
     profile = FeedProfile(spec.parameter_count)
-    profile.add_rows(old_rows, 0)
+    profile.add_rows(old_rows.pack_columns(), 0)
     assert "mcc" in profile.compare_features(spec, new_rows)
     for seed in range(1_000):
-        profile.add_rows(new_rows, seed)
+        profile.add_rows(new_rows.pack_columns(), seed)
         assert 0 < profile.row_count <= MAX_ROW_COUNT
     profile = FeedProfile(spec.parameter_count, profile.encode_state())
     assert not profile.compare_features(spec, new_rows)

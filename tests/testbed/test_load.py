@@ -54,7 +54,7 @@ def read_batches(batches, kind=None):
         [
             run_to_completion(
                 ENCODER.encode_body(encode_columns(batch.columns), "application/json", batch.kind)
-            )
+            ).unpack_columns()
             for batch in batches
             if kind in (None, batch.kind)
         ]

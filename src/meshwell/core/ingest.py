@@ -11,13 +11,13 @@ from hashlib import sha256
 from typing import NamedTuple
 
 from msgspec import Struct
+from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from meshwell.core import version_1
-from meshwell.core.logged_state import LoggedState
-from meshwell.core.producers import DIGEST_BYTES
+from meshwell.core.logged_state import FRAUD_REPORT, LoggedState
 from meshwell.core.records import BatchRecord
-from meshwell.features import EncodedBatch, LabelCode
-from meshwell.privacy import SharingCounts, SpendLedger, TimedBatch
+from meshwell.features import EncodedBatch, PackedBatch
+from meshwell.privacy import SharingCounts, SpendLedger
 
 MAX_PENDING_ROW_COUNT = 200_000
 MAX_PENDING_REQUEST_COUNT = 1_024
@@ -41,7 +41,7 @@ class BatchRequest(Struct, frozen=True, gc=False):
     producer_id: str
     sequence: int  # non-negative, and below 2**63
     cursor: str | None
-    batch: EncodedBatch  # rows of one kind
+    batch: PackedBatch | EncodedBatch  # rows of one kind
     is_local_only: bool = False
 
 
@@ -68,23 +68,23 @@ ResultCallback = Callable[[BatchResult], object]
 
 class _PendingBatch(Struct):
     record: BatchRecord
-    rows: EncodedBatch
+    rows: PackedBatch
     waiters: list[tuple[ResultCallback, Outcome]]
-    result: tuple[SharingCounts, EncodedBatch] | None = None  # of `LoggedState.start_batch`
+    result: tuple[SharingCounts, PackedBatch] | None = None  # of `LoggedState.start_batch`
     trained_row_count: int = 0
 
 
-def _create_record(request: BatchRequest, digest: bytes, batch: TimedBatch) -> BatchRecord:
-    header = request.producer_id, request.sequence, request.cursor, digest
-    columns = batch.indexes, batch.labels, batch.id_hashes, batch.share_times
-    if (transaction_times := request.batch.transaction_times.tobytes()) == batch.share_times:
-        transaction_times = b""
-    record = BatchRecord(
-        *header, *columns, transaction_times, batch.arrival_s, batch.expiry_limit_s
-    )
-    if max(batch.labels[:1], default=0) >= LabelCode.FRAUD_REPORT:
-        record.report_times = request.batch.event_times.tobytes()
-    return record
+def _compute_digest(rows: PackedBatch) -> bytes:
+    """It detects a producer's mistake, not an attack, so it need not be cryptographic."""
+    seed = xxh3_64_intdigest(rows.labels, xxh3_64_intdigest(rows.indexes))
+    return xxh3_64_digest(rows.id_hashes, seed)
+
+
+def _has_old_digest(rows: PackedBatch, digest: bytes) -> bool:
+    """Return whether `digest` is the one that format version 1 or 2 stored for `rows`."""
+    if sha256(rows.indexes + rows.labels + rows.id_hashes).digest().startswith(digest):
+        return True
+    return version_1.compute_digest(rows.unpack_columns()).startswith(digest)
 
 
 def _look_up_ids(read_values: Callable[[bytes], bytes], records: list[BatchRecord]) -> None:
@@ -109,9 +109,16 @@ class Ingest:
     def create_result(
         self, outcome: Outcome, producer_id: str, counts: SharingCounts = NO_ROWS
     ) -> BatchResult:
-        next_sequence, _, is_fenced = self.get_producer(producer_id)
-        row_counts = counts.scheduled, counts.late, counts.fenced, counts.duplicate
-        return BatchResult(outcome, next_sequence, is_fenced, *row_counts, counts.changed)
+        return BatchResult(
+            outcome,
+            self._producers.get_producer(producer_id).next_sequence,
+            not self._ledger.is_unfenced(producer_id),
+            counts.scheduled,
+            counts.late,
+            counts.fenced,
+            counts.duplicate,
+            counts.changed,
+        )
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback, wall_s: float) -> None:
         if (outcome := self._queue_request(request, on_done, wall_s)) is not None:
@@ -136,7 +143,7 @@ class Ingest:
             (counts, rows), start = pending.result, pending.trained_row_count
             pending.trained_row_count = end = start + max_row_count
             is_split = start or end < rows.row_count
-            part = rows.select_rows(slice(start, end)) if is_split else rows
+            part = rows.slice_rows(start, end) if is_split else rows
             self._state.learn_rows(pending.record, part)
             if end < rows.row_count:
                 return False
@@ -162,13 +169,14 @@ class Ingest:
     ) -> Outcome | None:
         """Return the outcome, or None if the request waits for a write."""
         producer_id, sequence, rows = request.producer_id, request.sequence, request.batch
-        content = b"".join(array.tobytes() for array in (rows.indexes, rows.labels, rows.id_hashes))
-        digest = sha256(content).digest()[:DIGEST_BYTES]
+        if not isinstance(rows, PackedBatch):
+            rows = rows.pack_columns()
+        digest = _compute_digest(rows)
         next_sequence = self._producers.get_producer(producer_id).next_sequence
         if sequence < next_sequence:
             if (stored_digest := self._producers.get_digest(producer_id, sequence)) is None:
                 return Outcome.SEQUENCE_EXPIRED
-            if stored_digest == digest or version_1.compute_digest(rows).startswith(stored_digest):
+            if stored_digest == digest or _has_old_digest(rows, stored_digest):
                 return Outcome.DUPLICATE
             return Outcome.CONTENT_CONFLICT
         scheduler = self._state.scheduler
@@ -184,9 +192,22 @@ class Ingest:
             pending.waiters.append((on_done, outcome))
         elif sequence == next_sequence or (producer_id, sequence - 1) in self._pending:
             batch = scheduler.assign_times(rows, producer_id, request.is_local_only, wall_s)
-            pending = _PendingBatch(
-                _create_record(request, digest, batch), rows, [(on_done, Outcome.ACCEPTED)]
+            record = BatchRecord(
+                producer_id,
+                sequence,
+                request.cursor,
+                digest,
+                batch.indexes,
+                batch.labels,
+                batch.id_hashes,
+                batch.share_times,
+                b"" if rows.transaction_times == batch.share_times else rows.transaction_times,
+                batch.arrival_s,
+                batch.expiry_limit_s,
             )
+            if rows.row_count and rows.labels[0] >= FRAUD_REPORT:
+                record.report_times = rows.event_times
+            pending = _PendingBatch(record, rows, [(on_done, Outcome.ACCEPTED)])
             self._pending[producer_id, sequence] = pending
             self._unwritten.append(pending)
             self._pending_row_count += rows.row_count

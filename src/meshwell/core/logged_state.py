@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import msgspec
 import numpy as np
 
-from meshwell.arrays import Float32Array
+from meshwell.arrays import ByteArray, Float32Array
 from meshwell.core.producers import ProducerTable
 from meshwell.core.records import (
     BatchRecord,
@@ -15,11 +15,13 @@ from meshwell.core.records import (
     SharingCheckpoint,
     SnapshotRecord,
 )
-from meshwell.features import EncodedBatch, LabelCode
+from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.features.feed_profile import FeedProfile
 from meshwell.local_model import LocalModel
 from meshwell.privacy import NOT_TRAINED, RowScheduler, SharingCounts
 from meshwell.storage.records import RecordError, encode_record
+
+FRAUD_REPORT, RETRACTION = LabelCode.FRAUD_REPORT.value, LabelCode.RETRACTION.value
 
 
 def check_identity(stored: Identity, identity: Identity) -> None:
@@ -58,7 +60,8 @@ class LoggedState:
                 if isinstance(record, SnapshotRecord):
                     self.apply_snapshot(record)
                 else:
-                    _, rows = self.start_batch(record, record.decode_rows(field_count))
+                    rows = record.decode_rows(field_count).pack_columns()
+                    _, rows = self.start_batch(record, rows)
                     self.learn_rows(record, rows)
                     self.finish_batch(record, rows)
             self.local_model.refit_model(self.snapshot)
@@ -71,32 +74,32 @@ class LoggedState:
         self.snapshot_summary = record.summary
 
     def start_batch(
-        self, record: BatchRecord, rows: EncodedBatch
-    ) -> tuple[SharingCounts, EncodedBatch]:
+        self, record: BatchRecord, rows: PackedBatch
+    ) -> tuple[SharingCounts, PackedBatch]:
         """Schedule the record's `rows`, and return those that the local model lacks."""
-        counts, label_bytes = self.scheduler.add_batch(
-            record.get_timed_batch(), record.stored_id_values
-        )
-        if max(record.labels[:1], default=0) < LabelCode.FRAUD_REPORT:
-            self.feed.add_rows(rows, seed=record.digest[0])
-        if label_bytes != record.labels:
-            labels = np.frombuffer(label_bytes, np.uint8)
-            is_restated = (labels != rows.labels) & (rows.labels != LabelCode.TRANSACTION)
-            self._restated_rows = rows.select_rows(is_restated) if is_restated.any() else None
-            rows = rows.select_rows(labels != NOT_TRAINED)
-            rows.labels = labels[labels != NOT_TRAINED]
+        counts, labels = self.scheduler.add_batch(record.get_timed_batch(), record.stored_id_values)
+        if labels and record.labels[0] < FRAUD_REPORT:
+            self.feed.add_rows(rows, record.digest[0])
+        if labels != record.labels:
+            rows = self._select_new_rows(rows.unpack_columns(), np.frombuffer(labels, np.uint8))
         return counts, rows
 
-    def learn_rows(self, record: BatchRecord, rows: EncodedBatch) -> None:
+    def _select_new_rows(self, rows: EncodedBatch, labels: ByteArray) -> PackedBatch:
+        is_restated = (labels != rows.labels) & (rows.labels != LabelCode.TRANSACTION)
+        self._restated_rows = rows.select_rows(is_restated) if is_restated.any() else None
+        rows.labels = labels
+        return rows.select_rows(labels != NOT_TRAINED).pack_columns()
+
+    def learn_rows(self, record: BatchRecord, rows: PackedBatch) -> None:
         self.local_model.learn_rows(rows, record.arrival_s)
 
-    def finish_batch(self, record: BatchRecord, trained_rows: EncodedBatch) -> None:
+    def finish_batch(self, record: BatchRecord, trained_rows: PackedBatch) -> None:
         if self._restated_rows is not None:
             self.local_model.restate_rows(self._restated_rows, record.arrival_s)
             self._restated_rows = None
         self.producers.apply_batch(record)
-        labels = trained_rows.labels.tobytes()
-        report_count = labels.count(LabelCode.FRAUD_REPORT) + labels.count(LabelCode.RETRACTION)
+        labels = trained_rows.labels
+        report_count = labels.count(FRAUD_REPORT) + labels.count(RETRACTION)
         self.transaction_count += len(labels) - report_count
         self.fraud_report_count += report_count
 

@@ -7,6 +7,7 @@ from meshwell.features.batch import (
     RETRACTION_COLUMN,
     EncodedBatch,
     LabelCode,
+    PackedBatch,
     RowKind,
     concatenate_batches,
 )
@@ -55,6 +56,7 @@ __all__ = [
     "InvalidInputError",
     "InvalidValueError",
     "LabelCode",
+    "PackedBatch",
     "Role",
     "RowEncoder",
     "RowKind",

@@ -4,6 +4,7 @@ import enum
 from collections.abc import Sequence
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -74,6 +75,51 @@ class EncodedBatch:
             self.id_hashes[rows],
             self.event_times[rows],
             self.transaction_times[rows],
+        )
+
+    def pack_columns(self) -> "PackedBatch":
+        return PackedBatch(
+            len(self.indexes),
+            self.indexes.shape[1],
+            self.indexes.tobytes(),
+            self.labels.tobytes(),
+            self.id_hashes.tobytes(),
+            self.event_times.tobytes(),
+            self.transaction_times.tobytes(),
+        )
+
+
+class PackedBatch(msgspec.Struct, frozen=True, gc=False):
+    """The arrays of an `EncodedBatch` as bytes, so that a request needs no NumPy call."""
+
+    row_count: int
+    field_count: int
+    indexes: bytes
+    labels: bytes
+    id_hashes: bytes
+    event_times: bytes
+    transaction_times: bytes
+
+    def unpack_columns(self) -> EncodedBatch:
+        """Return a writable copy."""
+        return EncodedBatch(
+            np.frombuffer(self.indexes, np.uint16).reshape(-1, self.field_count).copy(),
+            np.frombuffer(self.labels, np.uint8).copy(),
+            np.frombuffer(self.id_hashes, np.uint64).copy(),
+            np.frombuffer(self.event_times).copy(),
+            np.frombuffer(self.transaction_times).copy(),
+        )
+
+    def slice_rows(self, start: int, stop: int) -> "PackedBatch":
+        width = 2 * self.field_count
+        return PackedBatch(
+            len(range(self.row_count)[start:stop]),
+            self.field_count,
+            self.indexes[width * start : width * stop],
+            self.labels[start:stop],
+            self.id_hashes[8 * start : 8 * stop],
+            self.event_times[8 * start : 8 * stop],
+            self.transaction_times[8 * start : 8 * stop],
         )
 
 

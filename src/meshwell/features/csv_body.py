@@ -7,7 +7,7 @@ from array import array
 from collections.abc import Generator
 from typing import NamedTuple
 
-from meshwell.features.batch import EncodedBatch
+from meshwell.features.batch import PackedBatch
 from meshwell.features.csv_layout import (
     DELIMITERS,
     MAX_TITLE_LINE_COUNT,
@@ -19,7 +19,7 @@ from meshwell.features.csv_layout import (
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
 from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_ROW_COUNT
 from meshwell.features.rules import NATIVE_DECIMAL_MARKS
-from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value, extend_codes
+from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value
 from meshwell.features.spelling import DecimalMark, normalize_column_name
 from meshwell.native import _encoder
 
@@ -149,7 +149,7 @@ def _convert_to_utf8(body: bytes, charset: str) -> Generator[None, None, bytes]:
 
 def encode_csv_body(
     schema: RowSchema, body: bytes, charset: str, decimal_mark: DecimalMark | None
-) -> Generator[None, None, EncodedBatch]:
+) -> Generator[None, None, PackedBatch]:
     """Encode `body` in steps, yielding between them."""
     try:
         body = yield from _convert_to_utf8(body, charset)
@@ -167,7 +167,7 @@ def encode_csv_body(
 
 def _encode_records(
     schema: RowSchema, body: bytes, declared_mark: DecimalMark | None
-) -> Generator[None, None, EncodedBatch]:
+) -> Generator[None, None, PackedBatch]:
     header, offset = yield from _find_header(schema, body)
     header_record, offset = _encoder.read_csv_record(body, offset, header.delimiter)
     checker = _RecordChecker(schema, body, header, len(header_record))
@@ -199,6 +199,6 @@ def _encode_records(
             row_count,
         )
         if offset == len(body):
-            return (yield from schema.create_batch_in_steps(codes, row_count))
-        codes = extend_codes(codes, row_count)
+            return (yield from schema.pack_codes(codes, row_count))
+        codes = schema.extend_codes(codes, row_count)
         yield

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from meshwell.features.batch import EncodedBatch, RowKind, concatenate_batches
+from meshwell.features.batch import EncodedBatch, PackedBatch, RowKind, concatenate_batches
 from meshwell.features.columns import Columns, ColumnValues, convert_column
 from meshwell.features.csv_body import encode_csv_body
 from meshwell.features.errors import (
@@ -18,7 +18,7 @@ from meshwell.features.errors import (
     UnsupportedMediaTypeError,
     format_value,
 )
-from meshwell.features.json_body import START_PATTERN, encode_json_body
+from meshwell.features.json_body import START_PATTERN, JsonEncoder
 from meshwell.features.limits import MAX_BODY_BYTES
 from meshwell.features.rules import Role
 from meshwell.features.schema import RowSchema, convert_value, get_row_schema
@@ -42,6 +42,7 @@ class RowEncoder:
     def __init__(self, spec: FeatureSpec) -> None:
         self.spec = spec
         self._schemas = {kind: get_row_schema(spec, kind) for kind in (None, *RowKind)}
+        self._json_encoders = {kind: JsonEncoder(item) for kind, item in self._schemas.items()}
 
     def encode_columns(
         self, columns: Columns, kind: RowKind | None = RowKind.LABELLED
@@ -76,7 +77,7 @@ class RowEncoder:
 
     def encode_body(
         self, body: bytes, content_type: str, kind: RowKind | None = RowKind.LABELLED
-    ) -> Generator[None, None, EncodedBatch]:
+    ) -> Generator[None, None, PackedBatch]:
         """Encode a JSON array of rows, a JSON object of columns, or CSV.
 
         The generator yields after about each millisecond of work, so that an event loop can serve
@@ -85,20 +86,25 @@ class RowEncoder:
         if len(body) > MAX_BODY_BYTES:
             raise InputTooLargeError(f"the body is larger than {MAX_BODY_BYTES} bytes")
         try:
-            return (yield from _start_encoding(self._schemas[kind], body, content_type))
+            if content_type == "application/json" or _is_json(body, content_type):
+                return (yield from self._json_encoders[kind].encode_body(body))
+            return (yield from _start_csv_encoding(self._schemas[kind], body, content_type))
         except OverflowError as error:
             raise InputTooLargeError(str(error)) from None
 
 
-def _start_encoding(
+def _is_json(body: bytes, content_type: str) -> bool:
+    media_type = content_type.lower().partition(";")[0].strip()
+    if media_type in _UNDECLARED_MEDIA_TYPES:
+        return START_PATTERN.match(body) is not None
+    return media_type == "application/json"
+
+
+def _start_csv_encoding(
     schema: RowSchema, body: bytes, content_type: str
-) -> Generator[None, None, EncodedBatch]:
+) -> Generator[None, None, PackedBatch]:
     media_type, _, parameters = content_type.lower().partition(";")
-    media_type = media_type.strip()
-    is_undeclared = media_type in _UNDECLARED_MEDIA_TYPES
-    if media_type == "application/json" or (is_undeclared and START_PATTERN.match(body)):
-        return encode_json_body(schema, body)
-    if media_type != "text/csv" and not is_undeclared:
+    if media_type.strip() not in ("text/csv", *_UNDECLARED_MEDIA_TYPES):
         raise UnsupportedMediaTypeError(
             f"Content-Type must be application/json or text/csv, got {format_value(content_type)}"
         )

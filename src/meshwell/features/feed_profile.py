@@ -10,10 +10,10 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.features.batch import EVENT_TIME_COLUMN, EncodedBatch
+from meshwell.features.batch import EVENT_TIME_COLUMN, EncodedBatch, PackedBatch
 from meshwell.features.schema import get_row_schema
 from meshwell.features.spec import FeatureSpec, Field
-from meshwell.features.transactions import spread_times
+from meshwell.native._encoder import count_indexes, count_time_defects
 
 MAX_SAMPLE_ROW_COUNT = 4_096  # of one batch
 MAX_WHOLE_BATCH_ROW_COUNT = 1_024  # Up to it, batches are sampled, which is faster than rows.
@@ -24,18 +24,8 @@ MIN_REPORT_SHARE = 0.2
 MIN_UNIT_RATIO = 25  # Minor units give 100 times the natural ratio of the amounts.
 MIN_UNIT_ROW_COUNT = 10
 TIME_DEFECTS = ("is missing", "is a date without a time of day", "is a whole hour")
-UTC_OFFSET_STEP_S = 900
 
 Counts = NDArray[np.int64]
-
-
-def _count_time_defects(rows: EncodedBatch) -> list[int]:
-    """Return the row count of each of `TIME_DEFECTS`."""
-    times = rows.transaction_times
-    day_starts_s = spread_times(times, rows.id_hashes, -86_400)  # Undoes the spread of a date.
-    is_date = (day_starts_s + 1e-3) % UTC_OFFSET_STEP_S < 2e-3
-    masks = np.isnan(times), is_date & (rows.id_hashes != 0), times % 3_600 == 0
-    return [int(np.count_nonzero(mask)) for mask in masks]
 
 
 def _is_excessive(report_share: float, feed_share: float, report_count: int) -> bool:
@@ -74,32 +64,35 @@ class FeedProfile:
     def __init__(self, parameter_count: int, state: bytes = b"") -> None:
         empty_state = bytes(2 * (parameter_count + len(TIME_DEFECTS)))
         self._counts = np.frombuffer(state or empty_state, "<u2").copy()
+        self._count_view = self._counts.data.cast("B").cast("H")  # cheaper to index
 
     @property
     def row_count(self) -> int:
-        return int(self._counts[0])
+        return self._count_view[0]
 
     def encode_state(self) -> bytes:
         return self._counts.tobytes()
 
-    def add_rows(self, rows: EncodedBatch, seed: int) -> None:
+    def add_rows(self, rows: PackedBatch, seed: int) -> None:
         """Count a sample of `rows` that `seed` selects. Its rate falls as the counts grow."""
-        step = 1 + max(self.row_count, rows.row_count) // MAX_SAMPLE_ROW_COUNT
+        counts = self._count_view
+        step = 1 + max(counts[0], rows.row_count) // MAX_SAMPLE_ROW_COUNT
         if rows.row_count > MAX_WHOLE_BATCH_ROW_COUNT:
-            sample = rows.select_rows(slice(seed % step, None, step))
-        elif seed % step == 0:
-            sample = rows
-        else:
+            rows = rows.unpack_columns().select_rows(slice(seed % step, None, step)).pack_columns()
+        elif seed % step:
             return
-        np.add.at(self._counts, sample.indexes.ravel(), np.uint16(1))
-        self._counts[-len(TIME_DEFECTS) :] += np.array(_count_time_defects(sample), np.uint16)
-        if self.row_count > MAX_ROW_COUNT:
+        count_indexes(counts, rows.indexes)
+        defect_counts = count_time_defects(rows.transaction_times, rows.id_hashes)
+        for index, count in enumerate(defect_counts, -len(TIME_DEFECTS)):
+            counts[index] += count
+        if counts[0] > MAX_ROW_COUNT:
             self._counts >>= 1
 
     def compare_times(self, reports: EncodedBatch) -> dict[str, str]:
         """Map the time's column to how it differs. An empty feed is taken to have exact times."""
         feed_counts = self._counts[-len(TIME_DEFECTS) :].tolist()
-        counts = zip(TIME_DEFECTS, _count_time_defects(reports), feed_counts, strict=True)
+        columns = reports.transaction_times.tobytes(), reports.id_hashes.tobytes()
+        counts = zip(TIME_DEFECTS, count_time_defects(*columns), feed_counts, strict=True)
         for defect, count, feed_count in counts:
             is_natural = defect == TIME_DEFECTS[-1]
             if reason := self._compare(defect, count, reports.row_count, feed_count, is_natural):

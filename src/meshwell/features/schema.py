@@ -13,9 +13,8 @@ from meshwell.features.batch import (
     REPORT_TIME_COLUMN,
     RETRACTION_COLUMN,
     EncodedBatch,
-    LabelCode,
+    PackedBatch,
     RowKind,
-    concatenate_batches,
 )
 from meshwell.features.errors import InvalidInputError, InvalidValueError
 from meshwell.features.limits import MAX_ROW_COUNT, check_row_count
@@ -29,7 +28,7 @@ from meshwell.native import _encoder
 STEP_BYTES = 192 * 1024
 STEP_ROW_COUNT = 8_192
 TYPICAL_MIN_ROW_BYTES = 20
-_SCORING_COLUMNS = np.empty(0, np.uint8), np.empty(0, np.uint64), np.empty(0)
+CODE_BYTES = 8
 
 
 @functools.lru_cache(maxsize=512)
@@ -52,7 +51,7 @@ def _create_feature_rule(spec: FeatureSpec, name: str) -> ColumnRule:
 
 
 def _create_kind_rules(label_column: str, kind: RowKind) -> list[ColumnRule]:
-    """Return the rules in the order in which `RowSchema.create_batch` reads their codes."""
+    """Return the rules in the order in which `_encoder.pack_codes` reads their codes."""
     is_report = kind == RowKind.FRAUD_REPORTS
     rules = [IdRule(ID_COLUMN, is_report), TimeRule(EVENT_TIME_COLUMN, is_required=False)]
     if kind == RowKind.LABELLED:
@@ -96,13 +95,12 @@ def convert_value(
 class RowSchema:
     """A specification compiled for one kind of row, or for scoring if `kind` is None.
 
-    Its `Codes` are indexed by column, then by row.
+    Its codes are uint64, indexed by column and then by row.
     """
 
     def __init__(self, spec: FeatureSpec, kind: RowKind | None) -> None:
         self._kind = kind
         feature_names = spec.column_names
-        self._feature_count = len(feature_names)
         self.rules = [_create_feature_rule(spec, name) for name in feature_names]
         for rule in _create_kind_rules(spec.label_column, RowKind(kind)) if kind else ():
             if rule.name in feature_names:  # Version 1 did not reserve these names.
@@ -110,14 +108,19 @@ class RowSchema:
             self.rules.append(rule)
         self.column_names = tuple(rule.name for rule in self.rules)
         self.native_columns = tuple(rule.native_column for rule in self.rules)
-        self._native_fields = tuple(
-            (
-                field.parameter_count,
-                0 if field.is_hashed else field.parameter_count - field.has_missing_parameter,
-                array("H", map(feature_names.index, field.columns)).tobytes(),
-            )
-            for field in spec.fields
+        self._layout = _encoder.compile_layout(
+            tuple(
+                (
+                    field.parameter_count,
+                    0 if field.is_hashed else field.parameter_count - field.has_missing_parameter,
+                    array("H", map(feature_names.index, field.columns)).tobytes(),
+                )
+                for field in spec.fields
+            ),
+            len(feature_names),
+            kind or "",
         )
+        self._field_count, self._row_bytes = len(spec.fields) + 1, CODE_BYTES * len(self.rules)
 
     def require_columns(self, present_columns: Container[str]) -> None:
         """Raise an error that names every required column that is not in `present_columns`."""
@@ -147,48 +150,43 @@ class RowSchema:
                 )
         return row_count
 
-    def allocate_codes(self, body: bytes) -> Codes:
+    def allocate_codes(self, body: bytes) -> bytearray:
         """Return space for the rows that `body` probably has. `extend_codes` adds to it."""
         capacity = min(len(body) // TYPICAL_MIN_ROW_BYTES, MAX_ROW_COUNT) + 1
-        return np.empty((len(self.rules), capacity), np.uint64)
+        return _encoder.allocate_bytes(capacity * self._row_bytes)
+
+    def extend_codes(self, codes: bytearray, row_count: int) -> bytearray:
+        """Return `codes`, or a longer copy if `row_count` rows fill it."""
+        check_row_count(row_count)
+        if row_count * self._row_bytes < len(codes):
+            return codes
+        capacity = min(4 * row_count, MAX_ROW_COUNT + 1)
+        extended_codes = _encoder.allocate_bytes(capacity * self._row_bytes)
+        self.view_codes(extended_codes)[:, :row_count] = self.view_codes(codes)
+        return extended_codes
+
+    def view_codes(self, codes: bytearray) -> Codes:
+        return np.frombuffer(codes, np.uint64).reshape(len(self.rules), -1)
 
     def create_batch(self, codes: Codes, start: int, stop: int) -> EncodedBatch:
         """Return the rows from `start` to `stop`. The batch shares no memory with `codes`."""
-        indexes = np.empty((stop - start, len(self._native_fields) + 1), np.uint16)
-        _encoder.map_codes(self._native_fields, codes, codes.shape[1], start, indexes)
-        if self._kind is None:
-            return EncodedBatch(indexes, *_SCORING_COLUMNS)
-        codes = codes[self._feature_count :, start:stop]
-        id_hashes, times = codes[0].copy(), codes[1].view(np.float64).copy()
-        if self._kind == RowKind.FRAUD_REPORTS:
-            labels = np.where(codes[4], LabelCode.RETRACTION, LabelCode.FRAUD_REPORT)
-            report_times = codes[3].view(np.float64).copy()
-            return EncodedBatch(indexes, labels.astype(np.uint8), id_hashes, report_times, times)
-        if self._kind == RowKind.TRANSACTIONS:
-            codes[2] = LabelCode.TRANSACTION
-        return EncodedBatch(indexes, codes[2].astype(np.uint8), id_hashes, times)
+        columns = _encoder.pack_codes(self._layout, codes, len(codes), start, stop)
+        return PackedBatch(stop - start, self._field_count, *columns).unpack_columns()
 
-    def create_batch_in_steps(
-        self, codes: Codes, row_count: int
-    ) -> Generator[None, None, EncodedBatch]:
-        if row_count <= STEP_ROW_COUNT:
-            return self.create_batch(codes, 0, row_count)
-        check_row_count(row_count)
-        batches = [self.create_batch(codes, 0, STEP_ROW_COUNT)]
-        for start in range(STEP_ROW_COUNT, row_count, STEP_ROW_COUNT):
-            yield
-            batches.append(self.create_batch(codes, start, min(row_count, start + STEP_ROW_COUNT)))
-        return concatenate_batches(batches)
+    def pack_codes(self, codes: bytearray, row_count: int) -> Generator[None, None, PackedBatch]:
+        """Return the first `row_count` rows, in steps."""
+        layout, column_count = self._layout, len(self.rules)
+        stop = min(row_count, STEP_ROW_COUNT)
+        columns = _encoder.pack_codes(layout, codes, column_count, 0, stop)
+        if row_count > STEP_ROW_COUNT:
+            check_row_count(row_count)
+            parts = [columns]
+            for start in range(STEP_ROW_COUNT, row_count, STEP_ROW_COUNT):
+                yield
+                stop = min(row_count, start + STEP_ROW_COUNT)
+                parts.append(_encoder.pack_codes(layout, codes, column_count, start, stop))
+            columns = tuple(map(b"".join, zip(*parts, strict=True)))
+        return PackedBatch(row_count, self._field_count, *columns)
 
 
 get_row_schema = functools.lru_cache(maxsize=32)(RowSchema)
-
-
-def extend_codes(codes: Codes, row_count: int) -> Codes:
-    """Return `codes`, or a longer copy if `row_count` rows fill it."""
-    check_row_count(row_count)
-    if row_count < codes.shape[1]:
-        return codes
-    extended_codes = np.empty((len(codes), min(4 * row_count, MAX_ROW_COUNT + 1)), np.uint64)
-    extended_codes[:, :row_count] = codes
-    return extended_codes

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IndexArray
-from meshwell.features import EncodedBatch
+from meshwell.features import EncodedBatch, PackedBatch
 from meshwell.local_model.fit import Fit, StreamLosses, fit_model
 from meshwell.local_model.formats import NO_ARRIVALS, InheritedModel, State, decode_state
 from meshwell.local_model.sample import (
@@ -77,7 +77,7 @@ class LocalModel:
         arrival_period_s = self._first_arrival_s, self._last_arrival_s
         return msgspec.msgpack.encode(State(3, *rows, *counts, self._inherited, arrival_period_s))
 
-    def learn_rows(self, rows: EncodedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
+    def learn_rows(self, rows: EncodedBatch | PackedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
         """Add transactions and reports that are new. `arrival_s` replaces missing times."""
         self._add_rows(rows, arrival_s, is_restated=False)
 
@@ -85,7 +85,9 @@ class LocalModel:
         """Add labels, reports and retractions for ids that were seen before. The latest stands."""
         self._add_rows(rows, arrival_s, is_restated=True)
 
-    def _add_rows(self, rows: EncodedBatch, arrival_s: float, is_restated: bool) -> None:
+    def _add_rows(
+        self, rows: EncodedBatch | PackedBatch, arrival_s: float, is_restated: bool
+    ) -> None:
         weights = self._fit.weights
         packed_rows, statement_count = _local_model.pack_rows(
             rows.indexes,

@@ -4,7 +4,7 @@
 #include "encoder_csv.h"
 #include "encoder_json.h"
 
-enum { MIN_PARALLEL_ROW_COUNT = 1024, BLOCK_ROW_COUNT = 512, MAX_FIELD_COUNT = 128 };
+enum { MIN_PARALLEL_ROW_COUNT = 1024, BLOCK_ROW_COUNT = 512, MAX_FIELD_COUNT = 128, UTC_OFFSET_STEP_S = 900 };
 
 static void free_column(PyObject *capsule) {
     Column *column = PyCapsule_GetPointer(capsule, "column");
@@ -103,6 +103,48 @@ typedef struct {
     Py_ssize_t column_count;
 } Field;
 
+/* The arguments of compile_layout. Never modified. */
+typedef struct {
+    enum { SCORED, LABELLED, TRANSACTIONS, FRAUD_REPORTS } kind;
+    Py_ssize_t width, feature_count, min_column_count;
+    PyObject *arguments; /* Owns each field's `column_indexes`. */
+    Field fields[MAX_FIELD_COUNT];
+} Layout;
+
+enum { TRANSACTION_LABEL = 2, FRAUD_REPORT_LABEL, RETRACTION_LABEL }; /* as in `LabelCode` */
+enum { ID_COLUMN, TIME_COLUMN, LABEL_COLUMN, REPORT_TIME_COLUMN, RETRACTION_COLUMN }; /* after the features */
+
+static void free_layout(PyObject *capsule) {
+    Layout *layout = PyCapsule_GetPointer(capsule, "layout");
+    Py_DECREF(layout->arguments);
+    PyMem_Free(layout);
+}
+
+static PyObject *compile_layout(PyObject *self, PyObject *args) {
+    Layout layout;
+    PyObject *field_tuples;
+    const char *kind;
+    if (!PyArg_ParseTuple(args, "O!ns", &PyTuple_Type, &field_tuples, &layout.feature_count, &kind)) return NULL;
+    layout.kind = !*kind ? SCORED : !strcmp(kind, "labelled") ? LABELLED : !strcmp(kind, "transactions") ? TRANSACTIONS : FRAUD_REPORTS;
+    layout.width = PyTuple_GET_SIZE(field_tuples) + 1;
+    const int LAST_COLUMNS[] = {-1, LABEL_COLUMN, TIME_COLUMN, RETRACTION_COLUMN}; /* by kind */
+    layout.min_column_count = layout.feature_count + LAST_COLUMNS[layout.kind] + 1;
+    REQUIRE(layout.width <= MAX_FIELD_COUNT && layout.feature_count > 0);
+    for (Field *field = layout.fields; field < layout.fields + layout.width - 1; field++) {
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(field_tuples, field - layout.fields), "iiy#", &field->size, &field->modulus,
+                              &field->column_indexes, &field->column_count))
+            return NULL;
+        field->column_count /= sizeof(uint16_t);
+        REQUIRE(field->size > 0 && field->modulus >= 0 && field->column_count > 0);
+        for (Py_ssize_t i = 0; i < field->column_count; i++) REQUIRE(field->column_indexes[i] < layout.feature_count);
+    }
+    Layout *copy = PyMem_Malloc(sizeof layout);
+    if (!copy) return PyErr_NoMemory();
+    layout.arguments = Py_NewRef(args);
+    *copy = layout;
+    return PyCapsule_New(copy, "layout", free_layout);
+}
+
 INLINE uint64_t map_row(Field field, const uint64_t *codes, Py_ssize_t capacity) {
     uint64_t code = 0;
     if (field.modulus) {
@@ -114,35 +156,75 @@ INLINE uint64_t map_row(Field field, const uint64_t *codes, Py_ssize_t capacity)
     return code % field.size;
 }
 
-static PyObject *map_codes(PyObject *self, PyObject *args) {
-    PyObject *field_tuples;
-    BUFFER(codes); BUFFER(indexes);
-    Py_ssize_t capacity, first_row;
-    if (!PyArg_ParseTuple(args, "O!y*nnw*", &PyTuple_Type, &field_tuples, &codes, &capacity, &first_row, &indexes)) return NULL;
-    Field fields[MAX_FIELD_COUNT];
-    Py_ssize_t width = PyTuple_GET_SIZE(field_tuples) + 1, row_count = COUNT(indexes, uint16_t) / width;
-    REQUIRE(width <= MAX_FIELD_COUNT && first_row >= 0 && first_row + row_count <= capacity);
-    for (Field *field = fields; field < fields + width - 1; field++) {
-        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(field_tuples, field - fields), "iiy#", &field->size, &field->modulus,
-                              &field->column_indexes, &field->column_count))
-            return NULL;
-        field->column_count /= sizeof(uint16_t);
-        REQUIRE(field->size > 0 && field->modulus >= 0 && field->column_count > 0);
-        for (Py_ssize_t i = 0; i < field->column_count; i++)
-            REQUIRE((field->column_indexes[i] + 1) * capacity <= COUNT(codes, uint64_t));
-    }
-    const uint64_t *row_codes = (const uint64_t *)codes.buf + first_row;
-    uint16_t *restrict output = indexes.buf;
-    PyThreadState *thread_state = row_count >= MIN_PARALLEL_ROW_COUNT ? PyEval_SaveThread() : NULL;
+static void map_codes(const Layout *layout, const uint64_t *codes, Py_ssize_t capacity, Py_ssize_t row_count,
+                      uint16_t *restrict output) {
+    Py_ssize_t width = layout->width;
     for (Py_ssize_t start = 0; start < row_count; start += BLOCK_ROW_COUNT) {
         Py_ssize_t stop = Py_MIN(start + BLOCK_ROW_COUNT, row_count);
         for (Py_ssize_t row = start; row < stop; row++) output[row * width] = 0; /* The bias. */
-        for (Py_ssize_t i = 1, offset = 1; i < width; offset += fields[i++ - 1].size)
+        for (Py_ssize_t i = 1, offset = 1; i < width; offset += layout->fields[i++ - 1].size)
             for (Py_ssize_t row = start; row < stop; row++)
-                output[row * width + i] = offset + map_row(fields[i - 1], row_codes + row, capacity);
+                output[row * width + i] = offset + map_row(layout->fields[i - 1], codes + row, capacity);
     }
+}
+
+static PyObject *pack_codes(PyObject *self, PyObject *args) {
+    PyObject *capsule;
+    BUFFER(codes);
+    Py_ssize_t column_count, start, stop;
+    const Layout *layout;
+    if (!PyArg_ParseTuple(args, "Oy*nnn", &capsule, &codes, &column_count, &start, &stop) ||
+        !(layout = PyCapsule_GetPointer(capsule, "layout")))
+        return NULL;
+    REQUIRE(column_count >= layout->min_column_count);
+    Py_ssize_t capacity = COUNT(codes, uint64_t) / column_count, row_count = stop - start;
+    REQUIRE(0 <= start && start <= stop && stop <= capacity);
+    const uint64_t *row_codes = (const uint64_t *)codes.buf + start;
+    PyObject *indexes = PyBytes_FromStringAndSize(NULL, row_count * layout->width * sizeof(uint16_t));
+    if (!indexes) return NULL;
+    PyThreadState *thread_state = row_count >= MIN_PARALLEL_ROW_COUNT ? PyEval_SaveThread() : NULL;
+    map_codes(layout, row_codes, capacity, row_count, (uint16_t *)PyBytes_AS_STRING(indexes));
     if (thread_state) PyEval_RestoreThread(thread_state);
+    if (layout->kind == SCORED) return Py_BuildValue("Nyyyy", indexes, "", "", "", "");
+    row_codes += layout->feature_count * capacity;
+    PyObject *labels = PyBytes_FromStringAndSize(NULL, row_count);
+    for (Py_ssize_t row = 0; labels && row < row_count; row++)
+        PyBytes_AS_STRING(labels)[row] = layout->kind == LABELLED       ? row_codes[LABEL_COLUMN * capacity + row]
+                                         : layout->kind == TRANSACTIONS ? TRANSACTION_LABEL
+                                         : row_codes[RETRACTION_COLUMN * capacity + row] ? RETRACTION_LABEL : FRAUD_REPORT_LABEL;
+    PyObject *times = PyBytes_FromStringAndSize((char *)(row_codes + TIME_COLUMN * capacity), 8 * row_count);
+    PyObject *event_times = layout->kind != FRAUD_REPORTS ? Py_XNewRef(times)
+                            : PyBytes_FromStringAndSize((char *)(row_codes + REPORT_TIME_COLUMN * capacity), 8 * row_count);
+    return Py_BuildValue("NNy#NN", indexes, labels, row_codes + ID_COLUMN * capacity, 8 * row_count, event_times, times);
+}
+
+static PyObject *allocate_bytes(PyObject *self, PyObject *args) {
+    Py_ssize_t size;
+    return PyArg_ParseTuple(args, "n", &size) ? PyByteArray_FromStringAndSize(NULL, size) : NULL;
+}
+
+static PyObject *count_indexes(PyObject *self, PyObject *args) {
+    BUFFER(counts); BUFFER(indexes);
+    if (!PyArg_ParseTuple(args, "w*y*", &counts, &indexes)) return NULL;
+    REQUIRE(are_indexes_valid(indexes.buf, COUNT(indexes, uint16_t), COUNT(counts, uint16_t)));
+    for (Py_ssize_t i = 0; i < COUNT(indexes, uint16_t); i++) ((uint16_t *)counts.buf)[((uint16_t *)indexes.buf)[i]]++;
     Py_RETURN_NONE;
+}
+
+static PyObject *count_time_defects(PyObject *self, PyObject *args) {
+    BUFFER(times); BUFFER(ids);
+    if (!PyArg_ParseTuple(args, "y*y*", &times, &ids)) return NULL;
+    REQUIRE(times.len == ids.len);
+    Py_ssize_t missing_count = 0, date_count = 0, hour_count = 0;
+    for (Py_ssize_t i = 0; i < COUNT(times, double); i++) {
+        double time_s = ((double *)times.buf)[i];
+        uint64_t id = ((uint64_t *)ids.buf)[i];
+        double day_start_s = time_s - (id >> 44) * 0x1p-20 * 86400; /* Undoes `spread_times`. */
+        missing_count += isnan(time_s) != 0;
+        date_count += id && fabs(day_start_s - rint(day_start_s / UTC_OFFSET_STEP_S) * UTC_OFFSET_STEP_S) < 1e-3;
+        hour_count += time_s == rint(time_s / 3600) * 3600;
+    }
+    return Py_BuildValue("nnn", missing_count, date_count, hour_count);
 }
 
 static PyObject *compute_text_code(PyObject *self, PyObject *args) {
@@ -169,5 +251,6 @@ static PyObject *apply_sigmoid(PyObject *self, PyObject *args) {
 }
 
 DEFINE_MODULE(_encoder, METHOD(compile_column), METHOD(convert_columns), METHOD(scan_json), METHOD(scan_csv),
-              METHOD(read_csv_record), METHOD(map_codes), METHOD(compute_text_code), METHOD(compute_id_hash),
+              METHOD(read_csv_record), METHOD(compile_layout), METHOD(pack_codes), METHOD(allocate_bytes),
+              METHOD(count_indexes), METHOD(count_time_defects), METHOD(compute_text_code), METHOD(compute_id_hash),
               METHOD(apply_sigmoid))

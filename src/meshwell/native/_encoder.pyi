@@ -11,8 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 from typing_extensions import Buffer
 
-from meshwell.arrays import IndexArray
-
 def compile_column(
     name: bytes,
     role: str,
@@ -41,7 +39,7 @@ def convert_columns(
 
 def scan_json(
     columns: tuple[object, ...],
-    codes: NDArray[np.uint64],
+    codes: bytearray,
     convert_deferred: Callable[[int, int, bytes], int],
     step_bytes: int,
     body: bytes,
@@ -50,10 +48,11 @@ def scan_json(
     value_counts: Buffer,
     position: tuple[int, int, int, int],
     /,
-) -> tuple[int, int, int, int]:
-    """Return the next position: (offset, row_index, column_index, key_count).
+) -> tuple[tuple[int, int, int, int], int]:
+    """Return the next position, and the row count, or -1 unless every `value_counts` equals it.
 
-    The first is (offset of the opening bracket, 0, 0, 0), and the last has the offset `len(body)`.
+    A position is (offset, row_index, column_index, key_count). The first is (offset of the opening
+    bracket, 0, 0, 0), and the last has the offset `len(body)`.
     A deferred value is JSON text, or empty if a row lacks its key. `find_column` returns the index
     of a key that has an escape, or -1. `value_counts` is int64, initially -1: it receives each
     column's number of rows up to its last value. Malformed JSON raises ValueError.
@@ -64,7 +63,7 @@ def read_csv_record(body: bytes, offset: int, delimiter: str, /) -> tuple[list[b
 
 def scan_csv(
     columns: tuple[object, ...],
-    codes: NDArray[np.uint64],
+    codes: bytearray,
     convert_deferred: Callable[[int, int, bytes], int],
     step_bytes: int,
     body: bytes,
@@ -86,15 +85,32 @@ def scan_csv(
     like a row of totals.
     """
 
-def map_codes(
-    fields: tuple[tuple[int, int, bytes], ...],
-    codes: NDArray[np.uint64],
-    capacity: int,
-    first_row_index: int,
-    indexes: IndexArray,
+def compile_layout(
+    fields: tuple[tuple[int, int, bytes], ...], feature_count: int, kind: str, /
+) -> object:
+    """A field is (size, modulus or 0 if it is hashed, uint16 column indexes).
+
+    `kind` is a `RowKind`, or empty for scoring.
+    """
+
+def pack_codes(
+    layout: object,
+    codes: bytearray | NDArray[np.uint64],
+    column_count: int,
+    start: int,
+    stop: int,
     /,
-) -> None:
-    """Fill `indexes`. A field is (size, modulus or 0 if it is hashed, uint16 column indexes)."""
+) -> tuple[bytes, ...]:
+    """Return the five columns of a `PackedBatch` for the rows from `start` to `stop`."""
+
+def allocate_bytes(size: int, /) -> bytearray:
+    """The memory is not initialized, so the part that stays unused costs nothing."""
+
+def count_indexes(counts: memoryview, indexes: bytes, /) -> None:
+    """Add 1 to `counts[index]` for each index. Both are uint16."""
+
+def count_time_defects(times: bytes, id_hashes: bytes, /) -> tuple[int, int, int]:
+    """Return the row count of each of `feed_profile.TIME_DEFECTS`."""
 
 def compute_text_code(text: str, /) -> int: ...
 def compute_id_hash(canonical_id: str, /) -> int: ...

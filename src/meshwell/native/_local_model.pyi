@@ -6,11 +6,11 @@ from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, I
 # Counts the transactions by parameter. Returns the sampled rows, and how many are frauds or
 # retractions. Each new fraud adds up to 1 to its `fraud_sums`, and their change to `weights`.
 def pack_rows(
-    indexes: IndexArray,
-    labels: ByteArray,
-    id_hashes: NDArray[np.uint64],
-    transaction_times: Float64Array,
-    report_times: Float64Array,
+    indexes: IndexArray | bytes,
+    labels: ByteArray | bytes,
+    id_hashes: NDArray[np.uint64] | bytes,
+    transaction_times: Float64Array | bytes,
+    report_times: Float64Array | bytes,
     arrival_s: float,
     rate: float,  # the share of the other rows that is sampled
     is_restated: bool,

@@ -223,5 +223,9 @@ static PyObject *scan_json(PyObject *self, PyObject *args) {
     const char *cursor = (has_rows ? read_rows : read_columns)(&scan, scan.step_start);
     if (cursor && *cursor != ',' && (cursor = skip_space(cursor + 1)) != scan.body + PyBytes_GET_SIZE(body))
         cursor = raise_syntax_error(&scan, cursor, "data after the document");
-    return cursor ? Py_BuildValue("nnnn", cursor - scan.body, scan.row, scan.column_index, scan.key_count) : NULL;
+    if (!cursor) return NULL;
+    Py_ssize_t row_count = has_rows ? scan.row : scan.value_counts[0];
+    for (Py_ssize_t i = 0; i < scan.conversion.column_count; i++)
+        if (scan.value_counts[i] != row_count) row_count = -1;
+    return Py_BuildValue("(nnnn)n", cursor - scan.body, scan.row, scan.column_index, scan.key_count, row_count);
 }

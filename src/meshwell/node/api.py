@@ -9,10 +9,10 @@ import msgspec
 from meshwell.arrays import Float64Array
 from meshwell.core import BatchRequest, BatchResult, Learner, Outcome, Snapshot
 from meshwell.features import (
-    EncodedBatch,
     FeatureSpec,
     InputTooLargeError,
     InvalidInputError,
+    PackedBatch,
     RowEncoder,
     RowKind,
     UnsupportedMediaTypeError,
@@ -136,7 +136,7 @@ class MemberApi:
 
     def _encode_rows(
         self, request: Request, kind: RowKind | None
-    ) -> Generator[None, None, EncodedBatch]:
+    ) -> Generator[None, None, PackedBatch]:
         if file_format := FILE_SIGNATURES.get(request.body[:3]):
             raise UnsupportedMediaTypeError(
                 f"the body is a {file_format} file: send uncompressed JSON or CSV"
@@ -158,7 +158,7 @@ class MemberApi:
 
     def _check_reports(self, request: Request, respond: Responder) -> Job:
         reports = yield from self._encode_rows(request, RowKind.FRAUD_REPORTS)
-        check = yield from self._learner.check_reports(self._features, reports)
+        check = yield from self._learner.check_reports(self._features, reports.unpack_columns())
         respond(create_json_response(check._asdict()))
 
     def _get_producer(self, request: Request, respond: Responder) -> None:
@@ -173,7 +173,7 @@ class MemberApi:
     def _score_rows(self, request: Request, respond: Responder) -> Job:
         use_snapshot = parse_choice(request, "model", ("local", "snapshot")) == "snapshot"
         explain = request.query.get("explain")
-        batch = yield from self._encode_rows(request, kind=None)
+        batch = (yield from self._encode_rows(request, kind=None)).unpack_columns()
         learner = self._learner
         round_number = learner.published_round if use_snapshot else learner.scoring_round
         result: dict[str, object] = {"round": _require_ready(round_number)}

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float64Array
-from meshwell.features import EncodedBatch, LabelCode, RowKind
+from meshwell.features import EncodedBatch, LabelCode, PackedBatch, RowKind
 from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
 from meshwell.privacy.id_retention import LONG_RETENTION_S, IdRetention
@@ -141,20 +141,35 @@ class RowScheduler:
         self._retention.is_labelled_short |= not has_late_reports
 
     def assign_times(
-        self, rows: EncodedBatch, producer_id: str, is_local_only: bool, wall_s: float
+        self, rows: PackedBatch, producer_id: str, is_local_only: bool, wall_s: float
     ) -> TimedBatch:
-        labels, id_hashes = rows.labels.tobytes(), rows.id_hashes.tobytes()
-        kind, ledger, event_times = _get_row_kind(labels), self._ledger, rows.event_times.tobytes()
+        kind, ledger, limit_s = _get_row_kind(rows.labels), self._ledger, self._expiry_limit_s
         wall_s = max(wall_s, ledger.draft.agreed_time_s)  # or a slow clock would expire ids
-        latest_s = wall_s + MAX_FUTURE_S
         times, fenced_count = mask_times(
-            event_times, rows.transaction_times.tobytes(), id_hashes, ledger.fence_s, latest_s
+            rows.event_times,
+            rows.transaction_times,
+            rows.id_hashes,
+            ledger.fence_s,
+            wall_s + MAX_FUTURE_S,
         )
+        is_unfenced = fenced_count > 0 and ledger.is_unfenced(producer_id)
+        if is_local_only:
+            times = struct.pack("d", LOCAL_ONLY_TIME) * rows.row_count
+        elif is_unfenced or kind is RowKind.FRAUD_REPORTS:
+            times = self._adjust_times(rows.unpack_columns(), kind, times, is_unfenced, wall_s)
+        self._pending_limit_s = min(self._pending_limit_s, limit_s)
+        return TimedBatch(rows.indexes, rows.labels, rows.id_hashes, times, wall_s, limit_s)
+
+    def _adjust_times(
+        self, rows: EncodedBatch, kind: RowKind, times: bytes, is_unfenced: bool, wall_s: float
+    ) -> bytes:
+        """Apply the rules for fraud reports and unfenced producers to the masked `times`."""
+        labels, latest_s = rows.labels.tobytes(), wall_s + MAX_FUTURE_S
         watermark, own_times = self._watermarks[kind], rows.event_times
         if kind is RowKind.FRAUD_REPORTS:
             spreads_s = compute_report_spreads_s(rows.id_hashes, watermark.delay_s)
             own_times, times = own_times + spreads_s, (np.frombuffer(times) + spreads_s).tobytes()
-        if fenced_count and ledger.is_unfenced(producer_id):
+        if is_unfenced:
             # No row is shared before its own time, at which a later process could share it again.
             is_ahead = (watermark.position_s < own_times) & (rows.id_hashes != 0)
             random_times = self._draw_times(watermark, len(labels), wall_s)
@@ -163,13 +178,11 @@ class RowScheduler:
             )
             is_future = is_ahead & (rows.event_times > latest_s)
             times = np.where(is_future, FUTURE_TIME, new_times).tobytes()
-        if is_local_only:
-            times = struct.pack("d", LOCAL_ONLY_TIME) * len(labels)
-        elif kind is RowKind.FRAUD_REPORTS:
+        if kind is RowKind.FRAUD_REPORTS:
             is_too_old = rows.event_times - rows.transaction_times > LONG_RETENTION_S
             # History, and a row with an unknown time, is remembered from the fence or later.
             first_times = np.minimum(rows.event_times, rows.transaction_times)
-            first_times = np.fmax(first_times, ledger.fence_s)
+            first_times = np.fmax(first_times, self._ledger.fence_s)
             is_expired = self._retention.find_expired(first_times, self._expiry_limit_s)
             is_too_old |= is_expired & (rows.id_hashes != 0)
             if is_too_old.any():
@@ -178,9 +191,7 @@ class RowScheduler:
             if LabelCode.RETRACTION in labels:
                 is_retraction = rows.labels == LabelCode.RETRACTION
                 times = np.where(is_retraction, LOCAL_ONLY_TIME, np.frombuffer(times)).tobytes()
-        self._pending_limit_s = min(self._pending_limit_s, self._expiry_limit_s)
-        indexes = rows.indexes.tobytes()
-        return TimedBatch(indexes, labels, id_hashes, times, wall_s, self._expiry_limit_s)
+        return times
 
     def create_id_reader(self) -> Callable[[bytes], bytes]:
         """Return the lookup for all batches that got their times since the previous call."""

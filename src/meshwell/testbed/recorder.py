@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from meshwell.arrays import ByteArray, Float64Array, IndexArray, IntArray
 from meshwell.core import BatchRequest, Instant, Learner, RoundOutput, decode_ledger_record
 from meshwell.core.ingest import ResultCallback
-from meshwell.features import EncodedBatch
+from meshwell.features import EncodedBatch, PackedBatch
 from meshwell.gossip import decode_frame, decode_release
 from meshwell.learning import SharedModel
 from meshwell.local_model import LocalModel
@@ -187,8 +187,9 @@ class _RecordingLocalModel(LocalModel):
         recorder.add_entry(records.LocalModelSaved(recorder.get_time(), zlib.crc32(state)))
         return state
 
-    def learn_rows(self, rows: EncodedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
+    def learn_rows(self, rows: EncodedBatch | PackedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
         super().learn_rows(rows, arrival_s)
+        rows = rows.unpack_columns() if isinstance(rows, PackedBatch) else rows
         checksum, recorder = int(rows.indexes.sum()) + int(rows.labels.sum()), self._recorder
         recorder.add_entry(records.RowsLearned(recorder.get_time(), rows.row_count, checksum))
 
@@ -219,6 +220,7 @@ class RecordingLearner(Learner):
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
         """The newest batch's first indexes and id hash are canaries too."""
         batch = request.batch
+        batch = batch.unpack_columns() if isinstance(batch, PackedBatch) else batch
         if batch.indexes.size >= ROW_CANARY_INDEX_COUNT and batch.id_hashes[0]:
             indexes = batch.indexes.ravel()[:ROW_CANARY_INDEX_COUNT]
             self._row_canaries = [indexes.tobytes(), batch.id_hashes[:1].tobytes()]
