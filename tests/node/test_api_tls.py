@@ -19,7 +19,7 @@ from meshwell.config.member_edits import update_member_file
 from meshwell.features import MAX_BODY_BYTES, MAX_ROW_COUNT
 from meshwell.node.api_tls import create_api_tls_context
 from meshwell.node.http_connection import HEAD_TIMEOUT_S
-from meshwell.node.http_server import MAX_HANDSHAKE_COUNT
+from meshwell.node.http_server import MAX_CONNECTION_COUNT
 from meshwell.operations import run_checks
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import connect_api, encode_request, generate_rows, read_events, read_reply
@@ -92,10 +92,31 @@ def test_refusal_reaches_a_client_that_sends_its_whole_body_first(member, config
         assert read_reply(connection).status == 413
 
 
+def test_500_simultaneous_connections_are_all_served(member, config):
+    """Every connection is open before the first handshake begins."""
+    context = ssl.create_default_context(cafile=config.api_certificate_path)
+
+    async def read_status_line(connection):
+        reader, writer = await asyncio.open_connection(
+            sock=connection, ssl=context, server_hostname="localhost"
+        )
+        writer.write(encode_request("GET", "/v1/producers/p", config.tokens.ingest))
+        return await reader.readline(), writer
+
+    async def read_status_lines():
+        connections = [connect_api(member) for _ in range(500)]
+        results = await asyncio.gather(*map(read_status_line, connections))
+        for _, writer in results:
+            writer.transport.abort()
+        return [line for line, _ in results]
+
+    assert asyncio.run(read_status_lines()) == [b"HTTP/1.1 200 OK\r\n"] * 500
+
+
 def test_silent_handshakes_lock_nobody_out(member, config):
     with contextlib.ExitStack() as stack:
         connections = [
-            stack.enter_context(connect_api(member)) for _ in range(MAX_HANDSHAKE_COUNT + 20)
+            stack.enter_context(connect_api(member)) for _ in range(MAX_CONNECTION_COUNT + 20)
         ]
         assert stack.enter_context(Client.from_config(config)).is_ready()
         for connection in connections[:20]:

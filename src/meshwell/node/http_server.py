@@ -13,7 +13,7 @@ from meshwell.node.http_exchange import BodyBudget
 from meshwell.node.http_messages import RequestRouter
 
 MAX_CONNECTION_COUNT = 512
-MAX_HANDSHAKE_COUNT = 128
+MIN_HANDSHAKE_COUNT = 128  # Handshakes may also use every free slot of MAX_CONNECTION_COUNT.
 ACCEPT_RETRY_DELAY_S = 0.1
 
 
@@ -42,9 +42,10 @@ class HttpServer:
             except OSError:  # Such as no free descriptor.
                 await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
                 continue
-            if len(self._handshakes) >= MAX_HANDSHAKE_COUNT:
+            limit = max(MIN_HANDSHAKE_COUNT, MAX_CONNECTION_COUNT - len(self._connections))
+            if len(self._handshakes) >= limit:
                 with contextlib.suppress(OSError):
-                    list(self._handshakes)[-MAX_HANDSHAKE_COUNT].shutdown(socket.SHUT_RDWR)
+                    list(self._handshakes)[-limit].shutdown(socket.SHUT_RDWR)
             handshake = self._open_connection(connection, tls_context)
             self._handshakes[connection] = asyncio.create_task(handshake)
 

@@ -13,7 +13,7 @@ from meshwell.config import parse_address
 from meshwell.config.card import WILDCARD_HOSTS
 from meshwell.errors import MeshwellError
 
-LISTEN_BACKLOG = 256
+LISTEN_BACKLOG = 1_024
 DNS_TIMEOUT_S = 20.0  # The C library waits 5 s for each of up to three name servers.
 CONNECT_TIMEOUT_S = 4.0  # per address; covers the SYN retransmissions after 1 s and 3 s
 
