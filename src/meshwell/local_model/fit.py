@@ -23,13 +23,15 @@ from meshwell.native import _local_model
 CORRECTION, ALONE, PAST_CORRECTION, PAST_ALONE = range(4)
 BIAS_VARIANCE, INITIAL_VARIANCE, VARIANCE_RANGE = 4.0, 0.2, (0.01, 4.0)
 COLD_SWEEP_COUNT, WARM_SWEEP_COUNT = 12, 5
-VALIDATION_SHARE, MAX_VALIDATION_FRAUD_COUNT = 0.25, 1_000
+VALIDATION_SHARE, MAX_VALIDATION_FRAUD_COUNT = 0.2, 1_000
 MIN_LARGE_FIELD_SIZE = 100
 # Means and precisions for the intercept, the correction, training alone, a large field's further
 # share of the correction, and each ratio.
-BLEND_PRIORS = ((0.0, 1.0), (0.6, 10.0), (0.15, 10.0), (-0.1, 10.0), (0.05, 20.0))
+BLEND_PRIORS = ((0.0, 1.0), (0.6, 20.0), (0.15, 20.0), (-0.1, 20.0), (0.05, 20.0))
 BLEND_STEP_COUNT, BLEND_TOLERANCE = 12, 0.02
-LEVEL_SQUARED_SCORE = 3.0
+# At this squared score, half of a change in the level is taken for chance: of the newest rows
+# against all rows, and of those against the snapshot.
+RECENT_SQUARED_SCORE, LEVEL_SQUARED_SCORE = 8.0, 2.0
 
 
 class StreamLosses(NamedTuple):
@@ -107,12 +109,14 @@ def fit_model(
     weights.snapshot_factor, weights.values = 1 - alone_factor, full
     base_logits = weights.snapshot_factor * snapshot_logits + bias
     full[0] += bias + _match_levels(rows, base_logits, full, past, past_count)
+    local_logits = snapshot_logits[start:] + blend @ features
     # The level departs from that of all rows, and that from the snapshot's, only on evidence.
-    full[0] -= _estimate_level_noise(rows, logits[CORRECTION], start)
-    full[0] -= _estimate_level_noise(rows, snapshot_logits, 0)
+    full[0] -= _estimate_level_noise(
+        rows, local_logits, logits[CORRECTION, start:], RECENT_SQUARED_SCORE
+    )
+    full[0] -= _estimate_level_noise(rows, logits[CORRECTION], snapshot_logits, LEVEL_SQUARED_SCORE)
     if len(fields):
         weights.add_ratios(ratios, coefficients, delay_s)
-    local_logits = snapshot_logits[start:] + blend @ features
     candidates = local_logits, snapshot_logits[start:], logits[PAST_ALONE, start:]
     losses = _compute_losses(candidates, *validation) if has_fraud else None
     return Fit(weights, regressions, blend, losses)
@@ -142,14 +146,17 @@ def _match_levels(
     return math.log(past_level / level)
 
 
-def _estimate_level_noise(rows: TrainingSet, logits: Float32Array, start: int) -> float:
-    """Return the part of log(observed / expected frauds), from row `start`, that may be chance."""
-    weights = rows.weights[start:]
-    observed = float(weights[rows.is_fraud[start:]].sum())
-    expected = float(weights @ _apply_sigmoid(logits[start:]))
-    squared_score = (observed - expected) ** 2 / (expected + 1e-9)
-    noise_share = LEVEL_SQUARED_SCORE / (LEVEL_SQUARED_SCORE + squared_score)
-    return noise_share * math.log((observed + 0.5) / (expected + 0.5))
+def _estimate_level_noise(
+    rows: TrainingSet, logits: Float32Array, reference: Float32Array, half_score: float
+) -> float:
+    """Return how much of the level of `logits` over `reference`, on the last rows, is chance."""
+    weights = rows.weights[-len(logits) :]
+    fitted, expected = (
+        float(weights @ _apply_sigmoid(item)) + 1e-9 for item in (logits, reference)
+    )
+    squared_score = (fitted - expected) ** 2 / max(fitted, expected)
+    noise_share = half_score / (half_score + squared_score)
+    return noise_share * math.log(fitted / expected)
 
 
 def _compute_fraud_shares(

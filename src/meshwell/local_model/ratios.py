@@ -9,8 +9,8 @@ from meshwell.arrays import Float32Array, IntArray
 from meshwell.local_model.training_set import TrainingSet
 from meshwell.native import _local_model
 
-HALF_LIVES = (1 / 12, 1 / 2)  # as shares of the transactions in the validation period
-PRIOR_FRAUD_COUNT = 0.3
+HALF_LIVES = (0.1, 0.75)  # as shares of the transactions in the validation period
+PRIOR_FRAUD_COUNT = 0.2
 # With this many sampled rows, a parameter's expected frauds are half from its exact row count.
 SMOOTHING_ROW_COUNT = 20.0
 # A score uses labels that are older by this share of half the validation period.

@@ -19,8 +19,8 @@ MAX_REPORT_LEAD_S = 60.0
 MIN_FEED_LAG_S = 3_600.0
 MIN_OBSERVABLE_SHARE = 0.1
 FILE_S = 60.0  # Reports that are this close in time came together.
-# A row's weight halves within this share of all rows.
-WEIGHT_HALVING_SHARE = 0.7
+# A row's weight halves within this multiple of all rows.
+WEIGHT_HALVING_SHARE = 1.5
 
 
 class TrainingSet(NamedTuple):

@@ -9,6 +9,10 @@
 enum { LEGITIMATE, FRAUD, TRANSACTION, FRAUD_REPORT, RETRACTION }; /* as in features/batch.py */
 
 typedef float Lanes __attribute__((vector_size(4 * LANE_COUNT), aligned(4)));
+/* A field's variance starts as if this many parameters had shown these, by lane as in fit.py. */
+#define PRIOR_COUNT 3
+#define PRIOR_VARIANCES ((Lanes){0.05f, 0.15f, 0.05f, 0.15f})
+
 typedef struct __attribute__((packed)) { /* as in local_model/sample.py */
     uint64_t key;
     double time_s;
@@ -105,8 +109,8 @@ INLINE void update_field(const Regression *fit, Py_ssize_t field) {
         square_sum += fit->weights[index] * fit->weights[index], learned_count += curvature * gain;
         fit->sums[index][0] = factor;
     }
-    if (field) /* MacKay's evidence update */
-        fit->variances[field] = clip_lanes((square_sum + 0.3f) / (learned_count + 3), fit->min_variance, fit->max_variance);
+    Lanes variances = (square_sum + PRIOR_COUNT * PRIOR_VARIANCES) / (learned_count + PRIOR_COUNT); /* MacKay's update */
+    if (field) fit->variances[field] = clip_lanes(variances, fit->min_variance, fit->max_variance);
 }
 
 VECTORIZED static void run_sweeps(Regression fit, int sweep_count) {
