@@ -1,5 +1,7 @@
 # The local model
 
+Replaced in the release after 0.3.0: see [local-refit.md](local-refit.md).
+
 ## Problem
 
 The local model must stay within 0.005 of the better of the snapshot and training alone, on a

@@ -1,6 +1,6 @@
 """CPU time of native kernels against the same work in NumPy. See journal/numeric-loops.md.
 
-Usage: PYTHONPATH=. python experiments/numeric-loops/measure_kernels.py
+Usage: PYTHONPATH=. python experiments/numeric-loops/measure_kernels.py   (at commit 75f0767)
 """
 
 import time

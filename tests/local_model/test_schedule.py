@@ -23,8 +23,8 @@ def list_refit_rounds(row_counts, squared_change=0.0, seed=0):
 )
 def test_live_feed_has_a_bounded_number_of_refits_at_its_own_phase(pattern):
     first, second = (list_refit_rounds(np.resize(pattern, 3_000), seed=seed) for seed in (0, 1))
-    assert 15 <= len(first) <= 45
-    assert np.diff(first).max() <= 240
+    assert 12 <= len(first) <= 35
+    assert np.diff(first).max() <= 310
     assert first != second
 
 
@@ -36,4 +36,4 @@ def test_every_batch_of_a_file_and_the_end_of_a_feed_are_fitted():
 def test_idle_model_is_refitted_only_if_the_snapshot_moves():
     assert list_refit_rounds([0] * 1_000) == []
     assert 3 <= len(list_refit_rounds([0] * 1_000, 0.01)) <= 13
-    assert list_refit_rounds([0] * 1_000, 1.0)[0] == 0
+    assert list_refit_rounds([0] * 1_000, 2.0)[0] == 0

@@ -1,0 +1,58 @@
+# Refitting the local model from a sample
+
+## Problem
+
+The filter of 0.3.0 ([local-model.md](local-model.md), at commit 75f0767) learned in one pass. The order
+of a file changed it, 20,000 corrected labels gave a mean score of 0.9999, and retractions raised scores.
+It validated its parts when a report arrived, so a week-old burst on a stolen card looked like foresight.
+A 144-line prototype refitted from all rows in memory, with each row's past logits stored.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A ring of past weight vectors for the blend | Not built. History that is loaded as two files has no past weights, so order would matter. |
+| Replay the sample through the old filter | Not built. It would keep the filter's tuned constants. |
+| Hold out the newest frauds, and replay the ratios in time | Chosen. The past and the full regressions are four lanes of one kernel. |
+| The latest 4,096 frauds | Not built. At 1,500 rows/s they span 15 minutes, which have no controls a week later. Rates fall as 1/rank instead. |
+| Slices of a refit on the event loop | Not built. The write queues already run tasks on threads, also in the simulator. |
+
+## Steps
+
+Loss over that of 0.3.0 on 16 synthetic streams (standard and uneven seed 3, family seeds 100 to 105; reports after
+0 and 20 s), and over the prototype's on card histories (seed 100, reports after 7 days). No snapshot.
+
+| Change, in order | Synthetic: mean, worst | Bursts | Terminals |
+| --- | --- | --- | --- |
+| First version; ratios expect the full regression's frauds | 1.012, 1.17 | 1.17 | |
+| Ratios expect the past regression's | 1.064, 1.42 | 1.16 | 0.96 |
+| Past in validation and full in scores, and a blend factor per large field | 0.999, 1.05 | 0.88 | 0.82 |
+| A refit every 21 s instead of 3 s; only rare values follow new frauds | 1.012, 1.08 | | |
+| All values follow and fade; 16,000 controls instead of 24,576 | 1.004, 1.07 | 0.89 | 0.80 |
+| The same without the second replay of the ratios | 1.016, 1.15 | 0.88 | 0.81 |
+
+The first version leaked: the full regression knows future frauds, so a *low* ratio predicted fraud, with a
+coefficient of -5. Validation with a lag of 2% of its period took bursts without delay from 0.97 to 0.89.
+On pure terminal fraud, the full regression's expected frauds gave 0.8 to 0.96 times the true rate, and a weight
+per field up to 1.45. A fixed geometric mean is simpler: 0.86 to 1.15 at weights of 0.2 and 0.3.
+
+With recorded snapshots (79 members of 7 alliances of 12, 1,500 rounds), 12 members were over 2% behind the better
+of snapshot and alone. A wrong guess was that the blend's prior was to blame: the level was shrunk by observed over
+expected frauds, which *raised* it at members without frauds. Shrinking the fitted level leaves 4, the worst by
+4.1%; 0.3.0 has 3, by 4.9%. Nearly all have under 100 frauds.
+
+Reports in nightly files gave 1.5 times the true rate, because their wait counted as delay. Half of the gap to
+the previous file is now subtracted. A replay used share times as `reported_at`, which is now logged.
+
+## Result, on seeds that were not tuned on
+
+With a refit every 36 s: 1.017 of 0.3.0's loss (standard, uneven, family 0 to 5; the worst 1.073) and 1.006 of the
+prototype's, which refits every 3 s. On seven card histories, 0.69 to 1.006 of the prototype's.
+No public data was used. A feed of labelled rows shows its lag only once it has run for that long.
+
+## Cost
+
+Thread CPU time per 300 rows, in one process on a loaded machine. The filter took 0.08 to 0.15 ms. A batch now takes
+0.03 ms, and refits of 9 ms add 0.05 ms, or 0.19 ms in the first 500 rounds. A refit briefly allocates 8 MB.
+The state is 1.25 MB, against 0.64 MB for labelled rows; with reports the filter also stored up to 32,768 rows.
+24,576 controls gained 0.3% for 1.8 MB and 1.4 times the CPU.
