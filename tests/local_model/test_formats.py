@@ -11,7 +11,14 @@ from meshwell.local_model import LocalModel
 from meshwell.storage import LocalFileSystem
 from meshwell.storage.records import RecordError
 from tests.formats.generate import FEATURES, PROBE_ROWS, SAMPLE_DIRECTORY
-from tests.local_model.support import PARAMETER_COUNT, SIZES, create_rows, create_truth, train_model
+from tests.local_model.support import (
+    PARAMETER_COUNT,
+    SIZES,
+    create_reports,
+    create_rows,
+    create_truth,
+    train_model,
+)
 
 
 def test_version_1_state_keeps_its_scores_until_new_frauds_replace_it():
@@ -25,8 +32,11 @@ def test_version_1_state_keeps_its_scores_until_new_frauds_replace_it():
     model = LocalModel(snapshot, SIZES, 0.003, model.encode_state())
     expected = snapshot_logits + sums @ blend
     np.testing.assert_allclose(model.compute_logits(snapshot, rows.indexes), expected, atol=1e-4)
+    # Reports about transactions from before the migration have no controls, and replace nothing.
+    model.learn_rows(reports := create_reports(create_rows(rng, snapshot * 0, 5_000, 1e9), 5))
+    np.testing.assert_allclose(model.compute_logits(snapshot, rows.indexes), expected, atol=1e-4)
     model.learn_rows(rows)
-    expected = train_model(snapshot, rows).compute_logits(snapshot, rows.indexes)
+    expected = train_model(snapshot, reports, rows).compute_logits(snapshot, rows.indexes)
     np.testing.assert_allclose(model.compute_logits(snapshot, rows.indexes), expected, atol=1e-4)
 
 

@@ -19,7 +19,6 @@ from meshwell.local_model.sample import (
     Rows,
     compute_control_rates,
     create_row_dtype,
-    find_frauds,
     merge_rows,
 )
 from meshwell.local_model.schedule import BULK_ROW_COUNT, RefitSchedule
@@ -181,7 +180,7 @@ class LocalModel:
             arguments = self._fitted_snapshot, self._field_sizes, self._base_rate, self._row_shares
             fit = fit_model(rows, *arguments, self._fit if change < 1 else None, change)
         if inherited := self._inherited:
-            fraud_count = int(find_frauds(sample["code"]).sum())
+            fraud_count = int(rows.is_fraud.sum()) if rows else 0
             share = inherited.compute_share(fraud_count, self._fitted_snapshot, self._field_sizes)
             fit.weights.mix_values(np.frombuffer(inherited.weights, "<f4"), share)
             inherited = inherited if share else None
