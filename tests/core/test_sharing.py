@@ -166,16 +166,16 @@ def test_report_is_fenced_if_its_id_may_be_forgotten(network, age_days, expected
 
 
 def test_unfence_is_logged_spreads_the_rows_and_lapses_with_the_process(network):
-    history = network.create_rows(range(1, 3_001), -DAY_S)
-    assert network.send_rows(history) == (0, 0, 3_000, 0)
+    rows = network.create_rows(range(1, 3_001), np.nan)
+    assert network.send_rows(rows) == (0, 0, 3_000, 0)
     network.failing_queues.add((0, WriteQueue.LEDGER))
     assert remove_fence(network, "producer") is Outcome.STORAGE_FAILED
     assert network.learners[0].get_producer("producer").is_fenced
     network.failing_queues.clear()
     assert remove_fence(network, "producer") is Outcome.ACCEPTED
     assert network.send_rows(create_batch(0), "other") == (0, 0, 20, 0)
-    assert network.send_rows(history) == (3_000, 0, 0, 0)
-    assert network.send_rows(history) == (0, 0, 0, 3_000)
+    assert network.send_rows(rows) == (3_000, 0, 0, 0)
+    assert network.send_rows(rows) == (0, 0, 0, 3_000)
     counts = []
     for _ in range(25 + CYCLE_ROUND_COUNT):  # the tolerance and the delay, then one admission
         network.run_rounds(1)

@@ -33,7 +33,7 @@ from meshwell.core.status_report import create_status
 from meshwell.core.store import StoredState, Write, WriteQueue
 from meshwell.core.writes import WriteScheduler
 from meshwell.errors import MeshwellError
-from meshwell.features import EncodedBatch, FeatureSpec, compute_probabilities
+from meshwell.features import EncodedBatch, FeatureSpec, RowKind, compute_probabilities
 from meshwell.gossip import Instant, Release, encode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
@@ -98,6 +98,7 @@ class Learner:
             tolerance_s,
             CYCLE_ROUND_COUNT * interval_s,
             random_source,
+            self._compute_time_scale_s,
         )
         self._gate = ReleaseGate(
             scheduler,
@@ -118,7 +119,7 @@ class Learner:
         self._peers = Peers(alliance.get_member(settings.member_id).slot, model, alliance, now)
         self._clock = self._peers.clock
         self.max_frame_bytes = self._peers.max_frame_bytes
-        self._random_source = random_source
+        self._random_source, self._schedule = random_source, alliance.schedule
         self.is_suspended = False  # While the driver sets this, nothing is released.
         self.next_deadline_s, self._now, self._start = now.monotonic_s, now, now
         self._state = LearnerState.JOINING
@@ -298,6 +299,13 @@ class Learner:
             fenced_producers=list(self._ingest.fenced_producers),
             is_batch_log_failing=bool(self._writes.failure_ages.keys() - {WriteQueue.LEDGER}),
         )
+
+    def _compute_time_scale_s(self, kind: RowKind) -> float:
+        """Transactions and reports have the same one, even if they are the alliance's first."""
+        has_late_labels = (
+            kind is not RowKind.LABELLED or self._shared.rule.state.intercept_index > 0
+        )
+        return self._schedule.compute_time_scale_s(self.schedule_round, has_late_labels)
 
     def _is_joining(self) -> bool:
         return self._shared.is_joining or (self.published_round is None and self._clock.is_disputed)

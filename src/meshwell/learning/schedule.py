@@ -29,6 +29,12 @@ class ScheduleSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         rounds = max(MIN_TIME_SCALE_ROUNDS, min(cycle * CYCLE_ROUND_COUNT, horizon))
         return rounds / CYCLE_ROUND_COUNT
 
+    def compute_time_scale_s(self, schedule_round: int, has_late_labels: bool) -> float:
+        cycles = self.compute_time_scale_cycles(
+            schedule_round // CYCLE_ROUND_COUNT, has_late_labels
+        )
+        return cycles * CYCLE_ROUND_COUNT * self.round_interval_s
+
     @property
     def label_delay_cycles(self) -> float:
         delay_s = self.label_delay_s

@@ -16,7 +16,6 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch, RowKind
 from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
@@ -24,14 +23,14 @@ from meshwell.privacy.id_retention import LONG_RETENTION_S, IdRetention
 from meshwell.privacy.id_rules import CONTENT_CHANGED, REPORT_CLAIMED, RowGroup, RuleTables
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
-from meshwell.privacy.report_spread import MAX_SPREAD_S, compute_report_spreads_s
+from meshwell.privacy.report_spread import compute_report_spreads_s
 from meshwell.privacy.row_buffer import RowArray, RowBuffer, RowBufferState, create_row_dtype
 from meshwell.privacy.row_counts import RowCounter, RowOutcome, SharingCounts, encode_fenced_time
+from meshwell.privacy.unfenced_times import MAX_FUTURE_S, MAX_HISTORY_SPREAD_S, UnfencedTimes
 from meshwell.privacy.watermark import RoundTime, Watermark
 from meshwell.storage.records import UnixTime
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
-MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
 MAX_ARRIVAL_LEAD_S = 3_600  # over the ledger's time, for a labelled row with the short retention
 UNCHANGED_FLAGS = bytes(range(CONTENT_CHANGED))
 LABEL_CODES = {
@@ -40,8 +39,8 @@ LABEL_CODES = {
     RowKind.FRAUD_REPORTS: bytes([LabelCode.FRAUD_REPORT, LabelCode.RETRACTION]),
 }
 KINDS_BY_LABEL = {code: kind for kind, codes in LABEL_CODES.items() for code in codes}
-FUTURE_TIME, OLD_TRANSACTION_TIME, LOCAL_ONLY_TIME = map(
-    encode_fenced_time, (RowOutcome.FUTURE_TIME, RowOutcome.OLD_TRANSACTION, RowOutcome.LOCAL_ONLY)
+OLD_TRANSACTION_TIME, LOCAL_ONLY_TIME = map(
+    encode_fenced_time, (RowOutcome.OLD_TRANSACTION, RowOutcome.LOCAL_ONLY)
 )
 
 
@@ -94,8 +93,10 @@ class RowScheduler:
         tolerance_s: float,
         step_s: float,
         random_source: RandomSource,
+        compute_time_scale_s: Callable[[RowKind], float],
     ) -> None:
-        self._ledger, self._random_source = ledger, random_source
+        self._ledger = ledger
+        self._unfenced_times = UnfencedTimes(random_source, tolerance_s, compute_time_scale_s)
         self._field_count, self._tolerance_s = field_count, tolerance_s
         self._rules, self._dtype = RuleTables(), create_row_dtype(field_count)
         create_segment_id = partial(draw_integer, random_source, 7)
@@ -164,25 +165,20 @@ class RowScheduler:
         self, rows: EncodedBatch, kind: RowKind, times: bytes, is_unfenced: bool, wall_s: float
     ) -> bytes:
         """Apply the rules for fraud reports and unfenced producers to the masked `times`."""
-        labels, latest_s = rows.labels.tobytes(), wall_s + MAX_FUTURE_S
+        labels, fence_s = rows.labels.tobytes(), self._ledger.fence_s
         watermark, own_times = self._watermarks[kind], rows.event_times
         if kind is RowKind.FRAUD_REPORTS:
             spreads_s = compute_report_spreads_s(rows.id_hashes, watermark.delay_s)
             own_times, times = own_times + spreads_s, (np.frombuffer(times) + spreads_s).tobytes()
         if is_unfenced:
-            # No row is shared before its own time, at which a later process could share it again.
-            is_ahead = (watermark.position_s < own_times) & (rows.id_hashes != 0)
-            random_times = self._draw_times(watermark, len(labels), wall_s)
-            new_times = np.where(
-                is_ahead | ~np.isnan(np.frombuffer(times)), own_times, random_times
-            )
-            is_future = is_ahead & (rows.event_times > latest_s)
-            times = np.where(is_future, FUTURE_TIME, new_times).tobytes()
+            times = self._unfenced_times.assign_times(
+                kind, rows, own_times, np.frombuffer(times), watermark, fence_s, wall_s
+            ).tobytes()
         if kind is RowKind.FRAUD_REPORTS:
             is_too_old = rows.event_times - rows.transaction_times > LONG_RETENTION_S
             # History, and a row with an unknown time, is remembered from the fence or later.
             first_times = np.minimum(rows.event_times, rows.transaction_times)
-            first_times = np.fmax(first_times, self._ledger.fence_s)
+            first_times = np.fmax(first_times, fence_s)
             is_expired = self._retention.find_expired(first_times, self._expiry_limit_s)
             is_too_old |= is_expired & (rows.id_hashes != 0)
             if is_too_old.any():
@@ -235,7 +231,7 @@ class RowScheduler:
             keys = np.frombuffer(id_hashes, np.uint64).tolist()
             for id_hash, label, id_flags in zip(keys, labels, flags, strict=True):
                 if id_flags & REPORT_CLAIMED and label == LabelCode.RETRACTION:
-                    self._retractions[id_hash] = latest_s + MAX_SPREAD_S
+                    self._retractions[id_hash] = latest_s + MAX_HISTORY_SPREAD_S
         return counts, look_up_pairs(rules.training_labels, classes, flags)
 
     def take_due_rows(self, now: RoundTime, is_admitting: bool) -> list[RowArray]:
@@ -317,12 +313,3 @@ class RowScheduler:
 
     def _remove_retracted(self, rows: RowArray) -> RowArray:
         return rows.compress([key not in self._retractions for key in rows["id"].tolist()])
-
-    def _draw_times(self, watermark: Watermark, row_count: int, wall_s: float) -> Float64Array:
-        """Spread rows over one delay, starting late enough for them to become durable."""
-        random_bytes = np.empty(4 * row_count, np.uint8)
-        self._random_source.fill_bytes(random_bytes)
-        offsets_s = random_bytes.view(np.uint32).astype(np.float64) * (watermark.delay_s / 2**32)
-        return offsets_s + (
-            max(watermark.position_s, wall_s - watermark.delay_s) + self._tolerance_s
-        )

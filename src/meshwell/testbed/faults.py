@@ -195,6 +195,21 @@ class MissingReports(FeedFault):
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)
+class DisputeFiles(FeedFault):
+    """Reports are sent every `interval_rounds`, and all of one file have its time."""
+
+    interval_rounds: int
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class History(FeedFault):
+    """The producer sends `row_count` rows that are over a year old, with all of their reports."""
+
+    duration_rounds: int | None = 1
+    row_count: int
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
 class Resend(FeedFault):
     """A new producer takes over, and first sends the last `age_rounds` again, shuffled.
 

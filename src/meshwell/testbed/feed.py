@@ -28,6 +28,7 @@ from meshwell.testbed.workload import LABEL_COLUMN, Columns
 IDS_PER_ROUND = 10**7
 MAX_BATCH_ROW_COUNT = 20_000
 RESENT_BATCH_COUNT = 3
+YEAR_S = 365 * 86_400
 # Repeated reports are about the first rows of every few rounds, so that they meet the same ids.
 REPORTED_ROW_COUNT, REPORTED_ROUND_STRIDE, MAX_REPORTED_AGE_ROUNDS = 3, 5, 30
 
@@ -114,6 +115,8 @@ class Feed:
             self._producer_index, self._next_sequence = self._producer_index + 1, 0
             for columns in self._create_resent_rows(resend, stream_round):
                 self._enqueue_transactions(columns, is_new=False)
+        for history in self._get_faults(faults.History, round_index):
+            self._enqueue_history(history.row_count)
         if stream_round >= self._first_round:
             self._enqueue_transactions(self._create_new_rows(stream_round), is_new=True)
         if reports := self._reports.pop(round_index, None):
@@ -136,6 +139,20 @@ class Feed:
         self._enqueue_rows(RowKind.TRANSACTIONS, columns, is_new)
         if is_new and len(fraud_rows):
             self._schedule_reports(_select_rows(columns, fraud_rows))
+
+    def _enqueue_history(self, row_count: int) -> None:
+        rng = self._create_rng(-4)
+        columns = self._rows.draw_rows(0, row_count, rng) | {
+            ID_COLUMN: -1 - self._next_round * IDS_PER_ROUND - np.arange(row_count),
+            EVENT_TIME_COLUMN: self._origin_s - np.linspace(2, 1, row_count) * YEAR_S,
+        }
+        if not self._settings.label_delay_s:
+            self._enqueue_rows(RowKind.LABELLED, columns, is_new=True)
+            return
+        reports = _select_rows(columns, np.flatnonzero(columns.pop(LABEL_COLUMN)))
+        reports[REPORT_TIME_COLUMN] = reports[EVENT_TIME_COLUMN] + self._settings.label_delay_s
+        self._enqueue_rows(RowKind.TRANSACTIONS, columns, is_new=True)
+        self._enqueue_rows(RowKind.FRAUD_REPORTS, reports, is_new=True)
 
     def _enqueue_replayed_rows(self, columns: Columns, is_new: bool) -> None:
         """A stream from files has its own transactions, reports and retractions."""
@@ -186,6 +203,9 @@ class Feed:
         times_s = columns[REPORT_TIME_COLUMN] = (columns[EVENT_TIME_COLUMN] + delays_s).round(3)
         rounds = np.ceil((times_s - self._origin_s) / settings.schedule.round_interval_s)
         due_rounds = np.maximum(rounds, self._next_round).astype(int)
+        for files in self._get_faults(faults.DisputeFiles, self._next_round):
+            due_rounds += -due_rounds % files.interval_rounds
+            columns[REPORT_TIME_COLUMN] = np.array([self.get_due_time(item) for item in due_rounds])
         for due_round in set(due_rounds.tolist()):
             self._reports[due_round].append(_select_rows(columns, due_rounds == due_round))
 

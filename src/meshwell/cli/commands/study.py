@@ -52,6 +52,8 @@ def command(
       local-model    the local model, connected and isolated
       robustness     extreme member counts, caps, fraud rates and rates
       credit-unions  a day of small, uneven members
+      production     90 days on the defaults, with dispute files and outages
+      history        a warm start from the members' old rows
       budgets        caps mixed from 0.5 to 8
       regret         a stationary stream with no drift horizon
       campaigns      the time to learn a new fraud campaign

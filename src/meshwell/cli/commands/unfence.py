@@ -19,6 +19,9 @@ def command(producer_id: str | None, client: Client, is_all: bool, is_confirmed:
     fenced: they train only the local model, because the learner cannot know whether it has shared
     them. After this declaration it shares them. A row that is shared twice exceeds the privacy cap.
 
+    History is shared gradually, over a period as long as the alliance is old: at least 10 minutes,
+    and by default at most 12 days. Rows without a time are shared within one share delay.
+
     The declaration is logged in the ledger, and lapses when the learner's process ends.
     """
     if is_all == (producer_id is not None):

@@ -7,8 +7,10 @@ from meshwell.testbed.report import Table
 from meshwell.testbed.studies.budgets import study_budgets
 from meshwell.testbed.studies.credit_union import study_credit_unions
 from meshwell.testbed.studies.curves import study_curves
+from meshwell.testbed.studies.history import study_history
 from meshwell.testbed.studies.local import study_local_model
 from meshwell.testbed.studies.long_run import study_campaigns, study_regret
+from meshwell.testbed.studies.production import study_production
 from meshwell.testbed.studies.robustness import study_robustness
 from meshwell.testbed.studies.settings import StudySettings
 
@@ -24,6 +26,8 @@ STUDIES = {
     "local-model": Study(study_local_model),
     "robustness": Study(study_robustness, 1_000),
     "credit-unions": Study(study_credit_unions),
+    "production": Study(study_production, 12, 22_500),
+    "history": Study(study_history, 6, 3_100),
     "budgets": Study(study_budgets, 200),
     "regret": Study(study_regret, 16, 30_000),
     "campaigns": Study(study_campaigns),

@@ -1,11 +1,12 @@
 """What every study takes."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from meshwell.testbed.faults import Fault
 from meshwell.testbed.simulation import (
     Simulation,
     SimulationError,
@@ -13,6 +14,18 @@ from meshwell.testbed.simulation import (
     limit_worker_count,
 )
 from meshwell.testbed.workload import RowSource
+
+
+@contextmanager
+def start_checked_simulation(
+    settings: SimulationSettings, workload: RowSource, faults: Sequence[Fault] | None = None
+) -> Iterator[Simulation]:
+    """Raises SimulationError at the end if any member broke a promise."""
+    with Simulation(settings, workload, faults=faults) as simulation:
+        yield simulation
+        for report in simulation.get_reports():
+            if report.violations:
+                raise SimulationError(f"the study has a violation: {report.violations[0]}")
 
 
 @dataclass(frozen=True)
@@ -23,14 +36,11 @@ class StudySettings:
     worker_count: int
     plot_directory: Path | None = None
 
-    @contextmanager
-    def start_simulation(self, workload: RowSource, **fields: Any) -> Iterator[Simulation]:
+    def start_simulation(
+        self, workload: RowSource, **fields: Any
+    ) -> AbstractContextManager[Simulation]:
         """Simulate every member of `workload`. `fields` are those of `SimulationSettings`."""
         member_count = len(workload.declared_rates)
         fields["worker_count"] = limit_worker_count(self.worker_count, member_count)
         settings = SimulationSettings(member_count, self.round_count, self.seed, **fields)
-        with Simulation(settings, workload) as simulation:
-            yield simulation
-            for report in simulation.get_reports():
-                if report.violations:
-                    raise SimulationError(f"the study has a violation: {report.violations[0]}")
+        return start_checked_simulation(settings, workload)

@@ -1,0 +1,60 @@
+"""The times at which the rows of an unfenced producer are due.
+
+A row's time depends on the row, the clocks, public values and fresh randomness, and never on the
+number of other rows.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from meshwell.arrays import Float64Array
+from meshwell.features import EncodedBatch, RowKind
+from meshwell.privacy.id_memory import DAY_S
+from meshwell.privacy.random_source import RandomSource
+from meshwell.privacy.row_counts import RowOutcome, encode_fenced_time
+from meshwell.privacy.watermark import Watermark
+
+MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
+MAX_HISTORY_SPREAD_S = 30 * DAY_S
+FUTURE_TIME = encode_fenced_time(RowOutcome.FUTURE_TIME)
+
+
+class UnfencedTimes:
+    def __init__(
+        self,
+        random_source: RandomSource,
+        tolerance_s: float,
+        compute_time_scale_s: Callable[[RowKind], float],
+    ) -> None:
+        """`compute_time_scale_s` must read only the clock, the settings and noised values."""
+        self._random_source, self._tolerance_s = random_source, tolerance_s
+        self._compute_time_scale_s = compute_time_scale_s
+
+    def assign_times(
+        self,
+        kind: RowKind,
+        rows: EncodedBatch,
+        own_times: Float64Array,
+        masked_times: Float64Array,
+        watermark: Watermark,
+        fence_s: float,
+        wall_s: float,
+    ) -> Float64Array:
+        """Return a time for each row. `masked_times` is `own_times`, with NaN for a fenced row.
+
+        History is spread over the update rule's time scale: a shorter period has too few windows,
+        and a longer one is partly forgotten. Other fenced rows are spread over one share delay.
+        """
+        random_bytes = np.empty(4 * rows.row_count, np.uint8)
+        self._random_source.fill_bytes(random_bytes)
+        is_history = np.fmin(rows.event_times, rows.transaction_times) <= fence_s
+        history_spread_s = min(self._compute_time_scale_s(kind), MAX_HISTORY_SPREAD_S)
+        spreads_s = np.where(is_history, history_spread_s, watermark.delay_s)
+        # The start is late enough for the rows to become durable.
+        start_s = max(watermark.position_s, wall_s - watermark.delay_s) + self._tolerance_s
+        random_times = start_s + spreads_s * random_bytes.view(np.uint32) / 2**32
+        # No row is shared before its own time, at which a later process could share it again.
+        is_ahead = (watermark.position_s < own_times) & (rows.id_hashes != 0)
+        times = np.where(is_ahead | ~np.isnan(masked_times), own_times, random_times)
+        return np.where(is_ahead & (rows.event_times > wall_s + MAX_FUTURE_S), FUTURE_TIME, times)
