@@ -1,6 +1,7 @@
 """Connects the shared model to the network: links, their frames and the schedule of rounds."""
 
 from collections.abc import Collection
+from operator import attrgetter
 
 import numpy as np
 
@@ -20,6 +21,8 @@ from meshwell.gossip import (
     encode_frame,
 )
 from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
+
+_get_frame, _get_clock = attrgetter("frame"), attrgetter("clock")
 
 
 class Peers:
@@ -82,7 +85,7 @@ class Peers:
         """Select the neighbors and advance the clock."""
         self.tick += 1
         changes = self.overlay.advance_tick(self.tick)
-        clocks = [link.clock for link in self.overlay.neighbor_links]
+        clocks = list(map(_get_clock, self.overlay.neighbor_links))
         self.clock.advance_round(now, clocks, is_joining)
         return changes
 
@@ -109,32 +112,34 @@ class Peers:
         )
 
     def create_frames(self, release: bytes, is_contributor: bool) -> list[tuple[int, bytes]]:
-        links, clock = self.overlay.links, self.clock
+        overlay, clock, shared = self.overlay, self.clock, self._shared
+        schedule_round, needs_state = clock.schedule_round, shared.needs_state
         reachability = self.reachability.advance_round(
-            clock.schedule_round,
-            bool(release),
-            [link.frame for link in self.overlay.neighbor_links],
+            schedule_round, bool(release), map(_get_frame, overlay.neighbor_links)
         )
-        if clock.schedule_round % CYCLE_ROUND_COUNT == CYCLE_ROUND_COUNT - 1:
-            self._shared.reachable_count = self.reachability.count_members()
-        is_state_due = any(link.is_state_due for link in links.values())
+        if schedule_round % CYCLE_ROUND_COUNT == CYCLE_ROUND_COUNT - 1:
+            shared.reachable_count = self.reachability.count_members()
+        state, frames = None, []
+        for link in overlay.links.values():
+            if state is None and link.frame.needs_state and link.is_state_due:
+                state = shared.encode_state()
         common = Frame(
-            sequence=0,
-            acknowledged_sequence=0,
-            schedule_round=clock.schedule_round,
-            wall_s=clock.vote_s,
-            is_contributor=is_contributor,
-            needs_state=self._shared.needs_state,
-            reachability=reachability,
-            ballot=clock.ballot,
-            release=release,
-            state=self._shared.encode_state() if is_state_due else None,
+            0,
+            0,
+            schedule_round,
+            clock.vote_s,
+            is_contributor,
+            False,
+            needs_state,
+            reachability,
+            release,
+            state,
+            clock.ballot,
         )
-        answered_slots = self._shared.answered_slots
-        return [
-            (slot, encode_frame(link.create_frame(common, slot in answered_slots)))
-            for slot, link in links.items()
-        ]
+        for slot, link in overlay.links.items():
+            has_peer_state = needs_state and slot in shared.answered_slots
+            frames.append((slot, encode_frame(link.create_frame(common, has_peer_state))))
+        return frames
 
     def list_neighbors(self) -> list[NeighborStatus]:
         return [

@@ -67,6 +67,7 @@ class RoundClock:
         self._tolerance_rounds = max(TOLERANCE_S / round_interval_s, TOLERANCE_ROUNDS)
         self._offset = self._convert_offset(now.wall_s - now.monotonic_s)  # of the schedule
         self._phase_rounds = 0.0  # the part of `_offset` that the phase correction has added
+        self._is_shifting = False  # Otherwise the phase is checked only with each vote.
         # The wall clock before a held forward step, and before the last backward step.
         self._trusted_offset = self._previous_trusted_offset = self._offset
         self._trusted_time_s, self._is_holding = now.monotonic_s, False
@@ -98,9 +99,11 @@ class RoundClock:
         self._tick += 1
         self._locate_round(now)
         offsets, has_ballot = self._sample_schedules()
-        if has_ballot or is_joining or self._tick % VOTE_INTERVAL_ROUNDS == 0:
+        is_voting = has_ballot or is_joining or self._tick % VOTE_INTERVAL_ROUNDS == 0
+        if is_voting:
             self._run_vote(now, offsets, is_joining)
-        self._correct_phase(offsets)
+        if is_voting or self._is_shifting:
+            self._correct_phase(offsets)
 
     def compute_deadline_s(self, jitter_fraction: float) -> float:
         """Return when to run the next round. No neighbor may predict `jitter_fraction`."""
@@ -256,6 +259,7 @@ class RoundClock:
         if abs(target) <= MIN_PHASE_ROUNDS:
             target = 0.0
         step_rounds = _limit_magnitude(target - self._phase_rounds, MAX_PHASE_STEP_ROUNDS)
+        self._is_shifting = target != 0 or step_rounds != 0
         self._phase_rounds += step_rounds
         self._offset += step_rounds
         self.next_start_s -= step_rounds * self._round_interval_s

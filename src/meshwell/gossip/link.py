@@ -75,7 +75,7 @@ class Link:
 
     def create_frame(self, common: Frame, has_peer_state: bool = False) -> Frame:
         """Return this link's next frame. `common` has the fields that all links share."""
-        state = common.state if self.is_state_due else None
+        state = common.state if self.frame.needs_state and self.is_state_due else None
         if state:
             self._last_state_sequence = self._sent_sequence + 1
             self._state_debt_sequence = STATE_INTERVAL_FRAMES + max(

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.native._indexes import decode_columns
 
 CHANNEL_COUNT = 3
 # A code is one byte. Its values are 14% apart from about CODE_UNIT up to a million.
@@ -49,10 +50,7 @@ def encode_indexes(indexes: IntArray) -> bytes:
 
 
 def decode_indexes(data: bytes, parameter_count: int) -> IntArray:
-    indexes = np.frombuffer(data, "<u2").astype(np.int64)
-    if len(indexes) and (indexes[-1] >= parameter_count or (indexes[1:] <= indexes[:-1]).any()):
-        raise ValueError(f"parameter indexes must increase and be below {parameter_count}")
-    return indexes
+    return np.frombuffer(decode_columns(data, parameter_count, 0, 0), np.int64)
 
 
 def encode_information(information: Float64Array) -> bytes:

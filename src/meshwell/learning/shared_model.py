@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +18,7 @@ from meshwell.learning.rule import InformationFilter
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.state_exchange import StateExchange, Vote, decode_vote, list_sent_indexes
 from meshwell.learning.windows import CycleWindows
+from meshwell.native._indexes import decode_columns
 from meshwell.privacy import RowWeighting, WindowSource
 from meshwell.storage.records import RecordError
 
@@ -31,13 +31,13 @@ MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
 
 
-@dataclass
 class CycleInbox:
     """What the neighbors have sent for one cycle, by slot."""
 
-    columns: dict[int, IntArray] = field(default_factory=dict)
-    state_parts: dict[int, Vote] = field(default_factory=dict)
-    codes: dict[tuple[int, int], Codes] = field(default_factory=dict)  # by slot and step
+    def __init__(self) -> None:
+        self.columns: dict[int, IntArray] = {}
+        self.state_parts: dict[int, Vote] = {}
+        self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
 
 
 class CycleResult(NamedTuple):
@@ -82,6 +82,7 @@ class SharedModel:
         self._has_exposure = bool(checkpoint)
         self._cycles_since_join = math.inf  # the last one at which the learner had missed cycles
         self._roster_key = b""
+        self._leading_column_count = len(list_columns(np.zeros(0, np.int64), 0)) - 1
         self._inboxes: dict[int, CycleInbox] = {}
         self._round: int | None = None
         self._member_count = self._unmixed_round_count = self._absent_cycle_count = 0
@@ -177,17 +178,17 @@ class SharedModel:
             or not 0 <= cycle - self._round // CYCLE_ROUND_COUNT <= 1
         ):
             return
-        message, state = payload.decode_payload(data), self.rule.state
+        message = payload.decode_payload(data)
         inbox = self._inboxes.get(cycle) or self._inboxes.setdefault(cycle, CycleInbox())
         if message.indexes is not None:
-            indexes = payload.decode_indexes(message.indexes, state.parameter_count)
-            inbox.columns[slot] = list_columns(indexes, state.parameter_count)
+            counts = self.rule.state.parameter_count, self._leading_column_count, 1
+            inbox.columns[slot] = np.frombuffer(decode_columns(message.indexes, *counts), np.int64)
         if message.state:
-            inbox.state_parts[slot] = decode_vote(state, message.state)
+            inbox.state_parts[slot] = decode_vote(self.rule.state, message.state)
         if (columns := inbox.columns.get(slot)) is not None:
             if len(message.codes) != CHANNEL_COUNT * len(columns):
                 raise ValueError(f"got {len(message.codes)} codes for {len(columns)} columns")
-            inbox.codes[slot, step] = Codes(columns, message.codes)
+            inbox.codes[step][slot] = Codes(columns, message.codes)
 
     def receive_state(self, slot: int, data: bytes) -> None:
         self._exchange.receive_state(slot, data)
@@ -239,9 +240,10 @@ class SharedModel:
             return b""
         self._run_stages(previous_cycle, previous_step, end_step, inbox, neighbor_slots)
         if self._windows is not None:
-            keys = [key for slot in neighbor_slots if (key := (slot, end_step - 1)) in inbox.codes]
-            codes = self.averager.mix_step(end_step - 1, {key[0]: inbox.codes[key] for key in keys})
-            if keys:
+            received = inbox.codes[end_step - 1]
+            mixed = {slot: received[slot] for slot in neighbor_slots if slot in received}
+            codes = self.averager.mix_step(end_step - 1, mixed)
+            if mixed:
                 self._unmixed_round_count = 0
             elif not is_releasing:
                 self._windows = None

@@ -11,8 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import Float32Array, IntArray
-from meshwell.learning.payload import INDEX_BYTES, decode_indexes, encode_indexes
+from meshwell.learning.payload import INDEX_BYTES, encode_indexes
 from meshwell.native import _averaging
+from meshwell.native._indexes import decode_columns
 
 # After the parameters come the intercept of transactions and fraud reports, and a column in which
 # `Calibration` keeps three numbers. Every part of a state includes both.
@@ -62,9 +63,10 @@ class SharedState:
         )
         if index_count < 0 or remainder:
             raise ValueError(f"a state of {len(data)} bytes has no whole number of parameters")
-        indexes = decode_indexes(data[: INDEX_BYTES * index_count], self.parameter_count)
-        codes = np.frombuffer(data, "<i2", offset=INDEX_BYTES * index_count).reshape(3, -1)
-        return StatePart(np.concatenate([indexes, self._extra_columns]), codes)
+        offset = INDEX_BYTES * index_count
+        columns = decode_columns(data[:offset], self.parameter_count, 0, EXTRA_COLUMN_COUNT)
+        codes = np.frombuffer(data, "<i2", offset=offset).reshape(3, -1)
+        return StatePart(np.frombuffer(columns, np.int64), codes)
 
     def merge_parts(
         self, parts: Sequence[StatePart], quorum: int, has_vote: bool, is_bridging: bool = False

@@ -9,14 +9,17 @@ import contextlib
 import socket
 import ssl
 import struct
+import sys
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 
 from meshwell.gossip import PeerProtocolError
+from meshwell.native._system import receive_bytes
 from meshwell.node.counters import TransportCounters
 from meshwell.node.sockets import wait_until_readable
 
 LENGTH_PREFIX = struct.Struct("<I")
+PREFIX_BYTES = LENGTH_PREFIX.size
 TLS_RECORD_BYTES = 16384
 MAX_HANDSHAKE_BYTES = 4 * TLS_RECORD_BYTES
 SOCKET_BUFFER_BYTES = 1 << 18  # so that a full state takes one round
@@ -89,20 +92,18 @@ class FrameStream:
                 return
 
     async def wait_for_first_frame(self, max_frame_bytes: int) -> bytes:
-        while True:
-            self._decrypt_input()
-            if (frame := self._take_frame(max_frame_bytes)) is not None:
-                return frame
+        while not (frames := self._take_frames(max_frame_bytes, 1)):
             await self._wait_for_handshake_bytes()
+        return frames[0]
 
-    def read_frames(self, max_frame_bytes: int) -> Iterator[bytes]:
-        """Yield the frames that have arrived, without waiting. Raises PeerProtocolError too."""
-        for _ in range(2 + max_frame_bytes // TLS_RECORD_BYTES):
-            if self._receive_input() < TLS_RECORD_BYTES:
-                break
-        self._decrypt_input()
-        while self._plaintext and (frame := self._take_frame(max_frame_bytes)) is not None:
-            yield frame
+    def read_frames(self, max_frame_bytes: int) -> list[bytes]:
+        """Return the frames that have arrived, without waiting. Raises PeerProtocolError too."""
+        received_bytes = self._receive_input()
+        if received_bytes == TLS_RECORD_BYTES:
+            for _ in range(1 + max_frame_bytes // TLS_RECORD_BYTES):
+                if self._receive_input() < TLS_RECORD_BYTES:
+                    break
+        return self._take_frames(max_frame_bytes, sys.maxsize)
 
     def write_frame(self, frame: bytes) -> None:
         """Encrypt `frame` for the next `flush_output`, or drop it if the peer does not read."""
@@ -128,16 +129,11 @@ class FrameStream:
         self._handshake_bytes += self._receive_input()
 
     def _receive_input(self) -> int:
-        try:
-            data = self.socket.recv(TLS_RECORD_BYTES)
-        except BlockingIOError:
-            return 0
-        if not data:
-            raise ConnectionResetError("the peer closed the connection")
+        data = receive_bytes(self.socket.fileno(), TLS_RECORD_BYTES)
         self._counters.received_bytes += len(data)
         return self._incoming.write(data)
 
-    def _decrypt_input(self) -> None:
+    def _take_frames(self, max_frame_bytes: int, max_count: int) -> list[bytes]:
         try:
             # Each read returns one whole record, so OpenSSL retains no plaintext between calls.
             while self._incoming.pending:
@@ -146,15 +142,17 @@ class FrameStream:
                 self._plaintext += record
         except ssl.SSLWantReadError:
             pass
-
-    def _take_frame(self, max_frame_bytes: int) -> bytes | None:
-        data = self._plaintext
-        if len(data) < LENGTH_PREFIX.size:
-            return None
-        (length,) = LENGTH_PREFIX.unpack_from(data)
-        if length > max_frame_bytes:
-            raise PeerProtocolError(f"frame of {length} bytes exceeds the limit {max_frame_bytes}")
-        if len(data) < (end := LENGTH_PREFIX.size + length):
-            return None
-        self._plaintext = data[end:]
-        return data[LENGTH_PREFIX.size : end]
+        data, offset = self._plaintext, 0
+        frames: list[bytes] = []
+        while (start := offset + PREFIX_BYTES) <= len(data) and len(frames) < max_count:
+            (length,) = LENGTH_PREFIX.unpack_from(data, offset)
+            if length > max_frame_bytes:
+                raise PeerProtocolError(
+                    f"frame of {length} bytes exceeds the limit {max_frame_bytes}"
+                )
+            if len(data) < start + length:
+                break
+            offset = start + length
+            frames.append(data[start:offset])
+        self._plaintext = data[offset:]
+        return frames

@@ -1,4 +1,8 @@
-"""Runs each round at its deadline."""
+"""Runs each round at its deadline.
+
+It uses a timerfd. The event loop's own timers fire a whole number of milliseconds after its last
+event, so the time of a send would show whether a request preceded it.
+"""
 
 import asyncio
 import math
@@ -7,12 +11,12 @@ import time
 from collections.abc import Callable
 
 from meshwell.core import Instant, Learner, RoundOutput
+from meshwell.native._system import create_timer, set_timer
 from meshwell.node.counters import ON_TIME_LIMIT_S, TransportCounters
 from meshwell.node.disk_writer import DiskWriter
 from meshwell.node.event_log import EventLog
 from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
-from meshwell.node.timer import create_timer, set_timer
 
 POLL_INTERVAL_S = 0.002  # while a due round waits for a reload
 
@@ -85,10 +89,11 @@ class RoundDriver:
             self._writer.start_writes()
         if output.close_slots or output.dial_slots or output.events:
             self._apply_changes(output)
-        # A clock correction also moves the schedule, but only lateness skips rounds.
-        missing_count = max(0, learner.schedule_round - previous_round - 1)
-        skipped_count = min(missing_count, math.ceil(lateness_s / self._round_interval_s))
-        counters.skipped_round_count += skipped_count
+        skipped_count = 0
+        if (missing_count := learner.schedule_round - previous_round - 1) > 0:
+            # A clock correction also moves the schedule, but only lateness skips rounds.
+            skipped_count = min(missing_count, math.ceil(lateness_s / self._round_interval_s))
+            counters.skipped_round_count += skipped_count
         counters.round_count += 1
         if lateness_s <= ON_TIME_LIMIT_S:
             counters.on_time_round_count += 1
