@@ -78,7 +78,7 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     finally:
         tracemalloc.stop()
     ledger_path = DATA_DIRECTORY / LEDGER_FORMAT.file_name
-    first_log_bytes = reports[0].file_sizes[DATA_DIRECTORY / BATCH_LOG_FORMAT.file_name]
+    first_log_bytes = sum_log_bytes(reports[0].file_sizes) - reports[0].file_sizes[ledger_path]
     assert first_log_bytes < 1.1 * BATCH_LOG_FORMAT.growth_bytes + MAX_WINDOW_BYTES
     for report in reports:
         sizes = report.file_sizes

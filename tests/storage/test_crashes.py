@@ -118,14 +118,22 @@ def test_fuzzed_files_are_read_or_refused_with_bounded_reads(payloads, mutations
         disk = SimulatedDisk(random.Random(0), {DIRECTORY / file_name: content})
         with suppress(CorruptionError):
             open_log(disk)
-        assert disk.read_bytes.total() <= 10 * len(content)
+        # Opening converts a batch log to whole pages, and reads those too.
+        converted_bytes = disk.get_file_sizes()[DIRECTORY / file_name] * (
+            file_name == "batches.log"
+        )
+        assert disk.read_bytes.total() <= 10 * len(content) + converted_bytes
 
 
-def test_an_append_after_a_checkpoint_needs_one_sync_and_no_growth():
+def test_appends_after_a_checkpoint_write_only_their_own_pages():
     disk = SimulatedDisk(random.Random(0))
     log, operations = BatchLog(disk, DIRECTORY), []
     log.recover_records()
+    for _ in range(100):
+        log.append([bytes(4_500)])
     log.write_checkpoint(b"state")
     file_sizes, disk.on_operation = disk.get_file_sizes(), operations.append
-    log.append([bytes(4_500)])
-    assert (operations.count("sync"), disk.get_file_sizes()) == (1, file_sizes)
+    first_page = disk.get_durable_image()[DIRECTORY / "batches.log"][:4096]
+    assert {log.append([bytes(4_500)]) for _ in range(100)} == {8192}
+    assert (operations.count("sync"), disk.get_file_sizes()) == (100, file_sizes)
+    assert disk.get_durable_image()[DIRECTORY / "batches.log"].startswith(first_page)

@@ -50,9 +50,11 @@ def recover_ledger(directory):
         return ledger.record_count, ledger.last_record
 
 
-for_each_log = pytest.mark.parametrize(
-    ("file_name", "recover_log"), [("ledger.log", recover_ledger), ("batches.log", recover_batches)]
-)
+LOGS = [("ledger.log", recover_ledger), ("batches.log", recover_batches)]
+CHECKPOINT = "checkpoint.log", recover_batches
+for_each_log = pytest.mark.parametrize(("file_name", "recover_log"), LOGS)
+# test_pages.py damages `batches.log` in the same ways.
+for_each_frame_file = pytest.mark.parametrize(("file_name", "recover_log"), [LOGS[0], CHECKPOINT])
 
 
 def test_new_logs_are_empty(tmp_path):
@@ -67,7 +69,7 @@ def test_reopening_returns_what_was_written(tmp_path):
     assert recover_batches(tmp_path) == (b"state", RECORDS)
 
 
-@for_each_log
+@for_each_frame_file
 def test_every_flipped_bit_is_corruption(tmp_path, file_name, recover_log):
     write_logs(tmp_path)
     path = tmp_path / file_name
@@ -82,7 +84,7 @@ def test_every_flipped_bit_is_corruption(tmp_path, file_name, recover_log):
             recover_log(tmp_path)
 
 
-@for_each_log
+@for_each_frame_file
 @pytest.mark.parametrize("zeroed_bytes", [8, 16, 512])
 def test_every_zeroed_range_is_corruption(tmp_path, file_name, recover_log, zeroed_bytes):
     write_logs(tmp_path)
@@ -97,8 +99,9 @@ def test_every_zeroed_range_is_corruption(tmp_path, file_name, recover_log, zero
 
 
 @pytest.mark.parametrize("written_bytes", [0, 8, 16, 512])
-def test_torn_write_is_discarded_and_reported(tmp_path, written_bytes):
+def test_torn_write_in_a_single_file_is_discarded_and_reported(tmp_path, written_bytes):
     write_logs(tmp_path)
+    copy_batch_log(FILE_SYSTEM, tmp_path, tmp_path)
     path = tmp_path / "batches.log"
     content = path.read_bytes().rstrip(b"\0")
     torn_frame = encode_frame(len(content), bytes(1_000))[:written_bytes]
@@ -121,7 +124,7 @@ def test_io_error_is_not_an_absent_log(tmp_path, file_name, recover_log, monkeyp
     assert recover_log(tmp_path) == expected
 
 
-@for_each_log
+@for_each_frame_file
 def test_every_truncation_is_corruption(tmp_path, file_name, recover_log):
     write_logs(tmp_path)
     path = tmp_path / file_name
@@ -132,7 +135,7 @@ def test_every_truncation_is_corruption(tmp_path, file_name, recover_log):
             recover_log(tmp_path)
 
 
-@for_each_log
+@pytest.mark.parametrize(("file_name", "recover_log"), [*LOGS, CHECKPOINT])
 def test_missing_file_is_corruption(tmp_path, file_name, recover_log):
     write_logs(tmp_path)
     (tmp_path / file_name).unlink()

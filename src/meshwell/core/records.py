@@ -6,8 +6,9 @@ import msgspec
 import numpy as np
 
 from meshwell.features import EncodedBatch
+from meshwell.native._storage import pack_table, unpack_table
 from meshwell.privacy import SchedulerState, StoredWindows, TimedBatch
-from meshwell.storage.records import UnixTime
+from meshwell.storage.records import RecordError, UnixTime
 
 
 class BatchRecord(msgspec.Struct, array_like=True, tag=0):
@@ -50,6 +51,40 @@ class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
     summary: bytes = b""  # `SharedModel.summary`
 
 
+class PackedBatchRecord(BatchRecord, tag=2):
+    """The stored form of a batch, in which each column is a result of `pack_table`."""
+
+    def unpack_columns(self) -> BatchRecord:
+        names = "indexes", "labels", "id_hashes", "share_times", "transaction_times", "report_times"
+        fields = msgspec.structs.asdict(self)
+        try:
+            fields.update({name: unpack_table(fields[name]) for name in names})
+        except ValueError as error:
+            raise RecordError(f"a stored batch is malformed: {error}") from error
+        return BatchRecord(**fields)
+
+
+def pack_record(record: msgspec.Struct) -> msgspec.Struct:
+    if type(record) is not BatchRecord:
+        return record
+    field_count = len(record.indexes) // (2 * len(record.labels) or 1)
+    return PackedBatchRecord(
+        record.producer_id,
+        record.sequence,
+        record.cursor,
+        record.digest,
+        pack_table(record.indexes, b"\2" * (field_count or 1)),
+        pack_table(record.labels, b"\1"),
+        pack_table(record.id_hashes, b"\x08"),
+        pack_table(record.share_times, b"\x08"),
+        record.transaction_times and pack_table(record.transaction_times, b"\x08"),
+        record.arrival_s,
+        record.expiry_limit_s,
+        record.stored_id_values,
+        record.report_times and pack_table(record.report_times, b"\x08"),
+    )
+
+
 class ProducerEntry(msgspec.Struct, array_like=True):
     next_sequence: int = 0
     cursor: str | None = None
@@ -86,5 +121,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
 
 
 LogRecord = BatchRecord | SnapshotRecord
-LOG_DECODER: msgspec.msgpack.Decoder[LogRecord | None] = msgspec.msgpack.Decoder(LogRecord)
+LOG_DECODER: msgspec.msgpack.Decoder[LogRecord | None] = msgspec.msgpack.Decoder(
+    LogRecord | PackedBatchRecord
+)
 CHECKPOINT_DECODER = msgspec.msgpack.Decoder(Checkpoint)

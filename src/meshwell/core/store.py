@@ -10,7 +10,14 @@ from typing import NamedTuple
 import msgspec
 
 from meshwell.core import version_1
-from meshwell.core.records import CHECKPOINT_DECODER, LOG_DECODER, Checkpoint, LogRecord
+from meshwell.core.records import (
+    CHECKPOINT_DECODER,
+    LOG_DECODER,
+    Checkpoint,
+    LogRecord,
+    PackedBatchRecord,
+    pack_record,
+)
 from meshwell.core.settings import LearnerSettings
 from meshwell.privacy import LedgerRecord, decode_ledger_record, merge_records
 from meshwell.storage import (
@@ -50,7 +57,7 @@ class Write(msgspec.Struct):
     obsolete_segment_ids: Sequence[int] = ()  # once `checkpoint` is durable
     task: SegmentTask | Callable[[], None] | None = None  # runs first
     apply_result: Callable[[], None] | None = None  # what `task` returned
-    byte_count: int = 0  # of the encoded `records`, once executed
+    byte_count: int = 0  # of `records` in the batch log, once executed
     may_be_recovered: bool = False  # by the next start, although the write failed
 
     @property
@@ -84,6 +91,7 @@ class LearnerStore:
     def recover_state(self, on_damage: Callable[[Path], object] = lambda path: None) -> StoredState:
         """Any thread may call `on_damage`, once for each segment that it finds damaged."""
         self._segments.on_damage = on_damage
+        ledger_record = self._read_last_record()
         data, encoded_records = self._batch_log.recover_records()
         checkpoint = _decode_checkpoint(data)
         self._segments.retain_segments([shape.segment_id for shape in _list_segments(checkpoint)])
@@ -91,16 +99,17 @@ class LearnerStore:
             decode_record(record, LOG_DECODER, version_1.decode_log_record)
             for record in encoded_records
         ]
-        return StoredState(
-            self._read_last_record(), checkpoint, filter(None, records), self._segments
+        unpacked_records = (
+            record.unpack_columns() if isinstance(record, PackedBatchRecord) else record
+            for record in filter(None, records)
         )
+        return StoredState(ledger_record, checkpoint, unpacked_records, self._segments)
 
     def execute_write(self, write: Write) -> None:
         """Make `write` durable or raise StorageError. Queues may run concurrently."""
         if write.task is not None:
             write.apply_result = write.task()
-        records = list(map(encode_record, write.records))
-        write.byte_count = sum(map(len, records))
+        records = [encode_record(pack_record(record)) for record in write.records]
         if write.queue is WriteQueue.LEDGER:
             self._ledger.append(*records)
             self._update_marker()
@@ -110,7 +119,7 @@ class LearnerStore:
                 self._segments.remove_segment(segment_id)
         elif records:
             try:
-                self._batch_log.append(records)
+                write.byte_count = self._batch_log.append(records)
             except UncertainWriteError:
                 write.may_be_recovered = True
                 raise

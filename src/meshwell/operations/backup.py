@@ -40,6 +40,7 @@ from meshwell.storage import (
     copy_ledger,
     read_ledger,
 )
+from meshwell.storage.batch_log import CHECKPOINT_FILE_NAME
 from meshwell.storage.segments import SEGMENT_PATTERN
 
 BACKUP_FORMAT = "meshwell-backup/2"
@@ -123,8 +124,8 @@ def verify_backup(backup_directory: Path) -> BackupManifest:
 
 
 def list_data_files(directory: Path) -> list[Path]:
-    paths = FILE_SYSTEM.list_files(directory)
-    return [path for path in paths if path.name in LOG_FILE_NAMES or path.match(SEGMENT_PATTERN)]
+    paths, names = FILE_SYSTEM.list_files(directory), (*LOG_FILE_NAMES, CHECKPOINT_FILE_NAME)
+    return [path for path in paths if path.name in names or path.match(SEGMENT_PATTERN)]
 
 
 def _list_member_files(config_path: Path, config: MemberConfig) -> set[Path]:

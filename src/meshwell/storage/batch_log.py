@@ -1,64 +1,154 @@
-"""The batch log: one file that holds a checkpoint and the records appended after it.
+"""The batch log: a checkpoint file, and a paged log of the records appended after it.
 
-The first frame is empty, or is one tag byte and the checkpoint. Each later frame is one group
-commit, a sequence of `length u32 | record`. A new checkpoint replaces the whole file by a rename.
+The checkpoint file holds `base position u64 | head`. The head is empty, or is one tag byte and the
+checkpoint. Each frame of the log is one group commit, a sequence of `length u32 | record`.
+
+A copy, a new log, and a log of version 1 or 2 is a single file of `frames`, whose first is the
+head. Opening converts it, and replaces any checkpoint file beside it.
 """
 
 import struct
 from collections.abc import Iterator, Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 
-from meshwell.storage.errors import CorruptionError
+from meshwell.storage.errors import CorruptionError, StorageError, convert_os_errors
 from meshwell.storage.file_system import FileSystem
+from meshwell.storage.frames import CONFIRMED_FIELD_OFFSET, PAGE_BYTES, encode_file_header
 from meshwell.storage.log_file import LogFile, LogFormat
+from meshwell.storage.paged_log import PagedLog
+from meshwell.storage.pages import PAGED_FORMAT_VERSION, decode_pages
+from meshwell.storage.record_file import read_record_file, write_record_file
 
 BATCH_LOG_FORMAT = LogFormat("batches.log", b"MWBATCHS", growth_bytes=256 * 1024)
+CHECKPOINT_FILE_NAME = "checkpoint.log"
+READ_ATTEMPT_COUNT = 20  # beside a running writer
 
 _CHECKPOINT_TAG = b"C"
 _LENGTH = struct.Struct("<I")
+_POSITION_BYTES = 8
 
 
-def _get_checkpoint(first_payload: bytes) -> bytes | None:
-    return first_payload.removeprefix(_CHECKPOINT_TAG) if first_payload else None
+def _get_checkpoint(head: bytes) -> bytes | None:
+    return head.removeprefix(_CHECKPOINT_TAG) if head else None
+
+
+def _read_log_bytes(file_system: FileSystem, directory: Path, length: int | None = None) -> bytes:
+    path = directory / BATCH_LOG_FORMAT.file_name
+    with convert_os_errors("read", path), closing(file_system.open_file(path, "read")) as file:
+        return file.read(0, length or file.get_size())
+
+
+def _is_paged(file_system: FileSystem, directory: Path) -> bool:
+    with convert_os_errors("open", path := directory / BATCH_LOG_FORMAT.file_name):
+        if not file_system.has_file(path):
+            return False
+    header = _read_log_bytes(file_system, directory, CONFIRMED_FIELD_OFFSET)
+    return header == encode_file_header(BATCH_LOG_FORMAT.magic, PAGED_FORMAT_VERSION)
+
+
+def _read_head(file_system: FileSystem, directory: Path) -> tuple[int, bytes]:
+    """Also return the base position."""
+    data = read_record_file(file_system, path := directory / CHECKPOINT_FILE_NAME)
+    if data is None:
+        raise CorruptionError(path, "the file is missing or empty")
+    return int.from_bytes(data[:_POSITION_BYTES], "little"), data[_POSITION_BYTES:]
+
+
+def _write_head(file_system: FileSystem, directory: Path, position: int, *parts: bytes) -> None:
+    data = b"".join((position.to_bytes(_POSITION_BYTES, "little"), *parts))
+    write_record_file(file_system, directory / CHECKPOINT_FILE_NAME, data)
 
 
 def read_checkpoint(file_system: FileSystem, directory: Path) -> bytes | None:
     """Read-only, and safe beside the writer."""
+    if _is_paged(file_system, directory):
+        return _get_checkpoint(_read_head(file_system, directory)[1])
     with LogFile(file_system, directory, BATCH_LOG_FORMAT).open_reader() as reader:
         return _get_checkpoint(next(reader.read_frames())[1])
 
 
+def _read_payloads(file_system: FileSystem, directory: Path) -> list[bytes]:
+    """Return the head and the groups. A concurrent write can look like corruption."""
+    path = directory / BATCH_LOG_FORMAT.file_name
+    base_position, head = _read_head(file_system, directory)
+    content = _read_log_bytes(file_system, directory)
+    if _read_head(file_system, directory)[0] != base_position:
+        raise StorageError(f"cannot copy {path}: a checkpoint replaced it during each attempt")
+    return [head, *decode_pages(path, content, BATCH_LOG_FORMAT.magic, base_position).payloads]
+
+
+def count_used_bytes(file_system: FileSystem, directory: Path) -> int:
+    """Return the offset at which the frames of a stopped log end."""
+    path, content = directory / BATCH_LOG_FORMAT.file_name, _read_log_bytes(file_system, directory)
+    with suppress(CorruptionError):
+        base_position, _ = _read_head(file_system, directory)
+        return (
+            decode_pages(path, content, BATCH_LOG_FORMAT.magic, base_position).end_page * PAGE_BYTES
+        )
+    return len(content.rstrip(b"\0"))
+
+
 def copy_batch_log(file_system: FileSystem, source_directory: Path, target_directory: Path) -> None:
-    LogFile(file_system, source_directory, BATCH_LOG_FORMAT).copy_to(target_directory)
+    """Write a durable copy in one file. Safe beside the writer."""
+    if not _is_paged(file_system, source_directory):
+        return LogFile(file_system, source_directory, BATCH_LOG_FORMAT).copy_to(target_directory)
+    payloads = None
+    for _ in range(READ_ATTEMPT_COUNT - 1):
+        with suppress(StorageError):
+            payloads = payloads or _read_payloads(file_system, source_directory)
+    payloads = payloads or _read_payloads(file_system, source_directory)
+    return LogFile(file_system, target_directory, BATCH_LOG_FORMAT).create_copy(payloads)
 
 
 class BatchLog:
     def __init__(self, file_system: FileSystem, directory: Path) -> None:
-        self._log = LogFile(file_system, directory, BATCH_LOG_FORMAT)
-
-    @property
-    def has_discarded_torn_write(self) -> bool:
-        return self._log.has_discarded_torn_write
+        self._file_system, self._directory = file_system, directory
+        self._log = PagedLog(file_system, directory, BATCH_LOG_FORMAT, 0)
+        self._has_failed_checkpoint = False  # which may have replaced the previous one
+        self.has_discarded_torn_write = False
 
     def recover_records(self) -> tuple[bytes | None, Iterator[bytes]]:
         """Return the newest checkpoint and the records after it. Call once, before any write."""
-        first_payload, *groups = self._log.open()
-        checkpoint = _get_checkpoint(first_payload)
-        return checkpoint, (record for group in groups for record in self._split_group(group))
+        file_system, directory, log = self._file_system, self._directory, self._log
+        if not _is_paged(file_system, directory):
+            with closing(LogFile(file_system, directory, BATCH_LOG_FORMAT)) as single_file:
+                head, *groups = single_file.open()
+            self.has_discarded_torn_write = single_file.has_discarded_torn_write
+            _write_head(file_system, directory, 0, head)
+            log.create(groups)
+        log.base_position, head = _read_head(file_system, directory)
+        groups = log.open()
+        self.has_discarded_torn_write |= log.has_discarded_torn_write
+        records = (record for group in groups for record in self._split_group(group))
+        return _get_checkpoint(head), records
 
-    def append(self, records: Sequence[bytes]) -> None:
-        """Append all of `records` or none, with one sync. They are durable on return."""
+    def append(self, records: Sequence[bytes]) -> int:
+        """Append all of `records` or none, with one sync. Return the bytes that they occupy."""
+        if self._has_failed_checkpoint:
+            self._resolve_checkpoint()
         parts: list[bytes] = []
         for record in records:
             parts += _LENGTH.pack(len(record)), record
-        self._log.append(b"".join(parts))
+        return self._log.append(b"".join(parts))
 
     def write_checkpoint(self, state: bytes) -> None:
         """Atomically replace the checkpoint and all records by `state`, which must cover them."""
-        self._log.replace([_CHECKPOINT_TAG + state], is_preallocated=True)
+        position, self._has_failed_checkpoint = self._log.end_position, True
+        _write_head(self._file_system, self._directory, position, _CHECKPOINT_TAG, state)
+        self._log.restart(position)
+        self._has_failed_checkpoint = False
 
     def close(self) -> None:
         self._log.close()
+
+    def _resolve_checkpoint(self) -> None:
+        with convert_os_errors("sync", self._directory):
+            self._file_system.sync_directory(self._directory)
+        position, _ = _read_head(self._file_system, self._directory)
+        if position != self._log.base_position:
+            self._log.restart(position)
+        self._has_failed_checkpoint = False
 
     def _split_group(self, group: bytes) -> Iterator[bytes]:
         end_offset = 0

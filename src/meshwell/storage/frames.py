@@ -1,4 +1,4 @@
-"""The on-disk format of every log, and the rule that tells a torn write from corruption.
+"""The on-disk format of an append-only log, and the rule that tells a torn write from corruption.
 
 A log file is a file header, one or more frames, then at least 16 zero bytes, all little-endian:
 
@@ -33,6 +33,8 @@ CONFIRMED_FIELD_OFFSET = 16
 FILE_HEADER_BYTES = 24
 FRAME_HEADER_BYTES = 16
 MAX_PAYLOAD_BYTES = 1 << 30
+COUNTER_BITS = 40
+PAGE_BYTES = 4096
 
 _WORD_BYTES = 8
 _MASK = np.array(0x9E3779B97F4A7C15, "<u8")
@@ -50,10 +52,19 @@ def encode_file_header(magic: bytes, version: int = FORMAT_VERSION) -> bytes:
     return fields + struct.pack("<I", crc32(fields))
 
 
-def encode_confirmed_offset(offset: int) -> bytes:
-    """Return one aligned word, which a power loss cannot tear."""
-    field = (offset // _WORD_BYTES).to_bytes(5, "little")
+def encode_counter(value: int) -> bytes:
+    """Return one word, which a power loss cannot tear if it is aligned."""
+    field = value.to_bytes(COUNTER_BITS // 8, "little")
     return field + crc32(field).to_bytes(4, "little")[:3]
+
+
+def decode_counter(word: bytes) -> int | None:
+    value = int.from_bytes(word[: COUNTER_BITS // 8], "little")
+    return value if word == encode_counter(value) else None
+
+
+def encode_confirmed_offset(offset: int) -> bytes:
+    return encode_counter(offset // _WORD_BYTES)
 
 
 def get_frame_size(payload_length: int) -> int:
@@ -150,11 +161,10 @@ class FrameReader:
         return None
 
     def _read_confirmed_offset(self) -> int:
-        field = self._read_exactly(CONFIRMED_FIELD_OFFSET, _WORD_BYTES)
-        offset = int.from_bytes(field[:5], "little") * _WORD_BYTES
-        if field != encode_confirmed_offset(offset):
+        word_count = decode_counter(self._read_exactly(CONFIRMED_FIELD_OFFSET, _WORD_BYTES))
+        if word_count is None:
             raise CorruptionError(self._path, "invalid confirmed offset in the file header")
-        return offset
+        return word_count * _WORD_BYTES
 
     def _read_frame(self, offset: int) -> bytes | None:
         """Return the payload at `offset`, or None at the end of the log or at a torn tail."""

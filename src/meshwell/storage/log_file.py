@@ -18,20 +18,19 @@ from meshwell.storage.frames import (
     FILE_HEADER_BYTES,
     FORMAT_VERSION,
     FRAME_HEADER_BYTES,
+    PAGE_BYTES,
     FrameReader,
     encode_confirmed_offset,
     encode_file_header,
     encode_frame,
 )
 
-_PAGE_BYTES = 4096
-
 
 @dataclass(frozen=True)
 class LogFormat:
     file_name: str
     magic: bytes
-    # The file grows by this many zeros at a time, so that most syncs write no metadata.
+    # The file grows by this much at a time, so that most syncs write no metadata.
     growth_bytes: int
 
 
@@ -122,11 +121,8 @@ class LogFile:
         with suppress(OSError):  # The frame is durable, and the previous offset is also true.
             file.write(CONFIRMED_FIELD_OFFSET, encode_confirmed_offset(frame_end_offset))
 
-    def replace(self, payloads: Iterable[bytes], is_preallocated: bool = False) -> None:
-        """Atomically replace the contents. After a failure the log holds the old or the new.
-
-        With `is_preallocated`, the same sync covers the zeros that the next appends need.
-        """
+    def replace(self, payloads: Iterable[bytes]) -> None:
+        """Atomically replace the contents. After a failure the log holds the old or the new."""
         with convert_os_errors("replace", self.path):
             file = self._file_system.open_file(self._temporary_path, "create")
             try:
@@ -136,8 +132,6 @@ class LogFile:
                     file.write(end_offset, frame)
                     end_offset += len(frame)
                 file_size = end_offset + FRAME_HEADER_BYTES
-                if is_preallocated:
-                    file_size = self._compute_grown_size(end_offset)
                 file.write(end_offset, bytes(file_size - end_offset))
                 header = encode_file_header(self._format.magic)
                 file.write(0, header + encode_confirmed_offset(end_offset))
@@ -159,9 +153,13 @@ class LogFile:
     def copy_to(self, destination_directory: Path) -> None:
         """Write a durable copy of the complete frames. Safe beside a running writer."""
         copy = LogFile(self._file_system, destination_directory, self._format)
-        with self.open_reader() as reader, closing(copy):
-            copy.replace(payload for _, payload in reader.read_frames())
-            copy._create_marker()
+        with self.open_reader() as reader:
+            copy.create_copy(payload for _, payload in reader.read_frames())
+
+    def create_copy(self, payloads: Iterable[bytes]) -> None:
+        with convert_os_errors("create", self.path), closing(self):
+            self.replace(payloads)
+            self._create_marker()
 
     def close(self) -> None:
         file, self._file = self._file, None
@@ -198,7 +196,7 @@ class LogFile:
 
     def _compute_grown_size(self, end_offset: int) -> int:
         file_size = end_offset + self._format.growth_bytes
-        return file_size + -file_size % _PAGE_BYTES
+        return file_size + -file_size % PAGE_BYTES
 
     def _write_zeros(self, file: File, end_offset: int) -> None:
         file.write(self._end_offset, bytes(end_offset - self._end_offset))

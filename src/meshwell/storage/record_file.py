@@ -21,7 +21,8 @@ def read_record_file(file_system: FileSystem, path: Path) -> bytes | None:
             if file.get_size() == 0:
                 return None
     with _create_log(file_system, path).open_reader() as reader:
-        return next(reader.read_frames())[1]
+        (_, record), *_ = reader.read_frames()  # to the end, which detects a truncation
+    return record
 
 
 def write_record_file(file_system: FileSystem, path: Path, record: bytes) -> None:

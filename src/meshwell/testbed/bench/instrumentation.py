@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 from meshwell.core import Learner
 from meshwell.storage import LEDGER_FORMAT, LocalFileSystem
@@ -13,6 +14,8 @@ from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.faults import DiskFault, select_faults
 from meshwell.testbed.recorder import LedgerReader, Recorder, RecordingLearner
 from meshwell.testbed.records import EntryWriter
+
+Result = TypeVar("Result")
 
 
 def instrument_learner(record_directory: Path, member: ClusterMember) -> Callable[..., Learner]:
@@ -36,9 +39,10 @@ def instrument_learner(record_directory: Path, member: ClusterMember) -> Callabl
 def delay_syncs(get_delay_s: Callable[[], float]) -> None:
     """Stand in for a slow device, below the product's file system calls."""
 
-    def sync_after_delay(sync: Callable[[int], None], descriptor: int) -> None:
+    def sync_after_delay(sync: Callable[..., Result], *arguments: object) -> Result:
         time.sleep(get_delay_s())
-        sync(descriptor)
+        return sync(*arguments)
 
     os.fsync = functools.partial(sync_after_delay, os.fsync)
     os.fdatasync = functools.partial(sync_after_delay, os.fdatasync)
+    os.pwritev = functools.partial(sync_after_delay, os.pwritev)  # used only with RWF_DSYNC

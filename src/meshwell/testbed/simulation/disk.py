@@ -5,10 +5,11 @@ import os
 import random
 import weakref
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from meshwell.storage import Closeable, File, OpenMode, ReadableFile
+from meshwell.storage import BATCH_LOG_FORMAT, Closeable, File, OpenMode, ReadableFile
+from meshwell.storage.batch_log import count_used_bytes
 
 PAGE_BYTES = 4096
 SECTOR_BYTES = 512
@@ -93,10 +94,17 @@ class _SimulatedFile:
             raise _create_os_error(errno.ENOSPC)
         self._inode.write(offset, data)
 
+    def write_durably(self, offset: int, data: bytes) -> None:
+        self.write(offset, data)
+        self._sync_pages(range(offset // PAGE_BYTES, -(-(offset + len(data)) // PAGE_BYTES)))
+
     def sync(self) -> None:
+        self._sync_pages(sorted(self._inode.dirty_pages))
+
+    def _sync_pages(self, dirty_pages: Sequence[int]) -> None:
         self._disk.on_operation("sync")
         inode = self._inode
-        dirty_pages, inode.dirty_pages = sorted(inode.dirty_pages), set()
+        inode.dirty_pages.difference_update(dirty_pages)
         has_failed = self._disk.draw_sync_failure()
         for page_index in dirty_pages:
             if not has_failed or self._disk.rng.random() < 0.5:
@@ -194,6 +202,8 @@ class SimulatedDisk:
         if paths:
             path = self.rng.choice(sorted(paths))
             content, size = bytearray(image[path]), len(image[path].rstrip(b"\0"))
+            if path.name == BATCH_LOG_FORMAT.file_name:  # The pages after its frames are free.
+                size = count_used_bytes(SimulatedDisk(self.rng, image), path.parent)
             offset = self.rng.randrange(self.rng.choice([0, max(0, size - 100)]), size)
             content[offset] ^= 1 << self.rng.randrange(8)
             self.load_image({**image, path: bytes(content)})
