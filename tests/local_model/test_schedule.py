@@ -19,11 +19,13 @@ def list_refit_rounds(row_counts, squared_change=0.0, seed=0):
 
 
 @pytest.mark.parametrize(
-    "pattern", [[300], [1_500, 0, 0, 0, 0], [1, *[0] * 20]], ids=["steady", "each-second", "rare"]
+    ("pattern", "max_count"),
+    [([300], 35), ([1_500, 0, 0, 0, 0], 35), ([1, *[0] * 20], 140)],
+    ids=["steady", "each-second", "few-rows"],
 )
-def test_live_feed_has_a_bounded_number_of_refits_at_its_own_phase(pattern):
+def test_live_feed_has_a_bounded_number_of_refits_at_its_own_phase(pattern, max_count):
     first, second = (list_refit_rounds(np.resize(pattern, 3_000), seed=seed) for seed in (0, 1))
-    assert 12 <= len(first) <= 35
+    assert 12 <= len(first) <= max_count
     assert np.diff(first).max() <= 310
     assert first != second
 
@@ -35,5 +37,5 @@ def test_every_batch_of_a_file_and_the_end_of_a_feed_are_fitted():
 
 def test_idle_model_is_refitted_only_if_the_snapshot_moves():
     assert list_refit_rounds([0] * 1_000) == []
-    assert 3 <= len(list_refit_rounds([0] * 1_000, 0.01)) <= 13
+    assert 20 <= len(list_refit_rounds([0] * 1_000, 0.01)) <= 50
     assert list_refit_rounds([0] * 1_000, 2.0)[0] == 0

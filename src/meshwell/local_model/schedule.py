@@ -2,6 +2,8 @@
 
 # A refit is due after this many rows or rounds, or when the rows have grown by this multiple.
 REFIT_ROW_COUNT, REFIT_ROUND_COUNT, REFIT_GROWTH = 54_000, 200, 3.0
+# A model of few rows is cheaper and is outdated sooner, so it waits one round per this many rows.
+ROWS_PER_ROUND, MIN_ROUND_COUNT = 300, 24
 # A batch with this many rows, or frauds and retractions, is part of a file.
 BULK_ROW_COUNT, BULK_STATEMENT_COUNT = 4_000, 32
 MAX_SQUARED_CHANGE = 1.0  # of the snapshot's terms, per row
@@ -40,7 +42,8 @@ class RefitSchedule:
             self._is_bulk = self._spend_credit()  # A file has come in small batches.
         elif squared_change > MAX_SQUARED_CHANGE or (self._is_idle and self.has_new_rows):
             self._spend_credit()
-        if self._round_count >= self._interval_share * REFIT_ROUND_COUNT:
+        interval = max(MIN_ROUND_COUNT, self._fitted_row_count / ROWS_PER_ROUND)
+        if self._round_count >= self._interval_share * min(interval, REFIT_ROUND_COUNT):
             self.is_due |= self.has_new_rows or squared_change > 0
         self._is_idle, self._is_paused = True, self._is_idle
 
