@@ -26,7 +26,7 @@ from meshwell.features.errors import (
 from meshwell.features.limits import MAX_BODY_BYTES, MAX_ROW_COUNT
 from meshwell.features.rules import ColumnRule, Role
 from meshwell.features.schema import create_column_rules
-from meshwell.features.scores import Contribution, compute_probabilities, find_top_contributions
+from meshwell.features.scores import Contribution, compute_probabilities, find_top_contributions, sum_terms
 from meshwell.features.spec import (
     DEFAULT_FEATURE_SPEC,
     FeatureSpec,
@@ -73,4 +73,5 @@ __all__ = [
     "load_feature_spec",
     "redact_text",
     "spread_times",
+    "sum_terms",
 ]

@@ -100,10 +100,13 @@ class PackedBatch(msgspec.Struct, frozen=True, gc=False):
     event_times: bytes
     transaction_times: bytes
 
+    def view_indexes(self) -> IndexArray:
+        return np.ndarray((self.row_count, self.field_count), np.uint16, self.indexes)
+
     def unpack_columns(self) -> EncodedBatch:
         """Return a writable copy."""
         return EncodedBatch(
-            np.frombuffer(self.indexes, np.uint16).reshape(-1, self.field_count).copy(),
+            self.view_indexes().copy(),
             np.frombuffer(self.labels, np.uint8).copy(),
             np.frombuffer(self.id_hashes, np.uint64).copy(),
             np.frombuffer(self.event_times).copy(),

@@ -13,6 +13,15 @@ MAX_LOGIT = 30.0
 MAX_CONTRIBUTION_COUNT = 5_000
 
 
+def sum_terms(
+    indexes: IndexArray, parameters: Float32Array, factor: float, offsets: Float32Array
+) -> Float64Array:
+    """Return each row's logit under the parameters `factor * parameters + offsets`."""
+    logits = np.empty(len(indexes))
+    _encoder.sum_terms(np.ascontiguousarray(indexes, np.uint16), parameters, factor, offsets, logits)
+    return logits
+
+
 def compute_probabilities(logits: Float32Array | Float64Array) -> Float64Array:
     """Native because, with cold caches, five NumPy calls are an eighth of a one-row request."""
     probabilities = logits.astype(np.float64, "C")

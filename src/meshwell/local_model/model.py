@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IndexArray
-from meshwell.features import EncodedBatch, PackedBatch
+from meshwell.features import EncodedBatch, PackedBatch, sum_terms
 from meshwell.local_model.fit import Fit, StreamLosses, fit_model
 from meshwell.local_model.formats import NO_ARRIVALS, InheritedModel, State, decode_state
 from meshwell.local_model.sample import (
@@ -138,8 +138,7 @@ class LocalModel:
 
     def compute_current_logits(self, snapshot: Float32Array, indexes: IndexArray) -> Float64Array:
         weights = self._fit.weights
-        terms = weights.snapshot_factor * snapshot[indexes] + weights.values[indexes]
-        return np.asarray(terms.sum(1, dtype=np.float64))
+        return sum_terms(indexes, snapshot, weights.snapshot_factor, weights.values)
 
     def compute_weights(self, snapshot: Float32Array) -> Float32Array:
         """Return the parameters behind `compute_current_logits`."""

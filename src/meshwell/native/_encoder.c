@@ -242,6 +242,23 @@ static PyObject *compute_id_hash(PyObject *self, PyObject *args) {
     return PyLong_FromUnsignedLongLong(is_integer ? hash_integer_id(number.digits) : hash_text_id(text, length));
 }
 
+static PyObject *sum_terms(PyObject *self, PyObject *args) {
+    BUFFER(indexes); BUFFER(parameters); BUFFER(offsets); BUFFER(logits);
+    float factor;
+    if (!PyArg_ParseTuple(args, "y*y*fy*w*", &indexes, &parameters, &factor, &offsets, &logits)) return NULL;
+    Py_ssize_t row_count = COUNT(logits, double), width = row_count ? COUNT(indexes, uint16_t) / row_count : 0;
+    REQUIRE(COUNT(indexes, uint16_t) == row_count * width && offsets.len == parameters.len);
+    REQUIRE(are_indexes_valid(indexes.buf, row_count * width, COUNT(parameters, float)));
+    const uint16_t *index = indexes.buf;
+    for (Py_ssize_t row = 0; row < row_count; row++) {
+        double logit = 0;
+        for (Py_ssize_t i = 0; i < width; i++, index++)
+            logit += factor * ((float *)parameters.buf)[*index] + ((float *)offsets.buf)[*index];
+        ((double *)logits.buf)[row] = logit;
+    }
+    Py_RETURN_NONE;
+}
+
 static PyObject *apply_sigmoid(PyObject *self, PyObject *args) {
     BUFFER(logits);
     if (!PyArg_ParseTuple(args, "w*", &logits)) return NULL;
@@ -253,4 +270,4 @@ static PyObject *apply_sigmoid(PyObject *self, PyObject *args) {
 DEFINE_MODULE(_encoder, METHOD(compile_column), METHOD(convert_columns), METHOD(scan_json), METHOD(scan_csv),
               METHOD(read_csv_record), METHOD(compile_layout), METHOD(pack_codes), METHOD(allocate_bytes),
               METHOD(count_indexes), METHOD(count_time_defects), METHOD(compute_text_code), METHOD(compute_id_hash),
-              METHOD(apply_sigmoid))
+              METHOD(sum_terms), METHOD(apply_sigmoid))

@@ -114,5 +114,15 @@ def count_time_defects(times: bytes, id_hashes: bytes, /) -> tuple[int, int, int
 
 def compute_text_code(text: str, /) -> int: ...
 def compute_id_hash(canonical_id: str, /) -> int: ...
+def sum_terms(
+    indexes: NDArray[np.uint16],
+    parameters: NDArray[np.float32],
+    factor: float,
+    offsets: NDArray[np.float32],
+    logits: NDArray[np.float64],
+    /,
+) -> None:
+    """Set each row's logit to the sum of `factor * parameters + offsets` at its indexes."""
+
 def apply_sigmoid(logits: NDArray[np.float64], /) -> None:
     """Clip each logit to MAX_LOGIT, and replace it with its probability."""

@@ -63,7 +63,20 @@ REFUSALS = {
     ),
 }
 
+ACCEPTED, DUPLICATE = Outcome.ACCEPTED, Outcome.DUPLICATE
+
 T = TypeVar("T")
+
+
+class _Receipt(msgspec.Struct, gc=False):
+    next_sequence: int
+    is_duplicate: bool
+    is_fenced: bool
+    scheduled_row_count: int
+    late_row_count: int
+    fenced_row_count: int
+    duplicate_row_count: int
+    changed_row_count: int
 
 
 class MemberApi:
@@ -174,16 +187,16 @@ class MemberApi:
     def _score_rows(self, request: Request, respond: Responder) -> Job:
         use_snapshot = parse_choice(request, "model", ("local", "snapshot")) == "snapshot"
         explain = request.query.get("explain")
-        batch = (yield from self._encode_rows(request, kind=None)).unpack_columns()
+        indexes = (yield from self._encode_rows(request, None)).view_indexes()
         learner = self._learner
         round_number = learner.published_round if use_snapshot else learner.scoring_round
         result: dict[str, object] = {"round": _require_ready(round_number)}
-        probabilities = self._learner.score_rows(batch.indexes, use_snapshot)
+        probabilities = self._learner.score_rows(indexes, use_snapshot)
         if explain is not None:
             count = parse_integer("explain", explain)
             model = learner.get_snapshot() if use_snapshot else learner.get_local_model()
             result["contributions"] = find_top_contributions(
-                self._features, _require_ready(model).parameters, batch.indexes, count
+                self._features, _require_ready(model).parameters, indexes, count
             )
         result["probabilities"] = yield from _encode_numbers(probabilities)
         respond(create_json_response(result))
@@ -246,18 +259,18 @@ def _require_ready(value: T | None) -> T:
 
 def _send_batch_result(respond: Responder, result: BatchResult) -> None:
     outcome, next_sequence = result.outcome, result.next_sequence
-    if outcome in (Outcome.ACCEPTED, Outcome.DUPLICATE):
-        receipt = {
-            "next_sequence": next_sequence,
-            "is_duplicate": outcome is Outcome.DUPLICATE,
-            "is_fenced": result.is_fenced,
-            "scheduled_row_count": result.scheduled_row_count,
-            "late_row_count": result.late_row_count,
-            "fenced_row_count": result.fenced_row_count,
-            "duplicate_row_count": result.duplicate_row_count,
-            "changed_row_count": result.changed_row_count,
-        }
-        respond(create_json_response(receipt))
+    if outcome is ACCEPTED or outcome is DUPLICATE:
+        receipt = _Receipt(
+            next_sequence,
+            outcome is DUPLICATE,
+            result.is_fenced,
+            result.scheduled_row_count,
+            result.late_row_count,
+            result.fenced_row_count,
+            result.duplicate_row_count,
+            result.changed_row_count,
+        )
+        respond(Response(msgspec.json.encode(receipt)))
     else:
         status, message = REFUSALS[outcome]
         respond(create_error_response(status, outcome.value, message, next_sequence=next_sequence))
