@@ -26,7 +26,12 @@ from meshwell.features.errors import (
 from meshwell.features.limits import MAX_BODY_BYTES, MAX_ROW_COUNT
 from meshwell.features.rules import ColumnRule, Role
 from meshwell.features.schema import create_column_rules
-from meshwell.features.scores import Contribution, compute_probabilities, find_top_contributions, sum_terms
+from meshwell.features.scores import (
+    Contribution,
+    compute_probabilities,
+    find_top_contributions,
+    sum_terms,
+)
 from meshwell.features.spec import (
     DEFAULT_FEATURE_SPEC,
     FeatureSpec,

@@ -18,7 +18,9 @@ def sum_terms(
 ) -> Float64Array:
     """Return each row's logit under the parameters `factor * parameters + offsets`."""
     logits = np.empty(len(indexes))
-    _encoder.sum_terms(np.ascontiguousarray(indexes, np.uint16), parameters, factor, offsets, logits)
+    _encoder.sum_terms(
+        np.ascontiguousarray(indexes, np.uint16), parameters, factor, offsets, logits
+    )
     return logits
 
 

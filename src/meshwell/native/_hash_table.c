@@ -2,7 +2,8 @@
 #include "native.h"
 
 enum { FLAG_MASK = 0xff, FINGERPRINT_MASK = 0xff00, DAY_SHIFT = 16, MAX_DAY = 0xffff };
-enum { CONTENT_CHANGED = 0x80, DAY_S = 86400, LINE_WORDS = 8, PREFETCH_DISTANCE = 2 };
+enum { CONTENT_CHANGED = 0x80, DAY_S = 86400, LINE_WORDS = 8, PREFETCH_LINE_COUNT = 32 };
+enum { MIN_PARALLEL_PROBE_COUNT = 50000 }; /* Fewer take less time than regaining the GIL can. */
 
 INLINE Py_ssize_t scale_key(uint64_t key, Py_ssize_t count) { return (key >> 32) * count >> 32; }
 
@@ -88,6 +89,8 @@ static PyObject *find_values(PyObject *self, PyObject *args) {
     REQUIRE(size > 0 && size <= UINT32_MAX && COUNT(table_values, uint32_t) == size);
     REQUIRE(COUNT(values, uint32_t) == count);
     uint32_t *slot_values = table_values.buf, *value = values.buf;
+    for (Py_ssize_t i = 0; i < count; i++)
+        __builtin_prefetch((uint64_t *)table_keys.buf + scale_key(((uint64_t *)ids.buf)[i] * multiplier, size));
     for (Py_ssize_t i = 0; i < count; i++) {
         Py_ssize_t slot = find_slot(table_keys.buf, size, ((uint64_t *)ids.buf)[i] * multiplier);
         if (slot >= 0) value[i] = Py_MAX(value[i], slot_values[slot]);
@@ -116,9 +119,10 @@ static PyObject *add_to_filter(PyObject *self, PyObject *args) {
 VECTORIZED static void probe_filters(const Py_buffer *filters, Py_ssize_t filter_count,
                                      const uint64_t *id, Py_ssize_t count, uint64_t multiplier,
                                      char *is_match) {
+    Py_ssize_t distance = 1 + PREFETCH_LINE_COUNT / filter_count;
     for (Py_ssize_t i = 0; i < count; i++) {
         uint64_t key = id[i] * multiplier, bits[LINE_WORDS];
-        uint64_t next_key = id[Py_MIN(i + PREFETCH_DISTANCE, count - 1)] * multiplier;
+        uint64_t next_key = id[Py_MIN(i + distance, count - 1)] * multiplier;
         for (int word = 0; word < LINE_WORDS; word++) bits[word] = get_filter_bit(key, word);
         for (Py_ssize_t j = 0; j < filter_count; j++) {
             __builtin_prefetch(get_line(filters + j, next_key));
@@ -145,9 +149,9 @@ static PyObject *find_filter_matches(PyObject *self, PyObject *args) {
                     PyErr_Format(PyExc_ValueError, "filter %zd is shorter than one line", j));
     }
     if (is_valid) {
-        Py_BEGIN_ALLOW_THREADS
+        PyThreadState *thread_state = count * filter_count >= MIN_PARALLEL_PROBE_COUNT ? PyEval_SaveThread() : NULL;
         probe_filters(filters, filter_count, ids.buf, count, multiplier, is_match);
-        Py_END_ALLOW_THREADS
+        if (thread_state) PyEval_RestoreThread(thread_state);
         result = PyList_New(0);
     }
     for (char *match = is_match; result && (match = memchr(match, 1, end - match)); match++) {

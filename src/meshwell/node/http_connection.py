@@ -15,7 +15,8 @@ from typing import cast
 import httptools
 from msgspec import Struct
 
-from meshwell.node.http_exchange import BodyBudget, Exchange, check_body_size
+from meshwell.features import MAX_BODY_BYTES
+from meshwell.node.http_exchange import BodyBudget, Exchange, create_body_size_error
 from meshwell.node.http_messages import HttpError, RequestRouter, Response
 
 MAX_HEAD_BYTES = 16 * 1024
@@ -90,8 +91,12 @@ class HttpConnection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if not self._is_parsing:
             return
+        self._unreported_bytes += len(data)
         try:
-            self._parse_input(data)
+            self._parser.feed_data(data)
+        except httptools.HttpParserUpgrade as upgrade:
+            self._repeat_head(data[upgrade.args[0] :])
+            return
         except httptools.HttpParserCallbackError as error:
             if not isinstance(error.__context__, HttpError):
                 raise
@@ -104,18 +109,16 @@ class HttpConnection(asyncio.Protocol):
                 self._refuse_and_close(_create_head_size_error())
         self._start_next_request()
 
-    def _parse_input(self, data: bytes) -> None:
-        """Ignore an `Upgrade` offer. The parser stops after such a head, so repeat it without."""
-        while True:
-            self._unreported_bytes += len(data)
-            try:
-                return self._parser.feed_data(data)
-            except httptools.HttpParserUpgrade as upgrade:
-                exchange, version = self._incoming, self._parser.get_http_version().encode()
-                lines = [b"%b %b HTTP/%b" % (exchange.method, exchange.target, version)]
-                lines += [b"%b: %b" % header for header in exchange.headers.items()]
-                data = b"\r\n".join([*lines, b"", data[upgrade.args[0] :]])
-                self._parser, self._unreported_bytes = httptools.HttpRequestParser(self), 0
+    def _repeat_head(self, following_data: bytes) -> None:
+        """Ignore an `Upgrade` offer. The parser stops after such a head, so repeat it without.
+
+        MAX_PIPELINED_REQUESTS bounds the recursion.
+        """
+        exchange, version = self._incoming, self._parser.get_http_version().encode()
+        lines = [b"%b %b HTTP/%b" % (exchange.method, exchange.target, version)]
+        lines += [b"%b: %b" % header for header in exchange.headers.items()]
+        self._parser, self._unreported_bytes = httptools.HttpRequestParser(self), 0
+        self.data_received(b"\r\n".join([*lines, b"", following_data]))
 
     # httptools callbacks
 
@@ -149,22 +152,21 @@ class HttpConnection(asyncio.Protocol):
                 raise HttpError(400, "invalid_request", "CONNECT is not supported")
             exchange.offers_upgrade = True
             return
-        body_bytes, is_chunked = (
-            int(headers.get(b"content-length", 0)),
-            b"transfer-encoding" in headers,
-        )
-        expects_continue = headers.get(b"expect", b"").lower() == b"100-continue"
+        exchange.declared_bytes = body_bytes = int(headers.get(b"content-length", 0))
+        expects_continue = b"expect" in headers and headers[b"expect"].lower() == b"100-continue"
         exchange.keeps_alive = parser.should_keep_alive()
         self.deadline_s = exchange.start_time_s + BODY_TIMEOUT_S
         try:
             exchange.request = request = self._hooks.route_request(method, exchange.target, headers)
             self.is_authenticated |= request.route.scope is not None
-            check_body_size(body_bytes)
+            if body_bytes > MAX_BODY_BYTES:
+                raise create_body_size_error()
             if request.route.method in (b"PUT", b"POST"):
                 exchange.budget = self._hooks.body_budgets[request.route.scope]
             elif body_bytes:
                 raise HttpError(400, "invalid_request", "this request takes no body")
         except HttpError as error:
+            is_chunked = b"transfer-encoding" in headers
             if is_chunked or expects_continue or body_bytes > MAX_DISCARDED_BODY_BYTES:
                 raise
             exchange.refusal = error.response
@@ -179,7 +181,8 @@ class HttpConnection(asyncio.Protocol):
         exchange = self._incoming
         if exchange.offers_upgrade:
             return
-        exchange.complete_body()
+        if exchange.buffer is not None:
+            exchange.complete_body()
         self._queue.append(exchange)
         self._is_receiving, self._unreported_bytes = False, 0
 

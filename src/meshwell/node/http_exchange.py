@@ -46,39 +46,49 @@ class Exchange(Struct, eq=False):
     keeps_alive: bool = False
     offers_upgrade: bool = False
     budget: BodyBudget | None = None  # None if the route takes no body.
-    body: BytesIO = field(default_factory=BytesIO)  # Joining a list of 32 MiB would take 10 ms.
+    declared_bytes: int = 0  # by Content-Length
+    buffered_bytes: int = 0  # taken from `budget`
+    # A body of several chunks. Joining a list of 32 MiB would take 10 ms.
+    buffer: BytesIO | None = None
     received_bytes: int = 0
     chunk_count: int = 0
     progress_deadline_s: float = 0.0
 
     def append_chunk(self, chunk: bytes) -> None:
+        budget, request, size = self.budget, self.request, len(chunk)
+        if budget and request and size == self.declared_bytes and size <= budget.free_bytes:
+            request.body, self.buffered_bytes = chunk, size  # the whole body, without a copy
+            budget.free_bytes -= size
+            return
         previous_bytes, now_s = self.received_bytes, monotonic()
-        self.received_bytes += len(chunk)
+        self.received_bytes += size
         self.chunk_count += 1
-        check_body_size(self.received_bytes)
+        if self.received_bytes > MAX_BODY_BYTES:
+            raise create_body_size_error()
         if self.chunk_count > MAX_CHUNK_COUNT:
             raise HttpError(413, "too_large", f"the body has over {MAX_CHUNK_COUNT} chunks")
-        if self.budget is None or self.refusal is not None:
+        if budget is None or self.refusal is not None:
             return
-        if not previous_bytes or previous_bytes % PROGRESS_BYTES + len(chunk) >= PROGRESS_BYTES:
+        if not previous_bytes or previous_bytes % PROGRESS_BYTES + size >= PROGRESS_BYTES:
             self.progress_deadline_s = now_s + STALL_TIMEOUT_S
-        self.budget.free_bytes -= self.body.write(chunk)
-        self.budget.uploads.add(self)
-        self.budget.refuse_excess_uploads(now_s)
+        self.buffer = self.buffer or BytesIO()
+        self.buffered_bytes += self.buffer.write(chunk)
+        budget.free_bytes -= size
+        budget.uploads.add(self)
+        budget.refuse_excess_uploads(now_s)
 
     def complete_body(self) -> None:
-        if self.budget is not None and self.request is not None:
+        if self.buffer and self.budget and self.request:
             self.budget.uploads.discard(self)
-            self.request.body = self.body.getvalue()  # This does not copy.
+            self.request.body = self.buffer.getvalue()  # This does not copy.
 
     def release_body(self) -> None:
         if self.budget is not None and self.request is not None:
-            self.budget.uploads.discard(self)
-            self.budget.free_bytes += self.body.tell()
-            self.body.close()
-            self.budget, self.request.body = None, b""
+            if self.buffer is not None:
+                self.budget.uploads.discard(self)
+            self.budget.free_bytes += self.buffered_bytes
+            self.budget, self.buffer, self.request.body = None, None, b""
 
 
-def check_body_size(body_bytes: int) -> None:
-    if body_bytes > MAX_BODY_BYTES:
-        raise HttpError(413, "too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
+def create_body_size_error() -> HttpError:
+    return HttpError(413, "too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")

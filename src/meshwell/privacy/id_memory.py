@@ -181,9 +181,12 @@ class IdMemory:
         self, read_store: Callable[[bytes], dict[int, int]], tables: list[_Table], id_hashes: bytes
     ) -> bytes:
         """Return one uint32 per id and the suffix, or no bytes if all are 0."""
+        found_values = read_store(id_hashes)
+        if not (found_values or tables or self.store.lost_ranges):
+            return b""
         data = bytearray(len(id_hashes) // 2)
         values = memoryview(data).cast("I")
-        for index, value in read_store(id_hashes).items():
+        for index, value in found_values.items():
             values[index] = value
         for table in tables:
             find_values(table.keys, table.values, id_hashes, KEY_MULTIPLIER, data)

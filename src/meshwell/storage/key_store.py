@@ -194,6 +194,8 @@ def _look_up_ids(
     directory: SegmentDirectory, segments: Sequence[KeySegment], id_hashes: bytes
 ) -> dict[int, int]:
     matches = find_filter_matches([item.filter for item in segments], id_hashes, KEY_MULTIPLIER)
+    if not matches:
+        return {}
     hashes, values = memoryview(id_hashes).cast("Q"), dict[int, int]()
     candidates: dict[KeySegment, dict[int, list[tuple[int, int]]]] = defaultdict(dict)  # by block
     for match in matches:
