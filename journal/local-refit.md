@@ -56,3 +56,11 @@ Thread CPU time per 300 rows, in one process on a loaded machine. The filter too
 0.03 ms, and refits of 9 ms add 0.05 ms, or 0.19 ms in the first 500 rounds. A refit briefly allocates 8 MB.
 The state is 1.25 MB, against 0.64 MB for labelled rows; with reports the filter also stored up to 32,768 rows.
 24,576 controls gained 0.3% for 1.8 MB and 1.4 times the CPU.
+
+## A moving snapshot
+
+Scores first added the fitted correction to the *current* snapshot. In the simulator (family seed 5, 12 members)
+the snapshot then learned a campaign that the correction already had, and one member was 53% behind training alone.
+The worst member was 10% behind with the snapshot fixed at the refit, and 4% with only a refit at a squared change of 0.1
+instead of 1. The product fixes it and refits at 0.25: 7%. A refit every 16 rounds gave 2%, at ten times the cost.
+Open: over seeds 0 and 2 to 5, 9 of 55 members are more than 2% behind, mostly against a fresh fit alone.

@@ -106,8 +106,7 @@ def fit_model(
     coefficients[:, fields] = blend[3 + len(fields) :].reshape(-1, 2).T
     full, past = lanes[::2] * factors.repeat(sizes) + alone_factor * lanes[1::2]
     bias = blend[0] + alone_factor * offsets[0, ALONE]
-    weights.snapshot_factor, weights.values = 1 - alone_factor, full
-    base_logits = weights.snapshot_factor * snapshot_logits + bias
+    base_logits = (1 - alone_factor) * snapshot_logits + bias
     full[0] += bias + _match_levels(rows, base_logits, full, past, past_count)
     local_logits = snapshot_logits[start:] + blend @ features
     # The level departs from that of all rows, and that from the snapshot's, only on evidence.
@@ -115,6 +114,8 @@ def fit_model(
         rows, local_logits, logits[CORRECTION, start:], RECENT_SQUARED_SCORE
     )
     full[0] -= _estimate_level_noise(rows, logits[CORRECTION], snapshot_logits, LEVEL_SQUARED_SCORE)
+    # A later snapshot may learn what the correction has learned, so the fit keeps this one.
+    weights.snapshot_factor, weights.values = 0.0, full + (1 - alone_factor) * snapshot
     if len(fields):
         weights.add_ratios(ratios, coefficients, delay_s)
     candidates = local_logits, snapshot_logits[start:], logits[PAST_ALONE, start:]

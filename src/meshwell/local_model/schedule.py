@@ -6,7 +6,7 @@ REFIT_ROW_COUNT, REFIT_ROUND_COUNT, REFIT_GROWTH = 54_000, 200, 3.0
 ROWS_PER_ROUND, MIN_ROUND_COUNT = 300, 24
 # A batch with this many rows, or frauds and retractions, is part of a file.
 BULK_ROW_COUNT, BULK_STATEMENT_COUNT = 4_000, 32
-MAX_SQUARED_CHANGE = 1.0  # of the snapshot's terms, per row
+MAX_SQUARED_CHANGE = 0.25  # of the snapshot's terms, per row
 # After this share of the rows was fitted only from earlier fits, a pause starts one from scratch.
 MAX_WARM_SHARE = 0.05
 MAX_CREDIT = 4.0  # the refits that pauses of the feed may cause in a row

@@ -12,7 +12,7 @@ DECAY_STEP, MIN_STEP_ROW_COUNT = 0.2, 1_500
 
 
 class Weights:
-    """The model's parameters are `snapshot_factor * snapshot + values`.
+    """The model's parameters are `snapshot_factor * snapshot + values`. A fit has the factor 0.
 
     `pack_rows` adds each new fraud to `fraud_sums`, and their change to `values`. The expected
     frauds need no update, because a steady feed renews them as fast as they decay.
