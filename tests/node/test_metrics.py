@@ -3,12 +3,10 @@
 import json
 import re
 import subprocess
-import time
 from collections import Counter
 from itertools import accumulate
 from pathlib import Path
 
-import psutil
 import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
@@ -70,19 +68,6 @@ def test_exposition_passes_promtool_and_keeps_labels_as_text():
     assert samples["meshwell_members",] == STATUS.member_count
     assert ("meshwell_log_loss", ("model", "local")) not in samples
     subprocess.run([find_program("promtool"), "check", "metrics"], input=text, check=True)
-
-
-def test_process_metrics_describe_this_process():
-    samples = parse_samples(Metrics().render_text(STATUS, TransportCounters()))
-    process = psutil.Process()
-    assert samples["process_resident_memory_bytes",] == pytest.approx(
-        process.memory_info().rss, rel=0.1
-    )
-    assert samples["process_cpu_seconds_total",] == pytest.approx(
-        sum(process.cpu_times()[:2]), abs=0.5
-    )
-    assert samples["process_open_fds",] == pytest.approx(process.num_fds(), abs=2)
-    assert process.create_time() - 2 < samples["process_start_time_seconds",] <= time.time()
 
 
 def record_series(scenario):

@@ -18,7 +18,6 @@ from meshwell.features import (
     UnsupportedMediaTypeError,
     find_top_contributions,
 )
-from meshwell.node import exposition
 from meshwell.node.api_arguments import parse_choice, parse_cursor, parse_integer, parse_producer_id
 from meshwell.node.counters import TransportCounters
 from meshwell.node.disk_writer import DiskWriter
@@ -37,13 +36,13 @@ from meshwell.node.http_messages import (
     encode_head_lines,
 )
 from meshwell.node.jobs import JobQueue
-from meshwell.node.metrics import Metrics
+from meshwell.node.metrics import METRICS_CONTENT_TYPE, Metrics
 from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from meshwell.node.status_warnings import list_warnings
 
 NUMBERS_PER_STEP = 8192
-METRICS_HEAD_LINES = encode_head_lines(200, exposition.CONTENT_TYPE)
+METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
 STATUS_PAGE_HEAD_LINES = encode_head_lines(200, "text/html; charset=utf-8", STATUS_PAGE_HEADERS)
 FILE_SIGNATURES = {b"\x1f\x8b\x08": "gzip", b"PK\x03": "ZIP or Excel"}
 ROW_KINDS = tuple(RowKind)

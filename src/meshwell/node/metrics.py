@@ -1,20 +1,21 @@
 """Prometheus metrics."""
 
-import os
-import resource
-import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator, Mapping
+from functools import cache, partial
 
 import msgspec
+from prometheus_client import Histogram, ProcessCollector, disable_created_metrics, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
 
 from meshwell.core import LearnerState, LearnerStatus, PauseReason
 from meshwell.node.counters import TransportCounters
-from meshwell.node.exposition import Histogram, format_family, format_histograms
-from meshwell.node.process_memory import read_memory_bytes
 from meshwell.privacy import FENCED_OUTCOMES
 
-# Observations are buffered, because with cold caches the first of a kind costs the most.
+METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+BUCKET_BOUNDS_S = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 2.0)
+# Observations are buffered: with cold caches, the first histogram call costs up to 60 us.
 MAX_PENDING_COUNT = 32
 
 # Each entry is (metric name without its prefix, source field, help text).
@@ -50,14 +51,33 @@ _TRANSPORT_COUNTERS = (
 )
 
 
+class _Scrape(Collector):
+    def __init__(self, families: list[Metric]) -> None:
+        self._families = families
+
+    def collect(self) -> list[Metric]:
+        return self._families
+
+
 class Metrics:
     def __init__(self) -> None:
-        self._start_time_s = time.time()
+        disable_created_metrics()  # type: ignore[no-untyped-call]
+        create_histogram = partial(
+            Histogram, namespace="meshwell", unit="seconds", buckets=BUCKET_BOUNDS_S, registry=None
+        )
         self._pending_requests: list[tuple[str, int, float]] = []
         self._pending_rounds: list[tuple[float, float]] = []
-        self._request_counts: Counter[tuple[object, ...]] = Counter()  # by route and status
-        self._request_durations = defaultdict[tuple[object, ...], Histogram](Histogram)
-        self._round_lateness, self._round_durations = Histogram(), Histogram()
+        self._request_counts: Counter[tuple[str, int]] = Counter()
+        request_durations = create_histogram("request_duration", "API response time.", ["route"])
+        self._get_route_durations = cache(request_durations.labels)
+        self._round_lateness = create_histogram("round_lateness", "From deadline to sending.")
+        self._round_durations = create_histogram("round_duration", "Time spent in a round.")
+        self._collectors: list[Collector] = [
+            request_durations,
+            self._round_lateness,
+            self._round_durations,
+            ProcessCollector(registry=None),
+        ]
 
     def observe_request(self, route: str, status: int, duration_s: float) -> None:
         """`route` is a handler's name and never client input, so the label set is bounded."""
@@ -73,10 +93,10 @@ class Metrics:
     def _flush_observations(self) -> None:
         for route, status, duration_s in self._pending_requests:
             self._request_counts[route, status] += 1
-            self._request_durations[route,].add_value(duration_s)
+            self._get_route_durations(route).observe(duration_s)
         for lateness_s, duration_s in self._pending_rounds:
-            self._round_lateness.add_value(lateness_s)
-            self._round_durations.add_value(duration_s)
+            self._round_lateness.observe(lateness_s)
+            self._round_durations.observe(duration_s)
         self._pending_requests, self._pending_rounds = [], []
 
     def render_text(
@@ -87,139 +107,113 @@ class Metrics:
         certificate_expiry_s: float | None = None,
     ) -> bytes:
         self._flush_observations()
+        requests = CounterMetricFamily(
+            "meshwell_requests", "Member API requests.", labels=["route", "status"]
+        )
+        for (route, status_code), request_count in self._request_counts.items():
+            requests.add_metric([route, str(status_code)], request_count)
         families = [
-            format_family(
-                "counter",
-                "meshwell_requests",
-                "Member API requests.",
-                ("route", "status"),
-                self._request_counts,
-            ),
-            _format_gauge(
+            requests,
+            GaugeMetricFamily(
                 "meshwell_settings_refused",
                 "1 while the member file or the alliance file is not fully applied.",
                 has_settings_error,
             ),
-            _format_gauge(
+            GaugeMetricFamily(
                 "meshwell_api_certificate_expiry_timestamp_seconds",
                 "When the API's certificate chain in use expires.",
                 certificate_expiry_s,
             ),
-            _format_row_counts(status),
-            _format_unshared_counts(status),
-            *_format_fields(status, counters),
-            *_format_derived_gauges(status),
-            *self._format_histograms(),
-            *_format_process_metrics(self._start_time_s),
+            _collect_row_counts(status),
+            _collect_unshared_counts(status),
+            *_collect_fields(status, counters),
+            *_collect_derived_gauges(status),
+            *(family for collector in self._collectors for family in collector.collect()),
         ]
-        return "".join(families).encode()
-
-    def _format_histograms(self) -> Iterator[str]:
-        name, durations = "meshwell_request_duration_seconds", self._request_durations
-        yield format_histograms(name, "API response time.", ("route",), durations)
-        name, lateness = "meshwell_round_lateness_seconds", self._round_lateness
-        yield format_histograms(name, "From deadline to sending.", (), {(): lateness})
-        name = "meshwell_round_duration_seconds"
-        yield format_histograms(name, "Time spent in a round.", (), {(): self._round_durations})
+        return generate_latest(_Scrape(families))
 
 
-def _format_gauge(name: str, help_text: str, value: float | None) -> str:
-    return format_family("gauge", name, help_text, (), {(): value})
-
-
-def _format_process_metrics(start_time_s: float) -> Iterator[str]:
-    """These have the names that Prometheus's client libraries use."""
-    virtual_bytes, resident_bytes = read_memory_bytes()
-    max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-    yield _format_gauge("process_virtual_memory_bytes", "Virtual memory.", virtual_bytes)
-    yield _format_gauge("process_resident_memory_bytes", "Resident memory.", resident_bytes)
-    yield _format_gauge("process_start_time_seconds", "Unix time of the start.", start_time_s)
-    yield _format_gauge("process_open_fds", "Open descriptors.", len(os.listdir("/proc/self/fd")))
-    yield _format_gauge("process_max_fds", "Limit on descriptors.", max_descriptor_count)
-    help_text = "User and system CPU time."
-    yield format_family("counter", "process_cpu_seconds", help_text, (), {(): time.process_time()})
-
-
-def _format_row_counts(status: LearnerStatus) -> str:
-    return format_family(
-        "counter",
+def _collect_row_counts(status: LearnerStatus) -> Metric:
+    family = CounterMetricFamily(
         "meshwell_rows",
         "A row is scheduled, late, fenced or duplicate. A scheduled one is then shared or skipped. "
         "A row whose id came earlier with other features also counts as changed.",
-        ("kind", "outcome"),
-        {
-            (kind, outcome): row_count
-            for kind, counts in status.row_counts.items()
-            for outcome, row_count in msgspec.structs.asdict(counts).items()
-        },
+        labels=["kind", "outcome"],
     )
+    for kind, counts in status.row_counts.items():
+        for outcome, row_count in msgspec.structs.asdict(counts).items():
+            family.add_metric([kind, outcome], row_count)
+    return family
 
 
-def _format_unshared_counts(status: LearnerStatus) -> str:
-    values: dict[tuple[object, ...], int] = {}
+def _collect_unshared_counts(status: LearnerStatus) -> Metric:
+    family = CounterMetricFamily(
+        "meshwell_unshared_rows", "Rows that are never shared, by cause.", labels=["kind", "cause"]
+    )
     for kind, counts in status.row_counts.items():
         causes = dict.fromkeys(map(str, FENCED_OUTCOMES), 0) | status.fenced_counts.get(kind, {})
         # Local-only duplicates are already among the causes.
         duplicate_count = counts.fenced + counts.duplicate - sum(causes.values())
         causes |= {"late": counts.late, "duplicate": duplicate_count, "skipped": counts.skipped}
-        values |= {(kind, cause): row_count for cause, row_count in causes.items()}
-    help_text = "Rows that are never shared, by cause."
-    return format_family("counter", "meshwell_unshared_rows", help_text, ("kind", "cause"), values)
+        for cause, row_count in causes.items():
+            family.add_metric([kind, cause], row_count)
+    return family
 
 
-def _format_fields(status: LearnerStatus, counters: TransportCounters) -> Iterator[str]:
-    for name, field_name, help_text in _STATUS_GAUGES:
-        yield _format_gauge(f"meshwell_{name}", help_text, getattr(status, field_name))
-    for source, definitions in ((status, _STATUS_COUNTERS), (counters, _TRANSPORT_COUNTERS)):
+def _collect_fields(status: LearnerStatus, counters: TransportCounters) -> Iterator[Metric]:
+    for family_type, source, definitions in (
+        (GaugeMetricFamily, status, _STATUS_GAUGES),
+        (CounterMetricFamily, status, _STATUS_COUNTERS),
+        (CounterMetricFamily, counters, _TRANSPORT_COUNTERS),
+    ):
         for name, field_name, help_text in definitions:
-            value = getattr(source, field_name)
-            yield format_family("counter", f"meshwell_{name}", help_text, (), {(): value})
+            yield family_type(f"meshwell_{name}", help_text, getattr(source, field_name))
 
 
-def _format_derived_gauges(status: LearnerStatus) -> Iterator[str]:
-    yield _format_gauge("meshwell_neighbors", "Current neighbors.", len(status.neighbors))
-    yield _format_gauge(
+def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:
+    yield GaugeMetricFamily("meshwell_neighbors", "Current neighbors.", len(status.neighbors))
+    yield GaugeMetricFamily(
         "meshwell_fenced_producers",
         "Producers whose last batch had fenced rows.",
         len(status.fenced_producers),
     )
-    yield _format_labelled_gauge(
+    yield _create_labelled_gauge(
         "meshwell_state",
         "1 for the learner's current state.",
         "state",
         {state.value: state == status.state for state in LearnerState},
     )
-    yield _format_labelled_gauge(
+    yield _create_labelled_gauge(
         "meshwell_sharing_paused",
         "1 for the reason why rows that fall due now are not shared.",
         "reason",
         {reason.value: reason is status.pause_reason for reason in PauseReason},
     )
-    yield _format_labelled_gauge(
+    yield _create_labelled_gauge(
         "meshwell_share_delay_seconds", "The share_delay_s setting.", "kind", status.share_delay_s
     )
-    yield _format_labelled_gauge(
+    yield _create_labelled_gauge(
         "meshwell_max_lateness_seconds", "Lateness of recent rows.", "kind", status.max_lateness_s
     )
-    yield _format_labelled_gauge(
+    yield _create_labelled_gauge(
         "meshwell_neighbor_down",
         "1 for a member that would be a neighbor, but is unreachable or shares nothing.",
         "neighbor",
         dict.fromkeys(status.down_neighbor_ids, 1),
     )
-    yield _format_labelled_gauge(
+    yield _create_labelled_gauge(
         "meshwell_neighbor_limited",
         "1 while the neighbor's influence is being limited.",
         "neighbor",
         {neighbor.id: neighbor.is_limited for neighbor in status.neighbors},
     )
-    yield _format_labelled_gauge(
+    yield _create_labelled_gauge(
         "meshwell_neighbor_limited_share",
         "The share of the neighbor's parameters that mixing rejects.",
         "neighbor",
         {neighbor.id: neighbor.limited_share for neighbor in status.neighbors},
     )
-    yield _format_labelled_gauge(
+    yield _create_labelled_gauge(
         "meshwell_log_loss",
         "Mean log loss on recent rows, before training on them.",
         "model",
@@ -232,8 +226,11 @@ def _format_derived_gauges(status: LearnerStatus) -> Iterator[str]:
     )
 
 
-def _format_labelled_gauge(
+def _create_labelled_gauge(
     name: str, help_text: str, label: str, values: Mapping[str, float | None]
-) -> str:
-    samples: dict[tuple[object, ...], float | None] = {(key,): values[key] for key in values}
-    return format_family("gauge", name, help_text, (label,), samples)
+) -> Metric:
+    family = GaugeMetricFamily(name, help_text, labels=[label])
+    for label_value, value in values.items():
+        if value is not None:
+            family.add_metric([label_value], value)
+    return family

@@ -30,13 +30,6 @@ def configure_allocation() -> None:
         _LIBC.mallopt(M_ARENA_MAX, 1)
 
 
-def read_memory_bytes() -> tuple[int, int]:
-    """Return the virtual and the resident size."""
-    with open("/proc/self/statm", "rb") as file:
-        virtual_pages, resident_pages = map(int, file.read().split()[:2])
-    return virtual_pages * resource.getpagesize(), resident_pages * resource.getpagesize()
-
-
 def release_free_memory() -> None:
     """glibc otherwise keeps what recovery or a large request has freed below a live block."""
     if _IS_GLIBC:
