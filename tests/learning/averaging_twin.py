@@ -60,6 +60,19 @@ def mix_step(earlier, scales, sources, probe_count, degree, momentum, step_limit
     return mixed + momentum * (mixed - earlier), own, flows
 
 
+def merge_parts(table, parts, quorum, vote_count, trimmed_count, codes_per_unit, lows, highs):
+    """Return the merged table, and the changes of its first row."""
+    counts = np.bincount(np.concatenate([columns for columns, _ in parts]))
+    columns, last = np.flatnonzero(counts >= quorum), table.shape[1] - 1
+    own_codes = np.rint(table[:, columns] * codes_per_unit).clip(-32_767, 32_767)
+    means = compute_trimmed_means(own_codes, columns, parts, vote_count, trimmed_count)
+    kinds = np.isin(columns, [0, last - 1]) + 2 * (columns == last)
+    changes = (np.rint(means.clip(lows[:, kinds], highs[:, kinds])) - own_codes) / codes_per_unit
+    merged = table.copy()
+    merged[:, columns] += changes
+    return merged, changes[0]
+
+
 def compute_trimmed_means(values, columns, parts, vote_count, trimmed_count):
     votes = np.repeat(values[None], vote_count, axis=0)
     for vote, (part_columns, codes) in zip(votes, parts, strict=False):

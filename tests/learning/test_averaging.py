@@ -8,6 +8,7 @@ from meshwell.learning.averaging import PROBE_COLUMN_COUNT, Averager, Codes, lis
 from meshwell.learning.flows import MAX_RECORDED_LINK_COUNT, FlowArguments
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CODE_FORMAT, decode_values, encode_values
+from meshwell.learning.state import CODE_FORMAT as STATE_FORMAT
 from meshwell.native import _averaging
 from tests.learning import averaging_twin
 
@@ -174,14 +175,22 @@ def test_local_member_of_a_large_alliance_keeps_its_weight():
 
 @pytest.mark.parametrize("has_vote", [False, True])
 @pytest.mark.parametrize("part_count", [1, 2, 3, 6, 15])
-def test_trimmed_means_equal_those_of_the_twin(part_count, has_vote):
+def test_merge_equals_that_of_the_twin(part_count, has_vote):
     rng, vote_count = np.random.default_rng(part_count), part_count + has_vote
-    columns, *part_columns = (np.flatnonzero(rng.random(200) < 0.8) for _ in range(1 + part_count))
+    part_columns = (np.flatnonzero(rng.random(200) < 0.8) for _ in range(part_count))
     parts = [
         (item, rng.integers(-(2**15), 2**15, (3, len(item)), np.int16)) for item in part_columns
     ]
-    means = rng.integers(-(2**15), 2**15, (3, len(columns))).astype(np.float32)
-    arguments = columns, parts, vote_count, vote_count // 3
-    expected = averaging_twin.compute_trimmed_means(means, *arguments)
-    _averaging.compute_trimmed_means(means, *arguments)
-    np.testing.assert_allclose(means, expected, rtol=1e-6)
+    table = rng.uniform(-20, 20, (3, 200)).astype(np.float32)
+    arguments = parts, part_count // 2 + 1, vote_count, vote_count // 3, *STATE_FORMAT
+    expected, expected_changes = averaging_twin.merge_parts(table, *arguments)
+    changes = _averaging.merge_parts(table, *arguments)
+    np.testing.assert_array_equal(table, expected)
+    np.testing.assert_array_equal(np.frombuffer(changes, np.float32), expected_changes)
+
+
+@pytest.mark.parametrize("column", [-1, 200])
+def test_merge_refuses_a_column_outside_the_table(column):
+    table, part = np.zeros((3, 200), np.float32), (np.array([column]), np.ones((3, 1), np.int16))
+    with pytest.raises(ValueError, match="column_count"):
+        _averaging.merge_parts(table, [part], 1, 1, 0, *STATE_FORMAT)

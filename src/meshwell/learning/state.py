@@ -23,6 +23,7 @@ CODES_PER_UNIT = np.array([[2048], [1024], [1024]], np.float32)
 # By row, for: a parameter, an intercept, and the column of `Calibration`.
 MIN_CODES = CODES_PER_UNIT * np.array([[-14, -14, -16], [-14, -14, 0], [-20, -20, -30]], np.float32)
 MAX_CODES = CODES_PER_UNIT * np.array([[8, 8, 8], [1, 1, 30], [6, 14, 30]], np.float32)
+CODE_FORMAT = CODES_PER_UNIT, MIN_CODES, MAX_CODES
 COLUMN_BYTES = 2 * len(CODES_PER_UNIT)
 
 
@@ -76,20 +77,11 @@ class SharedState:
         With `has_vote`, the present value is one of them. With `is_bridging`, only the two extreme
         votes are left out, so that two clusters cannot stay apart. Return the weights' changes.
         """
-        counts = np.bincount(np.concatenate([part.columns for part in parts]))
-        columns = np.flatnonzero(counts >= quorum)
-        own_codes, vote_count = self._compute_codes(columns), len(parts) + has_vote
-        means = own_codes.copy()
+        vote_count = len(parts) + has_vote
         trimmed_count = min(vote_count // 3, 1 if is_bridging else vote_count)
-        _averaging.compute_trimmed_means(means, columns, list(parts), vote_count, trimmed_count)
-        kinds = np.zeros(len(columns), np.int64)
-        kinds[0], kinds[-2:] = columns[0] == 0, (1, 2)
-        means = means.clip(MIN_CODES.take(kinds, axis=1), MAX_CODES.take(kinds, axis=1))
-        changes = (np.rint(means) - own_codes) / CODES_PER_UNIT
-        for row, row_changes in zip(self._table, changes, strict=True):
-            row[columns] += row_changes
-        weight_changes: Float32Array = changes[0]
-        return weight_changes
+        counts = quorum, vote_count, trimmed_count
+        changes = _averaging.merge_parts(self._table, list(parts), *counts, *CODE_FORMAT)
+        return np.frombuffer(changes, np.float32)
 
     def approach_part(self, part: StatePart, max_change: float) -> None:
         """Move each of `part`'s weights, and the mean odds, by at most `max_change` logits."""

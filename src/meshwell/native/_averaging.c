@@ -161,44 +161,87 @@ static PyObject *mix_step(PyObject *self, PyObject *args) {
     return codes;
 }
 
-VECTORIZED static void average_block(Block votes, int vote_count, int trimmed_count, int size,
-                                     float *means) {
+INLINE void average_block(Block votes, int vote_count, int trimmed_count, int size, float *means) {
     sort_columns(votes, vote_count);
     for (int vote = trimmed_count + 1; vote < vote_count - trimmed_count; vote++)
         for (int i = 0; i < BLOCK_SIZE; i++) votes[trimmed_count][i] += votes[vote][i];
     for (int i = 0; i < size; i++) means[i] = votes[trimmed_count][i] / (vote_count - 2 * trimmed_count);
 }
 
-static PyObject *compute_trimmed_means(PyObject *self, PyObject *args) {
-    BUFFER(values); BUFFER(columns);
-    Sources sources __attribute__((cleanup(release_sources))) = {0};
-    PyObject *list;
-    int vote_count, trimmed_count;
-    if (!PyArg_ParseTuple(args, "w*y*O!ii", &values, &columns, &PyList_Type, &list, &vote_count,
-                          &trimmed_count))
-        return NULL;
-    Py_ssize_t count = COUNT(columns, int64_t);
-    REQUIRE(parse_sources(list, sizeof(int16_t), &sources) && COUNT(values, float) == CHANNEL_COUNT * count);
-    REQUIRE(sources.count <= vote_count && vote_count <= MAX_SOURCE_COUNT);
-    REQUIRE(0 <= trimmed_count && trimmed_count < vote_count - trimmed_count);
-    Block votes[CHANNEL_COUNT] = {0};
-    for (Py_ssize_t start = 0; start < count; start += BLOCK_SIZE) {
-        int positions[BLOCK_SIZE], size = Py_MIN(BLOCK_SIZE, count - start);
-        float *own = (float *)values.buf + start;
-        for (int k = 0; k < vote_count; k++) {
-            Source *source = sources.items + k; /* empty from sources.count on */
-            find_columns(source, (int64_t *)columns.buf + start, size, positions);
-            for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
-                Py_ssize_t offset = channel * COUNT(source->columns, int64_t);
-                for (int i = 0; i < size; i++)
-                    votes[channel][k][i] = positions[i] < 0 ? own[channel * count + i]
-                                                            : ((int16_t *)source->codes.buf)[offset + positions[i]];
-            }
-        }
-        for (int channel = 0; channel < CHANNEL_COUNT; channel++)
-            average_block(votes[channel], vote_count, trimmed_count, size, own + channel * count);
-    }
-    Py_RETURN_NONE;
+INLINE float limit_value(float value, float low, float high) {
+    return value < high ? (value > low ? value : low) : high;
 }
 
-DEFINE_MODULE(_averaging, METHOD(mix_step), METHOD(compute_trimmed_means))
+/* As SharedState._compute_codes. */
+INLINE float compute_code(float value, float codes_per_unit) {
+    return rintf(limit_value(value * codes_per_unit, -INT16_MAX, INT16_MAX));
+}
+
+typedef struct {
+    float *table;
+    Py_ssize_t column_count;
+    const float *codes_per_unit, *min_codes, *max_codes;
+    int vote_count, trimmed_count;
+} Merge;
+
+VECTORIZED static void merge_block(const Merge *merge, Sources *sources, const int64_t *columns, int size,
+                                   float *weight_changes) {
+    int positions[MAX_SOURCE_COUNT][BLOCK_SIZE];
+    for (int k = 0; k < merge->vote_count; k++) /* Sources from sources->count on are empty. */
+        find_columns(sources->items + k, columns, size, positions[k]);
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+        float *row = merge->table + channel * merge->column_count, own[BLOCK_SIZE], means[BLOCK_SIZE];
+        Block votes = {0};
+        for (int i = 0; i < size; i++) own[i] = compute_code(row[columns[i]], merge->codes_per_unit[channel]);
+        for (int k = 0; k < merge->vote_count; k++) {
+            const int16_t *codes = sources->items[k].codes.buf;
+            Py_ssize_t offset = channel * COUNT(sources->items[k].columns, int64_t);
+            for (int i = 0; i < size; i++) votes[k][i] = positions[k][i] < 0 ? own[i] : codes[offset + positions[k][i]];
+        }
+        average_block(votes, merge->vote_count, merge->trimmed_count, size, means);
+        for (int i = 0; i < size; i++) {
+            Py_ssize_t rest = merge->column_count - columns[i];
+            int bound = 3 * channel + (rest == 1 ? 2 : rest == 2 || columns[i] == 0);
+            float code = rintf(limit_value(means[i], merge->min_codes[bound], merge->max_codes[bound]));
+            float change = (code - own[i]) / merge->codes_per_unit[channel];
+            row[columns[i]] += change;
+            if (channel == 0) weight_changes[i] = change;
+        }
+    }
+}
+
+static PyObject *merge_parts(PyObject *self, PyObject *args) {
+    BUFFER(table); BUFFER(units); BUFFER(min_codes); BUFFER(max_codes);
+    Sources sources __attribute__((cleanup(release_sources))) = {0};
+    PyObject *list;
+    int quorum, vote_count, trimmed_count;
+    if (!PyArg_ParseTuple(args, "w*O!iiiy*y*y*", &table, &PyList_Type, &list, &quorum, &vote_count, &trimmed_count,
+                          &units, &min_codes, &max_codes))
+        return NULL;
+    REQUIRE(parse_sources(list, sizeof(int16_t), &sources) && quorum > 0);
+    REQUIRE(sources.count <= vote_count && vote_count <= MAX_SOURCE_COUNT);
+    REQUIRE(0 <= trimmed_count && trimmed_count < vote_count - trimmed_count);
+    REQUIRE(COUNT(units, float) == CHANNEL_COUNT && min_codes.len == 3 * units.len && max_codes.len == min_codes.len);
+    Merge merge = {table.buf, COUNT(table, float) / CHANNEL_COUNT, units.buf, min_codes.buf, max_codes.buf,
+                   vote_count, trimmed_count};
+    for (Source *source = sources.items; source < sources.items + sources.count; source++)
+        for (Py_ssize_t i = 0; i < COUNT(source->columns, int64_t); i++)
+            REQUIRE(((uint64_t *)source->columns.buf)[i] < (uint64_t)merge.column_count);
+    uint8_t *counts = PyMem_Calloc(merge.column_count, 1);
+    if (!counts) return PyErr_NoMemory();
+    for (Source *source = sources.items; source < sources.items + sources.count; source++)
+        for (Py_ssize_t i = 0; i < COUNT(source->columns, int64_t); i++) counts[((int64_t *)source->columns.buf)[i]]++;
+    Py_ssize_t merged_count = 0;
+    for (Py_ssize_t column = 0; column < merge.column_count; column++) merged_count += counts[column] >= quorum;
+    PyObject *changes = PyBytes_FromStringAndSize(NULL, merged_count * sizeof(float));
+    for (Py_ssize_t start = 0, column = 0; changes && start < merged_count; start += BLOCK_SIZE) {
+        int64_t columns[BLOCK_SIZE];
+        int size = Py_MIN(BLOCK_SIZE, merged_count - start);
+        for (int i = 0; i < size; i += counts[column++] >= quorum) columns[i] = column;
+        merge_block(&merge, &sources, columns, size, (float *)PyBytes_AsString(changes) + start);
+    }
+    PyMem_Free(counts);
+    return changes;
+}
+
+DEFINE_MODULE(_averaging, METHOD(mix_step), METHOD(merge_parts))

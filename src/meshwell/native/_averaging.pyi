@@ -16,12 +16,15 @@ def mix_step(
     *fields: object,  # of payload.CODE_FORMAT, limits.StepLimits and flows.FlowArguments
 ) -> bytes: ...
 
-# Replaces each of `values`, which also stands in for the votes that `parts` lack.
-def compute_trimmed_means(
-    values: NDArray[np.float32],  # (channel, column)
-    columns: NDArray[np.int64],
+# Returns the float32 changes of row 0. The table stands in for the votes that `parts` lack.
+def merge_parts(
+    table: NDArray[np.float32],  # (row, column), updated
     parts: Sequence[tuple[NDArray[np.int64], NDArray[np.int16]]],  # a list
+    quorum: int,
     vote_count: int,
     trimmed_count: int,  # at each end
+    codes_per_unit: NDArray[np.float32],
+    min_codes: NDArray[np.float32],  # as in learning.state
+    max_codes: NDArray[np.float32],
     /,
-) -> None: ...
+) -> bytes: ...
