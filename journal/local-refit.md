@@ -64,3 +64,5 @@ the snapshot then learned a campaign that the correction already had, and one me
 The worst member was 10% behind with the snapshot fixed at the refit, and 4% with only a refit at a squared change of 0.1
 instead of 1. The product fixes it and refits at 0.25: 7%. A refit every 16 rounds gave 2%, at ten times the cost.
 Open: over seeds 0 and 2 to 5, 9 of 55 members are more than 2% behind, mostly against a fresh fit alone.
+Waiting one round per 1,000 fitted rows, instead of 300, took the worst of five members (seed 3, 900 rounds) from 1.1%
+to 0.5% behind. It adds refits in the first 200,000 rows, which the figures above do not include.

@@ -3,7 +3,7 @@
 # A refit is due after this many rows or rounds, or when the rows have grown by this multiple.
 REFIT_ROW_COUNT, REFIT_ROUND_COUNT, REFIT_GROWTH = 54_000, 200, 3.0
 # A model of few rows is cheaper and is outdated sooner, so it waits one round per this many rows.
-ROWS_PER_ROUND, MIN_ROUND_COUNT = 300, 24
+ROWS_PER_ROUND, MIN_ROUND_COUNT = 1_000, 24
 # A batch with this many rows, or frauds and retractions, is part of a file.
 BULK_ROW_COUNT, BULK_STATEMENT_COUNT = 4_000, 32
 MAX_SQUARED_CHANGE = 0.25  # of the snapshot's terms, per row
