@@ -7,6 +7,7 @@ from setuptools import Extension, setup
 # -ffast-math lets the compiler vectorize reductions and call the vector math library. It is not
 # passed to the linker, where it would change the floating-point mode of the whole process.
 # A module on which privacy depends, or that reads untrusted numbers, must not be listed.
+# -fno-trapping-math changes no result. It lets the compiler vectorize loops with comparisons.
 FAST_MATH_MODULES = {"_evaluation", "_workload"}
 
 
@@ -18,7 +19,7 @@ def create_extension(source: Path) -> Extension:
         include_dirs=["src/meshwell/native"],
         depends=["src/meshwell/native/native.h", *map(str, source.parent.glob("*.h"))],
         libraries=["m"],
-        extra_compile_args=["-O3", "-Wall", "-fopenmp-simd", float_flag],
+        extra_compile_args=["-O3", "-Wall", "-fopenmp-simd", "-fno-trapping-math", float_flag],
     )
 
 

@@ -1,87 +1,100 @@
 """Chooses each parameter's budget and coupling from the shared state.
 
-A parameter's *coupling* is one over its window's length.
+A parameter's *coupling* is one over its window's length. Its *demand* for a row's budget is high if
+its weight is uncertain, unless it has too few rows to be learned.
 """
+
+import math
+from typing import NamedTuple
 
 import numpy as np
 
 from meshwell.arrays import Float32Array
 from meshwell.learning import constants
-from meshwell.learning.fields import INTERCEPTS, Fields
+from meshwell.learning.fields import Fields
 from meshwell.learning.state import SharedState
+from meshwell.native import _planning
 from meshwell.privacy import RowWeighting
 
 MAX_CLOSING_COUNT = 500  # per cycle, apart from the windows that reach their greatest length
 MAX_INTERCEPT_WINDOW_CYCLES = 64
 MAX_CURVATURE_CLIP = 0.4
+MAX_LOGIT = 30.0
+
+
+class PlanSettings(NamedTuple):
+    total_exposure: float
+    time_scale_cycles: float
+    learnability: float
+    min_learnability: float
+    budget_variance: float
+    budget_exponent: float
+    intercept_share: float  # of a row's demand, added to each intercept's
+    coupling_exponent: float
+    max_closing_count: float
+    intercept_coupling: float  # added to each intercept's
+    min_coupling: float
+    intercept_odds: float
+    curvature_clip: float
+    clip_per_amplitude: float
+    max_clip: float
 
 
 class WindowPlanner:
+    """Each plan overwrites the arrays of the previous one."""
+
     def __init__(self, state: SharedState, fields: Fields) -> None:
         self._state, self._fields = state, fields
+        self._plan = np.zeros((6, len(state.weights)), np.float32)
+        self._field_exposures = np.zeros(len(fields.sizes), np.float32)
+        self.exposures, self.budgets, self.couplings, self.odds, roots, gains = self._plan
+        self.weighting = RowWeighting(state.weights.copy(), roots, gains)
 
     def plan_cycle(self, cycle: int, time_scale_cycles: float) -> None:
         """Set `weighting` and the couplings from the present state."""
         state, fields = self._state, self._fields
-        variances, exposures = np.exp(state.log_variances), np.exp(state.log_exposures)
-        total_exposure = exposures.item(0) + exposures.item(-1)
-        exposures[INTERCEPTS] /= total_exposure
-        self.exposures, self._field_exposures = exposures, fields.sum_values(exposures)
-        self._field_exposures[INTERCEPTS] = 1
-        # The variance of a weight over that of one observation which spans the time scale.
-        ratios = variances * np.square(
-            np.minimum(exposures * (total_exposure * time_scale_cycles), 1e9)
+        self.total_exposure = sum(map(math.exp, _get_intercepts(state.log_exposures)))
+        _planning.compute_plan(
+            self._plan,
+            self._field_exposures,
+            state.weights,
+            state.log_variances,
+            state.log_exposures,
+            fields.sizes,
+            fields.budgets,
+            fields.couplings,
+            self._create_settings(cycle, time_scale_cycles),
         )
-        demands, other_demands = self._compute_demands(variances, ratios)
-        budget_shares = demands / (demands + fields.expand_values(other_demands))
-        self.budgets, self.total_exposure = np.sqrt(budget_shares), total_exposure
-        self.couplings = self._compute_couplings(ratios * budget_shares, cycle, time_scale_cycles)
-        self.odds = np.exp(state.weights)
-        row_odds = self.odds * self.odds[state.intercept_index]
-        row_odds[INTERCEPTS] = self.odds[INTERCEPTS]
-        # A transaction has a third of a labelled row's norm for its curvature.
-        clips = (3 if state.intercept_index else 1) * constants.CURVATURE_CLIP * row_odds
-        amplitudes = total_exposure * exposures * self.budgets / self.couplings
-        clips += constants.CURVATURE_CLIP_PER_AMPLITUDE * amplitudes
-        gains = 1 / np.minimum(clips, MAX_CURVATURE_CLIP)
-        self.weighting = RowWeighting(state.weights.copy(), np.sqrt(demands), gains)
+        self.weighting.weights[:] = state.weights
 
     def estimate_mean_logit(self) -> float:
         """Return the log of the factor by which all weights but the intercept raise mean odds."""
         row_shares = self._fields.sum_values(self.exposures / self.odds) / self._field_exposures
         return -float(np.log(row_shares[1:-1]).sum())
 
-    def _compute_demands(
-        self, variances: Float32Array, ratios: Float32Array
-    ) -> tuple[Float32Array, Float32Array]:
-        """Return each parameter's demand for budget, and per field that of a row's other fields.
-
-        Demand is high where a weight is uncertain, unless it has too few rows to be learned.
-        """
-        learnabilities = ratios / (ratios + 1 / constants.LEARNABILITY)
-        uncertainties = variances / (variances + constants.BUDGET_VARIANCE)
-        demands = uncertainties**constants.BUDGET_EXPONENT
-        demands *= learnabilities + constants.MIN_LEARNABILITY
-        demands *= self._fields.expand_values(self._fields.budgets)
-        field_demands = self._fields.sum_values(demands * self.exposures) / self._field_exposures
-        field_demands[INTERCEPTS] = field_demands[INTERCEPTS].min()
-        row_demand = field_demands[1:].sum()  # A row has one of the two intercepts.
-        extra_share = constants.INTERCEPT_BUDGET_PER_VARIANCE * variances[INTERCEPTS].min()
-        demands[INTERCEPTS] += (constants.INTERCEPT_BUDGET_SHARE + extra_share) * row_demand
-        field_demands[INTERCEPTS] = demands[INTERCEPTS].min()
-        return demands, field_demands[1:].sum() - field_demands
-
-    def _compute_couplings(
-        self, ratios: Float32Array, cycle: int, time_scale_cycles: float
-    ) -> Float32Array:
-        couplings = ratios ** (constants.COUPLING_EXPONENT / 2)
-        couplings *= self._fields.expand_values(self._fields.couplings / time_scale_cycles)
-        for _ in range(4):
-            closing_count = np.minimum(couplings, 1).sum()
-            if closing_count <= MAX_CLOSING_COUNT:
-                break
-            couplings *= MAX_CLOSING_COUNT / closing_count
+    def _create_settings(self, cycle: int, time_scale_cycles: float) -> PlanSettings:
+        state, intercept_index = self._state, self._state.intercept_index
+        variance = math.exp(min(_get_intercepts(state.log_variances)))
         young_coupling = min(constants.YOUNG_COUPLING / max(1, cycle), constants.MAX_YOUNG_COUPLING)
-        min_coupling = max(constants.MIN_COUPLING / time_scale_cycles, young_coupling)
-        couplings[INTERCEPTS] += 1 / MAX_INTERCEPT_WINDOW_CYCLES
-        return np.asarray(couplings.clip(min_coupling, 1))
+        return PlanSettings(
+            self.total_exposure,
+            time_scale_cycles,
+            constants.LEARNABILITY,
+            constants.MIN_LEARNABILITY,
+            constants.BUDGET_VARIANCE,
+            constants.BUDGET_EXPONENT,
+            constants.INTERCEPT_BUDGET_SHARE + constants.INTERCEPT_BUDGET_PER_VARIANCE * variance,
+            constants.COUPLING_EXPONENT,
+            MAX_CLOSING_COUNT,
+            1 / MAX_INTERCEPT_WINDOW_CYCLES,
+            max(constants.MIN_COUPLING / time_scale_cycles, young_coupling),
+            math.exp(min(state.weights.item(intercept_index), MAX_LOGIT)),
+            # A transaction has a third of a labelled row's norm for its curvature.
+            (3 if intercept_index else 1) * constants.CURVATURE_CLIP,
+            constants.CURVATURE_CLIP_PER_AMPLITUDE,
+            MAX_CURVATURE_CLIP,
+        )
+
+
+def _get_intercepts(values: Float32Array) -> tuple[float, float]:
+    return values.item(0), values.item(-1)

@@ -1,0 +1,136 @@
+/* Budgets, couplings and curvature gains of all parameters, for learning.planning.
+ * tests/learning/planning_twin.py states the arithmetic. The first and the last field are intercepts. */
+#include "native.h"
+
+#define LOG2_E ((float)M_LOG2E)
+#define MAX_LOG2_SIZE 29.897353f /* of 1e9 */
+enum { MAX_FIELD_COUNT = 1024, MAX_CLOSING_ATTEMPT_COUNT = 4 };
+
+/* The fields of learning.planning.PlanSettings. */
+typedef struct {
+    float total_exposure, time_scale, learnability, min_learnability, budget_variance, budget_exponent,
+        intercept_share, coupling_exponent, max_closing_count, intercept_coupling, min_coupling,
+        intercept_odds, curvature_clip, clip_per_amplitude, max_clip;
+} Settings;
+
+typedef struct {
+    const float *weights, *log_variances, *log_exposures, *field_budgets, *field_couplings;
+    const int64_t *sizes;
+    Py_ssize_t count, field_count;
+    float *exposures, *budgets, *couplings, *odds, *demands, *gains, *field_exposures;
+} Plan;
+
+INLINE float select_min(float first, float second) { return first < second ? first : second; }
+INLINE float select_max(float first, float second) { return first > second ? first : second; }
+
+/* 2^exponent within a relative 3e-7. It is always a normal number, as compute_log2 requires. */
+INLINE float compute_exp2(float exponent) {
+    exponent = select_min(select_max(exponent, -120), 120);
+    int32_t biased = exponent + 127.5f, bits = biased << 23;
+    float x = (exponent - (biased - 127)) * (float)M_LN2, power;
+    memcpy(&power, &bits, sizeof power);
+    return power * (1 + x * (1 + x * (1 / 2.f + x * (1 / 6.f + x * (1 / 24.f + x * (1 / 120.f + x * (1 / 720.f)))))));
+}
+
+/* Returns the field's mean demand. Leaves in `couplings` the log2 of each weight's variance over that
+ * of one observation which spans the time scale. */
+VECTORIZED static float compute_demands(Plan p, Settings s, Py_ssize_t field, Py_ssize_t start) {
+    int is_intercept = field == 0 || field == p.field_count - 1;
+    float exposure_sum = 0, demand_sum = 0, budget = p.field_budgets[field];
+    float offset = is_intercept ? -log2f(s.total_exposure) : 0, log_volume = log2f(s.total_exposure * s.time_scale);
+    Py_ssize_t end = start + p.sizes[field];
+#pragma omp simd reduction(+ : exposure_sum, demand_sum)
+    for (Py_ssize_t i = start; i < end; i++) {
+        float log_variance = LOG2_E * p.log_variances[i], log_exposure = LOG2_E * p.log_exposures[i] + offset;
+        float log_ratio = log_variance + 2 * select_min(log_exposure + log_volume, MAX_LOG2_SIZE);
+        float ratio = compute_exp2(log_ratio), exposure = compute_exp2(log_exposure);
+        float log_uncertainty = log_variance - compute_log2(compute_exp2(log_variance) + s.budget_variance);
+        float demand = budget * compute_exp2(s.budget_exponent * log_uncertainty) *
+                       (ratio / (ratio + 1 / s.learnability) + s.min_learnability);
+        p.exposures[i] = exposure, p.couplings[i] = log_ratio, p.demands[i] = demand;
+        exposure_sum += exposure, demand_sum += demand * exposure;
+    }
+    p.field_exposures[field] = is_intercept ? 1 : exposure_sum;
+    return demand_sum / p.field_exposures[field];
+}
+
+/* Replaces the field's demands by their roots. */
+VECTORIZED static void compute_budgets(Plan p, Settings s, Py_ssize_t field, Py_ssize_t start, float other_demand) {
+    float coupling = p.field_couplings[field] / s.time_scale;
+    Py_ssize_t end = start + p.sizes[field];
+#pragma omp simd
+    for (Py_ssize_t i = start; i < end; i++) {
+        float share = p.demands[i] / (p.demands[i] + other_demand);
+        p.budgets[i] = sqrtf(share), p.demands[i] = sqrtf(p.demands[i]);
+        p.couplings[i] = coupling * compute_exp2(s.coupling_exponent / 2 * (p.couplings[i] + compute_log2(share)));
+    }
+}
+
+/* Returns the factor of the couplings at which about `max_closing_count` windows close per cycle. */
+VECTORIZED static float find_coupling_factor(Plan p, Settings s) {
+    float factor = 1;
+    for (int attempt = 0; attempt < MAX_CLOSING_ATTEMPT_COUNT; attempt++) {
+        float closing_count = 0;
+#pragma omp simd reduction(+ : closing_count)
+        for (Py_ssize_t i = 0; i < p.count; i++) closing_count += select_min(factor * p.couplings[i], 1);
+        if (closing_count <= s.max_closing_count) break;
+        factor *= s.max_closing_count / closing_count;
+    }
+    return factor;
+}
+
+VECTORIZED static void compute_gains(Plan p, Settings s, Py_ssize_t start, Py_ssize_t end, float factor,
+                                     float extra_coupling, float other_odds) {
+#pragma omp simd
+    for (Py_ssize_t i = start; i < end; i++) {
+        float coupling = select_min(select_max(factor * p.couplings[i] + extra_coupling, s.min_coupling), 1);
+        float odds = compute_exp2(LOG2_E * p.weights[i]);
+        float amplitude = s.total_exposure * p.exposures[i] * p.budgets[i] / coupling;
+        float clip = s.curvature_clip * odds * other_odds + s.clip_per_amplitude * amplitude;
+        p.couplings[i] = coupling, p.odds[i] = odds, p.gains[i] = 1 / select_min(clip, s.max_clip);
+    }
+}
+
+static void fill_plan(Plan p, Settings s) {
+    Py_ssize_t last = p.count - 1, last_field = p.field_count - 1;
+    float field_demands[MAX_FIELD_COUNT], weight_demand = 0;
+    for (Py_ssize_t field = 0, start = 0; field <= last_field; start += p.sizes[field++])
+        field_demands[field] = compute_demands(p, s, field, start);
+    for (Py_ssize_t field = 1; field < last_field; field++) weight_demand += field_demands[field];
+    /* A row has one of the two intercepts. */
+    float extra_demand = s.intercept_share * (weight_demand + select_min(field_demands[0], field_demands[last_field]));
+    p.demands[0] += extra_demand, p.demands[last] += extra_demand;
+    field_demands[0] = field_demands[last_field] = select_min(p.demands[0], p.demands[last]);
+    for (Py_ssize_t field = 0, start = 0; field <= last_field; start += p.sizes[field++])
+        compute_budgets(p, s, field, start, weight_demand + field_demands[0] - field_demands[field]);
+    float factor = find_coupling_factor(p, s);
+    compute_gains(p, s, 0, 1, factor, s.intercept_coupling, 1);
+    compute_gains(p, s, 1, last, factor, 0, s.intercept_odds);
+    compute_gains(p, s, last, p.count, factor, s.intercept_coupling, 1);
+}
+
+static PyObject *compute_plan(PyObject *self, PyObject *args) {
+    BUFFER(output); BUFFER(field_exposures); BUFFER(weights); BUFFER(variances); BUFFER(exposures);
+    BUFFER(sizes); BUFFER(budgets); BUFFER(couplings);
+    Settings s;
+    if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*(fffffffffffffff)", &output, &field_exposures, &weights, &variances,
+                          &exposures, &sizes, &budgets, &couplings, &s.total_exposure, &s.time_scale,
+                          &s.learnability, &s.min_learnability, &s.budget_variance, &s.budget_exponent,
+                          &s.intercept_share, &s.coupling_exponent, &s.max_closing_count, &s.intercept_coupling,
+                          &s.min_coupling, &s.intercept_odds, &s.curvature_clip, &s.clip_per_amplitude, &s.max_clip))
+        return NULL;
+    Py_ssize_t count = COUNT(weights, float), field_count = COUNT(sizes, int64_t), total_size = 0;
+    REQUIRE(variances.len == weights.len && exposures.len == weights.len && output.len == 6 * weights.len);
+    REQUIRE(2 <= field_count && field_count <= MAX_FIELD_COUNT && COUNT(budgets, float) == field_count);
+    REQUIRE(couplings.len == budgets.len && field_exposures.len == budgets.len);
+    for (const int64_t *size = sizes.buf; size < (int64_t *)sizes.buf + field_count; total_size += *size++)
+        REQUIRE(0 < *size && *size <= count);
+    REQUIRE(total_size == count);
+    float *rows = output.buf;
+    fill_plan((Plan){weights.buf, variances.buf, exposures.buf, budgets.buf, couplings.buf, sizes.buf, count,
+                     field_count, rows, rows + count, rows + 2 * count, rows + 3 * count, rows + 4 * count,
+                     rows + 5 * count, field_exposures.buf}, s);
+    Py_RETURN_NONE;
+}
+
+DEFINE_MODULE(_planning, METHOD(compute_plan))

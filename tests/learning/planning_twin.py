@@ -1,0 +1,85 @@
+"""The arithmetic of native/_planning.c, in NumPy."""
+
+import numpy as np
+
+from meshwell.arrays import Float32Array
+from meshwell.learning import constants
+from meshwell.learning.fields import INTERCEPTS, Fields
+from meshwell.learning.planning import (
+    MAX_CLOSING_COUNT,
+    MAX_CURVATURE_CLIP,
+    MAX_INTERCEPT_WINDOW_CYCLES,
+)
+from meshwell.learning.state import SharedState
+from meshwell.privacy import RowWeighting
+
+
+class WindowPlanner:
+    def __init__(self, state: SharedState, fields: Fields) -> None:
+        self._state, self._fields = state, fields
+
+    def plan_cycle(self, cycle: int, time_scale_cycles: float) -> None:
+        """Set `weighting` and the couplings from the present state."""
+        state, fields = self._state, self._fields
+        variances, exposures = np.exp(state.log_variances), np.exp(state.log_exposures)
+        total_exposure = exposures.item(0) + exposures.item(-1)
+        exposures[INTERCEPTS] /= total_exposure
+        self.exposures, self._field_exposures = exposures, fields.sum_values(exposures)
+        self._field_exposures[INTERCEPTS] = 1
+        # The variance of a weight over that of one observation which spans the time scale.
+        ratios = variances * np.square(
+            np.minimum(exposures * (total_exposure * time_scale_cycles), 1e9)
+        )
+        demands, other_demands = self._compute_demands(variances, ratios)
+        budget_shares = demands / (demands + fields.expand_values(other_demands))
+        self.budgets, self.total_exposure = np.sqrt(budget_shares), total_exposure
+        self.couplings = self._compute_couplings(ratios * budget_shares, cycle, time_scale_cycles)
+        self.odds = np.exp(state.weights)
+        row_odds = self.odds * self.odds[state.intercept_index]
+        row_odds[INTERCEPTS] = self.odds[INTERCEPTS]
+        # A transaction has a third of a labelled row's norm for its curvature.
+        clips = (3 if state.intercept_index else 1) * constants.CURVATURE_CLIP * row_odds
+        amplitudes = total_exposure * exposures * self.budgets / self.couplings
+        clips += constants.CURVATURE_CLIP_PER_AMPLITUDE * amplitudes
+        gains = 1 / np.minimum(clips, MAX_CURVATURE_CLIP)
+        self.weighting = RowWeighting(state.weights.copy(), np.sqrt(demands), gains)
+
+    def estimate_mean_logit(self) -> float:
+        """Return the log of the factor by which all weights but the intercept raise mean odds."""
+        row_shares = self._fields.sum_values(self.exposures / self.odds) / self._field_exposures
+        return -float(np.log(row_shares[1:-1]).sum())
+
+    def _compute_demands(
+        self, variances: Float32Array, ratios: Float32Array
+    ) -> tuple[Float32Array, Float32Array]:
+        """Return each parameter's demand for budget, and per field that of a row's other fields.
+
+        Demand is high where a weight is uncertain, unless it has too few rows to be learned.
+        """
+        learnabilities = ratios / (ratios + 1 / constants.LEARNABILITY)
+        uncertainties = variances / (variances + constants.BUDGET_VARIANCE)
+        demands = uncertainties**constants.BUDGET_EXPONENT
+        demands *= learnabilities + constants.MIN_LEARNABILITY
+        demands *= self._fields.expand_values(self._fields.budgets)
+        field_demands = self._fields.sum_values(demands * self.exposures) / self._field_exposures
+        field_demands[INTERCEPTS] = field_demands[INTERCEPTS].min()
+        row_demand = field_demands[1:].sum()  # A row has one of the two intercepts.
+        extra_share = constants.INTERCEPT_BUDGET_PER_VARIANCE * variances[INTERCEPTS].min()
+        demands[INTERCEPTS] += (constants.INTERCEPT_BUDGET_SHARE + extra_share) * row_demand
+        field_demands[INTERCEPTS] = demands[INTERCEPTS].min()
+        return demands, field_demands[1:].sum() - field_demands
+
+    def _compute_couplings(
+        self, ratios: Float32Array, cycle: int, time_scale_cycles: float
+    ) -> Float32Array:
+        couplings = ratios ** (constants.COUPLING_EXPONENT / 2)
+        couplings *= self._fields.expand_values(self._fields.couplings / time_scale_cycles)
+        for _ in range(4):
+            closing_count = np.minimum(couplings, 1).sum()
+            if closing_count <= MAX_CLOSING_COUNT:
+                break
+            couplings *= MAX_CLOSING_COUNT / closing_count
+        young_coupling = min(constants.YOUNG_COUPLING / max(1, cycle), constants.MAX_YOUNG_COUPLING)
+        min_coupling = max(constants.MIN_COUPLING / time_scale_cycles, young_coupling)
+        couplings[INTERCEPTS] += 1 / MAX_INTERCEPT_WINDOW_CYCLES
+        return np.asarray(couplings.clip(min_coupling, 1))
