@@ -134,7 +134,7 @@ def test_backup_restore_and_unfence(group, is_machine_lost):
         alder.call_api("put_batch", "feed", 3, generate_batch(3))
     receipts = [alder.call_api("put_batch", "feed", i, generate_batch(i)) for i in (1, 2, 3)]
     assert [receipt.fenced_row_count for receipt in receipts] == [50, 50, 50]
-    assert "150 of 150 rows of kind labelled are not shared" in alder.run("doctor").stdout
+    assert "150 of 150 recent rows of kind labelled are not shared" in alder.run("doctor").stdout
 
     alder.run("unfence", "other", input_text="n\n", expected_status=1)
     assert alder.call_api("get_producer", "other").is_fenced

@@ -3,14 +3,16 @@
 import contextlib
 import time
 
+import msgspec
 import numpy as np
 
-from meshwell.config import load_member_alliance, save_alliance
+from meshwell.config import save_alliance
 from meshwell.config.building import build_alliance
 from meshwell.config.card_signing import load_card
 from meshwell.config.member_edits import update_member_file
+from meshwell.core import LearnerStatus
 from meshwell.features import FeatureSpec, Field, RowKind
-from meshwell.operations.learner_checks import check_running_learner
+from meshwell.node.status_warnings import list_warnings
 from tests.cli.members import MemberGroup, generate_batch, wait_until
 
 
@@ -29,17 +31,16 @@ def test_late_rows_and_absent_fraud_reports_are_diagnosed(tmp_path):
         alder.call_api("put_batch", "feed", 1, rows, None, False, RowKind.TRANSACTIONS)
         wait_until(lambda: alder.get_status()["shared_row_count"] == 50)
         report = alder.run("doctor").stdout
-        assert "50 of 50 rows of kind labelled are not shared" in report
+        assert "50 of 50 recent rows of kind labelled are not shared" in report
         assert "raise share_delay_s.labelled" in report
-        assert "50 of 50 rows of kind transactions are shared" in report
+        assert "recent rows of kind transactions: 50 scheduled, 50 shared" in report
         assert "warning fraud reports" in report
 
-        alliance, status = load_member_alliance(alder.config), alder.get_status()
+        status = msgspec.convert(alder.get_status(), LearnerStatus)
         for day_count, is_expected in (3, False), (6, True):
-            changes = {"fraud_report_count": 1, "report_silence_s": day_count * 86_400}
-            assert changes.keys() < status.keys()
-            findings = check_running_learner(alder.config, alliance, status | changes)
-            assert ("fraud reports" in [finding.subject for finding in findings]) == is_expected
+            silent_status = msgspec.structs.replace(status, report_silence_s=day_count * 86_400)
+            subjects = [warning.subject for warning in list_warnings(silent_status)]
+            assert ("fraud reports" in subjects) == is_expected
 
 
 def test_alliance_with_a_cardholder_feature_ingests_and_scores_but_shares_nothing(tmp_path):

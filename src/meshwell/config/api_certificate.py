@@ -1,8 +1,7 @@
-"""The TLS certificate of the member API: a self-signed one, and the expiry of any."""
+"""A self-signed TLS certificate for the member API."""
 
 import ipaddress
 import socket
-import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -10,15 +9,13 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from meshwell.config.files import PUBLIC_MODE, read_file, write_file
+from meshwell.config.files import PUBLIC_MODE, write_file
 from meshwell.config.keys import NOT_VALID_AFTER, NOT_VALID_BEFORE, save_private_key
-from meshwell.config.member import DAY_S
-from meshwell.config.validation import ConfigError, check_host, parse_address
+from meshwell.config.validation import check_host, parse_address
 
 API_CERTIFICATE_FILE_NAME = "api-certificate.pem"
 API_KEY_FILE_NAME = "api-key.pem"
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
-EXPIRY_WARNING_S = 30 * DAY_S
 
 
 def generate_api_certificate(
@@ -48,24 +45,6 @@ def generate_api_certificate(
     certificate_pem = certificate.public_bytes(serialization.Encoding.PEM)
     write_file(directory / API_CERTIFICATE_FILE_NAME, certificate_pem, PUBLIC_MODE)
     return {"api_certificate_path": API_CERTIFICATE_FILE_NAME, "api_key_path": API_KEY_FILE_NAME}
-
-
-def read_expiry_time_s(certificate_path: Path) -> float:
-    """Return the Unix time at which the earliest of a PEM chain's certificates expires."""
-    try:
-        chain = x509.load_pem_x509_certificates(read_file(certificate_path))
-    except (ValueError, x509.InvalidVersion):
-        message = f"api_certificate_path {certificate_path} is not a PEM certificate chain"
-        raise ConfigError(message) from None
-    return min(certificate.not_valid_after_utc.timestamp() for certificate in chain)
-
-
-def describe_expiry(expiry_s: float) -> str | None:
-    """Return the predicate of a warning, unless over EXPIRY_WARNING_S remain."""
-    if (remaining_s := expiry_s - time.time()) > EXPIRY_WARNING_S:
-        return None
-    state = f"expires in {remaining_s / DAY_S:.1f} days" if remaining_s > 0 else "has expired"
-    return f"{state}; renew api_certificate_path, and restart the learner to load it"
 
 
 def _create_general_name(host: str) -> x509.GeneralName:

@@ -15,7 +15,7 @@ from typing import Any
 import uvloop
 
 from meshwell.config import ConfigWatcher, get_start_marker_path
-from meshwell.config.api_certificate import read_expiry_time_s
+from meshwell.config.certificate_expiry import read_expiry_time_s
 from meshwell.core import Learner, LearnerSettings, LearnerStore
 from meshwell.node.api import MemberApi
 from meshwell.node.api_tls import create_api_tls_context

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from meshwell.config.api_certificate import describe_expiry
+from meshwell.config.certificate_expiry import describe_expiry
 from meshwell.config.member import DAY_S, FEED_SHARE_DELAYS_S
 from meshwell.core import LearnerStatus, PauseReason
 from meshwell.privacy import RecentRows, RowOutcome

@@ -12,8 +12,8 @@ from pathlib import Path
 
 from meshwell.client import ApiError, Client, ClientError, TransportError
 from meshwell.config import Alliance, ConfigWatcher, MemberConfig, get_card_path
-from meshwell.config.api_certificate import describe_expiry, read_expiry_time_s
 from meshwell.config.card_signing import load_card, verify_alliance
+from meshwell.config.certificate_expiry import describe_expiry, read_expiry_time_s
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.description import format_time
 from meshwell.config.validation import is_loopback_host, parse_address

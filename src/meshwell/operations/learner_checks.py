@@ -55,9 +55,10 @@ def check_running_learner(
 
 def _check_recent_rows(status: dict[str, Any]) -> Iterator[Finding]:
     warning_subjects = {warning["subject"] for warning in status["warnings"]}
+    messages = " ".join(warning["message"] for warning in status["warnings"])
     for kind, rows in status["recent_rows"].items():
         counts = ", ".join(f"{count:,} {name}" for name, count in rows["counts"].items())
-        if counts and "sharing" not in warning_subjects:
+        if counts and f"rows of kind {kind}" not in messages:
             yield Finding(OK, "sharing", f"recent rows of kind {kind}: {counts}")
         has_transactions = kind == "transactions" and rows["counts"].keys() & {
             "scheduled",
