@@ -1,6 +1,7 @@
 """The state that the batch log defines. A running learner and a replay apply records alike."""
 
 from collections.abc import Iterable
+from copy import deepcopy
 
 import msgspec
 import numpy as np
@@ -19,7 +20,7 @@ from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.features.feed_profile import FeedProfile
 from meshwell.local_model import LocalModel
 from meshwell.privacy import NOT_TRAINED, RowScheduler, SharingCounts
-from meshwell.storage.records import RecordError, encode_record
+from meshwell.storage.records import RecordError
 
 FRAUD_REPORT, RETRACTION = LabelCode.FRAUD_REPORT.value, LabelCode.RETRACTION.value
 
@@ -103,9 +104,13 @@ class LoggedState:
         self.transaction_count += len(labels) - report_count
         self.fraud_report_count += report_count
 
-    def encode_checkpoint(self, sharing: SharingCheckpoint) -> tuple[bytes, list[int]]:
-        """Also return the ids of the segments that only earlier checkpoints refer to."""
+    def create_checkpoint(self, sharing: SharingCheckpoint) -> tuple[Checkpoint, list[int]]:
+        """Also return the ids of the segments that only earlier checkpoints refer to.
+
+        Only the producers are not copied. They do not change before the next batch is applied.
+        """
         scheduler_state, obsolete_segment_ids = self.scheduler.create_checkpoint()
+        retention = deepcopy(scheduler_state.retention)
         checkpoint = Checkpoint(
             self.identity,
             self.producers.entries,
@@ -113,9 +118,9 @@ class LoggedState:
             self.fraud_report_count,
             self.local_model.encode_state(),
             self.snapshot.astype("<f4", copy=False).tobytes(),
-            scheduler=scheduler_state,
+            scheduler=msgspec.structs.replace(scheduler_state, retention=retention),
             snapshot_summary=self.snapshot_summary,
             feed_profile=self.feed.encode_state(),
             **sharing._asdict(),
         )
-        return encode_record(checkpoint), obsolete_segment_ids
+        return checkpoint, obsolete_segment_ids

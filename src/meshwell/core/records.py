@@ -4,11 +4,13 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from meshwell.features import EncodedBatch
+from meshwell.local_model.formats import pack_state
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.privacy import SchedulerState, StoredWindows, TimedBatch
-from meshwell.storage.records import RecordError, UnixTime
+from meshwell.storage.records import RecordError, UnixTime, encode_record
 
 
 class BatchRecord(msgspec.Struct, array_like=True, tag=0):
@@ -118,6 +120,19 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     window_plan: bytes = b""  # from `SharedModel.encode_windows`
     snapshot_summary: bytes = b""
     feed_profile: bytes = b""
+
+
+def encode_checkpoint(checkpoint: Checkpoint, field_count: int) -> bytes:
+    """Pack the large tables. This takes milliseconds, so it runs on the writing thread."""
+    scheduler, local_model = checkpoint.scheduler, checkpoint.local_model
+    buffers = {kind: state.pack_rows(field_count) for kind, state in scheduler.buffers.items()}
+    return encode_record(
+        replace(
+            checkpoint,
+            local_model=local_model and pack_state(local_model, field_count),
+            scheduler=replace(scheduler, buffers=buffers),
+        )
+    )
 
 
 LogRecord = BatchRecord | SnapshotRecord

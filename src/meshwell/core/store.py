@@ -53,7 +53,8 @@ class WriteQueue(StrEnum):
 class Write(msgspec.Struct):
     queue: WriteQueue
     records: Sequence[msgspec.Struct]
-    checkpoint: bytes | None = None  # covers all earlier writes; never combined with `records`
+    # Encodes a checkpoint that covers all earlier writes. Never combined with `records`.
+    checkpoint: Callable[[], bytes] | None = None
     obsolete_segment_ids: Sequence[int] = ()  # once `checkpoint` is durable
     task: SegmentTask | Callable[[], None] | None = None  # runs first
     apply_result: Callable[[], None] | None = None  # what `task` returned
@@ -114,7 +115,7 @@ class LearnerStore:
             self._ledger.append(*records)
             self._update_marker()
         elif write.checkpoint is not None:
-            self._batch_log.write_checkpoint(write.checkpoint)
+            self._batch_log.write_checkpoint(write.checkpoint())
             for segment_id in write.obsolete_segment_ids:
                 self._segments.remove_segment(segment_id)
         elif records:

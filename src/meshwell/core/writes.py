@@ -1,9 +1,11 @@
 """Chooses each queue's next write, and applies its result. One write per queue is in flight."""
 
+from functools import partial
+
 from meshwell.core.ingest import Ingest
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.publisher import SnapshotPublisher
-from meshwell.core.records import SharingCheckpoint
+from meshwell.core.records import SharingCheckpoint, encode_checkpoint
 from meshwell.core.store import Write, WriteQueue
 from meshwell.privacy import SpendLedger, StoredWindows
 
@@ -85,10 +87,11 @@ class WriteScheduler:
         is_due = self._is_checkpoint_due or self._log_bytes >= CHECKPOINT_LOG_BYTES
         if not is_due or not self._is_attempt_allowed("checkpoint"):
             return None
-        checkpoint, obsolete_ids = self._state.encode_checkpoint(self._sharing)
+        checkpoint, obsolete_ids = self._state.create_checkpoint(self._sharing)
         obsolete_ids += self._obsolete_segment_ids
         self._is_checkpoint_due, self._log_bytes, self._obsolete_segment_ids = False, 0, []
-        return Write(WriteQueue.BATCH_LOG, [], checkpoint, obsolete_ids)
+        encode = partial(encode_checkpoint, checkpoint, self._state.local_model.field_count)
+        return Write(WriteQueue.BATCH_LOG, [], encode, obsolete_ids)
 
     def _take_group_commit(self) -> Write | None:
         batch_records, task = self._ingest.take_records()

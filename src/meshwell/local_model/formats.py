@@ -6,9 +6,13 @@ from typing import Any, Literal
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from meshwell.arrays import Float32Array
 from meshwell.features import EncodedBatch
+from meshwell.local_model.sample import create_row_dtype
+from meshwell.native._storage import pack_table, unpack_table
+from meshwell.storage.records import get_column_sizes
 
 MIN_INHERITED_FRAUD_COUNT, MAX_INHERITED_FRAUD_COUNT = 300.0, 1_000.0
 NO_ARRIVALS = math.inf, -math.inf
@@ -40,6 +44,7 @@ class State(msgspec.Struct, frozen=True):
     row_count: int  # in `sample`, before sampling
     inherited: InheritedModel | None
     arrival_period_s: tuple[float, float] = NO_ARRIVALS  # of the first and the last batch
+    is_packed: bool = False  # whether `sample` and `new_rows` are results of `pack_table`
 
 
 class _Version(msgspec.Struct):
@@ -57,6 +62,16 @@ class _Version2(msgspec.Struct):
     sample: _Version2Sample | None
 
 
+def pack_state(data: bytes, field_count: int) -> bytes:
+    """Return an equivalent state of about half the size. Any thread may call it."""
+    state, sizes = (
+        msgspec.msgpack.decode(data, type=State),
+        get_column_sizes(create_row_dtype(field_count)),
+    )
+    sample, new_rows = pack_table(state.sample, sizes), pack_table(state.new_rows, sizes)
+    return msgspec.msgpack.encode(replace(state, sample=sample, new_rows=new_rows, is_packed=True))
+
+
 def decode_state(
     data: bytes, snapshot: Float32Array, field_count: int
 ) -> tuple[State, EncodedBatch | None]:
@@ -66,7 +81,11 @@ def decode_state(
         values[0, 1] += snapshot[0]
         return _inherit_filters(snapshot, values[:-1], values[-1], MAX_INHERITED_FRAUD_COUNT), None
     if msgspec.msgpack.decode(data, type=_Version).version != 2:
-        return msgspec.msgpack.decode(data, type=State), None
+        state = msgspec.msgpack.decode(data, type=State)
+        if state.is_packed:
+            sample, new_rows = unpack_table(state.sample), unpack_table(state.new_rows)
+            state = replace(state, sample=sample, new_rows=new_rows, is_packed=False)
+        return state, None
     old = msgspec.msgpack.decode(data, type=_Version2)
     arrays = {name: np.frombuffer(value, "<f4") for name, value in old.arrays.items()}
     odds = arrays["jump_odds"].reshape(len(snapshot), 2, 2)

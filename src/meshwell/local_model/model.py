@@ -58,6 +58,10 @@ class LocalModel:
             except (msgspec.DecodeError, KeyError, ValueError) as error:
                 raise RecordError(f"the stored local model is invalid: {error}") from error
 
+    @property
+    def field_count(self) -> int:
+        return len(self._field_sizes)
+
     def _load_state(self, state: State, reports: EncodedBatch | None) -> None:
         self._sample = np.frombuffer(state.sample, self._sample.dtype)
         self._new_rows += np.frombuffer(state.new_rows, self._sample.dtype).tobytes()

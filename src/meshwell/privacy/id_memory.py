@@ -89,6 +89,8 @@ class IdMemory:
         old_tables = [(keys, _convert_values(values)) for keys, values in state.version_2_tables]
         tables = old_tables or state.tables or [(b"", b"")]
         *self._frozen, self._table = (_Table(*table) for table in tables)
+        # A random phase, so that learners that start together do not write together.
+        self._freeze_share = 1.0 if self._table.entry_count else (1 + create_segment_id() % 64) / 64
 
         def add_lost_range(first_key: int, last_key: int) -> None:
             self.store.lost_ranges.add(LostRange(first_key, last_key, _get_day(max_expiry_s) + 1))
@@ -107,7 +109,8 @@ class IdMemory:
 
         Its results are valid for `add_flags` until the next call of this method.
         """
-        if self._table.entry_count >= FREEZE_ENTRY_COUNT:
+        if self._table.entry_count >= self._freeze_share * FREEZE_ENTRY_COUNT:
+            self._freeze_share = 1.0
             self._frozen.append(self._table)
             self._table = _Table(b"", b"", FREEZE_ENTRY_COUNT)
         return partial(self._read_values, self.store.create_reader(), self._frozen.copy())

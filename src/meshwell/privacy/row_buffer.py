@@ -16,12 +16,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.storage.records import Count, UnixTime
+from meshwell.native._storage import pack_table, unpack_table
+from meshwell.storage.records import Count, RecordError, UnixTime, get_column_sizes
 from meshwell.storage.segments import Block, SegmentDirectory, SegmentShape, SegmentTask
 
 RowArray = NDArray[np.void]
 
-FLUSH_ROW_COUNT = 32_000
+FLUSH_ROW_COUNT = 128_000  # more than wait at 1,500 rows/s with the default share delay
 MAX_UNSTORED_ROW_COUNT = 500_000  # reached if segment writes hang or fail
 BLOCK_ROW_COUNT = 512
 
@@ -34,8 +35,9 @@ def create_row_dtype(field_count: int) -> np.dtype[np.void]:
 class RowSegmentLayout(msgspec.Struct, frozen=True, array_like=True):
     segment_id: Count
     row_count: Count
-    row_bytes: Count
+    row_bytes: Count  # in a block
     times_s: list[UnixTime]  # of each block's first row, then of the last row
+    is_packed: bool = False  # whether each block is a result of `pack_table`, padded with zeros
 
     def get_shape(self) -> SegmentShape:
         return SegmentShape(
@@ -46,6 +48,17 @@ class RowSegmentLayout(msgspec.Struct, frozen=True, array_like=True):
 class RowBufferState(msgspec.Struct, frozen=True, array_like=True):
     segments: list[RowSegmentLayout] = []
     rows: bytes = b""  # those in no segment
+    is_packed: bool = False  # whether `rows` is a result of `pack_table`
+
+    def pack_rows(self, field_count: int) -> "RowBufferState":
+        rows = pack_table(self.rows, get_column_sizes(create_row_dtype(field_count)))
+        return RowBufferState(self.segments, rows, is_packed=True)
+
+    def unpack_rows(self) -> bytes:
+        try:
+            return unpack_table(self.rows) if self.is_packed else self.rows
+        except ValueError as error:
+            raise RecordError(f"the stored waiting rows are malformed: {error}") from error
 
 
 @dataclass(slots=True, eq=False)
@@ -106,7 +119,7 @@ class RowBuffer:
         self._read_ranges: dict[_Cursor, range] = {}  # of the latest read task
         self.row_count = sum(layout.row_count for layout in state.segments)
         self.skipped_row_count = self._unstored_row_count = 0
-        self.add_rows(state.rows)
+        self.add_rows(state.unpack_rows())
 
     @property
     def is_full(self) -> bool:
@@ -166,8 +179,8 @@ class RowBuffer:
         return [cursor.layout.segment_id for cursor in ended]
 
     def get_state(self) -> RowBufferState:
-        parts = [chunk.rows.tobytes() for chunk in self._chunks if not chunk.is_stored]
-        rows = b"".join(self._new_rows + parts)
+        parts = [chunk.rows.view(np.uint8).data for chunk in self._chunks if not chunk.is_stored]
+        rows = b"".join([*self._new_rows, *parts])
         return RowBufferState([cursor.layout for cursor in self._cursors], rows)
 
     def _sort_rows(self, parts: list[bytes]) -> RowArray:
@@ -217,7 +230,8 @@ class RowBuffer:
                 if block is None:
                     self._advance_cursor(cursor, index + 1)
                 else:
-                    rows = np.frombuffer(block, self._dtype, cursor.count_rows(index, index + 1))
+                    data = unpack_table(block) if cursor.layout.is_packed else block
+                    rows = np.frombuffer(data, self._dtype, cursor.count_rows(index, index + 1))
                     self._push_chunk(_Chunk(rows, is_stored=True))
                     cursor.block_index = index + 1
 
@@ -226,10 +240,12 @@ class RowBuffer:
     ) -> Callable[[], None]:
         rows = self._sort_rows([part.tobytes() for part in rows_by_chunk.values()])
         starts = range(0, len(rows), BLOCK_ROW_COUNT)
-        blocks = (rows[start : start + BLOCK_ROW_COUNT].tobytes() for start in starts)
-        list(self._directory.write_segment(segment_id, BLOCK_ROW_COUNT * rows.itemsize, blocks))
+        sizes = get_column_sizes(self._dtype)
+        blocks = [pack_table(rows[start:][:BLOCK_ROW_COUNT].tobytes(), sizes) for start in starts]
+        row_bytes = -(-max(map(len, blocks)) // BLOCK_ROW_COUNT)
+        list(self._directory.write_segment(segment_id, BLOCK_ROW_COUNT * row_bytes, blocks))
         times_s = rows["time"][[*starts, -1]].tolist()
-        layout = RowSegmentLayout(segment_id, len(rows), rows.itemsize, times_s)
+        layout = RowSegmentLayout(segment_id, len(rows), row_bytes, times_s, is_packed=True)
         return partial(self._replace_chunks, set(rows_by_chunk), _Cursor(layout), rows)
 
     def _replace_chunks(self, chunks: set[_Chunk], cursor: _Cursor, rows: RowArray) -> None:

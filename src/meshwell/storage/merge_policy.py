@@ -1,7 +1,7 @@
 """Selects the key segments to merge. Only segments with the same expiry day are ever merged.
 
 While a day's entries arrive, segments of similar size merge. Afterwards they merge into one. At
-1,500 entries/s an entry is written four times: among 48,000, 384,000, 6 million and 130 million.
+1,500 entries/s an entry is written three times: among 48,000, 2.7 million and 130 million.
 """
 
 from collections import defaultdict
@@ -10,8 +10,8 @@ from itertools import accumulate
 
 from meshwell.storage.key_segments import KeySegmentLayout
 
-# How many segments merge, by the entry count that they are below.
-FAN_INS = {3_000: 8, 24_000: 8, 192_000: 8, 3_000_000: 16}
+# How many segments merge at most, by the entry count that they are below.
+FAN_INS = {3_000: 8, 24_000: 8, 192_000: 64, 2_000_000: 16}
 MAX_FAN_IN = 64  # bounds the memory of a merge
 MIN_GROWTH = 1 / 8  # A day's largest segment is not rewritten to add less than this.
 
@@ -47,7 +47,9 @@ def _list_groups(
         elif limit := next((limit for limit in FAN_INS if layout.entry_count < limit), 0):
             tiers[layout.expiry_day, limit].append(layout)
     for (_, limit), group in tiers.items():
-        yield group, FAN_INS[limit]
+        # Ids are random, so learners with equal rates do not merge at the same time.
+        phase = min(layout.segment_id for layout in group) % (FAN_INS[limit] // 4)
+        yield group, FAN_INS[limit] - phase
     for group in earlier_groups.values():
         is_growing = count_entries(group[:-1]) >= MIN_GROWTH * group[-1].entry_count
         yield group if is_growing else group[:-1], 2

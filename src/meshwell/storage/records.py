@@ -1,9 +1,11 @@
 """The encoding of every stored record: a version byte, then MessagePack."""
 
+import math
 from collections.abc import Callable
 from typing import Annotated, TypeVar
 
 import msgspec
+import numpy as np
 
 from meshwell.errors import MeshwellError
 
@@ -25,6 +27,12 @@ class RecordError(MeshwellError):
 
 def encode_record(record: msgspec.Struct) -> bytes:
     return _VERSION_PREFIX + msgspec.msgpack.encode(record)
+
+
+def get_column_sizes(dtype: np.dtype[np.void]) -> bytes:
+    """Return the `column_sizes` with which `pack_table` packs rows of `dtype`."""
+    fields = [dtype[name] for name in dtype.names or ()]
+    return b"".join(bytes([field.base.itemsize]) * math.prod(field.shape) for field in fields)
 
 
 def decode_record(
