@@ -66,3 +66,15 @@ def test_index_outside_the_model_is_refused(code):
     with pytest.raises(ValueError, match="indexes"):
         model.learn_rows(EncodedBatch(np.uint16(indexes), np.uint8([code] * 100)))
     assert model.encode_state() == state
+
+
+def test_decay_sums_equals_numpy():
+    rng, sizes = np.random.default_rng(5), np.array([1, 7, 130, 33], np.uint32)
+    sums = rng.uniform(0.2, 50, (2, sizes.sum())).astype(np.float32)
+    coefficients = np.array([[0, 0.3, -0.1, 0.2], [0, 0.1, 0.4, 0.2]], np.float32)
+    weights, factors = np.ones(sizes.sum(), np.float32), np.array([[0.5], [0.9]])
+    expected_sums = factors * sums + (1 - factors) * 0.2
+    changes = (coefficients.repeat(sizes, 1) * np.log(expected_sums / sums)).sum(0)
+    _local_model.decay_sums(sums, weights, coefficients, sizes.tobytes(), (0.5, 0.9), 0.2)
+    np.testing.assert_allclose(weights, 1 + changes, atol=1e-6)
+    np.testing.assert_allclose(sums[:, 1:], expected_sums[:, 1:], rtol=1e-6)

@@ -129,7 +129,8 @@ def _split_rows(rows: TrainingSet) -> _Split:
     count = min(math.ceil(VALIDATION_SHARE * len(frauds)), MAX_VALIDATION_FRAUD_COUNT)
     # The period starts just after a fraud: starting with one would bias its rate.
     start = int(frauds[-count - 1]) + 1 if len(frauds) > 1 else 0
-    delay_s = float(np.median(rows.delays[frauds[-count:]]))
+    delays = np.sort(rows.delays[frauds[-count:]])  # `np.median` would import 1 MB of `numpy.ma`.
+    delay_s = float(delays[(count - 1) // 2] + delays[count // 2]) / 2
     past_count = int(rows.times.searchsorted(rows.times[start] - delay_s))
     return _Split(max(past_count, start // 2), start, delay_s)
 

@@ -7,6 +7,7 @@ into one weight vector.
 import zlib
 from collections.abc import Callable, Sequence
 from functools import partial
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -75,7 +76,7 @@ class LocalModel:
 
     def encode_state(self) -> bytes:
         """Return the state for the member's own checkpoint. The fit follows from it."""
-        rows = self._sample.tobytes(), bytes(self._new_rows)
+        rows = cast(tuple[bytes, bytes], (self._sample.view(np.uint8).data, self._new_rows))
         counts = self._row_counts.astype("<u4").tobytes(), self._merged_row_count
         arrival_period_s = self._first_arrival_s, self._last_arrival_s
         return msgspec.msgpack.encode(State(3, *rows, *counts, self._inherited, arrival_period_s))

@@ -6,6 +6,7 @@ import numpy as np
 
 from meshwell.arrays import Float32Array
 from meshwell.local_model.ratios import PRIOR_FRAUD_COUNT, Ratios
+from meshwell.native._local_model import decay_sums
 
 # Old frauds fade in steps of this share of the shorter half-life, and of at least this many rows.
 DECAY_STEP, MIN_STEP_ROW_COUNT = 0.2, 1_500
@@ -23,31 +24,32 @@ class Weights:
         self.fraud_sums = np.ones((2, len(self.values)), np.float32)
         self.coefficients = np.zeros((2, len(field_sizes)), np.float32)  # of log(fraud_sums)
         self.timing = 0.0, 0.0, 0.0  # the usual delay of a report, and both decay rates per second
-        self._field_sizes, self._decay_rates = field_sizes, np.zeros((2, 1), np.float32)
+        self._field_sizes, self._decay_rates = field_sizes, (0.0, 0.0)
+        self._size_bytes = np.array(field_sizes, np.uint32).tobytes()
         self._row_count, self._step_row_count = 0, np.inf
 
     def add_ratios(self, ratios: Ratios, coefficients: Float32Array, delay_s: float) -> None:
         self.fraud_sums, self.coefficients = ratios.observed, coefficients
-        self._add_logs(ratios.observed / ratios.expected)
+        logs = np.log(ratios.observed / ratios.expected)
+        short, long = coefficients.repeat(self._field_sizes, axis=1) * logs
+        self.values += short + long
         short_rate, long_rate = ratios.decay_rates.tolist()
         interval_s = max(ratios.row_interval_s, 1e-6)
         self.timing = delay_s, short_rate / interval_s, long_rate / interval_s
-        self._decay_rates[:, 0], self._step_row_count = ratios.decay_rates, DECAY_STEP / short_rate
+        self._decay_rates = short_rate, long_rate
+        self._step_row_count = max(DECAY_STEP / short_rate, MIN_STEP_ROW_COUNT)
 
     def count_rows(self, row_count: int) -> None:
         """Let old frauds fade as `row_count` rows arrive."""
         self._row_count += row_count
-        if self._row_count >= max(self._step_row_count, MIN_STEP_ROW_COUNT):
-            factors = np.exp2(-self._row_count * self._decay_rates)
-            sums = factors * self.fraud_sums + (1 - factors) * PRIOR_FRAUD_COUNT
-            self._add_logs(sums / self.fraud_sums)
-            self.fraud_sums, self._row_count = sums, 0
+        if self._row_count >= self._step_row_count:
+            short_rate, long_rate = self._decay_rates
+            factors = 2 ** (-self._row_count * short_rate), 2 ** (-self._row_count * long_rate)
+            arrays = self.fraud_sums, self.values, self.coefficients
+            decay_sums(*arrays, self._size_bytes, factors, PRIOR_FRAUD_COUNT)
+            self._row_count = 0
 
     def mix_values(self, other_parameters: Float32Array, share: float) -> None:
         self.snapshot_factor *= 1 - share
         self.coefficients *= 1 - share
         self.values += share * (other_parameters - self.values)
-
-    def _add_logs(self, ratios: Float32Array) -> None:
-        short, long = self.coefficients.repeat(self._field_sizes, axis=1) * np.log(ratios)
-        self.values += short + long

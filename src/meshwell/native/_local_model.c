@@ -202,4 +202,34 @@ static PyObject *replay_ratios(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_local_model, METHOD(pack_rows), METHOD(fit_regressions), METHOD(sum_weights), METHOD(replay_ratios))
+VECTORIZED static void decay_field(float *restrict sums, float *restrict values, Py_ssize_t count, float factor,
+                                   float prior, float coefficient) {
+    for (Py_ssize_t i = 0; i < count; i++) {
+        float sum = factor * sums[i] + (1 - factor) * prior;
+        values[i] += coefficient * (float)M_LN2 * compute_log2(sum / sums[i]);
+        sums[i] = sum;
+    }
+}
+
+static PyObject *decay_sums(PyObject *self, PyObject *args) {
+    BUFFER(fraud_sums); BUFFER(values); BUFFER(coefficients); BUFFER(field_sizes);
+    float factors[HALF_LIFE_COUNT], prior;
+    if (!PyArg_ParseTuple(args, "w*w*y*y*(ff)f", &fraud_sums, &values, &coefficients, &field_sizes, factors, factors + 1, &prior))
+        return NULL;
+    Py_ssize_t parameter_count = COUNT(values, float), field_count = COUNT(field_sizes, uint32_t);
+    REQUIRE(fraud_sums.len == HALF_LIFE_COUNT * values.len && COUNT(coefficients, float) == HALF_LIFE_COUNT * field_count);
+    for (Py_ssize_t field = 0, start = 0; field < field_count; field++) {
+        Py_ssize_t size = ((uint32_t *)field_sizes.buf)[field];
+        REQUIRE(start + size <= parameter_count);
+        for (int scale = 0; scale < HALF_LIFE_COUNT; scale++) {
+            float coefficient = ((float *)coefficients.buf)[scale * field_count + field];
+            float *sums = (float *)fraud_sums.buf + scale * parameter_count + start;
+            if (coefficient) decay_field(sums, (float *)values.buf + start, size, factors[scale], prior, coefficient);
+        }
+        start += size;
+    }
+    Py_RETURN_NONE;
+}
+
+DEFINE_MODULE(_local_model, METHOD(pack_rows), METHOD(decay_sums),
+              METHOD(fit_regressions), METHOD(sum_weights), METHOD(replay_ratios))

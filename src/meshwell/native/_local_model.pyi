@@ -22,6 +22,18 @@ def pack_rows(
     /,
 ) -> tuple[bytes, int]: ...
 
+# Move the sums toward `prior`, and add the change of their logarithms to `weights`. A sum whose
+# coefficient is 0 has no effect, and is skipped.
+def decay_sums(
+    fraud_sums: Float32Array,
+    weights: Float32Array,
+    coefficients: Float32Array,
+    field_sizes: bytes,  # uint32
+    factors: tuple[float, float],  # the share that remains, by half-life
+    prior: float,
+    /,
+) -> None: ...
+
 # Block coordinate descent on four ridge regressions, which are the last axis of each Float32Array
 # except `labels`. This function and the following ones release the GIL.
 def fit_regressions(
