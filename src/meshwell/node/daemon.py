@@ -34,7 +34,7 @@ from meshwell.privacy import SystemRandomSource
 from meshwell.storage import LocalFileSystem
 
 MAINTENANCE_INTERVAL_S = 1.0
-MEMORY_RELEASE_INTERVAL_S = 15.0
+MEMORY_RELEASE_INTERVAL_S = 60.0  # at most; a cycle needs its temporary arrays again
 SHUTDOWN_POLL_INTERVAL_S = 0.005
 GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thread.
 
@@ -190,15 +190,15 @@ class Daemon:
 
     def _run_maintenance(self, serving_lock: threading.Lock) -> None:
         """Polls on its own thread, so that the event loop wakes only when there is work."""
-        # The first release follows the checkpoint that each start writes.
-        timeout_s, release_time_s = 0.0, time.monotonic() + MAINTENANCE_INTERVAL_S
+        timeout_s, release_time_s = 0.0, time.monotonic() + MEMORY_RELEASE_INTERVAL_S
         while not serving_lock.acquire(timeout=timeout_s):
             timeout_s = MAINTENANCE_INTERVAL_S
             try:
                 self._reloader.poll_files()
                 if self._http.find_expired_connections():
                     self._loop.call_soon_threadsafe(self._http.close_expired_connections)
-                if (now_s := time.monotonic()) >= release_time_s:
+                now_s = time.monotonic()
+                if self._writer.take_freed_memory() or now_s >= release_time_s:
                     release_time_s = now_s + MEMORY_RELEASE_INTERVAL_S
                     release_free_memory()
             except Exception as error:

@@ -28,6 +28,7 @@ class QueueWriter:
     ) -> None:
         self.write: Write | None = None
         self.follower: QueueWriter | None = None  # whose writes this queue's completions cause
+        self.has_freed_memory = False  # by a refit, a segment task or a checkpoint
         self._error: StorageError | None = None
         self._queue, self._learner = queue, learner
         self._report_failure = report_failure
@@ -75,6 +76,7 @@ class QueueWriter:
                 raise RuntimeError("a write completed, but none was in flight")
             if self._learner.complete_write(self.write, self._error, TRAINED_ROWS_PER_STEP):
                 eventfd_read(self._done_event)
+                self.has_freed_memory |= not self.write.records
                 self.write = self._error = None
                 self.start_write()
                 if self.follower is not None:
@@ -103,6 +105,14 @@ class DiskWriter:
             self._writers[queue].write is None
             for queue in (WriteQueue.LEDGER, WriteQueue.BATCH_LOG)
         )
+
+    def take_freed_memory(self) -> bool:
+        """Return whether a large task has ended since the last call. Any thread may call it."""
+        has_freed_memory = False
+        for queue in (WriteQueue.BATCH_LOG, WriteQueue.SEGMENTS, WriteQueue.REFITS):
+            if (writer := self._writers[queue]).has_freed_memory:
+                writer.has_freed_memory, has_freed_memory = False, True
+        return has_freed_memory
 
     def start_writes(self) -> None:
         """Call after every learner method that can produce a write on any queue."""
