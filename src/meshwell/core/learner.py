@@ -63,7 +63,8 @@ class RoundOutput(msgspec.Struct, frozen=True, gc=False):
     dial_slots: Sequence[int]
     close_slots: Sequence[int]  # already closed in the learner, so no `close_link` follows
     events: list[LogEvent]
-    has_writes: bool = True  # If False, `take_write` need not be polled.
+    has_writes: bool = True  # If False, `take_write` need not be polled,
+    has_snapshot: bool = False  # except on the batch log's queue if this is True.
 
 
 class Learner:
@@ -126,7 +127,9 @@ class Learner:
         self._pause_reason: PauseReason | None = PauseReason.NOT_ACTIVE
         self._events: list[LogEvent] = []
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
-        self._state_update_tick = 0
+        # Refits start in this step, so that the learners of one host do not all choose the same.
+        self._background_step = self._checkpoint_tick % CYCLE_ROUND_COUNT
+        self._state_update_tick = self._background_tick = 0
         self._has_current_model = is_model_current(record, alliance, now.wall_s)
         scheduler.set_late_reports(settings.has_late_reports)
         self.apply_settings(settings, alliance)
@@ -189,18 +192,23 @@ class Learner:
         schedule_round, neighbor_slots = clock.schedule_round, peers.overlay.neighbor_slots
         round_number: int | None
         step = schedule_round % CYCLE_ROUND_COUNT
-        if (  # Rows enter once per cycle. In the other rounds, releases just continue.
+        is_steady = (
             schedule_round == next_round
-            and step != ADMISSION_STEP
             and neighbor_slots
             and not (self._pause_reason or self.is_suspended or shared.is_joining)
             and ledger.is_release_allowed(self._rounds.current_round + 1)
             # Step 0 closes windows, which another process may have closed during a jump.
             and (step or not self._time.has_jumped(now, peers.list_wall_offsets_s()))
-        ):
+        )
+        has_writes = not is_steady or step == self._background_step
+        if has_writes:
+            self._writes.advance_rounds(peers.tick - self._background_tick)
+            self._background_tick = peers.tick
+        if is_steady and step != ADMISSION_STEP:  # No row enters, so releases just continue.
             round_number, is_releasing = self._rounds.take_next_round(), True
         else:
             round_number, is_releasing = self._update_state(bool(neighbor_slots))
+            has_writes = True
         if is_releasing and round_number is not None:
             self._gate.start_release(round_number)
         listener_slots = peers.list_listener_slots() if shared.needs_state else ()
@@ -217,8 +225,10 @@ class Learner:
             draw_integer(self._random_source, 4) / 2**32
         )
         events, self._events = self._events, []
-        has_writes = self._state_update_tick == peers.tick or self._publisher.pending is not None
-        return RoundOutput(frames, changes.dial_slots, changes.close_slots, events, has_writes)
+        has_snapshot = self._publisher.pending is not None
+        return RoundOutput(
+            frames, changes.dial_slots, changes.close_slots, events, has_writes, has_snapshot
+        )
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
         """Call `on_done` exactly once, either now or from `complete_write`."""
@@ -317,7 +327,6 @@ class Learner:
         """Renew the reservation and admit rows. Return the round's number, and if it releases."""
         tick = self._peers.tick
         round_count, self._state_update_tick = tick - self._state_update_tick, tick
-        self._writes.advance_rounds(round_count)
         if tick >= self._checkpoint_tick:
             self._checkpoint_tick += CHECKPOINT_INTERVAL_TICKS
             self._store_sharing_state(min_round_count=CHECKPOINT_INTERVAL_TICKS)

@@ -87,6 +87,8 @@ class RoundDriver:
         lateness_s = end_s - deadline_s
         if output.has_writes:
             self._writer.start_writes()
+        elif output.has_snapshot:
+            self._writer.start_batch_write(0)
         if output.close_slots or output.dial_slots or output.events:
             self._apply_changes(output)
         skipped_count = 0
