@@ -10,6 +10,7 @@ After its constructor it does no I/O, and it reads no clock. One thread drives i
 """
 
 import sys
+import weakref
 from collections.abc import Callable, Generator, Sequence
 from functools import partial
 
@@ -99,7 +100,7 @@ class Learner:
             tolerance_s,
             CYCLE_ROUND_COUNT * interval_s,
             random_source,
-            self._compute_time_scale_s,
+            partial(Learner._compute_time_scale_s, weakref.proxy(self)),  # no reference cycle
         )
         self._gate = ReleaseGate(
             scheduler,
