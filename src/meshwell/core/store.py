@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing
 from enum import StrEnum
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 
@@ -20,6 +20,7 @@ from meshwell.core.records import (
 )
 from meshwell.core.settings import LearnerSettings
 from meshwell.privacy import LedgerRecord, decode_ledger_record, merge_records
+from meshwell.privacy.ledger_record import is_renewal
 from meshwell.storage import (
     BatchLog,
     CorruptionError,
@@ -38,6 +39,9 @@ from meshwell.storage.records import decode_record, encode_record
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 COPY_ATTEMPT_COUNT = 10
+# One in this many renewals is permanent: one every 6 minutes, or 20 MB a year. A young ledger keeps
+# more, so that an anchor covers nearly all of its time.
+MAX_RENEWAL_COUNT, RECORDS_PER_ADDED_RENEWAL = 128, 16
 
 
 class WriteQueue(StrEnum):
@@ -110,15 +114,15 @@ class LearnerStore:
         """Make `write` durable or raise StorageError. Queues may run concurrently."""
         if write.task is not None:
             write.apply_result = write.task()
-        records = [encode_record(pack_record(record)) for record in write.records]
         if write.queue is WriteQueue.LEDGER:
-            self._ledger.append(*records)
+            self._append_record(cast(LedgerRecord, write.records[0]))
             self._update_marker()
         elif write.checkpoint is not None:
             self._batch_log.write_checkpoint(write.checkpoint())
             for segment_id in write.obsolete_segment_ids:
                 self._segments.remove_segment(segment_id)
-        elif records:
+        elif write.records:
+            records = [encode_record(pack_record(record)) for record in write.records]
             try:
                 write.byte_count = self._batch_log.append(records)
             except UncertainWriteError:
@@ -179,6 +183,15 @@ class LearnerStore:
     def _read_last_record(self) -> LedgerRecord:
         data = self._ledger.last_record
         return LedgerRecord() if data is None else decode_ledger_record(data)
+
+    def _append_record(self, record: LedgerRecord) -> None:
+        ledger, previous = self._ledger, self._read_last_record()
+        max_count = min(MAX_RENEWAL_COUNT, ledger.record_count // RECORDS_PER_ADDED_RENEWAL)
+        renewed_round = previous.reserved_round if ledger.renewal_count else 0
+        record = msgspec.structs.replace(record, renewed_round=renewed_round)
+        ledger.append(
+            encode_record(record), ledger.renewal_count < max_count and is_renewal(previous, record)
+        )
 
     def _update_marker(self) -> None:
         """A failure fails the ledger write, unless the member directory is read-only."""

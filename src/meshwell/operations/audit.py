@@ -14,6 +14,7 @@ from meshwell.errors import MeshwellError
 from meshwell.features import RowKind
 from meshwell.paths import is_present
 from meshwell.privacy import ALL_PRODUCERS, compute_epsilon, compute_mu_limit
+from meshwell.privacy.ledger_record import is_renewal
 from meshwell.storage import LEDGER_FORMAT, LocalFileSystem, read_ledger
 
 RELATIVE_TOLERANCE = 1e-8  # Covers the margin that a reservation adds for rounding.
@@ -32,7 +33,7 @@ class LedgerEvent(msgspec.Struct, frozen=True):
 
 
 class AuditResult(msgspec.Struct, kw_only=True):
-    record_count: int = 0
+    record_count: int = 0  # of permanent records
     # "count:digest" of all records, then ":id" of the last restore, if any. A later audit can
     # verify that these records are still there.
     anchor: str = ""
@@ -104,8 +105,9 @@ def audit_ledger(directory: Path, expected_anchor: str | None = None) -> AuditRe
     anchor_check = None if expected_anchor is None else _AnchorCheck(expected_anchor)
     result, previous = AuditResult(), LedgerRecord()
     digest, max_mu, last_release_time_s = hashlib.sha256(), 0.0, 0
+    renewals: list[bytes] = []
     try:
-        for index, data in enumerate(read_ledger(LocalFileSystem(), directory)):
+        for index, data in enumerate(read_ledger(LocalFileSystem(), directory, renewals)):
             record = decode_ledger_record(data)
             max_mu = max(max_mu, 1 / record.noise_multiplier if record.noise_multiplier else 0.0)
             for description in _find_violations(previous, record, max_mu):
@@ -120,6 +122,10 @@ def audit_ledger(directory: Path, expected_anchor: str | None = None) -> AuditRe
             if anchor_check:
                 anchor_check.add_record(index, record, result.anchor)
             result.first_time_s = result.first_time_s or record.wall_s
+            previous = record
+        for record in map(decode_ledger_record, renewals):
+            if not is_renewal(previous, record):
+                result.add_violation("a renewal after the last record changes more than times")
             previous = record
     except MeshwellError as error:
         result.add_violation(f"reading stopped after {result.record_count} records: {error}")
@@ -137,8 +143,9 @@ def audit_ledger(directory: Path, expected_anchor: str | None = None) -> AuditRe
 def _find_violations(previous: LedgerRecord, record: LedgerRecord, max_mu: float) -> Iterator[str]:
     if not record.mu_squared >= previous.mu_squared:
         yield f"mu^2 decreased from {previous.mu_squared} to {record.mu_squared}"
-    if record.reserved_round < previous.reserved_round:
-        yield f"the reserved round decreased from {previous.reserved_round}"
+    reserved_round = max(previous.reserved_round, record.renewed_round)
+    if record.reserved_round < reserved_round:
+        yield f"the reserved round decreased from {reserved_round}"
     for kind, old_s, new_s in zip(RowKind, previous.watermarks_s, record.watermarks_s, strict=True):
         if new_s < old_s:
             yield f"the watermark of {kind} decreased by {old_s - new_s:g} s"
@@ -146,7 +153,7 @@ def _find_violations(previous: LedgerRecord, record: LedgerRecord, max_mu: float
     if record.rollback_id != previous.rollback_id:
         return
     if record.last_release_round != previous.last_release_round:
-        if (record.last_release_round or 0) > previous.reserved_round:
+        if (record.last_release_round or 0) > reserved_round:
             yield f"round {record.last_release_round} was released before it was reserved"
         if previous.is_exhausted and record.is_exhausted:
             yield f"round {record.last_release_round} was released after the cap was reached"

@@ -36,6 +36,7 @@ from meshwell.paths import is_present
 from meshwell.storage import (
     BATCH_LOG_FORMAT,
     LEDGER_FORMAT,
+    RENEWALS_FORMAT,
     LocalFileSystem,
     copy_ledger,
     read_ledger,
@@ -124,7 +125,8 @@ def verify_backup(backup_directory: Path) -> BackupManifest:
 
 
 def list_data_files(directory: Path) -> list[Path]:
-    paths, names = FILE_SYSTEM.list_files(directory), (*LOG_FILE_NAMES, CHECKPOINT_FILE_NAME)
+    paths = FILE_SYSTEM.list_files(directory)
+    names = (*LOG_FILE_NAMES, CHECKPOINT_FILE_NAME, RENEWALS_FORMAT.file_name)
     return [path for path in paths if path.name in names or path.match(SEGMENT_PATTERN)]
 
 

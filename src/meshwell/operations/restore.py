@@ -94,7 +94,7 @@ def restore_backup(
 
 
 def _install_files(staging_directory: Path, data_directory: Path) -> None:
-    """The batch log is last, because it names the segments."""
+    """The ledger precedes its renewals. The batch log is last, because it names the segments."""
     paths = list_data_files(staging_directory)
     for path in sorted(paths, key=lambda path: path.name == BATCH_LOG_FORMAT.file_name):
         FILE_SYSTEM.replace_file(path, data_directory / path.name)

@@ -177,7 +177,6 @@ class SpendLedger:
             unfenced_producers=self.draft.unfenced_producers
             + tuple(producer_id for producer_id, _ in requests),
         )
-        self._release_hash = hashlib.sha256()
         self._is_write_due = self._has_uncommitted_release = False
         return self._in_flight
 
@@ -189,8 +188,7 @@ class SpendLedger:
         if is_durable:
             self.durable, self.draft = record, replace(self.draft, unfenced_producers=())
             self._unfenced_producers.update(record.unfenced_producers)
-        elif record.release_digest:  # the next record commits to these releases through the digest
-            self._release_hash.update(record.release_digest)
+        elif record.release_digest:  # The next record commits to these releases.
             self._has_uncommitted_release = True
         for _, on_done in self._requests_in_flight:
             on_done(is_durable)

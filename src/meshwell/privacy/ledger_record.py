@@ -1,5 +1,6 @@
 """The records of the privacy ledger."""
 
+import operator
 from collections.abc import Sequence
 
 import msgspec
@@ -9,6 +10,10 @@ from meshwell.privacy.gaussian import compute_mu_limit
 from meshwell.storage.records import Count, Magnitude, RecordError, UnixTime, decode_record
 
 ALL_PRODUCERS = "*"
+_ADVANCING_FIELDS = (
+    *("reserved_round", "renewed_round", "last_release_round", "release_digest"),
+    *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s"),
+)
 
 
 class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -22,7 +27,8 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     # A random value that changes whenever the disk is known to be restored or wiped; 0 if never.
     rollback_id: int = 0
     last_release_round: int | None = None
-    # SHA-256 of the releases since the previous record of the same process; empty if none.
+    # SHA-256 of all releases of the process so far; before version 3, of those since its previous
+    # record. Empty if there was no release since that record.
     release_digest: bytes = b""
     wall_s: int = 0
     epsilon_cap: Magnitude = 0.0
@@ -44,6 +50,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     # If set, the process stopped after this round and at `used_watermarks_s`. The next one may use
     # the rest of the reservation, once it has made a record of its own.
     stop_round: Count | None = None
+    renewed_round: Count = 0  # `reserved_round` of the previous record, if that was a renewal
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2
@@ -53,6 +60,18 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
         if self.noise_multiplier == 0:  # an empty ledger
             return self.mu_squared
         return max(self.mu_squared, min(self.noise_multiplier**-2, self.compute_mu_squared_cap()))
+
+
+def is_renewal(previous: LedgerRecord, record: LedgerRecord) -> bool:
+    """Return whether `record` only advances rounds and times, within the reservation before it."""
+    advanced = {name: getattr(record, name) for name in _ADVANCING_FIELDS}
+    return (
+        replace(previous, **advanced) == record
+        and not record.unfenced_producers
+        and bool(record.release_digest) == bool(previous.release_digest)
+        and (record.last_release_round or 0) <= previous.reserved_round <= record.reserved_round
+        and all(map(operator.le, previous.watermarks_s, record.watermarks_s))
+    )
 
 
 class _Version1Record(msgspec.Struct, array_like=True):

@@ -15,12 +15,20 @@ from meshwell.storage.file_system import (
     ReadableFile,
     lock_directory,
 )
-from meshwell.storage.ledger import LEDGER_FORMAT, Ledger, copy_ledger, read_ledger, salvage_ledger
+from meshwell.storage.ledger import (
+    LEDGER_FORMAT,
+    RENEWALS_FORMAT,
+    Ledger,
+    copy_ledger,
+    read_ledger,
+    salvage_ledger,
+)
 from meshwell.storage.record_file import read_record_file, write_record_file
 
 __all__ = [
     "BATCH_LOG_FORMAT",
     "LEDGER_FORMAT",
+    "RENEWALS_FORMAT",
     "BatchLog",
     "Closeable",
     "CorruptionError",

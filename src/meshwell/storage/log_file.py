@@ -79,6 +79,10 @@ class LogFile:
                 raise
         return payloads
 
+    def was_created(self) -> bool:
+        with convert_os_errors("read", self.path):
+            return any(map(self._file_system.has_file, (self.path, self._marker_path)))
+
     @contextmanager
     def open_reader(self, is_header_checked: bool = True) -> Iterator[FrameReader]:
         """Open the log read-only. Another process may be appending to it or replacing it."""

@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Callable
+from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -21,9 +22,10 @@ from meshwell.local_model import LocalModel
 from meshwell.local_model.model import NO_ARRIVAL_S
 from meshwell.privacy import RandomSource
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
-from meshwell.storage import LEDGER_FORMAT, CorruptionError, ReadableFile
+from meshwell.storage import LEDGER_FORMAT, RENEWALS_FORMAT, CorruptionError, ReadableFile
 from meshwell.storage.frames import FrameReader
-from meshwell.storage.ledger import get_ledger_record
+from meshwell.storage.ledger import get_ledger_record, select_renewals
+from meshwell.storage.log_file import LogFormat
 from meshwell.testbed import records
 
 MAX_RECORDED_ID_COUNT = 30_000_000  # per run, at 9 bytes each
@@ -36,27 +38,35 @@ def compute_id_stride(row_count: float) -> int:
 
 
 class LedgerReader:
-    """Follows a ledger file that a learner appends to."""
+    """Follows the ledger and the renewals that a learner appends to."""
 
-    def __init__(self, open_file: Callable[[], ReadableFile]) -> None:
+    def __init__(self, open_file: Callable[[str], AbstractContextManager[ReadableFile]]) -> None:
+        """`open_file` takes a file's name."""
         self._open_file = open_file
         self._offset = 0
         self._reservation = records.Reservation()
 
     def find_reservation(self, round_number: int) -> records.Reservation:
-        """Read the file again only if the last record does not cover `round_number`."""
+        """Read the files again only if the last record does not cover `round_number`."""
         if round_number > self._reservation.round:
-            reader = FrameReader(self._open_file(), Path(LEDGER_FORMAT.file_name))
+            renewals = []
+            with suppress(CorruptionError, FileNotFoundError):
+                renewals = [payload for _, payload in self._read_frames(RENEWALS_FORMAT, 0)]
             try:
-                frames = list(reader.read_frames(self._offset))
+                frames = self._read_frames(LEDGER_FORMAT, self._offset)
             except CorruptionError:
                 return self._reservation
             # The last frame may be a failed append that is overwritten later, so it is read again.
-            self._offset = frames[-2:][0][0]
-            if data := get_ledger_record(frames[-1][1]):
+            self._offset, last_payload = frames[-2:][0][0], frames[-1][1]
+            payloads = [last_payload, *select_renewals(last_payload, renewals)]
+            if data := get_ledger_record(payloads[-1]):
                 record = decode_ledger_record(data)
                 self._reservation = records.Reservation(record.reserved_round, record.mu_squared)
         return self._reservation
+
+    def _read_frames(self, log_format: LogFormat, offset: int) -> list[tuple[int, bytes]]:
+        with self._open_file(log_format.file_name) as file:
+            return list(FrameReader(file, Path(log_format.file_name)).read_frames(offset))
 
 
 @dataclass

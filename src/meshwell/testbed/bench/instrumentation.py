@@ -4,11 +4,12 @@ import functools
 import os
 import time
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 from typing import TypeVar
 
 from meshwell.core import Learner
-from meshwell.storage import LEDGER_FORMAT, LocalFileSystem
+from meshwell.storage import LocalFileSystem
 from meshwell.testbed.bench.settings import load_run
 from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.faults import DiskFault, select_faults
@@ -29,8 +30,8 @@ def instrument_learner(record_directory: Path, member: ClusterMember) -> Callabl
             return sum(fault.sync_delay_s for fault in faults if fault.is_active(round_index))
 
         delay_syncs(get_delay_s)
-    ledger_path = member.data_directory / LEDGER_FORMAT.file_name
-    ledger = LedgerReader(functools.cache(lambda: LocalFileSystem().open_file(ledger_path, "read")))
+    open_file = LocalFileSystem().open_file
+    ledger = LedgerReader(lambda name: closing(open_file(member.data_directory / name, "read")))
     writer = EntryWriter(record_directory / member.id)
     recorder = Recorder(writer.add_entry, time.time, ledger, run.id_stride)
     return functools.partial(RecordingLearner, recorder)

@@ -3,6 +3,7 @@
 import traceback
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -11,7 +12,7 @@ import msgspec
 
 from meshwell.config import Alliance, ShareDelays
 from meshwell.core import Learner, LearnerSettings, LearnerStatus, Snapshot
-from meshwell.storage import LEDGER_FORMAT, CorruptionError, StorageError
+from meshwell.storage import CorruptionError, StorageError
 from meshwell.storage.segments import SEGMENT_PATTERN
 from meshwell.testbed import attacks, faults, records
 from meshwell.testbed.checker import Violation
@@ -265,8 +266,8 @@ class Machine:
     def _select_learner_type(self) -> Callable[..., Learner]:
         if self._is_adversary:
             return Learner
-        ledger_path, observer = DATA_DIRECTORY / LEDGER_FORMAT.file_name, self._observer
-        ledger = LedgerReader(partial(self.disk.open_durable_view, ledger_path))
+        open_view, observer = self.disk.open_durable_view, self._observer
+        ledger = LedgerReader(lambda name: nullcontext(open_view(DATA_DIRECTORY / name)))
         recorder = Recorder(observer.add_entry, observer.get_time, ledger, self._id_stride)
         return partial(RecordingLearner, recorder)
 
