@@ -1,6 +1,7 @@
 """The bytes that a learner sends in one round of a cycle. docs/algorithm.md has the layout."""
 
 import math
+import struct
 from typing import Annotated
 
 import msgspec
@@ -59,7 +60,9 @@ def encode_information(information: Float64Array) -> bytes:
 
 def decode_information(data: bytes) -> Float64Array:
     """Decode the start of a state."""
-    values = np.frombuffer(data, "<f4", INFORMATION_BYTES // 4)
-    if not all(0 <= value < math.inf for value in values.tolist()):
-        raise ValueError(f"information is {values.tolist()}, expected finite values of at least 0")
-    return np.minimum(values.astype(np.float64), MAX_INFORMATION)
+    if len(data) < INFORMATION_BYTES:
+        raise ValueError(f"a state has {len(data)} bytes, expected at least {INFORMATION_BYTES}")
+    values = struct.unpack_from("<3f", data)
+    if not (min(values) >= 0 and sum(values) < math.inf):
+        raise ValueError(f"information is {list(values)}, expected finite values of at least 0")
+    return np.array([min(value, MAX_INFORMATION) for value in values])

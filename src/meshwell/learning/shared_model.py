@@ -25,7 +25,8 @@ from meshwell.storage.records import RecordError
 MAX_IGNORED_COMMON_EXCESS = 0.35
 # A cycle's work is spread over its rounds, because all learners are in the same step. Step 0 closes
 # the windows. The merge is late, for slow links. Rows enter last, at the newest plan.
-UPDATE_STEP, VOTE_STEP, PLAN_STEP, MERGE_STEP, ADMISSION_STEP = 1, 2, 3, 5, 6
+UPDATE_STEPS = 1, 2  # by the parity of the member's slot, because the update costs most
+VOTE_STEP, PLAN_STEP, MERGE_STEP, ADMISSION_STEP = 2, 3, 5, 6
 MIN_REPORTED_LIMITED_SHARE = 0.25
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
@@ -133,6 +134,7 @@ class SharedModel:
         self.averager = Averager(member_limits, own_slot, self.rule.state.parameter_count)
         self._roster_key, self._windows = roster_key, None
         self._member_count = member_limits.member_count
+        self._update_step = UPDATE_STEPS[own_slot % 2]
         if not self._has_exposure:
             self.rule.set_declared_amplitude(member_limits.declared_amplitude)
             self._has_exposure = True
@@ -262,7 +264,7 @@ class SharedModel:
         self, cycle: int, previous_step: int, step: int, inbox: CycleInbox, slots: Sequence[int]
     ) -> None:
         """Do the work of the steps after `previous_step` up to `step`, also of skipped ones."""
-        if previous_step < UPDATE_STEP <= step:
+        if previous_step < self._update_step <= step:
             self._update_state()
         if previous_step < PLAN_STEP <= step:
             self.rule.plan_cycle(cycle)
