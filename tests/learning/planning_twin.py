@@ -8,7 +8,7 @@ from meshwell.learning.fields import INTERCEPTS, Fields
 from meshwell.learning.planning import (
     MAX_CLOSING_COUNT,
     MAX_CURVATURE_CLIP,
-    MAX_INTERCEPT_WINDOW_CYCLES,
+    MIN_INTERCEPT_COUPLING,
 )
 from meshwell.learning.state import SharedState
 from meshwell.privacy import RowWeighting
@@ -81,5 +81,5 @@ class WindowPlanner:
             couplings *= MAX_CLOSING_COUNT / closing_count
         young_coupling = min(constants.YOUNG_COUPLING / max(1, cycle), constants.MAX_YOUNG_COUPLING)
         min_coupling = max(constants.MIN_COUPLING / time_scale_cycles, young_coupling)
-        couplings[INTERCEPTS] += 1 / MAX_INTERCEPT_WINDOW_CYCLES
+        couplings[INTERCEPTS] += MIN_INTERCEPT_COUPLING / time_scale_cycles
         return np.asarray(couplings.clip(min_coupling, 1))

@@ -168,12 +168,13 @@ def test_calibration_keeps_moving_after_years():
     rule = InformationFilter(ScheduleSettings(), (1, 3))
     calibration = Calibration(rule.state, rule.planner, label_delay_cycles=2e6)
     rule.state.log_variances[-1], rule.state.calibration[1] = -5, np.log(1e8)
+    rule.state.weights[-1] = rule.state.weights[0]
     rule.state.calibration[2] = rule.state.log_exposures[-1] - rule.state.weights[-1]
     age_cycles, mean_logit = calibration.age_cycles, rule.state.calibration.item(0)
     for _ in range(20_000):
-        calibration.advance_cycle(60_000, excess=0.2)
+        calibration.advance_cycle(2e6, excess=0.2)
     assert calibration.age_cycles - age_cycles == pytest.approx(20_000, rel=0.01)
-    assert rule.state.calibration[0] - mean_logit == pytest.approx(0.2 * 20_000 / 4e6, rel=0.05)
+    assert rule.state.calibration[0] - mean_logit == pytest.approx(0.2 * 20_000 / 2e6, rel=0.05)
 
 
 @pytest.mark.parametrize("deviation", [-1.0, 0.3])

@@ -17,7 +17,7 @@ from meshwell.native import _planning
 from meshwell.privacy import RowWeighting
 
 MAX_CLOSING_COUNT = 500  # per cycle, apart from the windows that reach their greatest length
-MAX_INTERCEPT_WINDOW_CYCLES = 64
+MIN_INTERCEPT_COUPLING = 6.7  # per time scale, so that an idle alliance notices new rows
 MAX_CURVATURE_CLIP = 0.4
 MAX_LOGIT = 30.0
 
@@ -86,7 +86,7 @@ class WindowPlanner:
             constants.INTERCEPT_BUDGET_SHARE + constants.INTERCEPT_BUDGET_PER_VARIANCE * variance,
             constants.COUPLING_EXPONENT,
             MAX_CLOSING_COUNT,
-            1 / MAX_INTERCEPT_WINDOW_CYCLES,
+            MIN_INTERCEPT_COUPLING / time_scale_cycles,
             max(constants.MIN_COUPLING / time_scale_cycles, young_coupling),
             math.exp(min(state.weights.item(intercept_index), MAX_LOGIT)),
             # A transaction has a third of a labelled row's norm for its curvature.

@@ -44,12 +44,14 @@ class InformationFilter:
         """Apply the sums. Return False if the open windows must be discarded."""
         # In a young alliance all exposure is new, and the intercept accounts for that.
         delay_cycles = min(self._settings.label_delay_cycles, self._calibration.age_cycles / 8)
+        # Without prompt labels, a young alliance's drift would only inflate the variances.
+        drift_cycles = self.time_scale_cycles
+        if not self.state.has_prompt_labels:
+            drift_cycles = max(drift_cycles, self._settings.label_delay_cycles)
         is_usable = self.updater.apply_sums(
-            windows, sums, self.time_scale_cycles, delay_cycles, is_settling, observed_cycle_count
+            windows, sums, drift_cycles, delay_cycles, is_settling, observed_cycle_count
         )
-        self._calibration.advance_cycle(
-            self.time_scale_cycles, self.updater.common_errors.last_excess
-        )
+        self._calibration.advance_cycle(drift_cycles, self.updater.common_errors.last_excess)
         return is_usable
 
     def compute_time_scale_cycles(self, cycle: int) -> float:

@@ -25,6 +25,7 @@ MIN_CODES = CODES_PER_UNIT * np.array([[-14, -14, -16], [-14, -14, 0], [-20, -20
 MAX_CODES = CODES_PER_UNIT * np.array([[8, 8, 8], [1, 1, 30], [6, 14, 30]], np.float32)
 CODE_FORMAT = CODES_PER_UNIT, MIN_CODES, MAX_CODES
 COLUMN_BYTES = 2 * len(CODES_PER_UNIT)
+CLEAR_LOG_VARIANCE_GAP = 0.2  # between the two intercepts
 
 
 class StatePart(NamedTuple):
@@ -48,8 +49,13 @@ class SharedState:
     @property
     def intercept_index(self) -> int:
         """The better known intercept: 0 if most rows are labelled, else `parameter_count`."""
-        is_unlabelled = self.log_variances[-1] < self.log_variances[0] - 0.2
+        is_unlabelled = self.log_variances[-1] < self.log_variances[0] - CLEAR_LOG_VARIANCE_GAP
         return self.parameter_count if is_unlabelled else 0
+
+    @property
+    def has_prompt_labels(self) -> bool:
+        """False also while neither intercept is clearly better known."""
+        return bool(self.log_variances[0] < self.log_variances[-1] - CLEAR_LOG_VARIANCE_GAP)
 
     def encode_part(self, indexes: IntArray | None = None) -> bytes:
         """Encode the parameters at the increasing `indexes`, or all of them."""

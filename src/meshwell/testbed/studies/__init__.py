@@ -26,7 +26,7 @@ STUDIES = {
     "local-model": Study(study_local_model),
     "robustness": Study(study_robustness, 1_000),
     "credit-unions": Study(study_credit_unions),
-    "production": Study(study_production, 12, 22_500),
+    "production": Study(study_production, 10, 22_500),
     "history": Study(study_history, 6, 3_100),
     "budgets": Study(study_budgets, 200),
     "regret": Study(study_regret, 16, 30_000),
