@@ -7,6 +7,7 @@ from meshwell.features import EncodedBatch, LabelCode
 from meshwell.local_model import LocalModel
 from tests.local_model.support import (
     SIZES,
+    START_S,
     TERMINAL,
     change_code,
     create_prior,
@@ -65,6 +66,24 @@ def test_every_row_changes_the_model_also_after_a_restart():
         assert restored.encode_state() == model.encode_state()
         restored.refit_model(PRIOR)
         assert not np.array_equal(previous, previous := restored.compute_weights(PRIOR))
+
+
+@pytest.mark.parametrize("report_lead_s", [None, -1e6, 1e6])
+@pytest.mark.parametrize("transaction_count", [0, 100_000])
+def test_rows_that_no_regression_can_use_change_the_scores(transaction_count, report_lead_s):
+    rng = np.random.default_rng(4)
+    snapshot = create_truth(rng, -6)
+    rows = change_code(create_rows(rng, snapshot, transaction_count), LabelCode.TRANSACTION)
+    code = LabelCode.TRANSACTION if report_lead_s is None else LabelCode.FRAUD_REPORT
+    new = change_code(create_rows(rng, snapshot, 20, START_S + (report_lead_s or 0)), code)
+    model = train_model(snapshot, rows)
+    for index in range(new.row_count):
+        row = new.select_rows([index])
+        before = model.compute_logits(snapshot, new.indexes)
+        model.learn_rows(row)
+        model = LocalModel(snapshot, SIZES, 0.003, model.encode_state())
+        assert not np.array_equal(model.compute_logits(snapshot, new.indexes), before)
+    np.testing.assert_allclose(model.compute_weights(snapshot), snapshot, atol=0.02)
 
 
 @pytest.mark.parametrize("code", [LabelCode.TRANSACTION, LabelCode.LEGITIMATE])

@@ -32,6 +32,7 @@ BLEND_STEP_COUNT, BLEND_TOLERANCE = 12, 0.02
 # At this squared score, half of a change in the level is taken for chance: of the newest rows
 # against all rows, and of those against the snapshot.
 RECENT_SQUARED_SCORE, LEVEL_SQUARED_SCORE = 8.0, 2.0
+MIN_REPORTED_LEVEL = 0.95  # of the snapshot's level, for a feed of transactions and reports
 
 
 class StreamLosses(NamedTuple):
@@ -119,6 +120,13 @@ def fit_model(
     if len(fields):
         weights.add_ratios(ratios, coefficients, delay_s)
     candidates = local_logits, snapshot_logits[start:], logits[PAST_ALONE, start:]
+    # An untrained snapshot has only the declared rate, which is no evidence against the reports.
+    if snapshot[1:].any() and (
+        shortfall := _estimate_shortfall(rows, weights, snapshot_logits, start)
+    ):
+        weights.values[0] += shortfall
+        candidates = local_logits + shortfall, candidates[1], candidates[2] + shortfall
+        validation = validation[0], validation[1] * np.exp(shortfall * (validation[0] - 1))
     losses = _compute_losses(candidates, *validation) if has_fraud else None
     return Fit(weights, regressions, blend, losses)
 
@@ -159,6 +167,20 @@ def _estimate_level_noise(
     squared_score = (fitted - expected) ** 2 / max(fitted, expected)
     noise_share = half_score / (half_score + squared_score)
     return noise_share * math.log(fitted / expected)
+
+
+def _estimate_shortfall(
+    rows: TrainingSet, weights: Weights, snapshot_logits: Float32Array, start: int
+) -> float:
+    """Return the bias for unreported fraud: too few reports are taken to be incomplete."""
+    is_unlabelled = rows.is_unlabelled[start:]
+    if 2 * is_unlabelled.sum() <= (~rows.is_fraud[start:]).sum():
+        return 0.0
+    logits, counts = weights.values.take(rows.columns[:, start:]).sum(0), rows.counts[start:]
+    level, snapshot_level = (
+        float(counts @ _apply_sigmoid(item)) for item in (logits, snapshot_logits[start:])
+    )
+    return max(0.0, math.log(MIN_REPORTED_LEVEL * snapshot_level / level))
 
 
 def _compute_fraud_shares(

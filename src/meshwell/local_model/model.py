@@ -16,6 +16,7 @@ from meshwell.arrays import Float32Array, Float64Array, IndexArray
 from meshwell.features import EncodedBatch, PackedBatch, sum_terms
 from meshwell.local_model.fit import Fit, StreamLosses, fit_model
 from meshwell.local_model.formats import NO_ARRIVALS, InheritedModel, State, decode_state
+from meshwell.local_model.ratios import compute_lifetime_terms
 from meshwell.local_model.sample import (
     Rows,
     compute_control_rates,
@@ -48,6 +49,7 @@ class LocalModel:
         self._new_rows = bytearray()
         self._row_counts = np.zeros(len(snapshot), np.uint32)
         self._row_shares: Float32Array = np.zeros_like(snapshot)  # at the last refit
+        self._fitted_row_counts: Float32Array = np.zeros_like(snapshot)
         self._merged_row_count = 0
         self._first_arrival_s, self._last_arrival_s = NO_ARRIVALS
         self._inherited: InheritedModel | None = None
@@ -168,6 +170,7 @@ class LocalModel:
         row_count = self._count_rows()
         change = self._schedule.start_refit(row_count, zlib.crc32(self._new_rows[:8]) / 2**32)
         self._is_refitting, self._fitted_snapshot = True, snapshot.copy()
+        self._fitted_row_counts = self._row_counts.astype(np.float32)
         prior_counts = 1 / np.repeat(self._field_sizes, self._field_sizes)
         self._row_shares = ((self._row_counts + prior_counts) / (row_count + 1)).astype(np.float32)
         arrival_period_s = self._first_arrival_s, self._last_arrival_s
@@ -188,6 +191,9 @@ class LocalModel:
             share = inherited.compute_share(fraud_count, self._fitted_snapshot, self._field_sizes)
             fit.weights.mix_values(np.frombuffer(inherited.weights, "<f4"), share)
             inherited = inherited if share else None
+        fit.weights.values += compute_lifetime_terms(
+            sample, self._fitted_row_counts, self._field_sizes, self._base_rate
+        )
 
         def apply_refit() -> None:
             self._set_sample(sample, len(new_rows), row_count)

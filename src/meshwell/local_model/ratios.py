@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshwell.arrays import Float32Array, IntArray
+from meshwell.local_model.sample import Rows, find_frauds
 from meshwell.local_model.training_set import TrainingSet
 from meshwell.native import _local_model
 
@@ -19,6 +20,7 @@ LAG_SHARE = 0.04
 # the expected frauds are a geometric mean that gives the past regression's this weight.
 PAST_EXPONENT = 0.25
 MAX_EXPONENT = 40
+LIFETIME_WEIGHT = 0.005
 
 
 class Ratios(NamedTuple):
@@ -27,6 +29,22 @@ class Ratios(NamedTuple):
     expected: Float32Array
     decay_rates: Float32Array  # in half-lives per transaction
     row_interval_s: float
+
+
+def compute_lifetime_terms(
+    sample: Rows, row_counts: Float32Array, field_sizes: Sequence[int], base_rate: float
+) -> Float32Array:
+    """Return a small weight from each parameter's ratio over all rows, with a mean of 0 per field.
+
+    It is the only effect of the rows that no regression can use yet: transactions before the first
+    report, and reports from outside the period of the transactions.
+    """
+    frauds = sample["indexes"][find_frauds(sample["code"])]
+    fraud_counts = np.bincount(frauds.ravel(), minlength=len(row_counts)).astype(np.float32)
+    logs = np.log1p(fraud_counts) - np.log1p(base_rate * row_counts)
+    counts, starts = row_counts + fraud_counts, np.cumsum(field_sizes) - field_sizes
+    means = np.add.reduceat(counts * logs, starts) / max(1, counts[0])
+    return np.asarray(LIFETIME_WEIGHT * (logs - means.repeat(field_sizes)))
 
 
 def compute_ratios(

@@ -5,7 +5,7 @@ Frauds and retractions are sampled apart from the other rows, the *controls*.
 """
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,13 +17,23 @@ CONTROL_BYTES, MIN_CONTROL_COUNT, FRAUD_COUNT = 900_000, 12_000, 6_144
 # The rate of controls halves within this share of all rows, or within this many.
 FLAT_SHARE, MAX_FLAT_ROW_COUNT = 1 / 4, 2**20
 
+# A row's flags: its id was seen before, and the last label for its id was 1.
+RESTATED, LABELLED_FRAUD = 1, 2
+
 Rows = NDArray[Any]
+
+
+class _Statement(NamedTuple):
+    row_index: int
+    code: int
+    reported_at_s: float
+    flags: int
 
 
 def create_row_dtype(field_count: int) -> np.dtype[Any]:
     """The lowest bit of `key` says if the row has an id. `delay_s` runs until its report."""
     numbers = [("key", "<u8"), ("time_s", "<f8"), ("delay_s", "<f4"), ("rate", "<f4")]
-    flags = [("code", "u1"), ("is_restated", "?")]
+    flags = [("code", "u1"), ("flags", "u1")]
     return np.dtype([*numbers, *flags, ("indexes", "<u2", (field_count,))])
 
 
@@ -63,7 +73,8 @@ def compute_ranks(row_counts: NDArray[Any]) -> Float64Array:
 
 def merge_rows(sample: Rows, new_rows: bytes, row_count: int) -> Rows:
     """Return the sample with `new_rows`, which are in order of arrival, in order of time."""
-    rows: Rows = np.frombuffer(b"".join((sample.view(np.uint8).data, new_rows)), sample.dtype)
+    data = bytearray().join((sample.view(np.uint8).data, new_rows))
+    rows: Rows = np.frombuffer(data, sample.dtype)
     kept = np.flatnonzero(_apply_statements(rows))
     times = rows["time_s"][kept]
     kept = kept[order := times.argsort(kind="stable")]
@@ -82,7 +93,7 @@ def merge_rows(sample: Rows, new_rows: bytes, row_count: int) -> Rows:
 
 
 def _apply_statements(rows: Rows) -> BoolArray:
-    """Return the row that stands for each transaction."""
+    """Return the row that stands for each transaction, and update its code and flags."""
     is_kept, keys = np.ones(len(rows), bool), rows["key"].copy()
     ordered = np.sort(keys)
     repeated_keys = ordered[1:][ordered[1:] == ordered[:-1]]
@@ -92,28 +103,35 @@ def _apply_statements(rows: Rows) -> BoolArray:
     is_candidate = np.zeros(2**16, bool)
     is_candidate[repeated_keys.astype(np.uint16)] = True
     indexes = np.flatnonzero(is_candidate[keys.astype(np.uint16)])
-    candidates = rows[["key", "time_s", "delay_s", "code", "is_restated"]][indexes].tolist()
-    standing: dict[int, tuple[int, int, float]] = {}
-    for index, (key, time_s, delay_s, code, is_restated) in zip(
+    candidates = rows[["key", "time_s", "delay_s", "code", "flags"]][indexes].tolist()
+    standing: dict[int, _Statement] = {}
+    for index, (key, time_s, delay_s, code, flags) in zip(
         indexes.tolist(), candidates, strict=True
     ):
-        if key in standing:
-            old_index, old_code, old_time_s = standing[key]
-            if not key & 1 and (code == old_code or max(code, old_code) <= LabelCode.TRANSACTION):
-                continue  # Without ids, equal rows are different transactions.
-            if not _is_superseding(code, is_restated, old_code, time_s + delay_s - old_time_s):
-                is_kept[index] = False
-                continue
-            is_kept[old_index] = False
-        standing[key] = index, code, time_s + delay_s
+        new = _Statement(index, code, time_s + delay_s, flags)
+        if (old := standing.setdefault(key, new)) is new:
+            continue
+        if not key & 1 and (code == old.code or max(code, old.code) <= LabelCode.TRANSACTION):
+            continue  # Without ids, equal rows are different transactions.
+        result = standing[key] = _combine_statements(old, new)
+        is_kept[old.row_index if result.row_index == index else index] = False
+        rows["code"][result.row_index], rows["flags"][result.row_index] = result.code, result.flags
     return is_kept
 
 
-def _is_superseding(code: int, is_restated: bool, old_code: int, lead_s: float) -> bool:
-    """`lead_s` is the difference of the two rows' `reported_at`, if both have one."""
-    if code <= LabelCode.TRANSACTION:
-        is_reported = code == LabelCode.FRAUD and old_code == LabelCode.FRAUD_REPORT
-        return is_restated and not (is_reported and lead_s < 0)  # which would lose the delay
-    if old_code <= LabelCode.TRANSACTION:
-        return True
-    return lead_s >= 0 if code == LabelCode.RETRACTION else lead_s > 0
+def _combine_statements(old: _Statement, new: _Statement) -> _Statement:
+    """A label has no date, so it overrides a report or retraction only if it has changed."""
+    if new.code > LabelCode.TRANSACTION:
+        is_later = (new.reported_at_s, new.code) > (old.reported_at_s, old.code)
+        is_superseding = is_later or old.code <= LabelCode.TRANSACTION
+        return new._replace(flags=old.flags) if is_superseding else old
+    if not new.flags & RESTATED:
+        return old
+    if old.code <= LabelCode.TRANSACTION:
+        return new
+    if not (old.flags ^ new.flags) & LABELLED_FRAUD:
+        return old
+    if new.code == LabelCode.LEGITIMATE:  # As a retraction, it also overrides a resent report.
+        return old._replace(code=LabelCode.RETRACTION, flags=new.flags)
+    has_delay = old.code == LabelCode.FRAUD_REPORT and old.reported_at_s > new.reported_at_s
+    return old._replace(flags=new.flags) if has_delay else new

@@ -33,6 +33,7 @@ class TrainingSet(NamedTuple):
     ranks: Float64Array  # the number of newer transactions
     counts: Float32Array  # the transactions that a row stands for
     weights: Float32Array  # `counts`, reduced for age and for reports that are still to come
+    is_unlabelled: BoolArray  # a transaction that nobody has reported
 
 
 def create_training_set(
@@ -79,7 +80,8 @@ def create_training_set(
     if (lag_s := last_s - max(first_s, float(times[-1]))) > MIN_FEED_LAG_S:
         delays = np.maximum(delays, np.float32(lag_s))
     columns = np.ascontiguousarray(sample["indexes"].T)
-    return TrainingSet(columns, is_fraud, times, delays, ranks, counts, weights.astype(np.float32))
+    weights, is_unlabelled = weights.astype(np.float32), codes == LabelCode.TRANSACTION.value
+    return TrainingSet(columns, is_fraud, times, delays, ranks, counts, weights, is_unlabelled)
 
 
 def _estimate_maturities(

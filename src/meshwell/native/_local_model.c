@@ -13,11 +13,12 @@ typedef float Lanes __attribute__((vector_size(4 * LANE_COUNT), aligned(4)));
 #define PRIOR_COUNT 3
 #define PRIOR_VARIANCES ((Lanes){0.05f, 0.15f, 0.05f, 0.15f})
 
-typedef struct __attribute__((packed)) { /* as in local_model/sample.py */
+enum { RESTATED = 1, LABELLED_FRAUD = 2 }; /* These and Row are as in local_model/sample.py. */
+typedef struct __attribute__((packed)) {
     uint64_t key;
     double time_s;
     float delay_s, rate;
-    uint8_t code, is_restated;
+    uint8_t code, flags;
     uint16_t indexes[];
 } Row;
 
@@ -63,7 +64,8 @@ static PyObject *pack_rows(PyObject *self, PyObject *args) {
         if (!has_time) time_s = arrival_s - UNTIMED_SPREAD_S * (uint32_t)key * 0x1p-32;
         if (!(report_s <= arrival_s + MAX_FUTURE_S)) report_s = arrival_s;
         Row *row = (Row *)end;
-        *row = (Row){key, time_s, code > TRANSACTION ? report_s - time_s : 0, is_statement ? 1 : rate, code, is_restated};
+        uint8_t flags = (is_restated ? RESTATED : 0) | (code == FRAUD ? LABELLED_FRAUD : 0);
+        *row = (Row){key, time_s, code > TRANSACTION ? report_s - time_s : 0, is_statement ? 1 : rate, code, flags};
         memcpy(end + sizeof(Row), row_indexes, 2 * field_count);
         end += row_bytes, statement_count += is_statement;
         for (int scale = 0; is_fraud && !is_restated && scale < HALF_LIFE_COUNT; scale++) {
