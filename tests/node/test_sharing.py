@@ -1,5 +1,6 @@
 """What a member that is not a test member sees of its rows' fate, and after losing its disk."""
 
+import json
 import shutil
 import time
 
@@ -80,6 +81,16 @@ def test_rows_without_a_time_are_shared_only_between_unfence_and_a_restart(clust
     cluster.start([0])
     assert send_rows(producer, generate_rows(10, seed=4)) == RowCounts(fenced_row_count=10)
     assert producer.is_fenced
+
+
+def test_file_without_times_is_spread_like_history(cluster, client, tmp_path):
+    path, rows = tmp_path / "history.jsonl", generate_rows(2_000, seed=1)
+    path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    run_command(cluster, "ingest", path, "--unfence")
+    run_command(cluster, "unfence", "live", "--yes")
+    send_rows(client.create_producer("live"), generate_rows(2_000, seed=2))
+    wait_until(lambda: client.get_status()["waiting_row_count"] < 2_000)
+    assert client.get_status()["waiting_row_count"] > 1_500
 
 
 def test_wiped_learner_ingests_but_serves_no_model_until_it_has_caught_up(

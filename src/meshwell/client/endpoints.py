@@ -119,13 +119,15 @@ class Endpoints:
         path = f"/v1/producers/{_quote_segment(producer_id)}"
         return _decode_json((yield from self._call_endpoint("GET", path, "ingest")), ProducerStatus)
 
-    def _remove_fence(self, producer_id: str | None = None) -> Call[None]:
+    def _remove_fence(self, producer_id: str | None = None, is_history: bool = False) -> Call[None]:
         """Declare that the producer (default: every one) sends only rows never submitted before.
 
-        The declaration lapses when the learner's process ends.
+        The declaration lapses when the learner's process ends. With `is_history`, rows without a
+        time are shared gradually, like old ones.
         """
+        query = {"rows": "history" if is_history else None}
         owner = "" if producer_id is None else f"/producers/{_quote_segment(producer_id)}"
-        yield from self._call_endpoint("DELETE", f"/v1{owner}/fence", "ingest")
+        yield from self._call_endpoint("DELETE", f"/v1{owner}/fence", "ingest", query)
 
     def _score(self, batch: Batch, model: ModelName = "local") -> Call[Scores]:
         query = {"model": None if model == "local" else model}

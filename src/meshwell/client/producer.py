@@ -86,9 +86,10 @@ class ProducerCalls:
             totals += yield from self._send(rows, chunk[-1][1], local_only, kind)
         return totals
 
-    def _remove_fence(self) -> Call[None]:
+    def _remove_fence(self, is_history: bool = False) -> Call[None]:
         """Declare that no row sent from now on was ever submitted before."""
-        yield from self._retry_call(partial(self._endpoints._remove_fence, self.producer_id))
+        remove_fence = partial(self._endpoints._remove_fence, self.producer_id, is_history)
+        yield from self._retry_call(remove_fence)
         self.is_fenced = False
 
     def _retry_call(self, create_call: Callable[[], Call[T]]) -> Call[T]:

@@ -235,13 +235,16 @@ class Learner:
         """Call `on_done` exactly once, either now or from `complete_write`."""
         self._ingest.submit_batch(request, on_done, self._get_corrected_wall_s())
 
-    def remove_fence(self, producer_id: str | None, on_done: ResultCallback) -> None:
+    def remove_fence(
+        self, producer_id: str | None, on_done: ResultCallback, is_history: bool = False
+    ) -> None:
         """Log that one producer's rows, or with None all rows, were never submitted before."""
 
         def report_outcome(is_durable: bool) -> None:
             outcome = Outcome.ACCEPTED if is_durable else Outcome.STORAGE_FAILED
             on_done(self._ingest.create_result(outcome, producer_id or ALL_PRODUCERS))
 
+        self._logged.scheduler.unfenced_times.set_history(producer_id or ALL_PRODUCERS, is_history)
         self._ledger.request_unfence(producer_id or ALL_PRODUCERS, report_outcome)
 
     def get_producer(self, producer_id: str) -> ProducerStatus:

@@ -85,7 +85,7 @@ class FileIngest:
             return self.summary
         producer, tracker = self._find_producer(first_rows), CursorTracker()
         if self.is_unfenced:
-            producer.remove_fence()
+            producer.remove_fence(is_history=True)
         new_rows = self._skip_ingested_rows(chain([first_rows], chunks), producer, tracker)
         # Later rows are parsed while the learner works. The pool's thread is a daemon, so an
         # interrupt does not wait for its retries.

@@ -123,8 +123,8 @@ class MemberApi:
             create_route(b"POST", "/v1/score", "score", self._score_rows, "model", "explain"),
             create_route(b"POST", "/v1/check-reports", "ingest", self._check_reports),
             create_route(b"GET", "/v1/producers/*", "ingest", self._get_producer),
-            create_route(b"DELETE", "/v1/producers/*/fence", "ingest", self._remove_fence),
-            create_route(b"DELETE", "/v1/fence", "ingest", self._remove_fence),
+            create_route(b"DELETE", "/v1/producers/*/fence", "ingest", self._remove_fence, "rows"),
+            create_route(b"DELETE", "/v1/fence", "ingest", self._remove_fence, "rows"),
             create_route(b"GET", "/v1/snapshot", "monitor", self._get_snapshot, "encoding"),
             create_route(b"GET", "/v1/local-model", "score", self._get_local_model, "encoding"),
             create_route(b"GET", "/v1/features", ANY_SCOPE, self._get_features),
@@ -180,7 +180,8 @@ class MemberApi:
 
     def _remove_fence(self, request: Request, respond: Responder) -> None:
         producer_id = parse_producer_id(request) if request.path_parameters else None
-        self._learner.remove_fence(producer_id, partial(_send_batch_result, respond))
+        is_history = parse_choice(request, "rows", ("live", "history")) == "history"
+        self._learner.remove_fence(producer_id, partial(_send_batch_result, respond), is_history)
         self._writer.start_writes()
 
     def _score_rows(self, request: Request, respond: Responder) -> Job:

@@ -96,7 +96,7 @@ class RowScheduler:
         compute_time_scale_s: Callable[[RowKind], float],
     ) -> None:
         self._ledger = ledger
-        self._unfenced_times = UnfencedTimes(random_source, tolerance_s, compute_time_scale_s)
+        self.unfenced_times = UnfencedTimes(random_source, tolerance_s, compute_time_scale_s)
         self._field_count, self._tolerance_s = field_count, tolerance_s
         self._rules, self._dtype = RuleTables(), create_row_dtype(field_count)
         create_segment_id = partial(draw_integer, random_source, 7)
@@ -153,16 +153,21 @@ class RowScheduler:
             ledger.fence_s,
             wall_s + MAX_FUTURE_S,
         )
-        is_unfenced = fenced_count > 0 and ledger.is_unfenced(producer_id)
+        unfenced_id = producer_id if fenced_count and ledger.is_unfenced(producer_id) else None
         if is_local_only:
             times = struct.pack("d", LOCAL_ONLY_TIME) * rows.row_count
-        elif is_unfenced or kind is RowKind.FRAUD_REPORTS:
-            times = self._adjust_times(rows.unpack_columns(), kind, times, is_unfenced, wall_s)
+        elif unfenced_id is not None or kind is RowKind.FRAUD_REPORTS:
+            times = self._adjust_times(rows.unpack_columns(), kind, times, unfenced_id, wall_s)
         self._pending_limit_s = min(self._pending_limit_s, limit_s)
         return TimedBatch(rows.indexes, rows.labels, rows.id_hashes, times, wall_s, limit_s)
 
     def _adjust_times(
-        self, rows: EncodedBatch, kind: RowKind, times: bytes, is_unfenced: bool, wall_s: float
+        self,
+        rows: EncodedBatch,
+        kind: RowKind,
+        times: bytes,
+        unfenced_id: str | None,
+        wall_s: float,
     ) -> bytes:
         """Apply the rules for fraud reports and unfenced producers to the masked `times`."""
         labels, fence_s = rows.labels.tobytes(), self._ledger.fence_s
@@ -170,9 +175,9 @@ class RowScheduler:
         if kind is RowKind.FRAUD_REPORTS:
             spreads_s = compute_report_spreads_s(rows.id_hashes, watermark.delay_s)
             own_times, times = own_times + spreads_s, (np.frombuffer(times) + spreads_s).tobytes()
-        if is_unfenced:
-            times = self._unfenced_times.assign_times(
-                kind, rows, own_times, np.frombuffer(times), watermark, fence_s, wall_s
+        if unfenced_id is not None:
+            times = self.unfenced_times.assign_times(
+                unfenced_id, kind, rows, own_times, np.frombuffer(times), watermark, fence_s, wall_s
             ).tobytes()
         if kind is RowKind.FRAUD_REPORTS:
             is_too_old = rows.event_times - rows.transaction_times > LONG_RETENTION_S

@@ -11,6 +11,7 @@ import numpy as np
 from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, RowKind
 from meshwell.privacy.id_memory import DAY_S
+from meshwell.privacy.ledger_record import ALL_PRODUCERS
 from meshwell.privacy.random_source import RandomSource
 from meshwell.privacy.row_counts import RowOutcome, encode_fenced_time
 from meshwell.privacy.watermark import Watermark
@@ -30,9 +31,15 @@ class UnfencedTimes:
         """`compute_time_scale_s` must read only the clock, the settings and noised values."""
         self._random_source, self._tolerance_s = random_source, tolerance_s
         self._compute_time_scale_s = compute_time_scale_s
+        self._is_history: dict[str, bool] = {ALL_PRODUCERS: False}
+
+    def set_history(self, producer_id: str, is_history: bool) -> None:
+        """State whether the producer's rows without an id or time are history too."""
+        self._is_history[producer_id] = is_history
 
     def assign_times(
         self,
+        producer_id: str,
         kind: RowKind,
         rows: EncodedBatch,
         own_times: Float64Array,
@@ -49,6 +56,7 @@ class UnfencedTimes:
         random_bytes = np.empty(4 * rows.row_count, np.uint8)
         self._random_source.fill_bytes(random_bytes)
         is_history = np.fmin(rows.event_times, rows.transaction_times) <= fence_s
+        is_history |= self._is_history.get(producer_id, self._is_history[ALL_PRODUCERS])
         history_spread_s = min(self._compute_time_scale_s(kind), MAX_HISTORY_SPREAD_S)
         spreads_s = np.where(is_history, history_spread_s, watermark.delay_s)
         # The start is late enough for the rows to become durable.

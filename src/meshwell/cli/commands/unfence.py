@@ -11,8 +11,11 @@ from meshwell.errors import MeshwellError
 @click.argument("producer_id", required=False)
 @pass_client("ingest")
 @click.option("--all", "is_all", is_flag=True, help="Remove the fence of every producer.")
+@click.option("--history", "is_history", is_flag=True, help="Its rows without a time are old too.")
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
-def command(producer_id: str | None, client: Client, is_all: bool, is_confirmed: bool) -> None:
+def command(
+    producer_id: str | None, client: Client, is_all: bool, is_history: bool, is_confirmed: bool
+) -> None:
     """Declare that the rows which a producer sends from now on were never submitted before.
 
     Rows without a transaction_id and an event_time, and history from before the member joined, are
@@ -20,7 +23,8 @@ def command(producer_id: str | None, client: Client, is_all: bool, is_confirmed:
     them. After this declaration it shares them. A row that is shared twice exceeds the privacy cap.
 
     History is shared gradually, over a period as long as the alliance is old: at least 10 minutes,
-    and by default at most 12 days. Rows without a time are shared within one share delay.
+    and by default at most 12 days. Without --history, rows without a time count as live, and are
+    shared within one share delay.
 
     The declaration is logged in the ledger, and lapses when the learner's process ends.
     """
@@ -29,5 +33,5 @@ def command(producer_id: str | None, client: Client, is_all: bool, is_confirmed:
     subject = "every producer" if producer_id is None else f"producer {producer_id!r}"
     if not is_confirmed:
         click.confirm(f"Will {subject} send only rows that were never submitted?", abort=True)
-    client.remove_fence(producer_id)
+    client.remove_fence(producer_id, is_history)
     click.echo(f"Removed the fence of {subject}, until the learner restarts.")
