@@ -14,7 +14,7 @@ from msgspec import Struct
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from meshwell.core import version_1
-from meshwell.core.logged_state import FRAUD_REPORT, LoggedState
+from meshwell.core.logged_state import FRAUD_REPORT, BatchProgress, LoggedState
 from meshwell.core.records import BatchRecord
 from meshwell.features import EncodedBatch, PackedBatch
 from meshwell.privacy import SharingCounts, SpendLedger
@@ -66,12 +66,8 @@ class ProducerStatus(NamedTuple):
 ResultCallback = Callable[[BatchResult], object]
 
 
-class _PendingBatch(Struct):
-    record: BatchRecord
-    rows: PackedBatch
+class _PendingBatch(BatchProgress, kw_only=True):
     waiters: list[tuple[ResultCallback, Outcome]]
-    result: tuple[SharingCounts, PackedBatch] | None = None  # of `LoggedState.start_batch`
-    trained_row_count: int = 0
 
 
 def _compute_digest(rows: PackedBatch) -> bytes:
@@ -138,20 +134,11 @@ class Ingest:
             if max_row_count <= 0:
                 return False
             pending = self._in_flight[0]
-            if pending.result is None:
-                pending.result = self._state.start_batch(pending.record, pending.rows)
-            (counts, rows), start = pending.result, pending.trained_row_count
-            pending.trained_row_count = end = start + max_row_count
-            is_split = start or end < rows.row_count
-            part = rows.slice_rows(start, end) if is_split else rows
-            self._state.learn_rows(pending.record, part)
-            if end < rows.row_count:
+            remaining_count = pending.rows.row_count - pending.applied_row_count
+            if not self._state.apply_rows(pending, max_row_count):
                 return False
-            max_row_count = (
-                end - len(pending.record.labels) - ROWS_PER_ANSWER * len(pending.waiters)
-            )
-            self._state.finish_batch(pending.record, rows)
-            self._answer_batch(self._in_flight.popleft(), counts)
+            max_row_count -= remaining_count + ROWS_PER_ANSWER * len(pending.waiters)
+            self._answer_batch(self._in_flight.popleft(), pending.counts or NO_ROWS)
         return True
 
     def fail_records(self, may_be_recovered: bool) -> None:
@@ -207,7 +194,7 @@ class Ingest:
             )
             if rows.row_count and rows.labels[0] >= FRAUD_REPORT:
                 record.report_times = rows.event_times
-            pending = _PendingBatch(record, rows, [(on_done, Outcome.ACCEPTED)])
+            pending = _PendingBatch(record, rows, waiters=[(on_done, Outcome.ACCEPTED)])
             self._pending[producer_id, sequence] = pending
             self._unwritten.append(pending)
             self._pending_row_count += rows.row_count

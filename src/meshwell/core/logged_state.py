@@ -16,10 +16,11 @@ from meshwell.core.records import (
     SharingCheckpoint,
     SnapshotRecord,
 )
-from meshwell.features import EncodedBatch, LabelCode, PackedBatch
+from meshwell.features import EncodedBatch, LabelCode, PackedBatch, concatenate_batches
 from meshwell.features.feed_profile import FeedProfile
 from meshwell.local_model import LocalModel
-from meshwell.privacy import NOT_TRAINED, RowScheduler, SharingCounts
+from meshwell.privacy import NOT_TRAINED, RowScheduler, SharingCounts, TimedBatch
+from meshwell.privacy.id_memory import slice_stored_values
 from meshwell.storage.records import RecordError
 
 FRAUD_REPORT, RETRACTION = LabelCode.FRAUD_REPORT.value, LabelCode.RETRACTION.value
@@ -33,6 +34,26 @@ def check_identity(stored: Identity, identity: Identity) -> None:
                 f"the data directory was written with {name}={stored_value!r}, "
                 f"but the configuration has {name}={getattr(identity, name)!r}"
             )
+
+
+class BatchProgress(msgspec.Struct):
+    """A durable batch, of which the first `applied_row_count` rows are applied."""
+
+    record: BatchRecord
+    rows: PackedBatch
+    applied_row_count: int = 0
+    counts: SharingCounts | None = None
+    trained_labels: bytes = b""
+    restated_parts: tuple[EncodedBatch, ...] = ()  # labels and reports whose ids were seen before
+
+
+def _select_new_rows(batch: BatchProgress, rows: EncodedBatch, labels: ByteArray) -> PackedBatch:
+    """Return the `rows` that the local model lacks, with their training `labels`."""
+    is_restated = (labels != rows.labels) & (rows.labels != LabelCode.TRANSACTION)
+    if is_restated.any():
+        batch.restated_parts += (rows.select_rows(is_restated),)
+    rows.labels = labels
+    return rows.select_rows(labels != NOT_TRAINED).pack_columns()
 
 
 class LoggedState:
@@ -51,8 +72,6 @@ class LoggedState:
         self.feed = FeedProfile(len(snapshot), checkpoint.feed_profile)
         self.scheduler = scheduler
         self.local_model = local_model
-        # The labels and reports, in the batch that is being applied, whose ids were seen before.
-        self._restated_rows: EncodedBatch | None = None
 
     def replay_records(self, records: Iterable[LogRecord], field_count: int) -> None:
         """Rows return to the buffer only if they are later than the ledger's watermarks."""
@@ -62,9 +81,7 @@ class LoggedState:
                     self.apply_snapshot(record)
                 else:
                     rows = record.decode_rows(field_count).pack_columns()
-                    _, rows = self.start_batch(record, rows)
-                    self.learn_rows(record, rows)
-                    self.finish_batch(record, rows)
+                    self.apply_rows(BatchProgress(record, rows), rows.row_count)
             self.local_model.refit_model(self.snapshot)
         except (ValueError, IndexError) as error:
             raise RecordError(f"a stored record does not fit the features: {error}") from error
@@ -74,35 +91,38 @@ class LoggedState:
         self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")
         self.snapshot_summary = record.summary
 
-    def start_batch(
-        self, record: BatchRecord, rows: PackedBatch
-    ) -> tuple[SharingCounts, PackedBatch]:
-        """Schedule the record's `rows`, and return those that the local model lacks."""
-        counts, labels = self.scheduler.add_batch(record.get_timed_batch(), record.stored_id_values)
-        if labels and record.labels[0] < FRAUD_REPORT:
-            self.feed.add_rows(rows, record.digest[0])
-        if labels != record.labels:
-            rows = self._select_new_rows(rows.unpack_columns(), np.frombuffer(labels, np.uint8))
-        return counts, rows
-
-    def _select_new_rows(self, rows: EncodedBatch, labels: ByteArray) -> PackedBatch:
-        is_restated = (labels != rows.labels) & (rows.labels != LabelCode.TRANSACTION)
-        self._restated_rows = rows.select_rows(is_restated) if is_restated.any() else None
-        rows.labels = labels
-        return rows.select_rows(labels != NOT_TRAINED).pack_columns()
-
-    def learn_rows(self, record: BatchRecord, rows: PackedBatch) -> None:
+    def apply_rows(self, batch: BatchProgress, max_row_count: int) -> bool:
+        """Schedule and learn up to `max_row_count` more rows. Return whether the batch is done."""
+        record, rows, start = batch.record, batch.rows, batch.applied_row_count
+        timed_rows, stored_values = record.get_timed_batch(), record.stored_id_values
+        if start or max_row_count < rows.row_count:
+            stop = start + max_row_count
+            rows, times = rows.slice_rows(start, stop), record.share_times[8 * start : 8 * stop]
+            timed_rows = TimedBatch(
+                rows.indexes, rows.labels, rows.id_hashes, times, *timed_rows[4:]
+            )
+            stored_values = slice_stored_values(stored_values, start, stop)
+        batch.applied_row_count += rows.row_count
+        counts, labels = self.scheduler.add_batch(timed_rows, stored_values)
+        batch.counts = counts if batch.counts is None else batch.counts.add_counts(counts)
+        if labels != rows.labels:
+            rows = _select_new_rows(batch, rows.unpack_columns(), np.frombuffer(labels, np.uint8))
         self.local_model.learn_rows(rows, record.arrival_s)
-
-    def finish_batch(self, record: BatchRecord, trained_rows: PackedBatch) -> None:
-        if self._restated_rows is not None:
-            self.local_model.restate_rows(self._restated_rows, record.arrival_s)
-            self._restated_rows = None
+        batch.trained_labels += rows.labels
+        if batch.applied_row_count < batch.rows.row_count:
+            return False
+        if labels and record.labels[0] < FRAUD_REPORT:
+            self.feed.add_rows(batch.rows, record.digest[0])
+        if batch.restated_parts:
+            self.local_model.restate_rows(
+                concatenate_batches(batch.restated_parts), record.arrival_s
+            )
         self.producers.apply_batch(record)
-        labels = trained_rows.labels
+        labels = batch.trained_labels
         report_count = labels.count(FRAUD_REPORT) + labels.count(RETRACTION)
         self.transaction_count += len(labels) - report_count
         self.fraud_report_count += report_count
+        return True
 
     def create_checkpoint(self, sharing: SharingCheckpoint) -> tuple[Checkpoint, list[int]]:
         """Also return the ids of the segments that only earlier checkpoints refer to.

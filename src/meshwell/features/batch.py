@@ -104,13 +104,13 @@ class PackedBatch(msgspec.Struct, frozen=True, gc=False):
         return np.ndarray((self.row_count, self.field_count), np.uint16, self.indexes)
 
     def unpack_columns(self) -> EncodedBatch:
-        """Return a writable copy."""
+        """Return read-only arrays, without a copy."""
         return EncodedBatch(
-            self.view_indexes().copy(),
-            np.frombuffer(self.labels, np.uint8).copy(),
-            np.frombuffer(self.id_hashes, np.uint64).copy(),
-            np.frombuffer(self.event_times).copy(),
-            np.frombuffer(self.transaction_times).copy(),
+            self.view_indexes(),
+            np.frombuffer(self.labels, np.uint8),
+            np.frombuffer(self.id_hashes, np.uint64),
+            np.frombuffer(self.event_times),
+            np.frombuffer(self.transaction_times),
         )
 
     def slice_rows(self, start: int, stop: int) -> "PackedBatch":

@@ -3,6 +3,7 @@
 import functools
 from array import array
 from collections.abc import Container, Generator, Sequence
+from typing import cast
 
 import numpy as np
 
@@ -171,7 +172,8 @@ class RowSchema:
     def create_batch(self, codes: Codes, start: int, stop: int) -> EncodedBatch:
         """Return the rows from `start` to `stop`. The batch shares no memory with `codes`."""
         columns = _encoder.pack_codes(self._layout, codes, len(codes), start, stop)
-        return PackedBatch(stop - start, self._field_count, *columns).unpack_columns()
+        writable_columns = cast(tuple[bytes, ...], map(bytearray, columns))
+        return PackedBatch(stop - start, self._field_count, *writable_columns).unpack_columns()
 
     def pack_codes(self, codes: bytearray, row_count: int) -> Generator[None, None, PackedBatch]:
         """Return the first `row_count` rows, in steps."""

@@ -46,7 +46,8 @@ class LocalModel:
     ) -> None:
         self._field_sizes, self._base_rate = field_sizes, base_rate
         self._sample: Rows = np.empty(0, create_row_dtype(len(field_sizes)))
-        self._new_rows = bytearray()
+        self._new_rows: list[bytes] = []  # in parts, so that a refit starts without a copy
+        self._new_byte_count = 0
         self._row_counts = np.zeros(len(snapshot), np.uint32)
         self._row_shares: Float32Array = np.zeros_like(snapshot)  # at the last refit
         self._fitted_row_counts: Float32Array = np.zeros_like(snapshot)
@@ -67,7 +68,8 @@ class LocalModel:
 
     def _load_state(self, state: State, reports: EncodedBatch | None) -> None:
         self._sample = np.frombuffer(state.sample, self._sample.dtype)
-        self._new_rows += np.frombuffer(state.new_rows, self._sample.dtype).tobytes()
+        if len(np.frombuffer(state.new_rows, self._sample.dtype)):
+            self._new_rows, self._new_byte_count = [state.new_rows], len(state.new_rows)
         self._row_counts[:] = np.frombuffer(state.row_counts, "<u4")
         self._inherited = state.inherited
         self._first_arrival_s, self._last_arrival_s = state.arrival_period_s
@@ -78,7 +80,7 @@ class LocalModel:
 
     def encode_state(self) -> bytes:
         """Return the state for the member's own checkpoint. The fit follows from it."""
-        rows = cast(tuple[bytes, bytes], (self._sample.view(np.uint8).data, self._new_rows))
+        rows = cast(bytes, self._sample.view(np.uint8).data), b"".join(self._new_rows)
         counts = self._row_counts.astype("<u4").tobytes(), self._merged_row_count
         arrival_period_s = self._first_arrival_s, self._last_arrival_s
         return msgspec.msgpack.encode(State(3, *rows, *counts, self._inherited, arrival_period_s))
@@ -112,14 +114,16 @@ class LocalModel:
         )
         if not is_restated:
             weights.count_rows(len(rows.labels))
-        self._new_rows += packed_rows
+        if packed_rows:
+            self._new_rows.append(packed_rows)
+            self._new_byte_count += len(packed_rows)
         if arrival_s != NO_ARRIVAL_S:
             self._first_arrival_s = min(self._first_arrival_s, arrival_s)
             self._last_arrival_s = arrival_s
         self._schedule.add_batch(len(rows.labels), statement_count)
-        if len(self._new_rows) > MAX_NEW_BYTES and not self._is_refitting:
+        if self._new_byte_count > MAX_NEW_BYTES and not self._is_refitting:
             row_count = self._count_rows()
-            sample = merge_rows(self._sample, bytes(self._new_rows), row_count)
+            sample = merge_rows(self._sample, self._new_rows, row_count)
             self._set_sample(sample, len(self._new_rows), row_count)
 
     def advance_rounds(self, round_count: int, snapshot: Float32Array) -> None:
@@ -161,23 +165,29 @@ class LocalModel:
             self._row_counts >>= 1
         return int(self._row_counts[0])
 
-    def _set_sample(self, sample: Rows, merged_byte_count: int, row_count: int) -> None:
+    def _set_sample(self, sample: Rows, merged_part_count: int, row_count: int) -> None:
         self._sample, self._merged_row_count = sample, row_count
-        del self._new_rows[:merged_byte_count]
+        del self._new_rows[:merged_part_count]
+        self._new_byte_count = sum(map(len, self._new_rows))
         self._rate = compute_control_rates(np.zeros(1), row_count, sample).item()
 
     def _start_refit(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]]:
         row_count = self._count_rows()
-        change = self._schedule.start_refit(row_count, zlib.crc32(self._new_rows[:8]) / 2**32)
+        first_key = self._new_rows[0][:8] if self._new_rows else b""
+        change = self._schedule.start_refit(row_count, zlib.crc32(first_key) / 2**32)
         self._is_refitting, self._fitted_snapshot = True, snapshot.copy()
         self._fitted_row_counts = self._row_counts.astype(np.float32)
         prior_counts = 1 / np.repeat(self._field_sizes, self._field_sizes)
         self._row_shares = ((self._row_counts + prior_counts) / (row_count + 1)).astype(np.float32)
         arrival_period_s = self._first_arrival_s, self._last_arrival_s
-        return partial(self._run_refit, bytes(self._new_rows), row_count, arrival_period_s, change)
+        return partial(self._run_refit, self._new_rows.copy(), row_count, arrival_period_s, change)
 
     def _run_refit(
-        self, new_rows: bytes, row_count: int, arrival_period_s: tuple[float, float], change: float
+        self,
+        new_rows: list[bytes],
+        row_count: int,
+        arrival_period_s: tuple[float, float],
+        change: float,
     ) -> Callable[[], None]:
         """Changes no attribute, and reads no value that changes while `_is_refitting` is set."""
         sample = merge_rows(self._sample, new_rows, row_count) if new_rows else self._sample

@@ -5,6 +5,7 @@ Frauds and retractions are sampled apart from the other rows, the *controls*.
 """
 
 import math
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -71,9 +72,9 @@ def compute_ranks(row_counts: NDArray[Any]) -> Float64Array:
     return np.asarray(np.cumsum(row_counts[::-1], dtype=np.float64)[::-1] - row_counts)
 
 
-def merge_rows(sample: Rows, new_rows: bytes, row_count: int) -> Rows:
+def merge_rows(sample: Rows, new_rows: Sequence[bytes], row_count: int) -> Rows:
     """Return the sample with `new_rows`, which are in order of arrival, in order of time."""
-    data = bytearray().join((sample.view(np.uint8).data, new_rows))
+    data = bytearray().join((sample.view(np.uint8).data, *new_rows))
     rows: Rows = np.frombuffer(data, sample.dtype)
     kept = np.flatnonzero(_apply_statements(rows))
     times = rows["time_s"][kept]

@@ -47,6 +47,12 @@ def _convert_values(version_2_values: bytes) -> bytes:
     return version_2.convert_values(np.frombuffer(version_2_values, "<u4")).tobytes()
 
 
+def slice_stored_values(stored_values: bytes, start: int, stop: int) -> bytes:
+    """Return the `stored_values` of the ids from `start` to `stop`."""
+    end = len(stored_values) // 4 * 4
+    return stored_values[4 * start : min(4 * stop, end)] + stored_values[end:]
+
+
 def compute_fingerprints(contents: bytes, row_count: int) -> bytes:
     """Return one nonzero byte for each row of `contents`."""
     values = create_values(bytes(row_count), contents, bytes(8 * row_count), 0, 0)

@@ -25,6 +25,7 @@ RowArray = NDArray[np.void]
 FLUSH_ROW_COUNT = 128_000  # more than wait at 1,500 rows/s with the default share delay
 MAX_UNSTORED_ROW_COUNT = 500_000  # reached if segment writes hang or fail
 BLOCK_ROW_COUNT = 512
+MAX_UNSORTED_ROW_COUNT = 4_000  # bounds the time of one sort on the event loop
 
 
 def create_row_dtype(field_count: int) -> np.dtype[np.void]:
@@ -118,7 +119,7 @@ class RowBuffer:
         self._cursors = [_Cursor(layout) for layout in state.segments]  # by their first time
         self._read_ranges: dict[_Cursor, range] = {}  # of the latest read task
         self.row_count = sum(layout.row_count for layout in state.segments)
-        self.skipped_row_count = self._unstored_row_count = 0
+        self.skipped_row_count = self._unstored_row_count = self._unsorted_row_count = 0
         self.add_rows(state.unpack_rows())
 
     @property
@@ -130,6 +131,9 @@ class RowBuffer:
             self._new_rows.append(records)
             self.row_count += row_count
             self._unstored_row_count += row_count
+            self._unsorted_row_count += row_count
+            if self._unsorted_row_count >= MAX_UNSORTED_ROW_COUNT:
+                self._sort_new_rows()
 
     def take_rows(self, after_s: float, until_s: float) -> bytes:
         """Remove the rows with a time up to `until_s`, and return those later than `after_s`."""
@@ -190,7 +194,7 @@ class RowBuffer:
     def _sort_new_rows(self) -> None:
         if self._new_rows:
             self._push_chunk(_Chunk(self._sort_rows(self._new_rows), is_stored=False))
-            self._new_rows = []
+            self._new_rows, self._unsorted_row_count = [], 0
 
     def _push_chunk(self, chunk: _Chunk) -> None:
         if len(rows := chunk.rows):

@@ -3,8 +3,10 @@
 import struct
 from collections import Counter, deque
 from enum import StrEnum
+from operator import add
 
 import msgspec
+from msgspec.structs import astuple
 
 from meshwell.native._rows import count_outcomes
 from meshwell.privacy.id_rules import RowGroup
@@ -51,6 +53,10 @@ class SharingCounts(msgspec.Struct):
     shared: int = 0  # entered the mechanism
     skipped: int = 0  # scheduled, but retracted, or due while sharing was paused
     changed: int = 0  # its features differ from those of the first row with its id
+
+    def add_counts(self, other: "SharingCounts") -> "SharingCounts":
+        """Return the sum."""
+        return SharingCounts(*map(add, astuple(self), astuple(other)))
 
 
 class RecentRows(msgspec.Struct, frozen=True):

@@ -1,0 +1,73 @@
+"""A large batch is applied in short steps, with the result of applying it at once."""
+
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import astuple
+
+from meshwell.core import BatchRequest, WriteQueue
+from meshwell.features import MAX_ROW_COUNT, LabelCode
+from meshwell.node.disk_writer import TRAINED_ROWS_PER_STEP
+from meshwell.privacy import id_memory
+from tests.core.network import DELAY_S, ROUND_INTERVAL_S, Network
+
+
+def apply_batch(network, rows, step_row_count):
+    """Return the result, and the CPU time of each call that the event loop would make."""
+    learner, results, durations_s = network.learners[0], [], []
+
+    def time_call(function, *arguments):
+        start_s = time.thread_time()
+        result = function(*arguments)
+        durations_s.append(time.thread_time() - start_s)
+        return result
+
+    sequence = learner.get_producer("p").next_sequence
+    time_call(learner.submit_batch, BatchRequest("p", sequence, None, rows), results.append)
+    for queue in 2 * list(WriteQueue):
+        if write := time_call(learner.take_write, queue):
+            network.stores[0].execute_write(write)
+            while not time_call(learner.complete_write, write, None, step_row_count):
+                pass
+    return results[0], durations_s
+
+
+def start_network(directory):
+    network = Network(directory, 2)
+    network.run_rounds(round(3 * DELAY_S / ROUND_INTERVAL_S))
+    return network
+
+
+@pytest.mark.parametrize("step_row_count", [1, 37, 299])
+def test_steps_give_the_same_answers_and_model(tmp_path, monkeypatch, step_row_count):
+    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)  # Known ids have stored values.
+
+    def apply_batches(name, max_row_count):
+        network, rng, results = start_network(tmp_path / name), np.random.default_rng(7), []
+        for labels in 2 * [[0, 1], [LabelCode.TRANSACTION], [LabelCode.FRAUD_REPORT, 4]]:
+            offsets_s = rng.choice([np.nan, -1e4, -2 * DELAY_S, 1], 300)
+            rows = network.create_rows(rng.integers(900, size=300), offsets_s)
+            rows.labels[:] = rng.choice(labels, 300)
+            results.append(astuple(apply_batch(network, rows.pack_columns(), max_row_count)[0]))
+        state, status = network.learners[0]._logged, network.learners[0].get_status()
+        model_state = state.local_model.encode_state(), state.feed.encode_state()
+        return results, status.transaction_count, status.fraud_report_count, model_state
+
+    expected = apply_batches("whole", 300)
+    assert all(map(any, list(zip(*expected[0], strict=True))[3:]))
+    assert apply_batches("steps", step_row_count) == expected
+
+
+def test_no_step_of_the_largest_batch_holds_the_event_loop(tmp_path):
+    """Other programs only add CPU time, so each step counts with its best of three runs."""
+    runs = []
+    for run_index in range(3):
+        network, durations_s = start_network(tmp_path / str(run_index)), []
+        for first_id in range(1, 3 * MAX_ROW_COUNT, MAX_ROW_COUNT):
+            rows = network.create_rows(first_id + np.arange(MAX_ROW_COUNT), 100.0).pack_columns()
+            result, batch_durations_s = apply_batch(network, rows, TRAINED_ROWS_PER_STEP)
+            assert result.scheduled_row_count == MAX_ROW_COUNT
+            durations_s += batch_durations_s
+        runs.append(durations_s)
+    assert np.min(runs, axis=0).max() < 0.002
