@@ -75,6 +75,8 @@ def test_restart_loses_only_the_rows_that_fall_due_meanwhile(
     if has_segments:
         monkeypatch.setattr(row_buffer, "FLUSH_ROW_COUNT", 1_000)
         monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 1_000)
+    else:  # The first table is frozen after a random share of this count, of at least 1/64.
+        monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 2**20)
     ids, offsets_s = np.arange(1, 10_001), np.random.default_rng(0).uniform(0, 40, 10_000)
     rows = network.create_rows(ids, offsets_s)
     for part in np.array_split(ids - 1, 7):
