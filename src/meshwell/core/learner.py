@@ -57,6 +57,7 @@ JOIN_TIMEOUT_TICKS = 15  # without any neighbor, before the stored snapshot is p
 CHECKPOINT_INTERVAL_TICKS = 600
 HEALTHY_STATES = (LearnerState.JOINING, LearnerState.WAITING, LearnerState.ACTIVE)
 CONTRIBUTOR_STATES = (*HEALTHY_STATES, LearnerState.ISOLATED)
+ALL_QUEUES, ADMISSION_QUEUES = tuple(WriteQueue), (WriteQueue.LEDGER, WriteQueue.ROW_READS)
 
 
 class RoundOutput(msgspec.Struct, frozen=True, gc=False):
@@ -64,8 +65,7 @@ class RoundOutput(msgspec.Struct, frozen=True, gc=False):
     dial_slots: Sequence[int]
     close_slots: Sequence[int]  # already closed in the learner, so no `close_link` follows
     events: list[LogEvent]
-    has_writes: bool = True  # If False, `take_write` need not be polled,
-    has_snapshot: bool = False  # except on the batch log's queue if this is True.
+    write_queues: Sequence[WriteQueue] = ALL_QUEUES  # The others need not be polled.
 
 
 class Learner:
@@ -128,7 +128,7 @@ class Learner:
         self._pause_reason: PauseReason | None = PauseReason.NOT_ACTIVE
         self._events: list[LogEvent] = []
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
-        # Refits start in this step, so that the learners of one host do not all choose the same.
+        # Refits, checkpoints and segment writes start in a step that differs between learners.
         self._background_step = self._checkpoint_tick % CYCLE_ROUND_COUNT
         self._state_update_tick = self._background_tick = 0
         self._has_current_model = is_model_current(record, alliance, now.wall_s)
@@ -201,15 +201,14 @@ class Learner:
             # Step 0 closes windows, which another process may have closed during a jump.
             and (step or not self._time.has_jumped(now, peers.list_wall_offsets_s()))
         )
-        has_writes = not is_steady or step == self._background_step
-        if has_writes:
-            self._writes.advance_rounds(peers.tick - self._background_tick)
-            self._background_tick = peers.tick
+        queues: tuple[WriteQueue, ...] = () if step != ADMISSION_STEP else ADMISSION_QUEUES
+        if not is_steady or step == self._background_step:
+            self._schedule_background_work()
+            queues = ALL_QUEUES
         if is_steady and step != ADMISSION_STEP:  # No row enters, so releases just continue.
             round_number, is_releasing = self._rounds.take_next_round(), True
         else:
             round_number, is_releasing = self._update_state(bool(neighbor_slots))
-            has_writes = True
         if is_releasing and round_number is not None:
             self._gate.start_release(round_number)
         listener_slots = peers.list_listener_slots() if shared.needs_state else ()
@@ -226,10 +225,9 @@ class Learner:
             draw_integer(self._random_source, 4) / 2**32
         )
         events, self._events = self._events, []
-        has_snapshot = self._publisher.pending is not None
-        return RoundOutput(
-            frames, changes.dial_slots, changes.close_slots, events, has_writes, has_snapshot
-        )
+        if self._publisher.pending is not None:
+            queues += (WriteQueue.BATCH_LOG,)
+        return RoundOutput(frames, changes.dial_slots, changes.close_slots, events, queues)
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
         """Call `on_done` exactly once, either now or from `complete_write`."""
@@ -327,13 +325,18 @@ class Learner:
     def _get_corrected_wall_s(self) -> float:
         return self._now.wall_s - self._clock.get_wall_error_s(self._now)
 
+    def _schedule_background_work(self) -> None:
+        tick = self._peers.tick
+        self._writes.advance_rounds(tick - self._background_tick)
+        self._background_tick = tick
+        if tick >= self._checkpoint_tick:
+            self._checkpoint_tick += CHECKPOINT_INTERVAL_TICKS
+            self._store_sharing_state(min_round_count=CHECKPOINT_INTERVAL_TICKS)
+
     def _update_state(self, has_neighbor: bool) -> tuple[int | None, bool]:
         """Renew the reservation and admit rows. Return the round's number, and if it releases."""
         tick = self._peers.tick
         round_count, self._state_update_tick = tick - self._state_update_tick, tick
-        if tick >= self._checkpoint_tick:
-            self._checkpoint_tick += CHECKPOINT_INTERVAL_TICKS
-            self._store_sharing_state(min_round_count=CHECKPOINT_INTERVAL_TICKS)
         time = self._read_time(round_count)
         round_number = self._select_round_number(time, has_neighbor)
         is_releasing = self._authorize_release(round_number, time)

@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from os import close, eventfd, eventfd_read, eventfd_write
 
 from meshwell.core import Learner, LearnerStore, Write, WriteQueue
@@ -114,10 +114,10 @@ class DiskWriter:
                 writer.has_freed_memory, has_freed_memory = False, True
         return has_freed_memory
 
-    def start_writes(self) -> None:
-        """Call after every learner method that can produce a write on any queue."""
-        for writer in self._writers.values():
-            writer.start_write()
+    def start_writes(self, queues: Iterable[WriteQueue] = WriteQueue) -> None:
+        """Call after every learner method that can produce a write on any of `queues`."""
+        for queue in queues:
+            self._writers[queue].start_write()
 
     def start_batch_write(self, row_count: int) -> None:
         """Call after `submit_batch`."""

@@ -85,10 +85,8 @@ class RoundDriver:
         self._network.send_frames(output.frames)
         end_s = time.monotonic()
         lateness_s = end_s - deadline_s
-        if output.has_writes:
-            self._writer.start_writes()
-        elif output.has_snapshot:
-            self._writer.start_batch_write(0)
+        if output.write_queues:
+            self._writer.start_writes(output.write_queues)
         if output.close_slots or output.dial_slots or output.events:
             self._apply_changes(output)
         skipped_count = 0
