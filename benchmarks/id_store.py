@@ -8,6 +8,7 @@ learner on them with an empty page cache, and times it alternately with an empty
 """
 
 import os
+import random
 import sys
 import tempfile
 import time
@@ -36,10 +37,12 @@ FLUSHES_PER_DAY = 1_500 * DAY_S // FREEZE_ENTRY_COUNT
 FLUSH_COUNTS = {7: FREEZE_ENTRY_COUNT, 60: FREEZE_ENTRY_COUNT * 3 // 1_000}  # by retention days
 FLUSHES_PER_CHECKPOINT = 4  # Replaced segments stay on disk until then.
 PART_ENTRY_COUNT, TIMED_BATCH_COUNT = 2**17, 50
+SEGMENT_ID_RNG = random.Random(0)
 
 
 def create_layout(expiry_day, day, entry_count):
-    return KeySegmentLayout(0, expiry_day, day, compute_filter_bytes(entry_count), entry_count)
+    segment_id, filter_bytes = SEGMENT_ID_RNG.getrandbits(56), compute_filter_bytes(entry_count)
+    return KeySegmentLayout(segment_id, expiry_day, day, filter_bytes, entry_count)
 
 
 def count_disk_bytes(layout):

@@ -191,17 +191,18 @@ def test_fresh_noise_on_a_retransmission(expect_violation):
 def test_acknowledgement_before_sync(expect_violation):
     def append_earlier_records(append, log, records):
         log.unsynced_writes = [*getattr(log, "unsynced_writes", [[], []]), records]
-        append(log, log.unsynced_writes.pop(0))
+        return append(log, log.unsynced_writes.pop(0))
 
     expect_violation("P4", "next_sequence", BatchLog, "append", append_earlier_records, POWER_LOSS)
 
 
 def test_refused_batch_that_is_stored(expect_violation):
     def fail_after_sync(append, log, records):
-        append(log, records)
+        byte_count = append(log, records)
         log.append_count = getattr(log, "append_count", 0) + 1
         if log.append_count > 60:
             raise StorageError("the sync failed")
+        return byte_count
 
     expect_violation("P4", "after its refusal", BatchLog, "append", fail_after_sync, POWER_LOSS)
 

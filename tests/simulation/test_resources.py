@@ -10,6 +10,7 @@ import numpy as np
 from meshwell import arrays
 from meshwell.core import learner, producers
 from meshwell.features import RowEncoder
+from meshwell.local_model import sample
 from meshwell.privacy import id_memory
 from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT
 from meshwell.testbed import checker
@@ -56,6 +57,8 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     monkeypatch.setattr(learner, "CHECKPOINT_INTERVAL_TICKS", 50)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
+    for name in ("CONTROL_BYTES", "MIN_CONTROL_COUNT", "FRAUD_COUNT"):
+        monkeypatch.setattr(sample, name, 50)
     monkeypatch.setattr(checker, "SNAPSHOT_HISTORY_LENGTH", 10)  # It retains round numbers.
     crashes = [
         Crash(members=[0], start_round=PERIOD_ROUNDS * period - 40, duration_rounds=1)
@@ -90,7 +93,8 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
         read_bytes = sum_log_bytes(report.recovery_read_bytes)
         assert read_bytes < 2.01 * sum_log_bytes(sizes)
         assert read_bytes < 1.1 * sum_log_bytes(reports[0].recovery_read_bytes)
-        assert report.open_file_count == reports[0].open_file_count
+    # The ledger opens its renewals after the first period.
+    assert {report.open_file_count for report in reports[1:]} == {reports[0].open_file_count + 1}
     id_count = sum(report.row_counts["transaction_count"] for report in final_reports)
     segment_count = sum(
         path.match("segment-*") for item in final_reports for path in item.file_sizes

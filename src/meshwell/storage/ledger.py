@@ -19,7 +19,7 @@ from meshwell.storage.file_system import FileSystem
 from meshwell.storage.log_file import LogFile, LogFormat
 
 LEDGER_FORMAT = LogFormat("ledger.log", b"MWLEDGER", growth_bytes=16 * 1024)
-RENEWALS_FORMAT = LogFormat("renewals.log", b"MWRENEWS", growth_bytes=16 * 1024)
+RENEWALS_FORMAT = LogFormat("renewals.log", b"MWRENEWS", growth_bytes=4 * 1024)
 MAX_LEDGER_RECORD_BYTES = 4096
 
 _TAIL_BYTES = 128 * 1024
