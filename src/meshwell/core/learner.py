@@ -38,7 +38,6 @@ from meshwell.features import EncodedBatch, FeatureSpec, RowKind, compute_probab
 from meshwell.gossip import Instant, Release, encode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
-from meshwell.learning.shared_model import ADMISSION_STEP
 from meshwell.local_model import LocalModel
 from meshwell.privacy import (
     ALL_PRODUCERS,
@@ -201,11 +200,11 @@ class Learner:
             # Step 0 closes windows, which another process may have closed during a jump.
             and (step or not self._time.has_jumped(now, peers.list_wall_offsets_s()))
         )
-        queues: tuple[WriteQueue, ...] = () if step != ADMISSION_STEP else ADMISSION_QUEUES
+        queues: tuple[WriteQueue, ...] = ADMISSION_QUEUES if step == shared.admission_step else ()
         if not is_steady or step == self._background_step:
             self._schedule_background_work()
             queues = ALL_QUEUES
-        if is_steady and step != ADMISSION_STEP:  # No row enters, so releases just continue.
+        if is_steady and step != shared.admission_step:  # No row enters, so releases continue.
             round_number, is_releasing = self._rounds.take_next_round(), True
         else:
             round_number, is_releasing = self._update_state(bool(neighbor_slots))

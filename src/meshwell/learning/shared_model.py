@@ -25,8 +25,9 @@ from meshwell.storage.records import RecordError
 MAX_IGNORED_COMMON_EXCESS = 0.35
 # A cycle's work is spread over its rounds, because all learners are in the same step. Step 0 closes
 # the windows. The merge is late, for slow links. Rows enter last, at the newest plan.
-UPDATE_STEPS = 1, 2  # by the parity of the member's slot, because the update costs most
-VOTE_STEP, PLAN_STEP, MERGE_STEP, ADMISSION_STEP = 2, 3, 5, 6
+# The two costliest stages take either of two steps, by the parity of the member's slot.
+UPDATE_STEPS, ADMISSION_STEPS = (1, 2), (6, 5)
+VOTE_STEP, PLAN_STEP, MERGE_STEP = 2, 3, 5
 MIN_REPORTED_LIMITED_SHARE = 0.25
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
@@ -135,6 +136,7 @@ class SharedModel:
         self._roster_key, self._windows = roster_key, None
         self._member_count = member_limits.member_count
         self._update_step = UPDATE_STEPS[own_slot % 2]
+        self.admission_step = ADMISSION_STEPS[own_slot % 2]
         if not self._has_exposure:
             self.rule.set_declared_amplitude(member_limits.declared_amplitude)
             self._has_exposure = True
