@@ -7,6 +7,7 @@ from meshwell.testbed.workload.standard import (
     LABEL_COLUMN,
     REGION_COUNT,
     STANDARD_SCHEDULE,
+    CardTestingWorkload,
     Columns,
     CreditUnionWorkload,
     RowSource,
@@ -31,6 +32,7 @@ __all__ = [
 
 _WORKLOADS: dict[str, Callable[..., StandardWorkload]] = {
     "standard": StandardWorkload,
+    "card-testing": CardTestingWorkload,
     "uneven": UnevenWorkload,
     "credit-union": CreditUnionWorkload,
     "family": FamilyWorkload,

@@ -10,6 +10,7 @@ from functools import lru_cache
 import numpy as np
 
 from meshwell.arrays import Float64Array, IntArray
+from meshwell.testbed.workload.floods import FloodParameters
 from meshwell.testbed.workload.standard import (
     STANDARD_SCHEDULE,
     WEIGHT_TABLES,
@@ -53,6 +54,7 @@ class FamilyParameters:
     declared_rate_factor: float  # the median of the declared over the true rate
     declared_rate_deviation: float  # of that ratio's logarithm
     declared_base_rate_factor: float
+    floods: FloodParameters | None
 
 
 def draw_parameters(seed: int) -> FamilyParameters:
@@ -62,7 +64,7 @@ def draw_parameters(seed: int) -> FamilyParameters:
         mean_rate=_draw_log_uniform(rng, 15, 1_500),
         rate_deviation=rng.uniform(0.3, 2.0),
         idle_share=max(0.0, rng.uniform(-0.15, 0.3)),
-        fraud_rate=_draw_log_uniform(rng, 0.0005, 0.01),
+        fraud_rate=(fraud_rate := _draw_log_uniform(rng, 0.0005, 0.01)),
         home_region_share=rng.uniform(0.05, 0.9),
         day_s=_draw_log_uniform(rng, 60, 900),
         daily_amplitude=max(0.0, rng.uniform(-0.2, 0.9)),
@@ -78,7 +80,19 @@ def draw_parameters(seed: int) -> FamilyParameters:
         declared_rate_factor=float(rng.lognormal(0, 0.6)),
         declared_rate_deviation=rng.uniform(0, 1),
         declared_base_rate_factor=_draw_log_uniform(rng, 0.1, 10),
+        floods=_draw_flood_parameters(rng, fraud_rate),
     )
+
+
+def _draw_flood_parameters(rng: np.random.Generator, fraud_rate: float) -> FloodParameters | None:
+    """Half of the alliances have floods."""
+    parameters = FloodParameters(
+        interval_s=_draw_log_uniform(rng, 15, 120),
+        size_factor=_draw_log_uniform(rng, 0.5, 3) * fraud_rate / STANDARD_SCHEDULE.base_rate,
+        new_merchant_share=rng.random(),
+        local_share=rng.random(),
+    )
+    return parameters if rng.random() < 0.5 else None
 
 
 def _draw_log_uniform(rng: np.random.Generator, low: float, high: float) -> float:
@@ -129,6 +143,7 @@ class FamilyWorkload(StandardWorkload):
         self.parameters = parameters = parameters or draw_parameters(seed)
         member_count = member_count or parameters.member_count
         self.home_region_share = parameters.home_region_share
+        self.flood_parameters = parameters.floods
         rng = np.random.default_rng([seed, 23])
         self._day_offsets = rng.random() + np.arange(member_count) % TIME_ZONE_COUNT / 24
         # Four terms of equal variance, none of which the default features can express.

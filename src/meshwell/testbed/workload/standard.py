@@ -21,6 +21,7 @@ from meshwell.arrays import Float64Array, IntArray
 from meshwell.features import EncodedBatch, RowEncoder
 from meshwell.learning import ScheduleSettings
 from meshwell.native import _workload
+from meshwell.testbed.workload.floods import FloodParameters, FloodSchedule
 
 Columns = dict[str, NDArray[Any]]
 
@@ -153,6 +154,7 @@ class StandardWorkload:
     # Seconds of drift and campaign time that pass per second.
     drift_speed = 1.0
     home_region_share = HOME_REGION_SHARE
+    flood_parameters: FloodParameters | None = None
 
     def __init__(
         self,
@@ -176,11 +178,17 @@ class StandardWorkload:
         self.declared_rates = self.rates
         self.declared_base_rate = fraud_rate
         self.bias = 0.0
+        self.floods: FloodSchedule | None = None
         calibration_rng = np.random.default_rng([seed, 3])
         # Six iterations suffice at a fraud rate of 0.3%; high rates saturate and need more.
         for _ in range(6 if fraud_rate <= 0.01 else 20):
             holdout = self.generate_holdout(0.0, 200_000, calibration_rng)
             self.bias += float(np.log(fraud_rate / holdout["true_probability"].mean()))
+        if self.flood_parameters is not None:
+            templates = self.generate_holdout(0.0, 1_000, calibration_rng)
+            self.floods = FloodSchedule(
+                self.flood_parameters, seed, self.rates, MERCHANT_COUNT, templates
+            )
 
     def get_rates(self, time_s: float) -> Float64Array:
         """Return every member's transactions per second at `time_s`."""
@@ -276,9 +284,17 @@ class StandardWorkload:
         columns.update(zip(_FLOAT_COLUMNS, floats, strict=True))
         columns["account_age_days"] = columns["account_age_days"].astype(np.int64)
         self._adjust_rows(columns, members, row_counts, time_s)
+        if self.floods is not None:
+            self.floods.replace_rows(columns, members, row_counts, time_s)
         is_fraud = columns.pop("label_uniform") < columns["true_probability"]
         columns[LABEL_COLUMN] = is_fraud.view(np.int8)
         return columns
+
+
+class CardTestingWorkload(StandardWorkload):
+    """The standard rows, and a flood at a quiet merchant about every 20 s."""
+
+    flood_parameters = FloodParameters()
 
 
 class UnevenWorkload(StandardWorkload):
