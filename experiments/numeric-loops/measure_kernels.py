@@ -32,7 +32,9 @@ def compare_times(name, run_native, run_numpy):
 
 
 def measure_mechanism():
-    weighting = RowWeighting(*RNG.random((3, sum(SIZES) + 1), np.float32))
+    weighting = RowWeighting(
+        *RNG.random((3, sum(SIZES) + 1), np.float32), np.zeros(sum(SIZES) + 1, bool)
+    )
     mechanism = WindowMechanism(SIZES, 1.5, SystemRandomSource())
     compare_times(
         "add_rows",

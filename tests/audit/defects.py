@@ -13,6 +13,17 @@ def scale_noise(factor, _member):
     mechanism.draw_normals = lambda *arguments: factor * draw_normals(*arguments)
 
 
+def remove_group_noise(_member):
+    close_groups = mechanism.WindowMechanism.close_groups
+
+    def return_exact_sums(self, groups):
+        sums = self._group_sums[groups].astype("f")
+        close_groups(self, groups)
+        return sums
+
+    mechanism.WindowMechanism.close_groups = return_exact_sums
+
+
 def leak_inputs(_member):
     """Log the message of each refusal, and append the newest row's indexes to each frame."""
 

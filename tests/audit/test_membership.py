@@ -37,6 +37,11 @@ def test_80_percent_of_the_noise_is_detected():
     assert result.is_violation
 
 
+def test_groups_without_noise_are_detected():
+    settings = MembershipSettings(run_count=4)
+    assert audit_membership(settings, defects.remove_group_noise).is_violation
+
+
 @pytest.mark.parametrize("mu", [0, 0.3, 0.67, 3])
 def test_bound_holds_against_the_best_attack_on_a_gaussian_mechanism(mu):
     correct_counts = np.random.default_rng(3).binomial(10_000, NormalDist().cdf(mu / 2), 2_000)

@@ -4,6 +4,7 @@ import numpy as np
 
 from meshwell.arrays import Float32Array
 from meshwell.learning import constants
+from meshwell.learning.alarms import MAX_GROUPED_COUPLING
 from meshwell.learning.fields import INTERCEPTS, Fields
 from meshwell.learning.planning import (
     MAX_CLOSING_COUNT,
@@ -42,7 +43,8 @@ class WindowPlanner:
         amplitudes = total_exposure * exposures * self.budgets / self.couplings
         clips += constants.CURVATURE_CLIP_PER_AMPLITUDE * amplitudes
         gains = 1 / np.minimum(clips, MAX_CURVATURE_CLIP)
-        self.weighting = RowWeighting(state.weights.copy(), np.sqrt(demands), gains)
+        is_grouped = self.couplings < MAX_GROUPED_COUPLING / time_scale_cycles
+        self.weighting = RowWeighting(state.weights.copy(), np.sqrt(demands), gains, is_grouped)
 
     def estimate_mean_logit(self) -> float:
         """Return the log of the factor by which all weights but the intercept raise mean odds."""

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from meshwell.learning import CYCLE_ROUND_COUNT, limits
-from meshwell.learning.averaging import PROBE_COLUMN_COUNT, Averager, Codes, list_columns
+from meshwell.learning.averaging import FIXED_COLUMN_COUNT, Averager, Codes, list_columns
 from meshwell.learning.flows import MAX_RECORDED_LINK_COUNT, FlowArguments
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CODE_FORMAT, decode_values, encode_values
@@ -63,7 +63,7 @@ def test_persistent_offset_is_limited_by_the_long_flow(monkeypatch, offset, coun
 
 def test_negative_variance_counts_as_zero():
     offsets = np.zeros((3, len(COLUMNS)))
-    offsets[2, PROBE_COLUMN_COUNT] = -1e6
+    offsets[2, FIXED_COLUMN_COUNT] = -1e6
     assert run_cycles(offsets)[:, 2, 0].min() > 0.5 * run_cycles()[:, 2, 0].min()
 
 
@@ -111,7 +111,7 @@ def test_kernel_equals_its_twin(seed):
         sources.append(Codes(columns, encode_values(values)))
     count, rows = len(sources[0].columns), rng.permutation(10)[:link_count]
     mixed, earlier, scales = rng.random((3, 3, count), "f")
-    arguments = earlier, scales, sources, PROBE_COLUMN_COUNT, 7, 0.2
+    arguments = earlier, scales, sources, FIXED_COLUMN_COUNT, 7, 0.2
     step_limits = limits.StepLimits(rng.random((2, 3, 1 + link_count), "f"), 1.5, 1.1)
     flow_arguments = FlowArguments(
         *(rng.standard_normal((10, 4, count), "f"), np.zeros(10, "f"), bytes(rows.tolist())),

@@ -4,12 +4,13 @@ import numpy as np
 from scipy.special import expit
 
 from meshwell.features import LabelCode
+from meshwell.privacy.groups import GROUP_COUNT, GROUP_SHARE, NO_GROUP
 from meshwell.privacy.mechanism import COUNT_GAIN, MAX_EXPOSURE, REPORT_GAIN, TRANSACTION_SIDE_NORM
 
 
-def compute_sums(weighting, indexes, labels):
-    """Return the exact (gradient, curvature, count) sums, by parameter."""
-    weights, budgets, gains = (np.float64(values) for values in weighting)
+def compute_sums(weighting, indexes, labels, groups):
+    """Return the exact (gradient, curvature, count) sums by parameter, and the groups' sums."""
+    weights, budgets, gains = (np.float64(values) for values in weighting[:3])
     is_labelled, is_transaction = labels <= LabelCode.FRAUD, labels == LabelCode.TRANSACTION
     indexes = indexes.astype(np.int64)
     indexes[:, 0] = np.where(is_labelled, 0, len(weights) - 1)
@@ -29,6 +30,14 @@ def compute_sums(weighting, indexes, labels):
     )
     shares = budgets[indexes].clip(1e-6, 1e6)
     shares /= np.linalg.norm(shares, axis=1, keepdims=True)
-    return np.array(
-        [np.bincount(indexes.ravel(), (shares * row).ravel(), len(weights)) for row in channels]
-    )
+    is_grouped = (weighting.is_grouped & (groups != NO_GROUP))[indexes]
+    counts = is_grouped.sum(1, keepdims=True)
+    norms = np.sqrt(1 + GROUP_SHARE * (counts > 0))
+    sums = [
+        np.bincount(indexes.ravel(), (shares / norms * row).ravel(), len(weights))
+        for row in channels
+    ]
+    group_terms = (is_grouped * np.sqrt(GROUP_SHARE / counts.clip(1)) / norms * gradients[:, None])[
+        is_grouped
+    ]
+    return np.array(sums), np.bincount(groups[indexes[is_grouped]], group_terms, GROUP_COUNT)

@@ -35,6 +35,7 @@ def test_nothing_leaves_without_a_durable_reservation(fields, round_number):
     for call in (
         lambda: gate.start_release(round_number),
         lambda: gate.close_windows(INDEXES),
+        lambda: gate.close_groups(INDEXES),
         lambda: gate.commit_release(b"release"),
         lambda: ledger.commit_release(round_number, b"release"),
     ):

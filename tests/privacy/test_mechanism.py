@@ -5,7 +5,7 @@ import pytest
 from scipy import stats
 
 from meshwell.features import LabelCode
-from meshwell.privacy import RowWeighting, WindowMechanism
+from meshwell.privacy import GROUP_COUNT, NO_GROUP, RowWeighting, WindowMechanism, assign_groups
 from meshwell.privacy.gaussian import SAMPLER_RADIUS
 from meshwell.privacy.mechanism import draw_normals
 from tests.core.network import SeededSource
@@ -13,6 +13,7 @@ from tests.privacy.mechanism_twin import compute_sums
 
 SIZES = (1, 3, 30, 500)
 ALL_INDEXES = np.arange(sum(SIZES) + 1)
+ALL_GROUPS = np.arange(GROUP_COUNT)
 EXTREME_VALUES = [np.nan, np.inf, -np.inf, 3e38, -3e38, 1e-45, 0.0, -0.0]
 # The grid scales with the noise, so with this multiplier the outputs are the sums in float32.
 NEGLIGIBLE_MULTIPLIER = 1e-12
@@ -43,7 +44,8 @@ def create_weighting(rng, sizes=SIZES, extreme_share=0.0):
     values = np.vstack([weights, factors])
     is_extreme = rng.random(values.shape) < extreme_share
     return RowWeighting(
-        *np.float32(np.where(is_extreme, rng.choice(EXTREME_VALUES, values.shape), values))
+        *np.float32(np.where(is_extreme, rng.choice(EXTREME_VALUES, values.shape), values)),
+        rng.random(count) < rng.choice([0, 0.5, 1]),
     )
 
 
@@ -53,14 +55,17 @@ def close_windows(mechanism, indexes=ALL_INDEXES):
 
 @pytest.mark.parametrize("seed", range(5))
 def test_sums_equal_those_of_the_twin(seed):
-    rng, mechanism = np.random.default_rng(seed), create_mechanism()
-    weighting, rows = create_weighting(rng), create_rows(rng, 2_000)
+    sizes = (1, 3, 30, 200, 300) if seed % 2 else SIZES  # the same number of parameters
+    rng, mechanism = np.random.default_rng(seed), create_mechanism(sizes=sizes)
+    weighting, rows = create_weighting(rng), create_rows(rng, 2_000, sizes)
+    weighting.is_grouped[::3] = True
     mechanism.add_rows(weighting, *rows)
-    expected = compute_sums(weighting, *rows)
+    expected, expected_groups = compute_sums(weighting, *rows, assign_groups(sizes))
+    np.testing.assert_allclose(mechanism.close_groups(ALL_GROUPS), expected_groups, 1e-6, 1e-7)
     np.testing.assert_allclose(close_windows(mechanism), expected, rtol=1e-6, atol=1e-7)
 
 
-@pytest.mark.parametrize("sizes", [(1,), (1, 2), SIZES, (1, *[2] * 127)])
+@pytest.mark.parametrize("sizes", [(1,), (1, 2), SIZES, (1, *[2] * 127), (1, 65, 65, 70, 200)])
 @pytest.mark.parametrize(
     "labels",
     [
@@ -83,9 +88,31 @@ def test_largest_norm_of_one_transaction_is_one_at_any_weighting(labels, sizes):
             mechanism.add_rows(weighting, create_rows(rng, 1, sizes)[0], np.uint8([label]))
             is_closed = rng.random(len(all_indexes)) < rng.choice([0, 0.5, 1])
             outputs.append(close_windows(mechanism, all_indexes[is_closed]))
+            outputs.append(mechanism.close_groups(ALL_GROUPS[rng.random(GROUP_COUNT) < 0.5]))
         outputs += [close_windows(mechanism, all_indexes) for _ in range(2)]
-        norms.append(np.linalg.norm(np.hstack(outputs)))
+        outputs += [mechanism.close_groups(ALL_GROUPS) for _ in range(2)]
+        norms.append(np.linalg.norm(np.concatenate(outputs, axis=None)))
     assert np.max(norms) == pytest.approx(1, abs=2e-7)  # also fails for a NaN
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_group_spans_two_fields(seed):
+    rng = np.random.default_rng(seed)
+    sizes = [1, *np.int64(np.exp(rng.uniform(0, 9, rng.integers(1, 40))))]
+    groups, fields = assign_groups(sizes), np.repeat(range(len(sizes) + 1), [*sizes, 1])
+    pairs = np.unique([groups[groups != NO_GROUP], fields[groups != NO_GROUP]], axis=1)
+    assert len(set(pairs[0])) == pairs.shape[1]
+    assert groups[0] == groups[-1] == NO_GROUP
+    assert groups.max() < GROUP_COUNT
+
+
+def test_group_sums_do_not_survive_a_resume():
+    rng, mechanism = np.random.default_rng(0), create_mechanism()
+    weighting = create_weighting(rng)
+    weighting.is_grouped[:] = True
+    mechanism.add_rows(weighting, *create_rows(rng, 100))
+    mechanism.retain_windows(0.0)
+    assert np.abs(mechanism.close_groups(ALL_GROUPS)).max() < 1e-10
 
 
 @pytest.mark.parametrize("extreme_share", [0, 0.1])
@@ -95,7 +122,7 @@ def test_an_added_row_does_not_change_what_other_rows_add(extreme_share):
 
     def sum_rows(selection):
         mechanism.add_rows(weighting, indexes[selection], labels[selection])
-        return close_windows(mechanism)
+        return np.append(close_windows(mechanism), mechanism.close_groups(ALL_GROUPS))
 
     expected = sum_rows(slice(None))
     for is_added in np.eye(len(labels), dtype=bool):
@@ -124,13 +151,19 @@ def test_batch_with_a_row_outside_the_sensitivity_bound_is_refused(row, label):
 def test_a_window_cannot_be_released_twice_in_one_call(indexes):
     with pytest.raises(ValueError, match="must increase"):
         close_windows(create_mechanism(), np.array(indexes))
+    with pytest.raises(ValueError, match="must increase"):
+        create_mechanism().close_groups(np.array(indexes))
 
 
 @pytest.mark.parametrize("noise_multiplier", [0.3, 1.5, 1e4])
 @pytest.mark.parametrize("window_count", [1, 2, 7])
 def test_noise_is_independent_normal_with_the_stated_deviation(noise_multiplier, window_count):
     mechanism, draw_count = create_mechanism(noise_multiplier), 10_000
-    draws = [close_windows(mechanism, np.arange(window_count)).ravel() for _ in range(draw_count)]
+    indexes = np.arange(window_count)
+    draws = [
+        np.append(close_windows(mechanism, indexes), mechanism.close_groups(indexes))
+        for _ in range(draw_count)
+    ]
     normals = np.array(draws) / noise_multiplier
     assert normals.std() == pytest.approx(1, abs=4 / math.sqrt(normals.size))
     unrounded = normals.ravel() + np.random.default_rng(0).uniform(-1, 1, normals.size) / 32

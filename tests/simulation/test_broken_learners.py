@@ -151,6 +151,16 @@ def test_windows_that_are_not_reset(expect_violation):
     expect_violation("P1", "kept their rows", WindowMechanism, "close_windows", keep_sums)
 
 
+def test_groups_that_are_not_reset(expect_violation):
+    def keep_sums(close_groups, mechanism, groups):
+        sums = mechanism._group_sums.copy()
+        noised, mechanism._group_sums = close_groups(mechanism, groups), sums
+        return noised
+
+    patch = WindowMechanism, "close_groups", keep_sums
+    expect_violation("P1", "kept their rows", *patch, round_count=300)
+
+
 def test_no_charge_after_a_wipe(expect_violation):
     wipe = faults.DiskWipe(members=[0], start_round=70, duration_rounds=2)
     patch = LearnerStore, "mark_restored", lambda *_: None

@@ -361,11 +361,11 @@ class Learner:
     def _store_sharing_state(self, min_round_count: int) -> None:
         """Queue a checkpoint with the windows that stay open for over `min_round_count` rounds."""
         shared, time = self._shared, self._time
-        round_counts = shared.count_remaining_rounds()
+        round_counts = shared.count_hold_rounds(min_round_count)
         # The margin lets a window close as planned, although agreed times fluctuate.
         margin_s = CYCLE_ROUND_COUNT * time.round_interval_s + time.tolerance_s
         durations_s = round_counts * time.round_interval_s - margin_s
-        windows = self._gate.store_windows(durations_s * (round_counts > min_round_count))
+        windows = self._gate.store_windows(durations_s)
         window_plan = shared.encode_windows(windows.decode_indexes())
         self._writes.request_checkpoint(
             SharingCheckpoint(shared.encode_checkpoint(), windows, window_plan)

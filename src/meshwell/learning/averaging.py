@@ -6,6 +6,7 @@ per step. *Probes* are further values whose true sum is zero. What is left of th
 of the alliance the result covers, whether links are slow or the network is partitioned.
 """
 
+import math
 from collections.abc import Mapping
 from hashlib import shake_128
 from typing import NamedTuple
@@ -14,15 +15,19 @@ import numpy as np
 
 from meshwell.arrays import BoolArray, Float32Array, IntArray
 from meshwell.learning import limits
+from meshwell.learning.alarms import BATCH_SIZE
 from meshwell.learning.flows import LinkFlows
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, CODE_FORMAT, encode_values
 from meshwell.native import _averaging
 
 PROBE_COLUMN_COUNT, PROBE_AMPLITUDE = 8, 100.0
-PROBE_COLUMNS = np.arange(-PROBE_COLUMN_COUNT, 0)
+# The probes and then the groups' levels come before the parameters, and have no flows.
+FIXED_COLUMN_COUNT = PROBE_COLUMN_COUNT + BATCH_SIZE // CHANNEL_COUNT
+FIXED_COLUMNS = np.arange(-FIXED_COLUMN_COUNT, 0)
 NOMINAL_DEGREE = 6
 MOMENTUM = 1 / (NOMINAL_DEGREE - 1)
+NO_LEVELS = np.zeros(BATCH_SIZE, np.float32)
 
 
 class Codes(NamedTuple):
@@ -40,8 +45,8 @@ class AllianceSums(NamedTuple):
 
 
 def list_columns(indexes: IntArray, parameter_count: int) -> IntArray:
-    """Return the probes, `indexes`, and the intercept of transactions and fraud reports."""
-    return np.concatenate([PROBE_COLUMNS, indexes, [parameter_count]])
+    """Return the fixed columns, `indexes`, and the intercept of transactions and fraud reports."""
+    return np.concatenate([FIXED_COLUMNS, indexes, [parameter_count]])
 
 
 def compute_probes(is_member: BoolArray, slot: int) -> Float32Array:
@@ -60,6 +65,12 @@ class Averager:
         self._limits, self._own_slot = member_limits, own_slot
         self.flows = LinkFlows(member_limits, parameter_count)
         self._probes = compute_probes(member_limits.is_member, own_slot)
+        self._fixed_scales = np.full((CHANNEL_COUNT, FIXED_COLUMN_COUNT), PROBE_AMPLITUDE)
+        self._fixed_scales[:, PROBE_COLUMN_COUNT:] = member_limits.group_scale
+        self._inflation = 1.0
+        prior_weight = member_limits.prior_weights.item(own_slot)
+        self._group_weight = member_limits.member_count * prior_weight
+        self.min_weight = limits.MIN_AMPLITUDE * prior_weight
 
     def start_cycle(
         self,
@@ -67,6 +78,7 @@ class Averager:
         sums: Float32Array,
         amplitudes: Float32Array,
         durations: Float32Array,
+        group_levels: Float32Array = NO_LEVELS,
     ) -> bytes:
         """Return the codes of step 0.
 
@@ -75,10 +87,11 @@ class Averager:
         scales, member_count = limits.compute_scales(amplitudes), self._limits.member_count
         self._limits.fit_own_sums(sums, scales, self._own_slot)
         self._min_variances = self._limits.compute_min_variances(amplitudes)
-        probe_scales = np.full_like(self._probes, PROBE_AMPLITUDE)
-        self._scales = np.hstack([probe_scales, member_count * scales], dtype=np.float32)
-        self.flows.start_cycle(columns[PROBE_COLUMN_COUNT:], self._scales, amplitudes, durations)
-        self._values = np.hstack([self._probes, member_count * sums], dtype=np.float32)
+        self._even_variances = limits.EVEN_MIN_VARIANCE_SHARE * scales[2]
+        self._scales = np.hstack([self._fixed_scales, member_count * scales], dtype=np.float32)
+        self.flows.start_cycle(columns[FIXED_COLUMN_COUNT:], self._scales, amplitudes, durations)
+        levels = group_levels.reshape(CHANNEL_COUNT, -1)
+        self._values = np.hstack([self._probes, levels, member_count * sums], dtype=np.float32)
         self._own_codes = Codes(columns, encode_values(self._values))
         self._earlier_step, self._earlier_values = -2, self._values.copy()
         return self._own_codes.data
@@ -91,7 +104,7 @@ class Averager:
             self._earlier_values,
             self._scales,
             sources,
-            PROBE_COLUMN_COUNT,
+            FIXED_COLUMN_COUNT,
             max(NOMINAL_DEGREE, len(slots)),  # An absent neighbor adds nothing.
             MOMENTUM * (self._earlier_step == step - 1),
             *CODE_FORMAT,
@@ -101,10 +114,19 @@ class Averager:
         self._earlier_step, self._own_codes = step, Codes(self._own_codes.columns, codes)
         return codes
 
+    def compute_group_scores(self, gradients: Float32Array) -> Float32Array:
+        """Return the member's values whose average is the groups' excess frauds, in deviations."""
+        return gradients * np.float32(-self._group_weight / math.sqrt(self._inflation))
+
+    def get_group_levels(self) -> Float32Array:
+        return self._values[:, PROBE_COLUMN_COUNT:FIXED_COLUMN_COUNT].ravel()
+
     def get_sums(self) -> AllianceSums:
         probes = self._values[:, :PROBE_COLUMN_COUNT] / PROBE_AMPLITUDE
-        scores, curvatures, variances = self._values[:, PROBE_COLUMN_COUNT:]
-        inflation = 1 + self._limits.member_count * float(np.square(probes).mean())
+        scores, curvatures, variances = self._values[:, FIXED_COLUMN_COUNT:]
+        # A false score raises a weight, and so its own next limit, but not the true curvature.
+        variances = np.maximum(variances, self._even_variances - 2 * np.maximum(curvatures, 0))
+        self._inflation = 1 + self._limits.member_count * float(np.square(probes).mean())
         return AllianceSums(
-            scores, curvatures, np.maximum(variances, self._min_variances), inflation
+            scores, curvatures, np.maximum(variances, self._min_variances), self._inflation
         )

@@ -6,13 +6,12 @@ import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
 from meshwell.learning import constants
-from meshwell.learning.limits import scale_weights
+from meshwell.learning.limits import MIN_NOISE_VARIANCE, scale_weights
 from meshwell.learning.windows import CycleWindows
 from meshwell.privacy import COUNT_GAIN, NoisedSums
 
-# With very little noise, one fraud would otherwise look like proof of a campaign.
-MIN_NOISE_VARIANCE = 0.25
 SIGNIFICANCE_DEVIATIONS = 4.0
+MIN_FLOOD_WEIGHT = 1.0
 # Of observed to predicted frauds. Weights fall to zero between the two.
 FULL_REPORTING_RATIO, MIN_REPORTING_RATIO = 0.8, 0.3
 MAX_REPORTING_RATIO = 6.0
@@ -32,7 +31,7 @@ class MemberWeighting:
         self._reporting_sums = np.zeros(3)
 
     def compute_sums(
-        self, noised: NoisedSums, windows: CycleWindows, time_scale_cycles: float
+        self, noised: NoisedSums, windows: CycleWindows, time_scale_cycles: float, min_weight: float
     ) -> tuple[Float32Array, bool]:
         """Return each window's (score, curvature, variance), and whether the labels are plausible.
 
@@ -47,6 +46,9 @@ class MemberWeighting:
         weights = expected / (
             noise_variance + MIN_NOISE_VARIANCE + constants.LABEL_VARIANCE * expected
         )
+        # A flood's rows are not in the counts. Other windows would only gain noise.
+        has_floor = windows.is_long | windows.is_intercept | (windows.weights > MIN_FLOOD_WEIGHT)
+        np.maximum(weights, min_weight, out=weights, where=has_floor)
         curvatures = noised.curvatures * windows.curvature_units
         variances = noise_variance + constants.LABEL_VARIANCE * np.maximum(curvatures, 0)
         sums = weights * np.stack([noised.gradients, curvatures, weights * variances])
@@ -87,6 +89,7 @@ class MemberWeighting:
         decay = variance / REPORTING_MEMORY_INFORMATION + 1 / time_scale_cycles
         self._reporting_sums = math.exp(-decay) * self._reporting_sums + totals
         score, curvature, variance = self._reporting_sums.tolist()
-        ratio = 1 - max(0, score - 2 * math.sqrt(variance)) / max(curvature, 1e-9)
+        # A true curvature is at least the score. Noise alone could otherwise make the ratio 0.
+        ratio = 1 - max(0, score - 2 * math.sqrt(variance)) / max(curvature, score, 1e-9)
         factor = (ratio - MIN_REPORTING_RATIO) / (FULL_REPORTING_RATIO - MIN_REPORTING_RATIO)
         return float(min(1.0, max(0.0, factor)))

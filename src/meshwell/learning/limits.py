@@ -49,6 +49,13 @@ MIN_VARIANCE_SHARE = 0.03
 # This higher part ends that growth. It falls once a member has more than EVEN_MAX_SHARE of the
 # information, because such a member lowers its weights, and the honest variance with them.
 EVEN_MIN_VARIANCE_SHARE, EVEN_MAX_SHARE = 0.2, 0.02
+# A group's score may be twice this many deviations of the largest member's noise.
+GROUP_SCALE_FACTOR = 2.0
+# Members weight a window that may have a flood as if it had at least this amplitude, because the
+# floor on variances would hide a sum whose weights are lower.
+MIN_AMPLITUDE = 0.1
+# With very little noise, one fraud would otherwise look like proof of a campaign.
+MIN_NOISE_VARIANCE = 0.25
 
 
 class StepLimits(NamedTuple):
@@ -84,6 +91,10 @@ class MemberLimits:
         shares = (ratios / self.declared_amplitude) ** 2
         self._shares[self.is_member] = np.maximum(shares, 1 / self.member_count)
         self._max_share = float(self._shares.max())
+        shares = self._shares / self._shares[self.is_member].sum()
+        # By slot. With them, the noise of the alliance's sum has a variance of about 1.
+        self.prior_weights = np.sqrt(shares / (noise_multipliers**2 + MIN_NOISE_VARIANCE))
+        self.group_scale = GROUP_SCALE_FACTOR * self.member_count * math.sqrt(shares.max())
         self.get_step_limits = lru_cache(32)(self._compute_step_limits)
         weight = min(INFORMATION_ENERGY_FACTOR / self._max_share**2, MAX_INFORMATION_ENERGY_WEIGHT)
         self._flow_weights = np.array([[1], [weight], [weight], [1]], np.float32)

@@ -11,6 +11,7 @@ import numpy as np
 
 from meshwell.arrays import Float32Array
 from meshwell.learning import constants
+from meshwell.learning.alarms import MAX_GROUPED_COUPLING
 from meshwell.learning.fields import Fields
 from meshwell.learning.state import SharedState
 from meshwell.native import _planning
@@ -48,7 +49,9 @@ class WindowPlanner:
         self._plan = np.zeros((6, len(state.weights)), np.float32)
         self._field_exposures = np.zeros(len(fields.sizes), np.float32)
         self.exposures, self.budgets, self.couplings, self.odds, roots, gains = self._plan
-        self.weighting = RowWeighting(state.weights.copy(), roots, gains)
+        self.weighting = RowWeighting(
+            state.weights.copy(), roots, gains, np.zeros(len(roots), bool)
+        )
 
     def plan_cycle(self, cycle: int, time_scale_cycles: float) -> None:
         """Set `weighting` and the couplings from the present state."""
@@ -66,6 +69,8 @@ class WindowPlanner:
             self._create_settings(cycle, time_scale_cycles),
         )
         self.weighting.weights[:] = state.weights
+        max_coupling = MAX_GROUPED_COUPLING / time_scale_cycles
+        np.less(self.couplings, max_coupling, out=self.weighting.is_grouped)
 
     def estimate_mean_logit(self) -> float:
         """Return the log of the factor by which all weights but the intercept raise mean odds."""

@@ -8,6 +8,7 @@ import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.learning import payload
+from meshwell.learning.alarms import GroupAlarms
 from meshwell.learning.averaging import AllianceSums, Averager, Codes, list_columns
 from meshwell.learning.calibration import CERTAIN_VARIANCE
 from meshwell.learning.contribution import MemberWeighting
@@ -81,6 +82,7 @@ class SharedModel:
         self.max_payload_bytes = 2 * state.max_part_bytes + 64
         self._exchange = StateExchange(state, self._information, has_state=snapshot is not None)
         self._contribution = MemberWeighting(state.parameter_count, source.noise_multiplier)
+        self.alarms = GroupAlarms(field_sizes)
         self._has_exposure = bool(checkpoint)
         self._cycles_since_join = math.inf  # the last one at which the learner had missed cycles
         self._roster_key = b""
@@ -155,10 +157,22 @@ class SharedModel:
         self.rule.windows.reset_windows(indexes)
         self.rule.updater.common_errors.reset_windows(indexes)
 
-    def count_remaining_rounds(self) -> IntArray:
-        """Return the rounds for which each open window is planned to stay open."""
+    def count_hold_rounds(self, min_round_count: int) -> IntArray:
+        """Return the rounds before which no window closes. `min_round_count` is 0 at a stop.
+
+        A window that is planned to close within `min_round_count` gets no hold.
+        """
         cycle, step = divmod(self._round or 0, CYCLE_ROUND_COUNT)
-        return self.rule.windows.count_remaining_cycles(cycle) * CYCLE_ROUND_COUNT - step
+        counts = self.rule.windows.count_remaining_cycles(cycle)
+        counts *= counts * CYCLE_ROUND_COUNT - step > min_round_count
+        self.alarms.limit_holds(
+            counts,
+            self.weighting.is_grouped,
+            cycle,
+            self.rule.time_scale_cycles,
+            not min_round_count,
+        )
+        return counts * CYCLE_ROUND_COUNT - step
 
     def encode_windows(self, indexes: IntArray) -> bytes:
         """Return what the rule knows about the open windows at `indexes`. It depends on no row."""
@@ -305,6 +319,8 @@ class SharedModel:
             is_refused = is_majority_absent or self._exchange.is_ahead_of_majority
             is_refused |= self._are_windows_outdated
             self._result = CycleResult(windows, None if is_refused else self.averager.get_sums())
+            if not is_refused:
+                self.alarms.end_batch(self.averager.get_group_levels(), self.weighting.is_grouped)
         self._are_windows_outdated = False
 
     def _update_state(self) -> None:
@@ -334,14 +350,19 @@ class SharedModel:
     def _start_cycle(self, cycle: int, is_releasing: bool) -> bytes:
         """A learner that does not release adds nothing, and only listens to the averaging."""
         state = self.rule.state
-        self._windows = windows = self.rule.windows.close_windows(cycle, self._source)
+        self._windows = windows = self.rule.windows.close_windows(
+            cycle, self._source, self.alarms.take_alarm()
+        )
+        groups, levels = self.alarms.start_batch(cycle, self.rule.time_scale_cycles)
+        if is_releasing and len(groups):
+            levels += self.averager.compute_group_scores(self._source.close_groups(groups))
         sums = np.zeros((CHANNEL_COUNT, len(windows.indexes)), np.float32)
         if is_releasing:
             sums[:, windows.is_due] = self._release_sums(windows.select_windows(windows.is_due))
         indexes = windows.indexes[:-1]
         columns = list_columns(indexes, state.parameter_count)
         durations = windows.cycle_counts / self.rule.time_scale_cycles
-        codes = self.averager.start_cycle(columns, sums, windows.amplitudes, durations)
+        codes = self.averager.start_cycle(columns, sums, windows.amplitudes, durations, levels)
         if not is_releasing:
             return b""
         return encode_payload(Payload(codes, payload.encode_indexes(indexes)))
@@ -349,7 +370,7 @@ class SharedModel:
     def _release_sums(self, due_windows: CycleWindows) -> Float32Array:
         noised = self._source.close_windows(due_windows.indexes)
         sums, is_plausible = self._contribution.compute_sums(
-            noised, due_windows, self.rule.time_scale_cycles
+            noised, due_windows, self.rule.time_scale_cycles, self.averager.min_weight
         )
         if not is_plausible:
             self._source.discard_rows(slice(1, -1))  # all but the intercepts

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshwell.arrays import BoolArray, Float32Array, IntArray
+from meshwell.learning.alarms import Alarm
 from meshwell.learning.fields import INTERCEPTS, Fields
 from meshwell.learning.planning import WindowPlanner
 from meshwell.learning.state import SharedState
@@ -26,6 +27,7 @@ class CycleWindows(NamedTuple):
     field_indexes: IntArray
     is_intercept: BoolArray
     is_due: BoolArray
+    is_long: BoolArray  # as planned, even if an alarm has closed it
     cycle_counts: Float32Array
     volumes: Float32Array  # the amplitude per unit of relative exposure
     budget_sums: Float32Array  # the count that one row per cycle gives
@@ -105,10 +107,16 @@ class OpenWindows:
             self._volumes * exposures * np.sqrt(squares.sum()) > MAX_OUTDATED_BIAS
         )
 
-    def close_windows(self, cycle: int, source: WindowSource | None = None) -> CycleWindows:
+    def close_windows(
+        self, cycle: int, source: WindowSource | None = None, alarm: Alarm | None = None
+    ) -> CycleWindows:
         """Return the windows to average in `cycle`, and start new ones for those that are due."""
         phases = self._phases + (cycle % 2**30 + 1)
         urgencies = (phases & -phases).astype(np.float32) * self._planner.couplings
+        if alarm is not None:
+            urgencies[alarm.indexes] = np.maximum(
+                urgencies[alarm.indexes], DUE_THRESHOLD * alarm.levels
+            )
         is_relayed = urgencies >= RELAY_THRESHOLD
         is_relayed[-1] = True
         indexes = np.flatnonzero(is_relayed)
@@ -130,6 +138,7 @@ class OpenWindows:
             field_indexes,
             is_intercept,
             is_due,
+            self._planner.weighting.is_grouped[indexes],
             cycle_counts,
             volumes,
             cycle_counts * self._planner.budgets[indexes],

@@ -23,29 +23,37 @@ static int are_rows_valid(const uint16_t *indexes, const uint8_t *labels, Py_ssi
 static PyObject *add_rows(PyObject *self, PyObject *args) {
     BUFFER(sum_buffer); BUFFER(weight_buffer); BUFFER(budget_buffer); BUFFER(gain_buffer);
     BUFFER(index_buffer); BUFFER(labels); BUFFER(offsets);
-    double count_gain, report_gain, max_exposure, transaction_side_norm;
-    if (!PyArg_ParseTuple(args, "w*y*y*y*y*y*y*dddd", &sum_buffer, &weight_buffer, &budget_buffer,
-                          &gain_buffer, &index_buffer, &labels, &offsets, &count_gain, &report_gain,
+    BUFFER(group_sums); BUFFER(grouped_buffer); BUFFER(group_buffer);
+    double group_share, count_gain, report_gain, max_exposure, transaction_side_norm;
+    if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*y*y*ddddd", &sum_buffer, &group_sums, &weight_buffer,
+                          &budget_buffer, &gain_buffer, &grouped_buffer, &index_buffer, &labels, &offsets,
+                          &group_buffer, &group_share, &count_gain, &report_gain,
                           &max_exposure, &transaction_side_norm))
         return NULL;
     Py_ssize_t count = COUNT(weight_buffer, float), field_count = COUNT(offsets, int64_t) - 1;
     REQUIRE(field_count > 0 && ((int64_t *)offsets.buf)[field_count] == count - 1);
     REQUIRE(COUNT(sum_buffer, double) == 3 * count);
     REQUIRE(COUNT(budget_buffer, float) == count && COUNT(gain_buffer, float) == count);
+    REQUIRE(grouped_buffer.len == count && COUNT(group_buffer, int16_t) == count);
     REQUIRE(COUNT(index_buffer, uint16_t) == labels.len * field_count);
     REQUIRE(are_rows_valid(index_buffer.buf, labels.buf, labels.len, offsets.buf, field_count));
     const float *weights = weight_buffer.buf, *budgets = budget_buffer.buf, *gains = gain_buffer.buf;
     const uint16_t *indexes = index_buffer.buf;
+    const uint8_t *is_grouped = grouped_buffer.buf;
+    const int16_t *groups = group_buffer.buf;
+    size_t group_count = COUNT(group_sums, double);
     double curvature_share = sqrt(1 - count_gain * count_gain);
     for (Py_ssize_t row = 0; row < labels.len; row++, indexes += field_count) {
         int label = ((uint8_t *)labels.buf)[row];
         Py_ssize_t intercept = label < TRANSACTION ? 0 : count - 1;
         double logit = 0, squared_budget = 0;
+        int row_group_count = 0;
         for (Py_ssize_t field = 0; field < field_count; field++) {
             Py_ssize_t index = field ? indexes[field] : intercept;
             double budget = clamp(budgets[index], 1e-6, 1e6);
             logit += weights[index];
             squared_budget += budget * budget;
+            row_group_count += is_grouped[index] && (size_t)groups[index] < group_count;
             __builtin_prefetch((double *)sum_buffer.buf + 3 * index);
             __builtin_prefetch(gains + index);
         }
@@ -60,7 +68,9 @@ static PyObject *add_rows(PyObject *self, PyObject *args) {
             side_norm = label == TRANSACTION ? transaction_side_norm : 0;
             curvature *= row_weight;
         }
-        double normalizer = 1 / sqrt(squared_budget);
+        double squared_norm = row_group_count ? 1 + group_share : 1;
+        double normalizer = 1 / sqrt(squared_budget * squared_norm);
+        double group_gradient = row_group_count ? gradient * sqrt(group_share / (squared_norm * row_group_count)) : 0;
         for (Py_ssize_t field = 0; field < field_count; field++) {
             Py_ssize_t index = field ? indexes[field] : intercept;
             double share = clamp(budgets[index], 1e-6, 1e6) * normalizer;
@@ -68,6 +78,8 @@ static PyObject *add_rows(PyObject *self, PyObject *args) {
             sums[0] += share * gradient;
             sums[1] += share * clamp(curvature * gains[index], 0, curvature_share * side_norm);
             sums[2] += share * count_gain * side_norm;
+            if (is_grouped[index] && (size_t)groups[index] < group_count)
+                ((double *)group_sums.buf)[groups[index]] += group_gradient;
         }
     }
     Py_RETURN_NONE;

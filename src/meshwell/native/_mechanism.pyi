@@ -3,12 +3,16 @@ from numpy.typing import NDArray
 
 def add_rows(
     sums: NDArray[np.float64],
+    group_sums: NDArray[np.float64],
     weights: NDArray[np.float32],
     budgets: NDArray[np.float32],
     curvature_gains: NDArray[np.float32],
+    is_grouped: NDArray[np.bool_],
     indexes: NDArray[np.uint16],
     labels: NDArray[np.uint8],
     field_offsets: NDArray[np.int64],
+    groups: NDArray[np.int16],
+    group_share: float,
     count_gain: float,
     report_gain: float,
     max_exposure: float,

@@ -8,6 +8,7 @@ from meshwell.privacy.gaussian import (
     compute_mu_limit,
     is_delta_deliverable,
 )
+from meshwell.privacy.groups import GROUP_COUNT, NO_GROUP, assign_groups
 from meshwell.privacy.id_rules import NOT_TRAINED
 from meshwell.privacy.ledger import ReservationError, SpendLedger
 from meshwell.privacy.ledger_record import (
@@ -35,7 +36,9 @@ __all__ = [
     "COUNT_GAIN",
     "DEFAULT_DELTA",
     "FENCED_OUTCOMES",
+    "GROUP_COUNT",
     "NOT_TRAINED",
+    "NO_GROUP",
     "KeyArray",
     "LedgerRecord",
     "NoisedSums",
@@ -55,6 +58,7 @@ __all__ = [
     "TimedBatch",
     "WindowMechanism",
     "WindowSource",
+    "assign_groups",
     "calibrate_noise_multiplier",
     "compute_epsilon",
     "compute_mu_limit",

@@ -6,7 +6,7 @@ caller does, no row enters and no sum leaves beyond the last durable reservation
 
 from collections.abc import Callable, Sequence
 
-from meshwell.arrays import BoolArray, ByteArray, Float64Array, IntArray
+from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IntArray
 from meshwell.privacy.deferred_rows import DeferredRows
 from meshwell.privacy.ledger import ReservationError, SpendLedger
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
@@ -88,10 +88,13 @@ class ReleaseGate:
 
     def close_windows(self, parameter_indexes: IntArray) -> NoisedSums:
         """Raises ReservationError."""
-        if self._round_number is None:
-            raise ReservationError("close_windows was called outside a release")
-        self._ledger.check_release(self._round_number)
+        self._check_release()
         return self._mechanism.close_windows(parameter_indexes)
+
+    def close_groups(self, groups: IntArray) -> Float32Array:
+        """Raises ReservationError."""
+        self._check_release()
+        return self._mechanism.close_groups(groups)
 
     def commit_release(self, release: bytes) -> None:
         """Call before `release` leaves. Raises ReservationError."""
@@ -106,6 +109,11 @@ class ReleaseGate:
     def store_windows(self, durations_s: Float64Array) -> StoredWindows:
         """Return exact sums, for the checkpoint only. See `WindowMechanism.store_windows`."""
         return self._mechanism.store_windows(durations_s * self._has_time)
+
+    def _check_release(self) -> None:
+        if self._round_number is None:
+            raise ReservationError("sums were requested outside a release")
+        self._ledger.check_release(self._round_number)
 
     def _add_rows(self, row_arrays: Sequence[RowArray], weighting: RowWeighting) -> None:
         for rows in row_arrays:

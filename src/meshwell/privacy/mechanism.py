@@ -9,6 +9,7 @@ import numpy as np
 
 from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.native import _mechanism
+from meshwell.privacy.groups import GROUP_COUNT, GROUP_SHARE, assign_groups
 from meshwell.privacy.random_source import RandomSource
 from meshwell.storage.records import RecordError
 
@@ -33,6 +34,7 @@ class RowWeighting(NamedTuple):
     weights: Float32Array  # the model at which derivatives are taken
     budgets: Float32Array  # a row's squared norm is split in proportion to their squares
     curvature_gains: Float32Array
+    is_grouped: BoolArray  # whether a row also adds its gradient to the group, if there is one
 
 
 class NoisedSums(NamedTuple):
@@ -61,6 +63,7 @@ class WindowSource(Protocol):
 
     def find_closable(self, parameter_indexes: IntArray) -> BoolArray: ...
     def close_windows(self, parameter_indexes: IntArray) -> NoisedSums: ...
+    def close_groups(self, groups: IntArray) -> Float32Array: ...
     def discard_rows(self, parameters: IntArray | slice = ...) -> None: ...
 
 
@@ -75,7 +78,7 @@ def draw_normals(random_source: RandomSource, count: int) -> Float64Array:
 
 
 class WindowMechanism:
-    """Holds each parameter's exact sums. They leave the machine through `close_windows` alone."""
+    """Holds exact sums. They leave the machine through `close_windows` and `close_groups` alone."""
 
     def __init__(
         self, field_sizes: Sequence[int], noise_multiplier: float, random_source: RandomSource
@@ -85,6 +88,8 @@ class WindowMechanism:
         self._field_offsets = np.cumsum([0, *field_sizes], dtype=np.int64)
         self._sums = np.zeros((sum(field_sizes) + 1, len(NoisedSums._fields)))
         self._hold_times_s = np.zeros(len(self._sums))
+        self._groups = assign_groups(field_sizes).astype(np.int16)
+        self._group_sums = np.zeros(GROUP_COUNT)  # never stored, so they need no hold
         self.time_s = 0.0  # not after the true time, nor after the ledger's reservation
 
     def add_rows(self, weighting: RowWeighting, indexes: IndexArray, labels: ByteArray) -> None:
@@ -95,12 +100,13 @@ class WindowMechanism:
         """
         _mechanism.add_rows(
             self._sums,
-            weighting.weights,
-            weighting.budgets,
-            weighting.curvature_gains,
+            self._group_sums,
+            *weighting,
             indexes,
             labels,
             self._field_offsets,
+            self._groups,
+            GROUP_SHARE,
             COUNT_GAIN,
             REPORT_GAIN,
             MAX_EXPOSURE,
@@ -134,6 +140,7 @@ class WindowMechanism:
 
     def retain_windows(self, start_s: float) -> IntArray:
         """Discard the windows that a process may have closed by `start_s`, and return them."""
+        self._group_sums[:] = 0
         return self._discard_windows(~(self._hold_times_s > start_s))
 
     def discard_missed_holds(self, start_s: float) -> IntArray:
@@ -154,14 +161,21 @@ class WindowMechanism:
 
         The indexes must depend on noised values only.
         """
-        if (np.diff(parameter_indexes, prepend=-1) <= 0).any():
-            raise ValueError("parameter_indexes must increase, or a window could be released twice")
         if not self.find_closable(parameter_indexes).all():
             raise ValueError(
                 "parameter_indexes has a held window, which a restart would release too"
             )
-        sums = self._sums[parameter_indexes].T
-        self._sums[parameter_indexes] = 0
+        return NoisedSums(*self._release_sums(self._sums, parameter_indexes))
+
+    def close_groups(self, groups: IntArray) -> Float32Array:
+        """Return the noised gradient sums of `groups`, and reset them to zero."""
+        return self._release_sums(self._group_sums, groups)
+
+    def _release_sums(self, all_sums: Float64Array, indexes: IntArray) -> Float32Array:
+        if (np.diff(indexes, prepend=-1) <= 0).any():
+            raise ValueError("indexes must increase, or a window could be released twice")
+        sums = all_sums[indexes].T
+        all_sums[indexes] = 0
         grid_step = self.noise_multiplier / GRID_RESOLUTION
         noise = GRID_RESOLUTION * draw_normals(self._random_source, sums.size).reshape(sums.shape)
-        return NoisedSums(*(np.rint(sums / grid_step + noise) * grid_step).astype(np.float32))
+        return np.asarray(np.rint(sums / grid_step + noise) * grid_step, np.float32)

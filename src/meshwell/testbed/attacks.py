@@ -15,7 +15,7 @@ from meshwell.config import Alliance
 from meshwell.features import FeatureSpec, RowEncoder
 from meshwell.gossip import Frame, decode_frame, decode_release, encode_frame, encode_release
 from meshwell.learning import CYCLE_ROUND_COUNT, payload
-from meshwell.learning.averaging import PROBE_COLUMN_COUNT, list_columns
+from meshwell.learning.averaging import FIXED_COLUMN_COUNT, PROBE_COLUMN_COUNT, list_columns
 from meshwell.learning.payload import CODE_VALUES, Payload
 from meshwell.learning.state import CODES_PER_UNIT, SharedState
 from meshwell.learning.state_exchange import decode_vote, encode_vote
@@ -136,7 +136,7 @@ class Attacker:
         return Payload(payload.encode_values(values), message.indexes, state)
 
     def forge_values(self, values: Float32Array, columns: IntArray) -> None:
-        """Change the (score, curvature, variance) rows. A negative column is a probe."""
+        """Change the (score, curvature, variance) rows. A negative column is a fixed one."""
 
     def forge_state(self, table: Float32Array, columns: IntArray) -> None:
         """Change the (weight, log variance, log exposure) rows."""
@@ -220,6 +220,17 @@ class InformationAttacker(Attacker):
 class ProbeAttacker(Attacker):
     def forge_values(self, values: Float32Array, columns: IntArray) -> None:
         values[:, :PROBE_COLUMN_COUNT] = MAX_VALUE
+
+
+class AlarmAttacker(Attacker):
+    """Raises every group's level, or with a negative `sign` hides floods."""
+
+    def __init__(self, sign: int, seed: int, slot: int, features: FeatureSpec) -> None:
+        super().__init__(seed, slot, features)
+        self._sign = sign
+
+    def forge_values(self, values: Float32Array, columns: IntArray) -> None:
+        values[:, PROBE_COLUMN_COUNT:FIXED_COLUMN_COUNT] = self._sign * MAX_VALUE
 
 
 class ExtremeAttacker(Attacker):
@@ -325,6 +336,8 @@ ATTACKERS: dict[str, Callable[[int, int, FeatureSpec], Attacker]] = {
     "overconfident": partial(InformationAttacker, 1),
     "underconfident": partial(InformationAttacker, -1),
     "probes": ProbeAttacker,
+    "false-alarms": partial(AlarmAttacker, 1),
+    "no-alarms": partial(AlarmAttacker, -1),
     "masks": MaskAttacker,
     "state": StateAttacker,
     "false-lead": partial(FalseInformationAttacker, 3.0),

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import ByteArray, Float64Array, IndexArray, IntArray
+from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.core import BatchRequest, Instant, Learner, RoundOutput, decode_ledger_record
 from meshwell.core.ingest import ResultCallback
 from meshwell.features import EncodedBatch, PackedBatch
@@ -133,6 +133,13 @@ class _RecordingMechanism(WindowMechanism):
         self._record_emptied(parameter_indexes[self._is_saved[parameter_indexes]], is_released=True)
         if count := int(self._sums[parameter_indexes].any(axis=1).sum()):
             recorder.add_entry(records.SumsKept(recorder.get_time(), count))
+        return sums
+
+    def close_groups(self, groups: IntArray) -> Float32Array:
+        sums, recorder = super().close_groups(groups), self._recorder
+        recorder.noised_value_count += len(sums)
+        if count := np.count_nonzero(self._group_sums[groups]):
+            recorder.add_entry(records.SumsKept(recorder.get_time(), int(count)))
         return sums
 
     def store_windows(self, durations_s: Float64Array) -> StoredWindows:

@@ -2,7 +2,8 @@
 
 Each canary is a transaction with parameters of its own in two fields, and is submitted with
 probability 1/2. The first payload of a cycle holds the learner's own weighted sums. The attack
-regresses membership on those sums for a share of the canaries, and guesses the others.
+regresses membership on those sums, and on the sums of the canary's groups, for a share of the
+canaries, and guesses the others.
 
 Against a Gaussian mechanism with parameter `mu`, no guess is right with a probability above
 `Phi(mu / 2)`. The share of right guesses therefore gives a lower bound on `mu`.
@@ -18,7 +19,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import BoolArray, Float64Array
+from meshwell.arrays import BoolArray, Float64Array, IndexArray
 from meshwell.client import Producer
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.features import (
@@ -32,9 +33,11 @@ from meshwell.features import (
 )
 from meshwell.gossip import Frame, decode_frame, decode_release
 from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings, payload
-from meshwell.learning.averaging import PROBE_COLUMN_COUNT
+from meshwell.learning.alarms import GroupAlarms
+from meshwell.learning.averaging import FIXED_COLUMN_COUNT, PROBE_COLUMN_COUNT
 from meshwell.privacy import (
     DEFAULT_DELTA,
+    assign_groups,
     calibrate_noise_multiplier,
     compute_epsilon,
     compute_mu_limit,
@@ -53,9 +56,10 @@ ROUND_INTERVAL_S, SHARE_DELAY_S = 0.05, 5.0
 MIN_BACKGROUND_ROW_COUNT, BACKGROUND_ROWS_PER_NOISE_MULTIPLIER = 24, 14
 BACKGROUND_FRAUD_RATE = 0.015
 BATCH_ROW_COUNT = 25_000
-# Sent slowly: until the intercept is known, it takes much of each row's norm.
-WARM_UP_ROW_COUNT = 140_000
-PREDICTOR_COUNT = 4
+# The canaries enter slowly: until the intercept is known, it takes much of each row's norm, and
+# those in one window of a group mask each other.
+ENTRY_CYCLE_COUNT = 96
+PREDICTOR_COUNT = 4  # of a parameter's window
 CENTERING_GROUP_SIZE = 256  # Consecutive canaries enter together, and share an offset.
 TRAINING_SHARE = 0.25
 MAX_ATTEMPT_COUNT = 3
@@ -123,11 +127,17 @@ def _audit_learner(settings: MembershipSettings, learner_hook: LearnerHook | Non
     columns, indexes = _create_canaries()
     is_member = np.random.default_rng().random(CANARY_COUNT) < 0.5
     for _ in range(MAX_ATTEMPT_COUNT):
-        frames, status = _observe_canaries(settings, learner_hook, columns, is_member)
+        frames, due_times_s, status = _observe_canaries(settings, learner_hook, columns, is_member)
         # An overloaded machine drops the link, and an isolated learner discards its rows.
         if frames[-1].sequence == len(frames):
             break
-    is_correct = _guess_membership(_decode_predictors(frames)[indexes].sum(axis=1), is_member)
+    predictors = np.column_stack(
+        [
+            _decode_predictors(frames)[indexes].sum(axis=1),
+            _decode_group_scores(frames, indexes, due_times_s).sum(axis=1),
+        ]
+    )
+    is_correct = _guess_membership(predictors, is_member)
     return _RunResult(is_correct, status["epsilon_spent"], status["delta"])
 
 
@@ -136,9 +146,9 @@ def _observe_canaries(
     learner_hook: LearnerHook | None,
     columns: dict[str, NDArray[np.int64]],
     is_member: BoolArray,
-) -> tuple[list[Frame], dict[str, Any]]:
-    """Return all frames of one learner, and its final status."""
-    row_counts = _count_rows(settings, is_member)
+) -> tuple[list[Frame], Float64Array, dict[str, Any]]:
+    """Return all frames of one learner, the canaries' due times, and its final status."""
+    row_counts, due_times_s = _count_rows(settings, is_member), np.zeros(CANARY_COUNT)
     cluster_settings = ClusterSettings(
         DECLARED_RATES,
         epsilon=settings.epsilon,
@@ -159,12 +169,14 @@ def _observe_canaries(
             rows[ID_COLUMN] = first_id + np.arange(counts.sum())
             first_id += counts.sum()
             labels = np.tile([0, 1], len(canaries)).repeat(counts.ravel())
+            event_time_s = time.time() + MAX_DELAY_SHARE * SHARE_DELAY_S
+            due_times_s[canaries] = event_time_s + SHARE_DELAY_S
+            rows[EVENT_TIME_COLUMN] = np.full(len(labels), event_time_s)
             _send_rows(producer, rows, labels, settings.has_fraud_reports)
-            if first_id < WARM_UP_ROW_COUNT:
-                learner.wait_for_releases(3 * CYCLE_ROUND_COUNT)
+            learner.wait_for_releases(ENTRY_CYCLE_COUNT * CYCLE_ROUND_COUNT // batch_count)
         learner.wait_for_releases(settings.release_count)
         frames = [decode_frame(observation.data) for observation in learner.take_observations()]
-        return frames, learner.client.get_status()
+        return frames, due_times_s, learner.client.get_status()
 
 
 def _count_rows(settings: MembershipSettings, is_member: BoolArray) -> NDArray[np.int64]:
@@ -186,8 +198,6 @@ def _send_rows(
     producer: Producer, rows: dict[str, NDArray[Any]], labels: NDArray[Any], has_fraud_reports: bool
 ) -> None:
     """All rows are due at the same time, so that they enter the same windows."""
-    times = np.full(len(labels), time.time() + MAX_DELAY_SHARE * SHARE_DELAY_S)
-    rows = {**rows, EVENT_TIME_COLUMN: times}
     if not has_fraud_reports:
         producer.send({**rows, FEATURE_SPEC.label_column: labels})
         return
@@ -219,7 +229,7 @@ def _decode_predictors(frames: list[Frame]) -> Float64Array:
         if not message.indexes:
             continue
         indexes = payload.decode_indexes(message.indexes, parameter_count)
-        values = payload.decode_values(message.codes)[:, PROBE_COLUMN_COUNT:-1]
+        values = payload.decode_values(message.codes)[:, FIXED_COLUMN_COUNT:-1]
         is_larger = np.sqrt(values[2]) > max_deviations[indexes]
         if is_larger.any():
             # The deviation is proportional to the weight, which follows the noised count.
@@ -236,10 +246,35 @@ def _decode_predictors(frames: list[Frame]) -> Float64Array:
     return predictors
 
 
+def _decode_group_scores(
+    frames: list[Frame], indexes: IndexArray, due_times_s: Float64Array
+) -> Float64Array:
+    """Return, for each of `indexes`, its group's first score after the canary's due time."""
+    field_sizes = FEATURE_SPEC.field_sizes
+    alarms, canary_groups = GroupAlarms(field_sizes), assign_groups(field_sizes)[indexes]
+    is_grouped = np.zeros(FEATURE_SPEC.parameter_count, bool)
+    scores = np.full(indexes.shape, np.nan)
+    for frame in frames:
+        data = frame.release and decode_release(frame.release).payload
+        if not data or (message := payload.decode_payload(data)).indexes is None:
+            continue
+        cycle = frame.schedule_round // CYCLE_ROUND_COUNT
+        time_scale_cycles = ScheduleSettings().compute_time_scale_cycles(cycle)
+        groups, levels = alarms.start_batch(cycle, time_scale_cycles)
+        sums = payload.decode_values(message.codes)[
+            :, PROBE_COLUMN_COUNT:FIXED_COLUMN_COUNT
+        ].ravel()
+        alarms.end_batch(sums, is_grouped)
+        is_open = np.isnan(scores) & (due_times_s[:, None] < frame.wall_s - ROUND_INTERVAL_S)
+        for group, score in zip(groups, sums - levels, strict=False):
+            scores[is_open & (canary_groups == group)] = score
+    return np.where(np.isnan(scores), 0.0, scores)
+
+
 def _guess_membership(predictors: Float64Array, is_member: BoolArray) -> BoolArray:
     """Return whether each guess is right, for the canaries that the regression has not seen."""
     training_count = int(TRAINING_SHARE * len(is_member))
-    groups = predictors.reshape(-1, CENTERING_GROUP_SIZE, PREDICTOR_COUNT)
+    groups = predictors.reshape(-1, CENTERING_GROUP_SIZE, predictors.shape[1])
     predictors = (groups - groups.mean(1, keepdims=True)).reshape(predictors.shape)
     targets = is_member[:training_count] - 0.5
     weights = np.linalg.lstsq(predictors[:training_count], targets)[0]
