@@ -3,7 +3,7 @@
 import pytest
 
 from meshwell.core import LearnerState
-from meshwell.testbed.faults import ClockFault, Crash, Pause
+from meshwell.testbed.faults import ClockFault, Crash, DiskWipe, Pause
 from tests.simulation.support import get_violations, start_simulation
 
 DAY_S = 86_400
@@ -61,3 +61,25 @@ def test_cold_start_with_clocks_ahead_publishes_no_future_round(slot):
         simulation.run_rounds(160)
         assert_on_schedule(simulation, 160)
         assert max(snapshot.round for snapshot in simulation.get_snapshots()) < 250
+
+
+@pytest.mark.parametrize("offset_s", [700, 100 * DAY_S])
+@pytest.mark.parametrize("fault_type", [Crash, DiskWipe])
+@pytest.mark.parametrize("started_count", [4, 5])
+def test_starts_during_a_short_step_of_every_clock_do_not_stop_sharing(
+    started_count, fault_type, offset_s
+):
+    faults = [
+        ClockFault(members=range(5), start_round=40, duration_rounds=50, offset_s=offset_s),
+        fault_type(members=range(started_count), start_round=36, duration_rounds=5),
+    ]
+    with start_simulation(5, faults) as simulation:
+        simulation.run_rounds(200)
+        assert_on_schedule(simulation, 200)
+        assert [status.pause_reason for status in simulation.get_statuses()] == [None] * 5
+
+
+def test_sharing_begins_soon_after_a_start_long_after_the_last_agreed_time():
+    with start_simulation(5, start_round=10**7) as simulation:
+        simulation.run_rounds(80)
+        assert [status.pause_reason for status in simulation.get_statuses()] == [None] * 5

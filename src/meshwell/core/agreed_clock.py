@@ -12,6 +12,11 @@ from meshwell.gossip.clock import TOLERANCE_ROUNDS, TOLERANCE_S
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import RoundTime
 
+# A reserved time is never used again, so a wrong one stops sharing until it has passed. A time that
+# is this far beyond all earlier ones is therefore followed only once it has lasted. At a start, it
+# may be a long outage or a wrong date on most machines, and nothing else tells them apart.
+MAX_UNCONFIRMED_STEP_S, STEP_CONFIRMATION_S = 600.0, 15.0
+
 
 def _select_median_s(votes_s: Sequence[float], own_offset_s: float) -> float:
     """Of the two middle votes, return the one that is nearer to `own_offset_s`."""
@@ -30,6 +35,8 @@ class AgreedClock:
         self._max_gap_s = CYCLE_ROUND_COUNT * round_interval_s + self.tolerance_s
         # Each offset is a wall clock minus the monotonic clock.
         self._stored_offset_s = (last_agreed_s or now.wall_s) - now.monotonic_s
+        self._confirmed_offset_s = (last_agreed_s or genesis_time_s) - now.monotonic_s
+        self._step_monotonic_s = math.inf  # at which an unconfirmed step was first read
         self._neighbor_offset_s: float | None = None
         self._later_offset_s = -math.inf
         self.start_monotonic_s = self._last_monotonic_s = now.monotonic_s
@@ -67,6 +74,7 @@ class AgreedClock:
         self._later_offset_s = later_offset_s
         # Every reading bounds the start, so a clock that was ahead stops counting once repaired.
         self._start_s = min(self._start_s, self.start_monotonic_s + later_offset_s)
+        earlier_offset_s = self._limit_forward_step(earlier_offset_s, monotonic_s)
         # Rounded down to the start of a round, because how late a round runs depends on the load.
         # Votes are in whole milliseconds.
         age_s = monotonic_s + earlier_offset_s + 1e-3 - self._genesis_time_s
@@ -77,3 +85,13 @@ class AgreedClock:
         time_s = self._genesis_time_s + round_count * self.round_interval_s
         start_s = self._start_s + self.tolerance_s
         return RoundTime(time_s, start_s, True, is_resumed, self.tolerance_s)
+
+    def _limit_forward_step(self, offset_s: float, monotonic_s: float) -> float:
+        """Return `offset_s`, or the highest confirmed offset during an unconfirmed step."""
+        if offset_s > self._confirmed_offset_s + MAX_UNCONFIRMED_STEP_S:
+            self._step_monotonic_s = min(self._step_monotonic_s, monotonic_s)
+            if monotonic_s < self._step_monotonic_s + STEP_CONFIRMATION_S:
+                return self._confirmed_offset_s
+        self._confirmed_offset_s = max(self._confirmed_offset_s, offset_s)
+        self._step_monotonic_s = math.inf
+        return offset_s
