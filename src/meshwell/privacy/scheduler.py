@@ -145,7 +145,7 @@ class RowScheduler:
         self, rows: PackedBatch, producer_id: str, is_local_only: bool, wall_s: float
     ) -> TimedBatch:
         kind, ledger, limit_s = _get_row_kind(rows.labels), self._ledger, self._expiry_limit_s
-        wall_s = max(wall_s, ledger.draft.agreed_time_s)  # or a slow clock would expire ids
+        wall_s = max(wall_s, float(ledger.draft.agreed_time_s))  # or a slow clock expires ids
         times, fenced_count = mask_times(
             rows.event_times,
             rows.transaction_times,
