@@ -6,6 +6,7 @@ import shutil
 import numpy as np
 import pytest
 
+from meshwell.core.agreed_clock import STEP_CONFIRMATION_S
 from meshwell.learning import ScheduleSettings
 from meshwell.privacy import WindowMechanism
 from tests.core.network import GENESIS_TIME_S, Network
@@ -21,7 +22,7 @@ def old_network(tmp_path):
     network.time_s = 2 * DAY_S
     for slot in range(3):
         network.restart_learner(slot)
-    network.run_rounds(60)
+    network.run_rounds(60 + round(STEP_CONFIRMATION_S / 0.2))
     return network
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from meshwell.core import Instant, LearnerState
-from meshwell.core.agreed_clock import AgreedClock
+from meshwell.core.agreed_clock import STEP_CONFIRMATION_S, AgreedClock
 from meshwell.features import LabelCode
 from tests.core.network import ROUND_INTERVAL_S, Network
 
@@ -12,11 +12,15 @@ YEAR_S = 3.15e7
 
 
 def set_all_clocks(network, error_s):
-    """Running learners would hold a forward step, so they all start again with it."""
+    """Running learners would hold a forward step, so they all start again with it.
+
+    It then lasts until they reserve it.
+    """
     network.wall_errors_s = dict.fromkeys(network.learners, error_s)
     if error_s > 0:
         for slot in network.wall_errors_s:
             network.restart_learner(slot)
+        network.run_rounds(round(STEP_CONFIRMATION_S / 0.2))
 
 
 def list_slots_off_schedule(network):

@@ -4,10 +4,12 @@ import numpy as np
 import pytest
 
 from meshwell.learning.information import Information, is_ahead, is_older
+from meshwell.learning.plausibility import Plausibility
 from meshwell.learning.state import SharedState
 from meshwell.learning.state_exchange import (
     ADOPTION_TIMEOUT_ROUNDS,
     DISAGREEMENT_LOGITS,
+    DISTRUST_TIMEOUT_CYCLES,
     RECOVERY_CYCLE_COUNT,
     STATELESS_ADOPTION_TIMEOUT_ROUNDS,
     UNDO_TIMEOUT_CYCLES,
@@ -26,8 +28,10 @@ class Member:
 
     def __init__(self, cycle_count=300):
         self.state, self.information, self.cycle = SharedState(PARAMETER_COUNT), Information(), 0
-        self.state.weights[:] = OWN_WEIGHT
-        self.exchange = StateExchange(self.state, self.information, has_state=True)
+        self.state.weights[:], self.plausibility = OWN_WEIGHT, Plausibility.PLAUSIBLE
+        self.exchange = StateExchange(
+            self.state, self.information, True, lambda _: self.plausibility
+        )
         self.exchange.start_cycle(0, MEMBER_COUNT)
         self.answer_request({})
         for _ in range(cycle_count):
@@ -186,6 +190,17 @@ def test_honest_majority_undoes_a_false_adoption(ratio):
         member.run_cycle(list_neighbors(2, ratio))
         weights.append(member.weight)
     assert set(weights[UNDO_TIMEOUT_CYCLES:]) == {OWN_WEIGHT}
+
+
+@pytest.mark.parametrize("plausibility", Plausibility)
+def test_implausible_majority_is_followed_after_a_timeout_unless_it_is_impossible(plausibility):
+    member = Member()
+    member.plausibility = plausibility
+    member.run_cycle(list_neighbors(4))
+    assert (member.weight == -1) == (plausibility is Plausibility.PLAUSIBLE)
+    for _ in range(DISTRUST_TIMEOUT_CYCLES):
+        member.run_cycle(list_neighbors(4))
+    assert (member.weight == -1) == (plausibility is not Plausibility.IMPOSSIBLE)
 
 
 def test_equally_informed_clusters_approach_each_other_after_a_heal():

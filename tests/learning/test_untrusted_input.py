@@ -7,6 +7,7 @@ from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings, SharedModel
 from meshwell.learning.averaging import list_columns
 from meshwell.learning.information import Information
 from meshwell.learning.payload import MAX_INFORMATION, Payload, encode_indexes, encode_payload
+from meshwell.learning.plausibility import Plausibility
 from meshwell.learning.state import EXTRA_COLUMN_COUNT, SharedState
 from meshwell.learning.state_exchange import (
     STATELESS_ADOPTION_TIMEOUT_ROUNDS,
@@ -33,7 +34,7 @@ def encode_state(weight):
 def test_one_neighbor_cannot_choose_a_state_however_few_others_answer(neighbor_count, has_state):
     for answer_count in range(1, neighbor_count + 1):
         state, slots = SharedState(PARAMETER_COUNT), range(neighbor_count)
-        exchange = StateExchange(state, Information(), has_state)
+        exchange = StateExchange(state, Information(), has_state, lambda _: Plausibility.PLAUSIBLE)
         answers = {slot: encode_state(1 if slot else 15) for slot in range(answer_count)}
         for slot, data in answers.items():
             exchange.receive_state(slot, data)

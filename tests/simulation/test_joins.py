@@ -17,6 +17,9 @@ from tests.simulation.random_seeds import create_settings
         pytest.param(604, 80, id="survivors learn while a wiped majority joins"),
         pytest.param(545, 170, id="late labels in a window that was open at the join"),
         pytest.param(406, 200, id="a wiped learner with a wrong clock loses its neighbor"),
+        pytest.param(5057, 315, id="a wiped learner crashes before its first snapshot"),
+        pytest.param(3240, 460, id="a clock that started a year behind is repaired"),
+        pytest.param(3220, 70, id="a checkpoint follows a step of every clock"),
     ],
 )
 def test_join_sets_nothing_back(seed, round_count):

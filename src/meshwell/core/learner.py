@@ -119,6 +119,7 @@ class Learner:
         self._writes = WriteScheduler(ledger, logged, self._ingest, self._publisher)
         self._peers = Peers(alliance.get_member(settings.member_id).slot, model, alliance, now)
         self._clock = self._peers.clock
+        self._clock.is_wall_behind = now.wall_s < record.agreed_time_s - tolerance_s
         self.max_frame_bytes = self._peers.max_frame_bytes
         self._random_source, self._schedule = random_source, alliance.schedule
         self.is_suspended = False  # While the driver sets this, nothing is released.
@@ -130,7 +131,8 @@ class Learner:
         # Refits, checkpoints and segment writes start in a step that differs between learners.
         self._background_step = self._checkpoint_tick % CYCLE_ROUND_COUNT
         self._state_update_tick = self._background_tick = 0
-        self._has_current_model = is_model_current(record, alliance, now.wall_s)
+        has_published = bool(logged.snapshot_summary)  # A wiped learner may crash before that.
+        self._has_current_model = has_published and is_model_current(record, alliance, now.wall_s)
         scheduler.set_late_reports(settings.has_late_reports)
         self.apply_settings(settings, alliance)
         self.request_checkpoint()  # stores the identity, and bounds replay in a restart loop

@@ -71,6 +71,7 @@ class RoundClock:
         # The wall clock before a held forward step, and before the last backward step.
         self._trusted_offset = self._previous_trusted_offset = self._offset
         self._trusted_time_s, self._is_holding = now.monotonic_s, False
+        self.is_wall_behind = False  # If the caller knows that, the next forward step is a repair.
         self._neighbors: Sequence[PeerClock] = ()
         self._tallies = TallySet(own_slot, self._tolerance_rounds)
         self._tick = self._dissent_round_count = self._ballot_round_count = 0
@@ -187,9 +188,11 @@ class RoundClock:
         self._is_holding = (
             step_rounds > self._tolerance_rounds
             and monotonic_s - self._trusted_time_s < hold_s
+            and not self.is_wall_behind
             and not (is_on_schedule or self._is_near(own_offset, self._previous_trusted_offset))
         )
         if not self._is_holding:
+            self.is_wall_behind &= step_rounds <= self._tolerance_rounds
             if step_rounds < -self._tolerance_rounds:
                 self._previous_trusted_offset = self._trusted_offset
             self._trusted_offset, self._trusted_time_s = own_offset, monotonic_s

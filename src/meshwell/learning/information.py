@@ -65,10 +65,14 @@ class Information:
         self.set_cycle(0, MIN_HALF_LIFE_CYCLES)
 
     @property
+    def is_empty(self) -> bool:
+        return bool(self.total[0] <= CLEAR_MARGIN)
+
+    @property
     def is_deficient(self) -> bool:
         """Whether the state is empty, or lacks a clear part of its information through gaps."""
         total = self.total[0]
-        return bool(total <= CLEAR_MARGIN or total + self._missed[0] > CLEAR_RATIO * total)
+        return self.is_empty or bool(total + self._missed[0] > CLEAR_RATIO * total)
 
     def encode_record(self) -> bytes:
         return _RECORD.pack(self._cycle, *self._values[:2].flat)
@@ -101,6 +105,10 @@ class Information:
         self._missed[:] = np.maximum(self._missed - np.maximum(total - self.total, 0), 0)
         self.total[:] = total
         self._commit_values()
+
+    def forget_adopted(self) -> None:
+        self.at_join[:] = np.minimum(self.at_join, self.gathered)
+        self.set_total(np.minimum(self.total, self.gathered))
 
     def record_join(self) -> None:
         self.at_join[:] = self.total

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +16,7 @@ from meshwell.learning.contribution import MemberWeighting
 from meshwell.learning.information import RECORD_BYTES, Information, compute_gain
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
+from meshwell.learning.plausibility import assess_part
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.state_exchange import StateExchange, Vote, decode_vote, list_sent_indexes
@@ -80,7 +82,8 @@ class SharedModel:
         self.update_count = 0
         self.max_state_bytes = payload.INFORMATION_BYTES + state.max_part_bytes
         self.max_payload_bytes = 2 * state.max_part_bytes + 64
-        self._exchange = StateExchange(state, self._information, has_state=snapshot is not None)
+        assess = partial(assess_part, settings, field_sizes, self.rule)
+        self._exchange = StateExchange(state, self._information, snapshot is not None, assess)
         self._contribution = MemberWeighting(state.parameter_count, source.noise_multiplier)
         self.alarms = GroupAlarms(field_sizes)
         self._has_exposure = bool(checkpoint)

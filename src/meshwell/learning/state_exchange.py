@@ -1,7 +1,7 @@
 """When a learner merges, adopts or refuses its neighbors' states. See docs/algorithm.md."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,6 +9,7 @@ import numpy as np
 from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.learning.information import CLEAR_MARGIN, Information, is_ahead, is_older
 from meshwell.learning.payload import INFORMATION_BYTES, decode_information, encode_information
+from meshwell.learning.plausibility import Plausibility
 from meshwell.learning.state import SharedState, StatePart
 
 ROTATION_CYCLE_COUNT = 64  # in which every parameter's state is sent at least once
@@ -34,6 +35,7 @@ RECOVERY_DISAGREEMENT_LOGITS, RECOVERY_REQUEST_INTERVAL_CYCLES = 0.01, 3
 SETTLING_CYCLE_COUNT = 5  # at its start, in which the volume of rows still changes
 FIRST_RECOVERY_CYCLE = 4  # Before it, nobody can have missed anything.
 UNDO_TIMEOUT_CYCLES = 12  # in which most neighbors do not follow an adoption
+DISTRUST_TIMEOUT_CYCLES = 24  # in which most neighbors keep states that the learner distrusts
 
 
 class Vote(NamedTuple):
@@ -62,8 +64,16 @@ def decode_vote(state: SharedState, data: bytes) -> Vote:
 
 
 class StateExchange:
-    def __init__(self, state: SharedState, information: Information, has_state: bool) -> None:
+    def __init__(
+        self,
+        state: SharedState,
+        information: Information,
+        has_state: bool,
+        assess_part: Callable[[StatePart], Plausibility],
+    ) -> None:
         self._state, self._information, self.has_state = state, information, has_state
+        self._assess_part = assess_part
+        self._refusing_cycle_count = 0
         self.is_joining = self.needs_state = True
         self.is_state_lost = self.is_behind = False
         # Whether most neighbors are clearly behind, so that their sums are those of another model.
@@ -126,10 +136,12 @@ class StateExchange:
         """Merge one cycle's parts, by slot. A minority of the neighbors changes nothing."""
         votes, refused_votes = self._split_votes(parts, neighbor_slots)
         self.is_ahead_of_majority = 2 * len(refused_votes) > len(neighbor_slots)
+        self._refusing_cycle_count += self.is_ahead_of_majority
         self._undo_unconfirmed_adoption(refused_votes, len(neighbor_slots))
         if self._select_leading_votes(votes, len(neighbor_slots)):
             self.is_behind = self.needs_state = True
         elif 2 * len(votes) > len(neighbor_slots):
+            self._refusing_cycle_count = 0
             changes = self._merge_votes(votes, has_vote or len(votes) < ADOPTION_QUORUM)
             logits, interval = DISAGREEMENT_LOGITS, MIN_REQUEST_INTERVAL_CYCLES
             if self._recovery_cycle_count:
@@ -144,27 +156,46 @@ class StateExchange:
     def _split_votes(
         self, votes: Mapping[int, Vote], slots: Sequence[int]
     ) -> tuple[list[Vote], list[Vote]]:
-        """Return the votes of `slots` that count, and those with less information.
+        """Return the votes of `slots` that count, and those that are behind or distrusted.
 
         Votes lag by a cycle's gain, so a lead must be clear, unless the learner joined with it.
         """
         information = self._information
         floor = (information.at_join[0] - CLEAR_MARGIN) * (self._recovery_cycle_count > 0)
         groups: tuple[list[Vote], list[Vote]] = [], []
-        for vote in filter(None, map(votes.get, slots)):
-            is_refused = vote.information[0] < floor or is_ahead(
-                information.total, vote.information
+        present_votes = list(filter(None, map(votes.get, slots)))
+        leads = [self._is_leading(vote) for vote in present_votes]
+        for vote, is_leading in zip(present_votes, leads, strict=True):
+            is_refused = vote.information[0] < floor or (
+                not is_leading and is_ahead(information.total, vote.information)
             )
+            if not is_refused and (is_leading or len(slots) == 1):
+                is_refused = self._is_distrusted(vote, sum(leads))
             groups[bool(is_refused)].append(vote)
         return groups
 
+    def _is_leading(self, vote: Vote) -> bool:
+        if self.is_joining and not self._information.total.any():
+            return bool(vote.information.any())
+        return is_ahead(vote.information, self._information.total)
+
+    def _is_distrusted(self, vote: Vote, leading_count: int) -> bool:
+        """Check a vote that could move the learner far. Empty learners may have relayed a lie."""
+        information = self._information
+        has_missed = self.is_joining or information.is_deficient
+        if self._refusing_cycle_count >= DISTRUST_TIMEOUT_CYCLES:
+            required = Plausibility.WRONG_RATE  # Otherwise a true change could split the alliance.
+        elif has_missed and leading_count > 1:
+            required = Plausibility.WRONG_RATE
+        else:
+            required = (
+                Plausibility.WRONG_WEIGHTS if information.is_empty else Plausibility.PLAUSIBLE
+            )
+        return self._assess_part(vote.part) < required
+
     def _select_leading_votes(self, votes: Sequence[Vote], neighbor_count: int) -> list[Vote]:
         """Return the votes with clearly more information, if they are too many to be a lie."""
-        total = self._information.total
-        if self.is_joining and not total.any():
-            leading = [vote for vote in votes if vote.information.any()]
-        else:
-            leading = [vote for vote in votes if is_ahead(vote.information, total)]
+        leading = list(filter(self._is_leading, votes))
         min_count = neighbor_count // 2 + 1
         if self._recovery_cycle_count:
             min_count = min(min_count, self._get_min_minority_count())
@@ -186,7 +217,7 @@ class StateExchange:
         is_outvoted = 2 * count > neighbor_count
         self._unconfirmed_cycle_count = (self._unconfirmed_cycle_count + 1) * is_outvoted
         if self._unconfirmed_cycle_count >= UNDO_TIMEOUT_CYCLES:
-            information.set_total(np.minimum(information.total, information.gathered))
+            information.forget_adopted()
             self.is_behind = self.needs_state = True
             self._recovery_cycle_count = 0
 
