@@ -82,7 +82,7 @@ def test_ledger_discards_the_windows_although_every_clock_went_back(old_network)
     old_network.time_s += DAY_S
     old_network.run_rounds(60)
     old_network.kill_learner(0)
-    for path in copy.glob("batches*"):
+    for path in (*copy.glob("batches*"), *copy.glob("checkpoint*")):
         shutil.copy(path, data_directory)
     old_network.wall_errors_s = dict.fromkeys(range(3), -DAY_S)
     for slot in (1, 2):
