@@ -38,6 +38,9 @@ class _Header(NamedTuple):
     delimiter: str
     cells: list[str]
     positions: dict[str, int]
+    number_count: int = 0  # among `cells`
+    has_joined_rows: bool = False  # by stray quotation marks
+    native_positions: bytes = b""  # uint16 for each column of the schema
 
 
 def _decode_cells(cells: list[bytes]) -> list[str]:
@@ -70,21 +73,27 @@ def _parse_header(line: bytes, names: tuple[str, ...]) -> _Header:
     for name in header.positions:
         if cell_keys.count(keys[name]) > 1:
             raise InvalidInputError(f"column {name!r} appears twice")
-    return header
+    lines = header.delimiter.join(header.cells).splitlines()
+    number_counts = [count_numeric_cells(line.split(header.delimiter)) for line in lines[1:]]
+    cell_indexes = [header.positions.get(name, MAX_COLUMN_COUNT) for name in names]
+    return header._replace(
+        number_count=count_numeric_cells(header.cells),
+        has_joined_rows=max(number_counts, default=0) > 1,
+        native_positions=array("H", cell_indexes).tobytes(),
+    )
 
 
 def _find_header(schema: RowSchema, body: bytes) -> Generator[None, None, tuple[_Header, int]]:
     """Return the first line that has every required column, and its offset."""
-    required_names = {rule.name for rule in schema.rules if rule.is_required}
+    required_names = schema.required_names
     title_lines: list[bytes] = []
     most_positions: dict[str, int] = {}
     for match in _LINE_PATTERN.finditer(body):
         header = _parse_header(match[0], schema.column_names)
         if header.positions and required_names <= header.positions.keys():
             check_title_rows([_split_line(x, header.delimiter) for x in title_lines], header.cells)
-            lines = header.delimiter.join(header.cells).splitlines()
-            if any(count_numeric_cells(line.split(header.delimiter)) > 1 for line in lines[1:]):
-                raise ValueError(match.start())  # Stray quotation marks join rows to the header.
+            if header.has_joined_rows:
+                raise ValueError(match.start())
             return header, match.start()
         most_positions = max(most_positions, header.positions, key=len)
         title_lines.append(match[0])
@@ -175,7 +184,6 @@ def _encode_records(
     decimal_mark = declared_mark or (
         DecimalMark.UNKNOWN if header.delimiter == ";" else DecimalMark.ASSUMED_POINT
     )
-    positions = [header.positions.get(name, MAX_COLUMN_COUNT) for name in schema.column_names]
 
     def convert_deferred(row_index: int, column_index: int, cell: bytes) -> int:
         return convert_value(schema.rules[column_index], row_index, cell.decode(), decimal_mark)
@@ -190,10 +198,10 @@ def _encode_records(
             body,
             header.delimiter,
             NATIVE_DECIMAL_MARKS[decimal_mark],
-            array("H", positions).tobytes(),
+            header.native_positions,
             len(header_record),
             checker.row_width,
-            count_numeric_cells(header.cells),
+            header.number_count,
             checker.is_data_record,
             offset,
             row_count,

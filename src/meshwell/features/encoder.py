@@ -117,6 +117,8 @@ def _start_csv_encoding(
 
 
 def _get_parameter(parameters: str, name: str, choices: Collection[str]) -> str | None:
+    if name not in parameters:
+        return None
     match = re.search(rf'\b{name}="?([^";\s]*)', parameters)
     if match and match[1] not in choices:
         raise UnsupportedMediaTypeError(

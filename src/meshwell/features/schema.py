@@ -108,6 +108,7 @@ class RowSchema:
                 rule.name = f"row_{rule.name}"
             self.rules.append(rule)
         self.column_names = tuple(rule.name for rule in self.rules)
+        self.required_names = {rule.name for rule in self.rules if rule.is_required}
         self.native_columns = tuple(rule.native_column for rule in self.rules)
         self._layout = _encoder.compile_layout(
             tuple(
