@@ -30,7 +30,7 @@ MAX_IGNORED_COMMON_EXCESS = 0.35
 # the windows. The merge is late, for slow links. Rows enter last, at the newest plan.
 # The two costliest stages take either of two steps, by the parity of the member's slot.
 UPDATE_STEPS, ADMISSION_STEPS = (1, 2), (6, 5)
-VOTE_STEP, PLAN_STEP, MERGE_STEP = 2, 3, 5
+VOTE_STEP, PLAN_STEP, MERGE_STEP, COUNT_STEP = 2, 3, 5, 6
 MIN_REPORTED_LIMITED_SHARE = 0.25
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
@@ -92,6 +92,7 @@ class SharedModel:
         self._leading_column_count = len(list_columns(np.zeros(0, np.int64), 0)) - 1
         self._inboxes: dict[int, CycleInbox] = {}
         self._round: int | None = None
+        self._counted_cycle: int | None = None
         self._member_count = self._unmixed_round_count = self._absent_cycle_count = 0
         self.reachable_count = 1  # the members that release into this part of the network
         self._windows: CycleWindows | None = None  # those being averaged
@@ -154,7 +155,17 @@ class SharedModel:
         """Record that the source has discarded the rows in these windows."""
         self._reset_plan(indexes)
         if self._round is not None and self._cycles_since_join <= 1:  # The others kept theirs.
-            self.rule.windows.align_windows(self._round // CYCLE_ROUND_COUNT)
+            self._align_windows(self._round // CYCLE_ROUND_COUNT)
+
+    def _align_windows(self, cycle: int) -> None:
+        self.rule.windows.align_windows(cycle)
+        self._counted_cycle = None
+
+    def _count_cycle(self, cycle: int) -> None:
+        """Record, once, that the open windows have the rows of `cycle`."""
+        if cycle != self._counted_cycle:
+            self.rule.windows.end_cycle()
+            self._counted_cycle = cycle
 
     def _reset_plan(self, indexes: IntArray | slice) -> None:
         self.rule.windows.reset_windows(indexes)
@@ -257,7 +268,7 @@ class SharedModel:
             self._inboxes = {cycle: self._inboxes.get(cycle) or CycleInbox()}
         if self.is_joining:
             if cycle != previous_cycle:
-                self.rule.windows.end_cycle()  # Its rows still enter the open windows.
+                self._count_cycle(previous_cycle)  # Its rows still enter the open windows.
             return b""
         self._run_stages(previous_cycle, previous_step, end_step, inbox, neighbor_slots)
         if self._windows is not None:
@@ -290,6 +301,8 @@ class SharedModel:
             self._update_snapshot()
         if previous_step < MERGE_STEP <= step:
             self._exchange.merge_parts(inbox.state_parts, slots, self._windows is not None)
+        if step >= COUNT_STEP:
+            self._count_cycle(cycle)
 
     def _decay_information(self) -> None:
         cycle = (self._round or 0) // CYCLE_ROUND_COUNT
@@ -302,7 +315,7 @@ class SharedModel:
         self.rule.updater.exposures.reset_maturity()
         self.rule.plan_cycle(cycle)
         if has_missed_cycles:
-            self.rule.windows.align_windows(cycle)
+            self._align_windows(cycle)
             self._cycles_since_join = 0
         self._windows = self._result = None
         self._update_snapshot()
@@ -316,7 +329,6 @@ class SharedModel:
 
     def _end_cycle(self, is_majority_absent: bool) -> None:
         windows, self._windows, self._result = self._windows, None, None
-        self.rule.windows.end_cycle()
         self._cycles_since_join += 1
         if windows is not None:
             is_refused = is_majority_absent or self._exchange.is_ahead_of_majority
