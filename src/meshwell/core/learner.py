@@ -15,7 +15,6 @@ from collections.abc import Callable, Generator, Sequence
 from functools import partial
 
 import msgspec
-import numpy as np
 
 from meshwell.arrays import ByteArray, Float64Array, IndexArray
 from meshwell.config import Alliance
@@ -34,7 +33,7 @@ from meshwell.core.status_report import create_status
 from meshwell.core.store import StoredState, Write, WriteQueue
 from meshwell.core.writes import WriteScheduler
 from meshwell.errors import MeshwellError
-from meshwell.features import EncodedBatch, FeatureSpec, RowKind, compute_probabilities
+from meshwell.features import EncodedBatch, FeatureSpec, RowKind, compute_probabilities, sum_terms
 from meshwell.gossip import Instant, Release, encode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
@@ -281,7 +280,7 @@ class Learner:
     def score_rows(self, indexes: IndexArray, use_snapshot: bool) -> Float64Array:
         snapshot = self._logged.snapshot
         if use_snapshot:
-            return compute_probabilities(snapshot[indexes].sum(1, dtype=np.float64))
+            return compute_probabilities(sum_terms(indexes, snapshot, 0.0, snapshot))
         logits = self._logged.local_model.compute_current_logits(snapshot, indexes)
         return compute_probabilities(logits)
 
