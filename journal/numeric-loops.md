@@ -90,7 +90,7 @@ each the best of 15 calls with warm caches, at a load average of 24 on 32 cores.
 | --- | --- | --- | --- |
 | `_mechanism` | 2,100 rows | 250 to 330 µs | 970 to 1,110 µs |
 | `_local_model` | 2,100 rows. Each depends on the last, so NumPy runs the test twin's loop. | 430 to 480 µs | 2.2 to 2.3 s |
-| `_averaging.compute_trimmed_means` | 6 parts of 800 columns | 19 to 34 µs | 280 to 400 µs |
+| `_averaging.compute_trimmed_means`, now in `merge_parts` | 6 parts of 800 columns | 19 to 34 µs | 280 to 400 µs |
 | `_hash_table.merge_entries` | 300 ids into 24,000. NumPy inserts only keys into a sorted array. | 8 to 11 µs | 49 to 86 µs |
 
 The others are measured in [dishonest-members.md](dishonest-members.md) (`mix_step`),
