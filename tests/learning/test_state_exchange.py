@@ -233,6 +233,15 @@ def test_wrong_date_does_not_erase_information():
     np.testing.assert_array_equal(information.total, expected)
 
 
+def test_information_that_was_taken_on_a_future_date_does_not_stay_recent():
+    stale, current = Member().information, Member().information
+    stale.set_cycle(10**7, TIME_SCALE_CYCLES)
+    stale.set_total(current.total)
+    for information in (stale, current):
+        information.set_cycle(310, TIME_SCALE_CYCLES)
+    assert not is_ahead(stale.total, current.total)
+
+
 def test_trained_state_stays_ahead_of_an_empty_one_through_any_gaps():
     information = Member().information
     for cycle in (-(10**8), 300, *range(10**6, 10**8, 10**6)):

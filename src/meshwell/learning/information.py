@@ -84,7 +84,9 @@ class Information:
             [longest, (longest * MIN_HALF_LIFE_CYCLES) ** 0.5, MIN_HALF_LIFE_CYCLES]
         )
         elapsed = max(0.0, cycle - self._cycle)
-        retentions = 0.5 ** np.minimum(elapsed / half_lives, MAX_HALF_LIFE_COUNTS)
+        # Values with a future date have an unknown age, and must not pass for recent ones.
+        ages = (elapsed, *[abs(cycle - self._cycle)] * 2)
+        retentions = 0.5 ** np.minimum(ages / half_lives, MAX_HALF_LIFE_COUNTS)
         self._present_cycle, self._present = cycle, self._values * retentions
         residuals = np.minimum(self._values[:2, 0], RESIDUAL_INFORMATION)
         self._present[:2, 0] = np.maximum(self._present[:2, 0], residuals)
