@@ -55,7 +55,7 @@ the rest is Python. Not built:
 
 ## Merges
 
-An entry is written among 48,000, 384,000, 6 million and 130 million. A fan-in of 52 would save one
+[Later](disk-writes.md#ids) the first two merges became one. At first, an entry was written among 48,000, 384,000, 6 million and 130 million. A fan-in of 52 would save one
 write, but by calculation leaves about 50 segments of the present day to probe on average instead of
 22. After a failed merge, the next ones are at most half its size, for 64 flushes.
 

@@ -1,5 +1,7 @@
 # The format of the ledger and the batch log
 
+The batch log [later](disk-writes.md#the-log) got a format of its own.
+
 ## Problem
 
 A torn tail must be discarded, and damage to confirmed data must be an error. The usual rule, "a bad

@@ -4,8 +4,8 @@ The payload of a frame is `record index u64 | SHA-256 of the previous payload | 
 starts from the log's empty first frame.
 
 A *renewal* matters only until the next record. Renewals are in a second log, which starts again
-after each permanent record. They have the link that the next permanent record will have, so one
-with another link is obsolete.
+once enough are obsolete. They have the link that the next permanent record will have, so one with
+another link is obsolete.
 """
 
 import hashlib
@@ -22,6 +22,7 @@ LEDGER_FORMAT = LogFormat("ledger.log", b"MWLEDGER", growth_bytes=16 * 1024)
 RENEWALS_FORMAT = LogFormat("renewals.log", b"MWRENEWS", growth_bytes=4 * 1024)
 MAX_LEDGER_RECORD_BYTES = 4096
 
+_MAX_OBSOLETE_COUNT = 16  # of renewals; replacing their file commits the file system's journal
 _TAIL_BYTES = 128 * 1024
 _LINK = struct.Struct("<Q32s")
 
@@ -70,6 +71,7 @@ class Ledger:
             self._has_renewals_log = self._renewals.was_created()
             renewals = self._renewals.open() if self._has_renewals_log else []
             stack.pop_all()
+        self._stored_renewal_count = len(renewals)
         renewals = select_renewals(payloads[-1], renewals)
         self.renewal_count = len(renewals)  # since the last permanent record
         last_payload = (renewals or payloads)[-1]
@@ -94,19 +96,25 @@ class Ledger:
         if not is_renewal:
             self._log.append(payload)
             self._next_link = _encode_next_link(self._log.path, payload)
-        elif self.renewal_count:
-            self._renewals.append(payload)
         else:
-            if not self._has_renewals_log:
-                self._renewals.open()
-                self._has_renewals_log = True
-            self._renewals.replace([payload])
+            self._append_renewal(payload)
         self.renewal_count = self.renewal_count + 1 if is_renewal else 0
         self.last_record, self._has_failed = record, False
 
     def close(self) -> None:
         with closing(self._renewals):
             self._log.close()
+
+    def _append_renewal(self, payload: bytes) -> None:
+        if not self._has_renewals_log:
+            self._renewals.open()
+            self._has_renewals_log = True
+        if self._stored_renewal_count > _MAX_OBSOLETE_COUNT and not self.renewal_count:
+            self._renewals.replace([payload])
+            self._stored_renewal_count = 0
+        else:
+            self._renewals.append(payload)
+        self._stored_renewal_count += 1
 
 
 def read_ledger(
