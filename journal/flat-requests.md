@@ -34,9 +34,9 @@ The digest detects a producer's mistake, so it need not be cryptographic. A stor
 match is compared with those of versions 1 and 2, so a retry across an upgrade is still recognized.
 Fraud reports, unfenced history and batches with known ids still unpack into NumPy arrays.
 
-All stages of a batch now sum to 1.64 ms, against 1.09 for 0.2.0 in the same run; its encoder's kernels
+All stages of a batch now sum to 1.64 ms, against 1.00 for 0.2.0 in the same run; its encoder's kernels
 are counted in its Python. The difference is ids and the watermark (0.25), packing and writing the log
-(0.15), and stricter parsing of two more columns (0.09).
+(0.15), stricter parsing with two more columns (0.09), and more queues and checks (0.15).
 
 A single-row score, with one native call for its terms, costs 510 µs, against 615 in 0.3.0 and 535 in
 0.2.0.
