@@ -64,7 +64,8 @@ the remaining Python 150. No stage is a fifth, so the target needs most of them 
 | A refit takes the list of new rows instead of a joined copy | Not measured by itself | |
 
 The mean is now 26.3 MB, against 22.5 in 0.3.0. The local model's sample, new rows and fit are most of
-the difference, and a refit adds 7 MB while it runs.
+the difference, and a refit adds 7 MB while it runs. In one run of `benchmarks/daemon.py --part plain`, the
+largest private memory of a young learner was 50 MB against 40, and 47 against 41 after a restart.
 
 ## Tails
 
