@@ -14,6 +14,7 @@ from meshwell.testbed.workload import (
     get_campaign_merchants,
 )
 from meshwell.testbed.workload.family import draw_parameters
+from meshwell.testbed.workload.floods import FloodParameters
 from tests.testbed import numpy_workload
 
 
@@ -51,7 +52,7 @@ def test_draws_are_uncorrelated_across_columns_rows_members_and_rounds():
     assert np.abs(correlations).max() < 5 / np.sqrt(30_000)
 
 
-@pytest.mark.parametrize("workload_name", ["standard", "uneven", "family"])
+@pytest.mark.parametrize("workload_name", ["standard", "card-testing", "uneven", "family"])
 def test_stream_is_a_function_of_seed_member_and_round(workload_name):
     workload = create_workload(workload_name, 60, 11)
     rows = workload.generate_round(123)
@@ -97,6 +98,25 @@ def test_uneven_workload_changes_only_the_rates():
     assert (uneven.member_count, uneven.bias) == (600, standard.bias)
     assert uneven.rates.mean() == pytest.approx(15)
     assert np.log(uneven.declared_rates).std() == pytest.approx(1.8, abs=0.25)
+
+
+@pytest.mark.parametrize("local_share", [0, 1])
+def test_floods_have_their_share_of_rows_and_their_fraud_rate(local_share):
+    class FloodedWorkload(StandardWorkload):
+        flood_parameters = FloodParameters(60, 10, new_merchant_share=1, local_share=local_share)
+
+    workload, time_s = FloodedWorkload(40, 11, mean_rate=150_000), 300.0
+    rows, floods = workload.generate_round(1_500), workload.floods.list_floods(time_s)
+    owners = np.repeat(range(40), np.diff(rows.member_offsets))
+    assert floods
+    for flood in floods:
+        is_flood = rows.columns["merchant_id"] == flood.values["merchant_id"]
+        expected = flood.row_shares @ workload.count_rows(1_500)
+        assert is_flood.sum() == pytest.approx(expected, abs=4 * np.sqrt(expected))
+        fraud_rate = rows.columns["is_fraud"][is_flood].mean()
+        assert fraud_rate == pytest.approx(flood.probability, abs=2 / np.sqrt(expected))
+        assert len(set(rows.columns["amount"][is_flood])) == 1
+        assert (len(set(owners[is_flood])) < 8) == local_share
 
 
 def test_family_volume_and_hour_follow_the_day():
