@@ -140,7 +140,7 @@ def train_median_member(
 def compute_gains(evaluations: list[RoundEvaluation], prior_losses: Float64Array) -> list[float]:
     """Return the gain share, its lowest over the declared rate, and the extreme calibrations."""
     averaged = [
-        replace(item, losses=item.losses.max(keepdims=True))
+        replace(item, losses=item.losses.max(keepdims=True), disagreements=np.zeros(1))
         for day, item in zip(EVALUATED_DAYS, evaluations, strict=True)
         if day >= FIRST_AVERAGED_DAY
     ]
@@ -171,13 +171,14 @@ def study_production(settings: StudySettings) -> Table:
             (drift, name): pool.submit(train, production, workload)
             for drift, workload in workloads.items()
             for name, train in trainers.items()
+            if (drift, name) != ("3 days", "snapshot with outages")  # It has no gain to lose.
         }
         for drift, workload in workloads.items():
             evaluator = create_evaluator(workload, rounds, HOLDOUT_ROW_COUNT, thread_count=1)
             holdouts = (create_holdout(workload, item, HOLDOUT_ROW_COUNT) for item in rounds)
             prior_losses = np.array([compute_prior_loss(workload, item) for item in holdouts])
             alone_losses = None
-            for name in trainers:
+            for name in (name for run_drift, name in runs if run_drift == drift):
                 evaluations = list(
                     map(evaluator.evaluate_round, rounds, runs[drift, name].result())
                 )
