@@ -54,6 +54,8 @@ def test_an_added_transaction_moves_no_other_row(tmp_path, monkeypatch, load):
 
 def record_frames(directory, monkeypatch, row_count, is_local_only=False, delay_s=0.0):
     """Return the frames of learner 0 before and after a crash, with the same noise in each call."""
+    # A segment's random id would shift the seeded noise. The first table has 1/64 of this at least.
+    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 2**21)
     network, frames = Network(directory, 2), []
     receive_frame = network.learners[1].receive_frame
 
