@@ -56,7 +56,7 @@ a flag in each frame, to save 15 s of an outage of at least ten minutes.
 
 | Cause | Change | Seed |
 | --- | --- | --- |
-| A wiped learner crashed before its first snapshot, and then scored at once | Only a published model is current | 5057 |
+| A wiped learner crashed before its first snapshot, and then scored at once | Without a stored snapshot, only a directory from genesis is current | 5057 |
 | The repair of a clock that started a year behind was held for an hour | No hold after a start behind the ledger | 3240 |
 | Information taken on a schedule a year ahead never decayed | A future date counts as an age at the shorter half-lives | 7029 |
 | An integer time changed the local model's encoding, and the checker lost its digest | Log a float | 3220 |

@@ -130,8 +130,10 @@ class Learner:
         # Refits, checkpoints and segment writes start in a step that differs between learners.
         self._background_step = self._checkpoint_tick % CYCLE_ROUND_COUNT
         self._state_update_tick = self._background_tick = 0
-        has_published = bool(logged.snapshot_summary)  # A wiped learner may crash before that.
-        self._has_current_model = has_published and is_model_current(record, alliance, now.wall_s)
+        # A wiped learner may reserve rounds, and then crash before it stores what it has adopted.
+        is_original = 0 < record.fence_s <= alliance.genesis_time_s + tolerance_s
+        has_model = is_original or bool(logged.snapshot_summary)
+        self._has_current_model = has_model and is_model_current(record, alliance, now.wall_s)
         scheduler.set_late_reports(settings.has_late_reports)
         self.apply_settings(settings, alliance)
         self.request_checkpoint()  # stores the identity, and bounds replay in a restart loop
