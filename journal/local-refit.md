@@ -66,3 +66,39 @@ instead of 1. The product fixes it and refits at 0.25: 7%. A refit every 16 roun
 Open: over seeds 0 and 2 to 5, 9 of 55 members are more than 2% behind, mostly against a fresh fit alone.
 Waiting one round per 1,000 fitted rows, instead of 300, took the worst of five members (seed 3, 900 rounds) from 1.1%
 to 0.5% behind. It adds refits in the first 200,000 rows, which the figures above do not include.
+
+## A filter between refits
+
+A review replayed recorded snapshots for 88 members (family seeds 3 to 5 and 100 to 104, prompt labels). Most of the
+excess over the better of snapshot and alone was the age of the fit: more sweeps and less shrinkage changed nothing.
+
+| Variant | Over 2% behind | Worst | Refits in 1,500 rounds |
+| --- | --- | --- | --- |
+| Refits only | 12 | 4.9% | 45 |
+| A refit every 16 rounds | 4 | 3.6% | 77 |
+| Rarer refits | 22 | 11.1% | 15 |
+| Those, and a diagonal Kalman filter with variance 0.05 | 10 | 4.6% | 15 |
+| Variance 0.3 for large fields | 2 | 3.5% | 15 |
+| Also following half of the snapshot's changes | 2 | 2.5% | 15 |
+| No early refits, and half the ratios' live response | 2 | 2.3% | 7 |
+| The product: in a slow feed, a fraud brings the next refit forward | 2 | 2.2% | 16 |
+| The same with the first refit after 48,000 rows instead of 12,000 | 3 | 3.6% | 16 |
+
+Reporting seed 0, whose members have under 30 frauds, prompted the rule for slow feeds: 4 of its 11 members were over 2% behind
+(the worst 8.1%), and now 2 (6.5%). Refits only, at 55 per member, gave 1 (2.2%).
+
+Halving that response gained 0.3% on the standard workload, where the filter and the ratios counted a fraud twice.
+Mixing the fit with the snapshot, by F / (F + 4) for F frauds, took one member of the uneven workload from 5.1% to under 2%,
+but the family's worst from 2.5% to 7.3%, since small alliances have poor snapshots. It was left out. The mean score is
+within 20% of the rate for 66 of these members, and the snapshot's for 31. Transactions and reports are not filtered:
+a nightly file would make the level fall all day. They keep the frequent early refits.
+
+Thread CPU time per 300 labelled rows, alternating with 0.3.0 three times on a loaded machine: 0.19 to 0.26 ms against
+0.16 to 0.19 ms in the first 500 rounds (3 refits instead of 10), and 0.10 to 0.16 ms against 0.09 to 0.14 ms later.
+
+## Other findings of the review
+
+- Scores followed the reported rate, so partial reporting lowered them. Partial reports cannot be told from less fraud,
+  so the floor of 0.3.0 is back, except under an untrained snapshot.
+- A resent label 0 overrode a later report. A row now remembers its last label, and only a changed label overrides.
+- Rows that no regression could use changed no score. A term of 0.005 times each parameter's lifetime log ratio covers them.

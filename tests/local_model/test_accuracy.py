@@ -152,3 +152,17 @@ def test_fraud_at_a_rare_terminal_counts_before_the_next_refit():
     before = model.compute_logits(prior, new.indexes)
     model.learn_rows(new)
     assert np.all(model.compute_current_logits(prior, new.indexes) > before + 3)
+
+
+@pytest.mark.parametrize("row_count", [0, 30_000])
+def test_campaign_in_labelled_rows_counts_before_the_next_refit(row_count):
+    rng, prior = np.random.default_rng(7), create_prior(0.003)
+    model, truth = train_model(prior, create_rows(rng, prior, row_count)), prior.copy()
+    model.refit_model(prior)
+    truth[11] = 3
+    rows = create_rows(rng, truth, 30_000, START_S + row_count)
+    for start in range(0, rows.row_count, 300):
+        model.learn_rows(rows.select_rows(slice(start, start + 300)))
+    logits = model.compute_current_logits(prior, rows.indexes)
+    is_campaign = rows.indexes[:, 2] == 11
+    assert logits[is_campaign].mean() > logits[~is_campaign].mean() + 0.7

@@ -59,6 +59,22 @@ def test_ratios_use_only_the_rows_before_each_query():
     np.testing.assert_allclose(sums[0], terms.sum(0), 1e-4)
 
 
+def test_filter_matches_its_twin():
+    rng = np.random.default_rng(0)
+    indexes, codes = create_columns(rng, 200).T.copy(), rng.integers(5, size=200, dtype=np.uint8)
+    snapshot, weights, variances = rng.random((3, 30), np.float32)
+    means, twin_variances = np.float64(weights), np.float64(variances)
+    for row, label in zip(indexes[codes < 2], codes[codes < 2], strict=True):
+        probability = expit((0.6 * snapshot + means)[row].sum())
+        curvature = probability * (1 - probability)
+        gains = twin_variances[row] / (1 + curvature * twin_variances[row].sum())
+        means[row] += gains * (label - probability)
+        twin_variances[row] *= 1 - gains * curvature
+    count = _local_model.filter_rows(indexes, codes, snapshot, 0.6, weights, variances)
+    assert count == (codes < 2).sum()
+    np.testing.assert_allclose([weights, variances], [means, twin_variances], atol=1e-4)
+
+
 @pytest.mark.parametrize("code", range(5))
 def test_index_outside_the_model_is_refused(code):
     model = LocalModel(create_prior(0.01), SIZES, 0.01)

@@ -2,18 +2,21 @@ import numpy as np
 import pytest
 
 from meshwell.local_model.schedule import RefitSchedule
+from tests.local_model.support import START_S, create_prior, create_rows, train_model
 
 
-def list_refit_rounds(row_counts, squared_change=0.0, seed=0):
+def list_refit_rounds(row_counts, squared_change=0.0, seed=0, is_filtered=False):
     schedule, rng, rounds, total = RefitSchedule(), np.random.default_rng(seed), [], 0
     for index, row_count in enumerate(row_counts):
         if row_count:
-            schedule.add_batch(row_count, 0)
+            if not schedule.has_new_rows:
+                schedule.set_phase(rng.random())
+            schedule.add_batch(row_count, 0, is_filtered)
             total += row_count
         if index % 8 == 0:
             schedule.advance_rounds(8, squared_change)
         if schedule.is_due:
-            schedule.start_refit(total, rng.random())
+            schedule.start_refit(total)
             rounds.append(index)
     return rounds
 
@@ -37,5 +40,20 @@ def test_every_batch_of_a_file_and_the_end_of_a_feed_are_fitted():
 
 def test_idle_model_is_refitted_only_if_the_snapshot_moves():
     assert list_refit_rounds([0] * 1_000) == []
-    assert 20 <= len(list_refit_rounds([0] * 1_000, 0.01)) <= 50
+    assert len(list_refit_rounds([0] * 1_000, 0.01)) == 5
     assert list_refit_rounds([0] * 1_000, 2.0)[0] == 0
+
+
+def test_learners_that_start_together_refit_rarely_and_in_different_rounds():
+    prior, counts = create_prior(0.003), np.zeros((24, 500), int)
+    for learner, rng in enumerate(np.random.default_rng(0).spawn(len(counts))):
+        model = train_model(prior)
+        for index in range(500):
+            model.learn_rows(create_rows(rng, prior, 300, START_S + 300 * index))
+            if index % 8 == learner % 8:
+                model.advance_rounds(8, prior)
+            if task := model.create_refit_task(prior):
+                task()()
+                counts[learner, index] = 1
+    assert 2 <= counts.sum(1).mean() <= 4
+    assert counts.sum(0).max() <= 4

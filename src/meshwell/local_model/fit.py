@@ -13,10 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.features import LabelCode
 from meshwell.features.scores import MAX_LOGIT
 from meshwell.local_model.ratios import compute_ratios
 from meshwell.local_model.training_set import TrainingSet
-from meshwell.local_model.weights import Weights
+from meshwell.local_model.weights import MIN_LARGE_FIELD_SIZE, Weights
 from meshwell.native import _local_model
 
 # The lanes of the regressions. The last two do not see the validation rows.
@@ -24,7 +25,6 @@ CORRECTION, ALONE, PAST_CORRECTION, PAST_ALONE = range(4)
 BIAS_VARIANCE, INITIAL_VARIANCE, VARIANCE_RANGE = 4.0, 0.2, (0.01, 4.0)
 COLD_SWEEP_COUNT, WARM_SWEEP_COUNT = 12, 5
 VALIDATION_SHARE, MAX_VALIDATION_FRAUD_COUNT = 0.2, 1_000
-MIN_LARGE_FIELD_SIZE = 100
 # Means and precisions for the intercept, the correction, training alone, a large field's further
 # share of the correction, and each ratio.
 BLEND_PRIORS = ((0.0, 1.0), (0.6, 20.0), (0.15, 20.0), (-0.1, 20.0), (0.05, 20.0))
@@ -33,6 +33,9 @@ BLEND_STEP_COUNT, BLEND_TOLERANCE = 12, 0.02
 # against all rows, and of those against the snapshot.
 RECENT_SQUARED_SCORE, LEVEL_SQUARED_SCORE = 8.0, 2.0
 MIN_REPORTED_LEVEL = 0.95  # of the snapshot's level, for a feed of transactions and reports
+# The filter starts with the evidence of at most this many frauds. Only with the filter do scores
+# follow a share of the snapshot's changes, because it undoes what both models have learned.
+MAX_FILTER_FRAUD_COUNT, FILTER_SNAPSHOT_FACTOR = 1_000, 0.6
 
 
 class StreamLosses(NamedTuple):
@@ -115,7 +118,6 @@ def fit_model(
         rows, local_logits, logits[CORRECTION, start:], RECENT_SQUARED_SCORE
     )
     full[0] -= _estimate_level_noise(rows, logits[CORRECTION], snapshot_logits, LEVEL_SQUARED_SCORE)
-    # A later snapshot may learn what the correction has learned, so the fit keeps this one.
     weights.snapshot_factor, weights.values = 0.0, full + (1 - alone_factor) * snapshot
     if len(fields):
         weights.add_ratios(ratios, coefficients, delay_s)
@@ -128,6 +130,11 @@ def fit_model(
         candidates = local_logits + shortfall, candidates[1], candidates[2] + shortfall
         validation = validation[0], validation[1] * np.exp(shortfall * (validation[0] - 1))
     losses = _compute_losses(candidates, *validation) if has_fraud else None
+    if rows.codes[start:].max() <= LabelCode.FRAUD.value:
+        fraud_count = min(int(rows.is_fraud.sum()), MAX_FILTER_FRAUD_COUNT)
+        weights.start_filter(fraud_count * _compute_fraud_shares(row_shares, weights.values, sizes))
+        weights.snapshot_factor = FILTER_SNAPSHOT_FACTOR
+        weights.values -= FILTER_SNAPSHOT_FACTOR * snapshot
     return Fit(weights, regressions, blend, losses)
 
 
@@ -173,7 +180,7 @@ def _estimate_shortfall(
     rows: TrainingSet, weights: Weights, snapshot_logits: Float32Array, start: int
 ) -> float:
     """Return the bias for unreported fraud: too few reports are taken to be incomplete."""
-    is_unlabelled = rows.is_unlabelled[start:]
+    is_unlabelled = rows.codes[start:] == LabelCode.TRANSACTION.value
     if 2 * is_unlabelled.sum() <= (~rows.is_fraud[start:]).sum():
         return 0.0
     logits, counts = weights.values.take(rows.columns[:, start:]).sum(0), rows.counts[start:]

@@ -55,6 +55,8 @@ class LocalModel:
         self._first_arrival_s, self._last_arrival_s = NO_ARRIVALS
         self._inherited: InheritedModel | None = None
         self._fit, self._fitted_snapshot = Fit(Weights(field_sizes)), snapshot.copy()
+        self._fit.weights.start_filter()
+        self._snapshot = snapshot  # the latest that this model was given
         self._rate, self._schedule, self._is_refitting = 1.0, RefitSchedule(), False
         if state is not None:
             try:
@@ -112,15 +114,22 @@ class LocalModel:
             weights.coefficients,
             weights.timing,
         )
+        row_count, filtered_count = len(rows.labels), 0
         if not is_restated:
-            weights.count_rows(len(rows.labels))
+            weights.count_rows(row_count)
+            # A file's batch is refitted at once, so the filter would only delay its response.
+            if weights.variances is not None and row_count < BULK_ROW_COUNT:
+                terms = self._snapshot, weights.snapshot_factor, weights.values, weights.variances
+                filtered_count = _local_model.filter_rows(rows.indexes, rows.labels, *terms)
         if packed_rows:
             self._new_rows.append(packed_rows)
             self._new_byte_count += len(packed_rows)
         if arrival_s != NO_ARRIVAL_S:
             self._first_arrival_s = min(self._first_arrival_s, arrival_s)
             self._last_arrival_s = arrival_s
-        self._schedule.add_batch(len(rows.labels), statement_count)
+        if not self._schedule.has_new_rows:  # Equal for two learners only if their rows are.
+            self._schedule.set_phase(zlib.crc32(self._row_counts.data) / 2**32)
+        self._schedule.add_batch(row_count, statement_count, filtered_count == row_count)
         if self._new_byte_count > MAX_NEW_BYTES and not self._is_refitting:
             row_count = self._count_rows()
             sample = merge_rows(self._sample, self._new_rows, row_count)
@@ -128,7 +137,7 @@ class LocalModel:
 
     def advance_rounds(self, round_count: int, snapshot: Float32Array) -> None:
         """Call about once per cycle."""
-        changes = snapshot - self._fitted_snapshot
+        self._snapshot, changes = snapshot, snapshot - self._fitted_snapshot
         self._schedule.advance_rounds(round_count, float((changes * changes) @ self._row_shares))
 
     def create_refit_task(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]] | None:
@@ -173,9 +182,8 @@ class LocalModel:
 
     def _start_refit(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]]:
         row_count = self._count_rows()
-        first_key = self._new_rows[0][:8] if self._new_rows else b""
-        change = self._schedule.start_refit(row_count, zlib.crc32(first_key) / 2**32)
-        self._is_refitting, self._fitted_snapshot = True, snapshot.copy()
+        change = self._schedule.start_refit(row_count)
+        self._is_refitting, self._snapshot, self._fitted_snapshot = True, snapshot, snapshot.copy()
         self._fitted_row_counts = self._row_counts.astype(np.float32)
         prior_counts = 1 / np.repeat(self._field_sizes, self._field_sizes)
         self._row_shares = ((self._row_counts + prior_counts) / (row_count + 1)).astype(np.float32)
@@ -193,6 +201,7 @@ class LocalModel:
         sample = merge_rows(self._sample, new_rows, row_count) if new_rows else self._sample
         if (rows := create_training_set(sample, row_count, arrival_period_s)) is None:
             fit = Fit(Weights(self._field_sizes))
+            fit.weights.start_filter()
         else:
             arguments = self._fitted_snapshot, self._field_sizes, self._base_rate, self._row_shares
             fit = fit_model(rows, *arguments, self._fit if change < 1 else None, change)

@@ -1,9 +1,14 @@
 """Decides when to refit. A live feed gets a fixed budget, and a file or a pause gets no wait."""
 
-# A refit is due after this many rows or rounds, or when the rows have grown by this multiple.
-REFIT_ROW_COUNT, REFIT_ROUND_COUNT, REFIT_GROWTH = 54_000, 200, 3.0
-# A model of few rows is cheaper and is outdated sooner, so it waits one round per this many rows.
-ROWS_PER_ROUND, MIN_ROUND_COUNT = 1_000, 24
+# A refit is due after this many rounds, or when the rows have grown by this multiple.
+REFIT_ROUND_COUNT, REFIT_GROWTH = 200, 3.0
+# Rows that the filter cannot follow also count against this limit, and a model of few rows waits
+# only one round per this many rows.
+REFIT_ROW_COUNT, ROWS_PER_ROUND, MIN_ROUND_COUNT = 54_000, 1_000, 24
+# While the filter follows all new rows, they must grow by this multiple and by this many rows.
+FILTERED_GROWTH, MIN_FILTERED_ROW_COUNT = 7.0, 12_000
+# Among fewer new rows than this, a fraud is too much of the evidence to be left to the filter.
+SLOW_FEED_ROW_COUNT = 1_000
 # A batch with this many rows, or frauds and retractions, is part of a file.
 BULK_ROW_COUNT, BULK_STATEMENT_COUNT = 4_000, 32
 MAX_SQUARED_CHANGE = 0.25  # of the snapshot's terms, per row
@@ -20,16 +25,26 @@ class RefitSchedule:
         self._is_bulk, self._warm_row_count = False, 0
         # No batch has come since the last call of `advance_rounds`, or since the one before.
         self._is_idle = self._is_paused = True
+        self._has_new_frauds = False
+        self._is_filtered = True  # every batch since the last refit, or else the last batch
 
-    def add_batch(self, row_count: int, statement_count: int) -> None:
+    def set_phase(self, uniform: float) -> None:
+        """Vary the current interval, so that learners on one machine do not refit together."""
+        self._interval_share = 0.5 + uniform
+
+    def add_batch(self, row_count: int, statement_count: int, is_filtered: bool = False) -> None:
         self._new_row_count += row_count
         self._warm_row_count += row_count
+        self._has_new_frauds |= statement_count > 0
         self._is_bulk |= row_count >= BULK_ROW_COUNT or statement_count >= BULK_STATEMENT_COUNT
+        self._is_filtered = is_filtered and (self._is_filtered or not self.has_new_rows)
         interval = REFIT_GROWTH * self._fitted_row_count
-        if self._round_count:  # However fast the feed, this limit applies once per cycle.
+        if self._is_filtered:
+            interval = max(FILTERED_GROWTH * self._fitted_row_count, MIN_FILTERED_ROW_COUNT)
+        elif self._round_count:  # However fast the feed, this limit applies once per cycle.
             interval = min(interval, REFIT_ROW_COUNT)
         self.is_due |= self._is_bulk or self._new_row_count >= self._interval_share * interval
-        if self._is_paused:
+        if self._is_paused and not self._is_filtered:
             self._spend_credit()
         self.has_new_rows, self._is_idle, self._is_paused = True, False, False
 
@@ -43,22 +58,21 @@ class RefitSchedule:
         elif squared_change > MAX_SQUARED_CHANGE or (self._is_idle and self.has_new_rows):
             self._spend_credit()
         interval = max(MIN_ROUND_COUNT, self._fitted_row_count / ROWS_PER_ROUND)
-        if self._round_count >= self._interval_share * min(interval, REFIT_ROUND_COUNT):
+        is_urgent = self._has_new_frauds and self._new_row_count < SLOW_FEED_ROW_COUNT
+        if interval > REFIT_ROUND_COUNT or (self._is_filtered and not is_urgent):
+            interval = REFIT_ROUND_COUNT
+        if self._round_count >= self._interval_share * interval:
             self.is_due |= self.has_new_rows or squared_change > 0
         self._is_idle, self._is_paused = True, self._is_idle
 
-    def start_refit(self, row_count: int, uniform: float) -> float:
-        """Return how outdated the last fit is, from 0 to 1.
-
-        `uniform` varies the next interval, so that learners on one machine do not refit together.
-        """
+    def start_refit(self, row_count: int) -> float:
+        """Return how outdated the last fit is, from 0 to 1."""
         change = self._new_row_count / max(1, row_count) + self._squared_change / 4
         change = 1.0 if self._is_bulk else min(1.0, change)
         self._warm_row_count *= change < 1
-        self.is_due = self.has_new_rows = self._is_bulk = False
+        self.is_due = self.has_new_rows = self._has_new_frauds = self._is_bulk = False
         self._new_row_count = self._round_count = 0
-        self._fitted_row_count, self._interval_share = row_count, 0.5 + uniform
-        self._squared_change = 0.0
+        self._fitted_row_count, self._squared_change = row_count, 0.0
         return change
 
     def _spend_credit(self) -> bool:

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import BoolArray, Float32Array, Float64Array, IndexArray
+from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IndexArray
 from meshwell.features import LabelCode
 from meshwell.local_model.sample import (
     MAX_FLAT_ROW_COUNT,
@@ -33,7 +33,7 @@ class TrainingSet(NamedTuple):
     ranks: Float64Array  # the number of newer transactions
     counts: Float32Array  # the transactions that a row stands for
     weights: Float32Array  # `counts`, reduced for age and for reports that are still to come
-    is_unlabelled: BoolArray  # a transaction that nobody has reported
+    codes: ByteArray
 
 
 def create_training_set(
@@ -80,8 +80,8 @@ def create_training_set(
     if (lag_s := last_s - max(first_s, float(times[-1]))) > MIN_FEED_LAG_S:
         delays = np.maximum(delays, np.float32(lag_s))
     columns = np.ascontiguousarray(sample["indexes"].T)
-    weights, is_unlabelled = weights.astype(np.float32), codes == LabelCode.TRANSACTION.value
-    return TrainingSet(columns, is_fraud, times, delays, ranks, counts, weights, is_unlabelled)
+    weights = weights.astype(np.float32)
+    return TrainingSet(columns, is_fraud, times, delays, ranks, counts, weights, codes)
 
 
 def _estimate_maturities(

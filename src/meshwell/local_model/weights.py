@@ -1,4 +1,4 @@
-"""The fitted weights, which follow new frauds until the next refit."""
+"""The fitted weights, which follow new rows until the next refit."""
 
 from collections.abc import Sequence
 
@@ -10,13 +10,17 @@ from meshwell.native._local_model import decay_sums
 
 # Old frauds fade in steps of this share of the shorter half-life, and of at least this many rows.
 DECAY_STEP, MIN_STEP_ROW_COUNT = 0.2, 1_500
+MIN_LARGE_FIELD_SIZE = 100
+SMALL_FIELD_VARIANCE, LARGE_FIELD_VARIANCE = 0.03, 0.25  # of the filter, without earlier frauds
+FILTERED_RATIO_SHARE = 0.5  # of the ratios' response to a fraud, since the filter also responds
 
 
 class Weights:
-    """The model's parameters are `snapshot_factor * snapshot + values`. A fit has the factor 0.
+    """The model's parameters are `snapshot_factor * snapshot + values`.
 
     `pack_rows` adds each new fraud to `fraud_sums`, and their change to `values`. The expected
-    frauds need no update, because a steady feed renews them as fast as they decay.
+    frauds need no update, because a steady feed renews them as fast as they decay. Labelled
+    rows also pass through `filter_rows`, unless `variances` is None.
     """
 
     def __init__(self, field_sizes: Sequence[int]) -> None:
@@ -26,7 +30,15 @@ class Weights:
         self.timing = 0.0, 0.0, 0.0  # the usual delay of a report, and both decay rates per second
         self._field_sizes, self._decay_rates = field_sizes, (0.0, 0.0)
         self._size_bytes = np.array(field_sizes, np.uint32).tobytes()
+        self.variances: Float32Array | None = None
         self._row_count, self._step_row_count = 0, np.inf
+
+    def start_filter(self, fraud_counts: Float32Array | float = 0.0) -> None:
+        """`fraud_counts` is the evidence that `values` already has, by parameter."""
+        is_large = np.array(self._field_sizes) >= MIN_LARGE_FIELD_SIZE
+        variances = np.where(is_large, LARGE_FIELD_VARIANCE, SMALL_FIELD_VARIANCE).astype("f4")
+        self.variances = 1 / (1 / variances.repeat(self._field_sizes) + fraud_counts)
+        self.coefficients *= FILTERED_RATIO_SHARE
 
     def add_ratios(self, ratios: Ratios, coefficients: Float32Array, delay_s: float) -> None:
         self.fraud_sums, self.coefficients = ratios.observed, coefficients

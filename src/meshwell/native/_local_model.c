@@ -84,6 +84,33 @@ static PyObject *pack_rows(PyObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *filter_rows(PyObject *self, PyObject *args) {
+    BUFFER(indexes); BUFFER(labels); BUFFER(snapshot); BUFFER(weights); BUFFER(variances);
+    float factor;
+    if (!PyArg_ParseTuple(args, "y*y*y*fw*w*", &indexes, &labels, &snapshot, &factor, &weights, &variances)) return NULL;
+    Py_ssize_t index_count = COUNT(indexes, uint16_t), field_count = labels.len ? index_count / labels.len : 0;
+    REQUIRE(variances.len == weights.len && snapshot.len == weights.len);
+    REQUIRE(are_indexes_valid(indexes.buf, index_count, COUNT(weights, float)));
+    float *offset = snapshot.buf, *weight = weights.buf, *variance = variances.buf;
+    Py_ssize_t labelled_count = 0;
+    for (Py_ssize_t i = 0; i < labels.len; i++) {
+        const uint16_t *row = (uint16_t *)indexes.buf + i * field_count;
+        uint8_t code = ((uint8_t *)labels.buf)[i];
+        if (code > FRAUD) continue;
+        float logit = 0, variance_sum = 0;
+        for (Py_ssize_t field = 0; field < field_count; field++)
+            logit += factor * offset[row[field]] + weight[row[field]], variance_sum += variance[row[field]];
+        float probability = 1 / (1 + expf(-logit)), curvature = probability * (1 - probability);
+        float damping = 1 / (1 + curvature * variance_sum), step = (code - probability) * damping;
+        for (Py_ssize_t field = 0; field < field_count; field++) {
+            float value = variance[row[field]];
+            weight[row[field]] += value * step, variance[row[field]] = value - value * value * curvature * damping;
+        }
+        labelled_count++;
+    }
+    return PyLong_FromSsize_t(labelled_count);
+}
+
 typedef struct {
     const uint16_t *columns;
     const int64_t *bounds;
@@ -233,5 +260,5 @@ static PyObject *decay_sums(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_local_model, METHOD(pack_rows), METHOD(decay_sums),
+DEFINE_MODULE(_local_model, METHOD(pack_rows), METHOD(filter_rows), METHOD(decay_sums),
               METHOD(fit_regressions), METHOD(sum_weights), METHOD(replay_ratios))

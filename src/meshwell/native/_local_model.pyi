@@ -34,6 +34,17 @@ def decay_sums(
     /,
 ) -> None: ...
 
+# One step of a diagonal Kalman filter for each labelled row. Returns the number of those rows.
+def filter_rows(
+    indexes: IndexArray | bytes,
+    labels: ByteArray | bytes,
+    snapshot: Float32Array,
+    snapshot_factor: float,
+    weights: Float32Array,  # which are added to the snapshot's share
+    variances: Float32Array,
+    /,
+) -> int: ...
+
 # Block coordinate descent on four ridge regressions, which are the last axis of each Float32Array
 # except `labels`. This function and the following ones release the GIL.
 def fit_regressions(
