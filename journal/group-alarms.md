@@ -27,6 +27,17 @@ Means of two noise seeds, at commit c6779c5:
 `uneven` seed 3 gave 0.686 to 0.730 with alarms, and 0.676 to 0.744 without, in five runs each of this and an
 earlier build. A loss of 0.02 there cannot be excluded: nearly all of its rows pay the groups' share.
 
+With the product's averaging and all its limits (`NETWORK=1`), one run each, 600 members reach 0.922 and 0.904 on
+card testing seeds 3 and 4, and 0.960 on standard seed 3. Local falls to 0.789, so the limits take back most of the gain
+on floods at a few members. Which limit does so was not separated.
+
+| 64 members, seed 3, the product's averaging | Card testing | Standard | Windows per cycle |
+| --- | --- | --- | --- |
+| Without alarms or the floor on weights | 0.854 | 0.899 | 287 |
+| With both | 0.865 | 0.910 | 299 |
+| One member sends `false-alarms` | 0.862 | 0.911 | 398 |
+| One member sends `no-alarms`, which hides them all | 0.856 | 0.914 | 287 |
+
 ## Options
 
 One run each, on an earlier build in which every field of over 64 values had groups, each with the whole share,
