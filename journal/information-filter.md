@@ -120,4 +120,4 @@ or a merge undid a step; the nine examined moved by at most 0.12 RMS logits. pro
   all reports stop, the published rate decays, and the gain share was negative after 1,200 rounds at a
   horizon of 3,000. A quarter of the members reporting nothing costs 0.03.
 - A member whose true fraud rate is under a third of the model's is withheld like one that does not report.
-- Priors and drift are constants, not learned from the sums.
+- Priors and drift were constants; field-priors.md estimates them.

@@ -26,7 +26,6 @@ from meshwell.learning import (
     planning,
 )
 from meshwell.learning.averaging import AllianceSums, Averager, Codes, list_columns
-from meshwell.learning.limits import MIN_NOISE_VARIANCE
 from meshwell.learning.rule import InformationFilter
 from meshwell.privacy import groups
 from meshwell.privacy.mechanism import COUNT_GAIN, MAX_EXPOSURE, REPORT_GAIN, TRANSACTION_SIDE_NORM
@@ -103,7 +102,7 @@ def close_windows(windows, sums, budget_sums, shares, row_counts, counts, z, tun
             estimate = max(counts[j, i] * gain, 1e-6)
             estimate /= 1 + shrinkage * count_variance * volumes[k] * gain / estimate**2
             expected = curvatures[k] * estimate
-            weight = expected / (z * z + MIN_NOISE_VARIANCE + label_variance * expected)
+            weight = expected / (z * z + label_variance * expected)
             weight = max(weight, floors[0][i] * floors[1][k])
             curvature = (sums[i, j, 1] + z * normals[3 * i + 2]) * units[k]
             values[0, k, i], values[1, k, i] = weight * gradient, weight * curvature
@@ -142,7 +141,7 @@ class ExactNetwork:
         fit_sums(values, scales, self.deviations, limits.MEAN_SQUARE_FACTOR * self.limits._shares)
         scores, curvatures, variances = values.sum(0)
         variances = np.maximum(variances, self.limits.compute_min_variances(windows.amplitudes))
-        return AllianceSums(scores, curvatures, variances, 1.0), levels.mean(0)
+        return AllianceSums(scores, curvatures, variances, 1.0, self.limits.row_snr), levels.mean(0)
 
 
 class ProductNetwork:
@@ -225,7 +224,7 @@ def run_case(stream_name, options):
     group_indexes = groups.assign_groups(FIELD_SIZES)
     group_sums = np.zeros((groups.GROUP_COUNT, len(rates)))
     group_weights = len(rates) * member_limits.prior_weights
-    min_weights = limits.MIN_AMPLITUDE * member_limits.prior_weights
+    min_weights = member_limits.min_weights
     tuning = constants.COUNT_SHRINKAGE, constants.COUNT_RETENTION, constants.LABEL_VARIANCE
     pending, alarm, losses, window_count = None, None, [], 0
     for cycle in range(1, EVALUATION_CYCLES[-1] + 1):

@@ -17,7 +17,6 @@ import numpy as np
 from meshwell.features import DEFAULT_FEATURE_SPEC
 from meshwell.learning import ScheduleSettings, constants
 from meshwell.learning.averaging import AllianceSums
-from meshwell.learning.contribution import MIN_NOISE_VARIANCE
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.rule import InformationFilter
 from meshwell.privacy.mechanism import COUNT_GAIN, MAX_EXPOSURE, REPORT_GAIN, TRANSACTION_SIDE_NORM
@@ -80,7 +79,7 @@ def close_windows(
             estimate = max(counts[j, i] * gain, 1e-6)
             estimate /= 1 + shrinkage * count_variance * volumes[k] * gain / estimate**2
             expected = curvatures[k] * estimate
-            weight = expected / (z * z + MIN_NOISE_VARIANCE + label_variance * expected)
+            weight = expected / (z * z + label_variance * expected)
             score += weight * sums[i, j, 0]
             curvature += weight * sums[i, j, 1]
             squared_weight += weight**2
@@ -142,7 +141,7 @@ def run_surrogate(stream_name, overrides, seed=0, on_evaluation=None):
     for cycle in range(1, EVALUATION_CYCLES[-1] + 1):
         rows = slice(*stream["offsets"][cycle - 1 : cycle + 1])
         columns = [stream[name][rows] for name in COLUMN_NAMES]
-        table = np.stack(rule.planner.weighting, axis=1)
+        table = np.stack(rule.planner.weighting[:3], axis=1)
         if delay_s:
             reports = [stream[name][frauds[report_cycles == cycle]] for name in COLUMN_NAMES]
             columns[1], reports[1] = np.full_like(columns[1], 2), np.full_like(reports[1], 3)
@@ -171,7 +170,7 @@ def run_surrogate(stream_name, overrides, seed=0, on_evaluation=None):
             (NORMALS, starts),
         )
         totals[2] = np.maximum(totals[2], limits.compute_min_variances(windows.amplitudes))
-        pending = windows, AllianceSums(*totals, 1.0)
+        pending = windows, AllianceSums(*totals, 1.0, limits.row_snr)
         window_count += len(windows.indexes)
         if cycle in EVALUATION_CYCLES:
             index = EVALUATION_CYCLES.index(cycle)

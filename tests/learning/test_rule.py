@@ -231,3 +231,47 @@ def test_any_state_and_sums_that_a_frame_can_hold_give_finite_results(seed, max_
         rule.end_cycle(windows, sums)
         assert np.isfinite(rule.compute_snapshot()).all()
         assert np.isfinite(rule.planner.weighting).all()
+
+
+def estimate_priors(weights):
+    """Return the priors of a field of 200 busy values that have `weights`."""
+    rule = InformationFilter(ScheduleSettings(), (1, 200))
+    rule.state.weights[1:-1], rule.state.log_variances[1:-1] = weights, np.log(1e-3)
+    rule.state.log_exposures[:] = rule.state.weights.clip(0)
+    rule.plan_cycle(1_000)
+    return rule.updater.priors
+
+
+@pytest.mark.parametrize("field_mean", [-3, 0])
+@pytest.mark.parametrize("deviation", [0.15, 0.4])
+def test_field_variance_and_campaign_size_are_estimated_at_any_field_mean(field_mean, deviation):
+    weights = field_mean + deviation * np.resize([-1, 1], 200)
+    weights[:40] = 6
+    priors = estimate_priors(weights)
+    assert priors.variances[1] == pytest.approx(deviation**2, abs=0.01)
+    assert priors.jump_weights[1] == pytest.approx(6, abs=0.3)
+
+
+def test_field_with_equal_fraud_rates_gets_a_lower_variance_from_its_sums():
+    equal, unequal = PoissonStream(0), PoissonStream(0)
+    equal.true_rates = np.full(FIELD_SIZE, BASE_RATE)
+    for stream in (equal, unequal):
+        stream.run_cycles(1_500)
+    assert equal.rule.updater.priors.variances[1] < 0.8 * unequal.rule.updater.priors.variances[1]
+
+
+def test_one_fraud_without_noise_is_weaker_evidence_than_its_deviations_say():
+    """It is 10 deviations above 0.01 expected frauds, but its likelihood ratio is at most 100."""
+    steps = []
+    for row_snr, fraud_count in ((0, 1), (100, 1), (100, 4)):
+        rule = InformationFilter(ScheduleSettings(), (1, *[8_000] * 16))
+        rule.set_declared_amplitude(1e3)
+        for _ in range(8):
+            rule.windows.end_cycle()
+        windows = rule.windows.close_windows(1_000)
+        windows.curvature_units[:] = 0.01
+        sums = np.outer(np.float32([0, 0.01, 0.01]), np.ones(len(windows.indexes), np.float32))
+        sums[0, 1] = 0.01 - fraud_count
+        rule.end_cycle(windows, AllianceSums(*sums, 1.0, row_snr))
+        steps.append(rule.state.weights[windows.indexes[1]])
+    assert steps[1] < 0.3 < 1 < min(steps[0], steps[2])

@@ -11,27 +11,27 @@ from meshwell.testbed.workload import StandardWorkload
 MAX_LOSS_SHARE = 0.002
 
 
-def test_default_schedule_is_never_worse_than_the_base_rate_with_much_data():
-    case = RobustnessCase(2, 20.0, 0.5, actual_per_declared_rate=10.0)
+@pytest.mark.parametrize(
+    ("case", "min_final_share"),
+    [(RobustnessCase(2, 20.0, 0.5, actual_per_declared_rate=10.0), 0.8), (RobustnessCase(8), 0.4)],
+)
+def test_default_schedule_learns_and_is_never_worse_than_the_base_rate(case, min_final_share):
     *_, worst_share, final_share = run_case(StudySettings(8, 1_000, 3, 1), case)
     assert worst_share > -MAX_LOSS_SHARE
-    assert final_share > 0.8
+    assert final_share > min_final_share
 
 
-def test_small_alliance_learns_and_its_first_steps_cost_nothing_on_average():
+def test_first_steps_of_a_small_alliance_cost_nothing_on_average():
     """The first steps rest on a few frauds, so whether one run gains by them is chance."""
-    rounds, shares = [10, 30, 100, 200, 400, 700, 1_000], []
+    rounds, shares = [10, 30, 100, 200], []
     for seed in range(3, 15):
-        workload, run_rounds = StandardWorkload(8, seed), rounds if seed == 3 else rounds[:4]
+        workload = StandardWorkload(8, seed)
         with StudySettings(8, rounds[-1], seed, 1).start_simulation(workload) as simulation:
-            snapshots = collect_snapshots(simulation, run_rounds)
-        shares.append(compute_true_shares(workload, run_rounds, snapshots).min(1))
-    early_shares = np.array([run_shares[:4] for run_shares in shares])
-    standard_errors = early_shares.std(0, ddof=1) / np.sqrt(len(shares))
-    assert (early_shares.mean(0) + standard_errors).min() > -MAX_LOSS_SHARE
-    assert early_shares.min() > -0.04
-    assert min(run_shares[3:].min() for run_shares in shares) > -MAX_LOSS_SHARE
-    assert shares[0][-1] > 0.4
+            snapshots = collect_snapshots(simulation, rounds)
+        shares.append(compute_true_shares(workload, rounds, snapshots).min(1))
+    assert np.mean(shares, 0).min() > -MAX_LOSS_SHARE
+    assert np.min(shares) > -0.01
+    assert np.min(shares, 0)[-1] > 0
 
 
 @pytest.mark.parametrize(

@@ -42,6 +42,7 @@ class AllianceSums(NamedTuple):
     curvatures: Float32Array
     variances: Float32Array  # of the scores, if all members had equal weight in the average
     inflation: float  # of those variances: the member count over the members covered
+    row_snr: float = 0.0  # of a typical member's row of unit norm
 
 
 def list_columns(indexes: IntArray, parameter_count: int) -> IntArray:
@@ -70,7 +71,7 @@ class Averager:
         self._inflation = 1.0
         prior_weight = member_limits.prior_weights.item(own_slot)
         self._group_weight = member_limits.member_count * prior_weight
-        self.min_weight = limits.MIN_AMPLITUDE * prior_weight
+        self.min_weight = member_limits.min_weights.item(own_slot)
 
     def start_cycle(
         self,
@@ -128,5 +129,9 @@ class Averager:
         variances = np.maximum(variances, self._even_variances - 2 * np.maximum(curvatures, 0))
         self._inflation = 1 + self._limits.member_count * float(np.square(probes).mean())
         return AllianceSums(
-            scores, curvatures, np.maximum(variances, self._min_variances), self._inflation
+            scores,
+            curvatures,
+            np.maximum(variances, self._min_variances),
+            self._inflation,
+            self._limits.row_snr,
         )

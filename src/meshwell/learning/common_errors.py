@@ -38,7 +38,7 @@ class CommonErrors:
     def update_ratios(self, windows: CycleWindows, observations: Observations) -> Float32Array:
         """Return observed over predicted frauds of all rows, by window; 1 for an intercept."""
         for position in np.flatnonzero(windows.is_intercept):
-            excess, variance = (values.item(position) for values in observations)
+            excess, variance = (values.item(position) for values in observations[:2])
             if windows.indexes[position] == self._state.intercept_index or variance < 0.25:
                 noise = windows.cycle_counts.item(position) / windows.budget_sums.item(position)
                 predicted = noise / math.sqrt(variance)

@@ -6,7 +6,7 @@ import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
 from meshwell.learning import constants
-from meshwell.learning.limits import MIN_NOISE_VARIANCE, scale_weights
+from meshwell.learning.limits import scale_weights
 from meshwell.learning.windows import CycleWindows
 from meshwell.privacy import COUNT_GAIN, NoisedSums
 
@@ -43,9 +43,7 @@ class MemberWeighting:
         counts = self._estimate_counts(noised.counts / COUNT_GAIN + errors, windows)
         expected = counts * windows.probabilities * (1 - windows.probabilities)
         noise_variance = self._noise_multiplier**2
-        weights = expected / (
-            noise_variance + MIN_NOISE_VARIANCE + constants.LABEL_VARIANCE * expected
-        )
+        weights = expected / (noise_variance + constants.LABEL_VARIANCE * expected)
         # A flood's rows are not in the counts. Other windows would only gain noise.
         has_floor = windows.is_long | windows.is_intercept | (windows.weights > MIN_FLOOD_WEIGHT)
         np.maximum(weights, min_weight, out=weights, where=has_floor)

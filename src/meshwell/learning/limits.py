@@ -54,7 +54,7 @@ GROUP_SCALE_FACTOR = 2.0
 # Members weight a window that may have a flood as if it had at least this amplitude, because the
 # floor on variances would hide a sum whose weights are lower.
 MIN_AMPLITUDE = 0.1
-# With very little noise, one fraud would otherwise look like proof of a campaign.
+# With very little noise, one fraud would otherwise raise its group's alarm.
 MIN_NOISE_VARIANCE = 0.25
 
 
@@ -94,6 +94,9 @@ class MemberLimits:
         shares = self._shares / self._shares[self.is_member].sum()
         # By slot. With them, the noise of the alliance's sum has a variance of about 1.
         self.prior_weights = np.sqrt(shares / (noise_multipliers**2 + MIN_NOISE_VARIANCE))
+        snrs = np.sqrt(shares) / np.where(self.is_member, noise_multipliers, np.inf)
+        self.min_weights = MIN_AMPLITUDE * snrs
+        self.row_snr = math.sqrt(shares @ np.square(snrs))  # of one row in the alliance's sum
         self.group_scale = GROUP_SCALE_FACTOR * self.member_count * math.sqrt(shares.max())
         self.get_step_limits = lru_cache(32)(self._compute_step_limits)
         weight = min(INFORMATION_ENERGY_FACTOR / self._max_share**2, MAX_INFORMATION_ENERGY_WEIGHT)

@@ -1,8 +1,8 @@
 """What one window's noised sums say about the error of its weight.
 
-The prior has heavy tails: a weight drifts, and now and then it shifts, or a fraud campaign starts
-or ends. A surprising sum therefore moves the weight far and raises its variance, which shortens its
-next window and draws budget. The posterior is integrated numerically.
+The prior has heavy tails: a weight drifts, and now and then a fraud campaign starts or ends. A
+surprising sum therefore moves the weight far and raises its variance, which shortens its next
+window and raises its share of a row's norm. The posterior is integrated numerically.
 """
 
 from typing import NamedTuple
@@ -11,10 +11,9 @@ import numpy as np
 
 from meshwell.arrays import Float32Array
 from meshwell.learning import constants
-from meshwell.learning.fields import Fields
 from meshwell.learning.windows import CycleWindows
 
-MAX_ERROR = 4.5  # logits
+MAX_ERROR = 4.5  # logits, unless a campaign's end is farther
 NODES = np.linspace(-1, 1, 25, dtype=np.float32)[:, None]
 NODE_SPACING = 2 / (len(NODES) - 1)
 MIN_LOG_LIKELIHOOD = -25  # relative to the best node: no single window is trusted more
@@ -22,53 +21,67 @@ MIN_LOG_LIKELIHOOD = -25  # relative to the best node: no single window is trust
 
 class Observations(NamedTuple):
     excesses: Float32Array  # observed over predicted frauds, minus 1
-    noise_variances: Float32Array
+    noise_variances: Float32Array  # if the prediction is right
+    fraud_sizes: Float32Array  # the excess of one fraud, which is the variance per unit of excess
 
 
 class Prior(NamedTuple):
+    """A mixture: the weight has drifted, has jumped, or is a new draw from its field."""
+
     weights: Float32Array  # 0 for an intercept, which has no preferred value
     variances: Float32Array  # with the drift during the window
     durations: Float32Array  # of the window, in time scales
+    jump_rates: Float32Array
+    jump_weights: Float32Array
+    jump_variances: Float32Array
+    field_variances: Float32Array
 
 
 def compute_posterior(
-    prior: Prior, observations: Observations, windows: CycleWindows, fields: Fields
+    prior: Prior, observations: Observations, windows: CycleWindows
 ) -> tuple[Float32Array, Float32Array]:
     """Return the steps that make the predicted fraud rates unbiased, and the new variances."""
     deviations = np.sqrt(prior.variances)
-    spans = np.arcsinh(MAX_ERROR / deviations)
+    spans = np.arcsinh(np.maximum(MAX_ERROR, prior.weights + 1) / deviations)
     growths = np.exp(NODES * spans)
     errors = deviations / 2 * (growths - 1 / growths)  # dense near zero, and reaching MAX_ERROR
     widths = NODE_SPACING / 2 * spans * deviations * (growths + 1 / growths)
-    masses, odds_ratios = (
-        widths * _compute_prior_density(errors, prior, windows, fields),
-        np.exp(errors),
-    )
-    prior_steps = np.log((masses * odds_ratios).sum(0) / masses.sum(0))
-
+    masses, odds_ratios = widths * _compute_prior_density(errors, prior, windows), np.exp(errors)
     ratios = odds_ratios * windows.odds_ratios
-    excesses = (ratios - 1) / (1 + windows.probabilities * (ratios - 1))
-    noise_variances = observations.noise_variances
-    interferences = fields.interferences[windows.field_indexes] * np.minimum(prior.variances, 0.3)
-    curvature_variances = constants.CURVATURE_VARIANCE + np.minimum(
-        windows.curvature_units**2 * noise_variances, 1
+    # The probability of a legitimate row, relative to the predicted one.
+    legitimate_ratios = 1 / (1 + windows.probabilities * (ratios - 1))
+    fraud_ratios = odds_ratios * legitimate_ratios
+    prior_steps = np.log((masses * fraud_ratios).sum(0) / (masses * legitimate_ratios).sum(0))
+
+    excesses, noise_variances = (ratios - 1) * legitimate_ratios, observations.noise_variances
+    observed_excesses = np.maximum(observations.excesses, -1)
+    # A Poisson count plus Gaussian noise, by the generalized Anscombe transform.
+    count_deviations = np.sqrt(
+        noise_variances + observations.fraud_sizes * np.maximum(excesses, -1)
+    )
+    count_deviations += np.sqrt(noise_variances + observations.fraud_sizes * observed_excesses)
+    # An uncertain intercept also shows the errors of the other weights.
+    model_variances = constants.MIN_OBSERVATION_VARIANCE + (
+        windows.is_intercept * np.minimum(prior.variances, 0.3)
     )
     variances = (
-        noise_variances
-        + ratios * (interferences + constants.MIN_OBSERVATION_VARIANCE)
+        np.square(count_deviations) / 4
+        + ratios * model_variances
         + np.square(ratios * widths) / 12
-        + np.minimum(np.square(excesses), np.square(np.maximum(observations.excesses, -1)))
-        * curvature_variances
+        + np.minimum(np.square(excesses), np.square(observed_excesses))
+        * (
+            constants.CURVATURE_VARIANCE
+            + np.minimum(windows.curvature_units**2 * noise_variances, 1)
+        )
     )
     exponents = np.square(observations.excesses - excesses) / (-2 * variances)
     masses *= np.exp(np.maximum(exponents - exponents.max(0), MIN_LOG_LIKELIHOOD))
-    masses /= np.sqrt(variances)
+    masses *= count_deviations / np.sqrt(variances)
     masses /= masses.sum(0)
 
-    steps = np.log((masses * odds_ratios).sum(0))
+    steps = np.log((masses * fraud_ratios).sum(0) / (masses * legitimate_ratios).sum(0))
     # Without this, a weight that gets no information would rise in every window.
-    ignorances = noise_variances / (noise_variances + 1 + prior.variances)
-    steps -= prior_steps * ignorances ** (1 / constants.PRIOR_MEAN_CORRECTION)
+    steps -= prior_steps * np.square(noise_variances / (noise_variances + 1 + prior.variances))
     means = (masses * errors).sum(0)
     # The grid cuts off the prior's tails, which must not count as information.
     min_variances = prior.variances * noise_variances / (noise_variances + 100 * prior.variances)
@@ -77,9 +90,9 @@ def compute_posterior(
 
 
 def _compute_prior_density(
-    errors: Float32Array, prior: Prior, windows: CycleWindows, fields: Fields
+    errors: Float32Array, prior: Prior, windows: CycleWindows
 ) -> Float32Array:
-    true_weights, field_indexes = prior.weights + errors, windows.field_indexes
+    true_weights = prior.weights + errors
     end_rates = constants.CAMPAIGN_END_RATE / (
         1 + np.exp(3 * (constants.CAMPAIGN_THRESHOLD - prior.weights))
     )
@@ -87,34 +100,22 @@ def _compute_prior_density(
         prior.variances - constants.INTERCEPT_CORE_VARIANCE, 0
     )
     error_probabilities = np.minimum(excess_variances / constants.INTERCEPT_ERROR_VARIANCE, 0.6)
+    # A weight is the logit of a mean probability, which is above the mean logit.
+    offsets = prior.variances * (0.5 - windows.probabilities) * ~windows.is_intercept
     density = _compute_density(
-        errors + prior.variances / 2 * ~windows.is_intercept,
-        prior.variances - excess_variances,
-        1 - error_probabilities,
+        errors + offsets, prior.variances - excess_variances, 1 - error_probabilities
     )
-    for distances, variances, probabilities in (
-        (
-            errors,
-            prior.variances + constants.SHIFT_VARIANCE,
-            fields.shift_rates[field_indexes] * prior.durations,
-        ),
-        (
-            true_weights - constants.CAMPAIGN_WEIGHT,
-            constants.CAMPAIGN_VARIANCE,
-            fields.campaign_rates[field_indexes] * prior.durations,
-        ),
-        (
-            true_weights,
-            fields.reset_variances[field_indexes],
-            end_rates * prior.durations + error_probabilities,
-        ),
-    ):
-        density += _compute_density(distances, variances, probabilities)
+    density += _compute_density(
+        true_weights - prior.jump_weights, prior.jump_variances, prior.jump_rates * prior.durations
+    )
+    density += _compute_density(
+        true_weights, prior.field_variances, end_rates * prior.durations + error_probabilities
+    )
     return density
 
 
 def _compute_density(
-    distances: Float32Array, variances: Float32Array | float, probabilities: Float32Array | float
+    distances: Float32Array, variances: Float32Array, probabilities: Float32Array
 ) -> Float32Array:
     """Return a normal density times `probabilities`. The floor avoids slow subnormal numbers."""
     exponents = np.maximum(np.square(distances) * (-0.5 / variances), -30)

@@ -21,7 +21,7 @@ class InformationFilter:
         self._settings, fields = settings, Fields(field_sizes)
         self.state = state = SharedState(sum(field_sizes))
         state.weights[INTERCEPTS] = math.log(settings.base_rate / (1 - settings.base_rate))
-        state.log_variances[:] = fields.expand_values(np.log(fields.prior_variances))
+        state.log_variances[:] = fields.expand_values(np.log(fields.initial_variances))
         state.log_exposures[:] = fields.expand_values(np.log(fields.initial_exposures))
         self.planner, self.updater = WindowPlanner(state, fields), StateUpdater(state, fields)
         self.windows = OpenWindows(state, fields, self.planner)
@@ -59,6 +59,7 @@ class InformationFilter:
 
     def plan_cycle(self, cycle: int) -> None:
         self.time_scale_cycles = self.compute_time_scale_cycles(cycle)
+        self.updater.priors.update_estimates(cycle, self.time_scale_cycles)
         self.planner.plan_cycle(cycle, self.time_scale_cycles)
 
     def compute_snapshot(self) -> Float32Array:

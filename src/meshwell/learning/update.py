@@ -7,6 +7,7 @@ from meshwell.learning import constants
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.common_errors import CommonErrors
 from meshwell.learning.exposures import ExposureEstimator
+from meshwell.learning.field_priors import FieldPriors
 from meshwell.learning.fields import Fields
 from meshwell.learning.posterior import Observations, Prior, compute_posterior
 from meshwell.learning.state import SharedState
@@ -23,6 +24,7 @@ UNOBSERVED_COMMON_SQUARE = 0.25
 class StateUpdater:
     def __init__(self, state: SharedState, fields: Fields) -> None:
         self._state, self._fields = state, fields
+        self.priors = FieldPriors(state, fields)
         self.exposures = ExposureEstimator(state)
         self.common_errors = CommonErrors(state)
 
@@ -47,7 +49,7 @@ class StateUpdater:
         windows.odds_ratios[:] *= np.exp(state.weights[windows.indexes] - windows.weights)
         scores, curvatures, variances = (values[has_sums] for values in sums[:3])
         observations = self._create_observations(
-            scores, curvatures, np.sqrt(sums.inflation * variances), windows
+            scores, curvatures, np.sqrt(sums.inflation * variances), sums.row_snr, windows
         )
         common_ratios = self.common_errors.update_ratios(windows, observations)
         is_weight, common_squares = ~windows.is_intercept, np.square(common_ratios - 1)
@@ -73,6 +75,7 @@ class StateUpdater:
         scores: Float32Array,
         curvatures: Float32Array,
         deviations: Float32Array,
+        row_snr: float,
         windows: CycleWindows,
     ) -> Observations:
         # A score is predicted minus observed frauds, so it bounds a curvature that was clipped.
@@ -82,34 +85,52 @@ class StateUpdater:
         curvatures = np.maximum(curvatures, has_frauds * -scores / MAX_SIGNIFICANT_EXCESS)
         curvatures = np.maximum(curvatures, (np.abs(scores) + deviations) / MAX_EXCESS)
         variances = np.square(deviations / curvatures)
+        fraud_snrs = (
+            constants.FRAUD_SIZE_FACTOR * row_snr * windows.budget_sums / windows.cycle_counts
+        )
+        fraud_sizes = np.minimum(fraud_snrs * deviations / curvatures, 0.9 * variances)
         # A curvature near its own noise may be from no rows at all. That of transactions is never
         # far above it.
         factor = ~has_frauds * np.float32(2 if self._state.intercept_index else 10)
         variances *= 1 + np.square(np.minimum(factor * windows.curvature_units**2 * variances, 30))
-        return Observations(-scores / curvatures, variances)
+        return Observations(-scores / curvatures, variances, fraud_sizes)
 
     def _create_prior(self, windows: CycleWindows, time_scale_cycles: float) -> Prior:
         state, indexes = self._state, windows.indexes
         durations = np.minimum(windows.cycle_counts / time_scale_cycles, 1)
         variances = np.minimum(np.exp(state.log_variances[indexes]), constants.MAX_VARIANCE)
-        variances += self._fields.drift_variances[windows.field_indexes] * durations
-        return Prior(state.weights[indexes] * ~windows.is_intercept, variances, durations)
+        field_indexes, is_intercept = windows.field_indexes, windows.is_intercept
+        field_variances = self.priors.variances[field_indexes]
+        # An Ornstein-Uhlenbeck process, so an unobserved weight's variance has a limit.
+        drifts = field_variances - 2 * constants.WEIGHT_DECAY * variances
+        drifts[is_intercept] = constants.INTERCEPT_DRIFT_VARIANCE
+        return Prior(
+            state.weights[indexes] * ~is_intercept,
+            variances + drifts * durations,
+            durations,
+            self._fields.jump_rates[field_indexes],
+            self.priors.jump_weights[field_indexes],
+            self._fields.jump_variances[field_indexes],
+            field_variances,
+        )
 
     def _update_weights(
         self, prior: Prior, observations: Observations, windows: CycleWindows
     ) -> bool:
         state, fields, indexes = self._state, self._fields, windows.indexes
-        full_steps, variances = compute_posterior(prior, observations, windows, fields)
+        full_steps, variances = compute_posterior(prior, observations, windows)
         is_reset = np.abs(full_steps) - 2 * np.sqrt(variances) > constants.INTERCEPT_RESET_STEP
         is_reset &= windows.is_intercept & (prior.variances > constants.INTERCEPT_CORE_VARIANCE)
         if is_reset.any():
             weights = (state.weights[indexes] + full_steps).clip(MIN_WEIGHT, MAX_WEIGHT)
             state.weights[indexes[is_reset]] = weights[is_reset]
             state.log_exposures[indexes[is_reset]] += full_steps[is_reset]
-            state.log_variances[indexes[is_reset]] = np.log(constants.INTERCEPT_PRIOR_VARIANCE)
+            state.log_variances[indexes[is_reset]] = np.log(fields.initial_variances[0])
             self.common_errors.reset_windows(slice(None))
             return False
-        max_steps = self._compute_max_steps(prior, observations, windows)
+        # Only a large field, which is specific, may explain a sudden change in one step.
+        max_steps = constants.MAX_STEP_DEVIATIONS * np.sqrt(prior.variances)
+        max_steps += fields.max_steps[windows.field_indexes]
         steps = full_steps.clip(-max_steps, max_steps)
         refused_steps = np.minimum(np.abs(full_steps - steps), max_steps)
         variances += constants.REFUSED_STEP_VARIANCE * refused_steps**2
@@ -123,16 +144,3 @@ class StateUpdater:
         state.log_variances[indexes] = np.log(variances)
         state.log_exposures[indexes] += steps
         return True
-
-    def _compute_max_steps(
-        self, prior: Prior, observations: Observations, windows: CycleWindows
-    ) -> Float32Array:
-        """Only a large field, which is specific, may explain a sudden change in one step."""
-        log_ratios = np.log(np.maximum(1 + observations.excesses, 0.02) / windows.odds_ratios)
-        noises = constants.GAIN_NOISE_DEVIATIONS * np.sqrt(observations.noise_variances)
-        deviations = constants.MAX_STEP_DEVIATIONS * np.sqrt(prior.variances)
-        max_steps: Float32Array = np.minimum(
-            self._fields.max_steps[windows.field_indexes] + deviations,
-            self._fields.max_gains[windows.field_indexes] * (np.abs(log_ratios) + noises),
-        )
-        return max_steps

@@ -131,14 +131,17 @@ class Assessment:
             self.recovery_samples.append(RecoverySample(round_count, disagreement, gain_share))
 
     def find_lowest_gain_share(self) -> tuple[float, int] | None:
-        """Return the lowest gain share of any snapshot in any measured round, and that round."""
+        """Return the lowest gain share of any snapshot in any measured round, and that round.
+
+        Here 0 is the constant at the declared base rate, because no learner knows the true one.
+        """
         if self.accuracy is None:
             return None
         min_gain = MIN_POOLED_GAIN_SHARE * (self.accuracy.base_loss - self.accuracy.pooled_loss)
 
         def compute_lowest_share(item: RoundEvaluation) -> float:
             pooled_gain = max(min_gain, item.base_loss - item.pooled_losses.min())
-            return float((item.base_loss - item.losses.max()) / pooled_gain)
+            return float((item.declared_loss - item.losses.max()) / pooled_gain)
 
         return min((compute_lowest_share(item), item.round) for item in self.evaluations)
 

@@ -41,6 +41,7 @@ class RoundEvaluation:
     losses: Float64Array
     disagreements: Float64Array
     base_loss: float
+    declared_loss: float  # of the constant at the declared base rate
     pooled_losses: Float64Array
     alone_losses: Float64Array
     largest_alone_losses: Float64Array
@@ -125,6 +126,7 @@ class Evaluator:
             np.array(measures.losses),
             np.array(measures.disagreements),
             compute_base_loss(holdout.targets),
+            compute_base_loss(holdout.targets, self.workload.declared_base_rate),
             pooled_losses,
             alone_losses,
             largest_alone_losses,

@@ -50,10 +50,11 @@ def compute_log_loss(logits: Float64Array, targets: Float64Array) -> float:
     return float(compute_row_losses(logits, targets).mean())
 
 
-def compute_base_loss(targets: Float64Array) -> float:
-    """Return the log loss of the best constant prediction."""
+def compute_base_loss(targets: Float64Array, prediction: float | None = None) -> float:
+    """Return the log loss of a constant `prediction`, by default the best one."""
     rate = targets.mean()
-    return float(-rate * np.log(rate) - (1 - rate) * np.log1p(-rate))
+    prediction = rate if prediction is None else prediction
+    return float(-rate * np.log(prediction) - (1 - rate) * np.log1p(-prediction))
 
 
 def compute_auc(scores: Float64Array, labels: NDArray[Any]) -> float:
