@@ -28,7 +28,12 @@ from meshwell.learning import (
 from meshwell.learning.averaging import AllianceSums, Averager, Codes, list_columns
 from meshwell.learning.rule import InformationFilter
 from meshwell.privacy import groups
-from meshwell.privacy.mechanism import COUNT_GAIN, MAX_EXPOSURE, REPORT_GAIN, TRANSACTION_SIDE_NORM
+from meshwell.privacy.mechanism import (
+    COUNT_GAIN,
+    PROBABILITY_CLIP,
+    REPORT_GAIN,
+    TRANSACTION_SIDE_NORM,
+)
 from meshwell.testbed.attacks import ATTACKERS
 
 FIELD_SIZES = DEFAULT_FEATURE_SPEC.field_sizes
@@ -40,24 +45,24 @@ MAX_EXACT_WEIGHT = 1.3
 
 
 @numba.njit(cache=True, fastmath=True)
-def add_rows(indexes, labels, row_weights, owners, table, sums, budget_sums, grouping):
+def add_rows(indexes, labels, row_weights, owners, table, sums, allocation_sums, grouping):
     row_groups, group_sums, group_share = grouping
     row_indexes = np.zeros(indexes.shape[1], np.uint16)
     for row in range(len(labels)):
-        logit = squared_budget = np.float32(0)
+        logit = squared_allocation = np.float32(0)
         row_indexes[:], squared_norm = indexes[row], 1.0
         if labels[row] > 1:
             row_indexes[0] = len(table) - 1
         for j in row_indexes:
             logit += table[j, 0]
-            squared_budget += table[j, 1] ** 2
+            squared_allocation += table[j, 1] ** 2
             squared_norm += group_share * (row_groups[j] >= 0)
         probability = 1 / (1 + np.exp(-logit))
         gradient, curvature = probability - labels[row], probability * (1 - probability)
-        scale = row_weights[row] / np.sqrt(squared_budget * squared_norm)
+        scale = row_weights[row] / np.sqrt(squared_allocation * squared_norm)
         side = np.sqrt(max(0.0, 1 - gradient**2))
         if labels[row] > 1:
-            gain = REPORT_GAIN * min(1.0, MAX_EXPOSURE / (probability + 1e-20))
+            gain = REPORT_GAIN * min(1.0, PROBABILITY_CLIP / (probability + 1e-20))
             gradient = gain * probability if labels[row] == 2 else -gain
             curvature, side = gain * curvature, TRANSACTION_SIDE_NORM * (labels[row] == 2)
         owner, clip = owners[row], side * np.sqrt(1 - COUNT_GAIN**2)
@@ -68,8 +73,8 @@ def add_rows(indexes, labels, row_weights, owners, table, sums, budget_sums, gro
             if row_weights[row] < MAX_EXACT_WEIGHT:
                 sums[owner, j, 2] += share * side
             else:
-                budget_sums[j, 0] += share * side
-                budget_sums[j, 1] += row_weights[row]
+                allocation_sums[j, 0] += share * side
+                allocation_sums[j, 1] += row_weights[row]
             if row_groups[j] >= 0:
                 gain = row_weights[row] * np.sqrt(group_share / squared_norm)
                 group_sums[row_groups[j], owner] += gain * gradient
@@ -83,20 +88,26 @@ def count_exact_rows(counts, indexes, row_weights, owners):
 
 
 @numba.njit(cache=True, fastmath=True)
-def close_windows(windows, sums, budget_sums, shares, row_counts, counts, z, tuning, noise, floors):
+def close_windows(
+    windows, sums, allocation_sums, shares, row_counts, counts, z, tuning, noise, floors
+):
     indexes, cycle_counts, volumes, units, curvatures = windows
     shrinkage, retention, label_variance = tuning
     member_count, count_variance = len(sums), (z / COUNT_GAIN) ** 2
     values = np.zeros((3, len(indexes), member_count), np.float32)
     for k, j in enumerate(indexes):
-        budget = budget_sums[j, 0] / budget_sums[j, 1] if budget_sums[j, 1] > 1e-9 else 0.4
-        budget_sums[j] *= 0.01
+        allocation = (
+            allocation_sums[j, 0] / allocation_sums[j, 1] if allocation_sums[j, 1] > 1e-9 else 0.4
+        )
+        allocation_sums[j] *= 0.01
         counts[j, -1] = retention * counts[j, -1] + volumes[k] ** 2 + 1e-20
         gain, normals = volumes[k] / counts[j, -1], noise[0][noise[1][k] :]
         for i in range(member_count):
             mean = shares[j, i] * (row_counts[-1, i] - row_counts[-1 - int(cycle_counts[k]), i])
             gradient = sums[i, j, 0] + z * normals[3 * i + 1]
-            count = budget * mean + np.sqrt(count_variance + budget**2 * mean) * normals[3 * i]
+            count = (
+                allocation * mean + np.sqrt(count_variance + allocation**2 * mean) * normals[3 * i]
+            )
             count += sums[i, j, 2] + max(abs(gradient) - 3 * z, 0)
             counts[j, i] = retention * counts[j, i] + volumes[k] * count
             estimate = max(counts[j, i] * gain, 1e-6)
@@ -137,10 +148,10 @@ class ExactNetwork:
         self.deviations = member_limits.get_step_limits(0, slots).deviations[0]
 
     def compute_sums(self, cycle, windows, values, levels):
-        scales = limits.compute_scales(windows.amplitudes)
+        scales = limits.compute_scales(windows.snrs)
         fit_sums(values, scales, self.deviations, limits.MEAN_SQUARE_FACTOR * self.limits._shares)
         scores, curvatures, variances = values.sum(0)
-        variances = np.maximum(variances, self.limits.compute_min_variances(windows.amplitudes))
+        variances = np.maximum(variances, self.limits.compute_min_variances(windows.snrs))
         return AllianceSums(scores, curvatures, variances, 1.0, self.limits.row_snr), levels.mean(0)
 
 
@@ -160,7 +171,7 @@ class ProductNetwork:
         columns = list_columns(windows.indexes[:-1], SIZE - 1)
         durations = windows.cycle_counts * (7 / 3_000)
         sent = [
-            averager.start_cycle(columns, sums, windows.amplitudes, durations, own_levels)
+            averager.start_cycle(columns, sums, windows.snrs, durations, own_levels)
             for averager, sums, own_levels in zip(self.averagers, values, levels, strict=True)
         ]
         for step in range(7):
@@ -213,9 +224,9 @@ def run_case(stream_name, options):
     rule, group_alarms = InformationFilter(settings, FIELD_SIZES), alarms.GroupAlarms(FIELD_SIZES)
     member_limits = limits.MemberLimits(rates, np.full(len(rates), z))
     network = (ProductNetwork if options.get("NETWORK") else ExactNetwork)(member_limits, options)
-    rule.set_declared_amplitude(member_limits.declared_amplitude)
+    rule.set_declared_snr(member_limits.declared_snr)
     rule.plan_cycle(0)
-    sums, budget_sums = np.zeros((len(rates), SIZE, 3), "f"), np.zeros((SIZE, 2), "f")
+    sums, allocation_sums = np.zeros((len(rates), SIZE, 3), "f"), np.zeros((SIZE, 2), "f")
     counts, shares = np.zeros((SIZE, len(rates) + 1), "f"), np.zeros((SIZE, len(rates)), "f")
     count_exact_rows(shares, stream["indexes"], stream["weights"], stream["owners"])
     shares[:-1] = np.maximum(stream["shares"] - shares[:-1] / (stream["volumes"][-1] + 1), 0)
@@ -231,7 +242,7 @@ def run_case(stream_name, options):
         rows = slice(*stream["offsets"][cycle - 1 : cycle + 1])
         columns, weighting = [stream[name][rows] for name in COLUMN_NAMES], rule.planner.weighting
         grouping = np.where(weighting.is_grouped, group_indexes, -1), group_sums, groups.GROUP_SHARE
-        arguments = np.stack(weighting[:3], axis=1), sums, budget_sums, grouping
+        arguments = np.stack(weighting[:3], axis=1), sums, allocation_sums, grouping
         if delay_s:
             reports = [stream[name][frauds[report_cycles == cycle]] for name in COLUMN_NAMES]
             columns[1], reports[1] = np.full_like(columns[1], 2), np.full_like(reports[1], 3)
@@ -248,8 +259,8 @@ def run_case(stream_name, options):
         floors = np.float32(due.is_long | due.is_intercept | (due.weights > 1))
         values = np.zeros((len(rates), 3, len(windows.indexes)), np.float32)
         values[:, :, windows.is_due] = close_windows(
-            (due.indexes, due.cycle_counts, due.budget_sums, due.curvature_units, curvatures),
-            *(sums, budget_sums, shares, stream["volumes"][: cycle + 1], counts, z, tuning),
+            (due.indexes, due.cycle_counts, due.allocation_sums, due.curvature_units, curvatures),
+            *(sums, allocation_sums, shares, stream["volumes"][: cycle + 1], counts, z, tuning),
             (NORMALS, rng.integers(len(NORMALS) - 4_000, size=len(due.indexes))),
             (min_weights, floors),
         ).transpose(2, 0, 1)

@@ -19,7 +19,12 @@ from meshwell.learning import ScheduleSettings, constants
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.rule import InformationFilter
-from meshwell.privacy.mechanism import COUNT_GAIN, MAX_EXPOSURE, REPORT_GAIN, TRANSACTION_SIDE_NORM
+from meshwell.privacy.mechanism import (
+    COUNT_GAIN,
+    PROBABILITY_CLIP,
+    REPORT_GAIN,
+    TRANSACTION_SIDE_NORM,
+)
 
 FIELD_SIZES = tuple(DEFAULT_FEATURE_SPEC.field_sizes)
 EVALUATION_CYCLES = (3, 6, 12, 20, 39, 71, 143, 215, 260, 300, 330, 357, 371, 386, 400, 414, 429)
@@ -29,23 +34,23 @@ DEFAULTS = {name: value for name, value in vars(constants).items() if name.isupp
 
 
 @numba.njit(cache=True, fastmath=True)
-def add_rows(indexes, labels, row_weights, owners, table, sums, budget_sums):
+def add_rows(indexes, labels, row_weights, owners, table, sums, allocation_sums):
     row_indexes = np.zeros(len(FIELD_SIZES), np.uint16)
     for row in range(len(labels)):
-        logit = squared_budget = np.float32(0)
+        logit = squared_allocation = np.float32(0)
         row_indexes[:] = indexes[row]
         if labels[row] > 1:
             row_indexes[0] = len(table) - 1
         for j in row_indexes:
             logit += table[j, 0]
-            squared_budget += table[j, 1] ** 2
+            squared_allocation += table[j, 1] ** 2
         probability = 1 / (1 + np.exp(-logit))
         gradient = np.float32(probability - labels[row])
         curvature = np.float32(probability * (1 - probability))
-        scale = np.float32(row_weights[row] / np.sqrt(squared_budget))
+        scale = np.float32(row_weights[row] / np.sqrt(squared_allocation))
         side = np.float32(np.sqrt(max(0.0, (1 - gradient**2) * (1 - COUNT_GAIN**2))))
         if labels[row] > 1:
-            gain = REPORT_GAIN * min(1.0, MAX_EXPOSURE / (probability + 1e-20))
+            gain = REPORT_GAIN * min(1.0, PROBABILITY_CLIP / (probability + 1e-20))
             gradient = np.float32(gain * probability if labels[row] == 2 else -gain)
             curvature = np.float32(gain * curvature * (labels[row] == 2))
             side = np.float32(TRANSACTION_SIDE_NORM * np.sqrt(1 - COUNT_GAIN**2))
@@ -54,27 +59,31 @@ def add_rows(indexes, labels, row_weights, owners, table, sums, budget_sums):
             share = scale * table[j, 1]
             member_sums[j, 0] += share * gradient
             member_sums[j, 1] += share * min(curvature * table[j, 2], side)
-            budget_sums[j, 0] += share
-            budget_sums[j, 1] += row_weights[row]
+            allocation_sums[j, 0] += share
+            allocation_sums[j, 1] += row_weights[row]
 
 
 @numba.njit(cache=True, fastmath=True)
 def close_windows(
-    windows, sums, budget_sums, shares, row_counts, counts, z, member_constants, noise
+    windows, sums, allocation_sums, shares, row_counts, counts, z, member_constants, noise
 ):
     indexes, cycle_counts, volumes, units, curvatures = windows
     shrinkage, retention, label_variance, count_gain = member_constants
     member_count, count_variance = len(sums), (z / count_gain) ** 2
     totals = np.zeros((3, len(indexes)), np.float32)
     for k, j in enumerate(indexes):
-        budget = budget_sums[j, 0] / budget_sums[j, 1] if budget_sums[j, 1] > 1e-9 else 0.6
-        budget_sums[j] *= 0.01
+        allocation = (
+            allocation_sums[j, 0] / allocation_sums[j, 1] if allocation_sums[j, 1] > 1e-9 else 0.6
+        )
+        allocation_sums[j] *= 0.01
         counts[j, -1] = retention * counts[j, -1] + volumes[k] ** 2 + 1e-20
         gain, normals = volumes[k] / counts[j, -1], noise[0][noise[1][k] :]
         score = curvature = variance = squared_weight = 0.0
         for i in range(member_count):
             mean = shares[j, i] * (row_counts[-1, i] - row_counts[-1 - int(cycle_counts[k]), i])
-            count = budget * mean + np.sqrt(count_variance + budget**2 * mean) * normals[i + 2]
+            count = (
+                allocation * mean + np.sqrt(count_variance + allocation**2 * mean) * normals[i + 2]
+            )
             counts[j, i] = retention * counts[j, i] + volumes[k] * count
             estimate = max(counts[j, i] * gain, 1e-6)
             estimate /= 1 + shrinkage * count_variance * volumes[k] * gain / estimate**2
@@ -120,10 +129,10 @@ def run_surrogate(stream_name, overrides, seed=0, on_evaluation=None):
     settings = ScheduleSettings(0.2, 3_000, float(stream["base_rate"]), delay_s or 1e6)
     rule = InformationFilter(settings, FIELD_SIZES)
     limits = MemberLimits(stream["declared_rates"], np.full(len(stream["declared_rates"]), z))
-    rule.set_declared_amplitude(limits.declared_amplitude)
+    rule.set_declared_snr(limits.declared_snr)
     rule.plan_cycle(0)
     member_count, size = len(stream["declared_rates"]), sum(FIELD_SIZES) + 1
-    sums, budget_sums = (
+    sums, allocation_sums = (
         np.zeros((member_count, size, 2), np.float32),
         np.zeros((size, 2), np.float32),
     )
@@ -145,8 +154,8 @@ def run_surrogate(stream_name, overrides, seed=0, on_evaluation=None):
         if delay_s:
             reports = [stream[name][frauds[report_cycles == cycle]] for name in COLUMN_NAMES]
             columns[1], reports[1] = np.full_like(columns[1], 2), np.full_like(reports[1], 3)
-            add_rows(*reports, table, sums, budget_sums)
-        add_rows(*columns, table, sums, budget_sums)
+            add_rows(*reports, table, sums, allocation_sums)
+        add_rows(*columns, table, sums, allocation_sums)
         rule.windows.end_cycle()
         if pending and not rule.end_cycle(*pending):
             sums[:] = 0
@@ -155,13 +164,13 @@ def run_surrogate(stream_name, overrides, seed=0, on_evaluation=None):
         windows = rule.windows.close_windows(cycle)
         due = windows.select_windows(windows.is_due)
         curvatures = due.probabilities * (1 - due.probabilities)
-        arrays = due.indexes, due.cycle_counts, due.budget_sums, due.curvature_units, curvatures
+        arrays = due.indexes, due.cycle_counts, due.allocation_sums, due.curvature_units, curvatures
         starts = rng.integers(len(NORMALS) - 2_000, size=len(due.indexes))
         totals = np.zeros((3, len(windows.indexes)), np.float32)
         totals[:, windows.is_due] = close_windows(
             arrays,
             sums,
-            budget_sums,
+            allocation_sums,
             shares,
             stream["volumes"][: cycle + 1],
             counts,
@@ -169,7 +178,7 @@ def run_surrogate(stream_name, overrides, seed=0, on_evaluation=None):
             member_constants,
             (NORMALS, starts),
         )
-        totals[2] = np.maximum(totals[2], limits.compute_min_variances(windows.amplitudes))
+        totals[2] = np.maximum(totals[2], limits.compute_min_variances(windows.snrs))
         pending = windows, AllianceSums(*totals, 1.0, limits.row_snr)
         window_count += len(windows.indexes)
         if cycle in EVALUATION_CYCLES:

@@ -62,7 +62,7 @@ def run_terminals(name, overrides):
     rule = InformationFilter(settings, sizes)
     rates = np.bincount(split.members) / (0.2 * clock.round_count)
     limits = MemberLimits(rates, np.full(MEMBER_COUNT, z))
-    rule.set_declared_amplitude(limits.declared_amplitude)
+    rule.set_declared_snr(limits.declared_snr)
     rule.plan_cycle(0)
     sources = [WindowMechanism(sizes, z, SeededBytes(rng)) for _ in rates]
     weightings = [MemberWeighting(sum(sizes), z) for _ in rates]
@@ -93,9 +93,9 @@ def run_terminals(name, overrides):
             )
             if not is_plausible:
                 source.discard_rows(slice(1, -1))
-            limits.fit_own_sums(sums, compute_scales(windows.amplitudes), member)
+            limits.fit_own_sums(sums, compute_scales(windows.snrs), member)
             totals += sums
-        floors = limits.compute_min_variances(windows.amplitudes)
+        floors = limits.compute_min_variances(windows.snrs)
         totals[2] = np.maximum(totals[2], floors)
         pending = windows, AllianceSums(*totals, 1.0, limits.row_snr)
     logits, labels = logits[history.test_start :], batch.labels[history.test_start :].astype(float)

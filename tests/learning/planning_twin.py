@@ -32,16 +32,18 @@ class WindowPlanner:
             np.minimum(exposures * (total_exposure * time_scale_cycles), 1e9)
         )
         demands, other_demands = self._compute_demands(variances, ratios)
-        budget_shares = demands / (demands + fields.expand_values(other_demands))
-        self.budgets, self.total_exposure = np.sqrt(budget_shares), total_exposure
-        self.couplings = self._compute_couplings(ratios * budget_shares, cycle, time_scale_cycles)
+        allocation_shares = demands / (demands + fields.expand_values(other_demands))
+        self.allocations, self.total_exposure = np.sqrt(allocation_shares), total_exposure
+        self.couplings = self._compute_couplings(
+            ratios * allocation_shares, cycle, time_scale_cycles
+        )
         self.odds = np.exp(state.weights)
         row_odds = self.odds * self.odds[state.intercept_index]
         row_odds[INTERCEPTS] = self.odds[INTERCEPTS]
         # A transaction has a third of a labelled row's norm for its curvature.
         clips = (3 if state.intercept_index else 1) * constants.CURVATURE_CLIP * row_odds
-        amplitudes = total_exposure * exposures * self.budgets / self.couplings
-        clips += constants.CURVATURE_CLIP_PER_AMPLITUDE * amplitudes
+        snrs = total_exposure * exposures * self.allocations / self.couplings
+        clips += constants.CURVATURE_CLIP_PER_SNR * snrs
         gains = 1 / np.minimum(clips, MAX_CURVATURE_CLIP)
         is_grouped = self.couplings < MAX_GROUPED_COUPLING / time_scale_cycles
         self.weighting = RowWeighting(state.weights.copy(), np.sqrt(demands), gains, is_grouped)
@@ -54,20 +56,20 @@ class WindowPlanner:
     def _compute_demands(
         self, variances: Float32Array, ratios: Float32Array
     ) -> tuple[Float32Array, Float32Array]:
-        """Return each parameter's demand for budget, and per field that of a row's other fields.
+        """Return each parameter's demand for norm, and per field that of a row's other fields.
 
         Demand is high where a weight is uncertain, unless it has too few rows to be learned.
         """
-        learnabilities = ratios / (ratios + 1 / constants.LEARNABILITY)
-        uncertainties = variances / (variances + constants.BUDGET_VARIANCE)
-        demands = uncertainties**constants.BUDGET_EXPONENT
-        demands *= learnabilities + constants.MIN_LEARNABILITY
-        demands *= self._fields.expand_values(self._fields.budgets)
+        reliabilities = ratios / (ratios + 1 / constants.RELIABILITY)
+        uncertainties = variances / (variances + constants.ALLOCATION_VARIANCE)
+        demands = uncertainties**constants.ALLOCATION_EXPONENT
+        demands *= reliabilities + constants.MIN_RELIABILITY
+        demands *= self._fields.expand_values(self._fields.allocations)
         field_demands = self._fields.sum_values(demands * self.exposures) / self._field_exposures
         field_demands[INTERCEPTS] = field_demands[INTERCEPTS].min()
         row_demand = field_demands[1:].sum()  # A row has one of the two intercepts.
-        extra_share = constants.INTERCEPT_BUDGET_PER_VARIANCE * variances[INTERCEPTS].min()
-        demands[INTERCEPTS] += (constants.INTERCEPT_BUDGET_SHARE + extra_share) * row_demand
+        extra_share = constants.INTERCEPT_ALLOCATION_PER_VARIANCE * variances[INTERCEPTS].min()
+        demands[INTERCEPTS] += (constants.INTERCEPT_ALLOCATION_SHARE + extra_share) * row_demand
         field_demands[INTERCEPTS] = demands[INTERCEPTS].min()
         return demands, field_demands[1:].sum() - field_demands
 

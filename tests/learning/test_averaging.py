@@ -132,7 +132,7 @@ def list_limits(rates, noise_multipliers):
     """Return every limit that depends on the declarations. A larger value admits more."""
     member_limits, slots = MemberLimits(rates, noise_multipliers), tuple(range(len(rates)))
     values = (
-        member_limits.declared_amplitude,
+        member_limits.declared_snr,
         *(member_limits.get_step_limits(step, slots).deviations for step in (0, 1)),
         member_limits.compute_flow_limits(slots),
         1 / member_limits.compute_energy_weights(ONES),

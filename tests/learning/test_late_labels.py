@@ -14,7 +14,7 @@ CYCLE_S = 0.2 * CYCLE_ROUND_COUNT
 def run_reports(schedule, row_counts, reported_row_counts):
     """Return the rule, and each cycle's mean score over the fraud rate."""
     rule, rng = InformationFilter(schedule, (1, FIELD_SIZE)), np.random.default_rng(0)
-    rule.set_declared_amplitude(row_counts[-1] / CYCLE_S)
+    rule.set_declared_snr(row_counts[-1] / CYCLE_S)
     sums, ratios = np.zeros((2, FIELD_SIZE + 2)), []
     for cycle, counts in enumerate(zip(row_counts, reported_row_counts, strict=True), 1):
         rates = np.exp(rule.state.weights[-1] + rule.state.weights[1:-1])
@@ -51,7 +51,7 @@ def test_window_lengths_follow_the_time_scale_whatever_the_round_interval():
     for interval_s in (0.2, 2):
         schedule = ScheduleSettings(interval_s, round(86_400 / interval_s))
         rule = InformationFilter(schedule, (1, FIELD_SIZE))
-        rule.set_declared_amplitude(1.0)
+        rule.set_declared_snr(1.0)
         rule.plan_cycle(10**6)
         couplings_per_s.append(rule.planner.couplings / interval_s)
     np.testing.assert_allclose(*couplings_per_s, rtol=0.01)

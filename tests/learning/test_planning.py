@@ -32,7 +32,7 @@ def test_plan_equals_that_of_the_twin(field_sizes, is_extreme):
         plans = []
         for planner in (WindowPlanner(state, fields), planning_twin.WindowPlanner(state, fields)):
             planner.plan_cycle(*arguments)
-            arrays = planner.exposures, planner.budgets, planner.couplings, planner.odds
+            arrays = planner.exposures, planner.allocations, planner.couplings, planner.odds
             plans.append(
                 (np.stack([*arrays, *planner.weighting[:3]]), planner.estimate_mean_logit())
             )

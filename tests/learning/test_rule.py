@@ -46,7 +46,7 @@ class PoissonStream:
             InformationFilter(schedule, (1, FIELD_SIZE)),
             np.random.default_rng(seed),
         )
-        self.rule.set_declared_amplitude(ROWS_PER_CYCLE / (0.2 * CYCLE_ROUND_COUNT))
+        self.rule.set_declared_snr(ROWS_PER_CYCLE / (0.2 * CYCLE_ROUND_COUNT))
         self.rule.plan_cycle(0)
         self.true_rates = BASE_RATE * np.exp(self.rng.normal(-0.125, 0.5, FIELD_SIZE))
         self.row_counts = ROWS_PER_CYCLE * ROW_SHARES
@@ -141,7 +141,7 @@ def test_new_alliance_with_default_delays_is_calibrated_within_20_percent(seed):
         np.random.default_rng(seed),
     )
     rule = InformationFilter(schedule, (1, FIELD_SIZE))
-    rule.set_declared_amplitude(ROWS_PER_CYCLE / cycle_s)
+    rule.set_declared_snr(ROWS_PER_CYCLE / cycle_s)
     row_counts, sums = ROWS_PER_CYCLE * ROW_SHARES, np.zeros((2, FIELD_SIZE + 2))
     for cycle, reported_share in enumerate(delay_cycles.cdf(np.arange(3_000)), 1):
         rates = np.exp(rule.state.weights[-1] + rule.state.weights[1:-1])
@@ -209,7 +209,7 @@ def test_noise_alone_leaves_a_trained_model_nearly_unchanged():
 
 def test_windows_per_cycle_are_limited_at_any_volume():
     rule = InformationFilter(ScheduleSettings(), (1, 65_535))
-    rule.set_declared_amplitude(1e12)
+    rule.set_declared_snr(1e12)
     rule.plan_cycle(10**6)
     counts = [len(rule.windows.close_windows(10**6 + cycle).indexes) for cycle in range(50)]
     assert MAX_CLOSING_COUNT / 2 < max(counts) < 2 * MAX_CLOSING_COUNT
@@ -265,7 +265,7 @@ def test_one_fraud_without_noise_is_weaker_evidence_than_its_deviations_say():
     steps = []
     for row_snr, fraud_count in ((0, 1), (100, 1), (100, 4)):
         rule = InformationFilter(ScheduleSettings(), (1, *[8_000] * 16))
-        rule.set_declared_amplitude(1e3)
+        rule.set_declared_snr(1e3)
         for _ in range(8):
             rule.windows.end_cycle()
         windows = rule.windows.close_windows(1_000)

@@ -5,17 +5,22 @@ from scipy.special import expit
 
 from meshwell.features import LabelCode
 from meshwell.privacy.groups import GROUP_COUNT, GROUP_SHARE, NO_GROUP
-from meshwell.privacy.mechanism import COUNT_GAIN, MAX_EXPOSURE, REPORT_GAIN, TRANSACTION_SIDE_NORM
+from meshwell.privacy.mechanism import (
+    COUNT_GAIN,
+    PROBABILITY_CLIP,
+    REPORT_GAIN,
+    TRANSACTION_SIDE_NORM,
+)
 
 
 def compute_sums(weighting, indexes, labels, groups):
     """Return the exact (gradient, curvature, count) sums by parameter, and the groups' sums."""
-    weights, budgets, gains = (np.float64(values) for values in weighting[:3])
+    weights, allocations, gains = (np.float64(values) for values in weighting[:3])
     is_labelled, is_transaction = labels <= LabelCode.FRAUD, labels == LabelCode.TRANSACTION
     indexes = indexes.astype(np.int64)
     indexes[:, 0] = np.where(is_labelled, 0, len(weights) - 1)
     probabilities = expit(weights[indexes].sum(1).clip(-30, 30))
-    row_weights = REPORT_GAIN * np.minimum(1, MAX_EXPOSURE / probabilities)
+    row_weights = REPORT_GAIN * np.minimum(1, PROBABILITY_CLIP / probabilities)
     kinds = [is_labelled, is_transaction]
     gradients = np.select(
         kinds, [probabilities - labels, row_weights * probabilities], -row_weights
@@ -28,7 +33,7 @@ def compute_sums(weighting, indexes, labels, groups):
         np.clip(curvatures[:, None] * gains[indexes], 0, max_curvatures),
         COUNT_GAIN * side_norms,
     )
-    shares = budgets[indexes].clip(1e-6, 1e6)
+    shares = allocations[indexes].clip(1e-6, 1e6)
     shares /= np.linalg.norm(shares, axis=1, keepdims=True)
     is_grouped = (weighting.is_grouped & (groups != NO_GROUP))[indexes]
     counts = is_grouped.sum(1, keepdims=True)

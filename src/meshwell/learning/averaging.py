@@ -21,7 +21,7 @@ from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, CODE_FORMAT, encode_values
 from meshwell.native import _averaging
 
-PROBE_COLUMN_COUNT, PROBE_AMPLITUDE = 8, 100.0
+PROBE_COLUMN_COUNT, PROBE_MAGNITUDE = 8, 100.0
 # The probes and then the groups' levels come before the parameters, and have no flows.
 FIXED_COLUMN_COUNT = PROBE_COLUMN_COUNT + BATCH_SIZE // CHANNEL_COUNT
 FIXED_COLUMNS = np.arange(-FIXED_COLUMN_COUNT, 0)
@@ -58,7 +58,7 @@ def compute_probes(is_member: BoolArray, slot: int) -> Float32Array:
     hashes = np.frombuffer(random_bytes, "<u4").reshape(len(is_member), CHANNEL_COUNT, -1)
     others = hashes[is_member]
     signs = np.sign((others < hashes[slot]).sum(0) - (others > hashes[slot]).sum(0))
-    return np.asarray(PROBE_AMPLITUDE * signs, np.float32)
+    return np.asarray(PROBE_MAGNITUDE * signs, np.float32)
 
 
 class Averager:
@@ -66,7 +66,7 @@ class Averager:
         self._limits, self._own_slot = member_limits, own_slot
         self.flows = LinkFlows(member_limits, parameter_count)
         self._probes = compute_probes(member_limits.is_member, own_slot)
-        self._fixed_scales = np.full((CHANNEL_COUNT, FIXED_COLUMN_COUNT), PROBE_AMPLITUDE)
+        self._fixed_scales = np.full((CHANNEL_COUNT, FIXED_COLUMN_COUNT), PROBE_MAGNITUDE)
         self._fixed_scales[:, PROBE_COLUMN_COUNT:] = member_limits.group_scale
         self._inflation = 1.0
         prior_weight = member_limits.prior_weights.item(own_slot)
@@ -77,20 +77,20 @@ class Averager:
         self,
         columns: IntArray,
         sums: Float32Array,
-        amplitudes: Float32Array,
+        snrs: Float32Array,
         durations: Float32Array,
         group_levels: Float32Array = NO_LEVELS,
     ) -> bytes:
         """Return the codes of step 0.
 
-        The windows' `amplitudes` are expected signal-to-noise ratios, and `durations` time scales.
+        The windows' `snrs` are expected signal-to-noise ratios, and `durations` time scales.
         """
-        scales, member_count = limits.compute_scales(amplitudes), self._limits.member_count
+        scales, member_count = limits.compute_scales(snrs), self._limits.member_count
         self._limits.fit_own_sums(sums, scales, self._own_slot)
-        self._min_variances = self._limits.compute_min_variances(amplitudes)
+        self._min_variances = self._limits.compute_min_variances(snrs)
         self._even_variances = limits.EVEN_MIN_VARIANCE_SHARE * scales[2]
         self._scales = np.hstack([self._fixed_scales, member_count * scales], dtype=np.float32)
-        self.flows.start_cycle(columns[FIXED_COLUMN_COUNT:], self._scales, amplitudes, durations)
+        self.flows.start_cycle(columns[FIXED_COLUMN_COUNT:], self._scales, snrs, durations)
         levels = group_levels.reshape(CHANNEL_COUNT, -1)
         self._values = np.hstack([self._probes, levels, member_count * sums], dtype=np.float32)
         self._own_codes = Codes(columns, encode_values(self._values))
@@ -123,7 +123,7 @@ class Averager:
         return self._values[:, PROBE_COLUMN_COUNT:FIXED_COLUMN_COUNT].ravel()
 
     def get_sums(self) -> AllianceSums:
-        probes = self._values[:, :PROBE_COLUMN_COUNT] / PROBE_AMPLITUDE
+        probes = self._values[:, :PROBE_COLUMN_COUNT] / PROBE_MAGNITUDE
         scores, curvatures, variances = self._values[:, FIXED_COLUMN_COUNT:]
         # A false score raises a weight, and so its own next limit, but not the true curvature.
         variances = np.maximum(variances, self._even_variances - 2 * np.maximum(curvatures, 0))

@@ -40,7 +40,7 @@ class CommonErrors:
         for position in np.flatnonzero(windows.is_intercept):
             excess, variance = (values.item(position) for values in observations[:2])
             if windows.indexes[position] == self._state.intercept_index or variance < 0.25:
-                noise = windows.cycle_counts.item(position) / windows.budget_sums.item(position)
+                noise = windows.cycle_counts.item(position) / windows.allocation_sums.item(position)
                 predicted = noise / math.sqrt(variance)
                 self._totals += excess * predicted, predicted, noise**2
                 self.last_excess = _shrink_excesses(np.array(excess), np.array(variance)).item()

@@ -1,7 +1,8 @@
 """The tuned constants of the update rule. journal/information-filter.md says how they were found.
 
 A rate is per time scale. A pair is (value in a field of about 16,000 parameters, exponent of the
-field's relative size). An *amplitude* is a window's expected frauds over its noise's deviation.
+field's relative size). An *SNR* (signal-to-noise ratio) is a
+window's expected frauds over its noise's deviation.
 """
 
 # How weights are assumed to change. `field_priors` replaces the first two by its estimates.
@@ -48,19 +49,19 @@ INITIAL_EXPOSURE = (0.001, -0.7)
 EXPOSURE_SMOOTHING = 0.2
 EXPOSURE_NOISE_DEVIATIONS = 0.2
 
-# A row's budget.
-BUDGET = (1.0, 0.3)
-BUDGET_EXPONENT = 1.5
-BUDGET_VARIANCE = 0.06  # at which a parameter's demand is half saturated
-LEARNABILITY = 0.5
-MIN_LEARNABILITY = 0.3
-INTERCEPT_BUDGET = 0.1
-INTERCEPT_BUDGET_SHARE = 0.01
-INTERCEPT_BUDGET_PER_VARIANCE = 2.0
+# The allocation of a row's norm.
+ALLOCATION = (1.0, 0.3)
+ALLOCATION_EXPONENT = 1.5
+ALLOCATION_VARIANCE = 0.06  # at which a parameter's demand is half saturated
+RELIABILITY = 0.5
+MIN_RELIABILITY = 0.3
+INTERCEPT_ALLOCATION = 0.1
+INTERCEPT_ALLOCATION_SHARE = 0.01
+INTERCEPT_ALLOCATION_PER_VARIANCE = 2.0
 
 # A member's weights.
 CURVATURE_CLIP = 10.0  # times a parameter's typical curvature
-CURVATURE_CLIP_PER_AMPLITUDE = 0.08
+CURVATURE_CLIP_PER_SNR = 0.08
 COUNT_SHRINKAGE = 1.0
 COUNT_RETENTION = 0.4
 LABEL_VARIANCE = 0.6  # per unit of curvature

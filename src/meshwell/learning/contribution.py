@@ -60,7 +60,7 @@ class MemberWeighting:
 
     def _estimate_counts(self, counts: Float32Array, windows: CycleWindows) -> Float32Array:
         """Return the member's rows in each window, or about 0 where noise could explain them."""
-        volumes = windows.budget_sums
+        volumes = windows.allocation_sums
         sums = constants.COUNT_RETENTION * self._count_sums.take(windows.indexes, axis=1)
         sums += volumes * counts, volumes * volumes + 1e-30
         self._count_sums[:, windows.indexes] = sums

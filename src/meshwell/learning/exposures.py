@@ -23,18 +23,18 @@ class ExposureEstimator:
         self._mature_log_exposures = self._state.log_exposures - self._state.weights
 
     def update_exposures(
-        self, windows: CycleWindows, amplitudes: Float32Array, is_measured: BoolArray
+        self, windows: CycleWindows, snrs: Float32Array, is_measured: BoolArray
     ) -> None:
         """Move exposures toward an upper bound, so that no window stays too long to show rows."""
         log_exposures, noises = self._state.log_exposures, windows.curvature_units
-        amplitudes = np.maximum(amplitudes, 0)
-        upper_bounds = np.hypot(amplitudes, constants.EXPOSURE_NOISE_DEVIATIONS * noises)
+        snrs = np.maximum(snrs, 0)
+        upper_bounds = np.hypot(snrs, constants.EXPOSURE_NOISE_DEVIATIONS * noises)
         volumes = (
-            np.where(windows.is_intercept, windows.budget_sums, windows.volumes)
+            np.where(windows.is_intercept, windows.allocation_sums, windows.volumes)
             / windows.odds_ratios
         )
         log_ratios = np.log(upper_bounds / volumes) - log_exposures[windows.indexes]
-        signals = np.square(np.maximum(np.minimum(windows.amplitudes, 1e6), amplitudes))
+        signals = np.square(np.maximum(np.minimum(windows.snrs, 1e6), snrs))
         gains = 1 - (1 - constants.EXPOSURE_SMOOTHING) / (1 + np.square(log_ratios))
         gains *= is_measured * signals / (signals + np.square(noises))
         log_exposures[windows.indexes] = np.clip(

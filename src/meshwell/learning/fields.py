@@ -31,7 +31,7 @@ class Fields:
         self.max_steps = create(constants.MAX_STEP, constants.INTERCEPT_MAX_STEP)
         self.couplings = create(constants.COUPLING, constants.INTERCEPT_COUPLING)
         self.initial_exposures = create(constants.INITIAL_EXPOSURE, 1)
-        self.budgets = create(constants.BUDGET, constants.INTERCEPT_BUDGET)
+        self.allocations = create(constants.ALLOCATION, constants.INTERCEPT_ALLOCATION)
         # With fewer fields, each explains more of the variance and of the campaigns.
         factor = min(MAX_FIELD_COUNT_FACTOR, TUNED_FIELD_COUNT / len(field_sizes))
         is_small = self.sizes[1:-1] <= MAX_SMALL_FIELD_SIZE

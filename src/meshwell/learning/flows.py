@@ -47,7 +47,7 @@ class LinkFlows:
         self,
         indexes: IntArray,
         scales: Float32Array,
-        amplitudes: Float32Array,
+        snrs: Float32Array,
         durations: Float32Array,
     ) -> None:
         """`indexes` are those of the last columns of `scales`. The others have no limit.
@@ -66,11 +66,9 @@ class LinkFlows:
         variances[-1] += self._long_variances[indexes] * np.square(retentions)
         self._long_variances[indexes] = variances[-1]
         self._weights = np.zeros(self._flows.shape[1:], np.float32)
-        self._weights[:, self._columns] = (
-            self._limits.compute_energy_weights(amplitudes) / variances
-        )
+        self._weights[:, self._columns] = self._limits.compute_energy_weights(snrs) / variances
         self._peaks = np.full(scales.shape[1], np.inf, np.float32)
-        peak_shares = (amplitudes / limits.MIN_SCALE).clip(limits.MIN_PEAK_SHARE, 1)
+        peak_shares = (snrs / limits.MIN_SCALE).clip(limits.MIN_PEAK_SHARE, 1)
         self._peaks[self._columns] = np.sqrt(variances[-1]) * peak_shares
 
     def get_arguments(self, slots: tuple[int, ...]) -> FlowArguments:

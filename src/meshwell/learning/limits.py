@@ -34,10 +34,10 @@ MIN_ENERGY_WINDOW_COUNT = 64.0
 # A member's curvatures and variances grow with its share, but its scores with the share's root.
 # The weight of their energies is this factor over the square of the largest share.
 INFORMATION_ENERGY_FACTOR, MAX_INFORMATION_ENERGY_WEIGHT = 0.25, 16.0
-FULL_WEIGHT_AMPLITUDE = 1.0  # A window with less has little effect, and counts less in an energy.
+FULL_WEIGHT_SNR = 1.0  # A window with less has little effect, and counts less in an energy.
 MAX_LONG_FLOW_DEVIATIONS = 6.0  # of one parameter, at the member's nominal share
 LONG_FLOW_TIME_SCALES = 0.5
-MIN_PEAK_SHARE = 0.2  # Below MIN_SCALE, that limit falls with the amplitude, to this part.
+MIN_PEAK_SHARE = 0.2  # Below MIN_SCALE, that limit falls with the SNR, to this part.
 # The largest declarations of this share of the members count at most this multiple of the next.
 MAX_COLLUDER_SHARE, MAX_COLLUDER_FACTOR = 0.01, 2.0
 MIN_SCALE, MAX_SCALE = 0.5, 30.0
@@ -45,15 +45,15 @@ MIN_SCALE, MAX_SCALE = 0.5, 30.0
 MIN_INFORMATION_SCALE = 0.25
 # No sum is trusted to have less than this part of its expected variance.
 MIN_VARIANCE_SHARE = 0.03
-# A false curvature with a low variance raises the expected amplitude, and so its own next limit.
+# A false curvature with a low variance raises the expected SNR, and so its own next limit.
 # This higher part ends that growth. It falls once a member has more than EVEN_MAX_SHARE of the
 # information, because such a member lowers its weights, and the honest variance with them.
 EVEN_MIN_VARIANCE_SHARE, EVEN_MAX_SHARE = 0.2, 0.02
 # A group's score may be twice this many deviations of the largest member's noise.
 GROUP_SCALE_FACTOR = 2.0
-# Members weight a window that may have a flood as if it had at least this amplitude, because the
+# Members weight a window that may have a flood as if it had at least this SNR, because the
 # floor on variances would hide a sum whose weights are lower.
-MIN_AMPLITUDE = 0.1
+MIN_SNR = 0.1
 # With very little noise, one fraud would otherwise raise its group's alarm.
 MIN_NOISE_VARIANCE = 0.25
 
@@ -64,10 +64,10 @@ class StepLimits(NamedTuple):
     median_energy_factor: float
 
 
-def compute_scales(expected_amplitudes: Float32Array) -> Float32Array:
+def compute_scales(expected_snrs: Float32Array) -> Float32Array:
     """Return the (channel, parameter) units of the limits."""
-    squares = np.square(expected_amplitudes.clip(MIN_INFORMATION_SCALE, MAX_SCALE))
-    return np.stack([expected_amplitudes.clip(MIN_SCALE, MAX_SCALE), squares, squares])
+    squares = np.square(expected_snrs.clip(MIN_INFORMATION_SCALE, MAX_SCALE))
+    return np.stack([expected_snrs.clip(MIN_SCALE, MAX_SCALE), squares, squares])
 
 
 def cap_declarations(ratios: Float64Array) -> Float64Array:
@@ -85,17 +85,17 @@ class MemberLimits:
         self.member_count = int(self.is_member.sum())
         ratios = declared_rates[self.is_member] / noise_multipliers[self.is_member]
         ratios = cap_declarations(ratios + 1e-9)
-        self.declared_amplitude = float(np.sqrt(ratios @ ratios))  # in rows per second over z
+        self.declared_snr = float(np.sqrt(ratios @ ratios))  # in rows per second over z
         # Declarations are estimates, so no member is held below the average share.
         self._shares = np.full(len(declared_rates), 1 / self.member_count, np.float32)
-        shares = (ratios / self.declared_amplitude) ** 2
+        shares = (ratios / self.declared_snr) ** 2
         self._shares[self.is_member] = np.maximum(shares, 1 / self.member_count)
         self._max_share = float(self._shares.max())
         shares = self._shares / self._shares[self.is_member].sum()
         # By slot. With them, the noise of the alliance's sum has a variance of about 1.
         self.prior_weights = np.sqrt(shares / (noise_multipliers**2 + MIN_NOISE_VARIANCE))
         snrs = np.sqrt(shares) / np.where(self.is_member, noise_multipliers, np.inf)
-        self.min_weights = MIN_AMPLITUDE * snrs
+        self.min_weights = MIN_SNR * snrs
         self.row_snr = math.sqrt(shares @ np.square(snrs))  # of one row in the alliance's sum
         self.group_scale = GROUP_SCALE_FACTOR * self.member_count * math.sqrt(shares.max())
         self.get_step_limits = lru_cache(32)(self._compute_step_limits)
@@ -127,15 +127,15 @@ class MemberLimits:
         energies += AVERAGE_ENERGY_FACTOR * average_share + relayed_share
         return np.stack([energies, MAX_LONG_FLOW_DEVIATIONS * np.sqrt(shares + relayed_share)])
 
-    def compute_energy_weights(self, expected_amplitudes: Float32Array) -> Float32Array:
+    def compute_energy_weights(self, expected_snrs: Float32Array) -> Float32Array:
         """Return the (flow, parameter) weights of squared flows, in units of their scales."""
-        weights = np.square(np.minimum(expected_amplitudes, FULL_WEIGHT_AMPLITUDE) + 1e-3)
+        weights = np.square(np.minimum(expected_snrs, FULL_WEIGHT_SNR) + 1e-3)
         weights /= max(weights.sum(), MIN_ENERGY_WINDOW_COUNT)
         return np.asarray(self._flow_weights * weights)
 
-    def compute_min_variances(self, expected_amplitudes: Float32Array) -> Float32Array:
+    def compute_min_variances(self, expected_snrs: Float32Array) -> Float32Array:
         share = EVEN_MIN_VARIANCE_SHARE * min(1, EVEN_MAX_SHARE / self._max_share)
-        variances = max(share, MIN_VARIANCE_SHARE) * np.minimum(expected_amplitudes, MAX_SCALE) ** 2
+        variances = max(share, MIN_VARIANCE_SHARE) * np.minimum(expected_snrs, MAX_SCALE) ** 2
         return np.asarray(np.maximum(variances, MIN_VARIANCE_SHARE * MIN_SCALE**2))
 
     def fit_own_sums(self, sums: Float32Array, scales: Float32Array, own_slot: int) -> None:

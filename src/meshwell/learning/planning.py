@@ -1,6 +1,6 @@
-"""Chooses each parameter's budget and coupling from the shared state.
+"""Chooses each parameter's allocation and coupling from the shared state.
 
-A parameter's *coupling* is one over its window's length. Its *demand* for a row's budget is high if
+A parameter's *coupling* is one over its window's length. Its *demand* for a row's norm is high if
 its weight is uncertain, unless it has too few rows to be learned.
 """
 
@@ -26,10 +26,10 @@ MAX_LOGIT = 30.0
 class PlanSettings(NamedTuple):
     total_exposure: float
     time_scale_cycles: float
-    learnability: float
-    min_learnability: float
-    budget_variance: float
-    budget_exponent: float
+    reliability: float
+    min_reliability: float
+    allocation_variance: float
+    allocation_exponent: float
     intercept_share: float  # of a row's demand, added to each intercept's
     coupling_exponent: float
     max_closing_count: float
@@ -37,7 +37,7 @@ class PlanSettings(NamedTuple):
     min_coupling: float
     intercept_odds: float
     curvature_clip: float
-    clip_per_amplitude: float
+    clip_per_snr: float
     max_clip: float
 
 
@@ -48,7 +48,7 @@ class WindowPlanner:
         self._state, self._fields = state, fields
         self._plan = np.zeros((6, len(state.weights)), np.float32)
         self._field_exposures = np.zeros(len(fields.sizes), np.float32)
-        self.exposures, self.budgets, self.couplings, self.odds, roots, gains = self._plan
+        self.exposures, self.allocations, self.couplings, self.odds, roots, gains = self._plan
         self.weighting = RowWeighting(
             state.weights.copy(), roots, gains, np.zeros(len(roots), bool)
         )
@@ -64,7 +64,7 @@ class WindowPlanner:
             state.log_variances,
             state.log_exposures,
             fields.sizes,
-            fields.budgets,
+            fields.allocations,
             fields.couplings,
             self._create_settings(cycle, time_scale_cycles),
         )
@@ -84,11 +84,12 @@ class WindowPlanner:
         return PlanSettings(
             self.total_exposure,
             time_scale_cycles,
-            constants.LEARNABILITY,
-            constants.MIN_LEARNABILITY,
-            constants.BUDGET_VARIANCE,
-            constants.BUDGET_EXPONENT,
-            constants.INTERCEPT_BUDGET_SHARE + constants.INTERCEPT_BUDGET_PER_VARIANCE * variance,
+            constants.RELIABILITY,
+            constants.MIN_RELIABILITY,
+            constants.ALLOCATION_VARIANCE,
+            constants.ALLOCATION_EXPONENT,
+            constants.INTERCEPT_ALLOCATION_SHARE
+            + constants.INTERCEPT_ALLOCATION_PER_VARIANCE * variance,
             constants.COUPLING_EXPONENT,
             MAX_CLOSING_COUNT,
             MIN_INTERCEPT_COUPLING / time_scale_cycles,
@@ -96,7 +97,7 @@ class WindowPlanner:
             math.exp(min(state.weights.item(intercept_index), MAX_LOGIT)),
             # A transaction has a third of a labelled row's norm for its curvature.
             (3 if intercept_index else 1) * constants.CURVATURE_CLIP,
-            constants.CURVATURE_CLIP_PER_AMPLITUDE,
+            constants.CURVATURE_CLIP_PER_SNR,
             MAX_CURVATURE_CLIP,
         )
 

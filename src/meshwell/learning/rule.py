@@ -28,7 +28,7 @@ class InformationFilter:
         self._calibration = Calibration(state, self.planner, settings.label_delay_cycles)
         self.plan_cycle(0)
 
-    def set_declared_amplitude(self, rows_per_s: float) -> None:
+    def set_declared_snr(self, rows_per_s: float) -> None:
         """Start the alliance's exposure from the norm of its declared rates over their noise."""
         cycle_s = CYCLE_ROUND_COUNT * self._settings.round_interval_s
         exposure = rows_per_s * cycle_s * self._settings.base_rate

@@ -144,7 +144,7 @@ class SharedModel:
         self._update_step = UPDATE_STEPS[own_slot % 2]
         self.admission_step = ADMISSION_STEPS[own_slot % 2]
         if not self._has_exposure:
-            self.rule.set_declared_amplitude(member_limits.declared_amplitude)
+            self.rule.set_declared_snr(member_limits.declared_snr)
             self._has_exposure = True
 
     @property
@@ -377,7 +377,7 @@ class SharedModel:
         indexes = windows.indexes[:-1]
         columns = list_columns(indexes, state.parameter_count)
         durations = windows.cycle_counts / self.rule.time_scale_cycles
-        codes = self.averager.start_cycle(columns, sums, windows.amplitudes, durations, levels)
+        codes = self.averager.start_cycle(columns, sums, windows.snrs, durations, levels)
         if not is_releasing:
             return b""
         return encode_payload(Payload(codes, payload.encode_indexes(indexes)))

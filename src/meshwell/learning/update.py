@@ -86,7 +86,7 @@ class StateUpdater:
         curvatures = np.maximum(curvatures, (np.abs(scores) + deviations) / MAX_EXCESS)
         variances = np.square(deviations / curvatures)
         fraud_snrs = (
-            constants.FRAUD_SIZE_FACTOR * row_snr * windows.budget_sums / windows.cycle_counts
+            constants.FRAUD_SIZE_FACTOR * row_snr * windows.allocation_sums / windows.cycle_counts
         )
         fraud_sizes = np.minimum(fraud_snrs * deviations / curvatures, 0.9 * variances)
         # A curvature near its own noise may be from no rows at all. That of transactions is never

@@ -29,9 +29,9 @@ class CycleWindows(NamedTuple):
     is_due: BoolArray
     is_long: BoolArray  # as planned, even if an alarm has closed it
     cycle_counts: Float32Array
-    volumes: Float32Array  # the amplitude per unit of relative exposure
-    budget_sums: Float32Array  # the count that one row per cycle gives
-    amplitudes: Float32Array  # expected
+    volumes: Float32Array  # the SNR per unit of relative exposure
+    allocation_sums: Float32Array  # the count that one row per cycle gives
+    snrs: Float32Array  # expected
     curvature_units: Float32Array  # the curvature per unit of the mechanism's sum
     weights: Float32Array  # in the plan with which the window closed
     odds_ratios: Float32Array  # of that weight to its mean in the window
@@ -76,7 +76,7 @@ class OpenWindows:
         )
         np.divide(self._sums[2:], counts, out=mean_sums, where=counts > 0)
         counts[:] = self._compute_lengths() - self.count_remaining_cycles(cycle)
-        self._volumes[:] = counts * self._planner.total_exposure * self._planner.budgets
+        self._volumes[:] = counts * self._planner.total_exposure * self._planner.allocations
         self._sums[2:] = counts * mean_sums
 
     def _compute_lengths(self) -> IntArray:
@@ -86,7 +86,7 @@ class OpenWindows:
     def end_cycle(self) -> None:
         """Record that the open windows have summed one more cycle's rows at `weighting`."""
         self._cycle_counts += 1
-        self._volumes += self._planner.total_exposure * self._planner.budgets
+        self._volumes += self._planner.total_exposure * self._planner.allocations
         odds = np.exp(self._state.weights)  # merged, so those at which the alliance summed its rows
         self._odds_sums += odds
         self._gain_sums += odds * self._planner.weighting.curvature_gains
@@ -112,16 +112,16 @@ class OpenWindows:
     ) -> CycleWindows:
         """Return the windows to average in `cycle`, and start new ones for those that are due."""
         phases = self._phases + (cycle % 2**30 + 1)
-        urgencies = (phases & -phases).astype(np.float32) * self._planner.couplings
+        due_ratios = (phases & -phases).astype(np.float32) * self._planner.couplings
         if alarm is not None:
-            urgencies[alarm.indexes] = np.maximum(
-                urgencies[alarm.indexes], DUE_THRESHOLD * alarm.levels
+            due_ratios[alarm.indexes] = np.maximum(
+                due_ratios[alarm.indexes], DUE_THRESHOLD * alarm.levels
             )
-        is_relayed = urgencies >= RELAY_THRESHOLD
+        is_relayed = due_ratios >= RELAY_THRESHOLD
         is_relayed[-1] = True
         indexes = np.flatnonzero(is_relayed)
         cycle_counts, volumes, odds_sums, gain_sums = self._sums.take(indexes, axis=1) + 1e-20
-        is_due = (urgencies[indexes] >= DUE_THRESHOLD) & (cycle_counts >= 1)
+        is_due = (due_ratios[indexes] >= DUE_THRESHOLD) & (cycle_counts >= 1)
         if source is not None:
             is_due &= source.find_closable(indexes)
         self._sums[:, indexes[is_due]] = 0
@@ -141,7 +141,7 @@ class OpenWindows:
             self._planner.weighting.is_grouped[indexes],
             cycle_counts,
             volumes,
-            cycle_counts * self._planner.budgets[indexes],
+            cycle_counts * self._planner.allocations[indexes],
             volumes * self._planner.exposures[indexes],
             odds_sums / gain_sums,
             self._planner.weighting.weights[indexes],

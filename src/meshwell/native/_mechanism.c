@@ -21,23 +21,24 @@ static int are_rows_valid(const uint16_t *indexes, const uint8_t *labels, Py_ssi
 }
 
 static PyObject *add_rows(PyObject *self, PyObject *args) {
-    BUFFER(sum_buffer); BUFFER(weight_buffer); BUFFER(budget_buffer); BUFFER(gain_buffer);
+    BUFFER(sum_buffer); BUFFER(weight_buffer); BUFFER(allocation_buffer); BUFFER(gain_buffer);
     BUFFER(index_buffer); BUFFER(labels); BUFFER(offsets);
     BUFFER(group_sums); BUFFER(grouped_buffer); BUFFER(group_buffer);
-    double group_share, count_gain, report_gain, max_exposure, transaction_side_norm;
+    double group_share, count_gain, report_gain, probability_clip, transaction_side_norm;
     if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*y*y*ddddd", &sum_buffer, &group_sums, &weight_buffer,
-                          &budget_buffer, &gain_buffer, &grouped_buffer, &index_buffer, &labels, &offsets,
+                          &allocation_buffer, &gain_buffer, &grouped_buffer, &index_buffer, &labels, &offsets,
                           &group_buffer, &group_share, &count_gain, &report_gain,
-                          &max_exposure, &transaction_side_norm))
+                          &probability_clip, &transaction_side_norm))
         return NULL;
     Py_ssize_t count = COUNT(weight_buffer, float), field_count = COUNT(offsets, int64_t) - 1;
     REQUIRE(field_count > 0 && ((int64_t *)offsets.buf)[field_count] == count - 1);
     REQUIRE(COUNT(sum_buffer, double) == 3 * count);
-    REQUIRE(COUNT(budget_buffer, float) == count && COUNT(gain_buffer, float) == count);
+    REQUIRE(COUNT(allocation_buffer, float) == count && COUNT(gain_buffer, float) == count);
     REQUIRE(grouped_buffer.len == count && COUNT(group_buffer, int16_t) == count);
     REQUIRE(COUNT(index_buffer, uint16_t) == labels.len * field_count);
     REQUIRE(are_rows_valid(index_buffer.buf, labels.buf, labels.len, offsets.buf, field_count));
-    const float *weights = weight_buffer.buf, *budgets = budget_buffer.buf, *gains = gain_buffer.buf;
+    const float *weights = weight_buffer.buf, *allocations = allocation_buffer.buf;
+    const float *gains = gain_buffer.buf;
     const uint16_t *indexes = index_buffer.buf;
     const uint8_t *is_grouped = grouped_buffer.buf;
     const int16_t *groups = group_buffer.buf;
@@ -46,13 +47,13 @@ static PyObject *add_rows(PyObject *self, PyObject *args) {
     for (Py_ssize_t row = 0; row < labels.len; row++, indexes += field_count) {
         int label = ((uint8_t *)labels.buf)[row];
         Py_ssize_t intercept = label < TRANSACTION ? 0 : count - 1;
-        double logit = 0, squared_budget = 0;
+        double logit = 0, squared_allocation = 0;
         int row_group_count = 0;
         for (Py_ssize_t field = 0; field < field_count; field++) {
             Py_ssize_t index = field ? indexes[field] : intercept;
-            double budget = clamp(budgets[index], 1e-6, 1e6);
+            double allocation = clamp(allocations[index], 1e-6, 1e6);
             logit += weights[index];
-            squared_budget += budget * budget;
+            squared_allocation += allocation * allocation;
             row_group_count += is_grouped[index] && (size_t)groups[index] < group_count;
             __builtin_prefetch((double *)sum_buffer.buf + 3 * index);
             __builtin_prefetch(gains + index);
@@ -63,17 +64,17 @@ static PyObject *add_rows(PyObject *self, PyObject *args) {
             gradient = probability - (label == FRAUD);
             side_norm = sqrt(1 - gradient * gradient);
         } else {
-            double row_weight = report_gain * clamp(max_exposure / probability, 0, 1);
+            double row_weight = report_gain * clamp(probability_clip / probability, 0, 1);
             gradient = label == TRANSACTION ? row_weight * probability : -row_weight;
             side_norm = label == TRANSACTION ? transaction_side_norm : 0;
             curvature *= row_weight;
         }
         double squared_norm = row_group_count ? 1 + group_share : 1;
-        double normalizer = 1 / sqrt(squared_budget * squared_norm);
+        double normalizer = 1 / sqrt(squared_allocation * squared_norm);
         double group_gradient = row_group_count ? gradient * sqrt(group_share / (squared_norm * row_group_count)) : 0;
         for (Py_ssize_t field = 0; field < field_count; field++) {
             Py_ssize_t index = field ? indexes[field] : intercept;
-            double share = clamp(budgets[index], 1e-6, 1e6) * normalizer;
+            double share = clamp(allocations[index], 1e-6, 1e6) * normalizer;
             double *sums = (double *)sum_buffer.buf + 3 * index;
             sums[0] += share * gradient;
             sums[1] += share * clamp(curvature * gains[index], 0, curvature_share * side_norm);

@@ -5,7 +5,7 @@ def add_rows(
     sums: NDArray[np.float64],
     group_sums: NDArray[np.float64],
     weights: NDArray[np.float32],
-    budgets: NDArray[np.float32],
+    allocations: NDArray[np.float32],
     curvature_gains: NDArray[np.float32],
     is_grouped: NDArray[np.bool_],
     indexes: NDArray[np.uint16],
@@ -15,7 +15,7 @@ def add_rows(
     group_share: float,
     count_gain: float,
     report_gain: float,
-    max_exposure: float,
+    probability_clip: float,
     transaction_side_norm: float,
     /,
 ) -> None: ...

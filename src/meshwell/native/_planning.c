@@ -8,16 +8,16 @@ enum { MAX_FIELD_COUNT = 1024, MAX_CLOSING_ATTEMPT_COUNT = 4 };
 
 /* The fields of learning.planning.PlanSettings. */
 typedef struct {
-    float total_exposure, time_scale, learnability, min_learnability, budget_variance, budget_exponent,
+    float total_exposure, time_scale, reliability, min_reliability, allocation_variance, allocation_exponent,
         intercept_share, coupling_exponent, max_closing_count, intercept_coupling, min_coupling,
-        intercept_odds, curvature_clip, clip_per_amplitude, max_clip;
+        intercept_odds, curvature_clip, clip_per_snr, max_clip;
 } Settings;
 
 typedef struct {
-    const float *weights, *log_variances, *log_exposures, *field_budgets, *field_couplings;
+    const float *weights, *log_variances, *log_exposures, *field_allocations, *field_couplings;
     const int64_t *sizes;
     Py_ssize_t count, field_count;
-    float *exposures, *budgets, *couplings, *odds, *demands, *gains, *field_exposures;
+    float *exposures, *allocations, *couplings, *odds, *demands, *gains, *field_exposures;
 } Plan;
 
 INLINE float select_min(float first, float second) { return first < second ? first : second; }
@@ -36,7 +36,7 @@ INLINE float compute_exp2(float exponent) {
  * of one observation which spans the time scale. */
 VECTORIZED static float compute_demands(Plan p, Settings s, Py_ssize_t field, Py_ssize_t start) {
     int is_intercept = field == 0 || field == p.field_count - 1;
-    float exposure_sum = 0, demand_sum = 0, budget = p.field_budgets[field];
+    float exposure_sum = 0, demand_sum = 0, allocation = p.field_allocations[field];
     float offset = is_intercept ? -log2f(s.total_exposure) : 0, log_volume = log2f(s.total_exposure * s.time_scale);
     Py_ssize_t end = start + p.sizes[field];
 #pragma omp simd reduction(+ : exposure_sum, demand_sum)
@@ -44,9 +44,9 @@ VECTORIZED static float compute_demands(Plan p, Settings s, Py_ssize_t field, Py
         float log_variance = LOG2_E * p.log_variances[i], log_exposure = LOG2_E * p.log_exposures[i] + offset;
         float log_ratio = log_variance + 2 * select_min(log_exposure + log_volume, MAX_LOG2_SIZE);
         float ratio = compute_exp2(log_ratio), exposure = compute_exp2(log_exposure);
-        float log_uncertainty = log_variance - compute_log2(compute_exp2(log_variance) + s.budget_variance);
-        float demand = budget * compute_exp2(s.budget_exponent * log_uncertainty) *
-                       (ratio / (ratio + 1 / s.learnability) + s.min_learnability);
+        float log_uncertainty = log_variance - compute_log2(compute_exp2(log_variance) + s.allocation_variance);
+        float demand = allocation * compute_exp2(s.allocation_exponent * log_uncertainty) *
+                       (ratio / (ratio + 1 / s.reliability) + s.min_reliability);
         p.exposures[i] = exposure, p.couplings[i] = log_ratio, p.demands[i] = demand;
         exposure_sum += exposure, demand_sum += demand * exposure;
     }
@@ -55,13 +55,13 @@ VECTORIZED static float compute_demands(Plan p, Settings s, Py_ssize_t field, Py
 }
 
 /* Replaces the field's demands by their roots. */
-VECTORIZED static void compute_budgets(Plan p, Settings s, Py_ssize_t field, Py_ssize_t start, float other_demand) {
+VECTORIZED static void compute_allocations(Plan p, Settings s, Py_ssize_t field, Py_ssize_t start, float other_demand) {
     float coupling = p.field_couplings[field] / s.time_scale;
     Py_ssize_t end = start + p.sizes[field];
 #pragma omp simd
     for (Py_ssize_t i = start; i < end; i++) {
         float share = p.demands[i] / (p.demands[i] + other_demand);
-        p.budgets[i] = sqrtf(share), p.demands[i] = sqrtf(p.demands[i]);
+        p.allocations[i] = sqrtf(share), p.demands[i] = sqrtf(p.demands[i]);
         p.couplings[i] = coupling * compute_exp2(s.coupling_exponent / 2 * (p.couplings[i] + compute_log2(share)));
     }
 }
@@ -85,8 +85,8 @@ VECTORIZED static void compute_gains(Plan p, Settings s, Py_ssize_t start, Py_ss
     for (Py_ssize_t i = start; i < end; i++) {
         float coupling = select_min(select_max(factor * p.couplings[i] + extra_coupling, s.min_coupling), 1);
         float odds = compute_exp2(LOG2_E * p.weights[i]);
-        float amplitude = s.total_exposure * p.exposures[i] * p.budgets[i] / coupling;
-        float clip = s.curvature_clip * odds * other_odds + s.clip_per_amplitude * amplitude;
+        float snr = s.total_exposure * p.exposures[i] * p.allocations[i] / coupling;
+        float clip = s.curvature_clip * odds * other_odds + s.clip_per_snr * snr;
         p.couplings[i] = coupling, p.odds[i] = odds, p.gains[i] = 1 / select_min(clip, s.max_clip);
     }
 }
@@ -102,7 +102,7 @@ static void fill_plan(Plan p, Settings s) {
     p.demands[0] += extra_demand, p.demands[last] += extra_demand;
     field_demands[0] = field_demands[last_field] = select_min(p.demands[0], p.demands[last]);
     for (Py_ssize_t field = 0, start = 0; field <= last_field; start += p.sizes[field++])
-        compute_budgets(p, s, field, start, weight_demand + field_demands[0] - field_demands[field]);
+        compute_allocations(p, s, field, start, weight_demand + field_demands[0] - field_demands[field]);
     float factor = find_coupling_factor(p, s);
     compute_gains(p, s, 0, 1, factor, s.intercept_coupling, 1);
     compute_gains(p, s, 1, last, factor, 0, s.intercept_odds);
@@ -111,23 +111,23 @@ static void fill_plan(Plan p, Settings s) {
 
 static PyObject *compute_plan(PyObject *self, PyObject *args) {
     BUFFER(output); BUFFER(field_exposures); BUFFER(weights); BUFFER(variances); BUFFER(exposures);
-    BUFFER(sizes); BUFFER(budgets); BUFFER(couplings);
+    BUFFER(sizes); BUFFER(allocations); BUFFER(couplings);
     Settings s;
     if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*(fffffffffffffff)", &output, &field_exposures, &weights, &variances,
-                          &exposures, &sizes, &budgets, &couplings, &s.total_exposure, &s.time_scale,
-                          &s.learnability, &s.min_learnability, &s.budget_variance, &s.budget_exponent,
+                          &exposures, &sizes, &allocations, &couplings, &s.total_exposure, &s.time_scale,
+                          &s.reliability, &s.min_reliability, &s.allocation_variance, &s.allocation_exponent,
                           &s.intercept_share, &s.coupling_exponent, &s.max_closing_count, &s.intercept_coupling,
-                          &s.min_coupling, &s.intercept_odds, &s.curvature_clip, &s.clip_per_amplitude, &s.max_clip))
+                          &s.min_coupling, &s.intercept_odds, &s.curvature_clip, &s.clip_per_snr, &s.max_clip))
         return NULL;
     Py_ssize_t count = COUNT(weights, float), field_count = COUNT(sizes, int64_t), total_size = 0;
     REQUIRE(variances.len == weights.len && exposures.len == weights.len && output.len == 6 * weights.len);
-    REQUIRE(2 <= field_count && field_count <= MAX_FIELD_COUNT && COUNT(budgets, float) == field_count);
-    REQUIRE(couplings.len == budgets.len && field_exposures.len == budgets.len);
+    REQUIRE(2 <= field_count && field_count <= MAX_FIELD_COUNT && COUNT(allocations, float) == field_count);
+    REQUIRE(couplings.len == allocations.len && field_exposures.len == allocations.len);
     for (const int64_t *size = sizes.buf; size < (int64_t *)sizes.buf + field_count; total_size += *size++)
         REQUIRE(0 < *size && *size <= count);
     REQUIRE(total_size == count);
     float *rows = output.buf;
-    fill_plan((Plan){weights.buf, variances.buf, exposures.buf, budgets.buf, couplings.buf, sizes.buf, count,
+    fill_plan((Plan){weights.buf, variances.buf, exposures.buf, allocations.buf, couplings.buf, sizes.buf, count,
                      field_count, rows, rows + count, rows + 2 * count, rows + 3 * count, rows + 4 * count,
                      rows + 5 * count, field_exposures.buf}, s);
     Py_RETURN_NONE;

@@ -16,9 +16,9 @@ from meshwell.storage.records import RecordError
 # The count's part of the norm that a row's gradient leaves. The curvature has the rest.
 COUNT_GAIN = 0.5
 # A fraud report has norm at most REPORT_GAIN. A transaction's gradient is at most REPORT_GAIN *
-# MAX_EXPOSURE, and its curvature and count take what is left of the pair's unit norm.
-REPORT_GAIN, MAX_EXPOSURE = 0.92, 0.2
-TRANSACTION_SIDE_NORM = math.sqrt(1 - REPORT_GAIN**2 * (1 + MAX_EXPOSURE**2))
+# PROBABILITY_CLIP, and its curvature and count take what is left of the pair's unit norm.
+REPORT_GAIN, PROBABILITY_CLIP = 0.92, 0.2
+TRANSACTION_SIDE_NORM = math.sqrt(1 - REPORT_GAIN**2 * (1 + PROBABILITY_CLIP**2))
 # Outputs are rounded to multiples of z / GRID_RESOLUTION. Their low-order bits would otherwise
 # tell which floating-point sums are possible.
 GRID_RESOLUTION = 16
@@ -32,7 +32,7 @@ class RowWeighting(NamedTuple):
     """
 
     weights: Float32Array  # the model at which derivatives are taken
-    budgets: Float32Array  # a row's squared norm is split in proportion to their squares
+    allocations: Float32Array  # a row's squared norm is split in proportion to their squares
     curvature_gains: Float32Array
     is_grouped: BoolArray  # whether a row also adds its gradient to the group, if there is one
 
@@ -109,7 +109,7 @@ class WindowMechanism:
             GROUP_SHARE,
             COUNT_GAIN,
             REPORT_GAIN,
-            MAX_EXPOSURE,
+            PROBABILITY_CLIP,
             TRANSACTION_SIDE_NORM,
         )
 
