@@ -27,6 +27,20 @@ variance was 0.011, so that one fraud would not look like proof of a campaign. T
 then hid the sums. The likelihood now knows how large one fraud is, which does the same job: without
 that term, the log loss was 0.045 instead of 0.034.
 
+`meshwell backtest` on that file, with the network, 4 members and `--report-feed live`, gives 0.41 against
+the pooled model's 0.60. That is 0.68 of it, and the aim of 0.8 is missed. A terminal has one row a day,
+so its windows' curvatures are mostly noise, and a weight rises by only about one logit per report.
+
+## All changes together
+
+By `experiments/group-alarms/harness.py`, which has the alarms and members' own limits. The standard
+workload has three noise seeds, and the others one, from shortly before the last changes.
+
+| | Standard | Round 273 | Uneven | 32 members | Card testing |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.9510 | 0.861 | 0.670 | 0.890 | 0.862 |
+| After | 0.9504 | 0.863 | 0.691 | 0.898 | 0.862 |
+
 ## Each part by itself
 
 These are from `surrogate.py` at 6bb57a5, with `experiments/field-priors/variants.patch`.
