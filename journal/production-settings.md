@@ -11,6 +11,19 @@ The members have a tenth of `credit-union`'s rates, so that a run takes minutes.
 `credit-union` replaces all of its weights every three days, and a report is shared after 12. No learner
 can use those labels, so the study also has that workload at a thirtieth of its drift.
 
+Ten members, seed 0. Gain share is the worst member's over days 60 to 90, against a pooled model with prompt labels:
+
+| Weights last | Model | Gain share | Lowest against the declared rate | Calibration |
+| --- | --- | --- | --- | --- |
+| 90 days | Median member alone | 0.368 | -0.63 | 0.17 to 1.18 |
+| 90 days | Snapshot | 0.329 | -0.015 | 0.61 to 1.17 |
+| 90 days | Snapshot with outages | 0.315 | 0.009 | 0.68 to 1.15 |
+| 3 days | Median member alone | -0.29 | -2.1 | 0.10 to 4.3 |
+| 3 days | Snapshot | -0.40 | -1.5 | 0.17 to 3.4 |
+
+Calibration within 20% is missed. With the fast drift the floor is too: the rule does not notice that what it
+learns is already stale.
+
 ## Wrong guess: long rounds are representative
 
 They hide everything that depends on the number of cycles. `experiments/production-settings/short_rounds.py`
