@@ -47,3 +47,15 @@ frauds in 881 rows. Members weight its window by the frauds that they *expect*, 
 variance of about 0.00004, which the limits on dishonest members raise to 0.0075. A sum of five deviations then
 reads as 0.3, and the weight stays at zero until a lucky draw. That is the update rule's behavior, and the
 backtest reports it. The verdict's interval covers the test rows, not this variation between noise draws.
+
+## An example
+
+At commit 3a5e72c, before the refitted local model and the [field priors](field-priors.md), on 897,258 synthetic rows with compromised terminals
+(`tests/importer/simulated_terminals.py`, 90 days) and the defaults, the verdict was "no gain":
+
+| Model | Log loss | AUC | Average precision | Top 100 cards |
+| --- | --- | --- | --- | --- |
+| alone | 0.0355 | 0.774 | 0.345 | 0.356 |
+| snapshot | 0.0495 | 0.618 | 0.018 | 0.059 |
+| local model | 0.0358 | 0.777 | 0.326 | 0.363 |
+| pooled | 0.0264 | 0.860 | 0.567 | 0.494 |

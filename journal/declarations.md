@@ -94,6 +94,9 @@ In the simulator, with 64 members and seed 0, when slot 0 attacks:
 | The attacker | `underconfident` | 0.045 | -0.003 |
 | The attacker | `masks`; `adaptive-split` | -0.012; not run | Not run; 0.014 |
 
+The aims with 600 members are a cost of 0.01 for one attacker and 0.03 for six, and a shift of 0.5 for one. Here
+the aim was 0.03, which is met after 3,000 rounds and missed after 600.
+
 Without attackers (shared), 64 standard members lost 0.004 in the mean of four runs. With 600 members, `uneven`
 changed by -0.003, +0.005 and -0.010 on seeds 0, 3 and 4, the last a mean of -0.025 and +0.005. Limits on the
 *mean* of a link's curvatures and variances, not their mean square, might separate a large honest member's
