@@ -69,9 +69,18 @@ Planning only the changed parameters was not built. It would still make about 40
 were estimated to cost more than the kernel. Its stale couplings would also differ between members, who must
 close the same windows.
 
+## The first 200 rounds
+
+A young alliance closes up to 2,500 windows per cycle, so it sends twice the later bytes. In the simulator,
+24 members sent 27.3 kB per round in 0.3.0, and 29.0 now. The difference is the plan's lag: the youngest
+coupling lasts one cycle longer. Planning for `cycle + 1` gave 27.5 kB. It was not kept, because the
+recovery from a base rate 100 times too high then fell from 0.76 to 0.50 of the undisturbed gain share on
+seed 3, although it rose from 0.54 to 0.59 on seed 4. With that change, real learners took 4.5 ms per round
+beside 4.3 for 0.3.0, and 4.3 without refits. The costliest step was 1.20 times the mean, against 2.46.
+
 ## What remains
 
-A learner took 1.5 times the CPU time of 0.2.0's beside it, in its first 90 s. The target of 1.1 is missed.
+Before refits became rarer, a learner took 1.5 times the CPU time of 0.2.0's beside it, in its first 90 s. The target of 1.1 is missed.
 Of 4,200 µs, the links take 460 in TLS and system calls, the plain round's Python 550, and the mixing
 kernel 70. The cycle takes 800, in 16 stages of which none exceeds 100. The rest is the request, the
 disk and the refits. Step 0's NumPy stages take 230, and the update 200; they are the next kernels.
