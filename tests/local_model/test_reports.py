@@ -107,12 +107,13 @@ def test_reports_overrule_a_snapshot_that_is_unrelated_and_too_low(stream):
 
 
 @pytest.mark.parametrize("order", [1, -1], ids=["transactions-first", "reports-first"])
-def test_history_trains_from_two_whole_files(stream, order):
+@pytest.mark.parametrize("report_delay", [0, 6])
+def test_history_trains_from_two_whole_files(stream, order, report_delay):
     snapshot = create_prior(0.003)
     model = LocalModel(snapshot, SIZES, 0.003)
     files = [(slice(None), LabelCode.TRANSACTION), (stream.fraud_rows, LabelCode.FRAUD_REPORT)]
     for rows, code in files[::order]:
-        delay = 6 * (code == LabelCode.FRAUD_REPORT)
+        delay = report_delay * (code == LabelCode.FRAUD_REPORT)
         stream.send_rows(model, rows, code, stream.times[rows] + delay)
     logits, true_logits = (
         model.compute_logits(snapshot, stream.indexes),

@@ -16,7 +16,7 @@ def list_refit_rounds(row_counts, squared_change=0.0, seed=0, is_filtered=False)
         if index % 8 == 0:
             schedule.advance_rounds(8, squared_change)
         if schedule.is_due:
-            schedule.start_refit(total)
+            schedule.start_refit(total, squared_change)
             rounds.append(index)
     return rounds
 

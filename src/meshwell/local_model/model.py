@@ -137,8 +137,12 @@ class LocalModel:
 
     def advance_rounds(self, round_count: int, snapshot: Float32Array) -> None:
         """Call about once per cycle."""
-        self._snapshot, changes = snapshot, snapshot - self._fitted_snapshot
-        self._schedule.advance_rounds(round_count, float((changes * changes) @ self._row_shares))
+        self._snapshot = snapshot
+        self._schedule.advance_rounds(round_count, self._compute_squared_change(snapshot))
+
+    def _compute_squared_change(self, snapshot: Float32Array) -> float:
+        changes = snapshot - self._fitted_snapshot
+        return float((changes * changes) @ self._row_shares)
 
     def create_refit_task(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]] | None:
         """Return a refit if one is due. Run it on any thread, and its result on this one."""
@@ -182,7 +186,7 @@ class LocalModel:
 
     def _start_refit(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]]:
         row_count = self._count_rows()
-        change = self._schedule.start_refit(row_count)
+        change = self._schedule.start_refit(row_count, self._compute_squared_change(snapshot))
         self._is_refitting, self._snapshot, self._fitted_snapshot = True, snapshot, snapshot.copy()
         self._fitted_row_counts = self._row_counts.astype(np.float32)
         prior_counts = 1 / np.repeat(self._field_sizes, self._field_sizes)

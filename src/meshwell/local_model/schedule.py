@@ -21,7 +21,7 @@ class RefitSchedule:
     def __init__(self) -> None:
         self.is_due = self.has_new_rows = False
         self._new_row_count = self._round_count = self._fitted_row_count = 0
-        self._interval_share, self._credit, self._squared_change = 1.0, MAX_CREDIT, 0.0
+        self._interval_share, self._credit = 1.0, MAX_CREDIT
         self._is_bulk, self._warm_row_count = False, 0
         # No batch has come since the last call of `advance_rounds`, or since the one before.
         self._is_idle = self._is_paused = True
@@ -51,7 +51,6 @@ class RefitSchedule:
     def advance_rounds(self, round_count: int, squared_change: float) -> None:
         """`squared_change` is how far the snapshot has moved since the last refit."""
         self._round_count += round_count
-        self._squared_change = squared_change
         self._credit = min(MAX_CREDIT, self._credit + round_count / REFIT_ROUND_COUNT)
         if self._is_idle and self._warm_row_count > MAX_WARM_SHARE * self._fitted_row_count:
             self._is_bulk = self._spend_credit()  # A file has come in small batches.
@@ -65,14 +64,14 @@ class RefitSchedule:
             self.is_due |= self.has_new_rows or squared_change > 0
         self._is_idle, self._is_paused = True, self._is_idle
 
-    def start_refit(self, row_count: int) -> float:
+    def start_refit(self, row_count: int, squared_change: float) -> float:
         """Return how outdated the last fit is, from 0 to 1."""
-        change = self._new_row_count / max(1, row_count) + self._squared_change / 4
+        change = self._new_row_count / max(1, row_count) + squared_change / 4
         change = 1.0 if self._is_bulk else min(1.0, change)
         self._warm_row_count *= change < 1
         self.is_due = self.has_new_rows = self._has_new_frauds = self._is_bulk = False
         self._new_row_count = self._round_count = 0
-        self._fitted_row_count, self._squared_change = row_count, 0.0
+        self._fitted_row_count = row_count
         return change
 
     def _spend_credit(self) -> bool:
