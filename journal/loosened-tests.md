@@ -146,3 +146,65 @@ The audits' controls have room. On loaded cores:
 | Three checks of the checker, and one of liveness | See [test-bed-checker.md](test-bed-checker.md) |
 | The memory in `test_resources.py` | The same 10%, on the mean of six samples per period. Single samples varied by 10% with the phases of cycles and merges. |
 | The control for disagreement in `test_broken_learners.py` | One snapshot is shifted by 0.3. Dropping all payloads no longer exceeded the bound. |
+
+## The changes since 0.3.0
+
+A model that had written none of them read the changes to the existing tests and to the checker since
+75f0767. Where a limit or a case had changed, it ran the original against the new code.
+
+### One change hid a fault
+
+`test_correction_is_forgotten_when_the_snapshot_learns_the_same` had gained a call of `advance_rounds`
+and more rows. The original scored 0.00014 for a true rate of 0.002. Only `advance_rounds` measured how
+far the snapshot had moved, so a refit before that call, and every refit of a replay, continued from
+the fit for the old snapshot with one sweep. Three more refits were needed to recover. A refit now
+measures the change itself. The original passes, and a new test compares a refit with a first fit after
+shifts of 0.5 to 4 logits: 5 of its 8 unannounced shifts were off by 14 to 35% before.
+
+### Restored
+
+| Test | Had become | Now |
+| --- | --- | --- |
+| The local model: no overshoot in a campaign, the base rate on new rows, a restored model continues identically, an invalid index is not scored | Deleted | `test_transients.py`, with the original limits |
+| The local model's losses are those before training | Deleted; they are now measured on the newest fifth of the frauds | Within 1.5% of the true rate's loss when there is nothing to learn. It fails if the regressions see the validation rows. |
+| History from two whole files | Reports 6 periods late | Also without a delay |
+| A flipped bit in `batches.log` | One payload byte in 7, and two bits of each other byte | One bit of every payload byte, and all bits of the rest |
+| Disk use in `test_resources.py` | 10% over the first period, 317 kB | A constant again, 303 kB: the original 288 kB and the stored windows. The peak was 297 kB. |
+| Memory in `test_resources.py` | 5% over the second period | Also 10% over the first, over which it grew by 5% |
+| The agreed time is the earlier clock; a resumed memory image is a jump | Deleted with their methods | On `AgreedClock` |
+| All clocks step while the learners run, and are repaired one by one | A forward step only at a start | Both |
+| The backtest finds the signal | 2 members | 4 |
+| A snapshot that is shifted after a heal | The dense workload | The sparse one |
+| Recovery in the suite's random seeds | 500 rounds on the dense workload | 150 on both. The command keeps the promised 500 for the dense one. |
+
+### The original no longer passes
+
+| Test | 0.3.0 | Now | Verdict |
+| --- | --- | --- | --- |
+| A terminal turns fraudulent and is cleared (deleted): median score after 4 frauds; after 9 further legitimate rows | Above 0.5; below 0.05 | 0.14; 0.08 | **A regression**, the refit's known weakness in fast campaigns. The test is back with limits of 0.1 and 0.1. |
+| A clock that is wrong at boot, with two right neighbors, after the join | 10 rounds | 11 if ahead, 46 if behind; 1 while joining | The ballot's cost. Tested again, with 14 and 50. |
+| A clock that was behind is repaired, with one neighbor | 10 rounds | The step's length, up to an hour | By design: a forward step is held. Tested again. |
+| The memory of stored ids | Flat | Filters grow with the ids, to 376 kB for 90,000 ids in 33 segments | A trade for disk reads; see [id-store.md](id-store.md). It is bounded per id and segment. |
+| Scores of the version 2 sample | Within 5% of 0.029 and 0.667 | Near the true rates, 0.01 and 0.6 | The checkpoint migrates exactly, but the log is replayed into another model. Scores can change at the upgrade. |
+| An isolated learner skips the rows that a standby may have shared | Skipped | Summed once | By design. A standby beside an isolated learner is outside the promise. |
+| A start with a clock that is ahead scores at once | 0 rounds | Up to 20 | By design: a state that seems old waits. |
+| All clocks step a year ahead for 8 s | Later rows are late | They are scheduled | Better. The test now reserves the wrong time through a restart. |
+| Bytes read from a fuzzed log | 10 times its size | That, and the converted log once | Sound: opening prepares 256 kB. |
+| Dropped payloads break the bound after a heal | The sparse workload | The dense one | Sound: the bound is not exceeded where almost nothing is learned. |
+
+These were only read. A damaged segment no longer stops a start or a copy, and its replacement checks
+that no id is shared twice. The derived hour is the UTC hour, which the changelog lists. The limits in
+`test_attacks.py` and `test_studies.py` are tighter than in 0.3.0.
+
+### The checker
+
+It is stricter on spend, windows and content across a lost disk ([strict-checker.md](strict-checker.md)).
+Its new exemptions are for a lost disk with wrong clocks or isolation, and for damaged ids. Two are wider than needed:
+
+- `is_time_lost` holds if the shared clock error occurs at any time before or after the loss, however far from it.
+- After `IdsDamaged`, one resent row turns off the comparison of the local model's row checksums for the
+  rest of that member's run. The row count is still bounded.
+
+A return of a snapshot to within a quarter of its farthest distance now counts only from 0.1 RMS on. The
+old rule had no such minimum, but applied only to the first snapshot after a restart. Exact returns
+count from 0.001, where they counted from 0.005.

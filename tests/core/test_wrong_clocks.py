@@ -47,11 +47,15 @@ def test_corrected_neighbors_do_not_outvote_a_correct_clock(tmp_path, error_s, i
     assert list_slots_off_schedule(network) == []
 
 
-@pytest.mark.parametrize("error_s", [-3_600, 3_600])
-def test_repairing_the_clocks_one_by_one_repairs_every_schedule(tmp_path, error_s):
+@pytest.mark.parametrize(
+    ("error_s", "is_at_boot"), [(-3_600, False), (3_600, False), (3_600, True)]
+)
+def test_repairing_the_clocks_one_by_one_repairs_every_schedule(tmp_path, error_s, is_at_boot):
     network = Network(tmp_path, 12)
     network.time_s = 7_200.0  # The wrong schedule is also after genesis, so releases carry it.
-    set_all_clocks(network, error_s)
+    network.wall_errors_s = dict.fromkeys(network.learners, error_s)
+    if is_at_boot:
+        set_all_clocks(network, error_s)
     network.run_rounds(40)
     assert list_slots_off_schedule(network) == list(network.learners)
     while network.wall_errors_s:
@@ -66,6 +70,21 @@ def test_start_time_does_not_depend_on_how_late_a_round_runs(lateness_s):
     clock = AgreedClock(0, 0.2, 990, Instant(0, 1_000))
     time = clock.read_time(Instant(3 + lateness_s, 1_003 + lateness_s), 5_015, [1_000])
     assert time == pytest.approx((1_003, 1_000 + clock.tolerance_s, True, True, clock.tolerance_s))
+
+
+@pytest.mark.parametrize("own_error_s", [-1.6, 1.6])
+def test_agreed_time_is_the_earlier_clock(own_error_s):
+    clock = AgreedClock(0, 0.2, 990, Instant(0, 1_000 + own_error_s))
+    time_s, *_ = clock.read_time(Instant(3, 1_003 + own_error_s), 5_015, [1_000] * 6)
+    assert time_s == pytest.approx(1_003 + min(0, own_error_s))
+
+
+def test_resumed_memory_image_is_a_jump_once_a_neighbor_is_heard():
+    clock, now = AgreedClock(0, 0.2, 990, Instant(0, 1_000)), Instant(1, 1_001)
+    clock.read_time(now, 5_005, [1_000] * 6)
+    assert not clock.read_time(now, 5_005, []).is_resumed
+    assert clock.has_jumped(now, [1_060])
+    assert clock.read_time(now, 5_005, [1_060]).is_resumed
 
 
 @pytest.mark.parametrize("has_restart", [False, True])

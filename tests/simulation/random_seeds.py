@@ -37,13 +37,13 @@ def create_settings(seed):
     return replace(settings, round_count=get_heal_round(settings.create_faults()) + RECOVERY_ROUNDS)
 
 
-def run_seed(seed, faults=None):
+def run_seed(seed, faults=None, **changes):
     """The limits are scaled down, so that ids and waiting rows move to segment files."""
     with (
         patch.object(id_memory, "FREEZE_ENTRY_COUNT", 500),
         patch.object(row_buffer, "FLUSH_ROW_COUNT", 200),
     ):
-        return run_simulation(create_settings(seed), faults=faults)
+        return run_simulation(replace(create_settings(seed), **changes), faults=faults)
 
 
 def summarize_seed(seed):

@@ -361,8 +361,11 @@ def test_wait_for_a_raised_delay_ends_with_that_delay(monkeypatch, round_count, 
     assert any("no row was shared" in item.message for item in violations) == is_overdue
 
 
-@pytest.mark.parametrize("defect", ["shifted_snapshot", "dropped_payloads"])
-def test_snapshots_that_stay_apart_after_a_heal(monkeypatch, defect):
+@pytest.mark.parametrize(
+    ("defect", "workload_name"),
+    [("shifted_snapshot", "small"), ("dropped_payloads", "small-dense")],
+)
+def test_snapshots_that_stay_apart_after_a_heal(monkeypatch, defect, workload_name):
     get_snapshot = Learner.get_snapshot
 
     def shift_one_member(learner):
@@ -375,6 +378,6 @@ def test_snapshots_that_stay_apart_after_a_heal(monkeypatch, defect):
     else:
         monkeypatch.setattr(SharedModel, "receive_payload", lambda *_: None)
     settings = SimulationSettings(
-        4, 30, 0, "small-dense", faults="partition-half", fault_round_count=10
+        4, 30, 0, workload_name, faults="partition-half", fault_round_count=10
     )
     assert any("not met" in violation.message for violation in run_simulation(settings).violations)

@@ -81,14 +81,13 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     finally:
         tracemalloc.stop()
     ledger_path = DATA_DIRECTORY / LEDGER_FORMAT.file_name
-    first_log_bytes = sum_log_bytes(reports[0].file_sizes) - reports[0].file_sizes[ledger_path]
-    assert first_log_bytes < 1.1 * BATCH_LOG_FORMAT.growth_bytes + MAX_WINDOW_BYTES
+    max_log_bytes = 1.1 * BATCH_LOG_FORMAT.growth_bytes + MAX_WINDOW_BYTES
     for report in reports:
         sizes = report.file_sizes
         id_bytes = sum(size for path, size in sizes.items() if path.match("segment-*"))
         assert 0 < id_bytes < MAX_BYTES_PER_ID * report.row_counts["transaction_count"]
         # The log is its checkpoint, which has the stored windows, and one step of growth.
-        assert sum(sizes.values()) - sizes[ledger_path] - id_bytes < 1.1 * first_log_bytes
+        assert sum(sizes.values()) - sizes[ledger_path] - id_bytes < max_log_bytes
         # Recovery passes over a log twice: for its frames, and for a torn tail.
         read_bytes = sum_log_bytes(report.recovery_read_bytes)
         assert read_bytes < 2.01 * sum_log_bytes(sizes)
@@ -100,6 +99,7 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
         path.match("segment-*") for item in final_reports for path in item.file_sizes
     )
     segment_sizes, other_sizes = np.transpose(memory_sizes)
+    assert max(other_sizes[1:]) < 1.1 * other_sizes[0]
     assert max(other_sizes[2:]) < 1.05 * other_sizes[1]  # The first period includes the cold start.
     assert (
         segment_sizes[-1]

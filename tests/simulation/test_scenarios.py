@@ -39,7 +39,7 @@ def test_named_fault_breaks_no_promise(name):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_random_faults_break_no_promise(seed):
-    assert random_seeds.run_seed(seed).violations == []
+    assert random_seeds.run_seed(seed, max_recovery_rounds=150).violations == []
 
 
 def test_random_faults_leave_out_no_pair():

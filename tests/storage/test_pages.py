@@ -61,9 +61,7 @@ def test_intact_log_has_only_the_records_after_its_checkpoint(image):
 def test_a_flipped_bit_in_any_byte_is_corruption(image):
     for offset in range(4 * 4096):
         is_payload = 32 <= offset % 512 < 504
-        for bit in (
-            [offset % 8] * (offset % 7 == 0) if is_payload else [offset % 8, offset // 512 % 8]
-        ):
+        for bit in [(offset + offset // 8) % 8] if is_payload else range(8):
             content = bytearray(image[PATH])
             content[offset] ^= 1 << bit
             expect_corruption(image, bytes(content))

@@ -197,7 +197,7 @@ def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):
         "--label-column",
         "Chargeback",
         "--members",
-        2,
+        4,
     )
     result = run_command(tmp_path, *arguments, "--json")
     assert result.returncode == 0, result.stderr
