@@ -170,7 +170,7 @@ shifts of 0.5 to 4 logits: 5 of its 8 unannounced shifts were off by 14 to 35% b
 | History from two whole files | Reports 6 periods late | Also without a delay |
 | A flipped bit in `batches.log` | One payload byte in 7, and two bits of each other byte | One bit of every payload byte, and all bits of the rest |
 | Disk use in `test_resources.py` | 10% over the first period, 317 kB | A constant again, 303 kB: the original 288 kB and the stored windows. The peak was 297 kB. |
-| Memory in `test_resources.py` | 5% over the second period | Also 10% over the first, over which it grew by 5% |
+| Memory in `test_resources.py` | 5% over the second period | Also 10% over the first, from the third on (measured: 5 and 6%). The second had a transient of 10.2% in one of three runs. |
 | The agreed time is the earlier clock; a resumed memory image is a jump | Deleted with their methods | On `AgreedClock` |
 | All clocks step while the learners run, and are repaired one by one | A forward step only at a start | Both |
 | The backtest finds the signal | 2 members | 4 |

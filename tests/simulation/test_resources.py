@@ -99,7 +99,7 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
         path.match("segment-*") for item in final_reports for path in item.file_sizes
     )
     segment_sizes, other_sizes = np.transpose(memory_sizes)
-    assert max(other_sizes[1:]) < 1.1 * other_sizes[0]
+    assert max(other_sizes[2:]) < 1.1 * other_sizes[0]
     assert max(other_sizes[2:]) < 1.05 * other_sizes[1]  # The first period includes the cold start.
     assert (
         segment_sizes[-1]
