@@ -33,7 +33,7 @@ def leak_inputs(_member):
     submit_batch, rows = Learner.submit_batch, []
 
     def record_row(learner, request, on_done):
-        rows.append(request.batch.indexes[-1].tobytes())
+        rows.append(request.batch.unpack_columns().indexes[-1].tobytes())
         submit_batch(learner, request, on_done)
 
     InvalidInputError.__init__, Learner.submit_batch = log_message, record_row

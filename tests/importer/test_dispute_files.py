@@ -89,6 +89,7 @@ def member(tmp_path_factory):
     directory = tmp_path_factory.mktemp("disputes")
     with Cluster(directory / "cluster", ClusterSettings(declared_rates=(1500.0,))) as cluster:
         cluster.start()
+        cluster.wait_until_ready()
         member = Member(cluster, directory)
         member.feed_transactions("known")
         yield member
