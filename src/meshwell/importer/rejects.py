@@ -29,7 +29,7 @@ REJECT_COLUMNS = ("reject_line", "reject_reason")
 _CELL_START = r"(^|[,;|\t\r\n])"
 _FORMULA_START = "[-=+@\uff1d\uff0b\uff0d\uff20]"
 _SSN_PATTERN = re.compile(r"\b\d{3}[-. ]\d\d[-. ]\d{4}\b")
-_SIGNED_NUMBER_PATTERN = re.compile(r"[-+][0-9.,]+")
+_SIGNED_NUMBER_PATTERN = re.compile(r"[-+]\.?[0-9][0-9.,]*")
 
 
 def escape_cell(text: str) -> str:
