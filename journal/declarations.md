@@ -101,3 +101,21 @@ Without attackers (shared), 64 standard members lost 0.004 in the mean of four r
 changed by -0.003, +0.005 and -0.010 on seeds 0, 3 and 4, the last a mean of -0.025 and +0.005. Limits on the
 *mean* of a link's curvatures and variances, not their mean square, might separate a large honest member's
 sparse flows from a broad lie. They were not built.
+
+## What the narrower prior costs
+
+With one field of 1,000 values, 16 members, epsilon 8 and late labels (the stream of
+`test_joining_helps_only_if_the_snapshot_has_information`), at 4db2ae2, one run each. The shift is that
+of `test_one_member_barely_moves_a_rare_weight`, whose bound is 0.5.
+
+| Prior variance of a large field | Snapshot's loss | Local model's | Alone | Shift |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 0.0829 | 0.0827 | 0.0844 | 1.3 |
+| Not widened (shipped) | 0.0844 | 0.0823 | 0.0827 | 0.46 |
+| Times the root of the field count's factor | 0.0832 | 0.0818 | 0.0827 | 0.61 |
+| Times that factor | 0.0834 | 0.0819 | 0.0827 | 0.81 |
+
+The base rate has 0.0855. The bound was kept, so the snapshot has under half of 0.3.0's gain here. Joining
+then gains 0.47%, below the verdict's 0.5%, and that test's helpful case moved from epsilon 8 to 20.
+The estimated field variance changed nothing, whatever its limits: it sets the drift, and not the
+variance with which a weight starts. Letting it do so is the next thing to try.
