@@ -19,8 +19,8 @@ from tests.audit import defects
     ("settings", "min_mu"),
     [
         (MembershipSettings(label=0, run_count=4), 0.1),
-        (MembershipSettings(), 0.5),
-        (MembershipSettings(has_fraud_reports=True), 0.45),
+        (MembershipSettings(run_count=2), 0.5),
+        (MembershipSettings(has_fraud_reports=True, run_count=2), 0.45),
     ],
 )
 def test_measured_epsilon_is_below_the_recorded_one(settings, min_mu):

@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import BoolArray, Float64Array, IndexArray
+from meshwell.arrays import BoolArray, Float32Array, Float64Array, IndexArray
 from meshwell.client import Producer
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.features import (
@@ -53,13 +53,13 @@ FEATURE_SPEC = FeatureSpec("is_fraud", tuple(Field((name,), CANARY_COUNT) for na
 ROUND_INTERVAL_S, SHARE_DELAY_S = 0.05, 5.0
 # Known rows enter with each canary, because a learner gives no weight to a window that seems
 # empty. Their number grows with the noise multiplier.
-MIN_BACKGROUND_ROW_COUNT, BACKGROUND_ROWS_PER_NOISE_MULTIPLIER = 24, 14
-BACKGROUND_FRAUD_RATE = 0.015
+MIN_BACKGROUND_ROW_COUNT, BACKGROUND_ROWS_PER_NOISE_MULTIPLIER = 36, 24
 BATCH_ROW_COUNT = 25_000
 # The canaries enter slowly: until the intercept is known, it takes much of each row's norm, and
 # those in one window of a group mask each other.
 ENTRY_CYCLE_COUNT = 96
-PREDICTOR_COUNT = 4  # of a parameter's window
+ADMISSION_DELAY_S = 2 * ROUND_INTERVAL_S  # from a row's due time to the first frame with its sums
+PREDICTOR_COUNT, MAX_PREDICTOR_DEVIATIONS = 4, 3.0  # of a parameter's window
 CENTERING_GROUP_SIZE = 256  # Consecutive canaries enter together, and share an offset.
 TRAINING_SHARE = 0.25
 MAX_ATTEMPT_COUNT = 3
@@ -133,7 +133,7 @@ def _audit_learner(settings: MembershipSettings, learner_hook: LearnerHook | Non
             break
     predictors = np.column_stack(
         [
-            _decode_predictors(frames)[indexes].sum(axis=1),
+            _decode_predictors(frames, indexes, due_times_s).sum(axis=1),
             _decode_group_scores(frames, indexes, due_times_s).sum(axis=1),
         ]
     )
@@ -185,11 +185,11 @@ def _count_rows(settings: MembershipSettings, is_member: BoolArray) -> NDArray[n
     background_count = max(
         MIN_BACKGROUND_ROW_COUNT, round(BACKGROUND_ROWS_PER_NOISE_MULTIPLIER * noise_multiplier)
     )
-    # A transaction adds less to a count. Legitimate canaries need enough rows for a known fraud.
-    if settings.has_fraud_reports or settings.label == 0:
+    if settings.has_fraud_reports:  # A transaction adds less to a count.
         background_count = round(background_count / TRANSACTION_SIDE_NORM)
-    fraud_count = round(BACKGROUND_FRAUD_RATE * background_count)
-    row_counts = np.tile([background_count, fraud_count], (CANARY_COUNT, 1))
+    row_counts = np.tile([background_count, 0], (CANARY_COUNT, 1))
+    # Weights need a fraud rate above 0. More frauds would raise them above the learner's limits.
+    row_counts[::2, 1] = settings.label == 0
     row_counts[:, settings.label] += is_member
     return row_counts
 
@@ -219,31 +219,41 @@ def _create_canaries() -> tuple[dict[str, NDArray[np.int64]], NDArray[np.uint16]
     return columns, np.stack([parameters for parameters, _ in fields], axis=1)
 
 
-def _decode_predictors(frames: list[Frame]) -> Float64Array:
-    """Return, by parameter, what the window that the learner weighted most says about its sums."""
+def _decode_predictors(
+    frames: list[Frame], indexes: IndexArray, due_times_s: Float64Array
+) -> Float64Array:
+    """Return, for each of `indexes`, the predictors of its first window after the due time."""
     parameter_count = FEATURE_SPEC.parameter_count
     predictors = np.zeros((parameter_count, PREDICTOR_COUNT))
-    max_deviations = np.zeros(parameter_count)
-    payloads = [decode_release(frame.release).payload for frame in frames if frame.release]
-    for message in map(payload.decode_payload, filter(None, payloads)):
-        if not message.indexes:
+    pending_times_s = np.full(parameter_count, np.inf)
+    pending_times_s[indexes] = due_times_s[:, None] + ADMISSION_DELAY_S
+    payloads = ((frame, decode_release(frame.release).payload) for frame in frames if frame.release)
+    for frame, data in payloads:
+        if not data or not (message := payload.decode_payload(data)).indexes:
             continue
-        indexes = payload.decode_indexes(message.indexes, parameter_count)
+        columns = payload.decode_indexes(message.indexes, parameter_count)
         values = payload.decode_values(message.codes)[:, FIXED_COLUMN_COUNT:-1]
-        is_larger = np.sqrt(values[2]) > max_deviations[indexes]
-        if is_larger.any():
-            # The deviation is proportional to the weight, which follows the noised count.
-            scores, curvatures, variances = values[:, is_larger]
-            deviations = max_deviations[indexes[is_larger]] = np.sqrt(variances)
-            rows = np.column_stack(
-                [scores, scores / deviations, curvatures / deviations, deviations]
-            )
-            # A weight that noise has raised gives outliers, which would dominate the regression.
-            low, median, high = np.quantile(rows, [0.03, 0.5, 0.97], axis=0)
-            predictors[indexes[is_larger]] = (rows.clip(low, high) - median) / (high - low + 1e-9)
-    if not max_deviations.any():
+        # A window that is relayed before it closes has only zeros.
+        has_canary = (pending_times_s[columns] < frame.wall_s) & values.any(axis=0)
+        if has_canary.any():
+            pending_times_s[columns[has_canary]] = np.inf
+            predictors[columns[has_canary]] = _compute_predictors(values[:, has_canary])
+    if not predictors.any():
         raise ObservationError(f"none of {len(frames)} frames has sums of the canaries' parameters")
-    return predictors
+    return predictors[indexes]
+
+
+def _compute_predictors(sums: Float32Array) -> Float64Array:
+    """Standardize one payload's `sums`, because the learner's limits scale each payload."""
+    scores, curvatures, variances = sums.astype(np.float64)
+    # The deviation is proportional to the weight, which follows the noised count.
+    deviations = np.sqrt(variances)
+    # The codes round a small variance to 0, so the divisor needs an offset.
+    unweighted_scores = scores / (deviations + deviations.mean() / 2 + 1e-9)
+    rows = np.column_stack([scores, unweighted_scores, curvatures, deviations])
+    rows = (rows - rows.mean(axis=0)) / (rows.std(axis=0) + 1e-9)
+    # A weight that noise has raised gives outliers, which would dominate the regression.
+    return np.asarray(rows.clip(-MAX_PREDICTOR_DEVIATIONS, MAX_PREDICTOR_DEVIATIONS))
 
 
 def _decode_group_scores(
@@ -265,7 +275,7 @@ def _decode_group_scores(
             :, PROBE_COLUMN_COUNT:FIXED_COLUMN_COUNT
         ].ravel()
         alarms.end_batch(sums, is_grouped)
-        is_open = np.isnan(scores) & (due_times_s[:, None] < frame.wall_s - ROUND_INTERVAL_S)
+        is_open = np.isnan(scores) & (due_times_s[:, None] < frame.wall_s - ADMISSION_DELAY_S)
         for group, score in zip(groups, sums - levels, strict=False):
             scores[is_open & (canary_groups == group)] = score
     return np.where(np.isnan(scores), 0.0, scores)
