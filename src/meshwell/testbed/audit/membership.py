@@ -11,6 +11,7 @@ Against a Gaussian mechanism with parameter `mu`, no guess is right with a proba
 
 import math
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from statistics import NormalDist
 from typing import Any, NamedTuple
@@ -58,6 +59,9 @@ BATCH_ROW_COUNT = 25_000
 # The canaries enter slowly: until the intercept is known, it takes much of each row's norm, and
 # those in one window of a group mask each other.
 ENTRY_CYCLE_COUNT = 96
+# The first reports reset the intercept, which discards all open windows. Known rows therefore
+# precede the canaries by the intercept's longest window.
+WARMUP_BATCH_COUNT, WARMUP_CYCLE_COUNT = 8, 64
 ADMISSION_DELAY_S = 2 * ROUND_INTERVAL_S  # from a row's due time to the first frame with its sums
 PREDICTOR_COUNT, MAX_PREDICTOR_DEVIATIONS = 4, 3.0  # of a parameter's window
 CENTERING_GROUP_SIZE = 256  # Consecutive canaries enter together, and share an offset.
@@ -160,9 +164,7 @@ def _observe_canaries(
     )
     with ObservedLearner(cluster_settings, learner_hook) as learner:
         producer, first_id = learner.client.create_producer("audit"), 1
-        batch_count = row_counts.sum() // BATCH_ROW_COUNT
-        for canaries in np.array_split(np.arange(CANARY_COUNT), batch_count):
-            counts = row_counts[canaries]
+        for canaries, counts, cycle_count in _plan_batches(settings, row_counts):
             rows = {
                 name: values[canaries].repeat(counts.sum(1)) for name, values in columns.items()
             }
@@ -173,10 +175,23 @@ def _observe_canaries(
             due_times_s[canaries] = event_time_s + SHARE_DELAY_S
             rows[EVENT_TIME_COLUMN] = np.full(len(labels), event_time_s)
             _send_rows(producer, rows, labels, settings.has_fraud_reports)
-            learner.wait_for_releases(ENTRY_CYCLE_COUNT * CYCLE_ROUND_COUNT // batch_count)
+            learner.wait_for_releases(int(cycle_count * CYCLE_ROUND_COUNT))
         learner.wait_for_releases(settings.release_count)
         frames = [decode_frame(observation.data) for observation in learner.take_observations()]
         return frames, due_times_s, learner.client.get_status()
+
+
+def _plan_batches(
+    settings: MembershipSettings, row_counts: NDArray[np.int64]
+) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64], float]]:
+    """Yield each batch's canaries, their row counts, and the cycles until the next batch."""
+    batches = np.array_split(np.arange(CANARY_COUNT), row_counts.sum() // BATCH_ROW_COUNT)
+    if settings.has_fraud_reports:
+        known_counts = _count_rows(settings, np.arange(CANARY_COUNT) % 2 == 0)
+        for canaries in batches[-WARMUP_BATCH_COUNT:]:
+            yield canaries, known_counts[canaries], WARMUP_CYCLE_COUNT / WARMUP_BATCH_COUNT
+    for canaries in batches:
+        yield canaries, row_counts[canaries], ENTRY_CYCLE_COUNT / len(batches)
 
 
 def _count_rows(settings: MembershipSettings, is_member: BoolArray) -> NDArray[np.int64]:
