@@ -6,6 +6,7 @@ import pytest
 from meshwell.core import LearnerState
 from meshwell.features import LabelCode
 from meshwell.gossip import decode_release
+from meshwell.node.status_warnings import list_warnings
 from tests.core.network import DELAY_S
 from tests.core.test_rollback import YEAR_S, list_shared_ids, lose_disk, run_until_published
 from tests.core.test_sharing import DAY_S, get_status, remove_fence, skip_time
@@ -104,3 +105,14 @@ def test_round_rises_after_a_wrong_clock_and_then_a_lost_disk(network, error_s, 
     rounds.append(run_until_published(network).round)
     assert rounds == sorted(set(rounds))
     assert rounds[-1] <= network.time_s / 0.2 + 1
+
+
+@pytest.mark.parametrize("round_count", range(24, 38, 2))
+def test_crash_raises_no_warning_for_rows_that_were_shared(network, round_count):
+    network.run_rounds(round_count)
+    network.send_rows(network.create_rows(range(1, 501)))
+    while not network.shared_rows:
+        network.run_rounds(1)
+    network.restart_learner(0)
+    network.run_rounds(60)
+    assert list_warnings(get_status(network)) == []

@@ -249,6 +249,12 @@ class RowScheduler:
         for (kind, watermark), reserved_s in zip(
             self._watermarks.items(), reservations_s, strict=True
         ):
+            if watermark.position_s < watermark.used_until_s:
+                # A crashed process may have shared these rows, so they raise no warning.
+                buffer = self._buffers[kind]
+                buffer.take_rows(watermark.used_until_s, watermark.used_until_s)
+                self._counters[kind].totals.skipped += buffer.skipped_row_count
+                buffer.skipped_row_count = 0
             interval_s = watermark.take_interval(now, reserved_s if is_admitting else -np.inf)
             used_times_s.append(min(watermark.used_until_s, reserved_s))
             if records := self._buffers[kind].take_rows(*interval_s):
