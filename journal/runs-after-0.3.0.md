@@ -48,3 +48,28 @@ much as the refits, the information rules, the group sums and the spreading of t
 Rows between a crashed process's last logged watermark and its reservation count as skipped, although it may have
 shared them. They also counted as recent skipped rows, so an idle learner kept a warning that sharing had been
 paused. A browser test caught it in some of its runs. They now count in the totals only.
+
+## Measured before 0.3.0, and not repeated
+
+### 200 machines
+
+1,000 learners ran once for 3,000 rounds on 200 one-core virtual machines in three sites, with round trips
+of 30, 55 and 80 ms, 1% loss on the longest path, and MTU 1500. Traffic went through tunnels on the same
+cores, whose speed varied up to twofold. Ten machines lost power, one site was cut off four times for 8 s,
+and another for 60 s. The checker found no violation, and the worst 1% had a gain share of 0.947.
+
+| Figure | Target | Measured |
+| --- | --- | --- |
+| Acknowledgement p99 in the worst 10 s after a heal | 50 ms | 178 ms; about 32 without faults |
+| The same with a flapping partition | 100 ms | 222 ms |
+| Rounds on time | 99.9% | 99.65% |
+| Restart to first acknowledgement, five learners at once on a core | 1 s | 1.7 s |
+| Rounds from a heal to agreement | 250 | 50 |
+
+A heal costs a burst of TLS handshakes, during which a machine's five learners compete for its core.
+
+### Roster size
+
+In simulation, bytes per round are the same at 1,000 and 3,000 members, while CPU time rises by half and
+memory by 160 kB. At 10,000 members the overlay takes 72 µs per round and 400 kB; whole learners were not
+run at that size. [The journal](peer-transport.md) has the method.
