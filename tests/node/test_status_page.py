@@ -131,7 +131,7 @@ def test_page_and_doctor_follow_a_feed_over_tls(browser, tmp_path):
             wait_until(lambda: "Local only 10,000" in get_text(browser, "rows"))
             assert get_text(browser, "state") == "active"
 
-            time.sleep(RECENT_PERIOD_S)
+            time.sleep(RECENT_PERIOD_S + 2)  # Rows are dated by the latest round, not exactly.
             send_rows(5_000, has_ids=False)
             wait_until(lambda: "they have no id" in get_text(browser, "warnings"))
             assert get_state_class(browser) == "bad"
@@ -140,7 +140,7 @@ def test_page_and_doctor_follow_a_feed_over_tls(browser, tmp_path):
                 client.get_status()["fenced_row_count"] < client.get_status()["scheduled_row_count"]
             )
 
-            time.sleep(RECENT_PERIOD_S)
+            time.sleep(RECENT_PERIOD_S + 2)  # Rows are dated by the latest round, not exactly.
             send_rows(500)
             wait_until(lambda: get_state_class(browser) == "good")
             assert "sharing" not in list_doctor_warnings()
