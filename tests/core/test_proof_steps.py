@@ -115,3 +115,22 @@ def test_labelled_row_that_arrives_on_a_fast_clock_still_claims_its_report(netwo
     set_late_reports(network, True)
     skip_time(network, 40 * DAY_S)
     assert send_report(network, 1, rows.event_times)[:2] == (0, 0)
+
+
+@pytest.mark.parametrize("producer_id", ["producer", None])
+@pytest.mark.parametrize(("label", "age_days"), [(LabelCode.TRANSACTION, 9), (LabelCode.FRAUD, 62)])
+def test_history_that_is_resent_after_its_ids_expired_is_not_shared_again(
+    network, producer_id, label, age_days
+):
+    network.learners[0].remove_fence(producer_id, lambda _: None)
+    network.execute_writes(0)
+    history = network.create_rows([1], -DAY_S, label)
+    assert network.send_rows(history) == (1, 0, 0, 0)
+    network.run_rounds(7)
+    skip_time(network, 6 * DAY_S)
+    assert network.send_rows(network.create_rows([2], -7 * DAY_S, label)) == (1, 0, 0, 0)
+    skip_time(network, age_days * DAY_S)
+    assert network.send_rows(history) == (0, 0, 1, 0)
+    assert network.send_rows(network.create_rows([0], label=label)) == (1, 0, 0, 0)  # no id
+    remove_fence(network, "producer")
+    assert network.send_rows(network.create_rows([3], -99 * DAY_S, label)) == (1, 0, 0, 0)

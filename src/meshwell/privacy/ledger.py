@@ -43,6 +43,7 @@ class SpendLedger:
         self.last_release_round = stored.last_release_round
         self.has_failed, self.release_count = False, 0
         self._round_interval_s = round_interval_s
+        self.reservation_s = RESERVED_ROUND_COUNT * round_interval_s
         self._release_cost = noise_multiplier**-2
         self._in_flight: LedgerRecord | None = None
         self._in_flight_round_count = 0
@@ -68,7 +69,7 @@ class SpendLedger:
     @property
     def reserved_time_s(self) -> float:
         """No window that is held beyond this time closes before a further record is durable."""
-        return self.durable.agreed_time_s + 1 + RESERVED_ROUND_COUNT * self._round_interval_s
+        return self.durable.agreed_time_s + 1 + self.reservation_s
 
     def update_draft(self, **fields: object) -> None:
         draft = replace(self.draft, **fields)
@@ -108,7 +109,7 @@ class SpendLedger:
         reserved_round = schedule_round + round_offset + RESERVED_ROUND_COUNT
         is_due = reserved_round - draft.reserved_round >= RENEWAL_INTERVAL_ROUNDS
         if now.is_agreed:
-            end_s = now.time_s + RESERVED_ROUND_COUNT * interval_s
+            end_s = now.time_s + self.reservation_s
             pairs = list(zip(draft.watermarks_s, draft.share_delays_s, strict=True))
             # The factor leaves a regular renewal to the rounds, although agreed times fluctuate.
             is_due |= end_s - min(map(sum, pairs)) >= 1.5 * RENEWAL_INTERVAL_ROUNDS * interval_s

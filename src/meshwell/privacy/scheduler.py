@@ -107,7 +107,9 @@ class RowScheduler:
         self.ids = IdMemory(
             state.ids, directory, create_segment_id, self._expiry_limit_s, max_expiry_s
         )
-        read_ahead_s = 2 * (step_s + tolerance_s)
+        # Covers the longest step of a watermark and the reservation after it. Otherwise, whether a
+        # row is shared after a jump would depend on whether other rows had moved it to a segment.
+        read_ahead_s = step_s + tolerance_s + ledger.reservation_s
         self._watermarks: dict[RowKind, Watermark] = {}
         self._buffers: dict[RowKind, RowBuffer] = {}
         for kind, used_s, reserved_s in zip(
@@ -244,7 +246,7 @@ class RowScheduler:
         if now.is_agreed and self._has_late_reports and self._retention.is_labelled_short:
             arrival_s = max(now.time_s, self._ledger.reserved_time_s) + MAX_ARRIVAL_LEAD_S
             self._retention.end_short_period(arrival_s + MAX_FUTURE_S)
-        due_rows, used_times_s = [], []
+        due_rows, start_times_s, used_times_s = [], [], []
         reservations_s = self._ledger.durable.watermarks_s
         for (kind, watermark), reserved_s in zip(
             self._watermarks.items(), reservations_s, strict=True
@@ -256,6 +258,7 @@ class RowScheduler:
                 self._counters[kind].totals.skipped += buffer.skipped_row_count
                 buffer.skipped_row_count = 0
             interval_s = watermark.take_interval(now, reserved_s if is_admitting else -np.inf)
+            start_times_s.append(interval_s[0])
             used_times_s.append(min(watermark.used_until_s, reserved_s))
             if records := self._buffers[kind].take_rows(*interval_s):
                 rows = np.frombuffer(records, self._dtype)
@@ -266,6 +269,10 @@ class RowScheduler:
             if self._buffers[kind].skipped_row_count:
                 self._count_skipped_rows(kind)
         self._expiry_limit_s = max(self._expiry_limit_s, _compute_expiry_limit(used_times_s))
+        if now.is_agreed:
+            self.unfenced_times.advance_time(
+                _compute_expiry_limit(start_times_s), self._expiry_limit_s
+            )
         first_s, second_s, third_s = used_times_s
         self._ledger.used_watermarks_s = first_s, second_s, third_s
         return due_rows

@@ -4,6 +4,7 @@ A row's time depends on the row, the clocks, public values and fresh randomness,
 number of other rows.
 """
 
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -11,6 +12,7 @@ import numpy as np
 from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, RowKind
 from meshwell.privacy.id_memory import DAY_S
+from meshwell.privacy.id_retention import SHORT_RETENTION_S
 from meshwell.privacy.ledger_record import ALL_PRODUCERS
 from meshwell.privacy.random_source import RandomSource
 from meshwell.privacy.row_counts import RowOutcome, encode_fenced_time
@@ -32,10 +34,20 @@ class UnfencedTimes:
         self._random_source, self._tolerance_s = random_source, tolerance_s
         self._compute_time_scale_s = compute_time_scale_s
         self._is_history: dict[str, bool] = {ALL_PRODUCERS: False}
+        # No id that was shared under a declaration expires before its end.
+        self._end_times_s: dict[str, float] = {}
+        self._new_producer_ids, self._expiry_limit_s = {ALL_PRODUCERS}, 0.0
 
     def set_history(self, producer_id: str, is_history: bool) -> None:
-        """State whether the producer's rows without an id or time are history too."""
-        self._is_history[producer_id] = is_history
+        """`is_history` states whether the producer's rows without an id or time are history too."""
+        self._is_history[producer_id], self._end_times_s[producer_id] = is_history, math.inf
+        self._new_producer_ids.add(producer_id)
+
+    def advance_time(self, after_s: float, expiry_limit_s: float) -> None:
+        """No transaction or labelled row with a time up to `after_s` is shared from now on."""
+        self._expiry_limit_s = expiry_limit_s
+        while self._new_producer_ids:
+            self._end_times_s[self._new_producer_ids.pop()] = after_s + SHORT_RETENTION_S
 
     def assign_times(
         self,
@@ -64,5 +76,12 @@ class UnfencedTimes:
         random_times = start_s + spreads_s * random_bytes.view(np.uint32) / 2**32
         # No row is shared before its own time, at which a later process could share it again.
         is_ahead = (watermark.position_s < own_times) & (rows.id_hashes != 0)
+        if kind is not RowKind.FRAUD_REPORTS and self._has_declaration_ended(producer_id):
+            # A copy of this history may have been shared, and its id may have expired since.
+            random_times = np.where(is_history & (rows.id_hashes != 0), masked_times, random_times)
         times = np.where(is_ahead | ~np.isnan(masked_times), own_times, random_times)
         return np.where(is_ahead & (rows.event_times > wall_s + MAX_FUTURE_S), FUTURE_TIME, times)
+
+    def _has_declaration_ended(self, producer_id: str) -> bool:
+        end_s = max(self._end_times_s.get(key, 0.0) for key in (producer_id, ALL_PRODUCERS))
+        return end_s < self._expiry_limit_s
