@@ -74,8 +74,9 @@ class WindowPlanner:
 
     def estimate_mean_logit(self) -> float:
         """Return the log of the factor by which all weights but the intercept raise mean odds."""
-        row_shares = self._fields.sum_values(self.exposures / self.odds) / self._field_exposures
-        return -float(np.log(row_shares[1:-1]).sum())
+        state, sum_values = self._state, self._fields.sum_values
+        row_sums = sum_values(np.exp(state.log_exposures - state.weights))
+        return float(np.log(sum_values(np.exp(state.log_exposures)) / row_sums)[1:-1].sum())
 
     def _create_settings(self, cycle: int, time_scale_cycles: float) -> PlanSettings:
         state, intercept_index = self._state, self._state.intercept_index

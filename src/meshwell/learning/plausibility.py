@@ -35,7 +35,6 @@ def assess_part(
     state, fields, other = rule.state, Fields(sizes), InformationFilter(settings, sizes)
     for source in (state.decode_part(state.encode_part()), part):
         other.state.merge_parts([source], 1, has_vote=False)
-    other.plan_cycle(0)
     own_snapshot, snapshot = rule.compute_snapshot(), other.compute_snapshot()
     own_logit = own_snapshot.item(0) + rule.planner.estimate_mean_logit()
     logit = snapshot.item(0) + other.planner.estimate_mean_logit()

@@ -1,7 +1,7 @@
 """The shared model of one learner: noised sums and payloads in, payloads and snapshots out."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -33,6 +33,7 @@ UPDATE_STEPS, ADMISSION_STEPS = (1, 2), (6, 5)
 VOTE_STEP, PLAN_STEP, MERGE_STEP, COUNT_STEP = 2, 3, 5, 6
 MIN_REPORTED_LIMITED_SHARE = 0.25
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
+MAX_UNMERGED_UPDATE_COUNT = 5  # Neighbors that never vote must not freeze the snapshot.
 MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
 
 
@@ -79,7 +80,7 @@ class SharedModel:
             self.rule.plan_cycle(0)
         self.parameters = self.rule.compute_snapshot() if snapshot is None else snapshot
         self.summary = summary  # the information of `parameters`, and the state of its intercept
-        self.update_count = 0
+        self.update_count = self._unmerged_update_count = 0
         self.max_state_bytes = payload.INFORMATION_BYTES + state.max_part_bytes
         self.max_payload_bytes = 2 * state.max_part_bytes + 64
         assess = partial(assess_part, settings, field_sizes, self.rule)
@@ -298,11 +299,18 @@ class SharedModel:
             self._update_state()
         if previous_step < PLAN_STEP <= step:
             self.rule.plan_cycle(cycle)
-            self._update_snapshot()
         if previous_step < MERGE_STEP <= step:
-            self._exchange.merge_parts(inbox.state_parts, slots, self._windows is not None)
+            self._merge_state(inbox.state_parts, slots)
         if step >= COUNT_STEP:
             self._count_cycle(cycle)
+
+    def _merge_state(self, votes: Mapping[int, Vote], slots: Sequence[int]) -> None:
+        """Publish only what most neighbors have voted on: a later merge could undo the rest."""
+        if self._exchange.merge_parts(votes, slots, self._windows is not None):
+            self._unmerged_update_count = 0
+            self._update_snapshot()
+        elif self._unmerged_update_count > MAX_UNMERGED_UPDATE_COUNT:
+            self._update_snapshot()
 
     def _decay_information(self) -> None:
         cycle = (self._round or 0) // CYCLE_ROUND_COUNT
@@ -352,6 +360,7 @@ class SharedModel:
     def _apply_sums(self, windows: CycleWindows, sums: AllianceSums) -> None:
         is_alliance_split = self._member_count - self.reachable_count >= 2
         self._information.add_gain(compute_gain(windows, sums), is_alliance_split)
+        self._unmerged_update_count += 1
         observed_cycle_count = self._cycles_since_join - 2
         if not self.rule.end_cycle(windows, sums, self._exchange.is_settling, observed_cycle_count):
             self._source.discard_rows()

@@ -132,8 +132,8 @@ class StateExchange:
 
     def merge_parts(
         self, parts: Mapping[int, Vote], neighbor_slots: Sequence[int], has_vote: bool
-    ) -> None:
-        """Merge one cycle's parts, by slot. A minority of the neighbors changes nothing."""
+    ) -> bool:
+        """Merge one cycle's parts, by slot, and return True. A minority changes nothing."""
         votes, refused_votes = self._split_votes(parts, neighbor_slots)
         self.is_ahead_of_majority = 2 * len(refused_votes) > len(neighbor_slots)
         self._refusing_cycle_count += self.is_ahead_of_majority
@@ -149,6 +149,8 @@ class StateExchange:
             moved_count = np.count_nonzero(np.abs(changes) > logits)
             if moved_count >= DISAGREEMENT_COUNT and self._cycles_since_request >= interval:
                 self.needs_state = True
+            return True
+        return False
 
     def _get_min_minority_count(self) -> int:
         return 1 if self._information.is_deficient else 2
