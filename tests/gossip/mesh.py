@@ -27,7 +27,7 @@ class RecordingModel:
     def encode_state(self):
         return self.state
 
-    def receive_state(self, slot, data):
+    def receive_state(self, slot, data, *_):
         self.states.append((slot, data))
 
 

@@ -77,7 +77,7 @@ def test_each_neighbor_answers_a_state_request_once(delay_s):
     model, expected = mesh.models[0], [(s, b"state") for s in mesh.peers[0].overlay.neighbor_slots]
     model.needs_state = True
     model.receive_state = lambda *args: (
-        model.states.append(args),
+        model.states.append(args[:2]),
         model.answered_slots.add(args[0]),
     )
     mesh.run_rounds(2 * STATE_INTERVAL_FRAMES)

@@ -43,7 +43,7 @@ class Member:
 
     def answer_request(self, answers):
         for slot, data in answers.items():
-            self.exchange.receive_state(slot, data)
+            self.exchange.receive_state(slot, data, self.cycle, is_sender_joining=False)
         for _ in range(STATELESS_ADOPTION_TIMEOUT_ROUNDS):
             self.exchange.advance_rounds(1, SLOTS)
 

@@ -37,7 +37,7 @@ def test_one_neighbor_cannot_choose_a_state_however_few_others_answer(neighbor_c
         exchange = StateExchange(state, Information(), has_state, lambda _: Plausibility.PLAUSIBLE)
         answers = {slot: encode_state(1 if slot else 15) for slot in range(answer_count)}
         for slot, data in answers.items():
-            exchange.receive_state(slot, data)
+            exchange.receive_state(slot, data, 0, is_sender_joining=False)
         for _ in range(STATELESS_ADOPTION_TIMEOUT_ROUNDS):
             exchange.advance_rounds(1, slots)
         assert not exchange.is_joining
@@ -81,12 +81,12 @@ def test_learner_stays_finite_and_recovers_after_all_neighbors_were_dishonest(se
         data, state = draw_payload(rng), draw_state(rng, np.arange(PARAMETER_COUNT))
         for slot in (1, 2, 3):
             model.receive_payload(slot, data, schedule_round)
-            model.receive_state(slot, state)
+            model.receive_state(slot, state, schedule_round, False)
         model.run_round(schedule_round, [1, 2, 3], True)
         assert np.isfinite(model.parameters).all()
     for schedule_round in (1_000, 1_001):
         for slot in (1, 2, 3):
-            model.receive_state(slot, honest_state)
+            model.receive_state(slot, honest_state, schedule_round, False)
         model.run_round(schedule_round, [1, 2, 3], True)
     np.testing.assert_allclose(model.parameters, expected, atol=1e-3)
 

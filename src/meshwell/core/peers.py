@@ -74,7 +74,8 @@ class Peers:
             return
         try:
             if frame.state is not None and shared.needs_state:
-                shared.receive_state(slot, frame.state)
+                is_sender_joining = frame.is_contributor and not frame.release
+                shared.receive_state(slot, frame.state, frame.schedule_round, is_sender_joining)
             if frame.release:
                 release = decode_release(frame.release)
                 shared.receive_payload(slot, release.payload, release.schedule_round)

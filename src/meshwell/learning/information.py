@@ -16,6 +16,7 @@ from meshwell.learning.windows import CycleWindows
 CLEAR_RATIO, CLEAR_MARGIN = 1.2, 1.0  # of a lead that chance does not explain
 MIN_HALF_LIFE_CYCLES, MAX_HALF_LIFE_TIME_SCALES = 8, 2
 MAX_HALF_LIFE_COUNTS = (2, 4, 8)  # of one gap, so that a wrong date cannot erase the information
+MAX_ANSWER_AGE_CYCLES = 6  # No join takes longer, so a larger difference is a wrong date.
 RESIDUAL_INFORMATION = 2 * CLEAR_MARGIN  # which never decays, so no trained state counts as empty
 SIGNIFICANCE_DEVIATIONS = 4.0
 # Each cycle adds this at the shortest half-life, so that the newer of two idle states has more.
@@ -24,6 +25,7 @@ RECENCY_GAIN = 0.01
 ASSUMED_INFORMATION = (10_000.0, 0.0, 0.0)
 _RECORD = struct.Struct("<7d")  # the cycle, the total and the gathered information
 RECORD_BYTES = _RECORD.size
+ROUNDING_TOLERANCE = 1e-5  # Votes have single precision.
 
 
 def compute_gain(windows: CycleWindows, sums: AllianceSums) -> float:
@@ -46,6 +48,11 @@ def is_ahead(first: Float64Array, second: Float64Array) -> bool:
 def is_older(first: Float64Array, second: Float64Array) -> bool:
     """Return whether `first` is less at some half-life and more at none, by however little."""
     return bool((first <= second).all() and (first < second).any())
+
+
+def is_newer(first: Float64Array, second: Float64Array) -> bool:
+    """Return whether `first` is more at the shortest half-life, beyond the rounding of a vote."""
+    return first.item(-1) > (1 + ROUNDING_TOLERANCE) * second.item(-1)
 
 
 class Information:
@@ -80,14 +87,11 @@ class Information:
     def set_cycle(self, cycle: int, time_scale_cycles: float) -> None:
         """Decay the values. `cycle` may be wrong, so that is reversible until they change."""
         cycle, longest = max(0, cycle), MAX_HALF_LIFE_TIME_SCALES * time_scale_cycles
-        half_lives = np.array(
+        self._half_lives = np.array(
             [longest, (longest * MIN_HALF_LIFE_CYCLES) ** 0.5, MIN_HALF_LIFE_CYCLES]
         )
         elapsed = max(0.0, cycle - self._cycle)
-        # Values with a future date have an unknown age, and must not pass for recent ones.
-        ages = (elapsed, *[abs(cycle - self._cycle)] * 2)
-        retentions = 0.5 ** np.minimum(ages / half_lives, MAX_HALF_LIFE_COUNTS)
-        self._present_cycle, self._present = cycle, self._values * retentions
+        self._present_cycle, self._present = cycle, self._values * self._compute_retentions(cycle)
         residuals = np.minimum(self._values[:2, 0], RESIDUAL_INFORMATION)
         self._present[:2, 0] = np.maximum(self._present[:2, 0], residuals)
         self.total, self.gathered, self._missed, self.at_join = self._present
@@ -96,6 +100,12 @@ class Information:
         self._mean_gain = self._values.item(0) * math.log(2) / (longest * age_share)
         missed_share = 1 - 0.5 ** (max(0.0, elapsed - 1) / longest)
         self._missed += self._values.item(0) * missed_share / age_share
+
+    def align_values(self, values: Float64Array, cycle: int) -> Float64Array:
+        """Decay a neighbor's `values` from `cycle` to the present one, as the learner's own did."""
+        present = self._present_cycle
+        cycle = min(max(0, cycle, present - MAX_ANSWER_AGE_CYCLES), present + 1)
+        return values * (self._compute_retentions(present) / self._compute_retentions(cycle))
 
     def add_gain(self, gain: float, is_alliance_split: bool) -> None:
         self._present[:2] += gain, gain, gain + RECENCY_GAIN
@@ -115,6 +125,11 @@ class Information:
     def record_join(self) -> None:
         self.at_join[:] = self.total
         self._values[3] = self._values[0]
+
+    def _compute_retentions(self, cycle: int) -> Float64Array:
+        # Values with a future date have an unknown age, and must not pass for recent ones.
+        ages = (max(0.0, cycle - self._cycle), *[abs(cycle - self._cycle)] * 2)
+        return np.asarray(0.5 ** np.minimum(ages / self._half_lives, MAX_HALF_LIFE_COUNTS))
 
     def _commit_values(self) -> None:
         self._cycle, self._values = self._present_cycle, self._present.copy()

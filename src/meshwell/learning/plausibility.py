@@ -38,7 +38,9 @@ def assess_part(
     own_snapshot, snapshot = rule.compute_snapshot(), other.compute_snapshot()
     own_logit = own_snapshot.item(0) + rule.planner.estimate_mean_logit()
     logit = snapshot.item(0) + other.planner.estimate_mean_logit()
-    if not logit <= max(MAX_MEAN_LOGIT, own_logit + MEAN_LOGIT_MARGIN):
+    # With late labels, the published intercept is derived, and can hide the trained one.
+    trained_shift = other.state.weights.item(other.state.intercept_index) - snapshot.item(0)
+    if not logit + max(0.0, trained_shift) <= max(MAX_MEAN_LOGIT, own_logit + MEAN_LOGIT_MARGIN):
         return Plausibility.IMPOSSIBLE
     variances = np.exp(state.log_variances) + fields.expand_values(fields.drift_variances)
     max_shift = DEVIATION_COUNT * math.sqrt(variances[state.intercept_index]) + MEAN_LOGIT_MARGIN

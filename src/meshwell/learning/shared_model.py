@@ -110,8 +110,8 @@ class SharedModel:
 
     @property
     def answered_slots(self) -> Collection[int]:
-        """The members whose whole state has arrived for the present request."""
-        return self._exchange.full_states.keys()
+        """The members whose final answer to the present request has arrived."""
+        return self._exchange.list_final_slots()
 
     @property
     def is_outdated(self) -> bool:
@@ -223,10 +223,14 @@ class SharedModel:
                 raise ValueError(f"got {len(message.codes)} codes for {len(columns)} columns")
             inbox.codes[step][slot] = Codes(columns, message.codes)
 
-    def receive_state(self, slot: int, data: bytes) -> None:
-        self._exchange.receive_state(slot, data)
+    def receive_state(
+        self, slot: int, data: bytes, schedule_round: int, is_sender_joining: bool
+    ) -> None:
+        cycle = schedule_round // CYCLE_ROUND_COUNT
+        self._exchange.receive_state(slot, data, cycle, is_sender_joining)
 
     def encode_state(self) -> bytes:
+        self._decay_information()  # to the cycle of the frame that carries it
         return self._exchange.encode_vote()
 
     def encode_checkpoint(self) -> bytes:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
-from meshwell.learning.information import CLEAR_MARGIN, Information, is_ahead, is_older
+from meshwell.learning.information import CLEAR_MARGIN, Information, is_ahead, is_newer, is_older
 from meshwell.learning.payload import INFORMATION_BYTES, decode_information, encode_information
 from meshwell.learning.plausibility import Plausibility
 from meshwell.learning.state import SharedState, StatePart
@@ -41,6 +41,12 @@ DISTRUST_TIMEOUT_CYCLES = 24  # in which most neighbors keep states that the lea
 class Vote(NamedTuple):
     information: Float64Array
     part: StatePart
+
+
+class _Answer(NamedTuple):
+    vote: Vote
+    cycle: int  # to which its information has decayed
+    is_final: bool  # Otherwise both learners are joining, and the sender may still adopt.
 
 
 def list_sent_indexes(state: SharedState, updated_indexes: IntArray, cycle: int) -> IntArray:
@@ -78,7 +84,7 @@ class StateExchange:
         self.is_state_lost = self.is_behind = False
         # Whether most neighbors are clearly behind, so that their sums are those of another model.
         self.is_ahead_of_majority = False
-        self.full_states: dict[int, Vote] = {}
+        self._answers: dict[int, _Answer] = {}
         self._waiting_round_count = self._isolated_round_count = self._cycles_since_request = 0
         self._recovery_cycle_count = self._unconfirmed_cycle_count = self._reachable_count = 0
 
@@ -99,9 +105,13 @@ class StateExchange:
             return b""
         return encode_vote(self._information.total, self._state.encode_part(indexes))
 
-    def receive_state(self, slot: int, data: bytes) -> None:
+    def receive_state(self, slot: int, data: bytes, cycle: int, is_sender_joining: bool) -> None:
         if data:
-            self.full_states[slot] = decode_vote(self._state, data)
+            is_final = not (is_sender_joining and self.is_joining)
+            self._answers[slot] = _Answer(decode_vote(self._state, data), cycle, is_final)
+
+    def list_final_slots(self) -> list[int]:
+        return [slot for slot, answer in self._answers.items() if answer.is_final]
 
     def start_cycle(self, cycle: int, reachable_count: int) -> None:
         self._cycles_since_request += 1
@@ -122,7 +132,7 @@ class StateExchange:
         self._isolated_round_count += round_count
         if self._isolated_round_count > MAX_ISOLATED_ROUNDS:
             self.is_joining = self.needs_state = True
-            self._waiting_round_count, self.full_states = 0, {}
+            self._waiting_round_count, self._answers = 0, {}
         if not (neighbor_slots or listener_slots):
             return False
         self._isolated_round_count = 0
@@ -235,7 +245,7 @@ class StateExchange:
 
     def _find_newer_vote(self, votes: Sequence[Vote]) -> Vote | None:
         newest = max(votes, key=lambda vote: vote.information[-1], default=None)
-        return newest if newest and newest.information[-1] > self._information.total[-1] else None
+        return newest if newest and is_newer(newest.information, self._information.total) else None
 
     def _approach_vote(self, vote: Vote) -> None:
         """Most neighbors were away too, so one alone may have the last cycles, or may be lying."""
@@ -247,13 +257,17 @@ class StateExchange:
         self._waiting_round_count += 1
         if self.is_joining:
             self._information.record_join()
-        votes, refused_votes = self._split_votes(self.full_states, slots)
+        full_states = {
+            slot: vote._replace(information=self._information.align_values(vote.information, cycle))
+            for slot, (vote, cycle, _) in self._answers.items()
+        }
+        votes, refused_votes = self._split_votes(full_states, slots)
         leading_votes = self._select_leading_votes(votes, len(slots))
-        answer_count = len(votes) + len(refused_votes)
+        answer_count = len(set(slots).intersection(self.list_final_slots()))
         has_quorum = answer_count >= ADOPTION_QUORUM and (
             answer_count == len(slots)
             or (
-                2 * len(leading_votes or votes) > len(slots)
+                2 * min(answer_count, len(leading_votes or votes)) > len(slots)
                 and self._waiting_round_count > QUORUM_WAIT_ROUNDS
             )
         )
@@ -269,7 +283,7 @@ class StateExchange:
         if not has_quorum and self._waiting_round_count < timeout:
             return False
         if not leading_votes and self._recovery_cycle_count and self._information.is_deficient:
-            listener_votes, _ = self._split_votes(self.full_states, listener_slots)
+            listener_votes, _ = self._split_votes(full_states, listener_slots)
             leading_votes = self._select_leading_votes(listener_votes, len(slots))
         was_replaced = self.is_joining or self.is_behind
         # Between two votes the learner's own decides, or either could choose the result.
@@ -284,7 +298,7 @@ class StateExchange:
         if is_late_join and (newer_vote := self._find_newer_vote(votes)):
             self._approach_vote(newer_vote)
         self.is_joining = self.needs_state = self.is_state_lost = self.is_behind = False
-        self.has_state, self._waiting_round_count, self.full_states = True, 0, {}
+        self.has_state, self._waiting_round_count, self._answers = True, 0, {}
         self._cycles_since_request = 0
         self.is_ahead_of_majority = 2 * len(refused_votes) > len(slots)
         return was_replaced or bool(leading_votes)
