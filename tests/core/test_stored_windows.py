@@ -6,7 +6,7 @@ import shutil
 import numpy as np
 import pytest
 
-from meshwell.core.agreed_clock import STEP_CONFIRMATION_S
+from meshwell.gossip.clock import STEP_CONFIRMATION_S
 from meshwell.learning import ScheduleSettings
 from meshwell.privacy import WindowMechanism
 from tests.core.network import GENESIS_TIME_S, Network

@@ -3,8 +3,9 @@
 import pytest
 
 from meshwell.core import Instant, LearnerState
-from meshwell.core.agreed_clock import STEP_CONFIRMATION_S, AgreedClock
+from meshwell.core.agreed_clock import AgreedClock
 from meshwell.features import LabelCode
+from meshwell.gossip.clock import STEP_CONFIRMATION_S
 from tests.core.network import ROUND_INTERVAL_S, Network
 
 MEMBER_COUNT = 40

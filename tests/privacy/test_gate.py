@@ -1,9 +1,17 @@
 """The gate refuses by itself, whatever its caller does."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
-from meshwell.privacy import LedgerRecord, ReleaseGate, ReservationError, SpendLedger, StoredWindows
+from meshwell.privacy import (
+    LedgerRecord,
+    ReleaseGate,
+    ReservationError,
+    SchedulerState,
+    StoredWindows,
+)
 from tests.core.network import SeededSource
 
 NOISE_MULTIPLIER = 1.5
@@ -12,9 +20,21 @@ INDEXES = np.arange(3)
 
 
 def create_gate(record):
-    ledger = SpendLedger(record, NOISE_MULTIPLIER, 0.2)
-    ledger.set_cap(4.0, 1e-9)
-    return ReleaseGate(None, ledger, (1, 3), StoredWindows(), SeededSource(0)), ledger
+    gate = ReleaseGate(
+        record,
+        SchedulerState(),
+        StoredWindows(),
+        Mock(),
+        SeededSource(0),
+        field_sizes=(1, 3),
+        noise_multiplier=NOISE_MULTIPLIER,
+        round_interval_s=0.2,
+        admission_interval_s=1.4,
+        tolerance_s=2.0,
+        compute_time_scale_s=Mock(),
+    )
+    gate.apply_settings(4.0, 1e-9, (3.0, 3.0, 3.0))
+    return gate, gate._ledger
 
 
 @pytest.mark.parametrize(

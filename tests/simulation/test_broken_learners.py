@@ -12,7 +12,9 @@ from meshwell.core.round_numbers import RoundNumbers
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
 from meshwell.learning import SharedModel
 from meshwell.local_model import LocalModel
-from meshwell.privacy import RowScheduler, SpendLedger, WindowMechanism, id_rules
+from meshwell.privacy import WindowMechanism, id_rules
+from meshwell.privacy.ledger import SpendLedger
+from meshwell.privacy.scheduler import RowScheduler
 from meshwell.privacy.watermark import Watermark
 from meshwell.storage import BatchLog, StorageError
 from meshwell.testbed import faults

@@ -8,7 +8,7 @@ import tracemalloc
 import numpy as np
 
 from meshwell import arrays
-from meshwell.core import learner, producers
+from meshwell.core import checkpoints, producers
 from meshwell.features import RowEncoder
 from meshwell.local_model import sample
 from meshwell.privacy import id_memory
@@ -54,7 +54,7 @@ def sum_log_bytes(bytes_by_path):
 
 def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     """The limits are scaled down, so that one period reaches each of them."""
-    monkeypatch.setattr(learner, "CHECKPOINT_INTERVAL_TICKS", 50)
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_TICKS", 50)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
     for name in ("CONTROL_BYTES", "MIN_CONTROL_COUNT", "FRAUD_COUNT"):

@@ -17,7 +17,7 @@ from meshwell.core import version_1
 from meshwell.core.logged_state import FRAUD_REPORT, BatchProgress, LoggedState
 from meshwell.core.records import BatchRecord
 from meshwell.features import EncodedBatch, PackedBatch
-from meshwell.privacy import SharingCounts, SpendLedger
+from meshwell.privacy import LedgerView, SharingCounts
 
 MAX_PENDING_ROW_COUNT = 200_000
 MAX_PENDING_REQUEST_COUNT = 1_024
@@ -89,7 +89,7 @@ def _look_up_ids(read_values: Callable[[bytes], bytes], records: list[BatchRecor
 
 
 class Ingest:
-    def __init__(self, state: LoggedState, ledger: SpendLedger) -> None:
+    def __init__(self, state: LoggedState, ledger: LedgerView) -> None:
         self._state, self._producers, self._ledger = state, state.producers, ledger
         self.fenced_producers: dict[str, None] = {}  # an ordered set
         self._unwritten: list[_PendingBatch] = []

@@ -19,7 +19,7 @@ from meshwell.core.records import (
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch, concatenate_batches
 from meshwell.features.feed_profile import FeedProfile
 from meshwell.local_model import LocalModel
-from meshwell.privacy import NOT_TRAINED, RowScheduler, SharingCounts, TimedBatch
+from meshwell.privacy import NOT_TRAINED, SchedulerView, SharingCounts, TimedBatch
 from meshwell.privacy.id_memory import slice_stored_values
 from meshwell.storage.records import RecordError
 
@@ -61,7 +61,7 @@ class LoggedState:
         self,
         checkpoint: Checkpoint,
         snapshot: Float32Array,
-        scheduler: RowScheduler,
+        scheduler: SchedulerView,
         local_model: LocalModel,
     ) -> None:
         self.identity = checkpoint.identity

@@ -29,11 +29,20 @@ class Peers:
     """Each round is one call of `start_round`, then one of `create_frames`."""
 
     def __init__(
-        self, own_slot: int, shared: SharedModel, alliance: Alliance, now: Instant
+        self,
+        own_slot: int,
+        shared: SharedModel,
+        alliance: Alliance,
+        now: Instant,
+        last_agreed_s: float = 0.0,
     ) -> None:
         self.overlay = Overlay(own_slot)
         self.clock = RoundClock(
-            alliance.genesis_time_s, alliance.schedule.round_interval_s, now, own_slot
+            alliance.genesis_time_s,
+            alliance.schedule.round_interval_s,
+            now,
+            own_slot,
+            last_agreed_s,
         )
         self.reachability = Reachability(own_slot)
         self.member_ids: dict[int, str] = {}

@@ -11,7 +11,7 @@ from meshwell.core.settings import LearnerSettings
 from meshwell.core.store import StoredState
 from meshwell.learning import SharedModel
 from meshwell.local_model import LocalModel
-from meshwell.privacy import LedgerRecord, RowScheduler
+from meshwell.privacy import LedgerRecord, SchedulerView
 
 # After a longer downtime, or a larger share of the alliance's age, scores wait for the join too.
 MAX_CURRENT_DOWNTIME_S, MAX_CURRENT_DOWNTIME_SHARE = 60.0, 0.1
@@ -25,7 +25,7 @@ def recover_models(
     alliance: Alliance,
     checkpoint: Checkpoint,
     stored: StoredState,
-    scheduler: RowScheduler,
+    scheduler: SchedulerView,
     create_shared_model: Callable[..., SharedModel],
     create_local_model: Callable[..., LocalModel],
 ) -> tuple[LoggedState, SharedModel]:

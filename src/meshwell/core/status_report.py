@@ -6,12 +6,12 @@ from copy import copy
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.peers import Peers
 from meshwell.core.status import LearnerState, LearnerStatus, PauseReason
-from meshwell.privacy import SpendLedger, compute_epsilon
+from meshwell.privacy import LedgerView, compute_epsilon
 
 
 def create_status(
     logged: LoggedState,
-    ledger: SpendLedger,
+    ledger: LedgerView,
     peers: Peers,
     *,
     state: LearnerState,

@@ -7,7 +7,7 @@ from meshwell.core.logged_state import LoggedState
 from meshwell.core.publisher import SnapshotPublisher
 from meshwell.core.records import SharingCheckpoint, encode_checkpoint
 from meshwell.core.store import Write, WriteQueue
-from meshwell.privacy import SpendLedger, StoredWindows
+from meshwell.privacy import LedgerView, StoredWindows
 
 CHECKPOINT_LOG_BYTES = 10 << 20  # At 1,500 rows/s, the periodic checkpoint comes first.
 RETRY_INTERVAL_ROUNDS = 25  # after a failed checkpoint or segment task
@@ -16,7 +16,7 @@ SNAPSHOT_WAIT_ROUNDS = 2  # for a batch whose sync it can share, while batches a
 
 class WriteScheduler:
     def __init__(
-        self, ledger: SpendLedger, state: LoggedState, ingest: Ingest, publisher: SnapshotPublisher
+        self, ledger: LedgerView, state: LoggedState, ingest: Ingest, publisher: SnapshotPublisher
     ) -> None:
         self._ledger, self._state, self._ingest, self._publisher = ledger, state, ingest, publisher
         self._busy_queues: set[WriteQueue] = set()

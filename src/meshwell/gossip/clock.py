@@ -29,6 +29,9 @@ MAX_DISPUTE_EPOCHS = 8  # Most members may be absent, so no time need get a majo
 # Following a false forward step stops sharing for the step's length, and holding a true one delays
 # rows for as long as it is held. So a step is held for its own length, up to this limit.
 MAX_HOLD_S = 3_600.0
+# A start has no earlier reading to hold. A schedule this far beyond the ledger's time may be a long
+# outage or a wrong date on most machines, so it is followed at once, but confirmed only later.
+MAX_UNCONFIRMED_STEP_S, STEP_CONFIRMATION_S = 600.0, 15.0
 MAX_SCHEDULE_TIME_S = 1e11
 # Deadlines are spread over this part of the round. The rest is for the frames' transit.
 JITTER_WINDOW_ROUNDS = 0.7
@@ -60,8 +63,14 @@ class RoundClock:
     """An offset is a round number minus the monotonic clock in rounds, unless it ends in `_s`."""
 
     def __init__(
-        self, genesis_time_s: float, round_interval_s: float, now: Instant, own_slot: int = 0
+        self,
+        genesis_time_s: float,
+        round_interval_s: float,
+        now: Instant,
+        own_slot: int = 0,
+        last_agreed_s: float = 0.0,
     ) -> None:
+        """`last_agreed_s` is from the ledger, or 0 if it has none."""
         self._genesis_time_s = genesis_time_s
         self._round_interval_s = round_interval_s
         self._tolerance_rounds = max(TOLERANCE_S / round_interval_s, TOLERANCE_ROUNDS)
@@ -71,7 +80,13 @@ class RoundClock:
         # The wall clock before a held forward step, and before the last backward step.
         self._trusted_offset = self._previous_trusted_offset = self._offset
         self._trusted_time_s, self._is_holding = now.monotonic_s, False
-        self.is_wall_behind = False  # If the caller knows that, the next forward step is a repair.
+        # If so, the next forward step is a repair.
+        self._is_wall_behind = (
+            last_agreed_s - now.wall_s > self._tolerance_rounds * round_interval_s
+        )
+        last_agreed_s = last_agreed_s or genesis_time_s
+        self._confirmed_offset = self._convert_offset(last_agreed_s - now.monotonic_s)
+        self._step_monotonic_s = math.inf  # at which an unconfirmed step was first read
         self._neighbors: Sequence[PeerClock] = ()
         self._tallies = TallySet(own_slot, self._tolerance_rounds)
         self._tick = self._dissent_round_count = self._ballot_round_count = 0
@@ -105,6 +120,17 @@ class RoundClock:
             self._run_vote(now, offsets, is_joining)
         if is_voting or self._is_shifting:
             self._correct_phase(offsets)
+
+    def read_confirmed_round(self, now: Instant) -> int:
+        """Return `schedule_round`, less any large forward step that has not yet lasted."""
+        step_rounds = self._offset - self._confirmed_offset
+        if step_rounds * self._round_interval_s > MAX_UNCONFIRMED_STEP_S:
+            self._step_monotonic_s = min(self._step_monotonic_s, now.monotonic_s)
+            if now.monotonic_s < self._step_monotonic_s + STEP_CONFIRMATION_S:
+                return self.schedule_round - round(step_rounds)
+        self._confirmed_offset = max(self._confirmed_offset, self._offset)
+        self._step_monotonic_s = math.inf
+        return self.schedule_round
 
     def compute_deadline_s(self, jitter_fraction: float) -> float:
         """Return when to run the next round. No neighbor may predict `jitter_fraction`."""
@@ -188,11 +214,11 @@ class RoundClock:
         self._is_holding = (
             step_rounds > self._tolerance_rounds
             and monotonic_s - self._trusted_time_s < hold_s
-            and not self.is_wall_behind
+            and not self._is_wall_behind
             and not (is_on_schedule or self._is_near(own_offset, self._previous_trusted_offset))
         )
         if not self._is_holding:
-            self.is_wall_behind &= step_rounds <= self._tolerance_rounds
+            self._is_wall_behind &= step_rounds <= self._tolerance_rounds
             if step_rounds < -self._tolerance_rounds:
                 self._previous_trusted_offset = self._trusted_offset
             self._trusted_offset, self._trusted_time_s = own_offset, monotonic_s

@@ -10,7 +10,7 @@ from meshwell.privacy.gaussian import (
 )
 from meshwell.privacy.groups import GROUP_COUNT, NO_GROUP, assign_groups
 from meshwell.privacy.id_rules import NOT_TRAINED
-from meshwell.privacy.ledger import ReservationError, SpendLedger
+from meshwell.privacy.ledger import ReservationError
 from meshwell.privacy.ledger_record import (
     ALL_PRODUCERS,
     LedgerRecord,
@@ -27,7 +27,8 @@ from meshwell.privacy.mechanism import (
 )
 from meshwell.privacy.random_source import RandomSource, SystemRandomSource, draw_integer
 from meshwell.privacy.row_counts import FENCED_OUTCOMES, RecentRows, RowOutcome, SharingCounts
-from meshwell.privacy.scheduler import RowScheduler, SchedulerState, TimedBatch
+from meshwell.privacy.scheduler import SchedulerState, TimedBatch
+from meshwell.privacy.views import LedgerView, SchedulerView
 from meshwell.privacy.watermark import RoundTime
 from meshwell.storage.key_segments import KeyArray
 
@@ -41,6 +42,7 @@ __all__ = [
     "NO_GROUP",
     "KeyArray",
     "LedgerRecord",
+    "LedgerView",
     "NoisedSums",
     "RandomSource",
     "RecentRows",
@@ -48,11 +50,10 @@ __all__ = [
     "ReservationError",
     "RoundTime",
     "RowOutcome",
-    "RowScheduler",
     "RowWeighting",
     "SchedulerState",
+    "SchedulerView",
     "SharingCounts",
-    "SpendLedger",
     "StoredWindows",
     "SystemRandomSource",
     "TimedBatch",

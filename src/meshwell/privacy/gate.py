@@ -7,52 +7,113 @@ caller does, no row enters and no sum leaves beyond the last durable reservation
 from collections.abc import Callable, Sequence
 
 from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IntArray
+from meshwell.features import RowKind
 from meshwell.privacy.deferred_rows import DeferredRows
 from meshwell.privacy.ledger import ReservationError, SpendLedger
+from meshwell.privacy.ledger_record import LedgerRecord
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
 from meshwell.privacy.random_source import RandomSource
 from meshwell.privacy.row_buffer import RowArray
-from meshwell.privacy.scheduler import RowScheduler
+from meshwell.privacy.scheduler import RowScheduler, SchedulerState
+from meshwell.privacy.views import LedgerView, SchedulerView
 from meshwell.privacy.watermark import RoundTime
 from meshwell.storage.key_segments import KeyArray
+from meshwell.storage.segments import SegmentDirectory
 
 
 class ReleaseGate:
     def __init__(
         self,
-        scheduler: RowScheduler,
-        ledger: SpendLedger,
-        field_sizes: Sequence[int],
+        record: LedgerRecord,
+        scheduler_state: SchedulerState,
         windows: StoredWindows,
+        segments: SegmentDirectory,
         random_source: RandomSource,
+        *,
+        field_sizes: Sequence[int],
+        noise_multiplier: float,
+        round_interval_s: float,
+        admission_interval_s: float,
+        tolerance_s: float,
+        compute_time_scale_s: Callable[[RowKind], float],
         create_mechanism: Callable[..., WindowMechanism] = WindowMechanism,
         on_rows_shared: Callable[[KeyArray, ByteArray], object] | None = None,
     ) -> None:
         """`on_rows_shared` gets the id hashes and labels of the rows that enter the mechanism."""
-        self._scheduler, self._ledger, self._on_rows_shared = scheduler, ledger, on_rows_shared
-        self.noise_multiplier = ledger.draft.noise_multiplier
-        self._mechanism = create_mechanism(field_sizes, self.noise_multiplier, random_source)
+        self._ledger = SpendLedger(record, noise_multiplier, round_interval_s)
+        self._scheduler = RowScheduler(
+            scheduler_state,
+            self._ledger,
+            segments,
+            len(field_sizes),
+            tolerance_s,
+            admission_interval_s,
+            random_source,
+            compute_time_scale_s,
+        )
+        self._mechanism = create_mechanism(field_sizes, noise_multiplier, random_source)
         self._mechanism.load_windows(windows)
-        self._earlier_end_s = ledger.reserved_time_s  # No process in the ledger got further.
+        self.ledger: LedgerView = self._ledger
+        self.scheduler: SchedulerView = self._scheduler
+        self.noise_multiplier, self._on_rows_shared = noise_multiplier, on_rows_shared
+        self._earlier_end_s = self._ledger.reserved_time_s  # No process in the ledger got further.
         self._deferred = DeferredRows()
-        self._has_time, self._start_s = False, 0.0
+        self._start_s = 0.0
         self._round_number: int | None = None
 
-    def advance_time(self, now: RoundTime) -> IntArray | None:
+    def apply_settings(
+        self, epsilon_cap: float, delta: float, share_delays_s: Sequence[float]
+    ) -> None:
+        self._ledger.set_cap(epsilon_cap, delta)
+        self._ledger.update_draft(share_delays_s=share_delays_s)
+        self._scheduler.set_delays(share_delays_s)
+
+    def set_late_reports(self, has_late_reports: bool) -> None:
+        self._scheduler.set_late_reports(has_late_reports)
+
+    def start_unfenced(self) -> None:
+        self._ledger.start_unfenced()
+
+    def request_unfence(
+        self, producer_id: str, is_history: bool, on_done: Callable[[bool], object]
+    ) -> None:
+        self._scheduler.unfenced_times.set_history(producer_id, is_history)
+        self._ledger.request_unfence(producer_id, on_done)
+
+    def record_overlap(self, overlap_start_s: float) -> None:
+        if not self._ledger.draft.overlap_start_s:
+            self._ledger.update_draft(overlap_start_s=max(1.0, overlap_start_s))
+
+    def record_state_recovery(self) -> None:
+        self._ledger.update_draft(is_state_lost=False)
+
+    def record_stop(self, last_used_round: int) -> None:
+        self._ledger.record_stop(last_used_round)
+
+    def reserve_ahead(
+        self, schedule_round: int, round_offset: int, now: RoundTime, has_neighbor: bool
+    ) -> None:
+        self._ledger.reserve_ahead(schedule_round, round_offset, now, has_neighbor)
+
+    def is_behind_watermarks(self, now: RoundTime) -> bool:
+        return self._scheduler.is_behind_watermarks(now)
+
+    def advance_time(
+        self, now: RoundTime, wall_s: float, own_wall_s: float, uptime_s: float, round_count: int
+    ) -> IntArray | None:
         """Return the windows that were discarded because another process may have closed them."""
+        self._ledger.advance_time(now, wall_s, own_wall_s, uptime_s, round_count)
         if not now.is_agreed:
             return None
-        discarded_indexes = None
-        if now.is_resumed or not self._has_time:
+        discarded_indexes, start_s = None, max(now.start_s, self._earlier_end_s)
+        if now.is_resumed:
             for rows in self._deferred.take_all():
                 self._scheduler.count_due_rows(rows, is_shared=False)
             self._deferred = DeferredRows()
-            discarded_indexes = self._mechanism.retain_windows(
-                max(now.start_s, self._earlier_end_s)
-            )
+            discarded_indexes = self._mechanism.retain_windows(start_s)
         elif now.start_s > self._start_s:  # after a pause
-            discarded_indexes = self._mechanism.discard_missed_holds(now.start_s)
-        self._has_time, self._start_s = True, now.start_s
+            discarded_indexes = self._mechanism.discard_missed_holds(start_s)
+        self._start_s = now.start_s
         self._mechanism.time_s = min(now.time_s, self._ledger.reserved_time_s)
         return discarded_indexes
 
@@ -68,7 +129,7 @@ class ReleaseGate:
 
         With `is_deferred`, `weighting` may be outdated, so they enter in a later `cycle`.
         """
-        is_admitting = is_enabled and self._has_time and self._ledger.is_open
+        is_admitting = is_enabled and now.is_agreed and self._ledger.is_open
         due_rows = self._scheduler.take_due_rows(now, is_admitting)
         if is_admitting:
             due_rows = self._deferred.exchange_rows(due_rows, cycle, is_deferred)
@@ -108,7 +169,7 @@ class ReleaseGate:
 
     def store_windows(self, durations_s: Float64Array) -> StoredWindows:
         """Return exact sums, for the checkpoint only. See `WindowMechanism.store_windows`."""
-        return self._mechanism.store_windows(durations_s * self._has_time)
+        return self._mechanism.store_windows(durations_s * (self._mechanism.time_s > 0))
 
     def _check_release(self) -> None:
         if self._round_number is None:

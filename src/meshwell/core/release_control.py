@@ -1,0 +1,152 @@
+"""Decides each round's time, number and state, and whether it admits rows and has a release.
+
+The gate checks every decision again, so an error here can stop sharing but cannot leak.
+"""
+
+from meshwell.core.agreed_clock import AgreedClock
+from meshwell.core.peers import Peers
+from meshwell.core.publisher import SnapshotPublisher
+from meshwell.core.round_numbers import RoundNumbers
+from meshwell.core.status import LearnerState, LogEvent, PauseReason
+from meshwell.gossip import Instant
+from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
+from meshwell.privacy import ReleaseGate, RoundTime
+
+JOIN_TIMEOUT_TICKS = 15  # without any neighbor, before the learner counts as isolated
+HEALTHY_STATES = (LearnerState.JOINING, LearnerState.WAITING, LearnerState.ACTIVE)
+
+
+class ReleaseControl:
+    def __init__(
+        self,
+        gate: ReleaseGate,
+        shared: SharedModel,
+        peers: Peers,
+        publisher: SnapshotPublisher,
+        time: AgreedClock,
+        now: Instant,
+    ) -> None:
+        self._gate, self._ledger, self._shared, self._time = gate, gate.ledger, shared, time
+        self._peers, self._clock, self._publisher = peers, peers.clock, publisher
+        tolerance_rounds = round(time.tolerance_s / time.round_interval_s)
+        self.rounds = RoundNumbers(gate.ledger.durable, tolerance_rounds)
+        self.state = LearnerState.JOINING
+        self.pause_reason: PauseReason | None = PauseReason.NOT_ACTIVE
+        self.events: list[LogEvent] = []
+        self._start_monotonic_s, self._update_tick = now.monotonic_s, 0
+
+    def skip_overdue_rows(self, now: Instant) -> None:
+        """Call once, after the replay of the log."""
+        self._gate.admit_rows(self._read_time(now, 0), self._shared.weighting, is_enabled=False)
+
+    def is_steady(self, now: Instant) -> bool:
+        """Return whether the last `update_state` also covers this round, if none was skipped."""
+        peers = self._peers
+        return (
+            bool(peers.overlay.neighbor_slots)
+            and not (self.pause_reason or self._shared.is_joining)
+            and self._ledger.is_release_allowed(self.rounds.current_round + 1)
+            # Step 0 closes windows, which another process may have closed during a jump.
+            and (
+                self._clock.schedule_round % CYCLE_ROUND_COUNT > 0
+                or not self._time.has_jumped(now, peers.list_wall_offsets_s())
+            )
+        )
+
+    def update_state(self, now: Instant, is_suspended: bool) -> tuple[int | None, bool]:
+        """Renew the reservation and admit rows. Return the round's number, and if it releases."""
+        tick, schedule_round = self._peers.tick, self._clock.schedule_round
+        round_count, self._update_tick = tick - self._update_tick, tick
+        time = self._read_time(now, round_count)
+        has_neighbor = bool(self._peers.overlay.neighbor_slots)
+        is_searching = self._publisher.published_round is None and tick <= JOIN_TIMEOUT_TICKS
+        is_joining = self._is_joining() if has_neighbor else is_searching
+        round_number = None
+        if not is_joining or time.is_agreed:  # by now the neighbors have corrected a wrong clock
+            round_number = self._reserve_round_number(now, time, has_neighbor)
+        round_number = None if is_joining else round_number
+        self._set_state(self._select_state(round_number, has_neighbor, is_joining))
+        is_releasing = self._authorize_release(round_number, time, is_suspended)
+        is_enabled = schedule_round > 0 and not is_suspended
+        cycle, shared = schedule_round // CYCLE_ROUND_COUNT, self._shared
+        self._gate.admit_rows(time, shared.weighting, is_enabled, cycle, shared.is_outdated)
+        return round_number, is_releasing
+
+    def add_event(self, level: str, name: str, **fields: str | int | float) -> None:
+        self.events.append(LogEvent(level, name, fields))
+
+    def _is_joining(self) -> bool:
+        is_unpublished = self._publisher.published_round is None
+        return self._shared.is_joining or (is_unpublished and self._clock.is_disputed)
+
+    def _read_time(self, now: Instant, round_count: int) -> RoundTime:
+        had_time = self._time.is_agreed
+        # A learner that is joining may have too few neighbors for their median to mean anything.
+        votes_s = [] if self._is_joining() else self._peers.list_wall_offsets_s()
+        time = self._time.read_time(now, self._clock.read_confirmed_round(now), votes_s)
+        if time.is_resumed and had_time:
+            self.add_event("warning", "clock_jumped", consequence="unstored sums are discarded")
+        uptime_s = now.monotonic_s - self._time.start_monotonic_s
+        wall_s = now.wall_s - self._clock.get_wall_error_s(now)
+        discarded_indexes = self._gate.advance_time(time, wall_s, now.wall_s, uptime_s, round_count)
+        if discarded_indexes is not None:
+            self._shared.reset_windows(discarded_indexes)
+        return time
+
+    def _reserve_round_number(
+        self, now: Instant, time: RoundTime, has_neighbor: bool
+    ) -> int | None:
+        """Return the round's number, if it is unused and durably reserved."""
+        rounds, base_round = self.rounds, self._clock.schedule_round
+        uptime_s = now.monotonic_s - self._start_monotonic_s
+        uptime_rounds = int(uptime_s / self._time.round_interval_s)
+        rounds.is_confirmed |= time.is_agreed or self._peers.is_round_confirmed()
+        if not rounds.is_confirmed:
+            base_round = rounds.limit_unconfirmed_round(base_round, uptime_rounds)
+        is_unused = rounds.advance_round(base_round, uptime_rounds)
+        self._gate.reserve_ahead(base_round, rounds.offset, time, has_neighbor)
+        is_usable = is_unused and self._ledger.is_round_reserved(rounds.current_round)
+        return rounds.current_round if is_usable else None
+
+    def _select_state(
+        self, round_number: int | None, has_neighbor: bool, is_joining: bool
+    ) -> LearnerState:
+        ledger = self._ledger
+        if ledger.draft.overlap_start_s:
+            return LearnerState.SUPERSEDED
+        if ledger.draft.is_exhausted:
+            return LearnerState.EXHAUSTED
+        if ledger.is_failing and not (round_number and ledger.is_release_allowed(round_number)):
+            return LearnerState.STORAGE_FAILED
+        if is_joining or (round_number is None and self._publisher.published_round is None):
+            return LearnerState.JOINING
+        if not has_neighbor:
+            return LearnerState.ISOLATED
+        return LearnerState.WAITING if self._clock.schedule_round <= 0 else LearnerState.ACTIVE
+
+    def _set_state(self, state: LearnerState) -> None:
+        if state is not self.state:
+            level = "info" if state in HEALTHY_STATES else "warning"
+            self.add_event(level, "state_changed", state=state.value)
+            self.state = state
+
+    def _authorize_release(
+        self, round_number: int | None, time: RoundTime, is_suspended: bool
+    ) -> bool:
+        """Return whether this round has a release, and record why no row enters it, if so."""
+        if self.state is not LearnerState.ACTIVE:
+            self.pause_reason = PauseReason.NOT_ACTIVE
+        elif is_suspended:
+            self.pause_reason = PauseReason.SETTINGS_UNREADABLE
+        elif not self._ledger.is_release_allowed(self.rounds.current_round):
+            self.pause_reason = PauseReason.LEDGER_BEHIND
+        elif round_number is None:
+            self.pause_reason = PauseReason.CLOCK_BEHIND_LEDGER
+        else:
+            self.pause_reason = None
+            if time.start_s - time.time_s > self._time.tolerance_s + self._time.round_interval_s:
+                self.pause_reason = PauseReason.CLOCK_DISAGREES
+            elif self._gate.is_behind_watermarks(time):
+                self.pause_reason = PauseReason.CLOCK_BEHIND_LEDGER
+            return True
+        return False
