@@ -406,6 +406,5 @@ class SharedModel:
 
     def _update_snapshot(self) -> None:
         self.parameters = self.rule.compute_snapshot()
-        intercepts = self.rule.state.encode_part(np.zeros(1, np.int64))
-        self.summary = self._information.encode_record() + intercepts
+        self.summary = self._information.encode_record() + self.rule.state.encode_intercept_part()
         self.update_count += 1

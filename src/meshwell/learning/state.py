@@ -4,6 +4,7 @@ Every learner applies the same rule to nearly the same sums. The small differenc
 the large ones after a restart or a partition, are removed by merging the neighbors' copies.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -26,6 +27,7 @@ MAX_CODES = CODES_PER_UNIT * np.array([[8, 8, 8], [1, 1, 30], [6, 14, 30]], np.f
 CODE_FORMAT = CODES_PER_UNIT, MIN_CODES, MAX_CODES
 COLUMN_BYTES = 2 * len(CODES_PER_UNIT)
 CLEAR_LOG_VARIANCE_GAP = 0.2  # between the two intercepts
+MIN_COMMON_EXPOSURE = 0.01
 
 
 class StatePart(NamedTuple):
@@ -62,6 +64,14 @@ class SharedState:
         indexes = np.arange(self.parameter_count) if indexes is None else indexes
         codes = self._compute_codes(np.concatenate([indexes, self._extra_columns]))
         return encode_indexes(indexes) + codes.astype("<i2").tobytes()
+
+    def encode_intercept_part(self) -> bytes:
+        """Encode what the published intercept depends on. A derived one needs the exposures too."""
+        if not self.intercept_index:
+            return self.encode_part(np.zeros(1, np.int64))
+        is_common = self.log_exposures[:-1] > math.log(MIN_COMMON_EXPOSURE)
+        is_common[0] = True
+        return self.encode_part(np.flatnonzero(is_common))
 
     def decode_part(self, data: bytes) -> StatePart:
         """Raises ValueError if `data` is malformed."""

@@ -287,15 +287,16 @@ class StateExchange:
             leading_votes = self._select_leading_votes(listener_votes, len(slots))
         was_replaced = self.is_joining or self.is_behind
         # Between two votes the learner's own decides, or either could choose the result.
+        has_majority = 2 * len(votes) > len(slots)
         if leading_votes:
             self._merge_votes(leading_votes, has_vote=len(leading_votes) == 2)
-        elif 2 * len(votes) > len(slots):
+        elif has_majority:
             is_sufficient = len(votes) >= ADOPTION_QUORUM or (len(votes) == 1 and not is_current)
             self._merge_votes(votes, has_vote=not (was_replaced and is_sufficient))
         elif self.is_state_lost and self._waiting_round_count < LOST_STATE_TIMEOUT_ROUNDS:
             return False
-        is_late_join = self.is_joining and self._waiting_round_count > QUORUM_WAIT_ROUNDS + 1
-        if is_late_join and (newer_vote := self._find_newer_vote(votes)):
+        is_confirmed = has_majority and self._waiting_round_count <= QUORUM_WAIT_ROUNDS + 1
+        if self.is_joining and not is_confirmed and (newer_vote := self._find_newer_vote(votes)):
             self._approach_vote(newer_vote)
         self.is_joining = self.needs_state = self.is_state_lost = self.is_behind = False
         self.has_state, self._waiting_round_count, self._answers = True, 0, {}
