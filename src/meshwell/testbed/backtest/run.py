@@ -141,6 +141,5 @@ def _generate_snapshots(
             simulation.run_rounds(start_round - simulation.round_index)
             yield [item.parameters if item else prior for item in simulation.get_snapshots()]
         for report in simulation.get_reports():
-            # Without faults, a model that returns to earlier values follows its rows or its noise.
-            if failures := [item for item in report.violations if item.promise != "P5"]:
-                raise BacktestError(f"a simulated learner failed: {failures[0]}")
+            if report.violations:
+                raise BacktestError(f"a simulated learner failed: {report.violations[0]}")
