@@ -141,6 +141,33 @@ def test_joiner_follows_a_single_newer_state_by_a_bounded_step(answers, expected
     assert member.weight - OWN_WEIGHT == pytest.approx(expected_change, abs=1e-3)
 
 
+@pytest.mark.parametrize("age_cycles", [-1, 0, 1, 2])
+@pytest.mark.parametrize("absent_cycle_count", [5, 500])
+def test_equal_state_from_another_cycle_is_not_newer(age_cycles, absent_cycle_count):
+    member, state = Member(), SharedState(PARAMETER_COUNT)
+    cycle = member.cycle + absent_cycle_count
+    member.exchange.advance_rounds(30, ())
+    member.information.set_cycle(cycle - age_cycles, TIME_SCALE_CYCLES)
+    data = encode_vote(member.information.total, state.encode_part())
+    member.exchange.receive_state(0, data, cycle - age_cycles, is_sender_joining=False)
+    member.information.set_cycle(cycle, TIME_SCALE_CYCLES)
+    member.answer_request({})
+    assert member.weight == OWN_WEIGHT
+
+
+def test_joiner_waits_for_the_final_answers_of_joining_neighbors():
+    member = Member()
+    exchange = member.exchange
+    exchange.advance_rounds(30, ())
+    data = encode_vote(0.99 * member.information.total, member.state.encode_part())
+    for is_sender_joining in (True, False):
+        for slot in SLOTS:
+            exchange.receive_state(slot, data, member.cycle, is_sender_joining)
+        assert exchange.list_final_slots() == ([] if is_sender_joining else list(SLOTS))
+        exchange.advance_rounds(1, SLOTS)
+        assert exchange.is_joining == is_sender_joining
+
+
 def test_newer_of_two_idle_states_has_more_information():
     member = Member(cycle_count=0)
     older = member.information.total.copy()

@@ -20,6 +20,13 @@ from tests.simulation.random_seeds import create_settings
         pytest.param(5057, 315, id="a wiped learner crashes before its first snapshot"),
         pytest.param(3240, 460, id="a clock that started a year behind is repaired"),
         pytest.param(3220, 70, id="a checkpoint follows a step of every clock"),
+        pytest.param(20170, 215, id="a joiner applies sums that its neighbors skip"),
+        pytest.param(20285, 240, id="most neighbors restart during an update"),
+        pytest.param(20249, 140, id="one member's averaged sums differ from its neighbors'"),
+        pytest.param(8082, 195, id="an equal state of the previous cycle passes for a newer one"),
+        pytest.param(501, 145, id="a joining neighbor answers before it adopts"),
+        pytest.param(30156, 110, id="a false lag leaves a joiner without a majority"),
+        pytest.param(30179, 180, id="late labels, and exposures from an older checkpoint"),
     ],
 )
 def test_join_sets_nothing_back(seed, round_count):
