@@ -9,7 +9,7 @@ import pytest
 
 from meshwell.core import LearnerStore, Outcome, WriteQueue, copy_rows, version_1
 from meshwell.privacy import id_memory, row_buffer
-from meshwell.storage import BatchLog, LocalFileSystem, StorageError
+from meshwell.storage import BatchLog, LocalFileSystem, StorageError, key_segments
 from meshwell.storage.key_segments import KeySegment
 from meshwell.storage.segments import SegmentDirectory
 
@@ -99,24 +99,48 @@ def damage_file(path, damage):
         path.write_bytes(content)
 
 
-@pytest.mark.parametrize("recovery", ["none", "restart", "copy"])
-@pytest.mark.parametrize("damage", ["missing", "truncated", "first_bit", "last_bit"])
-def test_damaged_id_segment_refuses_no_batch_and_shares_no_id_twice(
-    network, monkeypatch, tmp_path, damage, recovery
-):
+def damage_ids(network, monkeypatch, tmp_path, damage, recovery, file_count):
+    """Share 1,000 rows, and damage `file_count` of the two files that have 500 of their ids."""
     monkeypatch.setattr(row_buffer, "FLUSH_ROW_COUNT", 10**6)
     send_batches(network, range(2), offset_s=0)
     network.run_rounds(30)
     write_checkpoint(network)
-    (path,) = list_segments(network)
-    damage_file(path, damage)
+    (first_path,) = list_segments(network)
+    paths = sorted(first_path.parent.glob(f"*{first_path.name}"))[-file_count:]
+    for path in paths:
+        damage_file(path, damage)
     if recovery == "copy":
         (target := tmp_path / "copy" / "data").mkdir(parents=True)
-        assert copy_rows(LocalFileSystem(), path.parent, target) == [path]
+        assert copy_rows(LocalFileSystem(), first_path.parent, target) == paths
         network.replace_disk(0, target.parent)
     elif recovery == "restart":
         network.restart_learner(0)
     network.run_rounds(60)
+
+
+@pytest.mark.parametrize("recovery", ["none", "restart", "copy"])
+@pytest.mark.parametrize("damage", ["missing", "truncated", "first_bit", "last_bit"])
+def test_damaged_id_file_trains_no_row_twice_and_fences_none(
+    network, monkeypatch, tmp_path, damage, recovery
+):
+    damage_ids(network, monkeypatch, tmp_path, damage, recovery, 1)
+    assert network.send_rows(network.create_rows(range(1, 1_001))) == (0, 0, 0, 1_000)
+    send_batches(network, range(2, 4), offset_s=0)
+    network.run_rounds(30)
+    status = network.learners[0].get_status()
+    assert (status.damaged_file_count, status.lost_id_share) == (1, 0)
+    assert status.transaction_count == len(network.shared_rows) == 2_000
+    write_checkpoint(network)
+    assert network.restart_learner(0).get_status().damaged_file_count == 0
+
+
+@pytest.mark.parametrize("recovery", ["none", "restart", "copy"])
+@pytest.mark.parametrize("damage", ["missing", "truncated", "first_bit", "last_bit"])
+def test_two_damaged_id_files_refuse_no_batch_and_share_no_id_twice(
+    network, monkeypatch, tmp_path, damage, recovery
+):
+    monkeypatch.setattr(key_segments, "SMALL_ENTRY_COUNT", 0)  # The summary is stored.
+    damage_ids(network, monkeypatch, tmp_path, damage, recovery, 2)
     for label in (0, 2, 3):
         assert network.send_rows(network.create_rows(range(1, 1_001), label=label))[:2] == (0, 0)
     for start in range(1_001, 7_000, 500):  # These make the damaged segment merge.
@@ -125,7 +149,7 @@ def test_damaged_id_segment_refuses_no_batch_and_shares_no_id_twice(
     network.run_rounds(30)
     status = network.learners[0].get_status()
     # Only a start reads the summary at the end of the file.
-    assert status.damaged_file_count == ((damage, recovery) != ("last_bit", "none"))
+    assert status.damaged_file_count == 2 * ((damage, recovery) != ("last_bit", "none"))
     assert not status.is_batch_log_failing
     assert len({id_hash for id_hash, _ in network.shared_rows}) == len(network.shared_rows)
     expected_share = {"missing": 1, "truncated": 0.18, "first_bit": 0, "last_bit": 0}[damage]

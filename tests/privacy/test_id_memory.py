@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import random
 
 import msgspec
 import numpy as np
@@ -12,7 +13,7 @@ from meshwell.native._hash_table import add_to_filter, find_filter_matches, merg
 from meshwell.privacy import id_memory
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
 from meshwell.privacy.id_rules import CLAIMS_LOST, CONTENT_CHANGED
-from meshwell.storage import LocalFileSystem, StorageError, key_segments, key_store, segments
+from meshwell.storage import LocalFileSystem, StorageError, key_segments, key_store, stripes
 from meshwell.storage.key_segments_version_2 import Version2Layout
 from meshwell.storage.key_store import KEY_MULTIPLIER
 from meshwell.storage.segments import SegmentDirectory
@@ -66,7 +67,9 @@ def store_ids(tmp_path):
 def test_flags_equal_those_of_a_dictionary(tmp_path, monkeypatch, distribution, filter_bits):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 300)
     monkeypatch.setattr(key_store, "STEPS_PER_TASK", 3)
-    monkeypatch.setattr(segments, "SCAN_BYTES", 1)
+    monkeypatch.setattr(stripes, "SCAN_BYTES", 1)
+    monkeypatch.setattr(key_segments, "MIN_ENTRIES_PER_FILE", 500)
+    monkeypatch.setattr(key_segments, "SMALL_ENTRY_COUNT", 1_000)
     monkeypatch.setattr(key_segments, "FILTER_BITS", {np.inf: filter_bits})
     rng, numbers = np.random.default_rng(0), np.arange(20_000, dtype="u8")
     all_ids = {
@@ -118,6 +121,7 @@ def test_failed_merge_does_not_block_smaller_merges(tmp_path, monkeypatch):
         return write(descriptor, data, offset)
 
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 500)
+    monkeypatch.setattr(key_segments, "MAX_DATA_FILE_COUNT", 1)  # The limit is per file.
     monkeypatch.setattr(os, "pwrite", write_up_to_limit)
     memory, failure_count, all_ids = create_memory(tmp_path), 0, np.arange(1, 50_001)
     for ids in all_ids.reshape(-1, 500):
@@ -138,37 +142,99 @@ def test_changed_content_is_flagged_in_memory_and_on_disk(tmp_path):
         assert set(add_ids(memory, ids[:100], content=0)) == {4}
 
 
+def damage_file(path, damage, rng):
+    content = bytearray(path.read_bytes())
+    offset = rng.randrange(len(content))
+    if damage == "missing":
+        path.unlink()
+    elif damage == "other_file":
+        others = (item for item in sorted(path.parent.iterdir()) if item != path)
+        path.write_bytes(next(others).read_bytes())
+    else:
+        content[offset] ^= 1
+        path.write_bytes(content[:offset] if damage == "truncated" else content)
+
+
+@pytest.mark.parametrize("damage", ["flipped_bit", "truncated", "missing", "other_file"])
+@pytest.mark.parametrize("is_summary_stored", [False, True])
+@pytest.mark.parametrize("id_count", [1, 600, 1_100, 2_500])
+def test_damage_to_one_file_at_a_time_changes_no_lookup(
+    tmp_path, monkeypatch, id_count, is_summary_stored, damage
+):
+    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 1)
+    monkeypatch.setattr(key_segments, "MIN_ENTRIES_PER_FILE", 500)
+    monkeypatch.setattr(key_segments, "SMALL_ENTRY_COUNT", 0 if is_summary_stored else 10**6)
+    memory, rng = create_memory(tmp_path), random.Random(id_count)
+    add_ids(memory, range(1, id_count + 1), flags=bytes(rng.choices(range(1, 32), k=id_count)))
+    ids = np.arange(1, 2 * id_count + 1, dtype="u8").tobytes()
+    expected_values = memory.create_reader()(ids)
+    run_tasks(memory)
+    file_count = len(list(tmp_path.iterdir()))
+    assert file_count == {1: 2, 600: 3, 1_100: 4, 2_500: 5}[id_count]
+    for index in range(file_count):
+        # The parity is damaged last: where a summary is stored, a start does not read all of it.
+        (path,) = tmp_path.glob(f"part-{index}-of-*" if index else "segment-*")
+        damage_file(path, damage, rng)
+        assert memory.create_reader()(ids) == expected_values
+        memory = create_memory(tmp_path, memory.get_state())
+        assert memory.create_reader()(ids) == expected_values
+        run_tasks(memory)
+        assert not memory.store.lost_ranges
+        directory = SegmentDirectory(LocalFileSystem(), tmp_path)
+        directory.retain_segments([item.segment_id for item in memory.get_state().list_segments()])
+        assert len(list(tmp_path.iterdir())) == file_count
+
+
+def test_failed_write_leaves_no_file(tmp_path, monkeypatch):
+    def fail_sync(_):
+        if next(sync_indexes) == failed_index:
+            raise OSError(errno.EIO, "I/O error")
+
+    monkeypatch.setattr(os, "fdatasync", fail_sync)
+    descriptor_count = len(os.listdir("/proc/self/fd"))
+    for failed_index in range(5):  # noqa: B007
+        sync_indexes = itertools.count()
+        with pytest.raises(StorageError, match="I/O error"):
+            store_ids(tmp_path)
+        assert not list(tmp_path.iterdir())
+        assert len(os.listdir("/proc/self/fd")) <= descriptor_count
+
+
+def damage_first_stripe(directory):
+    for path in sorted(directory.iterdir())[-2:]:
+        path.write_bytes(bytes(8) + path.read_bytes()[8:])
+
+
 @pytest.mark.parametrize("fault", ["flipped_bit", "read_error"])
-def test_damaged_block_loses_only_its_key_range_until_it_expires(tmp_path, monkeypatch, fault):
+def test_lost_block_loses_only_its_key_range_until_it_expires(tmp_path, monkeypatch, fault):
     def fail_first_block(descriptor, length, offset, read=os.pread):
         if offset == 0:
             raise OSError(errno.EIO, "I/O error")
         return read(descriptor, length, offset)
 
     memory, ids = store_ids(tmp_path)
-    (path,) = tmp_path.iterdir()
     if fault == "read_error":
         monkeypatch.setattr(os, "pread", fail_first_block)
     else:
-        path.write_bytes(bytes(8) + path.read_bytes()[8:])
+        damage_first_stripe(tmp_path)
     flags = add_ids(memory, ids)
     assert all(flags)
-    assert sum(item & CLAIMS_LOST != 0 for item in flags) == key_segments.BLOCK_CAPACITY
+    lost_count = key_segments.BLOCK_CAPACITY * (4 if fault == "read_error" else 1)
+    assert sum(item & CLAIMS_LOST != 0 for item in flags) == lost_count
     assert not any(add_ids(memory, ids, 8 * DAY_S))
     memory.remove_expired_ids(8 * DAY_S)
     assert memory.store.compute_lost_share() == 0
 
 
-def test_damaged_block_of_a_small_segment_loses_only_its_own_ids(tmp_path, monkeypatch):
+def test_lost_block_of_a_small_segment_loses_only_its_own_ids(tmp_path, monkeypatch):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 100)
     memory = create_memory(tmp_path)
     for ids in np.arange(1, 1_001).reshape(-1, 100):
         add_ids(memory, ids)
         run_tasks(memory)
         if ids[0] == 101:  # A merge finds the damage, and replaces the segment.
-            (path,) = tmp_path.iterdir()
-            path.write_bytes(bytes(8) + path.read_bytes()[8:])
-    assert len(memory.store.obsolete_segment_ids) == 8
+            damage_first_stripe(tmp_path)
+    assert len(memory.store.obsolete_segment_ids) == 2 * 8
     flags = add_ids(create_memory(tmp_path, memory.get_state()), np.arange(1, 11_001))
     assert all(item & CLAIMS_LOST for item in flags[:100])
     assert flags[1_000:].count(0) >= 9_990
@@ -208,6 +274,8 @@ def test_version_2_entries_keep_their_flags_and_expiry(tmp_path, is_damaged):
     )
     assert memory.store.obsolete_segment_ids == [1]
     assert [item.expiry_day for item in memory.store.list_layouts()] == list(range(6, 22))
+    run_tasks(memory, 5 * DAY_S)
+    assert all(item.data_file_count for item in memory.store.list_layouts())
     memory = create_memory(tmp_path, memory.get_state())
     logged_value = np.uint32(240 << 8 | 6).tobytes()
     assert add_ids(memory, [1, 2], 10 * DAY_S, stored_values=bytes(4) + logged_value) == b"\5\6"

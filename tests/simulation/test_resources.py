@@ -84,7 +84,7 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     max_log_bytes = 1.1 * BATCH_LOG_FORMAT.growth_bytes + MAX_WINDOW_BYTES
     for report in reports:
         sizes = report.file_sizes
-        id_bytes = sum(size for path, size in sizes.items() if path.match("segment-*"))
+        id_bytes = sum(size for path, size in sizes.items() if path.match("*segment-*"))
         assert 0 < id_bytes < MAX_BYTES_PER_ID * report.row_counts["transaction_count"]
         # The log is its checkpoint, which has the stored windows, and one step of growth.
         assert sum(sizes.values()) - sizes[ledger_path] - id_bytes < max_log_bytes

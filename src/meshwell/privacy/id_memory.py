@@ -36,7 +36,8 @@ class IdMemoryState(msgspec.Struct, frozen=True, array_like=True):
     lost_ranges: list[LostRange] = []
 
     def list_segments(self) -> list[SegmentShape]:
-        return [layout.get_shape() for layout in self.version_2_segments + self.segments]
+        shapes = [shape for layout in self.segments for shape in layout.list_shapes()]
+        return [layout.get_shape() for layout in self.version_2_segments] + shapes
 
 
 def _get_day(time_s: float) -> int:
@@ -103,7 +104,8 @@ class IdMemory:
 
         for layout in state.version_2_segments:
             read_entries = partial(version_2.read_entries, directory, layout, add_lost_range)
-            self.store.write_segments(read_entries, _get_day(expiry_limit_s), create_segment_id())()
+            day = _get_day(expiry_limit_s)
+            self.store.write_segments(read_entries, day, create_segment_id(), has_parity=False)()
             self.store.obsolete_segment_ids.append(layout.segment_id)
 
     @property

@@ -2,13 +2,15 @@
 
 Entries are sorted by key, and fill whole blocks but the last. A block is its keys, then its
 payloads, little-endian. A summary follows, which stays in memory: a Bloom filter, then each block's
-first key. The filter only saves reads: a match is checked on disk, so no result depends on it.
+first key. A small segment's summary is not stored, but computed at the start. The filter only saves
+reads: a match is checked on disk, so no result depends on it.
+
+The blocks are stored in `stripes`, so entries are lost only if two files of a segment are damaged.
 """
 
 import math
 from bisect import bisect_right
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -18,6 +20,7 @@ from numpy.typing import NDArray
 from meshwell.native._hash_table import add_to_filter
 from meshwell.storage.records import Count
 from meshwell.storage.segments import SCAN_BYTES, Block, SegmentDirectory, SegmentShape
+from meshwell.storage.stripes import list_part_shapes, scan_stripes, write_stripes
 
 KeyArray = NDArray[np.uint64]
 
@@ -29,8 +32,10 @@ BLOCK_DTYPE = np.dtype(
 )
 BLOCK_BYTES, PAYLOADS_OFFSET = BLOCK_DTYPE.itemsize, 8 * BLOCK_CAPACITY
 FILTER_LINE_BYTES = 64
+SMALL_ENTRY_COUNT = 2**20
 # Bits per key, by the segment's entry count. Small segments are many, and large ones fill memory.
-FILTER_BITS = {2**20: 24, 2**25: 14, math.inf: 10}
+FILTER_BITS = {SMALL_ENTRY_COUNT: 24, 2**25: 14, math.inf: 10}
+MAX_DATA_FILE_COUNT, MIN_ENTRIES_PER_FILE = 4, 8_000
 
 # A block of a small segment spans many keys, so its lost range keeps the filter.
 MAX_LOST_FILTER_BYTES = 32 * 1_024
@@ -58,6 +63,11 @@ class KeySegmentLayout(msgspec.Struct, array_like=True):
     flush_day: Count  # when its newest entry left memory
     filter_bytes: Count
     entry_count: Count = 0
+    data_file_count: Count = 0  # as in `list_part_shapes`
+
+    @property
+    def is_summary_stored(self) -> bool:
+        return self.entry_count >= SMALL_ENTRY_COUNT or not self.data_file_count
 
     def count_entry_blocks(self) -> int:
         return math.ceil(self.entry_count / BLOCK_CAPACITY)
@@ -65,23 +75,44 @@ class KeySegmentLayout(msgspec.Struct, array_like=True):
     def count_summary_bytes(self) -> int:
         return self.filter_bytes + 8 * self.count_entry_blocks()
 
-    def get_shape(self) -> SegmentShape:
-        summary_block_count = math.ceil(self.count_summary_bytes() / BLOCK_BYTES)
-        block_count = self.count_entry_blocks() + summary_block_count
-        return SegmentShape(self.segment_id, BLOCK_BYTES, block_count)
+    def count_stored_summary_bytes(self) -> int:
+        return self.count_summary_bytes() if self.is_summary_stored else 0
+
+    def count_blocks(self) -> int:
+        summary_block_count = math.ceil(self.count_stored_summary_bytes() / BLOCK_BYTES)
+        return self.count_entry_blocks() + summary_block_count
+
+    def list_shapes(self) -> list[SegmentShape]:
+        shape = SegmentShape(self.segment_id, BLOCK_BYTES, self.count_blocks())
+        return list_part_shapes(shape, self.data_file_count)
 
 
-def compute_filter_bytes(entry_count: int) -> int:
+def create_layout(
+    segment_id: int, expiry_day: int, flush_day: int, max_entry_count: int
+) -> KeySegmentLayout:
+    """Return the layout of an empty segment."""
+    file_count = min(MAX_DATA_FILE_COUNT, 1 + max_entry_count // MIN_ENTRIES_PER_FILE)
+    filter_bytes = _compute_filter_bytes(max_entry_count)
+    return KeySegmentLayout(segment_id, expiry_day, flush_day, filter_bytes, 0, file_count)
+
+
+def _compute_filter_bytes(entry_count: int) -> int:
     bit_count = next(bits for limit, bits in FILTER_BITS.items() if entry_count < limit)
     return FILTER_LINE_BYTES * (1 + entry_count * bit_count // (8 * FILTER_LINE_BYTES))
 
 
+def concatenate_blocks(groups: Iterable[Sequence[Block]]) -> Iterator[Block]:
+    """Yield each intact group as one item, and the blocks of any other group singly."""
+    for blocks in groups:
+        yield from blocks if None in blocks else [b"".join(filter(None, blocks))]
+
+
 def join_intact_blocks(
-    groups: Iterable[Sequence[Entries | None]], on_loss: Callable[[int, int], object]
+    parts: Iterable[Entries | None], on_loss: Callable[[int, int], object]
 ) -> Iterator[Entries]:
     """Pass `on_loss` the first and last key that each run of damaged blocks (None) may have had."""
     next_key, is_damaged = 0, False
-    for entries in chain.from_iterable(groups):
+    for entries in parts:
         if entries is None:
             is_damaged = True
         elif len(entries.keys):
@@ -103,7 +134,7 @@ class KeySegment:
     ) -> None:
         """The summary is empty until `load_summary`, or `write_entries` of `max_entry_count`."""
         self.layout, self._directory, self._on_loss = layout, directory, on_loss
-        self.shape, self._entry_block_count = layout.get_shape(), layout.count_entry_blocks()
+        self.parts, self._entry_block_count = layout.list_shapes(), layout.count_entry_blocks()
         size = layout.count_summary_bytes() + 8 * math.ceil(max_entry_count / BLOCK_CAPACITY)
         memory = np.zeros(FILTER_LINE_BYTES + size + BLOCK_BYTES, np.uint8)
         self._summary = memory[-memory.ctypes.data % FILTER_LINE_BYTES :].data  # cache-aligned
@@ -113,8 +144,11 @@ class KeySegment:
 
     def load_summary(self) -> None:
         """Read the summary in order. Compute it from the entries if it is damaged."""
+        if not self.layout.is_summary_stored:
+            self._compute_summary()
+            return
         start, offset = self.layout.count_entry_blocks(), 0
-        for blocks in self._directory.scan_blocks(self.shape, start, self.shape.block_count):
+        for blocks in scan_stripes(self._directory, self.parts, start, self.layout.count_blocks()):
             if None in blocks:
                 self._compute_summary()
                 return
@@ -122,11 +156,18 @@ class KeySegment:
             self._summary[offset : offset + len(data)] = data
             offset += len(data)
 
+    def needs_rewrite(self) -> bool:
+        """Return whether damage to one more file could lose entries."""
+        paths = (self._directory.get_path(part.segment_id) for part in self.parts)
+        return len(self.parts) == 1 or any(path in self._directory.damaged_paths for path in paths)
+
     def find_block_index(self, key: int) -> int:
         return bisect_right(self._first_keys, key, 1, self._entry_block_count) - 1
 
     def find_value(self, key: int, index: int, block: Block) -> int:
-        """Return 0 if `key` is absent, or if its block, which has `index`, is damaged."""
+        """Return 0 if `key` is absent, or if its block, which has `index`, is lost."""
+        if block is None:
+            ((block,),) = scan_stripes(self._directory, self.parts, index, index + 1)
         if block is None:
             is_last = index + 1 >= self._entry_block_count
             last_key = MAX_KEY if is_last else self._first_keys[index + 1] - 1
@@ -143,26 +184,20 @@ class KeySegment:
         return self.layout.expiry_day << PAYLOAD_BITS | payload
 
     def read_entries(self) -> Iterator[Entries]:
-        groups = (
-            list(map(self._decode_blocks, blocks))
-            if None in blocks
-            else [self._decode_blocks(b"".join(filter(None, blocks)))]
-            for blocks in self._scan_entry_blocks()
-        )
-        return join_intact_blocks(groups, self._report_loss)
+        return join_intact_blocks(self._scan_entries(), self._report_loss)
 
     def write_entries(self, parts: Iterable[Entries]) -> Iterator[None]:
         """Write one of `parts` per iteration. The segment is usable when the iteration ends."""
-        chunks = self._encode_entries(parts)
-        return self._directory.write_segment(self.layout.segment_id, BLOCK_BYTES, chunks)
+        return write_stripes(self._directory, self.parts, self._encode_entries(parts))
 
     def _report_loss(self, first_key: int, last_key: int) -> None:
         is_kept = self._is_filter_complete and len(self.filter) <= MAX_LOST_FILTER_BYTES
         key_filter = self.filter.tobytes() if is_kept else b""
         self._on_loss(LostRange(first_key, last_key, self.layout.expiry_day, key_filter))
 
-    def _scan_entry_blocks(self) -> Iterator[list[Block]]:
-        return self._directory.scan_blocks(self.shape, 0, self.layout.count_entry_blocks())
+    def _scan_entries(self) -> Iterator[Entries | None]:
+        groups = scan_stripes(self._directory, self.parts, 0, self.layout.count_entry_blocks())
+        return map(self._decode_blocks, concatenate_blocks(groups))
 
     def _decode_blocks(self, data: Block) -> Entries | None:
         if data is None:
@@ -174,15 +209,25 @@ class KeySegment:
         return Entries(keys[:count], values[:count])
 
     def _compute_summary(self) -> None:
-        self._is_filter_complete = False  # It will lack the keys of damaged blocks.
-        for keys, _ in self.read_entries():
+        self._is_filter_complete = False  # It will lack the keys of lost blocks.
+        first_keys, index, next_key = np.asarray(self._first_keys), 0, 0
+
+        def index_blocks(parts: Iterable[Entries | None]) -> Iterator[Entries | None]:
+            nonlocal index, next_key
+            for entries in parts:
+                keys = np.array([next_key], np.uint64) if entries is None else entries.keys
+                block_keys = keys[::BLOCK_CAPACITY]
+                first_keys[index : index + len(block_keys)] = block_keys
+                index += len(block_keys)
+                if entries is not None:
+                    next_key = min(keys.item(-1) + 1, MAX_KEY)
+                yield entries
+
+        entry_count = 0
+        for keys, _ in join_intact_blocks(index_blocks(self._scan_entries()), self._report_loss):
             add_to_filter(self.filter, keys)
-        next_key = 0
-        for index, block in enumerate(chain.from_iterable(self._scan_entry_blocks())):
-            self._first_keys[index] = next_key
-            if (entries := self._decode_blocks(block)) is not None:
-                self._first_keys[index] = entries.keys.item(0)
-                next_key = min(entries.keys.item(-1) + 1, MAX_KEY)
+            entry_count += len(keys)
+        self._is_filter_complete = entry_count == self.layout.entry_count
 
     def _encode_entries(self, parts: Iterable[Entries]) -> Iterator[bytes]:
         keys, values = np.zeros(0, np.uint64), np.zeros(0, np.uint32)
@@ -193,9 +238,9 @@ class KeySegment:
             yield self._encode_blocks(keys[:end], values[:end])
             keys, values = keys[end:], values[end:]
         yield self._encode_blocks(keys, values)
-        self.shape = self.layout.get_shape()
+        self.parts = self.layout.list_shapes()
         self._entry_block_count = self.layout.count_entry_blocks()
-        summary = self._summary[: self.layout.count_summary_bytes()]
+        summary = self._summary[: self.layout.count_stored_summary_bytes()]
         step = BLOCK_BYTES * max(1, SCAN_BYTES // BLOCK_BYTES)
         for start in range(0, len(summary), step):
             yield summary[start : start + step].tobytes()

@@ -10,7 +10,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.storage.key_segments import PAYLOAD_BITS, Entries, join_intact_blocks
+from meshwell.storage.key_segments import (
+    PAYLOAD_BITS,
+    Entries,
+    concatenate_blocks,
+    join_intact_blocks,
+)
 from meshwell.storage.records import Count
 from meshwell.storage.segments import Block, SegmentDirectory, SegmentShape
 
@@ -38,13 +43,8 @@ def convert_values(values: NDArray[np.uint32]) -> NDArray[np.uint32]:
 def read_entries(
     directory: SegmentDirectory, layout: Version2Layout, on_loss: Callable[[int, int], object]
 ) -> Iterator[Entries]:
-    groups = (
-        list(map(_decode_blocks, blocks))
-        if None in blocks
-        else [_decode_blocks(b"".join(filter(None, blocks)))]
-        for blocks in directory.scan_blocks(layout.get_shape(), 0, layout.block_count)
-    )
-    return join_intact_blocks(groups, on_loss)
+    groups = directory.scan_blocks(layout.get_shape(), 0, layout.block_count)
+    return join_intact_blocks(map(_decode_blocks, concatenate_blocks(groups)), on_loss)
 
 
 def _decode_blocks(data: Block) -> Entries | None:

@@ -2,11 +2,12 @@
 
 A value is its expiry day above a 16-bit payload, and a key has the largest of its stored values.
 Each segment holds one expiry day, so expiry is a deletion and no merge exceeds a day's entries.
+A segment with a damaged file is written again, by a merge of that segment alone.
 """
 
 import math
 from bisect import bisect_left, bisect_right
-from collections import Counter, defaultdict, deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import islice
@@ -22,11 +23,12 @@ from meshwell.storage.key_segments import (
     KeySegment,
     KeySegmentLayout,
     LostRange,
-    compute_filter_bytes,
+    create_layout,
     merge_entries,
 )
 from meshwell.storage.merge_policy import count_entries, select_merge_sources
 from meshwell.storage.segments import SegmentDirectory, SegmentTask
+from meshwell.storage.stripes import locate_block
 
 KEY_MULTIPLIER = 0x9E3779B97F4A7C15  # odd, so distinct id hashes have distinct keys
 LOOKUP_ID_COUNT = 2_000  # at a time; each may need a block in memory
@@ -51,7 +53,8 @@ class KeyStore:
         self._merge_sources: list[KeySegment] = []
         self._merge_task: SegmentTask | None = None
         self._max_merge_entry_count, self._flushes_until_retry = math.inf, 0
-        self._policy_day: int | None = None  # on which no merge was due for these segments
+        # The day and the number of damaged files at which no merge was due for these segments.
+        self._idle_state: tuple[int, int] | None = None
 
     def list_layouts(self) -> list[KeySegmentLayout]:
         return [segment.layout for segment in self._segments]
@@ -86,18 +89,23 @@ class KeyStore:
         return key_count / (MAX_KEY + 1)
 
     def write_segments(
-        self, read_entries: Callable[[], Iterable[Entries]], day: int, segment_id: int
+        self,
+        read_entries: Callable[[], Iterable[Entries]],
+        day: int,
+        segment_id: int,
+        has_parity: bool = True,
     ) -> Callable[[], None]:
         """Write a segment per expiry day after `day`, with ids from `segment_id` on. Blocks.
 
         Return the function that adds them. `read_entries` is called twice, and yields in order.
+        All files are open at once. Without `has_parity` they are fewer, and a merge adds it later.
         """
         counts = Counter[int]()
         for _, values in read_entries():
             days, day_counts = np.unique(values >> PAYLOAD_BITS, return_counts=True)
             counts.update(dict(zip(days.tolist(), day_counts.tolist(), strict=True)))
         segments = [
-            self._create_segment(segment_id + index, expiry_day, day, count)
+            self._create_segment(segment_id + index, expiry_day, day, count, has_parity)
             for index, (expiry_day, count) in enumerate(sorted(counts.items()))
             if expiry_day > day
         ]
@@ -114,7 +122,8 @@ class KeyStore:
                 list(writer)
         except StorageError:
             for segment in segments:
-                self._directory.remove_segment(segment.layout.segment_id)
+                for part in segment.parts:
+                    self._directory.remove_segment(part.segment_id)
             raise
         return partial(self._add_segments, segments)
 
@@ -127,11 +136,10 @@ class KeyStore:
             entry_count = count_entries(segment.layout for segment in self._merge_sources)
             self._max_merge_entry_count, self._merge_sources = entry_count // 2, []
             self._flushes_until_retry = MERGE_RETRY_FLUSH_COUNT
-        if day == self._policy_day:
+        if (state := (day, len(self._directory.damaged_paths))) == self._idle_state:
             return None
-        layouts = select_merge_sources(self.list_layouts(), day, self._max_merge_entry_count)
-        if not layouts:
-            self._policy_day = day
+        if not (layouts := self._select_sources(day)):
+            self._idle_state = state
             return None
         self._merge_sources = [item for item in self._segments if item.layout in layouts]
         flush_day = max(layout.flush_day for layout in layouts)
@@ -147,11 +155,26 @@ class KeyStore:
         if expired := [item for item in expired if item not in self._merge_sources]:
             self._replace_segments(expired, [])
 
+    def _select_sources(self, day: int) -> list[KeySegmentLayout]:
+        max_count = self._max_merge_entry_count
+        rewrites = (
+            [layout]
+            for segment, layout in zip(self._segments, self.list_layouts(), strict=True)
+            if segment.needs_rewrite() and layout.expiry_day > day
+            if layout.entry_count <= max_count
+        )
+        return select_merge_sources(self.list_layouts(), day, max_count) or next(rewrites, [])
+
     def _create_segment(
-        self, segment_id: int, expiry_day: int, flush_day: int, entry_count: int
+        self,
+        segment_id: int,
+        expiry_day: int,
+        flush_day: int,
+        entry_count: int,
+        has_parity: bool = True,
     ) -> KeySegment:
-        filter_bytes = compute_filter_bytes(entry_count)
-        layout = KeySegmentLayout(segment_id, expiry_day, flush_day, filter_bytes)
+        layout = create_layout(segment_id, expiry_day, flush_day, entry_count)
+        layout.data_file_count *= has_parity
         return KeySegment(self._directory, layout, self.lost_ranges.add, entry_count)
 
     def _add_segments(self, segments: list[KeySegment]) -> None:
@@ -163,8 +186,8 @@ class KeyStore:
     def _replace_segments(self, old: list[KeySegment], new: list[KeySegment]) -> None:
         """Readers keep the previous list."""
         self._segments = [item for item in self._segments if item not in old] + new
-        self.obsolete_segment_ids += [segment.layout.segment_id for segment in old]
-        self._policy_day = None
+        self.obsolete_segment_ids += [part.segment_id for segment in old for part in segment.parts]
+        self._idle_state = None
 
     def _run_merge_steps(self, steps: Iterator[None], merged: KeySegment) -> Callable[[], None]:
         is_complete = len(list(islice(steps, STEPS_PER_TASK))) < STEPS_PER_TASK
@@ -197,15 +220,14 @@ def _look_up_ids(
     if not matches:
         return {}
     hashes, values = memoryview(id_hashes).cast("Q"), dict[int, int]()
-    candidates: dict[KeySegment, dict[int, list[tuple[int, int]]]] = defaultdict(dict)  # by block
+    candidates = []
     for match in matches:
         index, segment = match // len(segments), segments[match % len(segments)]
         key = hashes[index] * KEY_MULTIPLIER & MAX_KEY
-        candidates[segment].setdefault(segment.find_block_index(key), []).append((index, key))
-    requests = [(segment.shape, list(by_block)) for segment, by_block in candidates.items()]
-    for segment, blocks in zip(candidates, directory.read_scattered_blocks(requests), strict=True):
-        for (block_index, pairs), block in zip(candidates[segment].items(), blocks, strict=True):
-            for index, key in pairs:
-                if (value := segment.find_value(key, block_index, block)) > values.get(index, 0):
-                    values[index] = value
+        candidates.append((index, key, segment, segment.find_block_index(key)))
+    requests = [locate_block(segment.parts, block_index) for *_, segment, block_index in candidates]
+    blocks = directory.read_scattered_blocks(requests)
+    for (index, key, segment, block_index), block in zip(candidates, blocks, strict=True):
+        if (value := segment.find_value(key, block_index, block)) > values.get(index, 0):
+            values[index] = value
     return values

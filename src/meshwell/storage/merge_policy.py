@@ -1,7 +1,7 @@
 """Selects the key segments to merge. Only segments with the same expiry day are ever merged.
 
 While a day's entries arrive, segments of similar size merge. Afterwards they merge into one. At
-1,500 entries/s an entry is written three times: among 48,000, 2.7 million and 130 million.
+1,500 entries/s an entry is written four times: among 48,000, 600,000, 8 million and 130 million.
 """
 
 from collections import defaultdict
@@ -11,7 +11,7 @@ from itertools import accumulate
 from meshwell.storage.key_segments import KeySegmentLayout
 
 # How many segments merge at most, by the entry count that they are below.
-FAN_INS = {3_000: 8, 24_000: 8, 192_000: 64, 2_000_000: 16}
+FAN_INS = {3_000: 8, 24_000: 8, 192_000: 14, 2_000_000: 14}
 MAX_FAN_IN = 64  # bounds the memory of a merge
 MIN_GROWTH = 1 / 8  # A day's largest segment is not rewritten to add less than this.
 

@@ -8,7 +8,7 @@ is mapped or stays open between reads, so damage raises no signal and segments c
 """
 
 import errno
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import lru_cache
 from pathlib import Path
@@ -23,7 +23,8 @@ from meshwell.storage.file_system import File, FileSystem
 SegmentTask = Callable[[], Callable[[], None]]
 Block = bytes | None
 
-SEGMENT_PATTERN = "segment-*.bin"
+SEGMENT_PATTERN = "*segment-*.bin"
+PART_SHIFT = 56  # The higher bits of an id number the files of a segment that has several.
 SCAN_BYTES = 1 << 17  # per read; bounds the memory of a merge
 MAX_OPEN_FILE_COUNT = 16  # per lookup
 _CHECKSUM_BYTES = 4
@@ -35,13 +36,16 @@ class SegmentShape(NamedTuple):
     block_count: int
 
 
-@lru_cache(maxsize=128)  # Building a path takes longer than reading a block.
+@lru_cache(maxsize=1_024)  # Building a path takes longer than reading a block.
 def _get_segment_path(directory: Path, segment_id: int) -> Path:
-    return directory / f"segment-{segment_id:014x}.bin"
+    part, segment_id = divmod(segment_id, 1 << PART_SHIFT)
+    prefix = f"part-{part}-of-" if part else ""
+    return directory / f"{prefix}segment-{segment_id:014x}.bin"
 
 
 def _compute_checksum(segment_id: int, block_index: int, block: bytes) -> bytes:
-    return crc32(block, (segment_id + block_index) % 2**32).to_bytes(_CHECKSUM_BYTES, "little")
+    seed = segment_id + (segment_id >> PART_SHIFT << 28) + block_index
+    return crc32(block, seed % 2**32).to_bytes(_CHECKSUM_BYTES, "little")
 
 
 def _read_range(file: File, shape: SegmentShape, indexes: range) -> list[Block]:
@@ -75,7 +79,7 @@ class SegmentDirectory:
 
     def write_segment(
         self, segment_id: int, block_bytes: int, chunks: Iterable[bytes]
-    ) -> Iterator[None]:
+    ) -> Generator[None, None, None]:
         """Write one chunk per iteration, padded with zeros to whole blocks.
 
         The segment is durable when the iteration ends, and is removed after a failure.
@@ -93,27 +97,22 @@ class SegmentDirectory:
         with ExitStack() as stack:
             return self._read_checked(self._open_segment(shape, stack), shape, indexes)
 
-    def read_scattered_blocks(
-        self, requests: Sequence[tuple[SegmentShape, Sequence[int]]]
-    ) -> Iterator[list[Block]]:
-        """Yield each request's blocks, by their indexes. The device reads them concurrently."""
+    def read_scattered_blocks(self, requests: Sequence[tuple[SegmentShape, int]]) -> list[Block]:
+        """Return the block with each index. The device reads them concurrently."""
+        blocks: list[Block] = []
         for start in range(0, len(requests), MAX_OPEN_FILE_COUNT):
             group = requests[start : start + MAX_OPEN_FILE_COUNT]
             with ExitStack() as stack:
-                files = [self._open_segment(shape, stack) for shape, _ in group]
-                for file, (shape, indexes) in zip(files, group, strict=True):
-                    stride = shape.block_bytes + _CHECKSUM_BYTES
-                    for index in indexes:
-                        if file is not None:
-                            file.prefetch(index * stride, stride)
-                results = [
-                    [
-                        self._read_checked(file, shape, range(index, index + 1))[0]
-                        for index in indexes
-                    ]
-                    for file, (shape, indexes) in zip(files, group, strict=True)
-                ]
-            yield from results
+                files: dict[SegmentShape, File | None] = {}
+                for shape, index in group:
+                    if (file := files.get(shape)) is None:
+                        file = files[shape] = self._open_segment(shape, stack)
+                    if file is not None:
+                        stride = shape.block_bytes + _CHECKSUM_BYTES
+                        file.prefetch(index * stride, stride)
+                for shape, index in group:
+                    blocks += self._read_checked(files[shape], shape, range(index, index + 1))
+        return blocks
 
     def scan_blocks(self, shape: SegmentShape, start: int, end: int) -> Iterator[list[Block]]:
         """Yield the blocks with indexes from `start` up to `end`, one read at a time."""
@@ -172,7 +171,7 @@ class SegmentDirectory:
 
     def _write_blocks(
         self, segment_id: int, block_bytes: int, groups: Iterable[Sequence[Block]]
-    ) -> Iterator[None]:
+    ) -> Generator[None, None, None]:
         path, index = self.get_path(segment_id), 0
         try:
             with (
