@@ -41,8 +41,8 @@ def check_running_learner(
         yield Finding(FAILURE, "learner", "it cannot write batches; free space or repair the disk")
     if status["damaged_file_count"] or status["lost_id_share"]:
         message = (
-            f"segment files are damaged, so {status['lost_id_share']:.2%} of all ids are fenced "
-            "until the lost ones expire; see segment_damaged in its log, and check the disk"
+            f"segment files were damaged, and {status['lost_id_share']:.2%} of all ids are fenced "
+            "as a result; see segment_damaged in its log, and check the disk"
         )
         yield Finding(WARNING, "disk", message)
     if status["is_rollback_unresolved"]:

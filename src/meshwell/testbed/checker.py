@@ -225,7 +225,7 @@ class _IngestCheck:
         self._learned: tuple[int, int] | None = None  # None without a recording learner.
         self._learned_by_digest: dict[int, tuple[int, int]] = {}
         self._checksums_by_count: dict[int, int] = {}
-        self._resent_row_count, self._has_damaged_ids = 0, False
+        self._resent_row_count = self._lost_id_count = 0
         self._unstored: records.BatchNotStored | None = None  # until it is sent again
         self._counts_by_image: dict[int | None, Counter[int]] = {None: Counter()}
 
@@ -241,7 +241,7 @@ class _IngestCheck:
                 count = self._learned[0] + entry.row_count
                 self._learned = count, self._learned[1] + entry.checksum
                 checksum = self._checksums_by_count.setdefault(count, self._learned[1])
-                if checksum != self._learned[1] and not self._count_unrecognizable_rows():
+                if checksum != self._learned[1]:
                     yield f"the local model's first {count} rows differ after a restart"
             case records.BatchAcknowledged():
                 if entry.sequence >= self._acknowledged_counts[entry.producer]:
@@ -266,7 +266,7 @@ class _IngestCheck:
             case records.BatchNotStored():
                 self._unstored = entry
             case records.IdsDamaged():
-                self._has_damaged_ids = True
+                self._lost_id_count += entry.max_id_count
             case records.BatchRefused():
                 yield f"a correct batch was refused: {entry.cause}"
             case records.LocalModelSaved() if self._learned is not None:
@@ -280,9 +280,6 @@ class _IngestCheck:
                 self._checksums_by_count.clear()
                 self._unstored = None
 
-    def _count_unrecognizable_rows(self) -> int:
-        return self._resent_row_count * self._has_damaged_ids
-
     def _count_acknowledged_rows(self) -> int:
         counts = self._acknowledged_counts.items()
         return sum(self._new_row_counts[producer][count] for producer, count in counts)
@@ -292,7 +289,7 @@ class _IngestCheck:
             yield from self._check_count("the local model's", self._learned[0], minimum)
 
     def _check_count(self, owner: str, count: int, minimum: int) -> Iterator[str]:
-        maximum = self._max_distinct_count + self._count_unrecognizable_rows()
+        maximum = self._max_distinct_count + min(self._resent_row_count, self._lost_id_count)
         if not minimum <= count <= maximum:
             yield f"{owner} row count is {count}, with {minimum} acknowledged and {maximum} sent"
 

@@ -238,7 +238,9 @@ class DiskLost(Entry, frozen=True):
 
 
 class IdsDamaged(Entry, frozen=True):
-    """A file with remembered ids was damaged, so resent rows may look new."""
+    """Two files of one segment were damaged, so rows with its ids may look new when resent."""
+
+    max_id_count: int
 
 
 class FaultEnded(Entry, frozen=True):

@@ -210,19 +210,20 @@ class SimulatedDisk:
             return path
         return None
 
-    def damage_file(self, file_pattern: str, is_truncation: bool) -> bool:
-        """Truncate a random file or flip a bit of it, in place. Return whether one matched."""
+    def damage_file(self, file_pattern: str, is_truncation: bool) -> Path | None:
+        """Truncate a random file or flip a bit of it, in place. Return its path."""
         entries = self._durable_entries
         paths = sorted(path for path in entries if path.match(file_pattern) and entries[path].cache)
         if paths:
-            inode = entries[self.rng.choice(paths)]
+            inode = entries[path := self.rng.choice(paths)]
             offset = self.rng.randrange(len(inode.cache))
             if is_truncation:
                 del inode.cache[offset:]
                 inode.durable_size = min(offset, inode.durable_size)
             else:
                 inode.cache[offset] ^= 1 << self.rng.randrange(8)
-        return bool(paths)
+            return path
+        return None
 
     def lose_power(self) -> None:
         """Drop the page cache. Each unsynced change is kept, lost or torn."""

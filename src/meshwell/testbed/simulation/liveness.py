@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from meshwell.core import LearnerState, LearnerStatus
 from meshwell.core.status import PauseReason
 from meshwell.testbed.checker import Violation
-from meshwell.testbed.faults import ClockFault, Fault, SegmentDamage, SettingsChange, select_faults
+from meshwell.testbed.faults import ClockFault, Fault, SettingsChange, select_faults
 from meshwell.testbed.simulation.machine import MachineReport
 from meshwell.testbed.simulation.settings import SimulationSettings
 from meshwell.testbed.simulation.timeline import FaultTimeline
@@ -63,8 +63,7 @@ def check_liveness(
             confirmed_round = timeline.find_confirmed_round(slot)
             if confirmed_round and round_index < confirmed_round + MAX_SHARING_AGE_ROUNDS:
                 return
-        damages = select_faults(faults, SegmentDamage)
-        if status.lost_id_share and any(slot in f.members and f.is_truncation for f in damages):
+        if status.lost_id_share and report.event_counts["ids_lost"]:
             return  # Any id may be among the lost ones, and could return with another time.
         delay_s = max(status.share_delay_s.values())
         if any(  # After a raised delay, sharing waits for the watermark.

@@ -13,6 +13,7 @@ import msgspec
 from meshwell.config import Alliance, ShareDelays
 from meshwell.core import Learner, LearnerSettings, LearnerStatus, Snapshot
 from meshwell.storage import CorruptionError, StorageError
+from meshwell.storage.key_segments import BLOCK_BYTES, BLOCK_CAPACITY
 from meshwell.storage.segments import SEGMENT_PATTERN
 from meshwell.testbed import attacks, faults, records
 from meshwell.testbed.checker import Violation
@@ -98,6 +99,7 @@ class Machine:
         self._images: dict[int, dict[Path, bytes]] = {}  # By the round in which each was saved.
         self._timeline = FaultTimeline(settings, [])
         self._is_marker_emptied = False
+        self._damaged_paths: set[Path] = set()
         self._operation_counts: Counter[Fault] = Counter()
         self._recovery_read_bytes: Counter[Path] = Counter()
 
@@ -288,9 +290,16 @@ class Machine:
         except StorageError:
             self._end_process()
 
-    def _record_segment_damage(self) -> None:
+    def _record_segment_damage(self, path: Path, file_sizes: dict[Path, int]) -> None:
+        """`file_sizes` is from before the damage."""
         self._observer.event_counts["segment_damaged"] += 1
-        self._observer.add_entry(records.IdsDamaged(self._observer.time_s))
+        self._damaged_paths.add(path)
+        pattern = f"*segment-{path.name.rpartition('-')[2]}"
+        if sum(item.match(pattern) for item in self._damaged_paths) > 1:
+            file_count = sum(item.match(pattern) for item in file_sizes)
+            id_count = max(1, file_count - 1) * file_sizes[path] * BLOCK_CAPACITY // BLOCK_BYTES
+            self._observer.event_counts["ids_lost"] += 1
+            self._observer.add_entry(records.IdsDamaged(self._observer.time_s, id_count))
 
     def _lose_power(self) -> None:
         self._is_powered = False
@@ -346,10 +355,11 @@ class Machine:
                 self._lose_power()
                 self._end_process()
                 if (path := self.disk.flip_bit(fault.file_pattern)) and path.match(SEGMENT_PATTERN):
-                    self._record_segment_damage()
+                    self._record_segment_damage(path, self.disk.get_file_sizes())
             case faults.SegmentDamage():
-                if self.disk.damage_file(SEGMENT_PATTERN, fault.is_truncation):
-                    self._record_segment_damage()
+                file_sizes = self.disk.get_file_sizes()
+                if path := self.disk.damage_file(SEGMENT_PATTERN, fault.is_truncation):
+                    self._record_segment_damage(path, file_sizes)
             case faults.DiskWipe():
                 self._replace_disk(None, keeps_marker=not fault.is_machine_replaced)
             case faults.DiskRollback():
