@@ -68,13 +68,11 @@ def test_refusal_states_whether_a_restart_can_recover_the_batch(
 ):
     errors = [OSError(errno.EIO, "I/O error")] * failure_count
 
-    def fail_sync(descriptor, buffers, offset, _):
-        written_bytes = os.pwrite(descriptor, b"".join(buffers), offset)
+    def fail_sync(_):
         if errors:
             raise errors.pop()
-        return written_bytes
 
-    monkeypatch.setattr(os, "pwritev", fail_sync)
+    monkeypatch.setattr(os, "fdatasync", fail_sync)
     outcome = network.submit_batch(0, 0, create_batch(0)).outcome
     assert outcome is (Outcome.STORAGE_FAILED if failure_count == 1 else Outcome.OUTCOME_UNKNOWN)
     transaction_count = network.restart_learner(0).get_status().transaction_count

@@ -125,7 +125,7 @@ def test_fuzzed_files_are_read_or_refused_with_bounded_reads(payloads, mutations
         assert disk.read_bytes.total() <= 10 * len(content) + converted_bytes
 
 
-def test_appends_after_a_checkpoint_write_only_their_own_pages():
+def test_appends_after_a_checkpoint_write_only_their_own_pages_and_the_header():
     disk = SimulatedDisk(random.Random(0))
     log, operations = BatchLog(disk, DIRECTORY), []
     log.recover_records()
@@ -133,7 +133,6 @@ def test_appends_after_a_checkpoint_write_only_their_own_pages():
         log.append([bytes(4_500)])
     log.write_checkpoint(b"state")
     file_sizes, disk.on_operation = disk.get_file_sizes(), operations.append
-    first_page = disk.get_durable_image()[DIRECTORY / "batches.log"][:4096]
     assert {log.append([bytes(4_500)]) for _ in range(100)} == {8192}
     assert (operations.count("sync"), disk.get_file_sizes()) == (100, file_sizes)
-    assert disk.get_durable_image()[DIRECTORY / "batches.log"].startswith(first_page)
+    assert operations.count("write") == 2 * 100

@@ -38,7 +38,7 @@ def write_log():
 
 @pytest.fixture(params=["stopped", "lost power"])
 def image(request):
-    """After a power loss, the header confirms none of the frames."""
+    """After a power loss, the header does not confirm the last frame."""
     disk, _ = write_log()
     return (
         disk.read_directory(DIRECTORY) if request.param == "stopped" else disk.get_durable_image()
@@ -91,6 +91,18 @@ def test_lost_write_of_a_confirmed_frame_is_corruption():
     log.append([b"later"])  # It confirms the lost frame, even without the header.
     image = disk.get_durable_image()
     expect_corruption(image, before[: 5 * 4096] + image[PATH][5 * 4096 :])
+
+
+@pytest.mark.parametrize("lost_count", [2, 3, 20])
+def test_synced_frames_lost_in_a_power_loss_are_corruption(lost_count):
+    disk, log = write_log()
+    before, operations = disk.get_durable_image()[PATH], []
+    disk.on_operation = operations.append
+    for _ in range(lost_count):
+        log.append([b"lost"])
+    assert operations.count("sync") == lost_count
+    image = disk.get_durable_image()
+    expect_corruption(image, image[PATH][:4096] + before[4096:])
 
 
 def test_older_checkpoint_beside_the_log_is_corruption():

@@ -36,9 +36,6 @@ class File(ReadableFile, Closeable, Protocol):
     def sync(self) -> None:
         """Make earlier writes durable. After a failure they may never become durable."""
 
-    def write_durably(self, offset: int, data: bytes) -> None:
-        """Write and sync the pages of this range only. A failure is like one of `sync`."""
-
     def prefetch(self, offset: int, length: int) -> None:
         """Start reading a range into the page cache, without waiting. Raises no error."""
 
@@ -87,14 +84,6 @@ class _LocalFile:
 
     def sync(self) -> None:
         os.fdatasync(self.descriptor)
-
-    def write_durably(self, offset: int, data: bytes) -> None:
-        written_bytes = 0
-        while written_bytes < len(data):
-            buffers = [data[written_bytes:]]
-            written_bytes += os.pwritev(
-                self.descriptor, buffers, offset + written_bytes, os.RWF_DSYNC
-            )
 
     def prefetch(self, offset: int, length: int) -> None:
         with suppress(OSError):

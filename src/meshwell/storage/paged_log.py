@@ -21,6 +21,12 @@ from meshwell.storage.pages import (
 )
 
 
+def _write_durably(file: File, offset: int, data: bytes) -> None:
+    """This syncs the counters too, which then reveal a device that loses an earlier frame."""
+    file.write(offset, data)
+    file.sync()
+
+
 class PagedLog:
     def __init__(
         self, file_system: FileSystem, directory: Path, log_format: LogFormat, base_position: int
@@ -63,7 +69,7 @@ class PagedLog:
                 found = decode_pages(self.path, content, self._format.magic, self.base_position)
                 # After a failed sync, Linux keeps the pages in its cache and marks them clean.
                 start, end = found.last_page * PAGE_BYTES, (found.end_page + 1) * PAGE_BYTES
-                file.write_durably(start, content[start:end])
+                _write_durably(file, start, content[start:end])
                 self._file_system.sync_directory(self.path.parent)
             except (OSError, StorageError):
                 file.close()
@@ -109,22 +115,22 @@ class PagedLog:
         end_page = self._end_page + len(frame) // PAGE_BYTES
         if end_page >= (start_page := self._prepared_page_count):
             page_count = end_page + self._format.growth_bytes // PAGE_BYTES
-            file.write_durably(start_page * PAGE_BYTES, PREPARED_PAGE * (page_count - start_page))
+            _write_durably(file, start_page * PAGE_BYTES, PREPARED_PAGE * (page_count - start_page))
             self._prepared_page_count = page_count
         self._failed_page_count = end_page - self._end_page
-        file.write_durably(self._end_page * PAGE_BYTES, frame)
+        _write_durably(file, self._end_page * PAGE_BYTES, frame)
         self._end_page, self._failed_page_count, self._is_position_used = end_page, 0, False
         self._write_counters(file)
         return len(frame)
 
     def _erase_frame(self, file: File) -> None:
-        file.write_durably(
-            self._end_page * PAGE_BYTES, PREPARED_PAGE * (self._failed_page_count or 1)
+        _write_durably(
+            file, self._end_page * PAGE_BYTES, PREPARED_PAGE * (self._failed_page_count or 1)
         )
         self._failed_page_count = 0
 
     def _write_counters(self, file: File) -> None:
-        """They need no sync, and a failure is harmless, because older values are also true."""
+        """The next frame syncs them. A failure is harmless, because older values are also true."""
         counters = encode_counter(self.end_position) + encode_counter(self._prepared_page_count)
         with suppress(OSError):
             file.write(CONFIRMED_FIELD_OFFSET, counters)

@@ -46,4 +46,3 @@ def delay_syncs(get_delay_s: Callable[[], float]) -> None:
 
     os.fsync = functools.partial(sync_after_delay, os.fsync)
     os.fdatasync = functools.partial(sync_after_delay, os.fdatasync)
-    os.pwritev = functools.partial(sync_after_delay, os.pwritev)  # used only with RWF_DSYNC

@@ -5,7 +5,7 @@ import os
 import random
 import weakref
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 
 from meshwell.storage import BATCH_LOG_FORMAT, Closeable, File, OpenMode, ReadableFile
@@ -94,17 +94,10 @@ class _SimulatedFile:
             raise _create_os_error(errno.ENOSPC)
         self._inode.write(offset, data)
 
-    def write_durably(self, offset: int, data: bytes) -> None:
-        self.write(offset, data)
-        self._sync_pages(range(offset // PAGE_BYTES, -(-(offset + len(data)) // PAGE_BYTES)))
-
     def sync(self) -> None:
-        self._sync_pages(sorted(self._inode.dirty_pages))
-
-    def _sync_pages(self, dirty_pages: Sequence[int]) -> None:
         self._disk.on_operation("sync")
         inode = self._inode
-        inode.dirty_pages.difference_update(dirty_pages)
+        dirty_pages, inode.dirty_pages = sorted(inode.dirty_pages), set()
         has_failed = self._disk.draw_sync_failure()
         for page_index in dirty_pages:
             if not has_failed or self._disk.rng.random() < 0.5:
