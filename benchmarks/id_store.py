@@ -3,7 +3,7 @@
 Usage: python benchmarks/id_store.py replay|learner DAY_COUNT
 
 `replay` applies the merge policy to the segments' layouts, and prints the peaks. `learner` also
-writes the segments of the last day's end with random ids (12 GB from day 8 on), starts a real
+writes the segments of the last day's end with random ids (15 GB from day 8 on), starts a real
 learner on them with an empty page cache, and times it alternately with an empty learner.
 """
 
@@ -20,14 +20,8 @@ from row_path import Feed
 
 from meshwell.core.records import CHECKPOINT_DECODER
 from meshwell.privacy.id_memory import DAY_S, FREEZE_ENTRY_COUNT
-from meshwell.storage import BatchLog, LocalFileSystem
-from meshwell.storage.key_segments import (
-    MAX_KEY,
-    Entries,
-    KeySegment,
-    KeySegmentLayout,
-    compute_filter_bytes,
-)
+from meshwell.storage import BatchLog, LocalFileSystem, key_segments
+from meshwell.storage.key_segments import MAX_KEY, Entries, KeySegment
 from meshwell.storage.merge_policy import count_entries, select_merge_sources
 from meshwell.storage.records import encode_record
 from meshwell.storage.segments import SegmentDirectory
@@ -41,13 +35,14 @@ SEGMENT_ID_RNG = random.Random(0)
 
 
 def create_layout(expiry_day, day, entry_count):
-    segment_id, filter_bytes = SEGMENT_ID_RNG.getrandbits(56), compute_filter_bytes(entry_count)
-    return KeySegmentLayout(segment_id, expiry_day, day, filter_bytes, entry_count)
+    segment_id = SEGMENT_ID_RNG.getrandbits(56)
+    layout = key_segments.create_layout(segment_id, expiry_day, day, entry_count)
+    layout.entry_count = entry_count
+    return layout
 
 
 def count_disk_bytes(layout):
-    shape = layout.get_shape()
-    return (shape.block_bytes + 4) * shape.block_count
+    return sum((shape.block_bytes + 4) * shape.block_count for shape in layout.list_shapes())
 
 
 def replay_policy(day_count):
@@ -100,11 +95,12 @@ def install_segments(data_directory, layouts, day_offset):
     directory = SegmentDirectory(file_system, data_directory)
     for segment_id, source in enumerate(layouts):
         days = source.expiry_day + day_offset, source.flush_day + day_offset
-        layout = KeySegmentLayout(segment_id, *days, source.filter_bytes)
+        layout = key_segments.create_layout(segment_id, *days, source.entry_count)
         segment = KeySegment(directory, layout, print, source.entry_count)
         list(segment.write_entries(generate_entries(source.entry_count, rng)))
-        with directory.get_path(segment_id).open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        for part in segment.parts:
+            with directory.get_path(part.segment_id).open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         written.append(layout)
     with closing(BatchLog(file_system, data_directory)) as log:
         checkpoint = CHECKPOINT_DECODER.decode(log.recover_records()[0][1:])

@@ -35,7 +35,7 @@ FILTER_LINE_BYTES = 64
 SMALL_ENTRY_COUNT = 2**20
 # Bits per key, by the segment's entry count. Small segments are many, and large ones fill memory.
 FILTER_BITS = {SMALL_ENTRY_COUNT: 24, 2**25: 14, math.inf: 10}
-MAX_DATA_FILE_COUNT, MIN_ENTRIES_PER_FILE = 4, 8_000
+MAX_DATA_FILE_COUNT, MIN_ENTRIES_PER_FILE = 4, 1_000
 
 # A block of a small segment spans many keys, so its lost range keeps the filter.
 MAX_LOST_FILTER_BYTES = 32 * 1_024

@@ -97,8 +97,8 @@ class KeyStore:
     ) -> Callable[[], None]:
         """Write a segment per expiry day after `day`, with ids from `segment_id` on. Blocks.
 
-        Return the function that adds them. `read_entries` is called twice, and yields in order.
-        All files are open at once. Without `has_parity` they are fewer, and a merge adds it later.
+        Return the function that adds them. `read_entries` yields in order, and is called for each
+        segment. Without `has_parity`, one call writes all segments, and merges add it later.
         """
         counts = Counter[int]()
         for _, values in read_entries():
@@ -109,17 +109,9 @@ class KeyStore:
             for index, (expiry_day, count) in enumerate(sorted(counts.items()))
             if expiry_day > day
         ]
-        parts = deque[Entries | None]()
-        writers = [item.write_entries(iter(parts.popleft, None)) for item in segments]
         try:
-            for keys, values in read_entries():
-                for segment, writer in zip(segments, writers, strict=True):
-                    is_selected = values >> PAYLOAD_BITS == segment.layout.expiry_day
-                    parts.append(Entries(keys[is_selected], values[is_selected]))
-                    next(writer)
-            for writer in writers:
-                parts.append(None)
-                list(writer)
+            for group in [[segment] for segment in segments] if has_parity else [segments]:
+                _write_by_day(group, read_entries())
         except StorageError:
             for segment in segments:
                 for part in segment.parts:
@@ -200,6 +192,19 @@ class KeyStore:
                 self._merge_task = partial(self._run_merge_steps, steps, merged)
 
         return apply_result
+
+
+def _write_by_day(segments: Sequence[KeySegment], entries: Iterable[Entries]) -> None:
+    parts = deque[Entries | None]()
+    writers = [item.write_entries(iter(parts.popleft, None)) for item in segments]
+    for keys, values in entries:
+        for segment, writer in zip(segments, writers, strict=True):
+            is_selected = values >> PAYLOAD_BITS == segment.layout.expiry_day
+            parts.append(Entries(keys[is_selected], values[is_selected]))
+            next(writer)
+    for writer in writers:
+        parts.append(None)
+        list(writer)
 
 
 def _read_values(
