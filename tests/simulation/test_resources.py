@@ -33,7 +33,9 @@ def get_product_bytes():
     for statistic in tracemalloc.take_snapshot().statistics("filename"):
         name = statistic.traceback[0].filename
         if name.startswith(os.path.dirname(arrays.__file__)) and "/meshwell/testbed/" not in name:
-            sizes[0 if name.endswith(("segments.py", "key_store.py")) else 1] += statistic.size
+            sizes[0 if name.endswith(("segments.py", "key_store.py", "stripes.py")) else 1] += (
+                statistic.size
+            )
     return sizes
 
 

@@ -158,8 +158,8 @@ class KeySegment:
 
     def needs_rewrite(self) -> bool:
         """Return whether damage to one more file could lose entries."""
-        paths = (self._directory.get_path(part.segment_id) for part in self.parts)
-        return len(self.parts) == 1 or any(path in self._directory.damaged_paths for path in paths)
+        is_damaged = any(self._directory.is_damaged(part.segment_id) for part in self.parts)
+        return is_damaged or not self.layout.data_file_count
 
     def find_block_index(self, key: int) -> int:
         return bisect_right(self._first_keys, key, 1, self._entry_block_count) - 1

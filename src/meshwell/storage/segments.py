@@ -36,7 +36,7 @@ class SegmentShape(NamedTuple):
     block_count: int
 
 
-@lru_cache(maxsize=1_024)  # Building a path takes longer than reading a block.
+@lru_cache(maxsize=128)  # Building a path takes longer than reading a block.
 def _get_segment_path(directory: Path, segment_id: int) -> Path:
     part, segment_id = divmod(segment_id, 1 << PART_SHIFT)
     prefix = f"part-{part}-of-" if part else ""
@@ -140,6 +140,9 @@ class SegmentDirectory:
             for path in sorted(paths - expected_paths):
                 if path.match(SEGMENT_PATTERN):
                     self._file_system.remove_file(path)
+
+    def is_damaged(self, segment_id: int) -> bool:
+        return bool(self.damaged_paths) and self.get_path(segment_id) in self.damaged_paths
 
     def get_path(self, segment_id: int) -> Path:
         return _get_segment_path(self._directory, segment_id)
