@@ -34,6 +34,7 @@ from meshwell.features.scores import (
 )
 from meshwell.features.spec import (
     DEFAULT_FEATURE_SPEC,
+    NEW_ALLIANCE_FEATURE_SPEC,
     FeatureSpec,
     Field,
     format_feature_spec,
@@ -48,6 +49,7 @@ __all__ = [
     "ID_COLUMN",
     "MAX_BODY_BYTES",
     "MAX_ROW_COUNT",
+    "NEW_ALLIANCE_FEATURE_SPEC",
     "REPORT_TIME_COLUMN",
     "RETRACTION_COLUMN",
     "ColumnRule",

@@ -275,3 +275,10 @@ DEFAULT_FEATURE_SPEC = FeatureSpec(
     ),
 )
 # fmt: on
+
+# One transaction changes `txn_count_1h` in its card's later rows, which the privacy bound holds
+# fixed. Only older alliances and the synthetic workloads, which draw it per row, have that field.
+NEW_ALLIANCE_FEATURE_SPEC = msgspec.structs.replace(
+    DEFAULT_FEATURE_SPEC,
+    fields=tuple(field for field in DEFAULT_FEATURE_SPEC.fields if field.name != "txn_count_1h"),
+)

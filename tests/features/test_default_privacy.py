@@ -1,0 +1,33 @@
+"""No default gives a new alliance a feature that one transaction changes in other rows."""
+
+import pytest
+
+from meshwell.features import DEFAULT_FEATURE_SPEC
+from meshwell.importer.inference import infer_feature_spec
+from tests.config.support import create_alliance
+
+
+def test_new_alliance_lacks_only_the_transaction_count(tmp_path):
+    names = set(create_alliance(tmp_path).features.field_names)
+    assert names ^ set(DEFAULT_FEATURE_SPEC.field_names) == {"txn_count_1h"}
+
+
+@pytest.mark.parametrize(
+    ("name", "is_omitted"),
+    [
+        ("txn_count_1h", True),
+        ("TxnCount24Hours", True),
+        ("nb_tx_7day_window", True),
+        ("card_velocity", True),
+        ("seconds_since_last_txn", True),
+        ("item_count", False),
+        ("account_age_days", False),
+    ],
+)
+def test_inference_omits_velocity_columns(tmp_path, name, is_omitted):
+    path, reasons = tmp_path / "rows.csv", {}
+    lines = [f"{index % 3},{index * 7 % 5},{int(index % 11 == 0)}" for index in range(200)]
+    path.write_text("\n".join([f"channel,{name},is_fraud", *lines]))
+    spec = infer_feature_spec(path, report_omission=reasons.__setitem__)
+    assert (name not in spec.column_names) == is_omitted
+    assert ("other transactions" in reasons.get(name, "")) == is_omitted
