@@ -43,6 +43,10 @@ _MERCHANT_NAME_PATTERN = re.compile(
     r"|mid|tid)\b"
 )
 _PUBLIC_CODE_NAME_PATTERN = re.compile(r"\b(?:mcc|sic|bin|category|country|region|currency)\b")
+_VELOCITY_PATTERN = re.compile(
+    r"\bvelocity\b|\bsince (last|prev\w*) (tx|txn|transaction|purchase)\b"
+    r"|\b(count|cnt|nb|num)\b.*\b(m|h|d|mins?|hours?|days?|window)$"
+)
 _VALUE_PATTERNS = {
     "Social Security numbers": re.compile(r"\d{3}[- ]\d\d[- ]\d{4}"),
     "masked card numbers": re.compile(r"(?i)[-\d ]{0,10}(?:[*x][- ]?){4,}\d{4}"),
@@ -71,6 +75,11 @@ def is_public_column(name: str) -> bool:
 def is_cardholder_key(name: str) -> bool:
     """Return whether `name` is that of a card's, an account's or a customer's identifier."""
     return not is_merchant_column(name) and _KEY_NAME_PATTERN.search(split_words(name)) is not None
+
+
+def is_velocity_column(name: str) -> bool:
+    """Return whether `name` is that of a value computed from the card's earlier transactions."""
+    return _VELOCITY_PATTERN.search(split_words(name)) is not None
 
 
 def has_card_number(text: str) -> bool:

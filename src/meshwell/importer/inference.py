@@ -33,6 +33,7 @@ from meshwell.features.cardholders import (
     MAX_ANONYMOUS_CATEGORY_COUNT,
     is_cardholder_key,
     is_public_column,
+    is_velocity_column,
     split_words,
 )
 from meshwell.features.errors import HeaderNotFoundError
@@ -78,10 +79,6 @@ _HOUR_PATTERN = re.compile(r"^(\w+ )?(hour|hr)( of day)?$")
 _CYCLE_PATTERN = re.compile(r"\b(weekday|weekend|night|dow|day of week)\b")
 _GROWING_PATTERN = re.compile(
     r"\b(date|datetime|timestamp|year)$|\b(unix|epoch|cumulative|sequence|seq)\b"
-)
-_VELOCITY_PATTERN = re.compile(
-    r"\bvelocity\b|\bsince (last|prev\w*) (tx|txn|transaction|purchase)\b"
-    r"|\b(count|cnt|nb|num)\b.*\b(m|h|d|mins?|hours?|days?|window)$"
 )
 # The years 2000 to 2049 as spreadsheet day numbers, Unix seconds and Unix milliseconds.
 _DATE_NUMBER_RANGES = ((36_526, 54_789), (9.46e8, 2.53e9), (9.46e11, 2.53e12))
@@ -155,7 +152,7 @@ class _Sample:
             return "its name may be a card or account number; check that the file has a header"
         if len(set(cells)) < 2:
             return "it is constant"
-        if _VELOCITY_PATTERN.search(words):
+        if is_velocity_column(name):
             return "it seems computed from other transactions, which would weaken their privacy"
         if _HOUR_PATTERN.search(words) and self.fits_default_column(name, "hour"):
             return replace(_DEFAULT_FIELDS["hour"], columns=(name,))

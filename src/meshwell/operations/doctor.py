@@ -19,6 +19,7 @@ from meshwell.config.description import format_time
 from meshwell.config.validation import is_loopback_host, parse_address
 from meshwell.errors import MeshwellError
 from meshwell.features import check_cardholder_columns
+from meshwell.features.cardholders import is_velocity_column
 from meshwell.node.sockets import create_listener
 from meshwell.operations.disk_forecast import check_disk_forecast
 from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
@@ -103,6 +104,13 @@ def _check_alliance(
         check_cardholder_columns(alliance.features)
     except MeshwellError as error:
         yield Finding(FAILURE, "alliance", f"{error}; found a new alliance without that column")
+    column_names = () if config.is_test_member else alliance.features.column_names
+    for name in filter(is_velocity_column, column_names):
+        message = (
+            f"if you compute {name} from other transactions, one of them changes several rows and "
+            f"can exceed your cap; send it empty (`meshwell ingest --column {name}=`)"
+        )
+        yield Finding(WARNING, "privacy", message)
     member_ids = {entry.id for entry in alliance.members}
     for member_id in sorted({*config.blocked_members, *config.peer_address_overrides} - member_ids):
         message = f"{config_path} names {member_id}, which is not a member; correct or remove it"
