@@ -201,7 +201,8 @@ that no id is shared twice. The derived hour is the UTC hour, which the changelo
 It is stricter on spend, windows and content across a lost disk ([strict-checker.md](strict-checker.md)).
 Its new exemptions are for a lost disk with wrong clocks or isolation, and for damaged ids. Two are wider than needed:
 
-- `is_time_lost` holds if the shared clock error occurs at any time before or after the loss, however far from it.
+- `is_time_lost` held if the shared clock error occurred at any time before or after the loss. It has since been narrowed
+  to errors that show a time on the other side of the loss.
 - After `IdsDamaged`, one resent row turns off the comparison of the local model's row checksums for the
   rest of that member's run. The row count is still bounded.
 

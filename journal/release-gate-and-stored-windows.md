@@ -55,7 +55,7 @@ Wrong first attempts, each caught by an existing test:
 
 ## Round numbers
 
-An isolated start sees a disk from time T0 and a clock that says T1. Either the disk went back, and it
+Replaced by [a later rule](isolated-starts-and-quick-restarts.md). An isolated start sees a disk from time T0 and a clock that says T1. Either the disk went back, and it
 must publish at T1 or later, or the clock is wrong, and numbers near T1 would repeat after a later
 rollback. No rule is right in both cases. The learner follows its clock within 250 rounds of the stored
 round, and waits such an error out. Beyond that it continues from the stored round. An older image,

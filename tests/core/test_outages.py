@@ -49,16 +49,18 @@ def test_crash_after_a_clean_stop_and_a_start_repeats_nothing(network):
     assert rounds == sorted(set(rounds))
 
 
-def test_outage_loses_only_its_share_of_reports_with_one_time(network):
+@pytest.mark.parametrize("is_clean", [False, True])
+def test_outage_loses_only_its_share_of_reports_with_one_time(network, is_clean):
     network.learners[0].apply_settings(network.create_settings(0, delay_s=120), network.alliance)
     ids = np.random.default_rng(0).integers(1, 2**63, 1_000)
     network.send_rows(network.create_rows(ids, label=LabelCode.FRAUD_REPORT))
     network.run_rounds(595)
-    stop_learner(network)
+    stop_learner(network) if is_clean else network.kill_learner(0)
     network.run_rounds(25)
     network.start_learner(0, delay_s=120)
     network.run_rounds(150)
     assert len(network.shared_rows) == 1_000 - get_status(network).skipped_row_count > 750
+    assert not is_clean or len(network.shared_rows) == 1_000
 
 
 @pytest.mark.parametrize("error_s", [-4, 4])
@@ -91,9 +93,13 @@ def test_unfenced_row_is_not_shared_before_its_time(network, ahead_s):
 @pytest.mark.parametrize("error_s", [4, 30, 60, 3_600, YEAR_S])
 def test_round_rises_after_a_wrong_clock_and_then_a_lost_disk(network, error_s, kind):
     copy, others = network.copy_disk(0), tuple(f"member-{slot}" for slot in range(1, 5))
+    previous_round = network.learners[0].published_round
     network.wall_errors_s[0] = error_s
     network.restart_learner(0, blocked_members=others)
-    rounds = [run_until_published(network).round]
+    network.run_rounds(100)
+    isolated_round = network.learners[0].published_round
+    assert (isolated_round is None) == (error_s > 60)
+    rounds = [previous_round, *filter(None, [isolated_round])]
     network.wall_errors_s.clear()
     network.restart_learner(0)
     for _ in range(300):

@@ -155,6 +155,10 @@ def test_round_rises_after_an_isolated_start_with_a_wrong_clock(network, clock_e
     for error_s in (clock_error_s, 0):
         network.wall_errors_s[0] = error_s
         network.restart_learner(0)
+        if error_s == YEAR_S:  # An image that is a year old looks the same.
+            network.run_rounds(100)
+            assert network.learners[0].get_snapshot() is None
+            continue
         rounds.append(run_until_published(network).round)
         network.run_rounds(20)
         rounds.append(network.learners[0].get_snapshot().round)

@@ -122,3 +122,20 @@ def test_no_order_of_checkpoints_and_restores_releases_a_row_twice(seed):
                     mechanism.close_windows(index)
     assert released_rows
     assert len(released_rows) == len(set(released_rows))
+
+
+@pytest.mark.parametrize(("is_clean", "is_kept"), [(True, True), (False, False)])
+def test_quick_restart_keeps_windows_whose_hold_ends_in_the_downtime(
+    old_network, is_clean, is_kept
+):
+    indexes, mechanism = add_rows(old_network), get_mechanism(old_network)
+    settings = old_network.create_settings(0, delay_s=10)
+    old_network.learners[0].apply_settings(settings, old_network.alliance)
+    expected = mechanism._sums[indexes]
+    mechanism._hold_times_s[indexes] = old_network.now.wall_s + 1
+    stop_learner(old_network, is_clean)
+    old_network.run_rounds(20)
+    old_network.start_learner(0, delay_s=10)
+    old_network.run_rounds(30)
+    assert expected.any()
+    assert np.array_equal(get_mechanism(old_network)._sums[indexes], expected * is_kept)

@@ -80,6 +80,12 @@ def test_agreed_time_is_the_earlier_clock(own_error_s):
     assert time_s == pytest.approx(1_003 + min(0, own_error_s))
 
 
+def test_frames_that_waited_during_a_pause_do_not_hold_the_time_back():
+    clock = AgreedClock(0, 0.2, 990, Instant(0, 1_000))
+    clock.read_time(Instant(1, 1_001), 5_005, [1_000] * 6)
+    assert clock.read_time(Instant(151, 1_151), 5_755, [850] * 6).time_s == pytest.approx(1_151)
+
+
 def test_resumed_memory_image_is_a_jump_once_a_neighbor_is_heard():
     clock, now = AgreedClock(0, 0.2, 990, Instant(0, 1_000)), Instant(1, 1_001)
     clock.read_time(now, 5_005, [1_000] * 6)

@@ -28,6 +28,7 @@ def create_gate(record):
         SeededSource(0),
         field_sizes=(1, 3),
         noise_multiplier=NOISE_MULTIPLIER,
+        genesis_time_s=0.0,
         round_interval_s=0.2,
         admission_interval_s=1.4,
         tolerance_s=2.0,
@@ -75,7 +76,8 @@ def test_each_reserved_round_has_one_release():
 
 
 @pytest.mark.parametrize(
-    "end_sharing", [lambda ledger: ledger.set_cap(1, 1e-9), lambda ledger: ledger.record_stop(60)]
+    "end_sharing",
+    [lambda ledger: ledger.set_cap(1, 1e-9), lambda ledger: ledger.record_stop(60, None)],
 )
 def test_started_release_is_refused_once_sharing_has_ended(end_sharing):
     gate, ledger = create_gate(LedgerRecord(**RESERVATION))

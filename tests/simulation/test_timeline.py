@@ -22,6 +22,8 @@ def offset_clocks(members, offset_s, start_round):
         ([offset_clocks([0, 1, 2], -60, 100)], True),
         ([offset_clocks([0, 1], 60, 50), Crash(members=[2, 3], duration_rounds=80)], True),
         ([offset_clocks([0, 1], 60, 50)], False),
+        ([offset_clocks([0, 1, 2], 4, 50)], False),
+        ([offset_clocks([0, 1, 2], -4, 300)], False),
         ([offset_clocks([1, 2, 3, 4], 60, 50)], False),
         ([offset_clocks([0, 1, 2], -60, 50)], False),
         ([offset_clocks([0, 1, 2], 60, 100)], False),
@@ -33,18 +35,28 @@ def test_time_is_lost_only_if_the_neighbors_share_the_error(faults, is_lost):
 
 
 @pytest.mark.parametrize(
-    ("faults", "image_round", "is_lost"),
+    ("offset_s", "start_round", "is_lost"),
+    [(60, 50, True), (3_600, 0, True), (-3_600, 0, True), (4, 50, False), (3_600, 100, False)],
+)
+def test_offset_is_lost_only_after_a_large_shared_error(offset_s, start_round, is_lost):
+    timeline = FaultTimeline(
+        SimulationSettings(5), [offset_clocks([0, 1, 2], offset_s, start_round)]
+    )
+    assert timeline.may_lose_offset(0, 100) == is_lost
+
+
+@pytest.mark.parametrize(
+    ("faults", "is_lost"),
     [
-        (ISOLATION, 0, True),
-        ([*ISOLATION, offset_clocks([0], -4, 300)], 200, True),
-        ([*ISOLATION, offset_clocks([0], 4, 270)], 200, True),
-        ([], 0, False),
-        (ISOLATION, 200, False),
-        (ISOLATION, None, False),
-        ([*ISOLATION, offset_clocks([0], 4, 200)], 200, False),
-        ([*ISOLATION, offset_clocks([0], 3_600, 270)], 200, False),
+        ([*ISOLATION, offset_clocks([0], -4, 300)], True),
+        ([*ISOLATION, offset_clocks([0], 4, 270)], True),
+        ([*ISOLATION, offset_clocks([0], 3_600, 270)], True),
+        ([], False),
+        (ISOLATION, False),
+        ([offset_clocks([0], 4, 270)], False),
+        ([*ISOLATION, offset_clocks([0], 4, 200)], False),
+        ([*ISOLATION, offset_clocks([0], 3_600, 20)], False),
     ],
 )
-def test_a_snapshot_round_is_lost_only_in_isolation(faults, image_round, is_lost):
-    timeline = FaultTimeline(SimulationSettings(5), faults)
-    assert timeline.may_lose_round(0, 300, image_round) == is_lost
+def test_a_snapshot_round_is_lost_only_in_isolation_with_a_wrong_clock(faults, is_lost):
+    assert FaultTimeline(SimulationSettings(5), faults).may_lose_round(0, 300) == is_lost

@@ -164,7 +164,7 @@ class Endpoints:
         )
 
     def _is_ready(self) -> Call[bool]:
-        """Return False if the learner is unreachable or has no snapshot to serve."""
+        """Return False if the learner is unreachable or has no model to score with."""
         try:
             yield from self._call_endpoint("GET", "/readyz", None)
         except (ApiError, TransportError):

@@ -48,10 +48,11 @@ class AgreedClock:
 
         The time does not pass `confirmed_round`, which follows a forward step once it has lasted.
         """
-        own_offset_s, *neighbor_offsets_s = self._read_offsets_s(now, votes_s)
-        self._neighbor_offsets_s, monotonic_s = neighbor_offsets_s, now.monotonic_s
+        monotonic_s = now.monotonic_s
         is_paused = monotonic_s - self._last_monotonic_s > self._max_gap_s
-        self._last_monotonic_s = monotonic_s
+        # Frames that waited during a pause carry old times.
+        own_offset_s, *neighbor_offsets_s = self._read_offsets_s(now, () if is_paused else votes_s)
+        self._neighbor_offsets_s, self._last_monotonic_s = neighbor_offsets_s, monotonic_s
         if not neighbor_offsets_s:
             if is_paused:
                 self.start_monotonic_s = monotonic_s

@@ -90,6 +90,7 @@ class Learner:
             random_source,
             field_sizes=field_sizes,
             noise_multiplier=settings.select_noise_multiplier(),
+            genesis_time_s=alliance.genesis_time_s,
             round_interval_s=interval_s,
             admission_interval_s=CYCLE_ROUND_COUNT * interval_s,
             tolerance_s=tolerance_s,
@@ -132,13 +133,20 @@ class Learner:
 
     @property
     def published_round(self) -> int | None:
-        """None until the learner has joined the network, or has found itself isolated."""
+        """None until the learner has joined the network, or is isolated and has a safe round."""
         return self._publisher.published_round
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the join has ended, with a model that the learner does not know to be lost."""
+        return self.published_round is not None or (
+            self._control.has_lacked_round and not self._gate.ledger.draft.is_state_lost
+        )
 
     @property
     def scoring_round(self) -> int | None:
         """The round to report with scores of the local model, or None if it must not score."""
-        if self.published_round is None and self._has_current_model:
+        if self.published_round is None and (self._has_current_model or self.is_ready):
             return (
                 self._control.rounds.first_round
             )  # The clock is not yet confirmed, and may be ahead.
@@ -267,12 +275,13 @@ class Learner:
         logits = self._logged.local_model.compute_current_logits(snapshot, indexes)
         return compute_probabilities(logits)
 
-    def get_local_model(self) -> Snapshot | None:
-        """Return the local model's parameters, which have no noise and must stay private."""
+    def get_scoring_model(self, use_snapshot: bool) -> Snapshot | None:
+        """Return the parameters of `score_rows`. The local ones have no noise, so stay private."""
         if (round_number := self.scoring_round) is None:
             return None
-        logged = self._logged
-        return Snapshot(round_number, logged.local_model.compute_weights(logged.snapshot))
+        snapshot, local_model = self._logged.snapshot, self._logged.local_model
+        weights = snapshot.copy() if use_snapshot else local_model.compute_weights(snapshot)
+        return Snapshot(round_number, weights)
 
     def get_snapshot(self) -> Snapshot | None:
         if self.published_round is None:

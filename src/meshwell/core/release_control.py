@@ -32,6 +32,7 @@ class ReleaseControl:
         self.rounds = RoundNumbers(gate.ledger.durable, tolerance_rounds)
         self.state = LearnerState.JOINING
         self.pause_reason: PauseReason | None = PauseReason.NOT_ACTIVE
+        self.has_lacked_round = False  # whether it was isolated with no safe round number
         self.events: list[LogEvent] = []
         self._start_monotonic_s, self._update_tick = now.monotonic_s, 0
 
@@ -44,7 +45,7 @@ class ReleaseControl:
         peers = self._peers
         return (
             bool(peers.overlay.neighbor_slots)
-            and not (self.pause_reason or self._shared.is_joining)
+            and not (self.pause_reason or self._shared.is_joining or self._gate.is_lagging)
             and self._ledger.is_release_allowed(self.rounds.current_round + 1)
             # Step 0 closes windows, which another process may have closed during a jump.
             and (
@@ -98,11 +99,16 @@ class ReleaseControl:
     ) -> int | None:
         """Return the round's number, if it is unused and durably reserved."""
         rounds, base_round = self.rounds, self._clock.schedule_round
-        uptime_s = now.monotonic_s - self._start_monotonic_s
-        uptime_rounds = int(uptime_s / self._time.round_interval_s)
+        interval_s = self._time.round_interval_s
+        uptime_rounds = int((now.monotonic_s - self._start_monotonic_s) / interval_s)
         rounds.is_confirmed |= time.is_agreed or self._peers.is_round_confirmed()
         if not rounds.is_confirmed:
-            base_round = rounds.limit_unconfirmed_round(base_round, uptime_rounds)
+            # The schedule of an isolated process does not follow a repair of its clock.
+            base_round += int(min(0, self._clock.get_wall_error_s(now)) / interval_s)
+            if (safe_round := rounds.limit_unconfirmed_round(base_round, uptime_rounds)) is None:
+                self.has_lacked_round = True
+                return None
+            base_round = safe_round
         is_unused = rounds.advance_round(base_round, uptime_rounds)
         self._gate.reserve_ahead(base_round, rounds.offset, time, has_neighbor)
         is_usable = is_unused and self._ledger.is_round_reserved(rounds.current_round)
@@ -118,7 +124,8 @@ class ReleaseControl:
             return LearnerState.EXHAUSTED
         if ledger.is_failing and not (round_number and ledger.is_release_allowed(round_number)):
             return LearnerState.STORAGE_FAILED
-        if is_joining or (round_number is None and self._publisher.published_round is None):
+        is_unnumbered = round_number is None and self._publisher.published_round is None
+        if is_joining or (is_unnumbered and (has_neighbor or not self.has_lacked_round)):
             return LearnerState.JOINING
         if not has_neighbor:
             return LearnerState.ISOLATED

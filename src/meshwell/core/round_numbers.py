@@ -1,14 +1,17 @@
 """The numbers of releases and snapshots: the rounds since genesis, so no disk can take them back.
 
-A process that has not heard its neighbors follows its own clock only close to the stored round, so
-one wrong clock uses up few numbers. If the alliance's schedule itself ran far ahead, counting
-continues from the last number, and the ledger keeps the difference as an offset.
+A process that has heard no other member cannot tell an old disk from a clock that is ahead. Like a
+watermark, it then begins after the later of the two and advances by the earlier, so it has no
+number until its uptime has covered their difference. If the alliance's schedule itself ran far
+ahead, counting continues from the last number, and the ledger keeps the difference as an offset.
 """
 
 from meshwell.privacy import LedgerRecord
 from meshwell.privacy.ledger import RESERVED_ROUND_COUNT
 
-MAX_UNCONFIRMED_ROUND_COUNT = 250  # that the own clock alone may add to the stored round
+# What the own clock alone may add to the stored round, so that a short outage causes no wait. If
+# the clock was wrong, the next process waits for these rounds to pass.
+MAX_UNCONFIRMED_ROUND_COUNT = 250
 
 
 class RoundNumbers:
@@ -18,6 +21,10 @@ class RoundNumbers:
         self.offset = self._min_offset = stored.round_offset
         self._tolerance_rounds = tolerance_rounds
         self._has_started = False
+        # An upgraded member is isolated until its neighbors upgrade too. Its first start follows
+        # the own clock, as the release that wrote the ledger did.
+        is_upgrade = stored.used_watermarks_s is None and stored.reserved_round > 0
+        self._is_clock_trusted = is_upgrade and not stored.is_state_lost
         self.is_confirmed = False  # whether another member has shown this process the round
 
     def take_next_round(self) -> int:
@@ -25,13 +32,16 @@ class RoundNumbers:
         self.last_used_round = self.current_round = self.last_used_round + 1
         return self.current_round
 
-    def limit_unconfirmed_round(self, schedule_round: int, uptime_rounds: int) -> int:
-        """Return `schedule_round` if it is plausible, or else a round that has surely begun."""
+    def limit_unconfirmed_round(self, clock_round: int, uptime_rounds: int) -> int | None:
+        """Return a round that is safe if the own clock or the disk is right, or None if none is."""
         stored_round = max(0, self.first_round - self._min_offset - RESERVED_ROUND_COUNT)
-        lead_rounds = schedule_round - stored_round - uptime_rounds
-        if abs(lead_rounds) <= MAX_UNCONFIRMED_ROUND_COUNT or schedule_round <= stored_round == 0:
-            return schedule_round
-        return stored_round + uptime_rounds
+        disk_round = stored_round + uptime_rounds  # has surely begun, unless the disk is empty
+        if self._is_clock_trusted:
+            return max(clock_round, disk_round)
+        max_round = disk_round + MAX_UNCONFIRMED_ROUND_COUNT
+        if max_round <= clock_round - uptime_rounds + self._tolerance_rounds:
+            return None  # A process with a newer disk may have used it.
+        return min(max(clock_round, disk_round) if stored_round else clock_round, max_round)
 
     def advance_round(self, schedule_round: int, uptime_rounds: int) -> bool:
         """Set `current_round`, and return whether it is unused. It is 0 until genesis."""

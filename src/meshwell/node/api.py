@@ -189,12 +189,12 @@ class MemberApi:
         explain = request.query.get("explain")
         indexes = (yield from self._encode_rows(request, None)).view_indexes()
         learner = self._learner
-        round_number = learner.published_round if use_snapshot else learner.scoring_round
+        round_number = learner.scoring_round if learner.is_ready or not use_snapshot else None
         result: dict[str, object] = {"round": _require_ready(round_number)}
         probabilities = self._learner.score_rows(indexes, use_snapshot)
         if explain is not None:
             count = parse_integer("explain", explain)
-            model = learner.get_snapshot() if use_snapshot else learner.get_local_model()
+            model = learner.get_scoring_model(use_snapshot)
             result["contributions"] = find_top_contributions(
                 self._features, _require_ready(model).parameters, indexes, count
             )
@@ -206,7 +206,9 @@ class MemberApi:
 
     def _get_local_model(self, request: Request, respond: Responder) -> Job:
         """It has no noise, so it needs the score token, whose queries reveal it anyway."""
-        return self._send_model(request, respond, self._learner.get_local_model())
+        return self._send_model(
+            request, respond, self._learner.get_scoring_model(use_snapshot=False)
+        )
 
     def _send_model(self, request: Request, respond: Responder, model: Snapshot | None) -> Job:
         encoding = parse_choice(request, "encoding", ("numbers", "base64"))
@@ -242,7 +244,7 @@ class MemberApi:
         respond(create_json_response({}))
 
     def _get_readiness(self, _: Request, respond: Responder) -> None:
-        _require_ready(self._learner.published_round)
+        _require_ready(self._learner.scoring_round if self._learner.is_ready else None)
         respond(create_json_response({}))
 
     def _get_status_page(self, _: Request, respond: Responder) -> None:

@@ -16,6 +16,7 @@ from meshwell.privacy.random_source import RandomSource
 from meshwell.privacy.row_buffer import RowArray
 from meshwell.privacy.scheduler import RowScheduler, SchedulerState
 from meshwell.privacy.views import LedgerView, SchedulerView
+from meshwell.privacy.warm_up import WarmUp
 from meshwell.privacy.watermark import RoundTime
 from meshwell.storage.key_segments import KeyArray
 from meshwell.storage.segments import SegmentDirectory
@@ -32,6 +33,7 @@ class ReleaseGate:
         *,
         field_sizes: Sequence[int],
         noise_multiplier: float,
+        genesis_time_s: float,
         round_interval_s: float,
         admission_interval_s: float,
         tolerance_s: float,
@@ -56,10 +58,16 @@ class ReleaseGate:
         self.ledger: LedgerView = self._ledger
         self.scheduler: SchedulerView = self._scheduler
         self.noise_multiplier, self._on_rows_shared = noise_multiplier, on_rows_shared
-        self._earlier_end_s = self._ledger.reserved_time_s  # No process in the ledger got further.
+        first_stop_s = genesis_time_s + 2 * tolerance_s  # after the `start_s` of the founders
+        self._warm_up = WarmUp(record.stop_times_s, self._ledger.reserved_time_s, first_stop_s)
         self._deferred = DeferredRows()
-        self._start_s = 0.0
+        self._start_s, self._tolerance_s = 0.0, tolerance_s
         self._round_number: int | None = None
+
+    @property
+    def is_lagging(self) -> bool:
+        """Whether `admit_rows` should follow in every round, to catch up after the start."""
+        return self._warm_up.is_lagging
 
     def apply_settings(
         self, epsilon_cap: float, delta: float, share_delays_s: Sequence[float]
@@ -67,6 +75,7 @@ class ReleaseGate:
         self._ledger.set_cap(epsilon_cap, delta)
         self._ledger.update_draft(share_delays_s=share_delays_s)
         self._scheduler.set_delays(share_delays_s)
+        self._warm_up.set_share_delay(min(share_delays_s), self._tolerance_s)
 
     def set_late_reports(self, has_late_reports: bool) -> None:
         self._scheduler.set_late_reports(has_late_reports)
@@ -77,8 +86,12 @@ class ReleaseGate:
     def request_unfence(
         self, producer_id: str, is_history: bool, on_done: Callable[[bool], object]
     ) -> None:
-        self._scheduler.unfenced_times.set_history(producer_id, is_history)
-        self._ledger.request_unfence(producer_id, on_done)
+        def complete_request(is_durable: bool) -> None:
+            if is_durable:
+                self._scheduler.unfenced_times.set_history(producer_id, is_history)
+            on_done(is_durable)
+
+        self._ledger.request_unfence(producer_id, complete_request)
 
     def record_overlap(self, overlap_start_s: float) -> None:
         if not self._ledger.draft.overlap_start_s:
@@ -88,7 +101,7 @@ class ReleaseGate:
         self._ledger.update_draft(is_state_lost=False)
 
     def record_stop(self, last_used_round: int) -> None:
-        self._ledger.record_stop(last_used_round)
+        self._ledger.record_stop(last_used_round, self._warm_up.stop_times_s)
 
     def reserve_ahead(
         self, schedule_round: int, round_offset: int, now: RoundTime, has_neighbor: bool
@@ -105,7 +118,7 @@ class ReleaseGate:
         self._ledger.advance_time(now, wall_s, own_wall_s, uptime_s, round_count)
         if not now.is_agreed:
             return None
-        discarded_indexes, start_s = None, max(now.start_s, self._earlier_end_s)
+        discarded_indexes, (time_s, start_s) = None, self._warm_up.advance_time(now)
         if now.is_resumed:
             for rows in self._deferred.take_all():
                 self._scheduler.count_due_rows(rows, is_shared=False)
@@ -114,7 +127,7 @@ class ReleaseGate:
         elif now.start_s > self._start_s:  # after a pause
             discarded_indexes = self._mechanism.discard_missed_holds(start_s)
         self._start_s = now.start_s
-        self._mechanism.time_s = min(now.time_s, self._ledger.reserved_time_s)
+        self._mechanism.time_s = min(time_s, self._ledger.reserved_time_s)
         return discarded_indexes
 
     def admit_rows(
@@ -130,7 +143,7 @@ class ReleaseGate:
         With `is_deferred`, `weighting` may be outdated, so they enter in a later `cycle`.
         """
         is_admitting = is_enabled and now.is_agreed and self._ledger.is_open
-        due_rows = self._scheduler.take_due_rows(now, is_admitting)
+        due_rows = self._scheduler.take_due_rows(self._warm_up.compute_row_time(now), is_admitting)
         if is_admitting:
             due_rows = self._deferred.exchange_rows(due_rows, cycle, is_deferred)
         self._add_rows(due_rows, weighting)

@@ -36,7 +36,11 @@ class SpendLedger:
         self.used_watermarks_s = stored.used_watermarks_s or stored.watermarks_s
         # What the next record will say. It is never behind `durable`.
         self.draft = replace(
-            stored, noise_multiplier=noise_multiplier, unfenced_producers=(), stop_round=None
+            stored,
+            noise_multiplier=noise_multiplier,
+            unfenced_producers=(),
+            stop_round=None,
+            stop_times_s=None,
         )
         self.fence_s = stored.fence_s
         self.wall_s = 0.0  # at the latest round, corrected by the neighbors' clocks
@@ -157,9 +161,10 @@ class SpendLedger:
         self._unfenced_producers.add(ALL_PRODUCERS)
         self.update_draft(unfenced_producers=(ALL_PRODUCERS,))
 
-    def record_stop(self, last_used_round: int) -> None:
+    def record_stop(self, last_used_round: int, stop_times_s: tuple[float, float] | None) -> None:
         """Release nothing more, and hand the rest of the reservation to the next process."""
-        self.update_draft(stop_round=min(last_used_round, self.draft.reserved_round))
+        stop_round = min(last_used_round, self.draft.reserved_round)
+        self.update_draft(stop_round=stop_round, stop_times_s=stop_times_s)
 
     def request_write(self) -> None:
         self._is_write_due |= self._has_uncommitted_release

@@ -51,6 +51,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     # the rest of the reservation, once it has made a record of its own.
     stop_round: Count | None = None
     renewed_round: Count = 0  # `reserved_round` of the previous record, if that was a renewal
+    stop_times_s: tuple[UnixTime, UnixTime] | None = None  # with `stop_round`; see `WarmUp`
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2

@@ -207,7 +207,7 @@ class _ReleaseCheck:
             if entry.round <= self._highest_round:
                 yield f"sent new bytes for round {entry.round} after round {self._highest_round}"
             self._highest_round, self._digest = max(self._highest_round, entry.round), entry.digest
-        elif isinstance(entry, records.DiskLost) and entry.is_time_lost:
+        elif isinstance(entry, records.DiskLost) and (entry.is_time_lost or entry.may_lose_offset):
             self._highest_round = -1
 
 
@@ -376,7 +376,7 @@ class _SnapshotCheck:
                 self._stored_digests.clear()  # It may load an old snapshot, but not serve it.
                 if entry.may_lose_model:
                     self._history = ContentHistory()
-                if entry.is_time_lost or entry.may_lose_round:
+                if entry.is_time_lost or entry.may_lose_round or entry.may_lose_offset:
                     self._last = records.SnapshotServed(0.0, -1, ())
 
 

@@ -233,7 +233,8 @@ class DiskLost(Entry, frozen=True):
     image_id: int | None = None
     is_marker_lost: bool = False  # The start marker is gone, or went back to the image too.
     is_time_lost: bool = False  # Neither its own clock nor its neighbors' median was right.
-    may_lose_round: bool = False  # It was isolated, and could not tell if its clock was right.
+    may_lose_round: bool = False  # It was isolated, and its own clock was wrong too.
+    may_lose_offset: bool = False  # A shared clock error left its rounds an offset, now lost.
     may_lose_model: bool = False  # No other member is certain to be reachable and to have it.
 
 

@@ -227,7 +227,8 @@ class Machine:
             image_round,
             is_marker_lost,
             timeline.is_time_lost(slot, loss_round),
-            timeline.may_lose_round(slot, loss_round, None if is_detectable else image_round or 0),
+            timeline.may_lose_round(slot, loss_round),
+            is_marker_lost and timeline.may_lose_offset(slot, loss_round),
             may_lose_model=True,  # `check_retention` decides that, from all members' traces.
         )
         self._observer.add_entry(entry)

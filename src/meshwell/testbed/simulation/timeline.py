@@ -7,10 +7,18 @@ from meshwell.testbed.faults import Fault, select_faults
 from meshwell.testbed.promise_limits import SHORT_CLOCK_STEP_S
 from meshwell.testbed.simulation.settings import SimulationSettings
 
-# An isolated start cannot tell a clock that is ahead from an old disk. Up to this difference it
-# must believe its clock, and beyond it its disk.
+# An isolated start may number its snapshots by a clock that is ahead by up to this much.
 MAX_TRUSTED_CLOCK_ROUNDS = 250
+MAX_LAG_ROUNDS = 100  # of a new process's watermarks behind its clock
 JOIN_ROUNDS = 20  # from a start to the first snapshot of an isolated learner
+
+
+def _is_time_repeated(round_index: int, offset: float, loss_round: int, start_round: int) -> bool:
+    """Whether a clock that is off by `offset` shows a time from after or before the downtime."""
+    if round_index < loss_round:
+        return offset > 0 and round_index + offset >= start_round
+    first_round = max(start_round, round_index - MAX_LAG_ROUNDS)
+    return round_index >= start_round and offset < 0 and first_round + offset <= loss_round
 
 
 class FaultTimeline:
@@ -34,33 +42,28 @@ class FaultTimeline:
         return sorted(slots)
 
     def is_time_lost(self, slot: int, loss_round: int) -> bool:
-        """Whether it and its neighbors were ahead before the loss, or are behind after it."""
+        """Whether its clock and its neighbors' showed a time on the other side of the loss."""
+        start_round = self._find_start_round(slot, loss_round)
         return any(
-            offset > 0 if round_index < loss_round else offset < 0
+            _is_time_repeated(round_index, offset, loss_round, start_round)
             for round_index, offset in self._list_shared_errors(slot)
         )
 
-    def may_lose_round(self, slot: int, loss_round: int, image_round: int | None) -> bool:
-        """Whether isolation hides the right round. `image_round` is None if the loss is evident."""
-        outages = [
-            item for item in select_faults(self.faults, faults.Outage) if slot in item.members
-        ]
-        start_round = loss_round
-        for outage in sorted(outages, key=lambda item: item.start_round):
-            if outage.end_round and outage.is_active(start_round):
-                start_round = outage.end_round
+    def may_lose_offset(self, slot: int, loss_round: int) -> bool:
+        """Whether its clock and its neighbors' were so wrong that its rounds got an offset."""
+        return any(
+            round_index < loss_round and abs(offset) > MAX_TRUSTED_CLOCK_ROUNDS
+            for round_index, offset in self._list_shared_errors(slot)
+        )
+
+    def may_lose_round(self, slot: int, loss_round: int) -> bool:
+        """Whether its clock showed a time on the other side of the loss, with no other to ask."""
+        start_round = self._find_start_round(slot, loss_round)
         for round_index in range(start_round + JOIN_ROUNDS):
-            offset = self._get_offset_rounds(slot, round_index)
-            if round_index < loss_round:
-                is_hidden = (
-                    0 < offset <= MAX_TRUSTED_CLOCK_ROUNDS and round_index + offset >= start_round
-                )
-            else:
-                age = offset + (0 if image_round is None else round_index - image_round)
-                is_hidden = round_index >= start_round and (
-                    offset < 0 or age > MAX_TRUSTED_CLOCK_ROUNDS
-                )
-            if is_hidden and not self.list_reachable_slots(slot, round_index):
+            offset = min(self._get_offset_rounds(slot, round_index), MAX_TRUSTED_CLOCK_ROUNDS)
+            if _is_time_repeated(
+                round_index, offset, loss_round, start_round
+            ) and not self.list_reachable_slots(slot, round_index):
                 return True
         return False
 
@@ -71,6 +74,16 @@ class FaultTimeline:
         """
         rounds = [index + offset for index, offset in self._list_shared_errors(slot) if offset > 0]
         return max(rounds) if len(rounds) * self._round_interval_s > SHORT_CLOCK_STEP_S else 0
+
+    def _find_start_round(self, slot: int, loss_round: int) -> int:
+        outages = [
+            item for item in select_faults(self.faults, faults.Outage) if slot in item.members
+        ]
+        start_round = loss_round
+        for outage in sorted(outages, key=lambda item: item.start_round):
+            if outage.end_round and outage.is_active(start_round):
+                start_round = outage.end_round
+        return start_round
 
     def _get_offset_rounds(self, slot: int, round_index: int) -> float:
         steps = select_faults(self.faults, faults.ClockFault)

@@ -1,0 +1,61 @@
+"""An isolated start publishes under no round that an old disk or a wrong clock makes unsafe."""
+
+import pytest
+
+from meshwell.core import LearnerState
+from meshwell.core.round_numbers import MAX_UNCONFIRMED_ROUND_COUNT
+from tests.core.network import ROUND_INTERVAL_S
+from tests.core.test_rollback import YEAR_S, lose_disk, run_until_published, stop_others
+
+
+def list_served_rounds(network, round_count):
+    served_rounds = []
+    for _ in range(round_count):
+        network.run_rounds(1)
+        served_rounds += filter(None, [network.learners[0].published_round])
+    return served_rounds
+
+
+@pytest.mark.parametrize("kind", ["image", "new_machine"])
+@pytest.mark.parametrize("age_rounds", [100, 240, 260, 400])
+def test_round_rises_after_each_isolated_rollback(network, kind, age_rounds):
+    copy = network.copy_disk(0)
+    stop_others(network)
+    served_rounds = list_served_rounds(network, age_rounds)
+    for _ in range(2):
+        lose_disk(network, kind, copy)
+        lead_rounds = round(network.time_s / ROUND_INTERVAL_S) - MAX_UNCONFIRMED_ROUND_COUNT
+        new_rounds = list_served_rounds(network, max(0, lead_rounds) + 30)
+        assert new_rounds[0] > served_rounds[-1]
+        served_rounds = new_rounds
+
+
+@pytest.mark.parametrize("cause", ["outage", "clock"])
+def test_learner_without_a_safe_round_scores_and_waits_for_a_neighbor(network, cause):
+    previous_round = network.learners[0].published_round
+    stop_others(network)
+    if cause == "outage":
+        network.time_s += 500
+    else:
+        network.wall_errors_s[0] = YEAR_S
+    for _ in range(3):  # Restarts must not add up their allowances.
+        learner = network.restart_learner(0)
+        assert not learner.is_ready
+        assert list_served_rounds(network, 30) == []
+        assert learner.is_ready
+        assert learner.get_status().state is LearnerState.ISOLATED
+        assert previous_round <= learner.scoring_round < previous_round + 30
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    expected_round = network.time_s / ROUND_INTERVAL_S
+    assert expected_round < run_until_published(network).round < expected_round + 100
+
+
+def test_repair_of_the_clock_ends_the_wait(network):
+    previous_round = network.learners[0].published_round
+    stop_others(network)
+    network.wall_errors_s[0] = YEAR_S
+    network.restart_learner(0)
+    assert list_served_rounds(network, 50) == []
+    network.wall_errors_s.clear()
+    assert previous_round < run_until_published(network).round < previous_round + 60
