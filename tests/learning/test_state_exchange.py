@@ -252,6 +252,16 @@ def test_lead_of_an_hour_shows_at_a_horizon_of_weeks():
     assert is_ahead(stale.total, np.full(3, 100 * GAIN))  # of members that have just started
 
 
+@pytest.mark.parametrize(("idle_cycle_count", "is_deficient"), [(0, False), (270, True)])
+def test_short_gap_is_a_deficit_if_most_information_is_recent(idle_cycle_count, is_deficient):
+    information = Information()
+    for cycle in range(300):
+        information.set_cycle(cycle, TIME_SCALE_CYCLES)
+        information.add_gain(GAIN * (cycle >= idle_cycle_count), False)
+    information.set_cycle(310, TIME_SCALE_CYCLES)
+    assert information.is_deficient == is_deficient
+
+
 def test_wrong_date_does_not_erase_information():
     information = Member().information
     expected = information.total.copy()

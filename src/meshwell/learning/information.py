@@ -95,11 +95,12 @@ class Information:
         residuals = np.minimum(self._values[:2, 0], RESIDUAL_INFORMATION)
         self._present[:2, 0] = np.maximum(self._present[:2, 0], residuals)
         self.total, self.gathered, self._missed, self.at_join = self._present
-        # The mean gain since genesis stands for that of a cycle which the learner did not see.
+        # A cycle that the learner did not see had the mean gain, or the recent one if it is higher.
         age_share = 1 - 0.5 ** (max(1.0, min(cycle, self._cycle)) / longest)
         self._mean_gain = self._values.item(0) * math.log(2) / (longest * age_share)
         missed_share = 1 - 0.5 ** (max(0.0, elapsed - 1) / longest)
-        self._missed += self._values.item(0) * missed_share / age_share
+        recent_gain = self._values.item(2) * math.log(2) / MIN_HALF_LIFE_CYCLES
+        self._missed += max(self._mean_gain, recent_gain) * missed_share * longest / math.log(2)
 
     def align_values(self, values: Float64Array, cycle: int) -> Float64Array:
         """Decay a neighbor's `values` from `cycle` to the present one, as the learner's own did."""

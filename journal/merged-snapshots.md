@@ -1,0 +1,60 @@
+# Snapshots of merged states
+
+## Problem
+
+On 9 of 400 random seeds, a snapshot returned toward earlier content or lost accuracy. Two rounds of
+repairs at the join had not converged. This time all 12 failing seeds at hand were traced first, with
+each update, merge, join and publication of the member.
+
+| Cause | Seeds |
+| --- | --- |
+| The member served its own update. Most neighbors had missed it or computed another, and a merge undid it. | 20170, 20193, 20229, 20249, 20285, 20357, 7079 |
+| An answer from the previous cycle had not decayed. An equal state passed for a newer one, which ended the wait for the real holder. | 501, 8082, 20374, 20376 |
+| With late labels, a false state hid its offset behind the derived intercept. | 20345 |
+
+## The invariant
+
+**A running learner serves only a state on which most of its neighbors have voted.** The snapshot had
+been taken between the update and the merge, so each one contained a step that nobody had confirmed.
+It is now taken in one place, after a merge with a majority. That alone repaired the first seven seeds,
+and 20374. Neighbors that never vote would freeze the snapshot, so the sixth update is served anyway.
+
+Rejected without a run, from the traces:
+
+- **Publish only if the information has not fallen.** On 20357 a state without the served update had
+  more information (43.8 against 43.1). A sum does not order two branches.
+- **Withhold a snapshot that is near an earlier one.** That is the checker's test, and would hide a
+  state that did go back.
+
+## Joins
+
+These were measured together. Answers are compared at one cycle: on 8082 the "newer" state had 6.30
+against 5.77, which is one cycle's decay. A joining neighbor is asked again, because it may still adopt.
+
+Two more causes appeared on seeds 30000 to 30399:
+
+- A liar's false lag completed the quorum, but left no majority to merge (30156). A joiner that merges
+  nothing now takes the bounded step.
+- A restart combined the snapshot's weights with an older checkpoint's exposures, and the derived
+  intercept was 0.50 off (30179). Shifting the exposures by the weights' change left 0.40. Storing the
+  common exposures with the snapshot leaves 0.02 there, and at most 0.15 in 12 restarts.
+
+On 31207 a rolled-back majority refused its only holder, which had 2.4 times its information. The
+gains had just begun, so their mean since genesis put the gap below a sixth. The estimate now uses the
+recent gain if that is higher.
+
+## Unlearning is not separable from a rollback
+
+On seed 30216 every member learns 0.28 on one weight, and takes it back 330 rounds later from new sums.
+The checker reports that, because other weights moved half of the probes by 0.01 meanwhile.
+
+| Change to the checker | Result |
+| --- | --- |
+| Half of the probes must take part in the return, and not in the move | Still reports 30216, and misses the real rollback of 20193 |
+| The median probe must return too | Its ratio is 0.5 on 30216, and 0.02 to 0.79 in real rollbacks |
+
+The checker is therefore unchanged.
+
+## What remains
+
+An empty learner still cannot tell a liar's plausible state from a survivor's ([false states](false-states.md)).
