@@ -129,7 +129,9 @@ def measure_learner(layouts, day_count):
                     time.sleep(0.1)
             full_ms, empty_ms = 1e3 * np.percentile(latencies_s, [50, 95], axis=1).T
             print(
-                f"ack p50 and p95: {full_ms.round(1)} ms, empty {empty_ms.round(1)} ms", flush=True
+                f"ack p50 and p95: {full_ms.round(1)} ms, empty {empty_ms.round(1)} ms, "
+                f"ratio of medians {full_ms[0] / empty_ms[0]:.2f}",
+                flush=True,
             )
         process_directory = Path(f"/proc/{cluster.get_pid(0)}")
         memory_kb = (process_directory / "status").read_text().partition("VmRSS:")[2].split()[0]

@@ -10,9 +10,9 @@ from meshwell.operations.findings import OK, WARNING
 @pytest.mark.parametrize(
     ("kind", "has_late_reports", "severity", "text"),
     [
-        ("transactions", True, OK, "14.8 GB of disk and 1.5 GB of memory"),
-        ("labelled", False, OK, "14.8 GB of disk and 1.5 GB of memory"),
-        ("labelled", True, WARNING, "113.1 GB of disk"),
+        ("transactions", True, OK, "17.0 GB of disk and 1.5 GB of memory"),
+        ("labelled", False, OK, "17.0 GB of disk and 1.5 GB of memory"),
+        ("labelled", True, WARNING, "129.7 GB of disk"),
     ],
 )
 def test_forecast_follows_the_feed(tmp_path, monkeypatch, kind, has_late_reports, severity, text):

@@ -13,7 +13,14 @@ from meshwell.native._hash_table import add_to_filter, find_filter_matches, merg
 from meshwell.privacy import id_memory
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
 from meshwell.privacy.id_rules import CLAIMS_LOST, CONTENT_CHANGED
-from meshwell.storage import LocalFileSystem, StorageError, key_segments, key_store, stripes
+from meshwell.storage import (
+    LocalFileSystem,
+    StorageError,
+    key_filters,
+    key_segments,
+    key_store,
+    stripes,
+)
 from meshwell.storage.key_segments_version_2 import Version2Layout
 from meshwell.storage.key_store import KEY_MULTIPLIER
 from meshwell.storage.segments import SegmentDirectory
@@ -62,15 +69,18 @@ def store_ids(tmp_path):
     return memory, ids
 
 
-@pytest.mark.parametrize("filter_bits", [24, 0])
+@pytest.mark.parametrize(("filter_bits", "column_count"), [(24, 9), (0, 0)])
 @pytest.mark.parametrize("distribution", ["uniform", "sequential", "first_keys", "last_keys"])
-def test_flags_equal_those_of_a_dictionary(tmp_path, monkeypatch, distribution, filter_bits):
+def test_flags_equal_those_of_a_dictionary(
+    tmp_path, monkeypatch, distribution, filter_bits, column_count
+):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 300)
     monkeypatch.setattr(key_store, "STEPS_PER_TASK", 3)
     monkeypatch.setattr(stripes, "SCAN_BYTES", 1)
     monkeypatch.setattr(key_segments, "MIN_ENTRIES_PER_FILE", 500)
     monkeypatch.setattr(key_segments, "SMALL_ENTRY_COUNT", 1_000)
-    monkeypatch.setattr(key_segments, "FILTER_BITS", {np.inf: filter_bits})
+    monkeypatch.setattr(key_filters, "BLOOM_BITS_PER_KEY", filter_bits)
+    monkeypatch.setattr(key_filters, "RIBBON_COLUMN_COUNTS", {400: 0, np.inf: column_count})
     rng, numbers = np.random.default_rng(0), np.arange(20_000, dtype="u8")
     all_ids = {
         "uniform": np.append(rng.integers(2**64, size=20_000, dtype="u8"), np.zeros(50, "u8")),

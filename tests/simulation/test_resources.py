@@ -23,6 +23,7 @@ PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
 MAX_MEMORY_BYTES_PER_ID = 3.3  # the filters of the segments
 MAX_MEMORY_BYTES_PER_SEGMENT = 4_500  # 2.1 kB of padding, and as much in objects
+SEGMENT_FILE_NAMES = "segments.py", "key_store.py", "key_filters.py", "stripes.py"
 MAX_WINDOW_BYTES = 64 * 236  # the sums, hold and plan of every window of the small workload
 
 
@@ -33,9 +34,7 @@ def get_product_bytes():
     for statistic in tracemalloc.take_snapshot().statistics("filename"):
         name = statistic.traceback[0].filename
         if name.startswith(os.path.dirname(arrays.__file__)) and "/meshwell/testbed/" not in name:
-            sizes[0 if name.endswith(("segments.py", "key_store.py", "stripes.py")) else 1] += (
-                statistic.size
-            )
+            sizes[0 if name.endswith(SEGMENT_FILE_NAMES) else 1] += statistic.size
     return sizes
 
 

@@ -13,7 +13,7 @@ from meshwell.privacy.row_buffer import create_row_dtype
 from meshwell.storage.segments import SEGMENT_PATTERN
 
 # From `benchmarks/id_store.py replay`, per id of the retention period and one more day.
-DISK_BYTES_PER_ID, MEMORY_BYTES_PER_ID = 14.3, 1.45
+DISK_BYTES_PER_ID, MEMORY_BYTES_PER_ID = 16.4, 1.42
 
 
 def check_disk_forecast(

@@ -1,7 +1,7 @@
 """Immutable maps on disk from 64-bit keys to 16-bit payloads. A map's entries expire together.
 
 Entries are sorted by key, and fill whole blocks but the last. A block is its keys, then its
-payloads, little-endian. A summary follows, which stays in memory: a Bloom filter, then each block's
+payloads, little-endian. A summary follows, which stays in memory: a filter, then each block's
 first key. A small segment's summary is not stored, but computed at the start. The filter only saves
 reads: a match is checked on disk, so no result depends on it.
 
@@ -17,7 +17,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.native._hash_table import add_to_filter
+from meshwell.storage.key_filters import (
+    FilterWriter,
+    allocate_filter_memory,
+    select_filter_size,
+)
 from meshwell.storage.records import Count
 from meshwell.storage.segments import SCAN_BYTES, Block, SegmentDirectory, SegmentShape
 from meshwell.storage.stripes import list_part_shapes, scan_stripes, write_stripes
@@ -31,10 +35,7 @@ BLOCK_DTYPE = np.dtype(
     [("keys", "<u8", BLOCK_CAPACITY), ("payloads", "<u2", BLOCK_CAPACITY), ("padding", "<u4")]
 )
 BLOCK_BYTES, PAYLOADS_OFFSET = BLOCK_DTYPE.itemsize, 8 * BLOCK_CAPACITY
-FILTER_LINE_BYTES = 64
 SMALL_ENTRY_COUNT = 2**20
-# Bits per key, by the segment's entry count. Small segments are many, and large ones fill memory.
-FILTER_BITS = {SMALL_ENTRY_COUNT: 24, 2**25: 14, math.inf: 10}
 MAX_DATA_FILE_COUNT, MIN_ENTRIES_PER_FILE = 4, 1_000
 
 # A block of a small segment spans many keys, so its lost range keeps the filter.
@@ -54,7 +55,7 @@ class LostRange(NamedTuple):
     first_key: int
     last_key: int
     expiry_day: int
-    filter: bytes = b""  # If not empty, it matches each of those keys.
+    filter: bytes = b""  # If not empty, a Bloom filter of each of those keys.
 
 
 class KeySegmentLayout(msgspec.Struct, array_like=True):
@@ -64,6 +65,7 @@ class KeySegmentLayout(msgspec.Struct, array_like=True):
     filter_bytes: Count
     entry_count: Count = 0
     data_file_count: Count = 0  # as in `list_part_shapes`
+    ribbon_column_count: Count = 0  # 0 for a Bloom filter
 
     @property
     def is_summary_stored(self) -> bool:
@@ -92,13 +94,10 @@ def create_layout(
 ) -> KeySegmentLayout:
     """Return the layout of an empty segment."""
     file_count = min(MAX_DATA_FILE_COUNT, 1 + max_entry_count // MIN_ENTRIES_PER_FILE)
-    filter_bytes = _compute_filter_bytes(max_entry_count)
-    return KeySegmentLayout(segment_id, expiry_day, flush_day, filter_bytes, 0, file_count)
-
-
-def _compute_filter_bytes(entry_count: int) -> int:
-    bit_count = next(bits for limit, bits in FILTER_BITS.items() if entry_count < limit)
-    return FILTER_LINE_BYTES * (1 + entry_count * bit_count // (8 * FILTER_LINE_BYTES))
+    filter_bytes, column_count = select_filter_size(max_entry_count)
+    return KeySegmentLayout(
+        segment_id, expiry_day, flush_day, filter_bytes, 0, file_count, column_count
+    )
 
 
 def concatenate_blocks(groups: Iterable[Sequence[Block]]) -> Iterator[Block]:
@@ -136,10 +135,10 @@ class KeySegment:
         self.layout, self._directory, self._on_loss = layout, directory, on_loss
         self.parts, self._entry_block_count = layout.list_shapes(), layout.count_entry_blocks()
         size = layout.count_summary_bytes() + 8 * math.ceil(max_entry_count / BLOCK_CAPACITY)
-        memory = np.zeros(FILTER_LINE_BYTES + size + BLOCK_BYTES, np.uint8)
-        self._summary = memory[-memory.ctypes.data % FILTER_LINE_BYTES :].data  # cache-aligned
+        self._summary = allocate_filter_memory(size + BLOCK_BYTES)
         self._is_filter_complete = True
         self.filter = self._summary[: layout.filter_bytes]
+        self.column_count = layout.ribbon_column_count
         self._first_keys = self._summary[layout.filter_bytes : size].cast("Q")
 
     def load_summary(self) -> None:
@@ -192,7 +191,7 @@ class KeySegment:
 
     def _report_loss(self, first_key: int, last_key: int) -> None:
         is_kept = self._is_filter_complete and len(self.filter) <= MAX_LOST_FILTER_BYTES
-        key_filter = self.filter.tobytes() if is_kept else b""
+        key_filter = self.filter.tobytes() if is_kept and not self.column_count else b""
         self._on_loss(LostRange(first_key, last_key, self.layout.expiry_day, key_filter))
 
     def _scan_entries(self) -> Iterator[Entries | None]:
@@ -223,20 +222,23 @@ class KeySegment:
                     next_key = min(keys.item(-1) + 1, MAX_KEY)
                 yield entries
 
-        entry_count = 0
+        entry_count, writer = 0, FilterWriter(self.filter, self.column_count)
         for keys, _ in join_intact_blocks(index_blocks(self._scan_entries()), self._report_loss):
-            add_to_filter(self.filter, keys)
+            writer.add_keys(keys)
             entry_count += len(keys)
+        writer.complete_filter()
         self._is_filter_complete = entry_count == self.layout.entry_count
 
     def _encode_entries(self, parts: Iterable[Entries]) -> Iterator[bytes]:
         keys, values = np.zeros(0, np.uint64), np.zeros(0, np.uint32)
+        writer = FilterWriter(self.filter, self.column_count)
         for part in parts:
-            add_to_filter(self.filter, part.keys)
+            writer.add_keys(part.keys)
             keys, values = np.append(keys, part.keys), np.append(values, part.values)
             end = len(keys) - len(keys) % BLOCK_CAPACITY
             yield self._encode_blocks(keys[:end], values[:end])
             keys, values = keys[end:], values[end:]
+        writer.complete_filter()
         yield self._encode_blocks(keys, values)
         self.parts = self.layout.list_shapes()
         self._entry_block_count = self.layout.count_entry_blocks()

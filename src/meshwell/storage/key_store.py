@@ -15,6 +15,7 @@ from itertools import islice
 import numpy as np
 
 from meshwell.native._hash_table import find_filter_matches
+from meshwell.native._ribbon import find_ribbon_matches
 from meshwell.storage.errors import StorageError
 from meshwell.storage.key_segments import (
     MAX_KEY,
@@ -218,16 +219,25 @@ def _read_values(
     return values
 
 
+def _find_matches(segments: Sequence[KeySegment], id_hashes: bytes) -> list[tuple[int, KeySegment]]:
+    """Return each id's index with each segment whose filter matches it."""
+    small = [item for item in segments if not item.column_count]
+    matches = find_filter_matches([item.filter for item in small], id_hashes, KEY_MULTIPLIER)
+    return [(match // len(small), small[match % len(small)]) for match in matches] + [
+        (index, item)
+        for item in segments
+        if item.column_count
+        for index in find_ribbon_matches(item.filter, item.column_count, id_hashes, KEY_MULTIPLIER)
+    ]
+
+
 def _look_up_ids(
     directory: SegmentDirectory, segments: Sequence[KeySegment], id_hashes: bytes
 ) -> dict[int, int]:
-    matches = find_filter_matches([item.filter for item in segments], id_hashes, KEY_MULTIPLIER)
-    if not matches:
+    if not (matches := _find_matches(segments, id_hashes)):
         return {}
-    hashes, values = memoryview(id_hashes).cast("Q"), dict[int, int]()
-    candidates = []
-    for match in matches:
-        index, segment = match // len(segments), segments[match % len(segments)]
+    hashes, values, candidates = memoryview(id_hashes).cast("Q"), dict[int, int](), []
+    for index, segment in matches:
         key = hashes[index] * KEY_MULTIPLIER & MAX_KEY
         candidates.append((index, key, segment, segment.find_block_index(key)))
     requests = [locate_block(segment.parts, block_index) for *_, segment, block_index in candidates]
