@@ -67,6 +67,11 @@ writeback. One case changes: a device that acknowledges writes, and at a power l
 content of *all* sectors from some frame on. The header revealed that from the second-last frame, if
 the device kept the header. It now reveals it for frames older than the last writeback.
 
+That was undone: a frame is again synced with `fdatasync`, which also writes the header that the
+previous append changed. It takes no further sync, but 4.1 kB per batch, which the tables here lack.
+No cheaper witness exists. It must be a write outside the lost frames, and the page cache writes
+whole pages. Syncing the header with every fourth frame would cost 1 kB and miss up to four frames.
+
 Sectors of a torn frame have the stamp that the next frame would have, and together they could look
 like a damaged frame. So a process that appends before its first checkpoint writes an empty frame first.
 
@@ -93,7 +98,7 @@ sums, replay twice the rows, and the log's first pass would prepare twice the pa
 | Peak disk; filters | 13.6; 1.49 GB | 14.8; 1.48 GB |
 | Median acknowledgement over an empty learner's, at the end of a day | 1.6 to 1.8 | 2.2 |
 
-This is a trade: 3 kB per round for about 30 more filters to probe. The two ratios are from different
+[Later](id-parity.md#merges) this was reversed. It is a trade: 3 kB per round for about 30 more filters to probe. The two ratios are from different
 days, and the empty learner's request became faster between them. The disk was chosen because it is
 what overloads first. The fan-in and a learner's first flush are random, so that learners that start
 together do not write together.

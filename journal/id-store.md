@@ -47,7 +47,7 @@ The learner's segments had the replay's layouts on day 70, with random keys writ
 
 The first guess, that a prefetch per segment suffices, was wrong: the 38 false matches of a batch lie
 in 21 files. Of the 2.9 ms, 1.0 is the cache misses of 29,000 filter probes, 1.1 is system calls and
-the rest is Python. Not built:
+the rest is Python. It was [later](id-parity.md#the-lookup) made faster. Not built here:
 
 - Running the lookup beside the log's sync would hide most of it, but a replay would read segments.
 - Elias-Fano coded fingerprints would give 0.4% false matches at 10 bits, against 1.05%, by calculation.
@@ -68,6 +68,8 @@ group of others. So it is the setting `has_late_reports`. Its default loses no r
 labelled feed 61 days of ids instead of 8.
 
 ## Damage
+
+[Later](id-parity.md) segments got parity, and what follows applies only to two damaged files.
 
 | Option | Result |
 | --- | --- |

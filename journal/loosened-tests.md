@@ -204,7 +204,8 @@ Its new exemptions are for a lost disk with wrong clocks or isolation, and for d
 - `is_time_lost` held if the shared clock error occurred at any time before or after the loss. It has since been narrowed
   to errors that show a time on the other side of the loss.
 - After `IdsDamaged`, one resent row turns off the comparison of the local model's row checksums for the
-  rest of that member's run. The row count is still bounded.
+  rest of that member's run. The row count is still bounded. That exemption is now
+  [gone, and the count's is narrower](id-parity.md#the-checker).
 
 A return of a snapshot to within a quarter of its farthest distance now counts only from 0.1 RMS on. The
 old rule had no such minimum, but applied only to the first snapshot after a restart. Exact returns
