@@ -55,7 +55,8 @@ def sum_log_bytes(bytes_by_path):
 
 def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     """The limits are scaled down, so that one period reaches each of them."""
-    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_TICKS", 50)
+    # Whole cycles. With 50, some intervals have 56 batches and 8 snapshots, each in its own page.
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_TICKS", 49)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
     for name in ("CONTROL_BYTES", "MIN_CONTROL_COUNT", "FRAUD_COUNT"):

@@ -21,13 +21,11 @@ class SnapshotPublisher:
         self._update_count: int | None = None  # of the published or the pending parameters
         self.pending: tuple[int, SnapshotRecord] | None = None
         self._is_in_flight = False
-        self.pending_round_count = 0  # since `pending` was set
 
     def publish_snapshot(
         self, round_number: int, parameters: Float32Array, summary: bytes, update_count: int
     ) -> None:
         """`update_count` changes whenever the parameters may have."""
-        self.pending_round_count = 0 if self.pending is None else self.pending_round_count + 1
         if self.pending is not None or round_number == self.published_round:
             return
         if update_count != self._update_count:

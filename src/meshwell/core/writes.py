@@ -11,7 +11,6 @@ from meshwell.privacy import LedgerView, StoredWindows
 
 CHECKPOINT_LOG_BYTES = 10 << 20  # At 1,500 rows/s, the periodic checkpoint comes first.
 RETRY_INTERVAL_ROUNDS = 25  # after a failed checkpoint or segment task
-SNAPSHOT_WAIT_ROUNDS = 2  # for a batch whose sync it can share, while batches are arriving
 
 
 class WriteScheduler:
@@ -21,7 +20,7 @@ class WriteScheduler:
         self._ledger, self._state, self._ingest, self._publisher = ledger, state, ingest, publisher
         self._busy_queues: set[WriteQueue] = set()
         self._log_bytes = 0
-        self._is_checkpoint_due = self._has_recent_batch = False
+        self._is_checkpoint_due = False
         self._sharing = SharingCheckpoint(b"", StoredWindows(), b"")
         self._obsolete_segment_ids: list[int] = []
         # For each operation whose last attempt failed, the rounds since.
@@ -94,13 +93,8 @@ class WriteScheduler:
         return Write(WriteQueue.BATCH_LOG, [], encode, obsolete_ids)
 
     def _take_group_commit(self) -> Write | None:
+        """A snapshot never waits for a batch's sync: its round would show that a batch arrived."""
         batch_records, task = self._ingest.take_records()
-        if batch_records:
-            self._has_recent_batch = True
-        elif self._has_recent_batch and self._publisher.pending_round_count < SNAPSHOT_WAIT_ROUNDS:
-            return None
-        else:
-            self._has_recent_batch = False
         records = [*self._publisher.take_records(), *batch_records]
         return Write(WriteQueue.BATCH_LOG, records, task=task) if records else None
 

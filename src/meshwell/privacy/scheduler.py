@@ -107,9 +107,8 @@ class RowScheduler:
         self.ids = IdMemory(
             state.ids, directory, create_segment_id, self._expiry_limit_s, max_expiry_s
         )
-        # Covers the longest step of a watermark and the reservation after it. Otherwise, whether a
-        # row is shared after a jump would depend on whether other rows had moved it to a segment.
-        read_ahead_s = step_s + tolerance_s + ledger.reservation_s
+        # Covers the longest step of a watermark and the reservation after it.
+        self._read_ahead_s = read_ahead_s = step_s + tolerance_s + ledger.reservation_s
         self._watermarks: dict[RowKind, Watermark] = {}
         self._buffers: dict[RowKind, RowBuffer] = {}
         for kind, used_s, reserved_s in zip(
@@ -257,7 +256,9 @@ class RowScheduler:
                 buffer.take_rows(watermark.used_until_s, watermark.used_until_s)
                 self._counters[kind].totals.skipped += buffer.skipped_row_count
                 buffer.skipped_row_count = 0
-            interval_s = watermark.take_interval(now, reserved_s if is_admitting else -np.inf)
+            # Later rows may still be in a segment, and other rows decide whether they are.
+            limit_s = min(reserved_s, watermark.position_s + self._read_ahead_s)
+            interval_s = watermark.take_interval(now, limit_s if is_admitting else -np.inf)
             start_times_s.append(interval_s[0])
             used_times_s.append(min(watermark.used_until_s, reserved_s))
             if records := self._buffers[kind].take_rows(*interval_s):
