@@ -69,6 +69,14 @@ def test_no_order_of_stops_and_restores_shares_a_row_twice(network, seed):
     assert len(ids) == len(set(ids)) > 0
 
 
+@pytest.mark.parametrize(("stored_times_s", "earlier_end_s"), [((200, 190), 0), (None, 200)])
+def test_clocks_that_are_behind_log_no_earlier_stop(stored_times_s, earlier_end_s):
+    warm_up = WarmUp(stored_times_s, earlier_end_s, 0.0)
+    warm_up.set_share_delay(DELAY_S, 2.0)
+    warm_up.advance_time(RoundTime(195, 192, True, tolerance_s=2.0))
+    assert warm_up.stop_times_s is None
+
+
 def test_no_instant_is_used_by_two_processes():
     """Each process starts from any earlier stop record, or from none."""
     rng, stop_times, time_s = random.Random(0), [None], 1_000.0

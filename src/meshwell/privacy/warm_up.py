@@ -35,7 +35,7 @@ class WarmUp:
         self._is_over = False
         self.is_lagging = True  # until the watermarks have caught up, by one step in each round
         # For a clean stop: the latest time, and the time up to which rows were taken. None while a
-        # process before this one may have taken later rows.
+        # process before this one may have got further.
         self.stop_times_s: tuple[float, float] | None = None
 
     def set_share_delay(self, min_share_delay_s: float, tolerance_s: float) -> None:
@@ -52,8 +52,9 @@ class WarmUp:
             row_s = max(row_start_s, self._row_s + now.tolerance_s, min_row_s)
             self.is_lagging &= row_s < now.time_s
         self._row_s, self._latest_s = min(row_s, now.time_s), max(self._latest_s, now.time_s)
-        self.stop_times_s = (self._latest_s, self._row_s) if self._row_s >= row_start_s else None
         start_s = self._stop_s if self._is_quick(now) else max(now.start_s, self._earlier_end_s)
+        is_past_bounds = self._row_s >= row_start_s and self._latest_s >= start_s
+        self.stop_times_s = (self._latest_s, self._row_s) if is_past_bounds else None
         return WindowTime(now.time_s if self._is_over else min(now.time_s, start_s), start_s)
 
     def compute_row_time(self, now: RoundTime) -> RoundTime:
