@@ -64,3 +64,10 @@ have run at that instant and closed the window, and only the neighbors, who may 
 The first round after a pause read the clock votes of frames that had waited, and so put the neighbors'
 median back by the length of the pause. A learner that then had to join kept that median, and its
 watermarks stood behind until the join ended. That round now ignores the votes.
+
+Random seed 41985 started an old image with a clock 60 s behind, which was repaired during the join. The
+round followed the schedule, which no isolated process corrects. It now follows the wall clock's present reading.
+
+Two liveness reports were errors of the checker. In seed 41947 a common clock error lasted 18 s from the
+boot, and the checker counted only the 10 s from round 0. In seed 41871 it expected a member with a delay of
+80 s to share 65 s after a wipe, although earlier rows are fenced. That wait now counts from the wipe, as from a first start.

@@ -51,6 +51,18 @@ def test_learner_without_a_safe_round_scores_and_waits_for_a_neighbor(network, c
     assert expected_round < run_until_published(network).round < expected_round + 100
 
 
+def test_clock_that_is_repaired_during_the_join_numbers_an_old_image(network):
+    copy = network.copy_disk(0)
+    network.run_rounds(100)
+    previous_round = network.learners[0].published_round
+    stop_others(network)
+    network.wall_errors_s[0] = -60
+    lose_disk(network, "image", copy)
+    network.run_rounds(10)
+    network.wall_errors_s.clear()
+    assert run_until_published(network).round > previous_round
+
+
 def test_repair_of_the_clock_ends_the_wait(network):
     previous_round = network.learners[0].published_round
     stop_others(network)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshwell.testbed.faults import ClockFault, Crash, create_partition
+from meshwell.testbed.faults import ClockFault, Crash, DiskWipe, create_partition
 from meshwell.testbed.simulation import SimulationSettings
 from meshwell.testbed.simulation.timeline import FaultTimeline
 
@@ -60,3 +60,15 @@ def test_offset_is_lost_only_after_a_large_shared_error(offset_s, start_round, i
 )
 def test_a_snapshot_round_is_lost_only_in_isolation_with_a_wrong_clock(faults, is_lost):
     assert FaultTimeline(SimulationSettings(5), faults).may_lose_round(0, 300) == is_lost
+
+
+@pytest.mark.parametrize(("start_round", "is_confirmed"), [(0, True), (1, False)])
+def test_error_from_the_boot_lasts_longer_than_its_rounds(start_round, is_confirmed):
+    timeline = FaultTimeline(SimulationSettings(3), [offset_clocks([0, 1, 2], 3_600, start_round)])
+    assert bool(timeline.find_confirmed_round(0)) == is_confirmed
+
+
+def test_only_the_wiped_member_has_a_later_fence():
+    wipe = DiskWipe(members=[0], start_round=50, duration_rounds=5)
+    timeline = FaultTimeline(SimulationSettings(3), [wipe])
+    assert (timeline.find_fence_round(0), timeline.find_fence_round(1)) == (55, float("-inf"))

@@ -104,7 +104,7 @@ class ReleaseControl:
         rounds.is_confirmed |= time.is_agreed or self._peers.is_round_confirmed()
         if not rounds.is_confirmed:
             # The schedule of an isolated process does not follow a repair of its clock.
-            base_round += int(min(0, self._clock.get_wall_error_s(now)) / interval_s)
+            base_round += int(self._clock.get_wall_error_s(now) / interval_s)
             if (safe_round := rounds.limit_unconfirmed_round(base_round, uptime_rounds)) is None:
                 self.has_lacked_round = True
                 return None

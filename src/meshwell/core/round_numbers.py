@@ -39,7 +39,8 @@ class RoundNumbers:
         if self._is_clock_trusted:
             return max(clock_round, disk_round)
         max_round = disk_round + MAX_UNCONFIRMED_ROUND_COUNT
-        if max_round <= clock_round - uptime_rounds + self._tolerance_rounds:
+        start_round = clock_round - uptime_rounds + self._tolerance_rounds
+        if max_round <= start_round and not self._has_started:
             return None  # A process with a newer disk may have used it.
         return min(max(clock_round, disk_round) if stored_round else clock_round, max_round)
 

@@ -73,7 +73,8 @@ def check_liveness(
         ):
             return
         max_age_s = MAX_SHARING_AGE_ROUNDS * interval_s + delay_s
-        if must_share and report.sharing_age_s > max_age_s:
+        fence_age_s = (round_index - timeline.find_fence_round(slot)) * interval_s
+        if must_share and min(report.sharing_age_s, fence_age_s) > max_age_s:
             yield f"no row was shared for {report.sharing_age_s:.1f} s: {status.pause_reason}"
 
     return [

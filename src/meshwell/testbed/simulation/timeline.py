@@ -1,11 +1,12 @@
 """What a member could know in each round, derived from the injected faults alone."""
 
+import math
 from collections.abc import Iterator, Sequence
 
 from meshwell.testbed import faults
 from meshwell.testbed.faults import Fault, select_faults
 from meshwell.testbed.promise_limits import SHORT_CLOCK_STEP_S
-from meshwell.testbed.simulation.settings import SimulationSettings
+from meshwell.testbed.simulation.settings import BOOT_ROUND, SimulationSettings
 
 # An isolated start may number its snapshots by a clock that is ahead by up to this much.
 MAX_TRUSTED_CLOCK_ROUNDS = 250
@@ -67,6 +68,15 @@ class FaultTimeline:
                 return True
         return False
 
+    def find_fence_round(self, slot: int) -> float:
+        """Return the start after the latest wipe or restore of `slot`, or -inf without one."""
+        losses = [
+            *select_faults(self.faults, faults.DiskWipe),
+            *(item for item in select_faults(self.faults, faults.DiskRollback) if item.is_declared),
+        ]
+        loss_rounds = [loss.start_round for loss in losses if slot in loss.members]
+        return self._find_start_round(slot, max(loss_rounds)) if loss_rounds else -math.inf
+
     def find_confirmed_round(self, slot: int) -> float:
         """Return the latest round that `slot` and half of the others took for the present.
 
@@ -92,9 +102,10 @@ class FaultTimeline:
 
     def _list_shared_errors(self, slot: int) -> Iterator[tuple[int, float]]:
         """Yield each round and offset of a wrong clock that half of the reachable members share."""
-        for round_index in range(faults.get_heal_round(self.faults) + 1):
-            if offset := self._get_offset_rounds(slot, round_index):
-                others = self.list_reachable_slots(slot, round_index)
-                count = sum(self._get_offset_rounds(i, round_index) * offset > 0 for i in others)
+        for round_index in range(BOOT_ROUND, faults.get_heal_round(self.faults) + 1):
+            fault_round = max(0, round_index)  # A fault of round 0 is active from the boot.
+            if offset := self._get_offset_rounds(slot, fault_round):
+                others = self.list_reachable_slots(slot, fault_round)
+                count = sum(self._get_offset_rounds(i, fault_round) * offset > 0 for i in others)
                 if 2 * count >= len(others) > 0:
                     yield round_index, offset
