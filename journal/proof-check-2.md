@@ -3,13 +3,14 @@
 **Problem.** Groups' sums, the spread of history, deferred rows, field priors, the flat request path,
 daily id segments with parity and the warm-up all came after [the first check](proof-check.md). A reader
 who had written none of them read the code against [the proof](../docs/privacy.md). The tests are
-`tests/audit/test_row_independence.py` and the last of `tests/core/test_proof_steps.py`; they failed before the fixes.
+`tests/audit/test_row_independence.py` and the last two of `tests/core/test_proof_steps.py`; they failed before the fixes.
 
 | Finding | Observed | Fix, and options rejected |
 | --- | --- | --- |
 | A snapshot waited up to two rounds for a batch whose sync it could share, if one had just arrived. [An earlier entry](watermark.md) had rejected this very optimization, but no test guarded it. | One `local_only` row changed the published snapshots or the frames after a crash, in 5 of 7 crash rounds. | Never wait. That costs at most one sync and one 4 kB page per cycle. Writing early only with a batch leaks in the same way. |
 | After a jump of the neighbors' clocks, the watermark passed rows that were not yet read from a segment. They were skipped, while rows in memory were shared. | The row that filled the buffer changed which others were shared, with steps of 4.4 s. | No interval ends beyond the previous read-ahead, which now covers a reservation. The longer read-ahead alone fails while a watermark catches up after a warm-up. |
 | An `unfence` lasted as long as the process, but ids expire. | The same history was scheduled again after 9 days (transactions) and 62 (labelled rows). | History with ids is fenced again 7 days after the declaration. Ending the whole declaration would stop live feeds without ids. |
+| A stop during the warm-up could log an earlier time than the previous stop, if the neighbors' clocks were behind. After failed checkpoints, the next start would keep a released window. | In `WarmUp` alone | Log no time until it has passed the bound that the process itself used. |
 
 ## The default `txn_count_1h`
 

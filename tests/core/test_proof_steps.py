@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from meshwell.features import LabelCode
+from meshwell.privacy import RoundTime
+from meshwell.privacy.warm_up import WarmUp
 from tests.core.network import Network
 from tests.core.test_id_retention import send_report, set_late_reports
 from tests.core.test_rollback import lose_disk, run_until_published
@@ -134,3 +136,14 @@ def test_history_that_is_resent_after_its_ids_expired_is_not_shared_again(
     assert network.send_rows(network.create_rows([0], label=label)) == (1, 0, 0, 0)  # no id
     remove_fence(network, "producer")
     assert network.send_rows(network.create_rows([3], -99 * DAY_S, label)) == (1, 0, 0, 0)
+
+
+@pytest.mark.parametrize("stop_times_s", [(100.0, 90.0), None])
+def test_stop_logs_no_time_before_a_hold_that_an_earlier_process_has_passed(stop_times_s):
+    """If the checkpoints failed, the next start would keep a window that was already released."""
+    warm_up = WarmUp(stop_times_s, earlier_end_s=100, first_stop_s=0)
+    warm_up.set_share_delay(60, tolerance_s=2)
+    warm_up.advance_time(RoundTime(95, 94, is_agreed=True, tolerance_s=2))
+    assert warm_up.stop_times_s is None
+    warm_up.advance_time(RoundTime(101, 94, is_agreed=True, tolerance_s=2))
+    assert warm_up.stop_times_s[0] == 101
