@@ -6,6 +6,7 @@ Run many seeds with `python -m tests.simulation.random_seeds --seed-count 10000`
 import re
 import sys
 import time
+import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
@@ -15,6 +16,7 @@ import click
 
 from meshwell.privacy import id_memory, row_buffer
 from meshwell.testbed.assessment import RECOVERY_ROUNDS
+from meshwell.testbed.checker import Violation
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.faults import get_heal_round
 from meshwell.testbed.simulation import SimulationSettings, run_simulation
@@ -47,7 +49,13 @@ def run_seed(seed, faults=None, **changes):
 
 
 def summarize_seed(seed):
-    start_s, result = time.process_time(), run_seed(seed)
+    start_s = time.process_time()
+    try:
+        result = run_seed(seed)
+    except Exception:  # The other seeds must still run.
+        return [Violation("error", 0, None, traceback.format_exc())], Counter(
+            seeds=1, failed_seeds=1
+        )
     counts = result.event_counts + result.row_counts
     counts.update(seeds=1, failed_seeds=int(bool(result.violations)))
     return result.violations, counts + Counter(cpu_s=time.process_time() - start_s)

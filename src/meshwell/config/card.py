@@ -11,6 +11,7 @@ from meshwell.config.validation import (
 
 WILDCARD_HOSTS = ("0.0.0.0", "::")
 NOISE_MULTIPLIER_RANGE = (1e-3, 1e6)
+MAX_DECLARED_RATE = 1e7
 MAX_CALENDAR_TIME_S = 253_370_764_800  # The start of the year 9999.
 
 
@@ -30,7 +31,7 @@ class MemberCard(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             raise create_setting_error(
                 "address", self.address, "other members cannot connect to a wildcard address"
             )
-        check_range("declared_rate", self.declared_rate, 0, 1e7)
+        check_range("declared_rate", self.declared_rate, 0, MAX_DECLARED_RATE)
         check_range("noise_multiplier", self.noise_multiplier, *NOISE_MULTIPLIER_RANGE)
         check_range("revision", self.revision, 1, 1e9)
         check_range("issue_time_s", self.issue_time_s, 0, MAX_CALENDAR_TIME_S)

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from meshwell.config import Alliance, ShareDelays
+from meshwell.config.card import MAX_DECLARED_RATE
 from meshwell.core import Learner, LearnerSettings, LearnerStatus, Snapshot
 from meshwell.storage import CorruptionError, StorageError
 from meshwell.storage.key_segments import BLOCK_BYTES, BLOCK_CAPACITY
@@ -390,7 +391,10 @@ def _get_start_round(fault: Fault) -> int:
 
 def _scale_declared_rates(alliance: Alliance, declaration: faults.Declaration) -> Alliance:
     members = tuple(
-        msgspec.structs.replace(entry, declared_rate=entry.declared_rate * declaration.rate_factor)
+        msgspec.structs.replace(
+            entry,
+            declared_rate=min(entry.declared_rate * declaration.rate_factor, MAX_DECLARED_RATE),
+        )
         if entry.slot in declaration.members
         else entry
         for entry in alliance.members
