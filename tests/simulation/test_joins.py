@@ -25,6 +25,9 @@ from tests.simulation.random_seeds import create_settings
         pytest.param(501, 145, id="a joining neighbor answers before it adopts"),
         pytest.param(30156, 110, id="a false lag leaves a joiner without a majority"),
         pytest.param(30179, 180, id="late labels, and exposures from an older checkpoint"),
+        pytest.param(41901, 115, id="a majority outvotes a state that was just adopted"),
+        pytest.param(41940, 320, id="the overlay replaces the only holder"),
+        pytest.param(42208, 260, id="the only holder restarts too, two hops away"),
     ],
 )
 def test_join_sets_nothing_back(seed, round_count):

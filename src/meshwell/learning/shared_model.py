@@ -261,10 +261,12 @@ class SharedModel:
             self._decay_information()
         round_count = abs(schedule_round - previous_round)
         self._unmixed_round_count = (self._unmixed_round_count + 1) * is_releasing
-        own_information = self._information.total.tolist()
+        was_joining, own_information = self.is_joining, self._information.total.tolist()
         if self._exchange.advance_rounds(round_count, neighbor_slots, listener_slots):
             has_missed_cycles = bool((self._information.total > own_information).any())
             self._complete_join(max(previous_cycle, cycle - 1), has_missed_cycles)
+            if was_joining:  # A running learner's adoption waits for the next merge, as updates do.
+                self._update_snapshot()
         if not neighbor_slots or not 0 < schedule_round - previous_round <= CYCLE_ROUND_COUNT:
             self._windows = None
         end_step = step if cycle == previous_cycle else CYCLE_ROUND_COUNT
@@ -330,7 +332,7 @@ class SharedModel:
             self._align_windows(cycle)
             self._cycles_since_join = 0
         self._windows = self._result = None
-        self._update_snapshot()
+        self._unmerged_update_count += 1
 
     def _is_majority_absent(self, inbox: CycleInbox, neighbor_slots: Sequence[int]) -> bool:
         """Neighbors that missed the cycle will outvote its update, unless they stay away."""

@@ -102,7 +102,8 @@ class SharedState:
     def approach_part(self, part: StatePart, max_change: float) -> None:
         """Move each of `part`'s weights, and the mean odds, by at most `max_change` logits."""
         changes = (part.codes[0] - self._compute_codes(part.columns)[0]) / CODES_PER_UNIT[0]
-        self._table[0, part.columns] += changes.clip(-max_change, max_change)
+        self._table[0, part.columns] += (steps := changes.clip(-max_change, max_change))
+        self.log_exposures[part.columns[:-1]] += steps[:-1]  # Exposure is proportional to the odds.
 
     def _compute_codes(self, columns: IntArray) -> Float32Array:
         codes: Float32Array = np.rint(self._table.take(columns, axis=1) * CODES_PER_UNIT)

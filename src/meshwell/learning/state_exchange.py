@@ -19,10 +19,10 @@ ADOPTION_QUORUM = 3
 QUORUM_WAIT_ROUNDS = 3  # for the remaining answers
 # Rounds with a neighbor but no quorum before a learner continues with what it has. One without a
 # stored state waits longer, so that after a general restart it gets the others' state first.
-ADOPTION_TIMEOUT_ROUNDS, STATELESS_ADOPTION_TIMEOUT_ROUNDS = 8, 14
+ADOPTION_TIMEOUT_ROUNDS, STATELESS_ADOPTION_TIMEOUT_ROUNDS = 11, 17
 # One that adopts waits this much less, and so answers the others in time. One that has heard of no
 # newer state by then offers its own.
-RELAY_ROUNDS = 3
+RELAY_ROUNDS = 6
 # One that lost its disk continues without adopting only after this. Every member may have lost it.
 LOST_STATE_TIMEOUT_ROUNDS = 40
 MAX_ISOLATED_ROUNDS = 25  # after this the state counts as old
@@ -250,7 +250,9 @@ class StateExchange:
     def _approach_vote(self, vote: Vote) -> None:
         """Most neighbors were away too, so one alone may have the last cycles, or may be lying."""
         self._state.approach_part(vote.part, DISAGREEMENT_LOGITS)
-        if not is_ahead(vote.information, self._information.total):
+        if is_ahead(vote.information, self._information.total):
+            self._information.add_gain(0, is_alliance_split=False)  # so that others take the step
+        else:
             self._information.set_total(vote.information)
 
     def _merge_full_states(self, slots: Sequence[int], listener_slots: Sequence[int]) -> bool:
@@ -275,10 +277,12 @@ class StateExchange:
             votes = [
                 vote for vote in votes if not is_older(vote.information, self._information.total)
             ]
+        # The overlay may have replaced the neighbor that has the newest state.
+        all_votes, _ = self._split_votes(full_states, list({*slots, *full_states}))
         is_current = self._is_current
         timeout = ADOPTION_TIMEOUT_ROUNDS if is_current else STATELESS_ADOPTION_TIMEOUT_ROUNDS
         timeout -= RELAY_ROUNDS * bool(
-            leading_votes or (is_current and self._find_newer_vote(votes))
+            leading_votes or (is_current and self._find_newer_vote(all_votes))
         )
         if not has_quorum and self._waiting_round_count < timeout:
             return False
@@ -296,8 +300,14 @@ class StateExchange:
         elif self.is_state_lost and self._waiting_round_count < LOST_STATE_TIMEOUT_ROUNDS:
             return False
         is_confirmed = has_majority and self._waiting_round_count <= QUORUM_WAIT_ROUNDS + 1
-        if self.is_joining and not is_confirmed and (newer_vote := self._find_newer_vote(votes)):
-            self._approach_vote(newer_vote)
+        if self.is_joining and not is_confirmed and (newer := self._find_newer_vote(all_votes)):
+            # A deficient learner would adopt from this neighbor if it claimed a clear lead.
+            if self._information.is_deficient and not (
+                leading_votes or self._is_distrusted(newer, 1)
+            ):
+                self._merge_votes([newer], has_vote=False)
+            else:
+                self._approach_vote(newer)
         self.is_joining = self.needs_state = self.is_state_lost = self.is_behind = False
         self.has_state, self._waiting_round_count, self._answers = True, 0, {}
         self._cycles_since_request = 0
