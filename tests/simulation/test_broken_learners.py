@@ -1,5 +1,7 @@
 """Each test breaks the product in one way, and expects the checker to report it."""
 
+from collections import Counter
+
 import msgspec
 import numpy as np
 import pytest
@@ -11,6 +13,8 @@ from meshwell.core.records import BatchRecord
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
 from meshwell.learning import SharedModel
+from meshwell.learning.state_exchange import StateExchange
+from meshwell.learning.update import StateUpdater
 from meshwell.local_model import LocalModel
 from meshwell.privacy import WindowMechanism, id_rules
 from meshwell.privacy.ledger import SpendLedger
@@ -272,6 +276,28 @@ def test_snapshots_that_fade_to_the_prior(monkeypatch, factor, message):
     monkeypatch.setattr(SnapshotPublisher, "publish_snapshot", fade_weights)
     messages = run_dense_workload()
     assert any(message in item for item in messages) if message else messages == []
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "message"),
+    [
+        (StateExchange, "merge_parts", "goes back by"),
+        (StateUpdater, "apply_sums", "has the gain share"),
+    ],
+)
+def test_state_that_fades_to_the_prior_while_updates_continue(monkeypatch, owner, name, message):
+    original, call_counts = getattr(owner, name), Counter()
+
+    def fade_weights(instance, *arguments):
+        result = original(instance, *arguments)
+        call_counts[instance] += 1
+        if call_counts[instance] > 35:
+            instance._state.weights[1:-1] *= 0.3
+        return result
+
+    monkeypatch.setattr(owner, name, fade_weights)
+    messages = run_dense_workload()
+    assert any(message in item for item in messages), messages
 
 
 @pytest.mark.parametrize(

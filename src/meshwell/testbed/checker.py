@@ -307,6 +307,15 @@ def center_logits(snapshot: records.SnapshotServed) -> NDArray[np.float64]:
     return np.asarray((logits - logits.sum() / len(logits)) / math.sqrt(len(logits)))
 
 
+def _is_learned_move(start: records.SnapshotServed, end: records.SnapshotServed) -> bool:
+    """Return whether the member's updates from new sums explain the move."""
+    if not start.learned_logits:
+        return False
+    move = np.subtract(end.logits, start.logits)
+    remainder = move - np.subtract(end.learned_logits, start.learned_logits)
+    return bool(remainder.std() < MAX_RETURN_RATIO * move.std())
+
+
 class ContentHistory:
     """Finds returns to an earlier snapshot, in one step or in many."""
 
@@ -331,6 +340,7 @@ class ContentHistory:
             else:
                 is_rollback = max_distances[index] > MIN_RETURN_DISTANCE and (
                     np.median(np.abs(logits - np.median(logits))) > MIN_MEDIAN_RETURN_LOGITS
+                    and not _is_learned_move(self._snapshots[index + offset], snapshot)
                 )
             if is_rollback:
                 result = ContentReturn(old, self._snapshots[index + offset])

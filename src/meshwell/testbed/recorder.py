@@ -18,6 +18,8 @@ from meshwell.core.ingest import ResultCallback
 from meshwell.features import EncodedBatch, PackedBatch
 from meshwell.gossip import decode_frame, decode_release
 from meshwell.learning import SharedModel
+from meshwell.learning.averaging import AllianceSums
+from meshwell.learning.windows import CycleWindows
 from meshwell.local_model import LocalModel
 from meshwell.local_model.model import NO_ARRIVAL_S
 from meshwell.privacy import RandomSource
@@ -77,6 +79,7 @@ class Recorder:
     get_time: Callable[[], float]
     ledger: LedgerReader
     id_stride: int
+    on_weights_learned: Callable[[Float32Array], None] | None = None  # gets an update's changes
     noise_multiplier: float = 0.0
     random_byte_count: int = 0
     noised_value_count: int = 0
@@ -190,6 +193,15 @@ class _RecordingSharedModel(SharedModel):
     def __init__(self, recorder: Recorder, *arguments: Any) -> None:
         super().__init__(*arguments)
         recorder.loaded_digest = zlib.crc32(self.parameters.data)
+        self._on_weights_learned = recorder.on_weights_learned
+
+    def _apply_sums(self, windows: CycleWindows, sums: AllianceSums) -> None:
+        if self._on_weights_learned is None:
+            super()._apply_sums(windows, sums)
+            return
+        previous_weights = self.rule.state.weights.copy()
+        super()._apply_sums(windows, sums)
+        self._on_weights_learned(self.rule.state.weights - previous_weights)
 
 
 class _RecordingLocalModel(LocalModel):

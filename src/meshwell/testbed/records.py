@@ -104,6 +104,8 @@ class SnapshotServed(Entry, frozen=True):
 
     round: int
     logits: tuple[float, ...]
+    # The sum of the changes that new sums have made to these logits. Only the simulator knows it.
+    learned_logits: tuple[float, ...] = ()
 
 
 class SnapshotRefused(Entry, frozen=True):

@@ -272,7 +272,13 @@ class Machine:
             return Learner
         open_view, observer = self.disk.open_durable_view, self._observer
         ledger = LedgerReader(lambda name: nullcontext(open_view(DATA_DIRECTORY / name)))
-        recorder = Recorder(observer.add_entry, observer.get_time, ledger, self._id_stride)
+        recorder = Recorder(
+            observer.add_entry,
+            observer.get_time,
+            ledger,
+            self._id_stride,
+            observer.add_learned_changes,
+        )
         return partial(RecordingLearner, recorder)
 
     def _start_process_or_repair_disk(self) -> None:

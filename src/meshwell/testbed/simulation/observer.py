@@ -6,7 +6,9 @@ from functools import lru_cache
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
+from meshwell.arrays import Float32Array
 from meshwell.core import Learner
 from meshwell.features import FeatureSpec
 from meshwell.testbed import records
@@ -47,7 +49,8 @@ class Observer:
         self.round_index = self._start_round = 0
         self.model_trace: ModelTrace = []
         self._content: tuple[bytes, bool] | None = None  # The probes' scores, and if published.
-        self._logits: tuple[float, ...] = ()
+        self._served = records.SnapshotServed(0.0, 0, ())
+        self._learned_logits = np.zeros(PROBE_ROW_COUNT)
         sizes = np.array(settings.features.field_sizes)
         offsets = np.random.default_rng(0).integers(sizes, size=(PROBE_ROW_COUNT, len(sizes)))
         self._probe_indexes = (sizes.cumsum() - sizes + offsets).astype(np.uint16)
@@ -71,6 +74,9 @@ class Observer:
             if self.event_counts["start"] == 1:  # Earlier rows are fenced.
                 self.last_sharing_s = max(self.last_sharing_s, entry.time_s)
 
+    def add_learned_changes(self, weight_changes: Float32Array) -> None:
+        self._learned_logits += weight_changes[self._probe_indexes].sum(axis=1)
+
     def add_error(self, message: str) -> None:
         self.checker.add_violation("error", self.time_s, message)
 
@@ -90,14 +96,15 @@ class Observer:
         if (content := (scores.tobytes(), is_published)) != self._content:
             self._content = content
             entry = records.create_snapshot_entry(self.time_s, round_number, scores.tolist())
-            self._logits, share = entry.logits, self._measure_gain_share(learner)
+            entry = replace(entry, learned_logits=tuple(self._learned_logits.tolist()))
+            self._served, share = entry, self._measure_gain_share(learner)
             self.model_trace.append(
                 ModelSample(self.round_index, entry, share, self._start_round, is_published)
             )
         if is_published:
             if round_number != self._published_round:
                 self._published_round, self.last_publication_s = round_number, self.time_s
-            self.add_entry(records.SnapshotServed(self.time_s, round_number, self._logits))
+            self.add_entry(replace(self._served, time_s=self.time_s, round=round_number))
 
     def _measure_gain_share(self, learner: Learner) -> float:
         if self._holdout is None:
