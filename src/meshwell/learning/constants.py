@@ -25,7 +25,7 @@ INTERCEPT_JUMP_VARIANCE = 0.1
 # Errors of an observation, besides the noise.
 COMMON_ERROR_FACTOR = 2.0  # times the squared error of the intercept
 FRAUD_SIZE_FACTOR = 0.4  # of the likelihood's Poisson term
-FRAUD_DEVIATIONS = 3.5  # from which a score shows that there are rows
+FRAUD_DEVIATIONS = (2.0, 3.5)  # from which a score suggests, and proves, that there are rows
 MIN_OBSERVATION_VARIANCE = 0.002
 CURVATURE_VARIANCE = 0.07  # relative
 

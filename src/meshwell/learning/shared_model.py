@@ -27,10 +27,10 @@ from meshwell.storage.records import RecordError
 
 MAX_IGNORED_COMMON_EXCESS = 0.35
 # A cycle's work is spread over its rounds, because all learners are in the same step. Step 0 closes
-# the windows. The merge is late, for slow links. Rows enter last, at the newest plan.
+# the windows. The merge waits for slow links. Rows enter last, at the newest plan.
 # The two costliest stages take either of two steps, by the parity of the member's slot.
 UPDATE_STEPS, ADMISSION_STEPS = (1, 2), (6, 5)
-VOTE_STEP, PLAN_STEP, MERGE_STEP, COUNT_STEP = 2, 3, 5, 6
+VOTE_STEP, PLAN_STEP, LATE_MERGE_STEP, COUNT_STEP = 2, 3, 5, 6
 MIN_REPORTED_LIMITED_SHARE = 0.25
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMERGED_UPDATE_COUNT = 5  # Neighbors that never vote must not freeze the snapshot.
@@ -44,6 +44,7 @@ class CycleInbox:
         self.columns: dict[int, IntArray] = {}
         self.state_parts: dict[int, Vote] = {}
         self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
+        self.is_merged = False
 
 
 class CycleResult(NamedTuple):
@@ -303,10 +304,14 @@ class SharedModel:
         """Do the work of the steps after `previous_step` up to `step`, also of skipped ones."""
         if previous_step < self._update_step <= step:
             self._update_state()
-        if previous_step < PLAN_STEP <= step:
-            self.rule.plan_cycle(cycle)
-        if previous_step < MERGE_STEP <= step:
+        # Members close the same windows only if they plan from merged states.
+        is_plan_due = previous_step < PLAN_STEP <= step
+        has_all_votes = is_plan_due and inbox.state_parts.keys() >= set(slots)
+        if not inbox.is_merged and (has_all_votes or previous_step < LATE_MERGE_STEP <= step):
             self._merge_state(inbox.state_parts, slots)
+            inbox.is_merged = is_plan_due = True
+        if is_plan_due:
+            self.rule.plan_cycle(cycle)
         if step >= COUNT_STEP:
             self._count_cycle(cycle)
 

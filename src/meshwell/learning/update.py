@@ -81,8 +81,10 @@ class StateUpdater:
         # A score is predicted minus observed frauds, so it bounds a curvature that was clipped.
         curvatures = np.maximum(curvatures, scores - 4 * deviations)
         # Frauds are rows too, even without a curvature to show them, unless the alliance is idle.
-        has_frauds = (-scores > constants.FRAUD_DEVIATIONS * deviations) & (windows.volumes > 1)
-        curvatures = np.maximum(curvatures, has_frauds * -scores / MAX_SIGNIFICANT_EXCESS)
+        # A threshold here would split the members, whose sums differ by a few percent.
+        low, high = constants.FRAUD_DEVIATIONS
+        row_shares = ((-scores / deviations - low) / (high - low)).clip(0, windows.volumes > 1)
+        curvatures = np.maximum(curvatures, row_shares * -scores / MAX_SIGNIFICANT_EXCESS)
         curvatures = np.maximum(curvatures, (np.abs(scores) + deviations) / MAX_EXCESS)
         variances = np.square(deviations / curvatures)
         fraud_snrs = (
@@ -91,8 +93,9 @@ class StateUpdater:
         fraud_sizes = np.minimum(fraud_snrs * deviations / curvatures, 0.9 * variances)
         # A curvature near its own noise may be from no rows at all. That of transactions is never
         # far above it.
-        factor = ~has_frauds * np.float32(2 if self._state.intercept_index else 10)
-        variances *= 1 + np.square(np.minimum(factor * windows.curvature_units**2 * variances, 30))
+        factor = 2 if self._state.intercept_index else 10
+        doubts = np.square(np.minimum(factor * windows.curvature_units**2 * variances, 30))
+        variances /= row_shares + (1 - row_shares) / (1 + doubts)
         return Observations(-scores / curvatures, variances, fraud_sizes)
 
     def _create_prior(self, windows: CycleWindows, time_scale_cycles: float) -> Prior:
