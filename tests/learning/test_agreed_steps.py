@@ -65,3 +65,14 @@ def test_members_plan_from_the_merged_state():
         alliance.run_cycles(1)
         for model in alliance.models:
             np.testing.assert_array_equal(model.weighting.weights, model.rule.state.weights)
+
+
+def test_members_that_are_split_on_a_rare_weight_come_to_agree():
+    alliance, indexes = LockstepAlliance(24, 0), np.arange(5_000, 5_640, 32)
+    alliance.run_cycles(30)
+    for slot, index in enumerate(indexes):
+        for neighbor in {slot, *alliance.neighbor_slots[slot], *alliance.neighbor_slots[slot + 1]}:
+            alliance.models[neighbor].rule.state.weights[index] -= 1
+    spreads = np.ptp(alliance.run_cycles(60)[:, :, indexes], axis=1)
+    assert np.median(spreads[0]) > 0.9
+    assert spreads[-1].max() < 0.25

@@ -380,6 +380,7 @@ class SharedModel:
 
     def _encode_vote(self, cycle: int) -> bytes:
         indexes = np.zeros(0, np.int64) if self._result is None else self._result.windows.indexes
+        indexes = np.concatenate([indexes, self._exchange.disputed_indexes])
         return self._exchange.encode_vote(list_sent_indexes(self.rule.state, indexes, cycle))
 
     def _start_cycle(self, cycle: int, is_releasing: bool) -> bytes:

@@ -99,6 +99,16 @@ class SharedState:
         changes = _averaging.merge_parts(self._table, list(parts), *counts, *CODE_FORMAT)
         return np.frombuffer(changes, np.float32)
 
+    def list_disputed_indexes(
+        self, parts: Sequence[StatePart], min_logits: float, max_count: int
+    ) -> IntArray:
+        """Return the parameters of the weights in `parts` that differ most, with repetitions."""
+        indexes = np.concatenate([part.columns[:-EXTRA_COLUMN_COUNT] for part in parts])
+        codes = np.concatenate([part.codes[0, :-EXTRA_COLUMN_COUNT] for part in parts])
+        distances = np.abs(codes / CODES_PER_UNIT[0] - self.weights[indexes])
+        positions = np.flatnonzero(distances > min_logits)
+        return indexes[positions[np.argsort(-distances[positions], kind="stable")[:max_count]]]
+
     def approach_part(self, part: StatePart, max_change: float) -> None:
         """Move each of `part`'s weights, and the mean odds, by at most `max_change` logits."""
         changes = (part.codes[0] - self._compute_codes(part.columns)[0]) / CODES_PER_UNIT[0]

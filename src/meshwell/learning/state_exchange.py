@@ -28,6 +28,7 @@ LOST_STATE_TIMEOUT_ROUNDS = 40
 MAX_ISOLATED_ROUNDS = 25  # after this the state counts as old
 # A merge that moves this many weights this far shows that the other weights differ too.
 DISAGREEMENT_COUNT, DISAGREEMENT_LOGITS = 24, 0.08
+MAX_DISPUTED_COUNT = 64  # per cycle, which bounds what a dishonest neighbor adds to a payload
 MIN_REQUEST_INTERVAL_CYCLES = 8
 # For this long after its own or other members' return, a learner may adopt from a minority.
 RECOVERY_CYCLE_COUNT = 24
@@ -80,6 +81,8 @@ class StateExchange:
         self._state, self._information, self.has_state = state, information, has_state
         self._assess_part = assess_part
         self._refusing_cycle_count = 0
+        # A neighbor's last vote differed on them. They are sent until the members agree.
+        self.disputed_indexes = np.zeros(0, np.int64)
         self.is_joining = self.needs_state = True
         self.is_state_lost = self.is_behind = False
         # Whether most neighbors are clearly behind, so that their sums are those of another model.
@@ -153,6 +156,9 @@ class StateExchange:
         elif 2 * len(votes) > len(neighbor_slots):
             self._refusing_cycle_count = 0
             changes = self._merge_votes(votes, has_vote or len(votes) < ADOPTION_QUORUM)
+            self.disputed_indexes = self._state.list_disputed_indexes(
+                [vote.part for vote in votes], DISAGREEMENT_LOGITS, MAX_DISPUTED_COUNT
+            )
             logits, interval = DISAGREEMENT_LOGITS, MIN_REQUEST_INTERVAL_CYCLES
             if self._recovery_cycle_count:
                 logits, interval = RECOVERY_DISAGREEMENT_LOGITS, RECOVERY_REQUEST_INTERVAL_CYCLES
