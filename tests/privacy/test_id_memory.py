@@ -9,7 +9,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from meshwell.native._hash_table import add_to_filter, find_filter_matches, merge_values
+from meshwell.native._filters import add_to_bloom_filter, find_filter_matches
+from meshwell.native._hash_table import merge_values
 from meshwell.privacy import id_memory
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
 from meshwell.privacy.id_rules import CLAIMS_LOST, CONTENT_CHANGED
@@ -299,8 +300,8 @@ def test_version_2_entries_keep_their_flags_and_expiry(tmp_path, is_damaged):
 def test_filter_matches_every_added_key_and_few_others(bit_count, max_share):
     keys = np.random.default_rng(0).integers(2**64, size=400_000, dtype="u8")
     key_filter = memoryview(bytearray(200_000 * bit_count // 512 * 64))
-    add_to_filter(key_filter, keys[:200_000])
-    matches = find_filter_matches([memoryview(bytes(64)), key_filter], keys.tobytes(), 1)
+    add_to_bloom_filter(key_filter, keys[:200_000])
+    matches = find_filter_matches([memoryview(bytes(64)), key_filter], bytes(2), keys.tobytes(), 1)
     assert matches[:200_000] == list(range(1, 400_000, 2))
     assert len(matches) < 200_000 * (1 + max_share)
 

@@ -5,8 +5,12 @@ import math
 import numpy as np
 import pytest
 
-from meshwell.native._ribbon import build_ribbon_shard, find_ribbon_matches
+from meshwell.native._filters import build_ribbon_shard, find_filter_matches
 from meshwell.storage import key_filters
+
+
+def find_ribbon_matches(key_filter, column_count, keys):
+    return find_filter_matches([key_filter], bytes([column_count]), keys, 1)
 
 
 def build_filter(monkeypatch, keys, column_count, part_count, capacity):
@@ -31,7 +35,7 @@ def test_every_added_key_matches(monkeypatch, distribution, key_count, part_coun
         "boundaries": (keys >> 62 << 62) + keys % 2**34 - 2**33,  # of the four shards
     }[distribution]
     key_filter = build_filter(monkeypatch, np.sort(keys), 9, part_count, 100_000)
-    assert find_ribbon_matches(key_filter, 9, keys.tobytes(), 1) == list(range(key_count))
+    assert find_ribbon_matches(key_filter, 9, keys.tobytes()) == list(range(key_count))
 
 
 @pytest.mark.parametrize(
@@ -41,14 +45,16 @@ def test_few_other_keys_match(monkeypatch, column_count, max_bits, max_share):
     keys, others = np.random.default_rng(0).integers(2**64, size=(2, 2**21), dtype="u8")
     key_filter = build_filter(monkeypatch, np.sort(keys), column_count, 10, len(keys))
     assert 8 * len(key_filter) / len(keys) < max_bits
-    matches = find_ribbon_matches(key_filter, column_count, others.tobytes(), 1)
+    matches = find_ribbon_matches(key_filter, column_count, others.tobytes())
     assert len(matches) / len(others) < max_share
 
 
-@pytest.mark.parametrize(("byte_count", "column_count"), [(4_096, 0), (4_088, 1), (69_632, 17)])
+@pytest.mark.parametrize(
+    ("byte_count", "column_count"), [(8, 0), (16_384, 4), (20_472, 5), (69_632, 17)]
+)
 def test_invalid_size_is_an_error(byte_count, column_count):
     key_filter = memoryview(bytearray(byte_count))
     with pytest.raises(ValueError, match="requires"):
         build_ribbon_shard(key_filter, column_count, np.ones(1, "u8"))
     with pytest.raises(ValueError, match="requires"):
-        find_ribbon_matches(key_filter, column_count, bytes(8), 1)
+        find_ribbon_matches(key_filter, column_count, bytes(8))

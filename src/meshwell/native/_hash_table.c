@@ -1,9 +1,8 @@
-/* A hash table and a Bloom filter over the caller's arrays. See _hash_table.pyi. */
+/* A hash table over the caller's arrays. See _hash_table.pyi. */
 #include "native.h"
 
 enum { FLAG_MASK = 0xff, FINGERPRINT_MASK = 0xff00, DAY_SHIFT = 16, MAX_DAY = 0xffff };
-enum { CONTENT_CHANGED = 0x80, DAY_S = 86400, LINE_WORDS = 8, PREFETCH_LINE_COUNT = 32 };
-enum { MIN_PARALLEL_PROBE_COUNT = 50000 }; /* Fewer take less time than regaining the GIL can. */
+enum { CONTENT_CHANGED = 0x80, DAY_S = 86400 };
 
 INLINE Py_ssize_t scale_key(uint64_t key, Py_ssize_t count) { return (key >> 32) * count >> 32; }
 
@@ -98,72 +97,4 @@ static PyObject *find_values(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-/* A key has one bit in each word of one cache line. */
-INLINE uint64_t get_filter_bit(uint64_t key, int word) { return 1ull << (mix_bits(key) >> 6 * word & 63); }
-
-INLINE uint64_t *get_line(const Py_buffer *filter, uint64_t key) {
-    return (uint64_t *)filter->buf + LINE_WORDS * scale_key(key, COUNT(*filter, uint64_t[LINE_WORDS]));
-}
-
-static PyObject *add_to_filter(PyObject *self, PyObject *args) {
-    BUFFER(filter); BUFFER(keys);
-    if (!PyArg_ParseTuple(args, "w*y*", &filter, &keys)) return NULL;
-    REQUIRE(COUNT(filter, uint64_t) >= LINE_WORDS);
-    for (Py_ssize_t i = 0; i < COUNT(keys, uint64_t); i++) {
-        uint64_t key = ((uint64_t *)keys.buf)[i], *line = get_line(&filter, key);
-        for (int word = 0; word < LINE_WORDS; word++) line[word] |= get_filter_bit(key, word);
-    }
-    Py_RETURN_NONE;
-}
-
-VECTORIZED static void probe_filters(const Py_buffer *filters, Py_ssize_t filter_count,
-                                     const uint64_t *id, Py_ssize_t count, uint64_t multiplier,
-                                     char *is_match) {
-    Py_ssize_t distance = 1 + PREFETCH_LINE_COUNT / filter_count;
-    for (Py_ssize_t i = 0; i < count; i++) {
-        uint64_t key = id[i] * multiplier, bits[LINE_WORDS];
-        uint64_t next_key = id[Py_MIN(i + distance, count - 1)] * multiplier;
-        for (int word = 0; word < LINE_WORDS; word++) bits[word] = get_filter_bit(key, word);
-        for (Py_ssize_t j = 0; j < filter_count; j++) {
-            __builtin_prefetch(get_line(filters + j, next_key));
-            uint64_t missing_bits = 0, *line = get_line(filters + j, key);
-            for (int word = 0; word < LINE_WORDS; word++) missing_bits |= bits[word] & ~line[word];
-            *is_match++ = !missing_bits;
-        }
-    }
-}
-
-static PyObject *find_filter_matches(PyObject *self, PyObject *args) {
-    BUFFER(ids);
-    PyObject *filter_list, *result = NULL;
-    unsigned long long multiplier;
-    if (!PyArg_ParseTuple(args, "O!y*K", &PyList_Type, &filter_list, &ids, &multiplier)) return NULL;
-    Py_ssize_t filter_count = PyList_GET_SIZE(filter_list), count = COUNT(ids, uint64_t);
-    if (!filter_count) return PyList_New(0);
-    Py_buffer *filters = PyMem_Calloc(filter_count, sizeof(Py_buffer));
-    char *is_match = PyMem_Malloc(count * filter_count), *end = is_match + count * filter_count;
-    int is_valid = (filters && is_match) || PyErr_NoMemory();
-    for (Py_ssize_t j = 0; is_valid && j < filter_count; j++) {
-        is_valid = !PyObject_GetBuffer(PyList_GET_ITEM(filter_list, j), filters + j, PyBUF_SIMPLE) &&
-                   (COUNT(filters[j], uint64_t) >= LINE_WORDS ||
-                    PyErr_Format(PyExc_ValueError, "filter %zd is shorter than one line", j));
-    }
-    if (is_valid) {
-        PyThreadState *thread_state = count * filter_count >= MIN_PARALLEL_PROBE_COUNT ? PyEval_SaveThread() : NULL;
-        probe_filters(filters, filter_count, ids.buf, count, multiplier, is_match);
-        if (thread_state) PyEval_RestoreThread(thread_state);
-        result = PyList_New(0);
-    }
-    for (char *match = is_match; result && (match = memchr(match, 1, end - match)); match++) {
-        PyObject *index = PyLong_FromSsize_t(match - is_match);
-        if (!index || PyList_Append(result, index)) Py_CLEAR(result);
-        Py_XDECREF(index);
-    }
-    for (Py_ssize_t j = 0; filters && j < filter_count; j++) PyBuffer_Release(filters + j);
-    PyMem_Free(filters);
-    PyMem_Free(is_match);
-    return result;
-}
-
-DEFINE_MODULE(_hash_table, METHOD(create_values), METHOD(merge_values), METHOD(find_values),
-              METHOD(add_to_filter), METHOD(find_filter_matches))
+DEFINE_MODULE(_hash_table, METHOD(create_values), METHOD(merge_values), METHOD(find_values))

@@ -37,9 +37,3 @@ def find_values(
     /,
 ) -> None:
     """Raise each uint32 of `values` to that of its id's entry, if it has one."""
-
-def add_to_filter(filter: memoryview, keys: NDArray[np.uint64], /) -> None:
-    """`filter` consists of lines of 64 bytes."""
-
-def find_filter_matches(filters: list[memoryview], ids: bytes, multiplier: int, /) -> list[int]:
-    """Return `id_index * len(filters) + filter_index` wherever the key may have been added."""

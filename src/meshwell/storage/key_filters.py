@@ -11,8 +11,7 @@ from contextlib import suppress
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.native._hash_table import add_to_filter
-from meshwell.native._ribbon import build_ribbon_shard
+from meshwell.native._filters import add_to_bloom_filter, build_ribbon_shard
 
 FILTER_LINE_BYTES = 64
 BLOOM_BITS_PER_KEY = 24
@@ -54,7 +53,7 @@ class FilterWriter:
 
     def add_keys(self, keys: NDArray[np.uint64]) -> None:
         if not self._column_count:
-            add_to_filter(self._filter, keys)
+            add_to_bloom_filter(self._filter, keys)
         elif len(keys):
             self._pending_keys.append(keys)
             self._build_shards(self._find_shard_indexes(keys[-1:]).item())

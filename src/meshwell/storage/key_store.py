@@ -14,8 +14,7 @@ from itertools import islice
 
 import numpy as np
 
-from meshwell.native._hash_table import find_filter_matches
-from meshwell.native._ribbon import find_ribbon_matches
+from meshwell.native._filters import find_filter_matches
 from meshwell.storage.errors import StorageError
 from meshwell.storage.key_segments import (
     MAX_KEY,
@@ -75,7 +74,7 @@ class KeyStore:
             found = set(indexes[bisect_left(keys, first_key) : bisect_right(keys, last_key)])
             if key_filter:
                 filters = [memoryview(key_filter)]
-                found &= set(find_filter_matches(filters, id_hashes, KEY_MULTIPLIER))
+                found &= set(find_filter_matches(filters, b"\0", id_hashes, KEY_MULTIPLIER))
             for index in found:
                 days[index] = max(days.get(index, 0), expiry_day)
         return days
@@ -219,25 +218,16 @@ def _read_values(
     return values
 
 
-def _find_matches(segments: Sequence[KeySegment], id_hashes: bytes) -> list[tuple[int, KeySegment]]:
-    """Return each id's index with each segment whose filter matches it."""
-    small = [item for item in segments if not item.column_count]
-    matches = find_filter_matches([item.filter for item in small], id_hashes, KEY_MULTIPLIER)
-    return [(match // len(small), small[match % len(small)]) for match in matches] + [
-        (index, item)
-        for item in segments
-        if item.column_count
-        for index in find_ribbon_matches(item.filter, item.column_count, id_hashes, KEY_MULTIPLIER)
-    ]
-
-
 def _look_up_ids(
     directory: SegmentDirectory, segments: Sequence[KeySegment], id_hashes: bytes
 ) -> dict[int, int]:
-    if not (matches := _find_matches(segments, id_hashes)):
+    filters = [segment.filter for segment in segments]
+    column_counts = bytes([segment.column_count for segment in segments])
+    if not (matches := find_filter_matches(filters, column_counts, id_hashes, KEY_MULTIPLIER)):
         return {}
     hashes, values, candidates = memoryview(id_hashes).cast("Q"), dict[int, int](), []
-    for index, segment in matches:
+    for match in matches:
+        index, segment = match // len(segments), segments[match % len(segments)]
         key = hashes[index] * KEY_MULTIPLIER & MAX_KEY
         candidates.append((index, key, segment, segment.find_block_index(key)))
     requests = [locate_block(segment.parts, block_index) for *_, segment, block_index in candidates]
