@@ -21,6 +21,7 @@ from row_path import Feed
 from meshwell.core.records import CHECKPOINT_DECODER
 from meshwell.privacy.id_memory import DAY_S, FREEZE_ENTRY_COUNT
 from meshwell.storage import BatchLog, LocalFileSystem, key_segments
+from meshwell.storage.key_lookup import UNION_BITS_PER_KEY
 from meshwell.storage.key_segments import MAX_KEY, Entries, KeySegment
 from meshwell.storage.merge_policy import count_entries, select_merge_sources
 from meshwell.storage.records import encode_record
@@ -30,7 +31,7 @@ from meshwell.testbed.cluster import Cluster, ClusterSettings
 FLUSHES_PER_DAY = 1_500 * DAY_S // FREEZE_ENTRY_COUNT
 FLUSH_COUNTS = {7: FREEZE_ENTRY_COUNT, 60: FREEZE_ENTRY_COUNT * 3 // 1_000}  # by retention days
 FLUSHES_PER_CHECKPOINT = 4  # Replaced segments stay on disk until then.
-PART_ENTRY_COUNT, TIMED_BATCH_COUNT = 2**17, 50
+PART_ENTRY_COUNT, TIMED_BATCH_COUNT = 2**17, 100
 SEGMENT_ID_RNG = random.Random(0)
 
 
@@ -73,9 +74,11 @@ def replay_policy(day_count):
             replace_layouts(old, [create_layout(old[0].expiry_day, flush_day, count_entries(old))])
         if index % FLUSHES_PER_CHECKPOINT == 0:
             totals[0], obsolete_bytes = totals[0] - obsolete_bytes, 0
+    small_layouts = [item for item in layouts if item.entry_count < key_segments.SMALL_ENTRY_COUNT]
+    peaks[1] += count_entries(small_layouts) * UNION_BITS_PER_KEY / 8
     bytes_per_id = written_bytes / (day_count * FLUSHES_PER_DAY * FREEZE_ENTRY_COUNT)
     print(
-        f"peaks: disk {peaks[0] / 1e9:.1f} GB, memory {peaks[1] / 1e9:.2f} GB, {peaks[2]:.0f} "
+        f"peaks: disk {peaks[0] / 1e9:.1f} GB, memory {peaks[1] / 1e9:.3f} GB, {peaks[2]:.0f} "
         f"segments, {peaks[3] / 1e6:.0f} million entries; {bytes_per_id:.0f} bytes written per id",
         flush=True,
     )
@@ -121,6 +124,7 @@ def measure_learner(layouts, day_count):
         cluster.wait_until_ready()
         print(f"{count_entries(layouts):,} ids: ready after {time.monotonic() - start_s:.1f} s")
         feeds = [Feed(member, 0) for member in cluster.members]
+        time.sleep(5)  # for the union filter
         for _ in range(3):
             latencies_s = [[], []]
             for _ in range(TIMED_BATCH_COUNT):

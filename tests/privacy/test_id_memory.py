@@ -18,12 +18,13 @@ from meshwell.storage import (
     LocalFileSystem,
     StorageError,
     key_filters,
+    key_lookup,
     key_segments,
     key_store,
     stripes,
 )
+from meshwell.storage.key_lookup import KEY_MULTIPLIER
 from meshwell.storage.key_segments_version_2 import Version2Layout
-from meshwell.storage.key_store import KEY_MULTIPLIER
 from meshwell.storage.segments import SegmentDirectory
 
 INVERSE_MULTIPLIER = np.uint64(pow(KEY_MULTIPLIER, -1, 2**64))
@@ -77,6 +78,7 @@ def test_flags_equal_those_of_a_dictionary(
 ):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 300)
     monkeypatch.setattr(key_store, "STEPS_PER_TASK", 3)
+    monkeypatch.setattr(key_store, "MIN_UNION_GROWTH", 2)
     monkeypatch.setattr(stripes, "SCAN_BYTES", 1)
     monkeypatch.setattr(key_segments, "MIN_ENTRIES_PER_FILE", 500)
     monkeypatch.setattr(key_segments, "SMALL_ENTRY_COUNT", 1_000)
@@ -123,6 +125,32 @@ def test_each_past_day_has_at_most_two_segments_until_it_expires(tmp_path, monke
     assert len(os.listdir("/proc/self/fd")) <= descriptor_count
     memory.remove_expired_ids(20 * DAY_S)
     assert memory.store.list_layouts() == []
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_new_ids_probe_few_filters_of_earlier_days(tmp_path, monkeypatch, is_damaged):
+    def count_probes(filters, column_counts, ids, multiplier):
+        probe_counts.append(len(filters) * len(ids) // 8)
+        return find_filter_matches(filters, column_counts, ids, multiplier)
+
+    monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 100)
+    memory, probe_counts = create_memory(tmp_path), []
+    ids = np.random.default_rng(0).integers(1, 2**64, 12_000, "u8")
+    add_ids(memory, ids, times=np.linspace(0, 60 * DAY_S, len(ids), endpoint=False))
+    memory.create_reader()
+    run_tasks(memory)
+    if is_damaged:
+        for path in tmp_path.glob(f"*segment-{memory.store.list_layouts()[9].segment_id:014x}.bin"):
+            path.unlink()
+    task = memory.create_task(DAY_S)
+    memory.remove_expired_ids(90 * DAY_S)  # It must not remove what the task reads.
+    task()()
+    run_tasks(memory, DAY_S)
+    monkeypatch.setattr(key_lookup, "find_filter_matches", count_probes)
+    assert len(memory.store.list_layouts()) == 60
+    assert add_ids(memory, range(1, 1_001), DAY_S).count(0) >= 998
+    assert sum(probe_counts) < 5 * 1_000
+    assert all(add_ids(memory, ids, DAY_S))
 
 
 def test_failed_merge_does_not_block_smaller_merges(tmp_path, monkeypatch):

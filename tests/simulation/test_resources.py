@@ -23,7 +23,7 @@ PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
 MAX_MEMORY_BYTES_PER_ID = 3.3  # the filters of the segments
 MAX_MEMORY_BYTES_PER_SEGMENT = 4_500  # 2.1 kB of padding, and as much in objects
-SEGMENT_FILE_NAMES = "segments.py", "key_store.py", "key_filters.py", "stripes.py"
+SEGMENT_FILE_NAMES = "segments.py", "key_store.py", "key_filters.py", "key_lookup.py", "stripes.py"
 MAX_WINDOW_BYTES = 64 * 236  # the sums, hold and plan of every window of the small workload
 
 

@@ -15,8 +15,9 @@ import numpy as np
 from meshwell.native._hash_table import create_values, find_values, merge_values
 from meshwell.privacy.id_rules import LOST_FLAGS
 from meshwell.storage import key_segments_version_2 as version_2
+from meshwell.storage.key_lookup import KEY_MULTIPLIER
 from meshwell.storage.key_segments import PAYLOAD_BITS, Entries, KeySegmentLayout, LostRange
-from meshwell.storage.key_store import KEY_MULTIPLIER, KeyStore
+from meshwell.storage.key_store import KeyStore
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 DAY_S = 86_400

@@ -32,13 +32,17 @@ def allocate_filter_memory(byte_count: int) -> memoryview:
     return memoryview(mapping)
 
 
+def count_bloom_bytes(key_count: int, bits_per_key: int) -> int:
+    return FILTER_LINE_BYTES * (1 + key_count * bits_per_key // (8 * FILTER_LINE_BYTES))
+
+
 def select_filter_size(key_count: int) -> tuple[int, int]:
     """Return the byte count and the ribbon's column count."""
     column_count = next(count for limit, count in RIBBON_COLUMN_COUNTS.items() if key_count < limit)
     if column_count:
         shard_count = 1 + int(key_count * SLOTS_PER_KEY / SHARD_SLOT_COUNT)
         return shard_count * column_count * SHARD_SLOT_COUNT // 8, column_count
-    return FILTER_LINE_BYTES * (1 + key_count * BLOOM_BITS_PER_KEY // (8 * FILTER_LINE_BYTES)), 0
+    return count_bloom_bytes(key_count, BLOOM_BITS_PER_KEY), 0
 
 
 class FilterWriter:

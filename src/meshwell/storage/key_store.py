@@ -16,9 +16,11 @@ import numpy as np
 
 from meshwell.native._filters import find_filter_matches
 from meshwell.storage.errors import StorageError
+from meshwell.storage.key_lookup import KEY_MULTIPLIER, KeyLookup, UnionFilter, build_union_filter
 from meshwell.storage.key_segments import (
     MAX_KEY,
     PAYLOAD_BITS,
+    SMALL_ENTRY_COUNT,
     Entries,
     KeySegment,
     KeySegmentLayout,
@@ -28,12 +30,10 @@ from meshwell.storage.key_segments import (
 )
 from meshwell.storage.merge_policy import count_entries, select_merge_sources
 from meshwell.storage.segments import SegmentDirectory, SegmentTask
-from meshwell.storage.stripes import locate_block
 
-KEY_MULTIPLIER = 0x9E3779B97F4A7C15  # odd, so distinct id hashes have distinct keys
-LOOKUP_ID_COUNT = 2_000  # at a time; each may need a block in memory
 STEPS_PER_TASK = 16  # of a merge, which can take minutes and must not delay a flush
 MERGE_RETRY_FLUSH_COUNT = 64  # until a merge as large as a failed one is tried again
+MIN_UNION_GROWTH = 8  # segments that a new union filter adds
 
 
 class KeyStore:
@@ -49,6 +49,8 @@ class KeyStore:
         self._segments = [KeySegment(directory, item, self.lost_ranges.add) for item in layouts]
         for segment in self._segments:
             segment.load_summary()
+        self._union, self._union_sources = UnionFilter(), list[KeySegment]()
+        self._lookup = KeyLookup(directory, self._segments, self._union)
         self.obsolete_segment_ids: list[int] = []
         self._merge_sources: list[KeySegment] = []
         self._merge_task: SegmentTask | None = None
@@ -61,7 +63,7 @@ class KeyStore:
 
     def create_reader(self) -> Callable[[bytes], dict[int, int]]:
         """Return a blocking function, for any thread, that finds id hashes' values by index."""
-        return partial(_read_values, self._directory, self._segments)
+        return self._lookup.read_values
 
     def find_lost_ids(self, id_hashes: bytes) -> dict[int, int]:
         """Return, by index, the latest expiry day that each id's lost entry may have had."""
@@ -120,7 +122,8 @@ class KeyStore:
         return partial(self._add_segments, segments)
 
     def create_merge_task(self, day: int) -> SegmentTask | None:
-        """Return the next steps of a merge. Call only while no task of this store is running."""
+        """Return the next steps of a merge or a union. Call only while no other task is running."""
+        self._union_sources = []
         if (task := self._merge_task) is not None:
             self._merge_task = None
             return task
@@ -131,8 +134,9 @@ class KeyStore:
         if (state := (day, len(self._directory.damaged_paths))) == self._idle_state:
             return None
         if not (layouts := self._select_sources(day)):
-            self._idle_state = state
-            return None
+            if (task := self._create_union_task(day)) is None:
+                self._idle_state = state
+            return task
         self._merge_sources = [item for item in self._segments if item.layout in layouts]
         flush_day = max(layout.flush_day for layout in layouts)
         merged = self._create_segment(
@@ -144,7 +148,8 @@ class KeyStore:
     def remove_expired_segments(self, day: int) -> None:
         self.lost_ranges -= {item for item in self.lost_ranges.copy() if item.expiry_day <= day}
         expired = [item for item in self._segments if item.layout.expiry_day <= day]
-        if expired := [item for item in expired if item not in self._merge_sources]:
+        sources = self._merge_sources + self._union_sources  # A task may be reading them.
+        if expired := [item for item in expired if item not in sources]:
             self._replace_segments(expired, [])
 
     def _select_sources(self, day: int) -> list[KeySegmentLayout]:
@@ -156,6 +161,22 @@ class KeyStore:
             if layout.entry_count <= max_count
         )
         return select_merge_sources(self.list_layouts(), day, max_count) or next(rewrites, [])
+
+    def _create_union_task(self, day: int) -> SegmentTask | None:
+        """The small segments of earlier days are many, and seldom change."""
+        segments = [
+            segment
+            for segment, layout in zip(self._segments, self.list_layouts(), strict=True)
+            if layout.flush_day < day < layout.expiry_day and layout.entry_count < SMALL_ENTRY_COUNT
+        ]
+        added_ids = {segment.layout.segment_id for segment in segments} - self._union.segment_ids
+        if len(added_ids) < MIN_UNION_GROWTH:
+            return None
+        self._union_sources = segments
+        return lambda: partial(self._set_union, build_union_filter(segments))
+
+    def _set_union(self, union: UnionFilter) -> None:
+        self._union, self._lookup = union, KeyLookup(self._directory, self._segments, union)
 
     def _create_segment(
         self,
@@ -176,8 +197,9 @@ class KeyStore:
             self._max_merge_entry_count = math.inf
 
     def _replace_segments(self, old: list[KeySegment], new: list[KeySegment]) -> None:
-        """Readers keep the previous list."""
+        """Readers keep the previous lookup."""
         self._segments = [item for item in self._segments if item not in old] + new
+        self._set_union(self._union)
         self.obsolete_segment_ids += [part.segment_id for segment in old for part in segment.parts]
         self._idle_state = None
 
@@ -205,34 +227,3 @@ def _write_by_day(segments: Sequence[KeySegment], entries: Iterable[Entries]) ->
     for writer in writers:
         parts.append(None)
         list(writer)
-
-
-def _read_values(
-    directory: SegmentDirectory, segments: Sequence[KeySegment], id_hashes: bytes
-) -> dict[int, int]:
-    values = {}
-    for start in range(0, len(id_hashes) // 8, LOOKUP_ID_COUNT):
-        part = id_hashes[8 * start : 8 * (start + LOOKUP_ID_COUNT)]
-        for index, value in _look_up_ids(directory, segments, part).items():
-            values[start + index] = value
-    return values
-
-
-def _look_up_ids(
-    directory: SegmentDirectory, segments: Sequence[KeySegment], id_hashes: bytes
-) -> dict[int, int]:
-    filters = [segment.filter for segment in segments]
-    column_counts = bytes([segment.column_count for segment in segments])
-    if not (matches := find_filter_matches(filters, column_counts, id_hashes, KEY_MULTIPLIER)):
-        return {}
-    hashes, values, candidates = memoryview(id_hashes).cast("Q"), dict[int, int](), []
-    for match in matches:
-        index, segment = match // len(segments), segments[match % len(segments)]
-        key = hashes[index] * KEY_MULTIPLIER & MAX_KEY
-        candidates.append((index, key, segment, segment.find_block_index(key)))
-    requests = [locate_block(segment.parts, block_index) for *_, segment, block_index in candidates]
-    blocks = directory.read_scattered_blocks(requests)
-    for (index, key, segment, block_index), block in zip(candidates, blocks, strict=True):
-        if (value := segment.find_value(key, block_index, block)) > values.get(index, 0):
-            values[index] = value
-    return values
