@@ -39,7 +39,7 @@ def test_every_added_key_matches(monkeypatch, distribution, key_count, part_coun
 
 
 @pytest.mark.parametrize(
-    ("column_count", "max_bits", "max_share"), [(9, 10.2, 0.0028), (12, 13.6, 0.0008)]
+    ("column_count", "max_bits", "max_share"), [(9, 10.2, 0.0028), (11, 12.4, 0.001)]
 )
 def test_few_other_keys_match(monkeypatch, column_count, max_bits, max_share):
     keys, others = np.random.default_rng(0).integers(2**64, size=(2, 2**21), dtype="u8")

@@ -16,7 +16,7 @@ from meshwell.native._filters import add_to_bloom_filter, build_ribbon_shard
 FILTER_LINE_BYTES = 64
 BLOOM_BITS_PER_KEY = 24
 # By the key count that a segment is below. Each column halves the false matches; 0 selects Bloom.
-RIBBON_COLUMN_COUNTS = {2**20: 0, 2**25: 12, math.inf: 9}
+RIBBON_COLUMN_COUNTS = {2**20: 0, 2**25: 11, math.inf: 9}
 SHARD_SLOT_COUNT, SLOTS_PER_KEY = 32_768, 1.1
 MIN_MAPPED_BYTES = 2**17
 
