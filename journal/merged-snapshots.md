@@ -43,7 +43,19 @@ On 31207 a rolled-back majority refused its only holder, which had 2.4 times its
 gains had just begun, so their mean since genesis put the gap below a sixth. The estimate now uses the
 recent gain if that is higher.
 
-## Unlearning is not separable from a rollback
+Of 2,000 more seeds, 17 then had a P5 report. These changes were measured together:
+
+| Cause | Change | Seeds |
+| --- | --- | --- |
+| A running learner served an adoption that its neighbors then outvoted | It waits for the merge, like an update | 41901, 42209, 42544 |
+| After a general rollback, the only holder's state needed more than 8 rounds for two hops | Wait 11 rounds, and mark a bounded step as newer | 40979, 41122, 41936, 42208 |
+| The holder answered, and then stopped being a neighbor | Every answer can be the newest | 41632, 41940 |
+| A bounded step gave a worse model than either state (0.10, from 0.17 and 0.19) | Move the exposures too. A deficient learner adopts, as it would for a claimed lead. | 41525 |
+
+A bound per row instead of per weight would copy more honest cycles, but lets a liar move one merchant
+17 times as far. It was not run.
+
+## Unlearning or a rollback
 
 On seed 30216 every member learns 0.28 on one weight, and takes it back 330 rounds later from new sums.
 The checker reports that, because other weights moved half of the probes by 0.01 meanwhile.
@@ -53,8 +65,15 @@ The checker reports that, because other weights moved half of the probes by 0.01
 | Half of the probes must take part in the return, and not in the move | Still reports 30216, and misses the real rollback of 20193 |
 | The median probe must return too | Its ratio is 0.5 on 30216, and 0.02 to 0.79 in real rollbacks |
 
-The checker is therefore unchanged.
+The logits alone do not separate them, so the simulator now records what each member's updates
+changed. An inexact return is excused if they explain three quarters of it (30216, 40513, 42079). On the
+learner of d6c9ac0, all 18 failing seeds are still reported. An update rule that itself unlearns the
+model is left to the check of the gain share.
 
 ## What remains
+
+States whose information differs by less than the margin of 1 have no order, so a majority can replace
+one that a joiner has served (40669, at a gain share near 0). A join ends after a fixed time, so a
+holder that is slower is missed.
 
 An empty learner still cannot tell a liar's plausible state from a survivor's ([false states](false-states.md)).
