@@ -45,6 +45,13 @@ The simulator decided (96 members, epsilon 10, seed 3, 2% of frames lost, 0.5% o
 | All but the last cause | 0 | 0.8769 | 0.8911 | 0.024 | 16,257 |
 | All four | 0 | 0.9077 | 0.9078 | 0.008 | 16,187 |
 
+The middle row's loss was traced to one alarm, which 66 of the 96 members raised. The others did not relay the
+merchant's window. Its weight stayed between 0.7 and 1.3 for 110 rounds, then between 0.7 and 3.1, and members kept closing
+its window in different cycles.
+
+In these runs, a member published as soon as it had merged. One that lacked a vote then published two rounds after the
+others, which showed as a disagreement of 0.139 on random seed 40789. All members now publish in step 5.
+
 The last option of the first table was not kept: it makes the snapshot differ from the state, for a small gain. A learner
 that applies the others' sums of a window that it only relays could also restart that window, or discard its rows. Neither
 changed *apart* beyond chance on seeds 4 to 6.
@@ -55,4 +62,5 @@ The ramp costs no accuracy. Mean gain share of seven streams of 64 members in th
 ## What remains
 
 Whether a window is due, and whether a group raises an alarm, are thresholds too. A region can therefore still publish a
-step and lose it over the next cycles.
+step and lose it over the next cycles. In the test's alliance, exact and with loss, 10 and 26 moves over 0.4 were undone
+before, and 0 to 2 are now. Over 1.0, it was 2 and 5, and is 0.

@@ -50,11 +50,11 @@ class LockstepAlliance:
             indexes = self._rng.integers(FIELD_SIZES[1], size=CAMPAIGNS_PER_CYCLE)
             self._fraud_rates[indexes] = BASE_RATE * np.exp(self._rng.uniform(1, 4, len(indexes)))
             for _ in range(CYCLE_ROUND_COUNT):
-                self._run_round()
+                self.run_round()
             snapshots.append([model.parameters for model in self.models])
         return np.array(snapshots)
 
-    def _run_round(self):
+    def run_round(self):
         payloads = {}
         for slot, model in enumerate(self.models):
             if self._round > 0 and self._rng.random() < self._skip_probability:
@@ -63,10 +63,18 @@ class LockstepAlliance:
                 self._add_rows(slot)
             payloads[slot] = model.run_round(self._round, self.neighbor_slots[slot], True)
         for slot, payload in payloads.items():
+            if self.models[slot].needs_state:
+                self._answer_request(slot)
             for neighbor in self.neighbor_slots[slot]:
                 if self._rng.random() >= self._loss_probability:
                     self.models[neighbor].receive_payload(slot, payload, self._round)
         self._round += 1
+
+    def _answer_request(self, slot):
+        for neighbor in self.neighbor_slots[slot]:
+            sender = self.models[neighbor]
+            state = sender.encode_state()
+            self.models[slot].receive_state(neighbor, state, self._round, sender.is_joining)
 
     def _add_rows(self, slot):
         offsets = (FIELD_SIZES[1] * self._rng.random(ROWS_PER_CYCLE) ** 2).astype(np.uint16)

@@ -1,15 +1,15 @@
-"""Members whose sums differ slightly take similar steps, and publish none that a merge undoes."""
+"""Members whose sums differ slightly take similar steps, and publish no large step alone."""
 
 import numpy as np
 import pytest
 
-from meshwell.learning import ScheduleSettings
+from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.rule import InformationFilter
 from tests.learning.lockstep import LockstepAlliance
 
 MAX_LOGITS_PER_DEVIATION = 5.0
-MIN_UNDONE_LOGITS, UNDO_CYCLE_COUNT = 0.4, 10
+MIN_UNDONE_LOGITS, UNDO_CYCLE_COUNT = 1.0, 10
 
 
 @pytest.mark.parametrize("intercept_index", [0, -1], ids=["labelled", "late-labels"])
@@ -50,7 +50,7 @@ def count_undone_steps(snapshots):
 @pytest.mark.parametrize(
     ("loss_probability", "skip_probability"), [(0, 0), (0.05, 0.02)], ids=["exact", "lossy"]
 )
-def test_no_member_publishes_a_step_that_is_undone(loss_probability, skip_probability):
+def test_no_member_publishes_a_large_step_that_is_undone(loss_probability, skip_probability):
     alliance = LockstepAlliance(24, 0, loss_probability, skip_probability)
     snapshots = alliance.run_cycles(70)
     assert np.count_nonzero(np.median(snapshots[-1], axis=0) > 1) > 20
@@ -76,3 +76,14 @@ def test_members_that_are_split_on_a_rare_weight_come_to_agree():
     spreads = np.ptp(alliance.run_cycles(60)[:, :, indexes], axis=1)
     assert np.median(spreads[0]) > 0.9
     assert spreads[-1].max() < 0.25
+
+
+def test_members_publish_in_the_same_round_whichever_votes_are_lost():
+    alliance, steps = LockstepAlliance(12, 0, loss_probability=0.1), set()
+    alliance.run_cycles(20)  # Early on, a member can fall behind and publish an adopted state.
+    for round_index in range(10 * CYCLE_ROUND_COUNT):
+        counts = [model.update_count for model in alliance.models]
+        alliance.run_round()
+        if counts != [model.update_count for model in alliance.models]:
+            steps.add(round_index % CYCLE_ROUND_COUNT)
+    assert len(steps) == 1

@@ -1,7 +1,7 @@
 """The shared model of one learner: noised sums and payloads in, payloads and snapshots out."""
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -30,7 +30,7 @@ MAX_IGNORED_COMMON_EXCESS = 0.35
 # the windows. The merge waits for slow links. Rows enter last, at the newest plan.
 # The two costliest stages take either of two steps, by the parity of the member's slot.
 UPDATE_STEPS, ADMISSION_STEPS = (1, 2), (6, 5)
-VOTE_STEP, PLAN_STEP, LATE_MERGE_STEP, COUNT_STEP = 2, 3, 5, 6
+VOTE_STEP, PLAN_STEP, SNAPSHOT_STEP, COUNT_STEP = 2, 3, 5, 6
 MIN_REPORTED_LIMITED_SHARE = 0.25
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMERGED_UPDATE_COUNT = 5  # Neighbors that never vote must not freeze the snapshot.
@@ -44,7 +44,7 @@ class CycleInbox:
         self.columns: dict[int, IntArray] = {}
         self.state_parts: dict[int, Vote] = {}
         self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
-        self.is_merged = False
+        self.is_merged: bool | None = None  # None until the merge has been tried
 
 
 class CycleResult(NamedTuple):
@@ -306,21 +306,23 @@ class SharedModel:
             self._update_state()
         # Members close the same windows only if they plan from merged states.
         is_plan_due = previous_step < PLAN_STEP <= step
+        is_snapshot_due = previous_step < SNAPSHOT_STEP <= step
         has_all_votes = is_plan_due and inbox.state_parts.keys() >= set(slots)
-        if not inbox.is_merged and (has_all_votes or previous_step < LATE_MERGE_STEP <= step):
-            self._merge_state(inbox.state_parts, slots)
-            inbox.is_merged = is_plan_due = True
+        if inbox.is_merged is None and (has_all_votes or is_snapshot_due):
+            has_vote, is_plan_due = self._windows is not None, True
+            inbox.is_merged = self._exchange.merge_parts(inbox.state_parts, slots, has_vote)
         if is_plan_due:
             self.rule.plan_cycle(cycle)
+        if is_snapshot_due:
+            self._update_merged_snapshot(bool(inbox.is_merged))
         if step >= COUNT_STEP:
             self._count_cycle(cycle)
 
-    def _merge_state(self, votes: Mapping[int, Vote], slots: Sequence[int]) -> None:
+    def _update_merged_snapshot(self, is_merged: bool) -> None:
         """Publish only what most neighbors have voted on: a later merge could undo the rest."""
-        if self._exchange.merge_parts(votes, slots, self._windows is not None):
+        if is_merged:
             self._unmerged_update_count = 0
-            self._update_snapshot()
-        elif self._unmerged_update_count > MAX_UNMERGED_UPDATE_COUNT:
+        if is_merged or self._unmerged_update_count > MAX_UNMERGED_UPDATE_COUNT:
             self._update_snapshot()
 
     def _decay_information(self) -> None:
