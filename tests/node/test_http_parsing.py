@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import io
 import random
+import re
 from collections import defaultdict
 from itertools import pairwise
 from types import SimpleNamespace
@@ -14,6 +15,7 @@ import pytest
 
 from meshwell.config import Tokens
 from meshwell.features import MAX_BODY_BYTES
+from meshwell.native._http import split_head
 from meshwell.node.http_connection import (
     BODY_TIMEOUT_S,
     HEAD_TIMEOUT_S,
@@ -23,7 +25,7 @@ from meshwell.node.http_connection import (
     HttpConnection,
 )
 from meshwell.node.http_exchange import MAX_CHUNK_COUNT, STALL_TIMEOUT_S, BodyBudget
-from meshwell.node.http_messages import HttpError, Request, Response, Route
+from meshwell.node.http_messages import HttpError, Response, Route, Target
 from meshwell.node.routing import Router
 
 BUDGET_BYTES = 1 << 20
@@ -52,9 +54,11 @@ class Server:
         self.requests, self.statuses, self.is_closed = [], [], False
         self.budget = budget or BodyBudget(BUDGET_BYTES)
         self.route = Route(b"PUT", "", "", None, None, self._record_request)
+        self.router = Router(Tokens("i" * 16, "s" * 16, "m" * 16))
+        self.router.route_request = self._route_request
         self.connection = HttpConnection(
             ConnectionHooks(
-                self._route_request,
+                self.router.route_head,
                 lambda _, status, __: self.statuses.append(status),
                 lambda _: None,
                 lambda _: None,
@@ -85,10 +89,13 @@ class Server:
         self.is_closed = True
 
     def _route_request(self, method, target, headers):
-        return Request(self.route, [method, target, headers.get(b"authorization")], {}, "")
+        return Target(self.route, [method, target, headers.get(b"authorization")], {}, "")
 
     def _record_request(self, request, respond):
-        self.requests.append((*request.path_parameters, request.body))
+        method, url, authorization = request.target.path_parameters
+        if request.sequence:
+            url = url.replace(b"/batches/0", b"/batches/%d" % request.sequence, 1)
+        self.requests.append((method, url, authorization, request.body))
         respond(Response(b""))
 
 
@@ -318,3 +325,69 @@ def test_authorization_scheme_is_case_insensitive_and_the_token_is_not():
     assert request.route.scope == "score"
     for authorization in (b"Bearer " + b"S" * 16, b"Basic " + b"s" * 16, b"s" * 16):
         assert get_refusal_status(router, target, authorization) == 401
+
+
+def split_head_plainly(data, offset, max_bytes):
+    match = re.compile(rb"[\r\n]*+(.*?\n\r\n)", re.DOTALL).match(data, offset, offset + max_bytes)
+    if match is None:
+        return b"", 0, 0, 0
+    template, numbers = match[1], []
+    for pattern in (
+        rb"\A[!-\xff]* (?:(?!\?)[!-\xff])*/batches/(\d{1,18})[\0- ?]",
+        rb"\n(?i:content-length): *(\d{1,18})\D",
+    ):
+        number = re.search(pattern, template)
+        numbers.append(int(number[1]) if number else 0)
+        if number:
+            template = template[: number.start(1)] + b"0" + template[number.end(1) :]
+    return template, *numbers, match.end()
+
+
+def test_head_is_split_as_by_regular_expressions():
+    rng, number_counts = random.Random(7), [0, 0]
+    numbers = [b"", b"7", b"042", b"9" * 18, b"1" * 19, b"5x", b"5/6", b" 8"]
+    for _ in range(20_000):
+        url = rng.choice([b"/batches/", b"/a/batches/", b"/?c=/batches/", b"/xbatches/"])
+        lines = [b"PUT %b%b%b" % (url, rng.choice(numbers), rng.choice([b"", b"?a=1", b" HTTP"]))]
+        for _ in range(rng.randrange(3)):
+            name = rng.choice([b"Content-Length: ", b"content-length:", b"X-Content-Length: "])
+            lines.append(name + rng.choice(numbers))
+        data = bytearray(b"\r\n".join([b"", *lines, b"", b"body\r\n\r\n"]))
+        index = rng.randrange(len(data))
+        data[index : index + rng.randrange(2)] = rng.choice([b"", *INSERTIONS])
+        arguments = bytes(data), rng.randrange(4), rng.choice([rng.randrange(100), 1_000])
+        result = split_head(*arguments)
+        assert result == split_head_plainly(*arguments), arguments
+        number_counts = [
+            count + bool(x) for count, x in zip(number_counts, result[1:3], strict=True)
+        ]
+    assert min(number_counts) > 1_000
+
+
+def test_heads_that_differ_in_sequence_and_length_are_parsed_once():
+    requests = [(b"PUT", b"/batches/%d?a=1" % 7**n, None, b"x" * n * n) for n in range(20)]
+    data = b"".join(
+        b"PUT %b HTTP/1.1\r\nContent-Length: %d\r\n\r\n%b" % (url, len(body), body)
+        for _, url, _, body in requests
+    )
+    server = asyncio.run(Server().send_parts([data]))
+    assert server.requests == requests
+    assert server.router.route_head.cache_info().misses == 1
+
+
+def test_cached_head_is_authorized_again_after_a_token_change_and_a_stop():
+    router = create_router("score")
+    head = b"GET /v1/items/x/parts/7 HTTP/1.1\r\nAuthorization: Bearer %b\r\n\r\n" % (b"s" * 16)
+    assert router.route_head(head).refusal is None
+    router.apply_tokens(Tokens("i" * 16, "t" * 16, "m" * 16))
+    assert (router.route_head(head).target, router.route_head(head).refusal.status) == (None, 401)
+    router.apply_tokens(Tokens("i" * 16, "s" * 16, "m" * 16))
+    assert router.route_head(head).refusal is None
+    router.refuse_requests()
+    assert (router.route_head(head).target, router.route_head(head).refusal.status) == (None, 503)
+
+
+@pytest.mark.parametrize("data", [b"\x16\x03\x01\x02\x00", b"GET / HTTP/1.1\n\n", b"GET / HTTP/9"])
+def test_input_that_cannot_become_a_head_is_refused_without_more_input(data):
+    server = asyncio.run(Server().send_parts([data[:2], data[2:] + b".9\r\n"]))
+    assert (server.statuses, server.is_closed) == ([400], True)

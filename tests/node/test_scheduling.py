@@ -11,7 +11,7 @@ from meshwell.core import Write, WriteQueue
 from meshwell.features import DEFAULT_FEATURE_SPEC, MAX_ROW_COUNT
 from meshwell.node.api import MemberApi
 from meshwell.node.disk_writer import QueueWriter
-from meshwell.node.http_messages import Request, Response
+from meshwell.node.http_messages import Request, Response, Target
 from meshwell.node.jobs import MAX_JOB_COUNT, JobQueue
 from meshwell.storage import StorageError
 from tests.node.support import encode_rows
@@ -36,9 +36,9 @@ def test_jobs_alternate_after_due_rounds_up_to_the_queue_limit():
 
     async def run_requests():
         queue = JobQueue(lambda: events.append("round"), lambda _: Response(b"", 500))
-        route = SimpleNamespace(handle_request=handle_request)
+        target = SimpleNamespace(route=SimpleNamespace(handle_request=handle_request))
         for name, step_count in [("large", 3), ("failing", 1), *[("empty", 0)] * MAX_JOB_COUNT]:
-            request = SimpleNamespace(route=route, name=name, step_count=step_count)
+            request = SimpleNamespace(target=target, name=name, step_count=step_count)
             queue.schedule_request(request, lambda response: statuses.append(response.status))
         await run_loop_until(lambda: len(statuses) == MAX_JOB_COUNT + 2)
 
@@ -51,14 +51,15 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
     events = []
     learner = SimpleNamespace(
         scoring_round=1,
+        is_ready=True,
         score_rows=lambda *_: np.zeros(1),
         submit_batch=lambda *_: events.append("batch"),
     )
     writer = SimpleNamespace(start_batch_write=lambda _: None)
     api = MemberApi(learner, DEFAULT_FEATURE_SPEC, writer, None, lambda: None, None, None, None)
     batch_route, score_route = api.create_routes()[:2]
-    batch = Request(batch_route, ["producer", "0"], {}, "", encode_rows(MAX_ROW_COUNT))
-    score = Request(score_route, [], {}, "", encode_rows(1))
+    batch = Request(Target(batch_route, ["producer", "0"], {}, ""), 0, encode_rows(MAX_ROW_COUNT))
+    score = Request(Target(score_route, [], {}, ""), 0, encode_rows(1))
 
     async def send_requests():
         batch_route.schedule_request(batch, None)

@@ -1,7 +1,7 @@
 """The endpoints of the member API. docs/api.md is their reference."""
 
 from collections.abc import Callable, Generator
-from functools import partial
+from functools import lru_cache, partial
 from typing import TypeVar
 
 import msgspec
@@ -31,12 +31,14 @@ from meshwell.node.http_messages import (
     Responder,
     Response,
     Route,
+    Target,
     create_error_response,
     create_json_response,
     encode_head_lines,
 )
 from meshwell.node.jobs import JobQueue
 from meshwell.node.metrics import METRICS_CONTENT_TYPE, Metrics
+from meshwell.node.routing import CACHED_HEAD_COUNT
 from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from meshwell.node.status_warnings import list_warnings
@@ -154,17 +156,13 @@ class MemberApi:
             raise UnsupportedMediaTypeError(
                 f"the body is a {file_format} file: send uncompressed JSON or CSV"
             )
-        return self._encoder.encode_body(request.body, request.content_type, kind)
+        return self._encoder.encode_body(request.body, request.target.content_type, kind)
 
     def _put_batch(self, request: Request, respond: Responder) -> Job:
-        producer_id = parse_producer_id(request)
-        sequence = parse_integer("sequence", request.path_parameters[1])
-        cursor = parse_cursor(request)
-        is_local_only = parse_choice(request, "local_only", ("false", "true")) == "true"
-        kind = parse_choice(request, "kind", ROW_KINDS)
+        producer_id, sequence, cursor, is_local_only, kind = _parse_batch_arguments(request.target)
         batch = yield from self._encode_rows(request, kind)
         self._learner.submit_batch(
-            BatchRequest(producer_id, sequence, cursor, batch, is_local_only),
+            BatchRequest(producer_id, sequence + request.sequence, cursor, batch, is_local_only),
             partial(_send_batch_result, respond),
         )
         self._writer.start_batch_write(batch.row_count)
@@ -175,18 +173,18 @@ class MemberApi:
         respond(create_json_response(check._asdict()))
 
     def _get_producer(self, request: Request, respond: Responder) -> None:
-        producer = self._learner.get_producer(parse_producer_id(request))
+        producer = self._learner.get_producer(parse_producer_id(request.target))
         respond(create_json_response(producer._asdict()))
 
     def _remove_fence(self, request: Request, respond: Responder) -> None:
-        producer_id = parse_producer_id(request) if request.path_parameters else None
-        is_history = parse_choice(request, "rows", ("live", "history")) == "history"
+        producer_id = parse_producer_id(request.target) if request.target.path_parameters else None
+        is_history = parse_choice(request.target, "rows", ("live", "history")) == "history"
         self._learner.remove_fence(producer_id, partial(_send_batch_result, respond), is_history)
         self._writer.start_writes()
 
     def _score_rows(self, request: Request, respond: Responder) -> Job:
-        use_snapshot = parse_choice(request, "model", ("local", "snapshot")) == "snapshot"
-        explain = request.query.get("explain")
+        use_snapshot = parse_choice(request.target, "model", ("local", "snapshot")) == "snapshot"
+        explain = request.target.query.get("explain")
         indexes = (yield from self._encode_rows(request, None)).view_indexes()
         learner = self._learner
         round_number = learner.scoring_round if learner.is_ready or not use_snapshot else None
@@ -211,7 +209,7 @@ class MemberApi:
         )
 
     def _send_model(self, request: Request, respond: Responder, model: Snapshot | None) -> Job:
-        encoding = parse_choice(request, "encoding", ("numbers", "base64"))
+        encoding = parse_choice(request.target, "encoding", ("numbers", "base64"))
         snapshot = _require_ready(model)
         parameters: object
         if encoding == "base64":  # msgspec encodes bytes as base64.
@@ -249,6 +247,17 @@ class MemberApi:
 
     def _get_status_page(self, _: Request, respond: Responder) -> None:
         respond(Response(STATUS_PAGE, head_lines=STATUS_PAGE_HEAD_LINES))
+
+
+@lru_cache(CACHED_HEAD_COUNT)
+def _parse_batch_arguments(target: Target) -> tuple[str, int, str | None, bool, RowKind]:
+    return (
+        parse_producer_id(target),
+        parse_integer("sequence", target.path_parameters[1]),
+        parse_cursor(target),
+        parse_choice(target, "local_only", ("false", "true")) == "true",
+        parse_choice(target, "kind", ROW_KINDS),
+    )
 
 
 def _require_ready(value: T | None) -> T:

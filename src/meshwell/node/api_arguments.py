@@ -3,7 +3,7 @@
 from typing import TypeVar
 
 from meshwell.features.errors import format_value
-from meshwell.node.http_messages import HttpError, Request
+from meshwell.node.http_messages import HttpError, Target
 
 MAX_PRODUCER_ID_BYTES = 128
 MAX_CURSOR_BYTES = 1024
@@ -11,16 +11,16 @@ MAX_CURSOR_BYTES = 1024
 Choice = TypeVar("Choice", bound=str)
 
 
-def parse_producer_id(request: Request) -> str:
-    producer_id = request.path_parameters[0]
+def parse_producer_id(target: Target) -> str:
+    producer_id = target.path_parameters[0]
     if len(producer_id.encode()) > MAX_PRODUCER_ID_BYTES or not producer_id.isprintable():
         expected = f"at most {MAX_PRODUCER_ID_BYTES} bytes of printable characters"
         raise _create_parameter_error("producer_id", producer_id, expected)
     return producer_id
 
 
-def parse_cursor(request: Request) -> str | None:
-    cursor = request.query.get("cursor")
+def parse_cursor(target: Target) -> str | None:
+    cursor = target.query.get("cursor")
     if cursor is not None and len(cursor.encode()) > MAX_CURSOR_BYTES:
         raise _create_parameter_error("cursor", cursor, f"at most {MAX_CURSOR_BYTES} bytes")
     return cursor
@@ -32,9 +32,9 @@ def parse_integer(name: str, text: str) -> int:
     return int(text)
 
 
-def parse_choice(request: Request, name: str, choices: tuple[Choice, ...]) -> Choice:
+def parse_choice(target: Target, name: str, choices: tuple[Choice, ...]) -> Choice:
     """The first choice is the default."""
-    if (value := request.query.get(name)) is None:
+    if (value := target.query.get(name)) is None:
         return choices[0]
     if value not in choices:
         raise _create_parameter_error(name, value, " or ".join(choices))

@@ -134,7 +134,7 @@ class Daemon:
             certificate_expiry_s,
         )
         self._router.add_routes(api.create_routes())
-        self._http = HttpServer(self._router.route_request, metrics.observe_request)
+        self._http = HttpServer(self._router.route_head, metrics.observe_request)
 
     async def serve_until_stopped(
         self,

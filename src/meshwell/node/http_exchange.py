@@ -6,7 +6,13 @@ from time import monotonic
 from msgspec import Struct, field
 
 from meshwell.features import MAX_BODY_BYTES
-from meshwell.node.http_messages import HttpError, Request, Response, create_error_response
+from meshwell.node.http_messages import (
+    HttpError,
+    Request,
+    RequestHead,
+    Response,
+    create_error_response,
+)
 
 MAX_CHUNK_COUNT = 65_536
 BUFFERED_BYTES_PER_SCOPE = 2 * MAX_BODY_BYTES
@@ -37,16 +43,12 @@ class Exchange(Struct, eq=False):
     """A request, from its first byte until its response is written."""
 
     start_time_s: float
-    headers: dict[bytes, bytes]  # Lowercase names. Trailers are added too late to be read.
-    method: bytes = b""
-    target: bytes = b""
-    head_bytes: int = 0
+    head: RequestHead
+    keeps_alive: bool = False
     request: Request | None = None
     refusal: Response | None = None  # The rest of a refused body is read and discarded.
-    keeps_alive: bool = False
-    offers_upgrade: bool = False
-    budget: BodyBudget | None = None  # None if the route takes no body.
     declared_bytes: int = 0  # by Content-Length
+    budget: BodyBudget | None = None  # None if the route takes no body.
     buffered_bytes: int = 0  # taken from `budget`
     # A body of several chunks. Joining a list of 32 MiB would take 10 ms.
     buffer: BytesIO | None = None

@@ -71,15 +71,31 @@ class Route(msgspec.Struct):
     query_names: tuple[str, ...] = ()
 
 
-class Request(msgspec.Struct, gc=False):
-    """The result of routing and authorizing a request head."""
+class Target(msgspec.Struct, frozen=True, eq=False):
+    """The result of routing and authorizing a head's template. Many requests share one."""
 
     route: Route
     path_parameters: list[str]
     query: dict[str, str]
     content_type: str
+
+
+class Request(msgspec.Struct, gc=False):
+    target: Target
+    sequence: int = 0  # to add to the one in `target`; see `split_head`
     body: bytes = b""
 
 
-# Takes the method, the target and the headers by lowercase name. Raises HttpError.
-RequestRouter = Callable[[bytes, bytes, dict[bytes, bytes]], Request]
+class RequestHead(msgspec.Struct, frozen=True):
+    """All that follows from a head's template."""
+
+    target: Target | None = None
+    refusal: Response | None = None  # instead of `target`
+    method: bytes = b""
+    keeps_alive: bool = False
+    expects_continue: bool = False
+    transfer_encoding: bytes = b""
+    body_bytes: int = 0  # to add to the length from `split_head`
+
+
+HeadRouter = Callable[[bytes], RequestHead]  # Takes a template. Raises HttpError for invalid HTTP.

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from meshwell.node.http_connection import HEAD_TIMEOUT_S, ConnectionHooks, HttpConnection
 from meshwell.node.http_exchange import BodyBudget
-from meshwell.node.http_messages import RequestRouter
+from meshwell.node.http_messages import HeadRouter
 
 MAX_CONNECTION_COUNT = 512
 MIN_HANDSHAKE_COUNT = 128  # Handshakes may also use every free slot of MAX_CONNECTION_COUNT.
@@ -20,12 +20,12 @@ ACCEPT_RETRY_DELAY_S = 0.1
 class HttpServer:
     def __init__(
         self,
-        route_request: RequestRouter,
+        route_head: HeadRouter,
         observe_request: Callable[[str, int, float], None],
     ) -> None:
         self._connections: set[HttpConnection] = set()
         self._hooks = ConnectionHooks(
-            route_request,
+            route_head,
             observe_request,
             self._add_connection,
             self._connections.discard,

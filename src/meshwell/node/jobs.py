@@ -33,7 +33,7 @@ class JobQueue:
     def _run_step(self, request: Request, respond: Responder, job: Job | None) -> None:
         self._run_due_round()
         try:
-            job = job or request.route.handle_request(request, respond)
+            job = job or request.target.route.handle_request(request, respond)
             for _ in job or ():
                 self._jobs.append((request, respond, job))
                 break

@@ -1,6 +1,7 @@
 """Matches a request head to a route, and checks its token and query parameters."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from hmac import compare_digest
 from urllib.parse import unquote, unquote_plus
 
@@ -8,35 +9,61 @@ import msgspec
 
 from meshwell.config import Tokens
 from meshwell.features.errors import format_value
-from meshwell.node.http_messages import ANY_SCOPE, HttpError, Request, Route
+from meshwell.node.http_messages import ANY_SCOPE, HttpError, RequestHead, Route, Target
+from meshwell.node.http_parsing import HeadParser
 
+CACHED_HEAD_COUNT = 64
 # Names and parameters alternate after the version, as in /v1/producers/*/batches/*.
 _PARAMETER_SEGMENTS = slice(3, None, 2)
 
 
 class Router:
+    """A client's heads differ only in their sequence and length, which a template omits. So
+    `route_head` is cached, until a change of the routes or tokens or the stop of the learner.
+    """
+
     def __init__(self, tokens: Tokens) -> None:
         self._routes: dict[tuple[str, int], Route] = {}
         self._is_stopping = False
+        self.route_head = lru_cache(CACHED_HEAD_COUNT)(self._route_head)
         self.apply_tokens(tokens)
 
     def add_routes(self, routes: Sequence[Route]) -> None:
         for route in routes:
             self._routes[route.path.replace("/*", ""), route.path.count("*")] = route
+        self.route_head.cache_clear()
 
     def apply_tokens(self, tokens: Tokens) -> None:
         self._tokens: dict[str, bytes] = {
             scope: token.encode() for scope, token in msgspec.structs.asdict(tokens).items()
         }
+        self.route_head.cache_clear()
 
     def refuse_requests(self) -> None:
         self._is_stopping = True
+        self.route_head.cache_clear()
 
-    def route_request(self, method: bytes, target: bytes, headers: dict[bytes, bytes]) -> Request:
+    def _route_head(self, template: bytes) -> RequestHead:
+        head, target, refusal = HeadParser().parse_head(template), None, None
+        try:
+            target = self.route_request(head.method, head.url, head.headers)
+        except HttpError as error:
+            refusal = error.response
+        return RequestHead(
+            target,
+            refusal,
+            head.method,
+            head.keeps_alive,
+            head.headers.get(b"expect", b"").lower() == b"100-continue",
+            head.transfer_encoding,
+            int(head.headers.get(b"content-length", b"").lstrip(b"0").strip() or 0),
+        )
+
+    def route_request(self, method: bytes, url: bytes, headers: dict[bytes, bytes]) -> Target:
         if self._is_stopping:
             raise HttpError(503, "stopping", "the learner is stopping")
         try:
-            path, _, query = target.decode().partition("?")
+            path, _, query = url.decode().partition("?")
             segments = path.split("/")
             parameters = segments[_PARAMETER_SEGMENTS]
             del segments[_PARAMETER_SEGMENTS]
@@ -56,7 +83,7 @@ class Router:
                 raise HttpError(415, "unsupported_media_type", "Content-Encoding is not supported")
             if "%" in path:
                 parameters = [unquote(parameter, errors="strict") for parameter in parameters]
-            return Request(
+            return Target(
                 route,
                 parameters,
                 _parse_query(query, route.query_names) if query else {},
