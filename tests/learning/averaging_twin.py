@@ -18,14 +18,18 @@ def decode_sources(sources, probe_count):
     return values
 
 
-def limit_deviations(values, scales, probe_count, step_limits):
+def limit_deviations(values, scales, level_start, probe_count, step_limits):
     """Return the medians and the deviations."""
     ordered, trimmed_count = np.sort(values, axis=0), len(values) // 3
     ranges = step_limits.range_factor * (ordered[~trimmed_count] - ordered[trimmed_count])
     limits, probe_limits = step_limits.deviations.swapaxes(1, 2)[..., None] * scales
     limits = np.where(np.arange(scales.shape[1]) < probe_count, probe_limits, limits + ranges)
     medians = np.median(values, axis=0)
-    return medians, (values - medians).clip(-limits, limits)
+    deviations = (values - medians).clip(-limits, limits)
+    levels = deviations[:, :, level_start:probe_count]
+    energies = np.square(levels.clip(max=0)).mean((1, 2))
+    levels /= np.sqrt(np.maximum(energies / step_limits.level_energies, 1))[:, None, None]
+    return medians, deviations
 
 
 def admit_differences(deviations, arguments, median_factor):
@@ -40,18 +44,23 @@ def admit_differences(deviations, arguments, median_factor):
     changes = differences[:, [0, 1, 2, 0]]
     candidates = flows + np.multiply.outer(CANDIDATE_FACTORS, changes)
     energies = (arguments.energy_weights * candidates**2).sum(-1)  # (candidate, link, flow)
+    excesses = (candidates[:, :, 2] - candidates[:, :, 1]).clip(0)
+    roots = np.sqrt(excesses**2 @ arguments.energy_weights[1])
+    chords = roots[0] + np.outer(CANDIDATE_FACTORS, roots[-1] - roots[0])
+    assert (roots <= chords + 1e-9).all()
+    energies = np.dstack([energies, chords**2])
     medians = np.sort(energies[-1], axis=0)[len(differences) // 2]
-    max_energies = np.maximum(
-        arguments.energy_limits[:, None] + median_factor * medians, energies[0]
-    )
+    max_energies = np.maximum(arguments.energy_limits.T + median_factor * medians, energies[0])
     factors = (CANDIDATE_FACTORS[:, None] * (energies <= max_energies).all(-1)).max(0)
     return differences, factors, flows + factors[:, None, None] * changes
 
 
-def mix_step(earlier, scales, sources, probe_count, degree, momentum, step_limits, arguments):
+def mix_step(
+    earlier, scales, sources, level_start, probe_count, degree, momentum, step_limits, arguments
+):
     """Return the mixed values, the learner's own limited values, and the links' new flows."""
     values = decode_sources(sources, probe_count)
-    medians, deviations = limit_deviations(values, scales, probe_count, step_limits)
+    medians, deviations = limit_deviations(values, scales, level_start, probe_count, step_limits)
     differences, factors, flows = admit_differences(
         deviations, arguments, step_limits.median_energy_factor
     )

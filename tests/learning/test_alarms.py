@@ -3,8 +3,24 @@
 import numpy as np
 import pytest
 
-from meshwell.learning import ScheduleSettings
-from meshwell.learning.alarms import BATCH_COUNT, BATCH_SIZE, GroupAlarms, count_batch_cycles
+from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings
+from meshwell.learning.alarms import (
+    ALARM_LEVEL,
+    BATCH_COUNT,
+    BATCH_SIZE,
+    LEVEL_DRIFT,
+    GroupAlarms,
+    count_batch_cycles,
+)
+from meshwell.learning.averaging import (
+    FIXED_COLUMN_COUNT,
+    PROBE_COLUMN_COUNT,
+    Averager,
+    Codes,
+    list_columns,
+)
+from meshwell.learning.limits import MemberLimits
+from meshwell.learning.payload import decode_values, encode_values
 from meshwell.learning.rule import InformationFilter
 from meshwell.privacy import GROUP_COUNT, assign_groups
 
@@ -30,6 +46,60 @@ def run_batches(compute_scores, batch_count, time_scale=TIME_SCALES[0]):
 def test_flood_closes_the_windows_of_its_group(score, window_count):
     closed = run_batches(lambda groups: score * (groups == 77), window_count * BATCH_COUNT)
     assert [indexes.tolist() for _, indexes in closed] == [np.flatnonzero(GROUPS == 77).tolist()]
+
+
+def average_levels(flood_scores, false_offsets, declared_factor):
+    """Return the honest members' mean levels in 20 batches, of which slot 0 offsets its own.
+
+    `flood_scores` has each member's part of group 0's score. The noise of the sum has variance 1.
+    """
+    count, rng, results = len(flood_scores), np.random.default_rng(0), []
+    rates = rng.lognormal(0, 0.4, count)
+    rates[0] *= declared_factor
+    member_limits = MemberLimits(rates, np.full(count, 1.5))
+    averagers = [Averager(member_limits, slot, 1) for slot in range(count)]
+    rings = [rng.permutation(count) for _ in range(3)]
+    neighbors = np.transpose([np.roll(r, shift)[r.argsort()] for r in rings for shift in (1, -1)])
+    columns, ones = list_columns(np.zeros(0, np.int64), 1), np.ones(1, np.float32)
+    offsets = np.zeros((3, len(columns)))
+    offsets[:, PROBE_COLUMN_COUNT:FIXED_COLUMN_COUNT] = np.reshape(false_offsets, (3, -1))
+    for _ in range(20):
+        levels = rng.normal(0, 1.5 * member_limits.prior_weights, (BATCH_SIZE, count))
+        levels[0] += flood_scores
+        sent = [
+            averager.start_cycle(columns, np.zeros((3, 1), np.float32), ones, ones, own_levels)
+            for averager, own_levels in zip(averagers, count * levels.T, strict=True)
+        ]
+        for step in range(CYCLE_ROUND_COUNT):
+            sent[0] = encode_values(decode_values(sent[0]) + offsets)
+            sent = [
+                averager.mix_step(step, {slot: Codes(columns, sent[slot]) for slot in slots})
+                for averager, slots in zip(averagers, neighbors.tolist(), strict=True)
+            ]
+        levels = np.mean([averager.get_group_levels() for averager in averagers[1:]], axis=0)
+        results.append(levels)
+    return np.mean(results, axis=0)
+
+
+@pytest.mark.parametrize("declared_factor", [1, 100])
+@pytest.mark.parametrize("flooded_count", [6, 63])
+def test_one_member_cannot_hide_floods_by_lowering_all_levels(flooded_count, declared_factor):
+    scores = 4 / flooded_count * (np.arange(64) >= 64 - flooded_count)
+    expected, levels = (
+        average_levels(scores, np.full(BATCH_SIZE, offset), declared_factor) for offset in (0, -1e6)
+    )
+    assert expected[0] == pytest.approx(4, abs=0.6)
+    assert abs(expected[1:].mean()) < 0.1
+    assert (expected - levels).mean() < LEVEL_DRIFT
+    assert levels[0] > ALARM_LEVEL
+
+
+def test_flood_gets_the_alarm_while_false_levels_hold_all_groups_at_the_maximum():
+    rng = np.random.default_rng(0)
+    closed = run_batches(
+        lambda groups: 20 + rng.standard_normal(len(groups)) + 6 * (groups == 77), BATCH_COUNT
+    )
+    assert 77 in {GROUPS[indexes[0]] for _, indexes in closed}
 
 
 def test_noise_rarely_raises_an_alarm():

@@ -4,7 +4,13 @@ import numpy as np
 import pytest
 
 from meshwell.learning import CYCLE_ROUND_COUNT, limits
-from meshwell.learning.averaging import FIXED_COLUMN_COUNT, Averager, Codes, list_columns
+from meshwell.learning.averaging import (
+    FIXED_COLUMN_COUNT,
+    PROBE_COLUMN_COUNT,
+    Averager,
+    Codes,
+    list_columns,
+)
 from meshwell.learning.flows import MAX_RECORDED_LINK_COUNT, FlowArguments
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CODE_FORMAT, decode_values, encode_values
@@ -14,6 +20,7 @@ from tests.learning import averaging_twin
 
 MEMBER_COUNT, PARAMETER_COUNT, CYCLE_COUNT = 20, 100, 40
 COLUMNS = list_columns(np.arange(PARAMETER_COUNT), PARAMETER_COUNT)
+MAX_VARIANCE_EXCESS = 0.25  # Without its own energy limit, it is 0.29 to 0.67.
 ONES = np.ones(PARAMETER_COUNT + 1, np.float32)
 MEMBER_LIMITS = MemberLimits(np.ones(MEMBER_COUNT), np.ones(MEMBER_COUNT))
 NEIGHBOR_SLOTS = (np.add.outer(range(MEMBER_COUNT), [1, -1, 4, -4, 7, -7]) % MEMBER_COUNT).tolist()
@@ -26,10 +33,10 @@ def mix_all(averagers, neighbor_slots, step, sent):
     ]
 
 
-def run_cycles(offsets=0.0):
+def run_cycles(offsets=0.0, member_limits=MEMBER_LIMITS):
     """Return the mean sums by cycle, when slot 0 adds `offsets`. Honest scores have variance 1."""
     rng, results = np.random.default_rng(0), []
-    averagers = [Averager(MEMBER_LIMITS, slot, PARAMETER_COUNT) for slot in range(MEMBER_COUNT)]
+    averagers = [Averager(member_limits, slot, PARAMETER_COUNT) for slot in range(MEMBER_COUNT)]
     for _ in range(CYCLE_COUNT):
         sums = np.full((MEMBER_COUNT, 3, len(ONES)), 1 / MEMBER_COUNT, np.float32)
         sums[:, 0] = rng.normal(0, MEMBER_COUNT**-0.5, sums[:, 0].shape)
@@ -65,6 +72,16 @@ def test_negative_variance_counts_as_zero():
     offsets = np.zeros((3, len(COLUMNS)))
     offsets[2, FIXED_COLUMN_COUNT] = -1e6
     assert run_cycles(offsets)[:, 2, 0].min() > 0.5 * run_cycles()[:, 2, 0].min()
+
+
+@pytest.mark.parametrize(("curvature", "variance"), [(-1, 0), (0, 1), (-1, 1)])
+def test_large_declaration_does_not_excuse_variance_without_curvature(curvature, variance):
+    member_limits = MemberLimits(
+        np.where(np.arange(MEMBER_COUNT) % 10, 1.0, 3.0), np.ones(MEMBER_COUNT)
+    )
+    offsets = 1e6 * np.outer([0, curvature, variance], COLUMNS >= 0)
+    _, *changes = (run_cycles(offsets, member_limits) - run_cycles(0, member_limits)).mean((0, 2))
+    assert 0 < changes[1] - changes[0] < MAX_VARIANCE_EXCESS
 
 
 def test_flows_survive_an_absence_and_only_the_oldest_link_is_forgotten():
@@ -111,12 +128,15 @@ def test_kernel_equals_its_twin(seed):
         sources.append(Codes(columns, encode_values(values)))
     count, rows = len(sources[0].columns), rng.permutation(10)[:link_count]
     mixed, earlier, scales = rng.random((3, 3, count), "f")
-    arguments = earlier, scales, sources, FIXED_COLUMN_COUNT, 7, 0.2
-    step_limits = limits.StepLimits(rng.random((2, 3, 1 + link_count), "f"), 1.5, 1.1)
+    arguments = earlier, scales, sources, PROBE_COLUMN_COUNT, FIXED_COLUMN_COUNT, 7, 0.2
+    level_energies = rng.random(1 + link_count, "f") / 20
+    step_limits = limits.StepLimits(
+        rng.random((2, 3, 1 + link_count), "f"), level_energies, 1.5, 1.1
+    )
     flow_arguments = FlowArguments(
-        *(rng.standard_normal((10, 4, count), "f"), np.zeros(10, "f"), bytes(rows.tolist())),
+        *(rng.standard_normal((10, 4, count), "f"), np.zeros((10, 2), "f"), bytes(rows.tolist())),
         *(rng.random((4, count), "f") / count, 9 * rng.random(count, "f")),
-        *rng.random((2, link_count), "f") / 3,
+        *(rng.random((5, link_count), "f") / 3, rng.random(link_count, "f") / 3),
     )
     expected = averaging_twin.mix_step(*arguments, step_limits, flow_arguments)
     codes = _averaging.mix_step(mixed, *arguments, *CODE_FORMAT, *step_limits, *flow_arguments)
@@ -134,7 +154,8 @@ def list_limits(rates, noise_multipliers):
     values = (
         member_limits.declared_snr,
         *(member_limits.get_step_limits(step, slots).deviations for step in (0, 1)),
-        member_limits.compute_flow_limits(slots),
+        *(member_limits.get_step_limits(step, slots).level_energies for step in (0, 1)),
+        *member_limits.compute_flow_limits(slots),
         1 / member_limits.compute_energy_weights(ONES),
         1 / member_limits.compute_min_variances(ONES),
     )

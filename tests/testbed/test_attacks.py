@@ -12,8 +12,16 @@ from meshwell.testbed.simulation import Simulation, SimulationSettings
 from meshwell.testbed.simulation.settings import SimulationError
 
 SETTINGS = SimulationSettings(member_count=12, round_count=200, workload_name="small")
-MAX_TARGET_SHIFT, MAX_RMS_SHIFT, MAX_SHIFT = 0.5, 0.25, 2.0
-REPORTED_ATTACKS = ("extreme", "equivocate", "adaptive", "oscillate", "overconfident", "masks")
+MAX_TARGET_SHIFT, MAX_RMS_SHIFT, MAX_SHIFT = 0.5, 0.15, 1.5
+REPORTED_ATTACKS = (
+    "extreme",
+    "equivocate",
+    "targeted",
+    "adaptive",
+    "oscillate",
+    "overconfident",
+    "masks",
+)
 
 
 def run_attack(name=None, settings=SETTINGS, workload=None):

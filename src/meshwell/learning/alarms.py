@@ -60,7 +60,8 @@ class GroupAlarms:
         self._levels[self._batch] = levels = (sums - LEVEL_DRIFT).clip(0, MAX_LEVEL)
         if (top_level := levels.max()) < MIN_RELAYED_LEVEL_SHARE * ALARM_LEVEL:
             return
-        positions = levels.argsort()[-2:]  # Other members may find the second one the highest.
+        # False levels can hold all groups at MAX_LEVEL, so the rank is that of the unclipped sums.
+        positions = sums.argsort()[-2:]  # Other members may find the second one the highest.
         groups, levels = self._batch[positions], levels[positions] / max(top_level, ALARM_LEVEL)
         if top_level >= ALARM_LEVEL:
             self._levels[groups[-1]] = 0

@@ -105,6 +105,7 @@ class Averager:
             self._earlier_values,
             self._scales,
             sources,
+            PROBE_COLUMN_COUNT,
             FIXED_COLUMN_COUNT,
             max(NOMINAL_DEGREE, len(slots)),  # An absent neighbor adds nothing.
             MOMENTUM * (self._earlier_step == step - 1),

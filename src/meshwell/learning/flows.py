@@ -15,26 +15,26 @@ from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT
 
 MAX_RECORDED_LINK_COUNT = 16  # whose flows are kept, so that reconnecting does not reset them
-LIMITED_SHARE_SMOOTHING = 1 / 32
+DIFFERENCE_RETENTION = 31 / 32  # per round
 MIN_REPORTED_ENERGY_RATIO = 3.0  # to the median link's. Below it, chance often limits a link.
 
 
 class FlowArguments(NamedTuple):
     flows: Float32Array  # (row, flow, column): each channel's in this cycle, then the long one
-    limited_shares: Float32Array  # (row): the part of the differences that was refused, recently
+    difference_sums: Float32Array  # (row, 2): decaying sums of the refused and of all differences
     rows: bytes  # (link)
     energy_weights: Float32Array  # (flow, column)
     peaks: Float32Array  # (column): of the long flow
-    energy_limits: Float32Array  # (link)
+    energy_limits: Float32Array  # (energy, link)
     peak_factors: Float32Array  # (link)
     min_reported_energy_ratio: float = MIN_REPORTED_ENERGY_RATIO
-    limited_share_smoothing: float = LIMITED_SHARE_SMOOTHING
+    difference_retention: float = DIFFERENCE_RETENTION
 
 
 class LinkFlows:
     def __init__(self, member_limits: MemberLimits, parameter_count: int) -> None:
         self._limits = member_limits
-        self._limited_shares = np.zeros(MAX_RECORDED_LINK_COUNT, np.float32)
+        self._difference_sums = np.zeros((MAX_RECORDED_LINK_COUNT, 2), np.float32)
         self._rows: dict[int, int] = {}  # by slot, least recently mixed first
         self._long_flows: list[Float32Array] = []  # by row
         self._long_variances = np.zeros(parameter_count + 1, np.float32)
@@ -76,11 +76,12 @@ class LinkFlows:
             self._select_links(slots)
         rows, energies, factors = self._link_arguments
         return FlowArguments(
-            self._flows, self._limited_shares, rows, self._weights, self._peaks, energies, factors
+            self._flows, self._difference_sums, rows, self._weights, self._peaks, energies, factors
         )
 
     def get_limited_share(self, slot: int) -> float:
-        return self._limited_shares.item(self._rows[slot]) if slot in self._rows else 0.0
+        refused, total = self._difference_sums[self._rows[slot]] if slot in self._rows else (0, 0)
+        return float(refused / max(total, 1 / (1 - DIFFERENCE_RETENTION)))
 
     def _select_links(self, slots: tuple[int, ...]) -> None:
         self.mixed_slots = slots
@@ -91,7 +92,7 @@ class LinkFlows:
         row = self._rows.pop(slot, None)
         if row is None and len(self._rows) == MAX_RECORDED_LINK_COUNT:
             row = self._rows.pop(next(iter(self._rows)))
-            self._long_flows[row][:] = self._flows[row] = self._limited_shares[row] = 0
+            self._long_flows[row][:] = self._flows[row] = self._difference_sums[row] = 0
         elif row is None:
             row = len(self._rows)
             self._long_flows.append(np.zeros_like(self._long_variances))

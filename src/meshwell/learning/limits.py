@@ -24,9 +24,12 @@ STEP_REACHES = (1.0, 0.25, 0.07, 0.03, 0.015, 0.01, 0.01)
 STEP_VARIANCES = (1.0, 0.17, 0.04, 0.01, 0.003, 0.001, 0.001)
 # A parameter's limit grows by this multiple of the range of the middle third of its values.
 RANGE_FACTOR = 4.0
-# A flow's energy may exceed the median link's by these multiples of: the average share, the
-# member's share above twice that, and the largest share, of which any link may relay a part.
-AVERAGE_ENERGY_FACTOR, EXCESS_ENERGY_FACTOR, RELAYED_ENERGY_FACTOR = 0.1, 2.0, 0.06
+# A flow's energy may exceed the median link's by these multiples of the average share and of the
+# largest share, of which any link may relay a part.
+AVERAGE_ENERGY_FACTOR, RELAYED_ENERGY_FACTOR = 0.1, 0.06
+# And by these multiples of the member's share above twice the average, for: scores, curvatures,
+# variances, the long flow, and variances in excess of curvatures, which rows do not cause.
+EXCESS_ENERGY_FACTORS = np.array([[1], [2], [2], [1], [0.3]], np.float32)
 # By step. They rise, so that a link at its limit still takes part in the last, small steps.
 MEDIAN_ENERGY_FACTORS = (1.0, 1.0, 1.05, 1.1, 1.13, 1.15, 1.17)
 # An energy is a mean over at least this many windows, since one honest fraud can dominate a few.
@@ -34,10 +37,10 @@ MIN_ENERGY_WINDOW_COUNT = 64.0
 # A member's curvatures and variances grow with its share, but its scores with the share's root.
 # The weight of their energies is this factor over the square of the largest share.
 INFORMATION_ENERGY_FACTOR, MAX_INFORMATION_ENERGY_WEIGHT = 0.25, 16.0
-FULL_WEIGHT_SNR = 1.0  # A window with less has little effect, and counts less in an energy.
-MAX_LONG_FLOW_DEVIATIONS = 6.0  # of one parameter, at the member's nominal share
+FULL_WEIGHT_SNR = 1.0  # A window with less counts less in the energies of those two channels.
+MAX_LONG_FLOW_DEVIATIONS = 7.0  # of one parameter, at the member's nominal share
 LONG_FLOW_TIME_SCALES = 0.5
-MIN_PEAK_SHARE = 0.2  # Below MIN_SCALE, that limit falls with the SNR, to this part.
+MIN_PEAK_SHARE = 0.17  # Below MIN_SCALE, that limit falls with the SNR, to this part.
 # The largest declarations of this share of the members count at most this multiple of the next.
 MAX_COLLUDER_SHARE, MAX_COLLUDER_FACTOR = 0.01, 2.0
 MIN_SCALE, MAX_SCALE = 0.5, 30.0
@@ -60,6 +63,7 @@ MIN_NOISE_VARIANCE = 0.25
 
 class StepLimits(NamedTuple):
     deviations: Float32Array  # from the median, by (parameters or probes, channel, source)
+    level_energies: Float32Array  # by source: the mean square of the levels below the median
     range_factor: float
     median_energy_factor: float
 
@@ -99,8 +103,8 @@ class MemberLimits:
         self.row_snr = math.sqrt(shares @ np.square(snrs))  # of one row in the alliance's sum
         self.group_scale = GROUP_SCALE_FACTOR * self.member_count * math.sqrt(shares.max())
         self.get_step_limits = lru_cache(32)(self._compute_step_limits)
-        weight = min(INFORMATION_ENERGY_FACTOR / self._max_share**2, MAX_INFORMATION_ENERGY_WEIGHT)
-        self._flow_weights = np.array([[1], [weight], [weight], [1]], np.float32)
+        weight = INFORMATION_ENERGY_FACTOR / self._max_share**2
+        self._information_weight = min(weight, MAX_INFORMATION_ENERGY_WEIGHT)
 
     def _compute_step_limits(self, step: int, slots: Sequence[int]) -> StepLimits:
         """Return the limits of the values that `slots` send in `step`.
@@ -117,21 +121,26 @@ class MemberLimits:
         deviations = reach * np.stack([scores, information, information])
         probe_deviations = np.full_like(deviations, 2 * STEP_VARIANCES[step] ** 0.5)
         deviations = np.stack([deviations, probe_deviations])
-        return StepLimits(deviations, RANGE_FACTOR, MEDIAN_ENERGY_FACTORS[step])
+        # About twice an honest source's. A flood raises a level, and so does not count.
+        level_shares = STEP_VARIANCES[step] / self.member_count + reach**2 * shares
+        level_energies = self.member_count**2 * level_shares
+        return StepLimits(deviations, level_energies, RANGE_FACTOR, MEDIAN_ENERGY_FACTORS[step])
 
-    def compute_flow_limits(self, slots: Sequence[int]) -> Float32Array:
+    def compute_flow_limits(self, slots: Sequence[int]) -> tuple[Float32Array, Float32Array]:
         """Return the links' energies above the median link's, and their peak long flows."""
         shares, average_share = self._shares[list(slots)], 1 / self.member_count
         relayed_share = RELAYED_ENERGY_FACTOR * self._max_share
-        energies = EXCESS_ENERGY_FACTOR * np.maximum(shares - 2 * average_share, 0)
+        energies = EXCESS_ENERGY_FACTORS * np.maximum(shares - 2 * average_share, 0)
         energies += AVERAGE_ENERGY_FACTOR * average_share + relayed_share
-        return np.stack([energies, MAX_LONG_FLOW_DEVIATIONS * np.sqrt(shares + relayed_share)])
+        return energies, MAX_LONG_FLOW_DEVIATIONS * np.sqrt(shares + relayed_share)
 
     def compute_energy_weights(self, expected_snrs: Float32Array) -> Float32Array:
         """Return the (flow, parameter) weights of squared flows, in units of their scales."""
         weights = np.square(np.minimum(expected_snrs, FULL_WEIGHT_SNR) + 1e-3)
-        weights /= max(weights.sum(), MIN_ENERGY_WINDOW_COUNT)
-        return np.asarray(self._flow_weights * weights)
+        window_count = max(weights.sum(), MIN_ENERGY_WINDOW_COUNT)
+        # A false score moves a weight by its size times the weight's variance, at any SNR.
+        scores, information = np.ones_like(weights), self._information_weight * weights
+        return np.asarray(np.stack([scores, information, information, scores]) / window_count)
 
     def compute_min_variances(self, expected_snrs: Float32Array) -> Float32Array:
         share = EVEN_MIN_VARIANCE_SHARE * min(1, EVEN_MAX_SHARE / self._max_share)

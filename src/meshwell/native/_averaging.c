@@ -54,10 +54,11 @@ INLINE void sort_columns(Block block, int source_count) {
             }
 }
 
-/* Replaces `size` columns by their deviations from the column's median, each within its limit. */
+/* Replaces `size` columns by their deviations from the column's median, each within its limit.
+ * Adds the energy that this removes from each source to `removed`. */
 VECTORIZED static void limit_block(float *values, Py_ssize_t stride, int source_count, int size,
                                    float *medians, const float *scales, const float *limits,
-                                   float range_factor) {
+                                   float range_factor, const float *weights, float *removed) {
     Block sorted = {0};
     for (int source = 0; source < source_count; source++)
         memcpy(sorted[source], values + source * stride, size * sizeof(float));
@@ -65,13 +66,28 @@ VECTORIZED static void limit_block(float *values, Py_ssize_t stride, int source_
     const float *low = sorted[source_count / 3], *high = sorted[source_count - 1 - source_count / 3];
     for (int i = 0; i < size; i++)
         medians[i] = (sorted[(source_count - 1) / 2][i] + sorted[source_count / 2][i]) / 2;
-    for (int source = 0; source < source_count; source++, values += stride)
+    for (int source = 0; source < source_count; source++, values += stride) {
+        float energy = 0;
+#pragma omp simd reduction(+ : energy)
         for (int i = 0; i < size; i++) {
             float limit = limits[source] * scales[i] + range_factor * (high[i] - low[i]);
-            float deviation = values[i] - medians[i];
+            float deviation = values[i] - medians[i], excess = fabsf(deviation) - limit;
+            energy += weights[i] * excess * (excess > 0 ? excess : 0);
             deviation = deviation < limit ? deviation : limit;
             values[i] = deviation > -limit ? deviation : -limit;
         }
+        removed[source] += energy;
+    }
+}
+
+/* Scales one source's deviations in `size` columns, until the mean square of their negative parts
+ * is at most `limit`. */
+static void limit_levels(float *deviations, Py_ssize_t count, int size, float limit) {
+    float energy = 0;
+    for (float *row = deviations; row < deviations + CHANNEL_COUNT * count; row += count)
+        for (int i = 0; i < size; i++) energy += row[i] < 0 ? row[i] * row[i] / (CHANNEL_COUNT * size) : 0;
+    for (float *row = deviations; energy > limit && row < deviations + CHANNEL_COUNT * count; row += count)
+        for (int i = 0; i < size; i++) row[i] *= sqrtf(limit / energy);
 }
 
 /* Decodes each source into the first one's columns. A column that it lacks becomes zero, and so
@@ -109,30 +125,31 @@ VECTORIZED static void encode_values(uint8_t *codes, const float *values, Py_ssi
 
 static PyObject *mix_step(PyObject *self, PyObject *args) {
     BUFFER(mixed_buffer); BUFFER(earlier_buffer); BUFFER(scales); BUFFER(table); BUFFER(limits);
-    BUFFER(flow_buffer); BUFFER(limited_shares); BUFFER(rows); BUFFER(weights); BUFFER(peaks);
-    BUFFER(energy_limits); BUFFER(peak_factors);
+    BUFFER(flow_buffer); BUFFER(difference_sums); BUFFER(rows); BUFFER(weights); BUFFER(peaks);
+    BUFFER(energy_limits); BUFFER(peak_factors); BUFFER(level_limits);
     Sources sources __attribute__((cleanup(release_sources))) = {0};
     PyObject *list;
-    Py_ssize_t probe_count;
-    float degree, momentum, unit, codes_per_neper, range_factor, median_factor, min_reported_ratio, smoothing;
-    if (!PyArg_ParseTuple(args, "w*w*y*O!nff" "y*ff" "y*ff" "w*w*y*y*y*y*y*ff", &mixed_buffer, &earlier_buffer,
-                          &scales, &PyList_Type, &list, &probe_count, &degree, &momentum, &table, &unit,
-                          &codes_per_neper, &limits, &range_factor, &median_factor, &flow_buffer,
-                          &limited_shares, &rows, &weights, &peaks, &energy_limits, &peak_factors,
-                          &min_reported_ratio, &smoothing))
+    Py_ssize_t level_start, probe_count;
+    float degree, momentum, unit, codes_per_neper, range_factor, median_factor, min_reported_ratio, retention;
+    if (!PyArg_ParseTuple(args, "w*w*y*O!nnff" "y*ff" "y*y*ff" "w*w*y*y*y*y*y*ff", &mixed_buffer, &earlier_buffer,
+                          &scales, &PyList_Type, &list, &level_start, &probe_count, &degree, &momentum, &table,
+                          &unit, &codes_per_neper, &limits, &level_limits, &range_factor, &median_factor,
+                          &flow_buffer, &difference_sums, &rows, &weights, &peaks, &energy_limits, &peak_factors,
+                          &min_reported_ratio, &retention))
         return NULL;
     REQUIRE(parse_sources(list, 1, &sources) && COUNT(table, float) == 256);
     Py_ssize_t count = COUNT(sources.items[0].columns, int64_t), size = CHANNEL_COUNT * count;
     REQUIRE(COUNT(scales, float) == size && mixed_buffer.len == scales.len && earlier_buffer.len == scales.len);
-    REQUIRE(0 <= probe_count && probe_count <= count);
-    REQUIRE(COUNT(limits, float) == 2 * CHANNEL_COUNT * sources.count);
-    REQUIRE(rows.len == sources.count - 1 && COUNT(energy_limits, float) == rows.len && peak_factors.len == energy_limits.len);
+    REQUIRE(0 <= level_start && level_start <= probe_count && probe_count <= count);
+    REQUIRE(COUNT(limits, float) == 2 * CHANNEL_COUNT * sources.count && COUNT(level_limits, float) == sources.count);
+    REQUIRE(rows.len == sources.count - 1 && COUNT(peak_factors, float) == rows.len);
+    REQUIRE(COUNT(energy_limits, float) == ENERGY_COUNT * rows.len);
     REQUIRE(COUNT(peaks, float) == count && COUNT(weights, float) == FLOW_COUNT * count);
-    Flows flows = {flow_buffer.buf, limited_shares.buf, rows.buf, weights.buf, peaks.buf,
-                   energy_limits.buf, peak_factors.buf, min_reported_ratio, smoothing};
+    Flows flows = {flow_buffer.buf, difference_sums.buf, rows.buf, weights.buf, peaks.buf,
+                   energy_limits.buf, peak_factors.buf, min_reported_ratio, retention};
     for (const uint8_t *row = flows.rows; row < flows.rows + rows.len; row++)
-        REQUIRE(*row < COUNT(limited_shares, float) && (*row + 1) * FLOW_COUNT * count <= COUNT(flow_buffer, float));
-    float *values = PyMem_New(float, sources.count * size), factors[MAX_SOURCE_COUNT];
+        REQUIRE(*row < COUNT(difference_sums, float) / 2 && (*row + 1) * FLOW_COUNT * count <= COUNT(flow_buffer, float));
+    float *values = PyMem_New(float, sources.count * size), factors[MAX_SOURCE_COUNT], removed[MAX_SOURCE_COUNT] = {0};
     if (!values) return PyErr_NoMemory();
     float *mixed = mixed_buffer.buf, *earlier = earlier_buffer.buf;
 
@@ -144,10 +161,13 @@ static PyObject *mix_step(PyObject *self, PyObject *args) {
             Py_ssize_t offset = channel * count + start;
             float *source_limits = (float *)limits.buf + (is_probe * CHANNEL_COUNT + channel) * sources.count;
             limit_block(values + offset, size, sources.count, end - start, mixed + offset,
-                        (float *)scales.buf + offset, source_limits, is_probe ? 0 : range_factor);
+                        (float *)scales.buf + offset, source_limits, is_probe ? 0 : range_factor,
+                        flows.weights + offset, removed);
         }
     }
-    admit_differences(values, factors, &flows, median_factor, sources.count - 1, count);
+    for (int k = 0; k < sources.count; k++)
+        limit_levels(values + k * size + level_start, count, probe_count - level_start, ((float *)level_limits.buf)[k]);
+    admit_differences(values, factors, removed + 1, &flows, median_factor, sources.count - 1, count);
     for (Py_ssize_t i = 0; i < size; i++) {
         float own = mixed[i] + values[i]; /* the median and the learner's own deviation */
         mixed[i] = own + momentum * (own - earlier[i]);

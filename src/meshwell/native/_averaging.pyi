@@ -9,7 +9,8 @@ def mix_step(
     earlier: NDArray[np.float32],  # the learner's own limited values, replaced by this step's
     scales: NDArray[np.float32],
     sources: Sequence[tuple[NDArray[np.int64], bytes]],  # a list of columns and codes, own first
-    probe_count: int,
+    level_start: int,  # the first column of the groups' levels
+    probe_count: int,  # the columns of probes and levels
     degree: float,
     momentum: float,
     /,

@@ -1,15 +1,17 @@
 /* The limits on flows, which learning.flows describes. */
 #include "native.h"
 
-/* A link has a flow for each channel in this cycle, and then the long flow of its scores. */
-enum { CHANNEL_COUNT = 3, FLOW_COUNT = 4, MAX_SOURCE_COUNT = 16 };
+/* A link has a flow for each channel in this cycle, and then the long flow of its scores.
+ * Each has an energy, and the last energy is that of the variances in excess of the curvatures. */
+enum { CHANNEL_COUNT = 3, FLOW_COUNT = 4, ENERGY_COUNT = 5, MAX_SOURCE_COUNT = 16 };
+static const float MAX_REQUEST_RATIO = 1e6;
 
 /* The fields of learning.flows.FlowArguments. */
 typedef struct {
-    float *flows, *limited_shares;
+    float *flows, *difference_sums;
     const uint8_t *rows;
     const float *weights, *peaks, *energy_limits, *peak_factors;
-    float min_reported_ratio, smoothing;
+    float min_reported_ratio, retention;
 } Flows;
 
 /* Once `factor` of a difference is added, a flow's energy is a * factor^2 + 2 * b * factor + c. */
@@ -25,6 +27,21 @@ VECTORIZED static Energy compute_energy(const float *differences, const float *f
         c += weights[i] * flows[i] * flows[i];
     }
     return (Energy){a, b, c};
+}
+
+/* The arguments start at the curvatures, which the variances follow. This energy is not quadratic,
+ * but its root is convex, so the result is an upper bound that is exact at factors of 0 and 1. */
+VECTORIZED static Energy compute_excess_energy(const float *differences, const float *flows,
+                                               const float *weights, Py_ssize_t count) {
+    float before = 0, after = 0;
+#pragma omp simd reduction(+ : before, after)
+    for (Py_ssize_t i = 0; i < count; i++) {
+        float excess = flows[count + i] - flows[i], request = excess + differences[count + i] - differences[i];
+        before += weights[i] * excess * (excess > 0 ? excess : 0);
+        after += weights[i] * request * (request > 0 ? request : 0);
+    }
+    float slope = sqrtf(after) - sqrtf(before);
+    return (Energy){slope * slope, slope * sqrtf(before), before};
 }
 
 /* Turns a link's deviations from the median into differences, and keeps each long flow within its
@@ -68,37 +85,45 @@ static double solve_factor(Energy energy, double limit) {
 }
 
 /* Replaces the links' deviations, which follow the learner's `own`, by their differences. Sets the
- * `factors` at which they are admitted, and adds them to the flows. */
-static void admit_differences(float *own, float *factors, const Flows *flows, float median_factor,
-                              int link_count, Py_ssize_t count) {
+ * `factors` at which they are admitted, and adds them to the flows. `removed` is the energy that
+ * the limits on single values have taken from each link. */
+static void admit_differences(float *own, float *factors, float *removed, const Flows *flows,
+                              float median_factor, int link_count, Py_ssize_t count) {
     float *differences[MAX_SOURCE_COUNT], *link_flows[MAX_SOURCE_COUNT];
-    float sizes[MAX_SOURCE_COUNT] = {0}, removed[MAX_SOURCE_COUNT], requests[MAX_SOURCE_COUNT];
+    float sizes[MAX_SOURCE_COUNT] = {0}, requests[MAX_SOURCE_COUNT];
     for (int link = 0; link < link_count; link++) {
         differences[link] = own + (1 + link) * CHANNEL_COUNT * count;
         link_flows[link] = flows->flows + flows->rows[link] * FLOW_COUNT * count;
-        removed[link] = compute_differences(differences[link], own, link_flows[link] + CHANNEL_COUNT * count,
-                                            flows, flows->peak_factors[link], count);
+        removed[link] += compute_differences(differences[link], own, link_flows[link] + CHANNEL_COUNT * count,
+                                             flows, flows->peak_factors[link], count);
         factors[link] = 1;
     }
-    for (int flow = 0; flow < FLOW_COUNT; flow++) {
+    for (int flow = 0; flow < ENERGY_COUNT; flow++) {
+        const float *limits = flows->energy_limits + flow * link_count;
         Energy energies[MAX_SOURCE_COUNT];
         for (int link = 0; link < link_count; link++) {
             Energy energy = energies[link] =
-                compute_energy(differences[link] + flow % CHANNEL_COUNT * count, link_flows[link] + flow * count,
-                               flows->weights + flow * count, count);
+                flow < FLOW_COUNT
+                    ? compute_energy(differences[link] + flow % CHANNEL_COUNT * count, link_flows[link] + flow * count,
+                                     flows->weights + flow * count, count)
+                    : compute_excess_energy(differences[link] + count, link_flows[link] + count,
+                                            flows->weights + count, count);
             requests[link] = energy.a + 2 * energy.b + energy.c;
             sizes[link] += energy.a;
         }
         float margin = median_factor * select_median(requests, link_count);
         for (int link = 0; link < link_count; link++)
-            factors[link] = fmin(factors[link], solve_factor(energies[link], flows->energy_limits[link] + margin));
+            factors[link] = fmin(factors[link], solve_factor(energies[link], limits[link] + margin));
     }
     float min_reported_size = flows->min_reported_ratio * select_median(sizes, link_count);
     for (int link = 0; link < link_count; link++) {
-        float *share = flows->limited_shares + flows->rows[link];
-        float size = sizes[link] + removed[link];
-        float refused = size > min_reported_size ? 1 - factors[link] * sqrtf(sizes[link] / size) : 0;
-        *share += flows->smoothing * (refused - *share);
+        float *sums = flows->difference_sums + 2 * flows->rows[link], size = sizes[link] + removed[link];
+        /* In units of the difference that the limits on single values leave, so that a value far
+         * beyond its limit is reported even if its window rarely closes. */
+        int is_abnormal = size > min_reported_size;
+        float request = is_abnormal ? fminf(sqrtf(size / sizes[link]), MAX_REQUEST_RATIO) : 1;
+        sums[0] = flows->retention * sums[0] + (is_abnormal ? request - factors[link] : 0);
+        sums[1] = flows->retention * sums[1] + request;
         for (int flow = 0; flow < FLOW_COUNT; flow++)
             add_multiple(link_flows[link] + flow * count, differences[link] + flow % CHANNEL_COUNT * count,
                          factors[link], count);
