@@ -33,7 +33,7 @@ EXCESS_ENERGY_FACTORS = np.array([[1], [2], [2], [1], [0.3]], np.float32)
 # By step. They rise, so that a link at its limit still takes part in the last, small steps.
 MEDIAN_ENERGY_FACTORS = (1.0, 1.0, 1.05, 1.1, 1.13, 1.15, 1.17)
 # An energy is a mean over at least this many windows, since one honest fraud can dominate a few.
-MIN_ENERGY_WINDOW_COUNT = 64.0
+MIN_ENERGY_WINDOW_COUNT = 32.0
 # A member's curvatures and variances grow with its share, but its scores with the share's root.
 # The weight of their energies is this factor over the square of the largest share.
 INFORMATION_ENERGY_FACTOR, MAX_INFORMATION_ENERGY_WEIGHT = 0.25, 16.0
