@@ -50,6 +50,8 @@ A false score moves a weight by its size times the weight's variance, whatever t
 discounted a rare window twice, by its unit and by its weight. Uniform weights lowered `oscillate-merchant` from
 0.217 RMS to 0.107, and `oscillate` from 1.74 to 0.60 at most, both with the wide prior. They cost honest members about 0.005.
 Weights of at least a quarter changed nothing. A mean over 16 windows instead of 64 met the bounds too, and cost `uneven` 0.03.
+The intercept's shift stays chaotic. After unrelated changes, uniform weights over 64 windows gave 2.05, and over 48
+they failed one or two cases, so the product has 32. The bounds have no margin by construction: with 64, seeds 1 and 2 gave 0.17 and 0.20 RMS.
 
 `targeted` lies in one cycle of many, so a mean of the rounds' refused shares never reached 25%. A round now counts
 by how far its values exceeded their limits. Weighting rounds by their absolute size reported 2 honest links of 362.
@@ -97,5 +99,7 @@ rank is now that of the unclipped sums.
 
 At d6c9ac0 (harness, seeds 3 to 5), 0.798 became 0.803 without the peaks, 0.809 without the energies of curvatures and
 variances, 0.828 without any limit of a neighbor, and 0.841 without members' own limits too. That is 0.04 after
-600 rounds with 64 members, mostly for local campaigns, which look like lies. This change does not remove it.
+600 rounds with 64 members, mostly for local campaigns, which look like lies. This change does not remove it:
+all of it together moves the harness from 0.794 to 0.786, and `uneven` from 0.431 (at d6c9ac0) to 0.442. With 600 members (seed 3, 1,500
+rounds), a build with the floor, a peak of 8 and 64 windows gave 0.928, as d6c9ac0 does.
 Halving members' own mean square gained 0.007, but lowers a local member's weight among 600, and was not kept.
