@@ -103,3 +103,19 @@ variances, 0.828 without any limit of a neighbor, and 0.841 without members' own
 all of it together moves the harness from 0.794 to 0.786, and `uneven` from 0.431 (at d6c9ac0) to 0.442. With 600 members (seed 3, 1,500
 rounds), a build with the floor, a peak of 8 and 64 windows gave 0.928, as d6c9ac0 does.
 Halving members' own mean square gained 0.007, but lowers a local member's weight among 600, and was not kept.
+
+## Result
+
+In the simulator, with 64 members and an attacker that declares 100 times the median, one run each:
+
+| Build | Seed | Rounds | Control | Cost: `oscillate` | `oscillate-merchant` | `underconfident` | Honest links reported |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d6c9ac0 | 3 | 600 | 0.765 | 0.046 | 0.115 | 0.060 | 0 |
+| 64 windows | 3 | 600 | 0.763 | | 0.007 | 0.001 | Up to 3 of 356 |
+| With the floor, a peak of 9 and members' own mean square halved | 0 | 600 | 0.809 | 0.017 | 0.016 | 0.018 | 0 |
+| With the floor and a peak of 8 | 0 | 3,000 | 0.900 | | 0.003 | -0.006 | 0 |
+| Chosen | 0 | 600 | 0.830 | 0.038 | 0.042 | 0.039 | Up to 1 of 362 |
+
+The aim of 0.03 is missed on seed 0 after 600 rounds. All six attacked runs there end between 0.788 and 0.793, whatever the attack,
+and the control moved. That suggests one campaign that the control learns and the others miss, but it was not traced. Nor
+was the cause of the reported honest links; they may relay the lie.
