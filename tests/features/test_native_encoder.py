@@ -192,3 +192,46 @@ def test_damaged_body_is_refused_or_gives_valid_indexes(body_format):
         with contextlib.suppress(InvalidInputError):
             batch = run_to_completion(encoder.encode_body(damaged, content_type)).unpack_columns()
             assert (batch.indexes < SPEC.parameter_count).all() and (batch.labels <= 1).all()
+
+
+def draw_number_text(rng):
+    text = str(rng.randrange(10 ** rng.choice([1, 1, 2, 2, 3, 4, 7, 8, 9, 10, 10, 14, 15, 16])))
+    if rng.random() < 0.3:
+        text += "." + "".join(rng.choices("0000123456789", k=rng.randint(1, 9)))
+    return rng.choice([text] * 20 + [f"-{text}", f"{text}e0", f'"{text}"', '"1,2],3"', "null"])
+
+
+@pytest.mark.parametrize("edge_count", [1, 32, 33])
+@pytest.mark.parametrize(
+    "column",
+    ["amount", "hour", "merchant_id", "merchant_country", "transaction_id", "event_time", "note"],
+)
+def test_column_that_is_parsed_in_blocks_equals_its_rows(column, edge_count):
+    """Rows are parsed one value at a time, which the tests above compare with the twin."""
+    fields = [x for x in DEFAULT_FEATURE_SPEC.fields if x.columns == (column,) != ("amount",)]
+    fields.append(Field(("amount",), edges=tuple(2.5 * 2**index for index in range(edge_count))))
+    spec = replace(DEFAULT_FEATURE_SPEC, fields=tuple(fields))
+    rng, encoder = random.Random(column), RowEncoder(spec)
+    others = [name for name in (*spec.column_names, "is_fraud") if name != column]
+
+    def encode_text(text):
+        with contextlib.suppress(InvalidInputError):
+            return run_to_completion(encoder.encode_body(text.encode(), "application/json"))
+
+    def encode_as_rows(values):
+        prefix = "".join(f'"{name}":1,' for name in others)
+        return encode_text("[" + ",".join(f'{{{prefix}"{column}":{x}}}' for x in values) + "]")
+
+    texts = [draw_number_text(rng) for _ in range(3_000)]
+    valid_texts, refusal_count = [text for text in texts if encode_as_rows([text])], 0
+    for _ in range(400):
+        values = rng.choices(valid_texts, k=rng.choice([1, 20, 300]))
+        value, index = rng.choice([rng.choice(values), rng.choice(texts)]), rng.randrange(16)
+        insertion = rng.choice(["", "", *"0.. /:e-é"])
+        values[rng.randrange(len(values))] = value[:index] + insertion + value[index + 1 :]
+        separator, ones = rng.choice([",", ", ", ", ", " ,\n "]), ",".join("1" * len(values))
+        parts = [f'"{column}":[{separator.join(values)}]', *(f'"{x}":[{ones}]' for x in others)]
+        expected = encode_as_rows(values)
+        assert encode_text("{" + ",".join(rng.sample(parts, len(parts))) + "}") == expected, values
+        refusal_count += expected is None
+    assert 10 < refusal_count < 350

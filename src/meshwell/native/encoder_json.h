@@ -1,12 +1,12 @@
 /* JSON bodies to codes, without a Python object per value. The grammar is that of Python's json
  * module, which has NaN and Infinity. No rule accepts a NUL, so the one that ends a bytes object
  * stops every loop. A function returns the position after what it read, or NULL with an exception. */
-#include "encoder_values.h"
+#include "encoder_numbers.h"
 
 enum { UNUSED_COLUMN = -1, BETWEEN_COLUMNS = -2 };
 
 typedef struct {
-    const char *body, *step_start;
+    const char *body, *end, *step_start;
     Py_ssize_t row, column_index, key_count;
     int64_t *value_counts; /* Per column, the rows up to its latest value, or -1. */
     PyObject *find_column;
@@ -172,9 +172,26 @@ static const char *read_rows(JsonScan *scan, const char *cursor) {
 }
 
 static const char *read_column(JsonScan *scan, const char *cursor) {
-    Py_ssize_t row = scan->row, index = scan->column_index;
+    Conversion *conversion = &scan->conversion;
+    Py_ssize_t row = scan->row, index = scan->column_index, block_index = 0;
+    NumberBlock block;
+    block.count = 0;
     if (*cursor == '[' && *skip_space(cursor + 1) == ']') return skip_space(cursor + 1);
     do {
+        while (block_index < block.count && block.separators[block_index] < cursor) block_index++;
+        if (block_index == block.count && is_digit(cursor[1 + (cursor[1] == ' ')]) && cursor - scan->body >= WORD_BYTES) {
+            parse_block(&block, cursor, scan->end), block_index = 0;
+            if (index != UNUSED_COLUMN) convert_block(&block, conversion->columns[index]);
+        }
+        /* Takes the block's values up to one that has no code. `read_value` takes the next, in any case. */
+        Py_ssize_t count = 0, max_count = Py_MIN(block.count - block_index, conversion->capacity - 1 - row);
+        if (index == UNUSED_COLUMN) {
+            while (count < max_count && block.scales[block_index + count]) count++;
+        } else {
+            uint64_t *codes = conversion->codes + index * conversion->capacity + row;
+            while (count < max_count && (codes[count] = block.codes[block_index + count]) != DEFERRED_CODE) count++;
+        }
+        if (count) row += count, cursor = block.separators[block_index += count];
         if (!(cursor = read_value(scan, row++, index, skip_space(cursor + 1)))) return NULL;
     } while (*(cursor = skip_space(cursor)) == ',' && !is_step_complete(scan, cursor, row));
     scan->row = row;
@@ -219,9 +236,10 @@ static PyObject *scan_json(PyObject *self, PyObject *args) {
     REQUIRE(COUNT(value_counts, int64_t) == scan.conversion.column_count);
     REQUIRE(BETWEEN_COLUMNS <= scan.column_index && scan.column_index < scan.conversion.column_count);
     scan.body = PyBytes_AS_STRING(body), scan.step_start = scan.body + offset, scan.value_counts = value_counts.buf;
+    scan.end = scan.body + PyBytes_GET_SIZE(body);
     if (*scan.step_start != ',') scan.column_index = BETWEEN_COLUMNS;
     const char *cursor = (has_rows ? read_rows : read_columns)(&scan, scan.step_start);
-    if (cursor && *cursor != ',' && (cursor = skip_space(cursor + 1)) != scan.body + PyBytes_GET_SIZE(body))
+    if (cursor && *cursor != ',' && (cursor = skip_space(cursor + 1)) != scan.end)
         cursor = raise_syntax_error(&scan, cursor, "data after the document");
     if (!cursor) return NULL;
     Py_ssize_t row_count = has_rows ? scan.row : scan.value_counts[0];

@@ -112,14 +112,17 @@ static uint64_t convert_long_decimal(const Column *column, Decimal number) {
     return end == number.end ? convert_double(column, value) : DEFERRED_CODE;
 }
 
+/* `digits` has at most 53 bits. Both operands are exact, so the quotient is correctly rounded. */
+INLINE uint64_t convert_fraction(const Column *column, int64_t digits, int64_t scale) {
+    if (scale == 1) return convert_integer(column, digits);
+    if (scale == 1000 && column->role == ID) return DEFERRED_CODE; /* Perhaps thousands. */
+    return convert_double(column, (double)digits / scale);
+}
+
 INLINE uint64_t convert_decimal(const Column *column, Decimal number) {
     if (number.has_leading_zero && column->role == NUMBER) return DEFERRED_CODE;
-    if (number.scale == 1000 && column->role == ID) return DEFERRED_CODE; /* Perhaps thousands. */
     if (number.digit_count > MAX_DIGIT_COUNT || number.digits >> 53) return convert_long_decimal(column, number);
-    int64_t digits = *number.start == '-' ? -number.digits : number.digits;
-    /* Both operands are exact, so the quotient is the correctly rounded value. */
-    return number.scale == 1 ? convert_integer(column, digits)
-                             : convert_double(column, (double)digits / (int64_t)number.scale);
+    return convert_fraction(column, *number.start == '-' ? -number.digits : number.digits, number.scale);
 }
 
 INLINE int parse_two_digits(const char *text, int limit) {
