@@ -59,19 +59,25 @@ def test_ratios_use_only_the_rows_before_each_query():
     np.testing.assert_allclose(sums[0], terms.sum(0), 1e-4)
 
 
-def test_filter_matches_its_twin():
+@pytest.mark.parametrize("min_error", [0, 0.3])
+def test_filter_matches_its_twin(min_error):
     rng = np.random.default_rng(0)
     indexes, codes = create_columns(rng, 200).T.copy(), rng.integers(5, size=200, dtype=np.uint8)
     snapshot, weights, variances = rng.random((3, 30), np.float32)
-    means, twin_variances = np.float64(weights), np.float64(variances)
+    weights[0] = -3
+    means, twin_variances, skipped_error = np.float64(weights), np.float64(variances), 0
     for row, label in zip(indexes[codes < 2], codes[codes < 2], strict=True):
         probability = expit((0.6 * snapshot + means)[row].sum())
-        curvature = probability * (1 - probability)
+        row_count = 1
+        if label == 0 and probability < min_error:
+            step_count, skipped_error = divmod(skipped_error + probability, min_error)
+            row_count = step_count * min_error / probability
+        curvature = row_count * probability * (1 - probability)
         gains = twin_variances[row] / (1 + curvature * twin_variances[row].sum())
-        means[row] += gains * (label - probability)
+        means[row] += gains * row_count * (label - probability)
         twin_variances[row] *= 1 - gains * curvature
-    count = _local_model.filter_rows(indexes, codes, snapshot, 0.6, weights, variances)
-    assert count == (codes < 2).sum()
+    arguments = indexes, codes, snapshot, 0.6, weights, variances, min_error, 0
+    assert _local_model.filter_rows(*arguments) == pytest.approx(skipped_error, abs=1e-4)
     np.testing.assert_allclose([weights, variances], [means, twin_variances], atol=1e-4)
 
 

@@ -5,6 +5,7 @@ import pytest
 
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.local_model import LocalModel
+from meshwell.local_model.sample import compute_control_rates, compute_newest_control_rate
 from tests.local_model.support import (
     SIZES,
     START_S,
@@ -131,3 +132,29 @@ def test_any_sequence_of_codes_and_times_gives_finite_weights(seed):
             model.refit_model(snapshot)
         assert np.isfinite(model.compute_weights(snapshot)).all()
         assert np.isfinite(model.get_losses() or 0).all()
+
+
+@pytest.mark.parametrize("code", [None, LabelCode.TRANSACTION])
+@pytest.mark.parametrize("batch_count", [1, 7, 45])
+@pytest.mark.parametrize("reader", ["state", "logits", "weights", "refit"])
+def test_every_read_includes_the_queued_batches(reader, batch_count, code):
+    rng = np.random.default_rng(5)
+    rows = create_rows(rng, create_truth(rng, -5), 100 * batch_count)
+    rows = change_code(rows, code) if code else rows
+    batches = [rows.select_rows(item) for item in np.arange(rows.row_count).reshape(-1, 100)]
+    read_model = {
+        "state": LocalModel.encode_state,
+        "logits": lambda model: model.compute_current_logits(PRIOR, rows.indexes).tobytes(),
+        "weights": lambda model: model.compute_weights(PRIOR).tobytes(),
+        "refit": lambda model: model.compute_logits(PRIOR, rows.indexes).tobytes(),
+    }[reader]
+    queued = train_model(PRIOR, *(batch.pack_columns() for batch in batches))
+    assert read_model(queued) == read_model(train_model(PRIOR, *batches))
+
+
+def test_newest_control_rate_is_that_of_rank_0_and_never_rises():
+    row_counts = np.geomspace(1, 2**30, 200).astype(int).tolist()
+    rates = [compute_newest_control_rate(count, 60) for count in row_counts]
+    expected = [compute_control_rates(np.zeros(1), count, 60).item() for count in row_counts]
+    assert rates == pytest.approx(expected, rel=1e-3)
+    assert rates == sorted(rates, reverse=True)

@@ -13,13 +13,13 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IndexArray
-from meshwell.features import EncodedBatch, PackedBatch, sum_terms
+from meshwell.features import EncodedBatch, LabelCode, PackedBatch, sum_terms
 from meshwell.local_model.fit import Fit, StreamLosses, fit_model
 from meshwell.local_model.formats import NO_ARRIVALS, InheritedModel, State, decode_state
 from meshwell.local_model.ratios import compute_lifetime_terms
 from meshwell.local_model.sample import (
     Rows,
-    compute_control_rates,
+    compute_newest_control_rate,
     create_row_dtype,
     merge_rows,
 )
@@ -30,8 +30,17 @@ from meshwell.native import _local_model
 from meshwell.storage.records import RecordError
 
 MAX_NEW_BYTES = 8 << 20
+MAX_QUEUED_BATCH_COUNT, MAX_QUEUED_BATCH_ROW_COUNT = 8, 1_000
+PROBE_ROW_COUNT, PHASE_INDEX_COUNT = 16, 1_024
+LABEL_CODES = bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD])
+CONTROL_CODES = bytes([LabelCode.LEGITIMATE, LabelCode.TRANSACTION])
 MAX_COUNTED_ROW_COUNT = 2**30
 NO_ARRIVAL_S = 1e10  # later than every valid time
+
+
+def _can_queue(rows: EncodedBatch | PackedBatch) -> bool:
+    """The caller may reuse the arrays of an `EncodedBatch`."""
+    return isinstance(rows, PackedBatch) and rows.row_count <= MAX_QUEUED_BATCH_ROW_COUNT
 
 
 class LocalModel:
@@ -49,15 +58,17 @@ class LocalModel:
         self._new_rows: list[bytes] = []  # in parts, so that a refit starts without a copy
         self._new_byte_count = 0
         self._row_counts = np.zeros(len(snapshot), np.uint32)
-        self._row_shares: Float32Array = np.zeros_like(snapshot)  # at the last refit
-        self._fitted_row_counts: Float32Array = np.zeros_like(snapshot)
+        self._queue: list[tuple[EncodedBatch | PackedBatch, float]] = []  # with `arrival_s`
+        # Parameters in proportion to their rows, and their values in the last refit's snapshot.
+        self._probe_indexes = np.empty(0, np.intp)
+        self._probe_values: Float32Array = np.empty(0, np.float32)
         self._merged_row_count = 0
         self._first_arrival_s, self._last_arrival_s = NO_ARRIVALS
         self._inherited: InheritedModel | None = None
         self._fit, self._fitted_snapshot = Fit(Weights(field_sizes)), snapshot.copy()
         self._fit.weights.start_filter()
         self._snapshot = snapshot  # the latest that this model was given
-        self._rate, self._schedule, self._is_refitting = 1.0, RefitSchedule(), False
+        self._schedule, self._is_refitting = RefitSchedule(), False
         if state is not None:
             try:
                 self._load_state(*decode_state(state, snapshot, len(field_sizes)))
@@ -82,31 +93,60 @@ class LocalModel:
 
     def encode_state(self) -> bytes:
         """Return the state for the member's own checkpoint. The fit follows from it."""
+        self._learn_queued_rows()
         rows = cast(bytes, self._sample.view(np.uint8).data), b"".join(self._new_rows)
         counts = self._row_counts.astype("<u4").tobytes(), self._merged_row_count
         arrival_period_s = self._first_arrival_s, self._last_arrival_s
         return msgspec.msgpack.encode(State(3, *rows, *counts, self._inherited, arrival_period_s))
 
     def learn_rows(self, rows: EncodedBatch | PackedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
-        """Add transactions and reports that are new. `arrival_s` replaces missing times."""
-        self._add_rows(rows, arrival_s, is_restated=False)
+        """Add transactions and reports that are new. `arrival_s` replaces missing times.
+
+        Small batches wait until a read needs them or the queue is full. They then share the
+        cost of loading the weights into the CPU's cache.
+        """
+        self._schedule_refit(rows, is_restated=False)
+        self._queue.append((rows, arrival_s))
+        if len(self._queue) >= MAX_QUEUED_BATCH_COUNT or not _can_queue(rows):
+            self._learn_queued_rows()
 
     def restate_rows(self, rows: EncodedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
         """Add labels, reports and retractions for ids that were seen before. The latest stands."""
+        self._learn_queued_rows()
+        self._schedule_refit(rows, is_restated=True)
         self._add_rows(rows, arrival_s, is_restated=True)
+
+    def _schedule_refit(self, rows: EncodedBatch | PackedBatch, is_restated: bool) -> None:
+        if not self._schedule.has_new_rows:  # Equal for two learners only if their rows are.
+            self._schedule.set_phase(zlib.crc32(bytes(rows.indexes[:PHASE_INDEX_COUNT])) / 2**32)
+        labels = bytes(rows.labels)
+        is_filtered = not (is_restated or labels.translate(None, LABEL_CODES))
+        statement_count = len(labels.translate(None, CONTROL_CODES))
+        self._schedule.add_batch(
+            len(labels), statement_count, is_filtered and self._is_filtering(len(labels))
+        )
+
+    def _is_filtering(self, row_count: int) -> bool:
+        """A file's batch is refitted at once, so the filter would only delay its response."""
+        return self._fit.weights.variances is not None and row_count < BULK_ROW_COUNT
+
+    def _learn_queued_rows(self) -> None:
+        queue, self._queue = self._queue, []
+        for rows, arrival_s in queue:
+            self._add_rows(rows, arrival_s, is_restated=False)
 
     def _add_rows(
         self, rows: EncodedBatch | PackedBatch, arrival_s: float, is_restated: bool
     ) -> None:
         weights = self._fit.weights
-        packed_rows, statement_count = _local_model.pack_rows(
+        packed_rows = _local_model.pack_rows(
             rows.indexes,
             rows.labels,
             rows.id_hashes,
             rows.transaction_times,
             rows.event_times,
             arrival_s,
-            self._rate,
+            compute_newest_control_rate(int(self._row_counts[0]), self._sample.itemsize),
             is_restated,
             self._row_counts,
             weights.values,
@@ -114,22 +154,16 @@ class LocalModel:
             weights.coefficients,
             weights.timing,
         )
-        row_count, filtered_count = len(rows.labels), 0
         if not is_restated:
-            weights.count_rows(row_count)
-            # A file's batch is refitted at once, so the filter would only delay its response.
-            if weights.variances is not None and row_count < BULK_ROW_COUNT:
-                terms = self._snapshot, weights.snapshot_factor, weights.values, weights.variances
-                filtered_count = _local_model.filter_rows(rows.indexes, rows.labels, *terms)
+            weights.count_rows(rows.row_count)
+            if self._is_filtering(rows.row_count):
+                weights.filter_rows(rows, self._snapshot)
         if packed_rows:
             self._new_rows.append(packed_rows)
             self._new_byte_count += len(packed_rows)
         if arrival_s != NO_ARRIVAL_S:
             self._first_arrival_s = min(self._first_arrival_s, arrival_s)
             self._last_arrival_s = arrival_s
-        if not self._schedule.has_new_rows:  # Equal for two learners only if their rows are.
-            self._schedule.set_phase(zlib.crc32(self._row_counts.data) / 2**32)
-        self._schedule.add_batch(row_count, statement_count, filtered_count == row_count)
         if self._new_byte_count > MAX_NEW_BYTES and not self._is_refitting:
             row_count = self._count_rows()
             sample = merge_rows(self._sample, self._new_rows, row_count)
@@ -141,8 +175,9 @@ class LocalModel:
         self._schedule.advance_rounds(round_count, self._compute_squared_change(snapshot))
 
     def _compute_squared_change(self, snapshot: Float32Array) -> float:
-        changes = snapshot - self._fitted_snapshot
-        return float((changes * changes) @ self._row_shares)
+        """Estimate the sum of squared changes of a row's terms since the last refit."""
+        changes = snapshot.take(self._probe_indexes) - self._probe_values
+        return float(changes @ changes) / PROBE_ROW_COUNT
 
     def create_refit_task(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]] | None:
         """Return a refit if one is due. Run it on any thread, and its result on this one."""
@@ -161,11 +196,13 @@ class LocalModel:
         return self.compute_current_logits(snapshot, indexes)
 
     def compute_current_logits(self, snapshot: Float32Array, indexes: IndexArray) -> Float64Array:
+        self._learn_queued_rows()
         weights = self._fit.weights
         return sum_terms(indexes, snapshot, weights.snapshot_factor, weights.values)
 
     def compute_weights(self, snapshot: Float32Array) -> Float32Array:
         """Return the parameters behind `compute_current_logits`."""
+        self._learn_queued_rows()
         return self._fit.weights.snapshot_factor * snapshot + self._fit.weights.values
 
     def get_losses(self) -> StreamLosses | None:
@@ -182,32 +219,36 @@ class LocalModel:
         self._sample, self._merged_row_count = sample, row_count
         del self._new_rows[:merged_part_count]
         self._new_byte_count = sum(map(len, self._new_rows))
-        self._rate = compute_control_rates(np.zeros(1), row_count, sample).item()
 
     def _start_refit(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]]:
+        self._learn_queued_rows()
         row_count = self._count_rows()
         change = self._schedule.start_refit(row_count, self._compute_squared_change(snapshot))
         self._is_refitting, self._snapshot, self._fitted_snapshot = True, snapshot, snapshot.copy()
-        self._fitted_row_counts = self._row_counts.astype(np.float32)
-        prior_counts = 1 / np.repeat(self._field_sizes, self._field_sizes)
-        self._row_shares = ((self._row_counts + prior_counts) / (row_count + 1)).astype(np.float32)
+        self._probe_values = snapshot.take(self._probe_indexes)
         arrival_period_s = self._first_arrival_s, self._last_arrival_s
-        return partial(self._run_refit, self._new_rows.copy(), row_count, arrival_period_s, change)
+        rows = self._new_rows.copy(), row_count, self._row_counts.astype(np.float32)
+        return partial(self._run_refit, *rows, arrival_period_s, change)
 
     def _run_refit(
         self,
         new_rows: list[bytes],
         row_count: int,
+        row_counts: Float32Array,
         arrival_period_s: tuple[float, float],
         change: float,
     ) -> Callable[[], None]:
         """Changes no attribute, and reads no value that changes while `_is_refitting` is set."""
         sample = merge_rows(self._sample, new_rows, row_count) if new_rows else self._sample
+        prior_counts = (1 / np.array(self._field_sizes, np.float32)).repeat(self._field_sizes)
+        row_shares = (row_counts + prior_counts) / (row_count + 1)
+        quantiles = (np.arange(PROBE_ROW_COUNT * self.field_count) + 0.5) / PROBE_ROW_COUNT
+        probe_indexes = row_shares.cumsum()[:-1].searchsorted(quantiles)
         if (rows := create_training_set(sample, row_count, arrival_period_s)) is None:
             fit = Fit(Weights(self._field_sizes))
             fit.weights.start_filter()
         else:
-            arguments = self._fitted_snapshot, self._field_sizes, self._base_rate, self._row_shares
+            arguments = self._fitted_snapshot, self._field_sizes, self._base_rate, row_shares
             fit = fit_model(rows, *arguments, self._fit if change < 1 else None, change)
         if inherited := self._inherited:
             fraud_count = int(rows.is_fraud.sum()) if rows else 0
@@ -215,11 +256,13 @@ class LocalModel:
             fit.weights.mix_values(np.frombuffer(inherited.weights, "<f4"), share)
             inherited = inherited if share else None
         fit.weights.values += compute_lifetime_terms(
-            sample, self._fitted_row_counts, self._field_sizes, self._base_rate
+            sample, row_counts, self._field_sizes, self._base_rate
         )
 
         def apply_refit() -> None:
             self._set_sample(sample, len(new_rows), row_count)
             self._fit, self._inherited, self._is_refitting = fit, inherited, False
+            self._probe_indexes = probe_indexes
+            self._probe_values = self._fitted_snapshot.take(probe_indexes)
 
         return apply_refit

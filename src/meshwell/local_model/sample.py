@@ -46,25 +46,33 @@ def compute_uniforms(rows: Rows) -> Float32Array:
     return np.asarray((rows["key"] >> 40).astype(np.float32) / 2**24)
 
 
-def compute_control_rates(ranks: Float64Array, row_count: float, sample: Rows) -> Float64Array:
+def compute_control_rates(ranks: Float64Array, row_count: int, row_bytes: int) -> Float64Array:
     """Return the rates of controls after which `ranks` of all `row_count` rows follow."""
-    capacity = max(MIN_CONTROL_COUNT, CONTROL_BYTES // sample.itemsize)
-    offset = min(FLAT_SHARE * row_count, MAX_FLAT_ROW_COUNT)
-    return _compute_rates(ranks, row_count, capacity, offset)
+    capacity, offset = _compute_capacity_and_offset(row_count, row_bytes)
+    return np.minimum(1, _compute_scale(row_count, capacity, offset) / (ranks + offset))
 
 
-def _compute_rates(
-    ranks: Float64Array, row_count: float, capacity: int, offset: float
-) -> Float64Array:
-    """Return min(1, scale / (rank + offset)), with the scale that keeps `capacity` rows."""
+def compute_newest_control_rate(row_count: int, row_bytes: int) -> float:
+    """Return the rate at rank 0, which bounds every control's rate from `row_count` rows on."""
+    capacity, offset = _compute_capacity_and_offset(row_count, row_bytes)
+    return capacity / max(capacity, offset * math.log1p(row_count / offset))
+
+
+def _compute_capacity_and_offset(row_count: int, row_bytes: int) -> tuple[int, float]:
+    capacity = max(MIN_CONTROL_COUNT, CONTROL_BYTES // row_bytes)
+    return capacity, min(FLAT_SHARE * max(row_count, 1), MAX_FLAT_ROW_COUNT)
+
+
+def _compute_scale(row_count: float, capacity: int, offset: float) -> float:
+    """Return the scale at which rates of min(1, scale / (rank + offset)) keep `capacity` rows."""
     if row_count <= capacity:
-        return np.ones(len(ranks))
+        return math.inf
     scale = capacity / 2
     for _ in range(30):
         start = max(scale, offset)
         scale *= capacity / (start - offset + scale * math.log((row_count + offset) / start))
         scale = min(scale, row_count + offset)
-    return np.minimum(1, scale / (ranks + offset))
+    return scale
 
 
 def compute_ranks(row_counts: NDArray[Any]) -> Float64Array:
@@ -78,15 +86,16 @@ def merge_rows(sample: Rows, new_rows: Sequence[bytes], row_count: int) -> Rows:
     rows: Rows = np.frombuffer(data, sample.dtype)
     kept = np.flatnonzero(_apply_statements(rows))
     times = rows["time_s"][kept]
-    kept = kept[order := times.argsort(kind="stable")]
-    if (np.diff(times[order]) == 0).any():
-        kept = kept[np.lexsort((rows["key"][kept], times[order]))]
+    kept = kept[order := times.argsort()]
+    if not (is_later := np.diff(times[order], prepend=-np.inf) > 0).all():  # Keys break ties.
+        kept = kept[(is_later.cumsum(dtype=np.uint64) << 40 | rows["key"][kept] >> 24).argsort()]
     codes, rates, uniforms = rows["code"][kept], rows["rate"][kept], compute_uniforms(rows)[kept]
     is_statement = find_frauds(codes) | (codes == LabelCode.RETRACTION.value)
     ranks = compute_ranks((uniforms < rates) / rates)
-    limits = compute_control_rates(ranks * row_count / (ranks[:1].sum() + 1), row_count, rows)
+    ranks *= row_count / (ranks[:1].sum() + 1)
+    limits = compute_control_rates(ranks, row_count, rows.itemsize)
     fraud_ranks = compute_ranks(1 / rates[is_statement]) + 1
-    limits[is_statement] = _compute_rates(fraud_ranks, fraud_ranks[:1].sum(), FRAUD_COUNT, 0)
+    limits[is_statement] = _compute_scale(fraud_ranks[:1].sum(), FRAUD_COUNT, 0) / fraud_ranks
     rates = np.minimum(rates, limits, dtype=np.float32)
     merged: Rows = rows.take(kept[is_kept := uniforms < rates])
     merged["rate"] = rates[is_kept]

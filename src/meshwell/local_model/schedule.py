@@ -5,8 +5,9 @@ REFIT_ROUND_COUNT, REFIT_GROWTH = 200, 3.0
 # Rows that the filter cannot follow also count against this limit, and a model of few rows waits
 # only one round per this many rows.
 REFIT_ROW_COUNT, ROWS_PER_ROUND, MIN_ROUND_COUNT = 54_000, 1_000, 24
-# While the filter follows all new rows, they must grow by this multiple and by this many rows.
-FILTERED_GROWTH, MIN_FILTERED_ROW_COUNT = 7.0, 12_000
+# While the filter follows all new rows, a refit waits for this many rounds, or for a growth by
+# this multiple and by this many rows.
+FILTERED_ROUND_COUNT, FILTERED_GROWTH, MIN_FILTERED_ROW_COUNT = 400, 7.0, 12_000
 # Among fewer new rows than this, a fraud is too much of the evidence to be left to the filter.
 SLOW_FEED_ROW_COUNT = 1_000
 # A batch with this many rows, or frauds and retractions, is part of a file.
@@ -57,9 +58,10 @@ class RefitSchedule:
         elif squared_change > MAX_SQUARED_CHANGE or (self._is_idle and self.has_new_rows):
             self._spend_credit()
         interval = max(MIN_ROUND_COUNT, self._fitted_row_count / ROWS_PER_ROUND)
+        interval = min(interval, REFIT_ROUND_COUNT)
         is_urgent = self._has_new_frauds and self._new_row_count < SLOW_FEED_ROW_COUNT
-        if interval > REFIT_ROUND_COUNT or (self._is_filtered and not is_urgent):
-            interval = REFIT_ROUND_COUNT
+        if self._is_filtered and not is_urgent:
+            interval = FILTERED_ROUND_COUNT if self.has_new_rows else REFIT_ROUND_COUNT
         if self._round_count >= self._interval_share * interval:
             self.is_due |= self.has_new_rows or squared_change > 0
         self._is_idle, self._is_paused = True, self._is_idle

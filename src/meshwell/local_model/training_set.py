@@ -46,7 +46,7 @@ def create_training_set(
         # These are sampled like frauds, but must count like transactions that nobody reported.
         ranks = compute_ranks(1 / rates)
         limits = compute_control_rates(
-            ranks[retracted] * row_count / (ranks[0] + 1), row_count, sample
+            ranks[retracted] * row_count / (ranks[0] + 1), row_count, sample.itemsize
         )
         rates[retracted] = np.minimum(rates[retracted], limits)
         is_used[retracted] = compute_uniforms(sample[retracted]) < rates[retracted]

@@ -5,13 +5,15 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshwell.arrays import Float32Array
+from meshwell.features import EncodedBatch, PackedBatch
 from meshwell.local_model.ratios import PRIOR_FRAUD_COUNT, Ratios
-from meshwell.native._local_model import decay_sums
+from meshwell.native._local_model import decay_sums, filter_rows
 
 # Old frauds fade in steps of this share of the shorter half-life, and of at least this many rows.
 DECAY_STEP, MIN_STEP_ROW_COUNT = 0.2, 1_500
 MIN_LARGE_FIELD_SIZE = 100
 SMALL_FIELD_VARIANCE, LARGE_FIELD_VARIANCE = 0.03, 0.25  # of the filter, without earlier frauds
+MIN_FILTER_ERROR = 0.03  # in expected frauds; rows with a lower score share a step of the filter
 FILTERED_RATIO_SHARE = 0.5  # of the ratios' response to a fraud, since the filter also responds
 
 
@@ -31,6 +33,7 @@ class Weights:
         self._field_sizes, self._decay_rates = field_sizes, (0.0, 0.0)
         self._size_bytes = np.array(field_sizes, np.uint32).tobytes()
         self.variances: Float32Array | None = None
+        self._skipped_error = 0.0
         self._row_count, self._step_row_count = 0, np.inf
 
     def start_filter(self, fraud_counts: Float32Array | float = 0.0) -> None:
@@ -39,6 +42,12 @@ class Weights:
         variances = np.where(is_large, LARGE_FIELD_VARIANCE, SMALL_FIELD_VARIANCE).astype("f4")
         self.variances = 1 / (1 / variances.repeat(self._field_sizes) + fraud_counts)
         self.coefficients *= FILTERED_RATIO_SHARE
+
+    def filter_rows(self, rows: EncodedBatch | PackedBatch, snapshot: Float32Array) -> None:
+        if self.variances is not None:
+            terms = snapshot, self.snapshot_factor, self.values, self.variances
+            errors = MIN_FILTER_ERROR, self._skipped_error
+            self._skipped_error = filter_rows(rows.indexes, rows.labels, *terms, *errors)
 
     def add_ratios(self, ratios: Ratios, coefficients: Float32Array, delay_s: float) -> None:
         self.fraud_sums, self.coefficients = ratios.observed, coefficients

@@ -41,7 +41,6 @@ static PyObject *pack_rows(PyObject *self, PyObject *args) {
     char *output = PyMem_Malloc(row_count * row_bytes + 1), *end = output;
     if (output == NULL) return PyErr_NoMemory();
     uint32_t *row_counts = counts.buf;
-    Py_ssize_t statement_count = 0;
     for (Py_ssize_t i = 0; i < row_count; i++) {
         const uint16_t *row_indexes = (uint16_t *)indexes.buf + i * field_count;
         uint8_t code = ((uint8_t *)labels.buf)[i];
@@ -67,7 +66,7 @@ static PyObject *pack_rows(PyObject *self, PyObject *args) {
         uint8_t flags = (is_restated ? RESTATED : 0) | (code == FRAUD ? LABELLED_FRAUD : 0);
         *row = (Row){key, time_s, code > TRANSACTION ? report_s - time_s : 0, is_statement ? 1 : rate, code, flags};
         memcpy(end + sizeof(Row), row_indexes, 2 * field_count);
-        end += row_bytes, statement_count += is_statement;
+        end += row_bytes;
         for (int scale = 0; is_fraud && !is_restated && scale < HALF_LIFE_COUNT; scale++) {
             float gain = exp2f(-decay_rates[scale] * fmaxf(0, row->delay_s - usual_delay_s));
             for (Py_ssize_t field = 0; field < field_count; field++) {
@@ -79,36 +78,40 @@ static PyObject *pack_rows(PyObject *self, PyObject *args) {
             }
         }
     }
-    PyObject *result = Py_BuildValue("y#n", output, end - output, statement_count);
+    PyObject *result = PyBytes_FromStringAndSize(output, end - output);
     PyMem_Free(output);
     return result;
 }
 
 static PyObject *filter_rows(PyObject *self, PyObject *args) {
     BUFFER(indexes); BUFFER(labels); BUFFER(snapshot); BUFFER(weights); BUFFER(variances);
-    float factor;
-    if (!PyArg_ParseTuple(args, "y*y*y*fw*w*", &indexes, &labels, &snapshot, &factor, &weights, &variances)) return NULL;
+    float factor, min_error, skipped_error;
+    if (!PyArg_ParseTuple(args, "y*y*y*fw*w*ff", &indexes, &labels, &snapshot, &factor, &weights, &variances, &min_error,
+                          &skipped_error))
+        return NULL;
     Py_ssize_t index_count = COUNT(indexes, uint16_t), field_count = labels.len ? index_count / labels.len : 0;
     REQUIRE(variances.len == weights.len && snapshot.len == weights.len);
     REQUIRE(are_indexes_valid(indexes.buf, index_count, COUNT(weights, float)));
     float *offset = snapshot.buf, *weight = weights.buf, *variance = variances.buf;
-    Py_ssize_t labelled_count = 0;
     for (Py_ssize_t i = 0; i < labels.len; i++) {
         const uint16_t *row = (uint16_t *)indexes.buf + i * field_count;
         uint8_t code = ((uint8_t *)labels.buf)[i];
         if (code > FRAUD) continue;
         float logit = 0, variance_sum = 0;
-        for (Py_ssize_t field = 0; field < field_count; field++)
-            logit += factor * offset[row[field]] + weight[row[field]], variance_sum += variance[row[field]];
-        float probability = 1 / (1 + expf(-logit)), curvature = probability * (1 - probability);
-        float damping = 1 / (1 + curvature * variance_sum), step = (code - probability) * damping;
+        for (Py_ssize_t field = 0; field < field_count; field++) logit += factor * offset[row[field]] + weight[row[field]];
+        float probability = 1 / (1 + expf(-logit)), error = code - probability, curvature = probability * (1 - probability);
+        if (code == LEGITIMATE && probability < min_error) {
+            if ((skipped_error += probability) < min_error) continue;
+            skipped_error -= min_error, error = -min_error, curvature = min_error * (1 - probability);
+        }
+        for (Py_ssize_t field = 0; field < field_count; field++) variance_sum += variance[row[field]];
+        float damping = 1 / (1 + curvature * variance_sum), step = error * damping;
         for (Py_ssize_t field = 0; field < field_count; field++) {
             float value = variance[row[field]];
             weight[row[field]] += value * step, variance[row[field]] = value - value * value * curvature * damping;
         }
-        labelled_count++;
     }
-    return PyLong_FromSsize_t(labelled_count);
+    return PyFloat_FromDouble(skipped_error);
 }
 
 typedef struct {

@@ -3,8 +3,8 @@ from numpy.typing import NDArray
 
 from meshwell.arrays import ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 
-# Counts the transactions by parameter. Returns the sampled rows, and how many are frauds or
-# retractions. Each new fraud adds up to 1 to its `fraud_sums`, and their change to `weights`.
+# Counts the transactions by parameter. Returns the sampled rows.
+# Each new fraud adds up to 1 to its `fraud_sums`, and their change to `weights`.
 def pack_rows(
     indexes: IndexArray | bytes,
     labels: ByteArray | bytes,
@@ -20,7 +20,7 @@ def pack_rows(
     coefficients: Float32Array,  # of log(fraud_sums), by half-life and field
     timing: tuple[float, float, float],  # the usual delay, and both half-lives per second of more
     /,
-) -> tuple[bytes, int]: ...
+) -> bytes: ...
 
 # Move the sums toward `prior`, and add the change of their logarithms to `weights`. A sum whose
 # coefficient is 0 has no effect, and is skipped.
@@ -34,7 +34,8 @@ def decay_sums(
     /,
 ) -> None: ...
 
-# One step of a diagonal Kalman filter for each labelled row. Returns the number of those rows.
+# One step of a diagonal Kalman filter for each labelled row. Legitimate rows with a probability
+# below `min_error` share one step per `min_error` of their sum. Returns the next `skipped_error`.
 def filter_rows(
     indexes: IndexArray | bytes,
     labels: ByteArray | bytes,
@@ -42,8 +43,10 @@ def filter_rows(
     snapshot_factor: float,
     weights: Float32Array,  # which are added to the snapshot's share
     variances: Float32Array,
+    min_error: float,
+    skipped_error: float,
     /,
-) -> int: ...
+) -> float: ...
 
 # Block coordinate descent on four ridge regressions, which are the last axis of each Float32Array
 # except `labels`. This function and the following ones release the GIL.
