@@ -74,6 +74,7 @@ model is left to the check of the gain share.
 
 States whose information differs by less than the margin of 1 have no order, so a majority can replace
 one that a joiner has served (40669, at a gain share near 0). A join ends after a fixed time, so a
-holder that is slower is missed.
+holder that is slower is missed. More information is not always a better model: on 33106 a returning
+member adopts 9.8 for its 7.5 from all three neighbors, and its gain share falls from 0.19 to 0.01.
 
 An empty learner still cannot tell a liar's plausible state from a survivor's ([false states](false-states.md)).
