@@ -72,11 +72,12 @@ class WindowPlanner:
         max_coupling = MAX_GROUPED_COUPLING / time_scale_cycles
         np.less(self.couplings, max_coupling, out=self.weighting.is_grouped)
 
-    def estimate_mean_logit(self) -> float:
+    def estimate_mean_logit(self, weight_scale: float = 1.0) -> float:
         """Return the log of the factor by which all weights but the intercept raise mean odds."""
         state, sum_values = self._state, self._fields.sum_values
         row_sums = sum_values(np.exp(state.log_exposures - state.weights))
-        return float(np.log(sum_values(np.exp(state.log_exposures)) / row_sums)[1:-1].sum())
+        odds_sums = sum_values(np.exp(state.log_exposures + (weight_scale - 1) * state.weights))
+        return float(np.log(odds_sums / row_sums)[1:-1].sum())
 
     def _create_settings(self, cycle: int, time_scale_cycles: float) -> PlanSettings:
         state, intercept_index = self._state, self._state.intercept_index

@@ -31,11 +31,11 @@ class Plausibility(enum.IntEnum):
 def assess_part(
     settings: ScheduleSettings, sizes: Sequence[int], rule: InformationFilter, part: StatePart
 ) -> Plausibility:
-    """Compare the snapshot that `part` would give with that of `rule`."""
+    """Compare the unscaled snapshot that `part` would give with that of `rule`."""
     state, fields, other = rule.state, Fields(sizes), InformationFilter(settings, sizes)
     for source in (state.decode_part(state.encode_part()), part):
         other.state.merge_parts([source], 1, has_vote=False)
-    own_snapshot, snapshot = rule.compute_snapshot(), other.compute_snapshot()
+    own_snapshot, snapshot = rule.compute_snapshot(1.0), other.compute_snapshot(1.0)
     own_logit = own_snapshot.item(0) + rule.planner.estimate_mean_logit()
     logit = snapshot.item(0) + other.planner.estimate_mean_logit()
     # With late labels, the published intercept is derived, and can hide the trained one.

@@ -11,6 +11,7 @@ from meshwell.learning.calibration import Calibration
 from meshwell.learning.fields import INTERCEPTS, Fields
 from meshwell.learning.planning import WindowPlanner
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
+from meshwell.learning.staleness import StalenessEstimator, get_weight_scale
 from meshwell.learning.state import SharedState
 from meshwell.learning.update import StateUpdater
 from meshwell.learning.windows import CycleWindows, OpenWindows
@@ -26,6 +27,7 @@ class InformationFilter:
         self.planner, self.updater = WindowPlanner(state, fields), StateUpdater(state, fields)
         self.windows = OpenWindows(state, fields, self.planner)
         self._calibration = Calibration(state, self.planner, settings.label_delay_cycles)
+        self.staleness = StalenessEstimator(settings, state, fields)
         self.plan_cycle(0)
 
     def set_declared_snr(self, rows_per_s: float) -> None:
@@ -51,6 +53,7 @@ class InformationFilter:
         is_usable = self.updater.apply_sums(
             windows, sums, drift_cycles, delay_cycles, is_settling, observed_cycle_count
         )
+        self.staleness.update_scale(self._cycle)
         self._calibration.advance_cycle(drift_cycles, self.updater.common_errors.last_excess)
         return is_usable
 
@@ -58,11 +61,13 @@ class InformationFilter:
         return self._settings.compute_time_scale_cycles(cycle, self.state.intercept_index > 0)
 
     def plan_cycle(self, cycle: int) -> None:
-        self.time_scale_cycles = self.compute_time_scale_cycles(cycle)
+        self._cycle, self.time_scale_cycles = cycle, self.compute_time_scale_cycles(cycle)
         self.updater.priors.update_estimates(cycle, self.time_scale_cycles)
         self.planner.plan_cycle(cycle, self.time_scale_cycles)
 
-    def compute_snapshot(self) -> Float32Array:
-        snapshot = self.state.weights[:-1].copy()
-        snapshot[0] = self._calibration.compute_intercept()
+    def compute_snapshot(self, weight_scale: float | None = None) -> Float32Array:
+        """Return the prediction for the present, unless `weight_scale` replaces the state's."""
+        scale = get_weight_scale(self.state) if weight_scale is None else weight_scale
+        snapshot = scale * self.state.weights[:-1]
+        snapshot[0] = self._calibration.compute_intercept(scale)
         return snapshot

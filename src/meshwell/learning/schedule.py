@@ -1,5 +1,6 @@
 """The public settings of the update rule, and the time scale that follows from them."""
 
+import math
 from typing import Annotated
 
 import msgspec
@@ -34,6 +35,11 @@ class ScheduleSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             schedule_round // CYCLE_ROUND_COUNT, has_late_labels
         )
         return cycles * CYCLE_ROUND_COUNT * self.round_interval_s
+
+    def compute_persistence(self, cycle: int) -> float:
+        """Return the correlation of the weights over a report's delay that the horizon implies."""
+        delay_rounds = min(cycle, self.label_delay_cycles) * CYCLE_ROUND_COUNT
+        return math.exp(-delay_rounds / (self.drift_horizon or math.inf))
 
     @property
     def label_delay_cycles(self) -> float:

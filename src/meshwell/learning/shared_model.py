@@ -19,6 +19,7 @@ from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
 from meshwell.learning.plausibility import assess_part
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
+from meshwell.learning.staleness import get_weight_scale
 from meshwell.learning.state_exchange import StateExchange, Vote, decode_vote, list_sent_indexes
 from meshwell.learning.windows import CycleWindows
 from meshwell.native._indexes import decode_columns
@@ -32,6 +33,7 @@ MAX_IGNORED_COMMON_EXCESS = 0.35
 UPDATE_STEPS, ADMISSION_STEPS = (1, 2), (6, 5)
 VOTE_STEP, PLAN_STEP, SNAPSHOT_STEP, COUNT_STEP = 2, 3, 5, 6
 MIN_REPORTED_LIMITED_SHARE = 0.25
+MIN_INVERTIBLE_SCALE = 0.05  # A stored scale has an error of up to 0.0005.
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMERGED_UPDATE_COUNT = 5  # Neighbors that never vote must not freeze the snapshot.
 MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
@@ -69,7 +71,9 @@ class SharedModel:
         is_trained = snapshot is not None and bool(snapshot[1:].any())
         try:
             self._information = Information(summary[:RECORD_BYTES], is_trained)
-            for part in filter(None, (checkpoint, summary[RECORD_BYTES:])):
+            part_bytes = len(state.encode_part())
+            self.rule.staleness.load_copies(checkpoint[part_bytes:])
+            for part in filter(None, (checkpoint[:part_bytes], summary[RECORD_BYTES:])):
                 state.merge_parts([state.decode_part(part)], 1, has_vote=False)
         except ValueError as error:
             raise RecordError(f"the stored shared model is malformed: {error}") from error
@@ -77,7 +81,8 @@ class SharedModel:
             state.calibration[2] = np.log(CERTAIN_VARIANCE)  # Publish its intercept as it is.
         if snapshot is not None:
             first_index = 1 if state.intercept_index else 0  # else the intercept is derived
-            state.weights[first_index:-1] = snapshot[first_index:]
+            if (scale := get_weight_scale(state)) > MIN_INVERTIBLE_SCALE:
+                state.weights[first_index:-1] = snapshot[first_index:] / scale
             self.rule.plan_cycle(0)
         self.parameters = self.rule.compute_snapshot() if snapshot is None else snapshot
         self.summary = summary  # the information of `parameters`, and the state of its intercept
@@ -235,7 +240,9 @@ class SharedModel:
         return self._exchange.encode_vote()
 
     def encode_checkpoint(self) -> bytes:
-        return self.rule.state.encode_part() if self._exchange.has_state else b""
+        if not self._exchange.has_state:
+            return b""
+        return self.rule.state.encode_part() + self.rule.staleness.encode_copies()
 
     def get_neighbor_status(self, slot: int) -> tuple[bool, bool, float]:
         """Return whether the neighbor is mixed, whether it is limited, and its limited share."""

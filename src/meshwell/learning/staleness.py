@@ -1,0 +1,84 @@
+"""How much of what fraud reports have taught the weights still holds.
+
+Reports describe the transactions of one label delay ago. The weights predict the present as far as
+those of one delay ago predicted them. journal/stale-labels.md has the measurements.
+"""
+
+import math
+
+import numpy as np
+
+from meshwell.arrays import Float32Array
+from meshwell.learning.fields import Fields
+from meshwell.learning.schedule import ScheduleSettings
+from meshwell.learning.state import SharedState
+
+# The slope of the weights on their earlier copy. It is well above 0 even for weights that have no
+# persistence, because delays overlap and the filter has a memory. The scale rises linearly from 0
+# at MIN_SLOPE, which is the upper range of that, to 1 at MAX_SLOPE.
+STALE_SLOPE, MIN_SLOPE, MAX_SLOPE = 0.6, 0.76, 0.95
+PRIOR_SQUARE = 0.01  # the variance of the logits, below which a model is mostly noise
+COPY_COUNT, MIN_LAG_CYCLES = 3, 16
+# The state stores the scale plus this. Its element is never lower with prompt labels, or in a state
+# of format 2, so both have a scale of 1.
+SCALE_OFFSET = -15.0
+
+
+def get_weight_scale(state: SharedState) -> float:
+    """Return the factor, from 0 to 1, by which the snapshot multiplies the weights."""
+    if state.intercept_index == 0:
+        return 1.0
+    return min(1.0, max(0.0, state.calibration.item(2) - SCALE_OFFSET))
+
+
+class StalenessEstimator:
+    """A learner that lacks the earlier copy leaves the scale to its neighbors' votes."""
+
+    def __init__(self, settings: ScheduleSettings, state: SharedState, fields: Fields) -> None:
+        self._settings, self._state, self._fields = settings, state, fields
+        self._copy_type = np.dtype([("epoch", "<i8"), ("weights", "<f2", len(state.weights))])
+        self._copies = np.zeros(0, self._copy_type)
+
+    def encode_copies(self) -> bytes:
+        return self._copies.tobytes()
+
+    def load_copies(self, data: bytes) -> None:
+        """Raises ValueError if `data` is malformed."""
+        self._copies = np.frombuffer(data, self._copy_type)
+
+    def update_scale(self, cycle: int) -> None:
+        if self._state.intercept_index == 0 or cycle < MIN_LAG_CYCLES:
+            return
+        epoch, epochs = self._compute_epoch(cycle), self._copies["epoch"]
+        if epoch in epochs.tolist():
+            return
+        for earlier_weights in self._copies["weights"][epochs == epoch - COPY_COUNT]:
+            slope = self._compute_slope(earlier_weights.astype(np.float32), cycle)
+            scale = np.clip((slope - MIN_SLOPE) / (MAX_SLOPE - MIN_SLOPE), 0, 1)
+            self._state.calibration[2] = scale + SCALE_OFFSET
+        kept_copies = self._copies[(epoch - COPY_COUNT < epochs) & (epochs < epoch)]
+        new_copy = np.array((epoch, self._state.weights), self._copy_type)
+        self._copies = np.append(kept_copies, new_copy)
+
+    def _compute_epoch(self, cycle: int) -> int:
+        """COPY_COUNT epochs last one label delay, or half the age of a younger alliance."""
+        delay_count = cycle / max(self._settings.label_delay_cycles, MIN_LAG_CYCLES)
+        lag_count = delay_count - 1 if delay_count > 2 else math.log2(delay_count)
+        return math.floor(COPY_COUNT * lag_count)
+
+    def _compute_slope(self, earlier_weights: Float32Array, cycle: int) -> float:
+        """For what has been learned since the copy, the declared horizon replaces the evidence."""
+        state, fields = self._state, self._fields
+        row_shares = np.exp(state.log_exposures - state.weights)
+        row_shares /= fields.expand_values(fields.sum_values(row_shares))
+        earlier, present = (
+            weights - fields.expand_values(fields.sum_values(row_shares * weights))
+            for weights in (earlier_weights, state.weights)
+        )
+        earlier_square = float(row_shares @ np.square(earlier))
+        new_square = max(0.0, float(row_shares @ np.square(present)) - earlier_square)
+        new_square += PRIOR_SQUARE
+        persistence = self._settings.compute_persistence(cycle)
+        prior_slope = STALE_SLOPE + (1 - STALE_SLOPE) * persistence
+        product = float(row_shares @ (earlier * present)) + prior_slope * new_square
+        return product / (earlier_square + new_square)
