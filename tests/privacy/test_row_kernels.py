@@ -3,13 +3,7 @@
 import numpy as np
 import pytest
 
-from meshwell.native._rows import (
-    classify_rows,
-    count_outcomes,
-    look_up_pairs,
-    mask_times,
-    pack_rows,
-)
+from meshwell.native._rows import apply_rules, classify_rows, count_outcomes, mask_times
 from meshwell.privacy.row_buffer import create_row_dtype
 from meshwell.privacy.row_counts import ROW_OUTCOMES, encode_fenced_time
 
@@ -21,7 +15,7 @@ def test_kernels_equal_numpy(row_count):
     rng = np.random.default_rng(row_count)
     times, start_times = rng.choice(TIMES, (2, row_count))
     ids = rng.integers(3, size=row_count, dtype="u8") << np.uint64(62)
-    labels, groups = rng.integers(5, size=(2, row_count), dtype="u1")
+    labels, classes = rng.integers(5, size=(2, row_count), dtype="u1")
     indexes = rng.integers(2**16, size=(row_count, 3), dtype="u2")
 
     is_kept = (ids != 0) & (start_times > 1) & (times > 1) & (times <= 2)
@@ -32,11 +26,12 @@ def test_kernels_equal_numpy(row_count):
     expected_classes = 3 * labels + (times <= 1) + 2 * np.isnan(times)
     assert list(classify_rows(labels, times, 1)) == expected_classes.tolist()
 
-    table = rng.integers(256, size=(5, 256), dtype="u1")
-    assert look_up_pairs(table, labels, 60 * groups) == table[labels, 60 * groups].tobytes()
-
-    rows = np.rec.fromarrays([times, ids, indexes, labels], create_row_dtype(3))
-    assert pack_rows(times, ids, indexes, labels, 3, groups, 2) == rows[groups == 2].tobytes()
+    rules = rng.integers(3, size=(5, 64, 2), dtype="u1")
+    flags = rng.integers(256, size=row_count, dtype="u1")
+    groups, training_labels = rules[classes, flags % 64].T
+    rows = np.rec.fromarrays([times, ids, indexes, labels], create_row_dtype(3))[groups == 0]
+    expected = groups.tobytes(), training_labels.tobytes(), rows.tobytes(), (flags >= 128).sum()
+    assert apply_rules(rules, classes, flags, times, ids, indexes, labels, 3) == expected
 
 
 def test_outcome_counts_equal_a_plain_count():
@@ -68,8 +63,7 @@ def test_outcome_counts_equal_a_plain_count():
         (mask_times, [bytes(8), bytes(8), bytes(8), 0, 0]),
         (classify_rows, [bytes(1), bytes(8), 0]),
         (count_outcomes, [bytes(1), bytes(8)]),
-        (look_up_pairs, [bytes(256), bytes(1), bytes(1)]),
-        (pack_rows, [bytes(8), bytes(8), bytes(6), bytes(1), 3, bytes(1), 0]),
+        (apply_rules, [*map(bytes, (128, 1, 1, 8, 8, 6, 1)), 3]),
     ],
 )
 def test_each_short_buffer_is_refused(kernel, arguments):

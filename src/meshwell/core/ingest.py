@@ -66,8 +66,12 @@ class ProducerStatus(NamedTuple):
 ResultCallback = Callable[[BatchResult], object]
 
 
+ACCEPTED = Outcome.ACCEPTED
+
+
 class _PendingBatch(BatchProgress, kw_only=True):
-    waiters: list[tuple[ResultCallback, Outcome]]
+    on_accepted: ResultCallback
+    retries: tuple[tuple[ResultCallback, Outcome], ...] = ()
 
 
 def _compute_digest(rows: PackedBatch) -> bytes:
@@ -135,10 +139,10 @@ class Ingest:
                 return False
             pending = self._in_flight[0]
             remaining_count = pending.rows.row_count - pending.applied_row_count
-            if not self._state.apply_rows(pending, max_row_count):
+            if (counts := self._state.apply_rows(pending, max_row_count)) is None:
                 return False
-            max_row_count -= remaining_count + ROWS_PER_ANSWER * len(pending.waiters)
-            self._answer_batch(self._in_flight.popleft(), pending.counts or NO_ROWS)
+            max_row_count -= remaining_count + ROWS_PER_ANSWER * (1 + len(pending.retries))
+            self._answer_batch(self._in_flight.popleft(), counts)
         return True
 
     def fail_records(self, may_be_recovered: bool) -> None:
@@ -148,7 +152,7 @@ class Ingest:
         self._unwritten, self._in_flight, self._pending = [], deque(), {}
         self._pending_row_count = self._pending_request_count = 0
         for pending in failed:
-            for on_done, _ in pending.waiters:
+            for on_done, _ in ((pending.on_accepted, ACCEPTED), *pending.retries):
                 on_done(self.create_result(outcome, pending.record.producer_id))
 
     def _queue_request(
@@ -176,25 +180,27 @@ class Ingest:
         if pending := self._pending.get((producer_id, sequence)):
             is_same = pending.record.digest == digest
             outcome = Outcome.DUPLICATE if is_same else Outcome.CONTENT_CONFLICT
-            pending.waiters.append((on_done, outcome))
+            pending.retries += ((on_done, outcome),)
         elif sequence == next_sequence or (producer_id, sequence - 1) in self._pending:
-            batch = scheduler.assign_times(rows, producer_id, request.is_local_only, wall_s)
+            times, arrival_s, expiry_limit_s = scheduler.assign_times(
+                rows, producer_id, request.is_local_only, wall_s
+            )
             record = BatchRecord(
                 producer_id,
                 sequence,
                 request.cursor,
                 digest,
-                batch.indexes,
-                batch.labels,
-                batch.id_hashes,
-                batch.share_times,
-                b"" if rows.transaction_times == batch.share_times else rows.transaction_times,
-                batch.arrival_s,
-                batch.expiry_limit_s,
+                rows.indexes,
+                rows.labels,
+                rows.id_hashes,
+                times,
+                b"" if rows.transaction_times == times else rows.transaction_times,
+                arrival_s,
+                expiry_limit_s,
             )
             if rows.row_count and rows.labels[0] >= FRAUD_REPORT:
                 record.report_times = rows.event_times
-            pending = _PendingBatch(record, rows, waiters=[(on_done, Outcome.ACCEPTED)])
+            pending = _PendingBatch(record, rows, on_accepted=on_done)
             self._pending[producer_id, sequence] = pending
             self._unwritten.append(pending)
             self._pending_row_count += rows.row_count
@@ -207,16 +213,15 @@ class Ingest:
         record, producer_id = pending.record, pending.record.producer_id
         del self._pending[producer_id, record.sequence]
         self._pending_row_count -= len(record.labels)
-        self._pending_request_count -= len(pending.waiters)
+        self._pending_request_count -= 1 + len(pending.retries)
         self.fenced_producers.pop(producer_id, None)
         if counts.fenced:
             self.fenced_producers[producer_id] = None
             if len(self.fenced_producers) > MAX_LISTED_PRODUCER_COUNT:
                 del self.fenced_producers[next(iter(self.fenced_producers))]
         # A callback may submit again, so none runs before the state is consistent.
-        (on_accepted, _), *retries = pending.waiters
-        on_accepted(self.create_result(Outcome.ACCEPTED, producer_id, counts))
-        for on_done, outcome in retries:
+        pending.on_accepted(self.create_result(ACCEPTED, producer_id, counts))
+        for on_done, outcome in pending.retries:
             self._report_outcome(on_done, outcome, producer_id, len(record.labels))
 
     def _report_outcome(

@@ -19,7 +19,7 @@ from meshwell.core.records import (
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch, concatenate_batches
 from meshwell.features.feed_profile import FeedProfile
 from meshwell.local_model import LocalModel
-from meshwell.privacy import NOT_TRAINED, SchedulerView, SharingCounts, TimedBatch
+from meshwell.privacy import NOT_TRAINED, SchedulerView, SharingCounts
 from meshwell.privacy.id_memory import slice_stored_values
 from meshwell.storage.records import RecordError
 
@@ -45,6 +45,22 @@ class BatchProgress(msgspec.Struct):
     counts: SharingCounts | None = None
     trained_labels: bytes = b""
     restated_parts: tuple[EncodedBatch, ...] = ()  # labels and reports whose ids were seen before
+
+
+def _take_part(batch: BatchProgress, max_row_count: int) -> tuple[BatchRecord, PackedBatch]:
+    """Return the next rows of `batch`, and a record that has them as a `TimedBatch`."""
+    record, start = batch.record, batch.applied_row_count
+    rows = batch.rows.slice_rows(start, stop := start + max_row_count)
+    batch.applied_row_count += rows.row_count
+    part = msgspec.structs.replace(
+        record,
+        indexes=rows.indexes,
+        labels=rows.labels,
+        id_hashes=rows.id_hashes,
+        share_times=record.share_times[8 * start : 8 * stop],
+        stored_id_values=slice_stored_values(record.stored_id_values, start, stop),
+    )
+    return part, rows
 
 
 def _select_new_rows(batch: BatchProgress, rows: EncodedBatch, labels: ByteArray) -> PackedBatch:
@@ -91,38 +107,33 @@ class LoggedState:
         self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")
         self.snapshot_summary = record.summary
 
-    def apply_rows(self, batch: BatchProgress, max_row_count: int) -> bool:
-        """Schedule and learn up to `max_row_count` more rows. Return whether the batch is done."""
-        record, rows, start = batch.record, batch.rows, batch.applied_row_count
-        timed_rows, stored_values = record.get_timed_batch(), record.stored_id_values
-        if start or max_row_count < rows.row_count:
-            stop = start + max_row_count
-            rows, times = rows.slice_rows(start, stop), record.share_times[8 * start : 8 * stop]
-            timed_rows = TimedBatch(
-                rows.indexes, rows.labels, rows.id_hashes, times, *timed_rows[4:]
-            )
-            stored_values = slice_stored_values(stored_values, start, stop)
-        batch.applied_row_count += rows.row_count
-        counts, labels = self.scheduler.add_batch(timed_rows, stored_values)
-        batch.counts = counts if batch.counts is None else batch.counts.add_counts(counts)
+    def apply_rows(self, batch: BatchProgress, max_row_count: int) -> SharingCounts | None:
+        """Schedule and learn up to `max_row_count` more rows. Return the counts once all are."""
+        record, rows = batch.record, batch.rows
+        if batch.counts is not None or max_row_count < rows.row_count:
+            record, rows = _take_part(batch, max_row_count)
+        counts, labels = self.scheduler.add_batch(record)
         if labels != rows.labels:
             rows = _select_new_rows(batch, rows.unpack_columns(), np.frombuffer(labels, np.uint8))
         self.local_model.learn_rows(rows, record.arrival_s)
-        batch.trained_labels += rows.labels
-        if batch.applied_row_count < batch.rows.row_count:
-            return False
-        if labels and record.labels[0] < FRAUD_REPORT:
+        labels = rows.labels
+        if record is not batch.record:
+            counts = batch.counts = counts.add_counts(batch.counts or SharingCounts())
+            labels = batch.trained_labels = batch.trained_labels + labels
+            if batch.applied_row_count < batch.rows.row_count:
+                return None
+            record = batch.record
+        if record.labels and record.labels[0] < FRAUD_REPORT:
             self.feed.add_rows(batch.rows, record.digest[0])
         if batch.restated_parts:
             self.local_model.restate_rows(
                 concatenate_batches(batch.restated_parts), record.arrival_s
             )
         self.producers.apply_batch(record)
-        labels = batch.trained_labels
         report_count = labels.count(FRAUD_REPORT) + labels.count(RETRACTION)
         self.transaction_count += len(labels) - report_count
         self.fraud_report_count += report_count
-        return True
+        return counts
 
     def create_checkpoint(self, sharing: SharingCheckpoint) -> tuple[Checkpoint, list[int]]:
         """Also return the ids of the segments that only earlier checkpoints refer to.

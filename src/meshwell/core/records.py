@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from meshwell.features import EncodedBatch
 from meshwell.local_model.formats import pack_state
 from meshwell.native._storage import pack_table, unpack_table
-from meshwell.privacy import SchedulerState, StoredWindows, TimedBatch
+from meshwell.privacy import SchedulerState, StoredWindows
 from meshwell.storage.records import RecordError, UnixTime, encode_record
 
 
@@ -28,10 +28,6 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     # What `IdMemory`'s reader found, so that a replay reads no segment. Set just before the write.
     stored_id_values: bytes = b""
     report_times: bytes = b""  # `reported_at`, in a batch of reports
-
-    def get_timed_batch(self) -> TimedBatch:
-        columns = self.indexes, self.labels, self.id_hashes, self.share_times
-        return TimedBatch(*columns, self.arrival_s, self.expiry_limit_s)
 
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""

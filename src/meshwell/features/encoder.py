@@ -29,6 +29,7 @@ from meshwell.native import _encoder
 ROWS_PER_CONVERSION = 16_384  # Bounds the memory for codes.
 # curl and urllib send the second one for any body unless the caller sets the header.
 _UNDECLARED_MEDIA_TYPES = ("", "application/x-www-form-urlencoded")
+_FILE_SIGNATURES = {b"\x1f\x8b\x08": "gzip", b"PK\x03": "ZIP or Excel"}
 _CSV_CHARSETS = ("utf-8", "us-ascii", "utf-16", "iso-8859-1", "windows-1252")
 
 
@@ -85,12 +86,13 @@ class RowEncoder:
         """
         if len(body) > MAX_BODY_BYTES:
             raise InputTooLargeError(f"the body is larger than {MAX_BODY_BYTES} bytes")
-        try:
-            if content_type == "application/json" or _is_json(body, content_type):
-                return (yield from self._json_encoders[kind].encode_body(body))
-            return (yield from _start_csv_encoding(self._schemas[kind], body, content_type))
-        except OverflowError as error:
-            raise InputTooLargeError(str(error)) from None
+        if file_format := _FILE_SIGNATURES.get(body[:3]):
+            raise UnsupportedMediaTypeError(
+                f"the body is a {file_format} file: send uncompressed JSON or CSV"
+            )
+        if content_type == "application/json" or _is_json(body, content_type):
+            return self._json_encoders[kind].encode_body(body)
+        return _encode_csv(self._schemas[kind], body, content_type)
 
 
 def _is_json(body: bytes, content_type: str) -> bool:
@@ -100,7 +102,7 @@ def _is_json(body: bytes, content_type: str) -> bool:
     return media_type == "application/json"
 
 
-def _start_csv_encoding(
+def _encode_csv(
     schema: RowSchema, body: bytes, content_type: str
 ) -> Generator[None, None, PackedBatch]:
     media_type, _, parameters = content_type.lower().partition(";")
@@ -113,7 +115,11 @@ def _start_csv_encoding(
         is_utf16 = body.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
         charset = "utf-16" if is_utf16 else "utf-8"
     mark_name = _get_parameter(parameters, "decimal", ("point", "comma"))
-    return encode_csv_body(schema, body, charset, DecimalMark(mark_name) if mark_name else None)
+    decimal_mark = DecimalMark(mark_name) if mark_name else None
+    try:
+        return (yield from encode_csv_body(schema, body, charset, decimal_mark))
+    except OverflowError as error:
+        raise InputTooLargeError(str(error)) from None
 
 
 def _get_parameter(parameters: str, name: str, choices: Collection[str]) -> str | None:

@@ -6,7 +6,12 @@ from collections.abc import Generator
 from functools import partial
 
 from meshwell.features.batch import PackedBatch
-from meshwell.features.errors import InvalidInputError, InvalidValueError, format_value
+from meshwell.features.errors import (
+    InputTooLargeError,
+    InvalidInputError,
+    InvalidValueError,
+    format_value,
+)
 from meshwell.features.rules import Role
 from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value
 from meshwell.native import _encoder
@@ -72,6 +77,8 @@ class JsonEncoder:
                 )
             except ValueError as error:
                 raise InvalidInputError(str(error)) from None
+            except OverflowError as error:
+                raise InputTooLargeError(str(error)) from None
             if position[0] == len(body):
                 break
             codes = schema.extend_codes(codes, position[1])

@@ -154,7 +154,8 @@ class RowSchema:
 
     def allocate_codes(self, body: bytes) -> bytearray:
         """Return space for the rows that `body` probably has. `extend_codes` adds to it."""
-        capacity = min(len(body) // TYPICAL_MIN_ROW_BYTES, MAX_ROW_COUNT) + 1
+        row_count = len(body) // TYPICAL_MIN_ROW_BYTES
+        capacity = 1 + (row_count if row_count < MAX_ROW_COUNT else MAX_ROW_COUNT)
         return _encoder.allocate_bytes(capacity * self._row_bytes)
 
     def extend_codes(self, codes: bytearray, row_count: int) -> bytearray:
@@ -179,7 +180,7 @@ class RowSchema:
     def pack_codes(self, codes: bytearray, row_count: int) -> Generator[None, None, PackedBatch]:
         """Return the first `row_count` rows, in steps."""
         layout, column_count = self._layout, len(self.rules)
-        stop = min(row_count, STEP_ROW_COUNT)
+        stop = row_count if row_count < STEP_ROW_COUNT else STEP_ROW_COUNT
         columns = _encoder.pack_codes(layout, codes, column_count, 0, stop)
         if row_count > STEP_ROW_COUNT:
             check_row_count(row_count)

@@ -1,5 +1,4 @@
-import numpy as np
-from numpy.typing import NDArray
+"""A table's keys are uint64, and its values uint32."""
 
 def create_values(
     flags: bytes, contents: bytes, times: bytes, earliest: float, retention: float, /
@@ -11,8 +10,8 @@ def create_values(
     """
 
 def merge_values(
-    table_keys: NDArray[np.uint64],
-    table_values: NDArray[np.uint32],
+    table_keys: memoryview,
+    table_values: memoryview,
     ids: bytes,
     multiplier: int,
     stored_values: bytes,
@@ -29,8 +28,8 @@ def merge_values(
     """
 
 def find_values(
-    table_keys: NDArray[np.uint64],
-    table_values: NDArray[np.uint32],
+    table_keys: memoryview,
+    table_values: memoryview,
     ids: bytes,
     multiplier: int,
     values: bytearray,

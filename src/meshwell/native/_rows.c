@@ -5,29 +5,27 @@
 enum { NO_TIME, NO_ID, BEFORE_FENCE, FUTURE_TIME, OLD_TRANSACTION, LOCAL_ONLY, LOST_ID,
        SCHEDULED, LATE, DUPLICATE, OUTCOME_COUNT };
 enum { GROUP_SCHEDULED, GROUP_LATE, GROUP_FENCED, GROUP_DUPLICATE };
+enum { CONTENT_CHANGED = 0x80, FLAG_SET_COUNT = 64 }; /* as in id_rules.py */
 
 static PyObject *mask_times(PyObject *self, PyObject *args) {
     BUFFER(times); BUFFER(start_times); BUFFER(ids);
     double after, until;
     if (!PyArg_ParseTuple(args, "y*y*y*dd", &times, &start_times, &ids, &after, &until)) return NULL;
     REQUIRE(times.len % sizeof(double) == 0 && start_times.len == times.len && ids.len == times.len);
-    PyObject *result = PyBytes_FromStringAndSize(NULL, times.len);
-    if (!result) return NULL;
     const double *time = times.buf, *start = start_times.buf;
     const uint64_t *id = ids.buf;
-    double *output = (double *)PyBytes_AS_STRING(result);
+    PyObject *result = NULL;
     Py_ssize_t masked_count = 0;
     for (Py_ssize_t i = 0; i < COUNT(times, double); i++) {
-        int is_kept = id[i] && after < start[i] && after < time[i] && time[i] <= until;
-        output[i] = time[i];
-        if (is_kept) continue;
+        if (id[i] && after < start[i] && after < time[i] && time[i] <= until) continue;
+        if (!result && !(result = PyBytes_FromStringAndSize(times.buf, times.len))) return NULL;
         int cause = isnan(time[i]) || isnan(start[i]) ? NO_TIME
                     : !id[i] ? NO_ID : time[i] > until ? FUTURE_TIME : BEFORE_FENCE;
         uint64_t nan_bits = UINT64_C(0x7FF8) << 48 | cause;
-        memcpy(output + i, &nan_bits, sizeof nan_bits);
+        memcpy((double *)PyBytes_AS_STRING(result) + i, &nan_bits, sizeof nan_bits);
         masked_count++;
     }
-    return Py_BuildValue("Nn", result, masked_count);
+    return Py_BuildValue("Nn", result ?: Py_NewRef(times.obj), masked_count);
 }
 
 static PyObject *classify_rows(PyObject *self, PyObject *args) {
@@ -40,18 +38,6 @@ static PyObject *classify_rows(PyObject *self, PyObject *args) {
     const double *time = times.buf;
     for (Py_ssize_t i = 0; result && i < labels.len; i++)
         PyBytes_AS_STRING(result)[i] = 3 * label[i] + (time[i] > limit ? 0 : time[i] <= limit ? 1 : 2);
-    return result;
-}
-
-static PyObject *look_up_pairs(PyObject *self, PyObject *args) {
-    BUFFER(table); BUFFER(rows); BUFFER(columns);
-    if (!PyArg_ParseTuple(args, "y*y*y*", &table, &rows, &columns)) return NULL;
-    REQUIRE(rows.len == columns.len);
-    const uint8_t *entry = table.buf, *row = rows.buf, *column = columns.buf;
-    for (Py_ssize_t i = 0; i < rows.len; i++) REQUIRE(row[i] < table.len / 256);
-    PyObject *result = PyBytes_FromStringAndSize(NULL, rows.len);
-    for (Py_ssize_t i = 0; result && i < rows.len; i++)
-        PyBytes_AS_STRING(result)[i] = entry[256 * row[i] + column[i]];
     return result;
 }
 
@@ -75,31 +61,34 @@ static PyObject *count_outcomes(PyObject *self, PyObject *args) {
                          counts[5], counts[6], counts[7], counts[8], counts[9], earliest);
 }
 
-static PyObject *pack_rows(PyObject *self, PyObject *args) {
-    BUFFER(times); BUFFER(ids); BUFFER(indexes); BUFFER(labels); BUFFER(groups);
-    Py_ssize_t field_count, count = 0;
-    unsigned char selected_group;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*ny*b", &times, &ids, &indexes, &labels, &field_count,
-                          &groups, &selected_group))
+static PyObject *apply_rules(PyObject *self, PyObject *args) {
+    BUFFER(rules); BUFFER(classes); BUFFER(flags); BUFFER(times); BUFFER(ids); BUFFER(indexes); BUFFER(labels);
+    Py_ssize_t field_count, scheduled_count = 0, changed_count = 0;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*y*n", &rules, &classes, &flags, &times, &ids, &indexes, &labels, &field_count))
         return NULL;
-    Py_ssize_t index_bytes = field_count * sizeof(uint16_t), row_bytes = 8 + 8 + index_bytes + 1;
-    REQUIRE(COUNT(times, double) == groups.len && COUNT(ids, uint64_t) == groups.len);
-    REQUIRE(indexes.len == index_bytes * groups.len && labels.len == groups.len);
-    const uint8_t *group = groups.buf;
-    for (Py_ssize_t i = 0; i < groups.len; i++) count += group[i] == selected_group;
-    PyObject *result = PyBytes_FromStringAndSize(NULL, count * row_bytes);
-    if (!result) return NULL;
-    char *row = PyBytes_AS_STRING(result);
-    for (Py_ssize_t i = 0; i < groups.len; i++) {
-        if (group[i] != selected_group) continue;
+    Py_ssize_t count = labels.len, index_bytes = field_count * sizeof(uint16_t), row_bytes = 8 + 8 + index_bytes + 1;
+    REQUIRE(classes.len == count && flags.len == count && COUNT(times, double) == count && COUNT(ids, uint64_t) == count);
+    REQUIRE(field_count >= 0 && indexes.len == index_bytes * count);
+    const uint8_t (*rule)[FLAG_SET_COUNT][2] = rules.buf, *class = classes.buf, *flag = flags.buf;
+    for (Py_ssize_t i = 0; i < count; i++) {
+        REQUIRE(class[i] < COUNT(rules, *rule));
+        scheduled_count += rule[class[i]][flag[i] % FLAG_SET_COUNT][0] == GROUP_SCHEDULED;
+        changed_count += flag[i] >= CONTENT_CHANGED;
+    }
+    PyObject *groups = PyBytes_FromStringAndSize(NULL, count), *training_labels = PyBytes_FromStringAndSize(NULL, count);
+    PyObject *rows = PyBytes_FromStringAndSize(NULL, scheduled_count * row_bytes);
+    for (Py_ssize_t i = 0, offset = 0; groups && training_labels && rows && i < count; i++) {
+        const uint8_t *result = rule[class[i]][flag[i] % FLAG_SET_COUNT];
+        PyBytes_AS_STRING(groups)[i] = result[0], PyBytes_AS_STRING(training_labels)[i] = result[1];
+        if (result[0] != GROUP_SCHEDULED) continue;
+        char *row = PyBytes_AS_STRING(rows) + offset;
         memcpy(row, (double *)times.buf + i, 8);
         memcpy(row + 8, (uint64_t *)ids.buf + i, 8);
         memcpy(row + 16, (char *)indexes.buf + i * index_bytes, index_bytes);
         row[16 + index_bytes] = ((char *)labels.buf)[i];
-        row += row_bytes;
+        offset += row_bytes;
     }
-    return result;
+    return Py_BuildValue("NNNn", groups, training_labels, rows, changed_count);
 }
 
-DEFINE_MODULE(_rows, METHOD(mask_times), METHOD(classify_rows), METHOD(look_up_pairs),
-              METHOD(count_outcomes), METHOD(pack_rows))
+DEFINE_MODULE(_rows, METHOD(mask_times), METHOD(classify_rows), METHOD(count_outcomes), METHOD(apply_rules))

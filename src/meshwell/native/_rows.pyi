@@ -11,20 +11,22 @@ def mask_times(
 def classify_rows(labels: bytes, times: bytes, limit: float, /) -> bytes:
     """Return `3 * label`, plus 0 for a time after `limit`, 1 for another time, and 2 for NaN."""
 
-def look_up_pairs(table: bytes, rows: bytes, columns: bytes, /) -> bytes:
-    """Return `table[256 * row + column]` for each pair."""
-
 def count_outcomes(groups: bytes, times: bytes, /) -> tuple[tuple[int, ...], float]:
     """Return the row count of each `RowOutcome`, and the earliest late time, or infinity."""
 
-def pack_rows(
+def apply_rules(
+    rules: bytes,
+    classes: bytes,
+    flags: bytes,
     times: bytes,
     ids: bytes,
     indexes: bytes,
     labels: bytes,
     field_count: int,
-    groups: bytes,
-    selected_group: int,
     /,
-) -> bytes:
-    """Return the rows of `selected_group` as packed records."""
+) -> tuple[bytes, bytes, bytes, int]:
+    """Return the groups, the training labels, the scheduled rows as packed records, and the number
+    of rows with `CONTENT_CHANGED`.
+
+    `rules[row_class, flags % FLAG_SET_COUNT]` is a row's group and training label.
+    """

@@ -12,7 +12,6 @@ from meshwell.features import (
     FeatureSpec,
     InputTooLargeError,
     InvalidInputError,
-    PackedBatch,
     RowEncoder,
     RowKind,
     UnsupportedMediaTypeError,
@@ -46,7 +45,6 @@ from meshwell.node.status_warnings import list_warnings
 NUMBERS_PER_STEP = 8192
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
 STATUS_PAGE_HEAD_LINES = encode_head_lines(200, "text/html; charset=utf-8", STATUS_PAGE_HEADERS)
-FILE_SIGNATURES = {b"\x1f\x8b\x08": "gzip", b"PK\x03": "ZIP or Excel"}
 ROW_KINDS = tuple(RowKind)
 REFUSALS = {
     Outcome.SEQUENCE_GAP: (
@@ -96,7 +94,7 @@ class MemberApi:
         self._learner = learner
         self._features = features
         self._feature_spec_hash = features.compute_hash()
-        self._encoder = RowEncoder(features)
+        self._encode_body = RowEncoder(features).encode_body
         self._writer = writer
         self._reloader = reloader
         self._run_due_round = run_due_round
@@ -149,18 +147,9 @@ class MemberApi:
         self._log.write_exception("request_failed", error)
         return create_error_response(500, "internal_error", "see the learner's log")
 
-    def _encode_rows(
-        self, request: Request, kind: RowKind | None
-    ) -> Generator[None, None, PackedBatch]:
-        if file_format := FILE_SIGNATURES.get(request.body[:3]):
-            raise UnsupportedMediaTypeError(
-                f"the body is a {file_format} file: send uncompressed JSON or CSV"
-            )
-        return self._encoder.encode_body(request.body, request.target.content_type, kind)
-
     def _put_batch(self, request: Request, respond: Responder) -> Job:
         producer_id, sequence, cursor, is_local_only, kind = _parse_batch_arguments(request.target)
-        batch = yield from self._encode_rows(request, kind)
+        batch = yield from self._encode_body(request.body, request.target.content_type, kind)
         self._learner.submit_batch(
             BatchRequest(producer_id, sequence + request.sequence, cursor, batch, is_local_only),
             partial(_send_batch_result, respond),
@@ -168,7 +157,9 @@ class MemberApi:
         self._writer.start_batch_write(batch.row_count)
 
     def _check_reports(self, request: Request, respond: Responder) -> Job:
-        reports = yield from self._encode_rows(request, RowKind.FRAUD_REPORTS)
+        reports = yield from self._encode_body(
+            request.body, request.target.content_type, RowKind.FRAUD_REPORTS
+        )
         check = yield from self._learner.check_reports(self._features, reports.unpack_columns())
         respond(create_json_response(check._asdict()))
 
@@ -185,8 +176,8 @@ class MemberApi:
     def _score_rows(self, request: Request, respond: Responder) -> Job:
         use_snapshot = parse_choice(request.target, "model", ("local", "snapshot")) == "snapshot"
         explain = request.target.query.get("explain")
-        indexes = (yield from self._encode_rows(request, None)).view_indexes()
-        learner = self._learner
+        rows = yield from self._encode_body(request.body, request.target.content_type, None)
+        learner, indexes = self._learner, rows.view_indexes()
         round_number = learner.scoring_round if learner.is_ready or not use_snapshot else None
         result: dict[str, object] = {"round": _require_ready(round_number)}
         probabilities = self._learner.score_rows(indexes, use_snapshot)

@@ -5,7 +5,6 @@ is frozen and written to the `KeyStore`. A value is the expiry day, fingerprint 
 16, 8 and 8 bits. No part decreases before the entry expires, so an id's newest value is largest.
 """
 
-import math
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -42,7 +41,7 @@ class IdMemoryState(msgspec.Struct, frozen=True, array_like=True):
 
 
 def _get_day(time_s: float) -> int:
-    return math.floor(min(max(time_s / DAY_S, 0), MAX_DAY))
+    return MAX_DAY if (day := time_s / DAY_S) > MAX_DAY else int(day) if day > 0 else 0
 
 
 def _convert_values(version_2_values: bytes) -> bytes:
@@ -67,7 +66,9 @@ class _Table:
     def __init__(self, keys: bytes, values: bytes, extra_count: int = 0) -> None:
         size = 2 ** int((len(keys) // 8 + extra_count) / MAX_TABLE_LOAD).bit_length()
         self.keys, self.values = np.zeros(size, np.uint64), np.zeros(size, np.uint32)
-        self.entry_count, _ = merge_values(self.keys, self.values, keys, 1, b"", values, 0)
+        self.views = self.keys.data, self.values.data  # which need no NumPy code in a kernel's call
+        self.max_entry_count = MAX_TABLE_LOAD * size
+        self.entry_count, _ = merge_values(*self.views, keys, 1, b"", values, 0)
 
     def read_entries(self) -> Iterator[Entries]:
         slots = np.flatnonzero(self.keys)
@@ -131,7 +132,6 @@ class IdMemory:
         contents: bytes,
         times: bytes,
         stored_values: bytes,
-        *,
         earliest_s: float,
         retention_s: float,
         expiry_limit_s: float,
@@ -142,7 +142,7 @@ class IdMemory:
         rest of that day. The result has `CONTENT_CHANGED` if the row's part of `contents` has
         another fingerprint than that of the id's first row.
         """
-        if self._table.entry_count + len(flags) > MAX_TABLE_LOAD * len(self._table.keys):
+        if self._table.entry_count + len(flags) > self._table.max_entry_count:
             self._table = _Table(*self._table.encode_entries(), len(flags))
         if len(stored_values) % 4:
             stored_values = stored_values.removesuffix(STORED_VALUES_SUFFIX)
@@ -150,8 +150,9 @@ class IdMemory:
             stored_values = _convert_values(stored_values)
         values = create_values(flags, contents, times, earliest_s, retention_s)
         table, min_value = self._table, _get_day(expiry_limit_s) + 1 << PAYLOAD_BITS
+        key_view, value_view = table.views
         added_count, previous_flags = merge_values(
-            table.keys, table.values, id_hashes, KEY_MULTIPLIER, stored_values, values, min_value
+            key_view, value_view, id_hashes, KEY_MULTIPLIER, stored_values, values, min_value
         )
         table.entry_count += added_count
         return previous_flags
@@ -201,7 +202,7 @@ class IdMemory:
         for index, value in found_values.items():
             values[index] = value
         for table in tables:
-            find_values(table.keys, table.values, id_hashes, KEY_MULTIPLIER, data)
+            find_values(*table.views, id_hashes, KEY_MULTIPLIER, data)
         for index, day in self.store.find_lost_ids(id_hashes).items():
             payload = values[index] % 2**PAYLOAD_BITS | LOST_FLAGS
             if day >= values[index] >> PAYLOAD_BITS:  # Otherwise a newer entry has survived.

@@ -14,6 +14,7 @@ from meshwell.privacy.id_memory import DAY_S
 from meshwell.storage.records import UnixTime
 
 SHORT_RETENTION_S, LONG_RETENTION_S = 7 * DAY_S, 60 * DAY_S
+LABELLED, TRANSACTIONS = RowKind.LABELLED, RowKind.TRANSACTIONS
 
 
 class IdRetention(msgspec.Struct, array_like=True):
@@ -22,8 +23,8 @@ class IdRetention(msgspec.Struct, array_like=True):
 
     def get_retention_s(self, kind: RowKind, is_clock_ahead: bool = False) -> float:
         """With `is_clock_ahead`, a row's time may be after the end of the short period."""
-        is_short = self.is_labelled_short and kind is RowKind.LABELLED and not is_clock_ahead
-        return SHORT_RETENTION_S if is_short or kind is RowKind.TRANSACTIONS else LONG_RETENTION_S
+        is_short = self.is_labelled_short and kind is LABELLED and not is_clock_ahead
+        return SHORT_RETENTION_S if is_short or kind is TRANSACTIONS else LONG_RETENTION_S
 
     def end_short_period(self, latest_s: float) -> None:
         """`latest_s` bounds the times of rows with the short retention, and depends on no row."""

@@ -5,7 +5,6 @@ once with code 3, and never with both code 3 and code 0 or 1. A fenced row claim
 be sent again after `meshwell unfence`. `TRAINED` flags make each id count once in the local model.
 """
 
-from collections.abc import Callable
 from enum import IntEnum
 from itertools import product
 
@@ -66,20 +65,17 @@ def select_training_label(label: LabelCode, _: RowGroup, flags: int) -> int:
     return halves.get(new_flags, NOT_TRAINED)
 
 
-class RuleTables:
-    """The functions above, indexed by the result of `classify_rows` and then by the flags."""
+def create_rule_tables() -> tuple[bytes, bytes]:
+    """Return the functions above as tables, which the result of `classify_rows` indexes.
 
-    def __init__(self) -> None:
-        row_classes = list(product(LabelCode, (RowGroup.SCHEDULED, RowGroup.LATE, RowGroup.FENCED)))
-
-        def create_table(select_value: Callable[[LabelCode, RowGroup, int], int]) -> bytes:
-            return b"".join(
-                bytes(select_value(*row_class, flags) for flags in range(FLAG_SET_COUNT))
-                * (256 // FLAG_SET_COUNT)
-                for row_class in row_classes
-            )
-
-        added_flags = bytes(get_added_flags(*row_class) for row_class in row_classes)
-        self.added_flags = added_flags.ljust(256, b"\0")
-        self.groups = create_table(select_group)
-        self.training_labels = create_table(select_training_label)
+    The first has the added flags, for `bytes.translate`. The second is for `apply_rules`.
+    """
+    row_classes = list(product(LabelCode, (RowGroup.SCHEDULED, RowGroup.LATE, RowGroup.FENCED)))
+    added_flags = bytes(get_added_flags(*row_class) for row_class in row_classes)
+    rules = bytes(
+        select_value(*row_class, flags)
+        for row_class in row_classes
+        for flags in range(FLAG_SET_COUNT)
+        for select_value in (select_group, select_training_label)
+    )
+    return added_flags.ljust(256, b"\0"), rules

@@ -32,8 +32,10 @@ class RowOutcome(StrEnum):
     DUPLICATE = "duplicate"
 
 
+SCHEDULED_GROUP = RowGroup.SCHEDULED.value
 ROW_OUTCOMES = tuple(RowOutcome)
 FENCED_OUTCOMES = ROW_OUTCOMES[: ROW_OUTCOMES.index(RowOutcome.SCHEDULED)]
+COUNT_NAMES = (*map(str, ROW_OUTCOMES), "changed", "shared", "skipped")
 
 
 def encode_fenced_time(outcome: RowOutcome) -> float:
@@ -67,7 +69,7 @@ class RecentRows(msgspec.Struct, frozen=True):
 
 class _Bucket(msgspec.Struct):
     start_s: float
-    counts: Counter[str] = msgspec.field(default_factory=Counter)
+    counts: dict[str, int]  # by each of COUNT_NAMES
     max_lateness_s: float = 0.0
 
 
@@ -79,7 +81,7 @@ class _RecentBuckets:
         """Return the bucket to which the caller adds at least one row."""
         buckets = self._buckets
         if not buckets or not 0 <= time_s - buckets[-1].start_s < BUCKET_PERIOD_S:
-            buckets.append(_Bucket(time_s))
+            buckets.append(_Bucket(time_s, dict.fromkeys(COUNT_NAMES, 0)))
             self._remove_old_buckets()
         return buckets[-1]
 
@@ -89,9 +91,9 @@ class _RecentBuckets:
 
     def _remove_old_buckets(self) -> None:
         buckets = self._buckets
-        row_count = sum(bucket.counts.total() for bucket in buckets)
+        row_count = sum(sum(bucket.counts.values()) for bucket in buckets)
         while buckets and not 0 <= buckets[-1].start_s - buckets[0].start_s < RECENT_PERIOD_S:
-            row_count -= buckets[0].counts.total()
+            row_count -= sum(buckets[0].counts.values())
             if row_count < MIN_RECENT_ROW_COUNT:
                 break
             buckets.popleft()
@@ -110,7 +112,7 @@ class RowCounter:
         self, groups: bytes, share_times: bytes, due_s: float, time_s: float
     ) -> SharingCounts:
         """Return the batch's counts. Lateness is the time from a row's share time to `due_s`."""
-        totals, scheduled_count = self.totals, groups.count(RowGroup.SCHEDULED)
+        totals, scheduled_count = self.totals, groups.count(SCHEDULED_GROUP)
         totals.scheduled += scheduled_count
         if scheduled_count == len(groups):
             if scheduled_count:
@@ -151,7 +153,7 @@ class RowCounter:
         for bucket in arrivals + self._due_rows.list_buckets(time_s, max_age_s):
             counts.update(bucket.counts)
         return RecentRows(
-            {str(name): row_count for name, row_count in counts.items()},
+            dict(+counts),
             max((bucket.max_lateness_s for bucket in arrivals), default=0.0),
             max(0.0, time_s - arrivals[-1].start_s) if arrivals else 0.0,
         )

@@ -11,16 +11,16 @@ import math
 import struct
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Protocol
 
 import msgspec
 import numpy as np
 
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch, RowKind
-from meshwell.native._rows import classify_rows, look_up_pairs, mask_times, pack_rows
+from meshwell.native._rows import apply_rules, classify_rows, mask_times
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
 from meshwell.privacy.id_retention import LONG_RETENTION_S, IdRetention
-from meshwell.privacy.id_rules import CONTENT_CHANGED, REPORT_CLAIMED, RowGroup, RuleTables
+from meshwell.privacy.id_rules import REPORT_CLAIMED, create_rule_tables
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
 from meshwell.privacy.report_spread import compute_report_spreads_s
@@ -32,19 +32,18 @@ from meshwell.storage.records import UnixTime
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 MAX_ARRIVAL_LEAD_S = 3_600  # over the ledger's time, for a labelled row with the short retention
-UNCHANGED_FLAGS = bytes(range(CONTENT_CHANGED))
+FRAUD_REPORTS = RowKind.FRAUD_REPORTS
 LABEL_CODES = {
     RowKind.LABELLED: bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD]),
     RowKind.TRANSACTIONS: bytes([LabelCode.TRANSACTION]),
     RowKind.FRAUD_REPORTS: bytes([LabelCode.FRAUD_REPORT, LabelCode.RETRACTION]),
 }
-KINDS_BY_LABEL = {code: kind for kind, codes in LABEL_CODES.items() for code in codes}
 OLD_TRANSACTION_TIME, LOCAL_ONLY_TIME = map(
     encode_fenced_time, (RowOutcome.OLD_TRANSACTION, RowOutcome.LOCAL_ONLY)
 )
 
 
-class TimedBatch(NamedTuple):
+class TimedBatch(Protocol):
     """All that `add_batch` depends on besides earlier batches, so that a replay repeats it."""
 
     indexes: bytes  # This and the next two are the arrays of `EncodedBatch`.
@@ -53,6 +52,17 @@ class TimedBatch(NamedTuple):
     share_times: bytes  # float64; `encode_fenced_time` for a fenced row
     arrival_s: float
     expiry_limit_s: float  # Ids that expired before this time count as unknown.
+    stored_id_values: bytes  # from `create_id_reader`
+
+
+class _RowQueue(msgspec.Struct):
+    """The state of one kind of row."""
+
+    kind: RowKind
+    label_codes: bytes
+    watermark: Watermark
+    buffer: RowBuffer
+    counter: RowCounter
 
 
 class SchedulerState(msgspec.Struct, frozen=True, array_like=True):
@@ -67,20 +77,13 @@ class SchedulerState(msgspec.Struct, frozen=True, array_like=True):
         return self.ids.list_segments() + [layout.get_shape() for layout in row_segments]
 
 
-def _get_row_kind(labels: bytes) -> RowKind:
-    for kind, codes in LABEL_CODES.items():
-        if not labels.strip(codes):
-            return kind
-    raise ValueError(f"the label codes {sorted(set(labels))} are not those of one kind of row")
-
-
 def _compute_expiry_limit(watermarks_s: Sequence[float]) -> float:
     """Ids expire by the watermarks of the kinds that claim a transaction, whatever the delays.
 
     The watermark of reports is days behind, so a report is fenced if its id may have expired.
     """
     pairs = zip(RowKind, watermarks_s, strict=True)
-    return min(time_s for kind, time_s in pairs if kind is not RowKind.FRAUD_REPORTS)
+    return min(time_s for kind, time_s in pairs if kind is not FRAUD_REPORTS)
 
 
 class RowScheduler:
@@ -98,7 +101,8 @@ class RowScheduler:
         self._ledger = ledger
         self.unfenced_times = UnfencedTimes(random_source, tolerance_s, compute_time_scale_s)
         self._field_count, self._tolerance_s = field_count, tolerance_s
-        self._rules, self._dtype = RuleTables(), create_row_dtype(field_count)
+        self._added_flags, self._rules = create_rule_tables()
+        self._dtype = create_row_dtype(field_count)
         create_segment_id = partial(draw_integer, random_source, 7)
         self.damaged_paths = directory.damaged_paths
         # It never decreases, and no earlier process removed ids by a later one.
@@ -109,33 +113,33 @@ class RowScheduler:
         )
         # Covers the longest step of a watermark and the reservation after it.
         self._read_ahead_s = read_ahead_s = step_s + tolerance_s + ledger.reservation_s
-        self._watermarks: dict[RowKind, Watermark] = {}
-        self._buffers: dict[RowKind, RowBuffer] = {}
+        self._queues: list[_RowQueue] = []
         for kind, used_s, reserved_s in zip(
             RowKind, ledger.used_watermarks_s, ledger.durable.watermarks_s, strict=True
         ):
             buffer_state = state.buffers.get(kind, RowBufferState())
-            self._watermarks[kind] = Watermark(used_s, reserved_s, tolerance_s, step_s)
-            self._buffers[kind] = RowBuffer(
+            watermark = Watermark(used_s, reserved_s, tolerance_s, step_s)
+            buffer = RowBuffer(
                 buffer_state, self._dtype, used_s, read_ahead_s, directory, create_segment_id
             )
+            self._queues.append(_RowQueue(kind, LABEL_CODES[kind], watermark, buffer, RowCounter()))
+        self._buffers = [queue.buffer for queue in self._queues]
         self._retention, self._has_late_reports = msgspec.structs.replace(state.retention), False
         self._pending_limit_s = math.inf  # the earliest of a batch whose ids have no reader yet
         self._retractions, self.last_report_s = dict(state.retractions), state.last_report_s
-        self.reset_counts()
         # Whether new batches must be refused. No accepted row is dropped for lack of memory.
         self.is_full = False
 
     def is_behind_watermarks(self, now: RoundTime) -> bool:
         """Return whether all rows that are due now are given up, as after a restart."""
         return all(
-            now.time_s - watermark.delay_s + self._tolerance_s < watermark.used_until_s
-            for watermark in self._watermarks.values()
+            now.time_s - queue.watermark.delay_s + self._tolerance_s < queue.watermark.used_until_s
+            for queue in self._queues
         )
 
     def set_delays(self, delays_s: Sequence[float]) -> None:
-        for watermark, delay_s in zip(self._watermarks.values(), delays_s, strict=True):
-            watermark.delay_s = delay_s
+        for queue, delay_s in zip(self._queues, delays_s, strict=True):
+            queue.watermark.delay_s = delay_s
 
     def set_late_reports(self, has_late_reports: bool) -> None:
         """Call after the replay. A short retention begins at once, and ends at an agreed time."""
@@ -144,9 +148,11 @@ class RowScheduler:
 
     def assign_times(
         self, rows: PackedBatch, producer_id: str, is_local_only: bool, wall_s: float
-    ) -> TimedBatch:
-        kind, ledger, limit_s = _get_row_kind(rows.labels), self._ledger, self._expiry_limit_s
-        wall_s = max(wall_s, float(ledger.draft.agreed_time_s))  # or a slow clock expires ids
+    ) -> tuple[bytes, float, float]:
+        """Return the `share_times`, `arrival_s` and `expiry_limit_s` of a `TimedBatch`."""
+        queue, ledger, limit_s = self._get_queue(rows.labels), self._ledger, self._expiry_limit_s
+        if wall_s < (agreed_time_s := ledger.draft.agreed_time_s):  # A slow clock would expire ids.
+            wall_s = float(agreed_time_s)
         times, fenced_count = mask_times(
             rows.event_times,
             rows.transaction_times,
@@ -157,30 +163,37 @@ class RowScheduler:
         unfenced_id = producer_id if fenced_count and ledger.is_unfenced(producer_id) else None
         if is_local_only:
             times = struct.pack("d", LOCAL_ONLY_TIME) * rows.row_count
-        elif unfenced_id is not None or kind is RowKind.FRAUD_REPORTS:
-            times = self._adjust_times(rows.unpack_columns(), kind, times, unfenced_id, wall_s)
-        self._pending_limit_s = min(self._pending_limit_s, limit_s)
-        return TimedBatch(rows.indexes, rows.labels, rows.id_hashes, times, wall_s, limit_s)
+        elif unfenced_id is not None or queue.kind is FRAUD_REPORTS:
+            times = self._adjust_times(rows.unpack_columns(), queue, times, unfenced_id, wall_s)
+        if limit_s < self._pending_limit_s:
+            self._pending_limit_s = limit_s
+        return times, wall_s, limit_s
+
+    def _get_queue(self, labels: bytes) -> _RowQueue:
+        for queue in self._queues:
+            if not labels.strip(queue.label_codes):
+                return queue
+        raise ValueError(f"the label codes {sorted(set(labels))} are not those of one kind of row")
 
     def _adjust_times(
         self,
         rows: EncodedBatch,
-        kind: RowKind,
+        queue: _RowQueue,
         times: bytes,
         unfenced_id: str | None,
         wall_s: float,
     ) -> bytes:
         """Apply the rules for fraud reports and unfenced producers to the masked `times`."""
         labels, fence_s = rows.labels.tobytes(), self._ledger.fence_s
-        watermark, own_times = self._watermarks[kind], rows.event_times
-        if kind is RowKind.FRAUD_REPORTS:
+        kind, watermark, own_times = queue.kind, queue.watermark, rows.event_times
+        if kind is FRAUD_REPORTS:
             spreads_s = compute_report_spreads_s(rows.id_hashes, watermark.delay_s)
             own_times, times = own_times + spreads_s, (np.frombuffer(times) + spreads_s).tobytes()
         if unfenced_id is not None:
             times = self.unfenced_times.assign_times(
                 unfenced_id, kind, rows, own_times, np.frombuffer(times), watermark, fence_s, wall_s
             ).tobytes()
-        if kind is RowKind.FRAUD_REPORTS:
+        if kind is FRAUD_REPORTS:
             is_too_old = rows.event_times - rows.transaction_times > LONG_RETENTION_S
             # History, and a row with an unknown time, is remembered from the fence or later.
             first_times = np.minimum(rows.event_times, rows.transaction_times)
@@ -200,45 +213,40 @@ class RowScheduler:
         self._pending_limit_s = math.inf
         return self.ids.create_reader()
 
-    def add_batch(self, batch: TimedBatch, stored_values: bytes) -> tuple[SharingCounts, bytes]:
-        """Schedule a durable batch. Return its counts and each row's `select_training_label`.
-
-        `stored_values` is from `create_id_reader`.
-        """
-        indexes, labels, id_hashes, times, arrival_s, expiry_limit_s = batch
-        kind, rules, latest_s = _get_row_kind(labels), self._rules, arrival_s + MAX_FUTURE_S
-        position_s = self._watermarks[kind].position_s
-        is_clock_ahead = arrival_s > self._ledger.reserved_time_s + MAX_ARRIVAL_LEAD_S
-        classes = classify_rows(labels, times, position_s)
-        added_flags = classes.translate(rules.added_flags)
+    def add_batch(self, batch: TimedBatch) -> tuple[SharingCounts, bytes]:
+        """Schedule a durable batch. Return its counts and each row's `select_training_label`."""
+        indexes, labels, id_hashes = batch.indexes, batch.labels, batch.id_hashes
+        times, arrival_s, limit_s = batch.share_times, batch.arrival_s, batch.expiry_limit_s
+        queue, ledger = self._get_queue(labels), self._ledger
+        is_clock_ahead = arrival_s > ledger.reserved_time_s + MAX_ARRIVAL_LEAD_S
+        classes = classify_rows(labels, times, queue.watermark.position_s)
         flags = self.ids.add_flags(
             id_hashes,
-            added_flags,
+            classes.translate(self._added_flags),
             indexes,
             times,
-            stored_values,
-            earliest_s=max(arrival_s, expiry_limit_s),  # Clocks may have been ahead together.
-            retention_s=self._retention.get_retention_s(kind, is_clock_ahead),
-            expiry_limit_s=expiry_limit_s,
+            batch.stored_id_values,
+            limit_s if limit_s > arrival_s else arrival_s,  # Clocks may have been ahead together.
+            self._retention.get_retention_s(queue.kind, is_clock_ahead),
+            limit_s,
         )
-        groups = look_up_pairs(rules.groups, classes, flags)
-        columns = times, id_hashes, indexes, labels
-        self._buffers[kind].add_rows(
-            pack_rows(*columns, self._field_count, groups, RowGroup.SCHEDULED)
+        groups, training_labels, rows, changed_count = apply_rules(
+            self._rules, classes, flags, times, id_hashes, indexes, labels, self._field_count
         )
-        self.is_full |= self._buffers[kind].is_full or self.ids.is_full
-        due_s = max(position_s, arrival_s - self._watermarks[kind].delay_s)
-        counts = self._counters[kind].count_batch(groups, times, due_s, self._ledger.wall_s)
-        if changed_count := len(flags.translate(None, UNCHANGED_FLAGS)):
+        queue.buffer.add_rows(rows)
+        self.is_full |= queue.buffer.is_full or self.ids.is_full
+        due_s = max(queue.watermark.position_s, arrival_s - queue.watermark.delay_s)
+        counts = queue.counter.count_batch(groups, times, due_s, ledger.wall_s)
+        if changed_count:
             counts.changed = changed_count
-            self._counters[kind].count_changed(changed_count, self._ledger.wall_s)
-        if kind is RowKind.FRAUD_REPORTS:
+            queue.counter.count_changed(changed_count, ledger.wall_s)
+        if queue.kind is FRAUD_REPORTS:
             self.last_report_s = arrival_s if counts.scheduled else self.last_report_s
             keys = np.frombuffer(id_hashes, np.uint64).tolist()
             for id_hash, label, id_flags in zip(keys, labels, flags, strict=True):
                 if id_flags & REPORT_CLAIMED and label == LabelCode.RETRACTION:
-                    self._retractions[id_hash] = latest_s + MAX_HISTORY_SPREAD_S
-        return counts, look_up_pairs(rules.training_labels, classes, flags)
+                    self._retractions[id_hash] = arrival_s + MAX_FUTURE_S + MAX_HISTORY_SPREAD_S
+        return counts, training_labels
 
     def take_due_rows(self, now: RoundTime, is_admitting: bool) -> list[RowArray]:
         """Advance the watermarks, and return the rows that they pass, for `count_due_rows`."""
@@ -247,28 +255,26 @@ class RowScheduler:
             self._retention.end_short_period(arrival_s + MAX_FUTURE_S)
         due_rows, start_times_s, used_times_s = [], [], []
         reservations_s = self._ledger.durable.watermarks_s
-        for (kind, watermark), reserved_s in zip(
-            self._watermarks.items(), reservations_s, strict=True
-        ):
+        for queue, reserved_s in zip(self._queues, reservations_s, strict=True):
+            watermark, buffer, counter = queue.watermark, queue.buffer, queue.counter
             if watermark.position_s < watermark.used_until_s:
                 # A crashed process may have shared these rows, so they raise no warning.
-                buffer = self._buffers[kind]
                 buffer.take_rows(watermark.used_until_s, watermark.used_until_s)
-                self._counters[kind].totals.skipped += buffer.skipped_row_count
+                counter.totals.skipped += buffer.skipped_row_count
                 buffer.skipped_row_count = 0
             # Later rows may still be in a segment, and other rows decide whether they are.
             limit_s = min(reserved_s, watermark.position_s + self._read_ahead_s)
             interval_s = watermark.take_interval(now, limit_s if is_admitting else -np.inf)
             start_times_s.append(interval_s[0])
             used_times_s.append(min(watermark.used_until_s, reserved_s))
-            if records := self._buffers[kind].take_rows(*interval_s):
+            if records := buffer.take_rows(*interval_s):
                 rows = np.frombuffer(records, self._dtype)
-                kept_rows = self._remove_retracted(rows) if kind is RowKind.FRAUD_REPORTS else rows
-                self._counters[kind].totals.skipped += len(rows) - len(kept_rows)
-                self._counters[kind].deferred_count += len(kept_rows)
+                kept_rows = self._remove_retracted(rows) if queue.kind is FRAUD_REPORTS else rows
+                counter.totals.skipped += len(rows) - len(kept_rows)
+                counter.deferred_count += len(kept_rows)
                 due_rows.append(kept_rows)
-            if self._buffers[kind].skipped_row_count:
-                self._count_skipped_rows(kind)
+            if buffer.skipped_row_count:
+                self._count_skipped_rows(queue)
         self._expiry_limit_s = max(self._expiry_limit_s, _compute_expiry_limit(used_times_s))
         if now.is_agreed:
             self.unfenced_times.advance_time(
@@ -280,55 +286,54 @@ class RowScheduler:
 
     def create_read_task(self) -> SegmentTask | None:
         """Return a read of rows that are nearly due. Run one at a time, beside the write tasks."""
-        return next(filter(None, map(RowBuffer.create_read_task, self._buffers.values())), None)
+        return next(filter(None, map(RowBuffer.create_read_task, self._buffers)), None)
 
     def create_write_task(self) -> SegmentTask | None:
         """Return the most urgent write of a segment. Run one at a time."""
-        self.is_full = self.ids.is_full or any(item.is_full for item in self._buffers.values())
-        task = next(filter(None, map(RowBuffer.create_write_task, self._buffers.values())), None)
+        self.is_full = self.ids.is_full or any(item.is_full for item in self._buffers)
+        task = next(filter(None, map(RowBuffer.create_write_task, self._buffers)), None)
         return task or self.ids.create_task(min(self._expiry_limit_s, self._pending_limit_s))
 
     def create_checkpoint(self) -> tuple[SchedulerState, list[int]]:
         """Return the state, and the ids of the segments that only earlier states refer to."""
         self.ids.remove_expired_ids(min(self._expiry_limit_s, self._pending_limit_s))
         obsolete_ids, self.ids.store.obsolete_segment_ids = self.ids.store.obsolete_segment_ids, []
-        for kind, buffer in self._buffers.items():
-            obsolete_ids += buffer.remove_segments(self._watermarks[kind].position_s)
-        used_until_s = self._watermarks[RowKind.FRAUD_REPORTS].used_until_s
+        for queue in self._queues:
+            obsolete_ids += queue.buffer.remove_segments(queue.watermark.position_s)
+        used_until_s = self._get_queue(LABEL_CODES[FRAUD_REPORTS]).watermark.used_until_s
         self._retractions = {
             key: time_s for key, time_s in self._retractions.items() if time_s > used_until_s
         }
-        buffers = {kind: buffer.get_state() for kind, buffer in self._buffers.items()}
+        buffers = {queue.kind: queue.buffer.get_state() for queue in self._queues}
         state = SchedulerState(
             self.ids.get_state(), buffers, self._retractions, self.last_report_s, self._retention
         )
         return state, obsolete_ids
 
     def reset_counts(self) -> None:
-        self._counters = {kind: RowCounter() for kind in RowKind}
+        for queue in self._queues:
+            queue.counter = RowCounter()
 
     def count_due_rows(self, rows: RowArray, is_shared: bool) -> None:
         """Call once for each array of `take_due_rows`: when it enters the sums, or is dropped."""
         if row_count := len(rows):
-            counter = self._counters[KINDS_BY_LABEL[rows["label"].item(0)]]
+            counter = self._get_queue(rows["label"][:1].tobytes()).counter
             counter.deferred_count -= row_count
             count_rows = counter.count_shared if is_shared else counter.count_skipped
             count_rows(row_count, self._ledger.wall_s)
 
     def get_counters(self) -> dict[str, RowCounter]:
-        for kind, buffer in self._buffers.items():
-            if buffer.skipped_row_count:  # by a read since the last round
-                self._count_skipped_rows(kind)
-        return {kind.value: counter for kind, counter in self._counters.items()}
+        for queue in self._queues:
+            if queue.buffer.skipped_row_count:  # by a read since the last round
+                self._count_skipped_rows(queue)
+        return {queue.kind.value: queue.counter for queue in self._queues}
 
     def count_waiting_rows(self) -> int:
-        deferred_count = sum(counter.deferred_count for counter in self._counters.values())
-        return deferred_count + sum(buffer.row_count for buffer in self._buffers.values())
+        return sum(queue.counter.deferred_count + queue.buffer.row_count for queue in self._queues)
 
-    def _count_skipped_rows(self, kind: RowKind) -> None:
-        buffer = self._buffers[kind]
-        self._counters[kind].count_skipped(buffer.skipped_row_count, self._ledger.wall_s)
-        buffer.skipped_row_count = 0
+    def _count_skipped_rows(self, queue: _RowQueue) -> None:
+        queue.counter.count_skipped(queue.buffer.skipped_row_count, self._ledger.wall_s)
+        queue.buffer.skipped_row_count = 0
 
     def _remove_retracted(self, rows: RowArray) -> RowArray:
         return rows.compress([key not in self._retractions for key in rows["id"].tolist()])
