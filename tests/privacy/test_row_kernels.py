@@ -1,9 +1,17 @@
 """The native operations on columns against NumPy."""
 
+import itertools
+
 import numpy as np
 import pytest
 
-from meshwell.native._rows import apply_rules, classify_rows, count_outcomes, mask_times
+from meshwell.native._rows import (
+    apply_rules,
+    are_rows_sorted,
+    classify_rows,
+    count_outcomes,
+    mask_times,
+)
 from meshwell.privacy.row_buffer import create_row_dtype
 from meshwell.privacy.row_counts import ROW_OUTCOMES, encode_fenced_time
 
@@ -34,6 +42,13 @@ def test_kernels_equal_numpy(row_count):
     assert apply_rules(rules, classes, flags, times, ids, indexes, labels, 3) == expected
 
 
+def test_rows_are_sorted_if_no_time_decreases():
+    for times in map(np.array, itertools.product(TIMES, repeat=3)):
+        rows = np.zeros(3, create_row_dtype(3))
+        rows["time"] = times
+        assert are_rows_sorted(rows.tobytes(), rows.itemsize) == all(times[:-1] <= times[1:])
+
+
 def test_outcome_counts_equal_a_plain_count():
     rng = np.random.default_rng(0)
     times, start_times = rng.choice(TIMES, (2, 2_000))
@@ -62,6 +77,7 @@ def test_outcome_counts_equal_a_plain_count():
     [
         (mask_times, [bytes(8), bytes(8), bytes(8), 0, 0]),
         (classify_rows, [bytes(1), bytes(8), 0]),
+        (are_rows_sorted, [bytes(16), 8]),
         (count_outcomes, [bytes(1), bytes(8)]),
         (apply_rules, [*map(bytes, (128, 1, 1, 8, 8, 6, 1)), 3]),
     ],

@@ -91,4 +91,18 @@ static PyObject *apply_rules(PyObject *self, PyObject *args) {
     return Py_BuildValue("NNNn", groups, training_labels, rows, changed_count);
 }
 
-DEFINE_MODULE(_rows, METHOD(mask_times), METHOD(classify_rows), METHOD(count_outcomes), METHOD(apply_rules))
+static PyObject *are_rows_sorted(PyObject *self, PyObject *args) {
+    BUFFER(rows);
+    Py_ssize_t row_bytes;
+    if (!PyArg_ParseTuple(args, "y*n", &rows, &row_bytes)) return NULL;
+    REQUIRE(row_bytes >= (Py_ssize_t)sizeof(double) && rows.len % row_bytes == 0);
+    double time, previous_time = -INFINITY;
+    for (Py_ssize_t offset = 0; offset < rows.len; offset += row_bytes, previous_time = time) {
+        memcpy(&time, (char *)rows.buf + offset, sizeof time);
+        if (!(previous_time <= time)) Py_RETURN_FALSE;
+    }
+    Py_RETURN_TRUE;
+}
+
+DEFINE_MODULE(_rows, METHOD(mask_times), METHOD(classify_rows), METHOD(count_outcomes), METHOD(apply_rules),
+              METHOD(are_rows_sorted))

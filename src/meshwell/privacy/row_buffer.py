@@ -8,7 +8,7 @@ its time.
 
 import heapq
 from bisect import bisect_right, insort
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 
@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from meshwell.native._rows import are_rows_sorted
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.storage.records import Count, RecordError, UnixTime, get_column_sizes
 from meshwell.storage.segments import Block, SegmentDirectory, SegmentShape, SegmentTask
@@ -31,6 +32,10 @@ MAX_UNSORTED_ROW_COUNT = 4_000  # bounds the time of one sort on the event loop
 def create_row_dtype(field_count: int) -> np.dtype[np.void]:
     fields = [("time", "<f8", ()), ("id", "<u8", ()), ("indexes", "<u2", (field_count,))]
     return np.dtype([*fields, ("label", "u1", ())])
+
+
+def _view_bytes(rows: RowArray) -> memoryview:
+    return rows.view(np.uint8).data
 
 
 class RowSegmentLayout(msgspec.Struct, frozen=True, array_like=True):
@@ -111,6 +116,7 @@ class RowBuffer:
     ) -> None:
         """Earlier processes may have shared the rows up to `start_s`, so none counts as skipped."""
         self._dtype, self._read_ahead_s = dtype, read_ahead_s
+        self._row_bytes = dtype.itemsize
         self._start_s = self._load_until_s = start_s
         self._directory = directory
         self._create_segment_id = create_segment_id
@@ -127,7 +133,7 @@ class RowBuffer:
         return self._unstored_row_count >= MAX_UNSTORED_ROW_COUNT
 
     def add_rows(self, records: bytes) -> None:
-        if row_count := len(records) // self._dtype.itemsize:
+        if row_count := len(records) // self._row_bytes:
             self._new_rows.append(records)
             self.row_count += row_count
             self._unstored_row_count += row_count
@@ -183,12 +189,14 @@ class RowBuffer:
         return [cursor.layout.segment_id for cursor in ended]
 
     def get_state(self) -> RowBufferState:
-        parts = [chunk.rows.view(np.uint8).data for chunk in self._chunks if not chunk.is_stored]
+        parts = [_view_bytes(chunk.rows) for chunk in self._chunks if not chunk.is_stored]
         rows = b"".join([*self._new_rows, *parts])
         return RowBufferState([cursor.layout for cursor in self._cursors], rows)
 
-    def _sort_rows(self, parts: list[bytes]) -> RowArray:
-        rows = np.frombuffer(b"".join(parts), self._dtype)
+    def _sort_rows(self, parts: Iterable[bytes | memoryview]) -> RowArray:
+        rows = np.frombuffer(data := b"".join(parts), self._dtype)
+        if are_rows_sorted(data, self._row_bytes):
+            return rows
         return rows.take(rows["time"].argsort(kind="stable"))
 
     def _sort_new_rows(self) -> None:
@@ -242,7 +250,7 @@ class RowBuffer:
     def _write_segment(
         self, segment_id: int, rows_by_chunk: dict[_Chunk, RowArray]
     ) -> Callable[[], None]:
-        rows = self._sort_rows([part.tobytes() for part in rows_by_chunk.values()])
+        rows = self._sort_rows(map(_view_bytes, rows_by_chunk.values()))
         starts = range(0, len(rows), BLOCK_ROW_COUNT)
         sizes = get_column_sizes(self._dtype)
         blocks = [pack_table(rows[start:][:BLOCK_ROW_COUNT].tobytes(), sizes) for start in starts]
