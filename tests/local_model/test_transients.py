@@ -35,8 +35,8 @@ def test_terminal_that_turns_fraudulent_is_learned_and_later_cleared():
     scores = np.reshape(scores, (10, 20))
     medians = np.median(scores, axis=0)
     assert medians[0] < 0.02
-    assert medians[4] > 0.1  # journal/loosened-tests.md compares these two limits with 0.3.0's.
-    assert medians[-1] < 0.1
+    assert medians[4] > 0.5
+    assert medians[-1] < 0.05
     assert scores[0, 4:10].mean() > 0.03, "the first such terminal already stands out"
 
 

@@ -122,7 +122,13 @@ def test_no_model_sees_a_label_before_it_is_known(burst_row_count, delay_s):
 @pytest.mark.parametrize("delay_s", [0, 1_000])
 @pytest.mark.parametrize(
     ("epsilon", "are_labels_shuffled", "is_helpful"),
-    [(20, False, True), (0.01, False, False), (8, True, False), (20, True, False)],
+    [
+        (8, False, True),
+        (20, False, True),
+        (0.01, False, False),
+        (8, True, False),
+        (20, True, False),
+    ],
 )
 def test_joining_helps_only_if_the_snapshot_has_information(
     epsilon, are_labels_shuffled, is_helpful, delay_s

@@ -25,9 +25,9 @@ CORRECTION, ALONE, PAST_CORRECTION, PAST_ALONE = range(4)
 BIAS_VARIANCE, INITIAL_VARIANCE, VARIANCE_RANGE = 4.0, 0.2, (0.01, 4.0)
 COLD_SWEEP_COUNT, WARM_SWEEP_COUNT = 12, 5
 VALIDATION_SHARE, MAX_VALIDATION_FRAUD_COUNT = 0.2, 1_000
-# Means and precisions for the intercept, the correction, training alone, a large field's further
-# share of the correction, and each ratio.
-BLEND_PRIORS = ((0.0, 1.0), (0.6, 20.0), (0.15, 20.0), (-0.1, 20.0), (0.05, 20.0))
+# Means, and precisions at the mean, for the intercept, the correction, training alone, a large
+# field's further share of the correction, and each ratio.
+BLEND_PRIORS = ((0.0, 2.0), (0.6, 20.0), (0.15, 20.0), (-0.1, 20.0), (0.06, 50.0))
 BLEND_STEP_COUNT, BLEND_TOLERANCE = 12, 0.02
 # At this squared score, half of a change in the level is taken for chance: of the newest rows
 # against all rows, and of those against the snapshot.
@@ -247,11 +247,16 @@ def _fit_blend(
     weights: Float32Array,
     previous: Float32Array | None,
 ) -> Float32Array:
-    """Return the coefficients of a ridge regression on `features`, by Newton's method."""
-    means, precisions = priors.T.astype(np.float32)
+    """Return the coefficients of a logistic regression on `features`, by Newton's method.
+
+    The priors are Cauchy. A coefficient stays near its mean on weak evidence, and is almost free
+    on strong evidence, as when terminals turn wholly fraudulent.
+    """
+    means, peak_precisions = priors.T.astype(np.float32)
     blend = previous if previous is not None and len(previous) == len(means) else means
     for _ in range(BLEND_STEP_COUNT):
         probabilities = _apply_sigmoid(offsets + blend @ features)
+        precisions = peak_precisions / (1 + peak_precisions * (blend - means) ** 2 / 2)
         hessian = (features * (weights * probabilities * (1 - probabilities))) @ features.T
         gradient = features @ (weights * (labels - probabilities)) - precisions * (blend - means)
         step = np.linalg.solve(hessian.astype(float) + np.diag(precisions), gradient)
