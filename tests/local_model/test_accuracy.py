@@ -100,10 +100,10 @@ def test_reports_give_calibrated_scores_and_losses_that_rank_the_models(reports,
         assert max(losses.local, losses.alone) < 0.98 * losses.snapshot
 
 
-def replay_history(history, delay_s, is_labelled=False):
+def replay_history(history, delay_s, is_labelled=False, field_sizes=FIELD_SIZES):
     """Return the labels and logits of the last fifth, with a refit each day."""
-    prior, rows = create_prior(0.005, sum(FIELD_SIZES)), np.arange(len(history.times))
-    model, logits = LocalModel(prior, FIELD_SIZES, 0.005), np.zeros(len(rows))
+    prior, rows = create_prior(0.005, sum(field_sizes)), np.arange(len(history.times))
+    model, logits = LocalModel(prior, field_sizes, 0.005), np.zeros(len(rows))
     batch = EncodedBatch(history.indexes, np.uint8(history.is_fraud), np.uint64(rows + 1))
     batch.transaction_times = history.times
     reports, days = create_reports(batch, delay_s), history.times // DAY_S
