@@ -10,10 +10,14 @@ from meshwell.features import EncodedBatch, LabelCode
 from meshwell.local_model import LocalModel
 from tests.local_model.support import (
     SIZES,
+    TERMINAL,
+    change_code,
     compute_expected_loss,
     create_prior,
+    create_reports,
     create_rows,
     create_truth,
+    train_model,
 )
 
 PERIODS_PER_DAY, PERIOD_COUNT, PERIOD_ROW_COUNT = 10, 100, 3_000
@@ -145,3 +149,18 @@ def test_fraud_rate_of_labelled_rows_outlasts_the_first_reports(
     send_rows(4, LabelCode.FRAUD_REPORT, 1e9 + report_lead_s)
     scores = expit(model.compute_logits(snapshot, rows.indexes))
     assert scores.mean() == pytest.approx(rows.labels.mean(), rel=0.2)
+
+
+@pytest.mark.parametrize("flood_row_count", [300, 1_000])
+def test_flood_that_the_snapshot_still_expects_does_not_raise_other_scores(flood_row_count):
+    rng = np.random.default_rng(3)
+    truth = create_truth(rng, -5)
+    rows, snapshot = create_rows(rng, truth, 100_000), truth.copy()
+    flood = np.arange(96_000 - flood_row_count, 96_000)
+    rows.indexes[flood, -1], rows.labels[flood] = TERMINAL, 1
+    late = np.arange(96_000, 100_000, 5)  # The terminal is busy and legitimate after the flood.
+    rows.indexes[late, -1], rows.labels[late], snapshot[TERMINAL] = TERMINAL, 0, 6
+    model = train_model(snapshot, change_code(rows, LabelCode.TRANSACTION), create_reports(rows, 1))
+    indexes = rows.indexes[rows.indexes[:, -1] != TERMINAL]
+    scores = expit(model.compute_logits(snapshot, indexes))
+    assert scores.mean() < 2 * expit(truth[indexes].sum(1)).mean()

@@ -25,9 +25,10 @@ CORRECTION, ALONE, PAST_CORRECTION, PAST_ALONE = range(4)
 BIAS_VARIANCE, INITIAL_VARIANCE, VARIANCE_RANGE = 4.0, 0.2, (0.01, 4.0)
 COLD_SWEEP_COUNT, WARM_SWEEP_COUNT = 12, 5
 VALIDATION_SHARE, MAX_VALIDATION_FRAUD_COUNT = 0.2, 1_000
-# Means, and precisions at the mean, for the intercept, the correction, training alone, a large
-# field's further share of the correction, and each ratio.
-BLEND_PRIORS = ((0.0, 2.0), (0.6, 20.0), (0.15, 20.0), (-0.1, 20.0), (0.06, 50.0))
+# The mean, the precision at the mean and the inverse squared Cauchy scale (0 for a Gaussian) of the
+# intercept, the correction, training alone, a large field's further share of the correction, and
+# each ratio. A ratio's coefficient is almost free on strong evidence, as of fraudulent terminals.
+BLEND_PRIORS = ((0, 1, 0), (0.6, 20, 0), (0.15, 20, 0), (-0.1, 20, 0), (0.06, 50, 25))
 BLEND_STEP_COUNT, BLEND_TOLERANCE = 12, 0.02
 # At this squared score, half of a change in the level is taken for chance: of the newest rows
 # against all rows, and of those against the snapshot.
@@ -187,7 +188,11 @@ def _estimate_shortfall(
     level, snapshot_level = (
         float(counts @ _apply_sigmoid(item)) for item in (logits, snapshot_logits[start:])
     )
-    return max(0.0, math.log(MIN_REPORTED_LEVEL * snapshot_level / level))
+    # Scores can also be lower because a flood in the newest rows has ended, with no report missing.
+    expected_count = float(rows.weights @ _apply_sigmoid(snapshot_logits))
+    reported_count = float(rows.weights @ rows.is_fraud) + 1e-9
+    ratio = min(snapshot_level / level, expected_count / reported_count)
+    return math.log(max(1.0, MIN_REPORTED_LEVEL * ratio))
 
 
 def _compute_fraud_shares(
@@ -247,16 +252,12 @@ def _fit_blend(
     weights: Float32Array,
     previous: Float32Array | None,
 ) -> Float32Array:
-    """Return the coefficients of a logistic regression on `features`, by Newton's method.
-
-    The priors are Cauchy. A coefficient stays near its mean on weak evidence, and is almost free
-    on strong evidence, as when terminals turn wholly fraudulent.
-    """
-    means, peak_precisions = priors.T.astype(np.float32)
+    """Return the coefficients of a logistic regression on `features`, by Newton's method."""
+    means, peak_precisions, tail_factors = priors.T.astype(np.float32)
     blend = previous if previous is not None and len(previous) == len(means) else means
     for _ in range(BLEND_STEP_COUNT):
         probabilities = _apply_sigmoid(offsets + blend @ features)
-        precisions = peak_precisions / (1 + peak_precisions * (blend - means) ** 2 / 2)
+        precisions = peak_precisions / (1 + tail_factors * (blend - means) ** 2)
         hessian = (features * (weights * probabilities * (1 - probabilities))) @ features.T
         gradient = features @ (weights * (labels - probabilities)) - precisions * (blend - means)
         step = np.linalg.solve(hessian.astype(float) + np.diag(precisions), gradient)
