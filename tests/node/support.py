@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import socket
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +23,7 @@ from tests.waiting import wait_until
 
 WORKLOAD = StandardWorkload(member_count=4, seed=11)
 SAMPLE_INTERVAL_S = 0.005
+LENGTH_PREFIX = struct.Struct("<I")  # of a peer frame
 
 
 class Reply(NamedTuple):

@@ -1,16 +1,19 @@
 """Frames over a real TLS connection on loopback."""
 
 import asyncio
+import select
 import socket
+import ssl
 
 import pytest
 
 from meshwell.config import ConfigWatcher
 from meshwell.gossip import PeerProtocolError
 from meshwell.node.counters import TransportCounters
-from meshwell.node.frame_stream import LENGTH_PREFIX, HandshakeThrottle
+from meshwell.node.frame_stream import HandshakeThrottle, read_streams, write_streams
 from meshwell.node.handshake import Authenticator
 from meshwell.testbed.cluster import Cluster, ClusterSettings
+from tests.node.support import LENGTH_PREFIX
 from tests.waiting import wait_until
 
 FRAMES = [b"first", b"", b"x" * 30, b"last"]
@@ -48,7 +51,7 @@ def receive_frames(sender, receiver, frame_count, max_frame_bytes):
     frames = []
 
     def transfer_bytes():
-        sender.flush_output()
+        sender.send_frames()
         frames.extend(receiver.read_frames(max_frame_bytes))
         return len(frames) >= frame_count
 
@@ -75,8 +78,7 @@ def test_length_above_the_limit_is_refused_before_its_frame_arrives(streams, len
 def test_backlog_drops_whole_frames_and_keeps_the_stream_intact(streams, counters):
     frames = [bytes([index]) * 400_000 for index in range(10)]
     for frame in frames:
-        streams[0].write_frame(frame)
-        streams[0].flush_output()
+        streams[0].send_frames(frame)
     sent_count = len(frames) - counters.replaced_frame_count
     assert 2 < sent_count < len(frames)
     assert receive_frames(*streams, sent_count, 400_000) == frames[:sent_count]
@@ -95,3 +97,37 @@ def test_event_loop_runs_other_work_between_any_two_handshake_steps():
         return events
 
     assert asyncio.run(run_steps()) == ["step", "other"] * 20
+
+
+def test_tls_record_can_be_split_at_every_offset(streams):
+    sender, receiver = streams
+    read_output = sender.state[-2]
+    for offset in range(1, 30):
+        sender.tls.write(LENGTH_PREFIX.pack(5) + b"frame")
+        record = read_output()
+        sender.socket.send(record[:offset])
+        assert receiver.read_frames(5) == []
+        sender.socket.send(record[offset:])
+        assert receive_frames(*streams, 1, 5) == [b"frame"]
+
+
+def test_failed_stream_is_reported_and_the_others_are_served(streams, counters):
+    failed_socket, closed_socket = socket.socketpair()
+    closed_socket.close()
+    with failed_socket:
+        failed = [failed_socket, *streams[0].state[1:-2], lambda: b"output", b""]
+        start_bytes = counters.sent_bytes, counters.received_bytes
+        frames = [(2, b"frame"), (3, b"no link")]
+        errors = write_streams({1: failed, 2: streams[0].state}, frames, counters)
+        assert {slot: type(error) for slot, error in errors.items()} == {1: BrokenPipeError}
+        select.select([streams[1].socket], [], [], 10)
+        frames, errors = read_streams({1: failed, 2: streams[1].state}, 5, counters)
+    assert frames == {2: [b"frame"]}
+    assert {slot: type(error) for slot, error in errors.items()} == {1: ConnectionResetError}
+    assert counters.sent_bytes - start_bytes[0] == counters.received_bytes - start_bytes[1] == 31
+
+
+def test_corrupt_record_is_an_error_of_its_stream(streams):
+    streams[0].socket.send(bytes.fromhex("17 0303 0020") + bytes(32))
+    with pytest.raises(ssl.SSLError):
+        receive_frames(*streams, 1, 30)

@@ -14,11 +14,16 @@ import pytest
 from meshwell.config import ConfigWatcher, load_member_config
 from meshwell.gossip import Frame, encode_frame
 from meshwell.node.event_log import LINE_BURST_COUNT, LINES_PER_S
-from meshwell.node.frame_stream import LENGTH_PREFIX
 from meshwell.node.handshake import HELLO_PREFIX, encode_hello
 from meshwell.node.peer_network import HANDSHAKE_TIMEOUT_S, MAX_INBOUND_HANDSHAKE_COUNT
 from meshwell.testbed.cluster import Cluster, ClusterSettings
-from tests.node.support import expect_rounds_on_time, get_status, read_events, run_cluster
+from tests.node.support import (
+    LENGTH_PREFIX,
+    expect_rounds_on_time,
+    get_status,
+    read_events,
+    run_cluster,
+)
 from tests.waiting import wait_until
 
 MEMBER_COUNT = 12

@@ -1,6 +1,3 @@
-def receive_bytes(descriptor: int, max_count: int, /) -> bytes:
-    """Return what has arrived, which may be nothing. Raises OSError, also at the stream's end."""
-
 def create_timer() -> int:
     """Return a timerfd on the monotonic clock. `os` has these calls only from Python 3.13."""
 

@@ -8,23 +8,23 @@ import asyncio
 import contextlib
 import socket
 import ssl
-import struct
 import sys
 import time
 from collections.abc import AsyncIterator
+from typing import Any
 
 from meshwell.gossip import PeerProtocolError
-from meshwell.native._system import receive_bytes
+from meshwell.native import _streams
 from meshwell.node.counters import TransportCounters
 from meshwell.node.sockets import wait_until_readable
 
-LENGTH_PREFIX = struct.Struct("<I")
-PREFIX_BYTES = LENGTH_PREFIX.size
-TLS_RECORD_BYTES = 16384
-MAX_HANDSHAKE_BYTES = 4 * TLS_RECORD_BYTES
+MAX_HANDSHAKE_BYTES = 1 << 16
 SOCKET_BUFFER_BYTES = 1 << 18  # so that a full state takes one round
 MAX_UNSENT_BYTES = 1 << 20
 MAX_HANDSHAKE_PAUSE_S = 0.01
+PLAINTEXT_INDEX = 4
+
+StreamState = list[Any]  # See `native/_streams.pyi`.
 
 
 class HandshakeThrottle:
@@ -61,98 +61,88 @@ class FrameStream:
             connection.setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
         self.socket = connection
         self._counters = counters
-        self._incoming = ssl.MemoryBIO()
-        self._outgoing = ssl.MemoryBIO()
-        self.tls = context.wrap_bio(
-            self._incoming, self._outgoing, server_hostname is None, server_hostname
-        )
-        self._plaintext = self._unsent = b""
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.tls = context.wrap_bio(incoming, outgoing, server_hostname is None, server_hostname)
+        input_state = incoming, incoming.write, self.tls.read, b""
+        self.state: StreamState = [connection, *input_state, self.tls.write, outgoing.read, b""]
         self._handshake_bytes = 0
 
     @property
     def buffered_bytes(self) -> int:
         """The number of decrypted bytes that are not part of a returned frame."""
-        return len(self._plaintext)
+        return len(self.state[PLAINTEXT_INDEX])
 
     async def complete_handshake(self, throttle: HandshakeThrottle) -> None:
         if self.tls.server_side:
-            await self._wait_for_handshake_bytes()
+            await self._receive_handshake_bytes()
         while True:
             try:
                 async with throttle.run_step():
                     self.tls.do_handshake()
             except ssl.SSLWantReadError:
-                self.flush_output()
-                await self._wait_for_handshake_bytes()
+                self.send_frames()
+                await self._receive_handshake_bytes()
             except ssl.SSLError:
                 with contextlib.suppress(OSError):
-                    self.flush_output()  # The TLS alert tells the peer the cause.
+                    self.send_frames()  # The TLS alert tells the peer the cause.
                 raise
             else:
                 return
 
     async def wait_for_first_frame(self, max_frame_bytes: int) -> bytes:
-        while not (frames := self._take_frames(max_frame_bytes, 1)):
-            await self._wait_for_handshake_bytes()
+        while True:
+            start_bytes = self._counters.received_bytes
+            if frames := self.read_frames(max_frame_bytes, 1):
+                return frames[0]
+            self._handshake_bytes += self._counters.received_bytes - start_bytes
+            await self._wait_for_input()
+
+    def read_frames(self, max_frame_bytes: int, max_count: int = sys.maxsize) -> list[bytes]:
+        """Return the frames that have arrived, without waiting. Raises PeerProtocolError too."""
+        frames, errors = read_streams({0: self.state}, max_frame_bytes, self._counters, max_count)
+        if errors:
+            raise errors.pop(0)
         return frames[0]
 
-    def read_frames(self, max_frame_bytes: int) -> list[bytes]:
-        """Return the frames that have arrived, without waiting. Raises PeerProtocolError too."""
-        received_bytes = self._receive_input()
-        if received_bytes == TLS_RECORD_BYTES:
-            for _ in range(1 + max_frame_bytes // TLS_RECORD_BYTES):
-                if self._receive_input() < TLS_RECORD_BYTES:
-                    break
-        return self._take_frames(max_frame_bytes, sys.maxsize)
+    def send_frames(self, *frames: bytes) -> None:
+        """Send earlier output and `frames`, as far as the socket accepts them."""
+        if errors := write_streams({0: self.state}, [(0, item) for item in frames], self._counters):
+            raise errors.pop(0)
 
-    def write_frame(self, frame: bytes) -> None:
-        """Encrypt `frame` for the next `flush_output`, or drop it if the peer does not read."""
-        if len(self._unsent) > MAX_UNSENT_BYTES:
-            self._counters.replaced_frame_count += 1
-        else:
-            self.tls.write(LENGTH_PREFIX.pack(len(frame)) + frame)
-
-    def flush_output(self) -> None:
-        """Send what the socket accepts. The rest waits for the next call."""
-        self._unsent += self._outgoing.read()
-        try:
-            sent_bytes = self.socket.send(self._unsent)
-        except BlockingIOError:
-            return
-        self._counters.sent_bytes += sent_bytes
-        self._unsent = self._unsent[sent_bytes:]
-
-    async def _wait_for_handshake_bytes(self) -> None:
+    async def _wait_for_input(self) -> None:
         if self._handshake_bytes > MAX_HANDSHAKE_BYTES:
             raise PeerProtocolError(f"handshake exceeds the limit of {MAX_HANDSHAKE_BYTES} bytes")
         await wait_until_readable(self.socket)
-        self._handshake_bytes += self._receive_input()
 
-    def _receive_input(self) -> int:
-        data = receive_bytes(self.socket.fileno(), TLS_RECORD_BYTES)
-        self._counters.received_bytes += len(data)
-        return self._incoming.write(data)
+    async def _receive_handshake_bytes(self) -> None:
+        await self._wait_for_input()
+        received_bytes = _streams.receive_input(self.state)
+        self._handshake_bytes += received_bytes
+        self._counters.received_bytes += received_bytes
 
-    def _take_frames(self, max_frame_bytes: int, max_count: int) -> list[bytes]:
-        try:
-            # Each read returns one whole record, so OpenSSL retains no plaintext between calls.
-            while self._incoming.pending:
-                if not (record := self.tls.read(TLS_RECORD_BYTES)):
-                    raise ConnectionResetError("the peer closed the TLS session")
-                self._plaintext += record
-        except ssl.SSLWantReadError:
-            pass
-        data, offset = self._plaintext, 0
-        frames: list[bytes] = []
-        while (start := offset + PREFIX_BYTES) <= len(data) and len(frames) < max_count:
-            (length,) = LENGTH_PREFIX.unpack_from(data, offset)
-            if length > max_frame_bytes:
-                raise PeerProtocolError(
-                    f"frame of {length} bytes exceeds the limit {max_frame_bytes}"
-                )
-            if len(data) < start + length:
-                break
-            offset = start + length
-            frames.append(data[start:offset])
-        self._plaintext = data[offset:]
-        return frames
+
+def read_streams(
+    streams: dict[int, StreamState],
+    max_frame_bytes: int,
+    counters: TransportCounters,
+    max_count: int = sys.maxsize,
+) -> tuple[dict[int, list[bytes]], dict[int, Exception]]:
+    """Return the frames that have arrived on each stream, or else its error."""
+    frames, errors, received_bytes = _streams.read_frames(
+        streams, max_frame_bytes, max_count, ssl.SSLWantReadError, PeerProtocolError
+    )
+    counters.received_bytes += received_bytes
+    return frames, errors
+
+
+def write_streams(
+    streams: dict[int, StreamState], frames: list[tuple[int, bytes]], counters: TransportCounters
+) -> dict[int, Exception]:
+    """Return the errors. A frame is dropped if its peer does not read.
+
+    All frames are encrypted first, so that the time between two sends is one system call.
+    """
+    errors, sent_bytes, dropped_count = _streams.send_frames(streams, frames, MAX_UNSENT_BYTES)
+    counters.sent_bytes += sent_bytes
+    counters.replaced_frame_count += dropped_count
+    return errors

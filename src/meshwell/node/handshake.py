@@ -69,15 +69,14 @@ class Authenticator:
         self.tls.identify_peer(stream.tls)
         if stream.tls.selected_alpn_protocol() == PROBE_PROTOCOL:
             stream.tls.write(encode_probe_reply(self.alliance, time.time(), WIRE_VERSION))
-            stream.flush_output()
+            stream.send_frames()
             return None
         return await self._receive_hello(stream)
 
     def send_hello(self, stream: FrameStream) -> None:
         slot = self.tls.identify_peer(stream.tls).slot
         process_claim = self.detector.encode_message(slot, time.monotonic())
-        stream.write_frame(encode_hello(self.alliance) + process_claim)
-        stream.flush_output()
+        stream.send_frames(encode_hello(self.alliance) + process_claim)
 
     async def _receive_hello(self, stream: FrameStream) -> PeerConnection:
         hello = await stream.wait_for_first_frame(MAX_HELLO_BYTES)

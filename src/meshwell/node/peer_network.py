@@ -13,6 +13,7 @@ from meshwell.errors import MeshwellError
 from meshwell.gossip import PeerProtocolError
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
+from meshwell.node.frame_stream import StreamState, read_streams, write_streams
 from meshwell.node.handshake import Authenticator, PeerConnection
 from meshwell.node.rate_limit import TokenBucket
 from meshwell.node.sockets import connect_socket, limit_duration, wait_until_readable
@@ -52,6 +53,7 @@ class PeerNetwork:
         self._counters = counters
         self._log = log
         self._connections: dict[int, PeerConnection] = {}
+        self._streams: dict[int, StreamState] = {}  # of `_connections`
         self._frame_buckets: dict[int, TokenBucket] = {}
         self._rekey_timers: dict[int, asyncio.TimerHandle] = {}
         self._dials: dict[int, asyncio.Task[None]] = {}
@@ -71,26 +73,22 @@ class PeerNetwork:
 
     def deliver_frames(self, now: Instant) -> None:
         learner = self._learner
-        for slot, connection in list(self._connections.items()):
+        frames, errors = read_streams(self._streams, learner.max_frame_bytes, self._counters)
+        for slot, link_frames in frames.items():
             try:
-                frames = connection.stream.read_frames(learner.max_frame_bytes)
-                for index, frame in enumerate(frames):
+                for index, frame in enumerate(link_frames):
                     if index and not self._frame_buckets[slot].take_token():
                         raise PeerProtocolError(f"over {MAX_FRAMES_PER_ROUND} frames per round")
                     learner.receive_frame(slot, frame, now)
-            except (OSError, PeerProtocolError) as error:
+            except PeerProtocolError as error:
                 self._drop_link(slot, error)
+        while errors:
+            self._drop_link(*errors.popitem())
 
     def send_frames(self, frames: list[tuple[int, bytes]]) -> None:
-        """Encrypt all frames first, so that the time between two sends is one system call."""
-        for slot, frame in frames:
-            if connection := self._connections.get(slot):
-                connection.stream.write_frame(frame)
-        for slot, connection in list(self._connections.items()):
-            try:
-                connection.stream.flush_output()
-            except OSError as error:
-                self._drop_link(slot, error)
+        errors = write_streams(self._streams, frames, self._counters)
+        while errors:
+            self._drop_link(*errors.popitem())
 
     def start_dial(self, slot: int) -> None:
         if slot not in self._dials and not self._learner.is_superseded:
@@ -206,7 +204,7 @@ class PeerNetwork:
             return False
         if current is not None:
             self._close_connection(slot)
-        self._connections[slot] = connection
+        self._connections[slot], self._streams[slot] = connection, connection.stream.state
         # The first frame of a round needs no token.
         frames_per_s = (MAX_FRAMES_PER_ROUND - 1) / self._round_interval_s
         self._frame_buckets[slot] = TokenBucket(frames_per_s, FRAME_BURST_COUNT)
@@ -238,7 +236,7 @@ class PeerNetwork:
     def _close_connection(self, slot: int) -> PeerConnection:
         connection = self._connections.pop(slot)
         connection.stream.socket.close()
-        del self._frame_buckets[slot]
+        del self._streams[slot], self._frame_buckets[slot]
         if timer := self._rekey_timers.pop(slot, None):
             timer.cancel()
         return connection

@@ -152,5 +152,4 @@ async def _answer_frames(
                 is_selected=True,
                 state=b"" if frame.needs_state else None,
             )
-            stream.write_frame(encode_frame(reply))
-        stream.flush_output()
+            stream.send_frames(encode_frame(reply))
