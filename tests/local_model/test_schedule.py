@@ -53,7 +53,19 @@ def test_learners_that_start_together_refit_rarely_and_in_different_rounds():
             if index % 8 == learner % 8:
                 model.advance_rounds(8, prior)
             if task := model.create_refit_task(prior):
+                losses = model.get_losses()
                 task()()
-                counts[learner, index] = 1
+                counts[learner, index] = model.get_losses() != losses  # A merge is no refit.
     assert 2 <= counts.sum(1).mean() <= 4
     assert counts.sum(0).max() <= 4
+
+
+def test_state_of_a_live_feed_stays_small_between_refits():
+    rng, prior = np.random.default_rng(1), create_prior(0.003)
+    model, sizes = train_model(prior), []
+    for index in range(400):
+        model.learn_rows(create_rows(rng, prior, 900, START_S + 900 * index).pack_columns())
+        if task := model.create_refit_task(prior):
+            task()()
+        sizes.append(len(model.encode_state()))
+    assert max(sizes) < 2.1e6

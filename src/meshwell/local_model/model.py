@@ -29,7 +29,7 @@ from meshwell.local_model.weights import Weights
 from meshwell.native import _local_model
 from meshwell.storage.records import RecordError
 
-MAX_NEW_BYTES = 8 << 20
+MERGE_BYTES, MAX_NEW_BYTES = 1 << 20, 8 << 20  # of new rows: for a task, and for a merge at once
 MAX_QUEUED_BATCH_COUNT, MAX_QUEUED_BATCH_ROW_COUNT = 8, 1_000
 PROBE_ROW_COUNT, PHASE_INDEX_COUNT = 16, 1_024
 LABEL_CODES = bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD])
@@ -165,9 +165,7 @@ class LocalModel:
             self._first_arrival_s = min(self._first_arrival_s, arrival_s)
             self._last_arrival_s = arrival_s
         if self._new_byte_count > MAX_NEW_BYTES and not self._is_refitting:
-            row_count = self._count_rows()
-            sample = merge_rows(self._sample, self._new_rows, row_count)
-            self._set_sample(sample, len(self._new_rows), row_count)
+            self._start_merge()()()
 
     def advance_rounds(self, round_count: int, snapshot: Float32Array) -> None:
         """Call about once per cycle."""
@@ -180,10 +178,22 @@ class LocalModel:
         return float(changes @ changes) / PROBE_ROW_COUNT
 
     def create_refit_task(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]] | None:
-        """Return a refit if one is due. Run it on any thread, and its result on this one."""
-        if self._is_refitting or not self._schedule.is_due:
+        """Return a due refit or merge. Run it on any thread, and its result on this one."""
+        if self._is_refitting:
             return None
-        return self._start_refit(snapshot)
+        if self._schedule.is_due:
+            return self._start_refit(snapshot)
+        return self._start_merge() if self._new_byte_count > MERGE_BYTES else None
+
+    def _start_merge(self) -> Callable[[], Callable[[], None]]:
+        """Thin the new rows, which in a young model can outgrow the sample between two refits."""
+        self._is_refitting, new_rows, row_count = True, self._new_rows.copy(), self._count_rows()
+        return lambda: partial(
+            self._set_sample,
+            merge_rows(self._sample, new_rows, row_count),
+            len(new_rows),
+            row_count,
+        )
 
     def refit_model(self, snapshot: Float32Array) -> None:
         """Refit on this thread, unless the rows and `snapshot` are those of the last refit."""
@@ -216,7 +226,7 @@ class LocalModel:
         return int(self._row_counts[0])
 
     def _set_sample(self, sample: Rows, merged_part_count: int, row_count: int) -> None:
-        self._sample, self._merged_row_count = sample, row_count
+        self._sample, self._merged_row_count, self._is_refitting = sample, row_count, False
         del self._new_rows[:merged_part_count]
         self._new_byte_count = sum(map(len, self._new_rows))
 
@@ -261,7 +271,7 @@ class LocalModel:
 
         def apply_refit() -> None:
             self._set_sample(sample, len(new_rows), row_count)
-            self._fit, self._inherited, self._is_refitting = fit, inherited, False
+            self._fit, self._inherited = fit, inherited
             self._probe_indexes = probe_indexes
             self._probe_values = self._fitted_snapshot.take(probe_indexes)
 

@@ -17,6 +17,8 @@ from meshwell.features import LabelCode
 CONTROL_BYTES, MIN_CONTROL_COUNT, FRAUD_COUNT = 900_000, 12_000, 6_144
 # The rate of controls halves within this share of all rows, or within this many.
 FLAT_SHARE, MAX_FLAT_ROW_COUNT = 1 / 4, 2**20
+# Ranks count only this share of the frauds, which hardly depends on the order of their arrival.
+COUNTED_FRAUD_RATE = 1 / 8
 
 # A row's flags: its id was seen before, and the last label for its id was 1.
 RESTATED, LABELLED_FRAUD = 1, 2
@@ -63,6 +65,15 @@ def _compute_capacity_and_offset(row_count: int, row_bytes: int) -> tuple[int, f
     return capacity, min(FLAT_SHARE * max(row_count, 1), MAX_FLAT_ROW_COUNT)
 
 
+def _compute_fraud_rates(uniforms: Float32Array, rates: Float32Array) -> Float64Array:
+    """Return new rates for frauds and retractions in order of time, from their earlier `rates`."""
+    if (1 / rates).sum() <= FRAUD_COUNT:
+        return np.ones(len(rates))
+    counted_rates = np.minimum(rates, COUNTED_FRAUD_RATE)
+    ranks = compute_ranks((uniforms < counted_rates) / counted_rates) + 1
+    return _compute_scale(ranks[0], FRAUD_COUNT, 0) / ranks
+
+
 def _compute_scale(row_count: float, capacity: int, offset: float) -> float:
     """Return the scale at which rates of min(1, scale / (rank + offset)) keep `capacity` rows."""
     if row_count <= capacity:
@@ -91,11 +102,12 @@ def merge_rows(sample: Rows, new_rows: Sequence[bytes], row_count: int) -> Rows:
         kept = kept[(is_later.cumsum(dtype=np.uint64) << 40 | rows["key"][kept] >> 24).argsort()]
     codes, rates, uniforms = rows["code"][kept], rows["rate"][kept], compute_uniforms(rows)[kept]
     is_statement = find_frauds(codes) | (codes == LabelCode.RETRACTION.value)
-    ranks = compute_ranks((uniforms < rates) / rates)
+    # Rows below the oldest row's rate were kept in any order of arrival, so they give the ranks.
+    oldest_rate = compute_control_rates(np.full(1, row_count, float), row_count, rows.itemsize)
+    ranks = compute_ranks(uniforms < oldest_rate.item())
     ranks *= row_count / (ranks[:1].sum() + 1)
     limits = compute_control_rates(ranks, row_count, rows.itemsize)
-    fraud_ranks = compute_ranks(1 / rates[is_statement]) + 1
-    limits[is_statement] = _compute_scale(fraud_ranks[:1].sum(), FRAUD_COUNT, 0) / fraud_ranks
+    limits[is_statement] = _compute_fraud_rates(uniforms[is_statement], rates[is_statement])
     rates = np.minimum(rates, limits, dtype=np.float32)
     merged: Rows = rows.take(kept[is_kept := uniforms < rates])
     merged["rate"] = rates[is_kept]
