@@ -1,5 +1,7 @@
 """native/_mechanism.c in NumPy, for finite inputs."""
 
+import math
+
 import numpy as np
 from scipy.special import expit
 
@@ -7,6 +9,7 @@ from meshwell.features import LabelCode
 from meshwell.privacy.groups import GROUP_COUNT, GROUP_SHARE, NO_GROUP
 from meshwell.privacy.mechanism import (
     COUNT_GAIN,
+    GRID_RESOLUTION,
     PROBABILITY_CLIP,
     REPORT_GAIN,
     TRANSACTION_SIDE_NORM,
@@ -46,3 +49,16 @@ def compute_sums(weighting, indexes, labels, groups):
         is_grouped
     ]
     return np.array(sums), np.bincount(groups[indexes[is_grouped]], group_terms, GROUP_COUNT)
+
+
+def release_sums(sums, random_source, noise_multiplier):
+    """Return the noised (channel, window) `sums`."""
+    random_bytes = np.empty(24 * math.ceil(sums.size / 2), np.uint8)
+    random_source.fill_bytes(random_bytes)
+    high, low, turns = random_bytes.view(np.uint64).reshape(3, -1) * 2.0**-64
+    radii = np.sqrt(-2 * np.log(np.minimum(1, high + 2.0**-64 * low + 2.0**-128)))
+    angles = 2 * np.pi * turns
+    normals = np.concatenate([radii * np.cos(angles), radii * np.sin(angles)])[: sums.size]
+    grid_step = noise_multiplier / GRID_RESOLUTION
+    steps = np.rint(sums / grid_step + GRID_RESOLUTION * normals.reshape(sums.shape))
+    return np.float32(steps * grid_step)

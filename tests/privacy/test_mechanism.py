@@ -9,7 +9,7 @@ from meshwell.privacy import GROUP_COUNT, NO_GROUP, RowWeighting, WindowMechanis
 from meshwell.privacy.gaussian import SAMPLER_RADIUS
 from meshwell.privacy.mechanism import draw_normals
 from tests.core.network import SeededSource
-from tests.privacy.mechanism_twin import compute_sums
+from tests.privacy.mechanism_twin import compute_sums, release_sums
 
 SIZES = (1, 3, 30, 500)
 ALL_INDEXES = np.arange(sum(SIZES) + 1)
@@ -145,6 +145,28 @@ def test_batch_with_a_row_outside_the_sensitivity_bound_is_refused(row, label):
     with pytest.raises(ValueError, match="are_rows_valid"):
         mechanism.add_rows(weighting, np.uint16([[0, 1, 4, 34], row]), np.uint8([1, label]))
     assert np.abs(close_windows(mechanism)).max() < 1e-10
+
+
+@pytest.mark.parametrize("count", [0, 1, 2, 333])
+def test_noised_sums_equal_those_of_the_twin(count):
+    rng, mechanism, twin_source = (
+        np.random.default_rng(count),
+        create_mechanism(1.5),
+        SeededSource(0),
+    )
+    weighting, rows = create_weighting(rng), create_rows(rng, 2_000)
+    mechanism.add_rows(weighting, *rows)
+    sums, group_sums = compute_sums(weighting, *rows, assign_groups(SIZES))
+    indexes, groups = np.sort(rng.permutation(ALL_INDEXES)[:count]), ALL_GROUPS[:count]
+    expected = release_sums(sums[:, indexes], twin_source, 1.5)
+    np.testing.assert_array_equal(mechanism.close_windows(indexes), expected)
+    expected = release_sums(group_sums[groups], twin_source, 1.5)
+    np.testing.assert_array_equal(mechanism.close_groups(groups), expected)
+
+
+def test_a_group_that_does_not_exist_is_refused():
+    with pytest.raises(ValueError, match=f"below {GROUP_COUNT}"):
+        create_mechanism().close_groups(np.array([0, GROUP_COUNT]))
 
 
 @pytest.mark.parametrize("indexes", [[3, 3], [3, 4, 3], [-1, sum(SIZES)]])

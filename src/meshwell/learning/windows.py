@@ -13,11 +13,13 @@ from meshwell.learning.alarms import Alarm
 from meshwell.learning.fields import INTERCEPTS, Fields
 from meshwell.learning.planning import WindowPlanner
 from meshwell.learning.state import SharedState
+from meshwell.native import _windows
 from meshwell.privacy import WindowSource
 
 # A learner relays the sums of every window that is nearly due, in case others find it due.
 DUE_THRESHOLD, RELAY_THRESHOLD = 0.75, 0.66
 MAX_OUTDATED_BIAS = 0.5  # of a window's score, over the deviation of the alliance's noise
+NO_ALARM = Alarm(np.zeros(0, np.int64), np.zeros(0, np.float32))
 
 
 class CycleWindows(NamedTuple):
@@ -38,16 +40,16 @@ class CycleWindows(NamedTuple):
     probabilities: Float32Array  # of fraud in a typical row
 
     def select_windows(self, mask: BoolArray) -> "CycleWindows":
-        return CycleWindows._make(values[mask] for values in self)
+        positions = mask.nonzero()[0]
+        return CycleWindows._make([values[positions] for values in self])
 
 
 class OpenWindows:
     def __init__(self, state: SharedState, fields: Fields, planner: WindowPlanner) -> None:
         self._state, self._fields, self._planner = state, fields, planner
-        self._phases = np.arange(len(state.weights), dtype=np.int32)
         # Sums over the cycles of each open window.
         self._sums = np.zeros((4, len(state.weights)), np.float32)
-        self._cycle_counts, self._volumes, self._odds_sums, self._gain_sums = self._sums
+        self._cycle_counts, self._volumes = self._sums[:2]
 
     def reset_windows(self, indexes: IntArray | slice) -> None:
         self._sums[:, indexes] = 0
@@ -61,7 +63,8 @@ class OpenWindows:
     def count_remaining_cycles(self, cycle: int) -> IntArray:
         """Return the cycles from `cycle` until each window is due at its present coupling."""
         lengths = self._compute_lengths()
-        return np.asarray(lengths - (self._phases + (cycle % 2**30 + 1)) % lengths)
+        phases = np.arange(len(lengths)) + _compute_first_phase(cycle)
+        return np.asarray(lengths - (phases & (lengths - 1)))
 
     def align_windows(self, cycle: int) -> None:
         """Give each open window the age that it has at the members who were running.
@@ -85,11 +88,14 @@ class OpenWindows:
 
     def end_cycle(self) -> None:
         """Record that the open windows have summed one more cycle's rows at `weighting`."""
-        self._cycle_counts += 1
-        self._volumes += self._planner.total_exposure * self._planner.allocations
-        odds = np.exp(self._state.weights)  # merged, so those at which the alliance summed its rows
-        self._odds_sums += odds
-        self._gain_sums += odds * self._planner.weighting.curvature_gains
+        planner = self._planner
+        _windows.add_cycle(
+            self._sums,
+            planner.allocations,
+            self._state.weights,  # merged, so those at which the alliance summed its rows
+            planner.weighting.curvature_gains,
+            planner.total_exposure,
+        )
 
     def list_outdated_windows(self) -> IntArray:
         """Return the open windows in which the change since the last plan exceeds the noise.
@@ -111,40 +117,43 @@ class OpenWindows:
         self, cycle: int, source: WindowSource | None = None, alarm: Alarm | None = None
     ) -> CycleWindows:
         """Return the windows to average in `cycle`, and start new ones for those that are due."""
-        phases = self._phases + (cycle % 2**30 + 1)
-        due_ratios = (phases & -phases).astype(np.float32) * self._planner.couplings
-        if alarm is not None:
-            due_ratios[alarm.indexes] = np.maximum(
-                due_ratios[alarm.indexes], DUE_THRESHOLD * alarm.levels
-            )
-        is_relayed = due_ratios >= RELAY_THRESHOLD
-        is_relayed[-1] = True
-        indexes = np.flatnonzero(is_relayed)
-        cycle_counts, volumes, odds_sums, gain_sums = self._sums.take(indexes, axis=1) + 1e-20
-        is_due = (due_ratios[indexes] >= DUE_THRESHOLD) & (cycle_counts >= 1)
+        planner, first_phase = self._planner, _compute_first_phase(cycle)
+        alarm_indexes, levels = alarm or NO_ALARM
+        found = _windows.find_windows(
+            planner.couplings,
+            first_phase,
+            RELAY_THRESHOLD,
+            DUE_THRESHOLD,
+            alarm_indexes,
+            levels.astype(np.float32),
+        )
+        count = len(found) // 9
+        indexes, is_due = (
+            np.frombuffer(found, np.int64, count),
+            np.frombuffer(found, bool, offset=8 * count),
+        )
         if source is not None:
             is_due &= source.find_closable(indexes)
-        self._sums[:, indexes[is_due]] = 0
-        odds, field_indexes = (
-            self._planner.odds[indexes],
-            self._fields.offsets.searchsorted(indexes, "right") - 1,
-        )
-        is_intercept = indexes % self._state.parameter_count == 0
-        row_odds = np.where(
-            is_intercept, odds, odds * self._planner.odds[self._state.intercept_index]
-        )
-        return CycleWindows(
-            indexes,
+        outputs, masks = np.empty((8, count), np.float32), np.empty((2, count), bool)
+        field_indexes = np.empty(count, np.int64)
+        _windows.close_windows(
+            outputs,
+            masks,
             field_indexes,
-            is_intercept,
             is_due,
-            self._planner.weighting.is_grouped[indexes],
-            cycle_counts,
-            volumes,
-            cycle_counts * self._planner.allocations[indexes],
-            volumes * self._planner.exposures[indexes],
-            odds_sums / gain_sums,
-            self._planner.weighting.weights[indexes],
-            np.where(cycle_counts >= 1, cycle_counts * odds / odds_sums, 1),
-            row_odds / (1 + row_odds),
+            self._sums,
+            indexes,
+            self._fields.offsets,
+            planner.allocations,
+            planner.exposures,
+            planner.odds,
+            planner.weighting.weights,
+            planner.weighting.is_grouped,
+            planner.odds.item(self._state.intercept_index),
         )
+        return CycleWindows(indexes, field_indexes, masks[0], is_due, masks[1], *outputs)
+
+
+def _compute_first_phase(cycle: int) -> int:
+    """A window of length n is due if n divides this plus its index."""
+    return cycle % 2**30 + 1

@@ -1,7 +1,9 @@
-/* The per-row loop of WindowMechanism. docs/privacy.md states the bounds that it enforces. */
+/* The loops of WindowMechanism. docs/privacy.md states the bounds that they enforce, and
+ * tests/privacy/mechanism_twin.py the arithmetic. */
 #include "native.h"
 
 enum { FRAUD = 1, TRANSACTION, FRAUD_REPORT }; /* as in features.LabelCode */
+enum { CHANNEL_COUNT = 3, BLOCK_SIZE = 128 };
 
 /* A NaN becomes `low`. */
 INLINE double clamp(double value, double low, double high) {
@@ -9,8 +11,8 @@ INLINE double clamp(double value, double low, double high) {
     return value < high ? value : high;
 }
 
-static int are_rows_valid(const uint16_t *indexes, const uint8_t *labels, Py_ssize_t row_count,
-                          const int64_t *offsets, Py_ssize_t field_count) {
+VECTORIZED static int are_rows_valid(const uint16_t *indexes, const uint8_t *labels, Py_ssize_t row_count,
+                                     const int64_t *offsets, Py_ssize_t field_count) {
     int is_valid = 1;
     for (Py_ssize_t row = 0; row < row_count; row++, indexes += field_count) {
         is_valid &= labels[row] <= FRAUD_REPORT;
@@ -20,70 +22,172 @@ static int are_rows_valid(const uint16_t *indexes, const uint8_t *labels, Py_ssi
     return is_valid;
 }
 
-static PyObject *add_rows(PyObject *self, PyObject *args) {
-    BUFFER(sum_buffer); BUFFER(weight_buffer); BUFFER(allocation_buffer); BUFFER(gain_buffer);
-    BUFFER(index_buffer); BUFFER(labels); BUFFER(offsets);
-    BUFFER(group_sums); BUFFER(grouped_buffer); BUFFER(group_buffer);
+typedef struct {
+    double *sums, *group_sums;
+    const float *weights, *allocations, *gains;
+    const uint8_t *is_grouped;
+    const int16_t *groups;
+    const int64_t *offsets;
+    Py_ssize_t count, field_count;
+    size_t group_count;
     double group_share, count_gain, report_gain, probability_clip, transaction_side_norm;
-    if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*y*y*ddddd", &sum_buffer, &group_sums, &weight_buffer,
-                          &allocation_buffer, &gain_buffer, &grouped_buffer, &index_buffer, &labels, &offsets,
-                          &group_buffer, &group_share, &count_gain, &report_gain,
-                          &probability_clip, &transaction_side_norm))
-        return NULL;
-    Py_ssize_t count = COUNT(weight_buffer, float), field_count = COUNT(offsets, int64_t) - 1;
-    REQUIRE(field_count > 0 && ((int64_t *)offsets.buf)[field_count] == count - 1);
-    REQUIRE(COUNT(sum_buffer, double) == 3 * count);
-    REQUIRE(COUNT(allocation_buffer, float) == count && COUNT(gain_buffer, float) == count);
-    REQUIRE(grouped_buffer.len == count && COUNT(group_buffer, int16_t) == count);
-    REQUIRE(COUNT(index_buffer, uint16_t) == labels.len * field_count);
-    REQUIRE(are_rows_valid(index_buffer.buf, labels.buf, labels.len, offsets.buf, field_count));
-    const float *weights = weight_buffer.buf, *allocations = allocation_buffer.buf;
-    const float *gains = gain_buffer.buf;
-    const uint16_t *indexes = index_buffer.buf;
-    const uint8_t *is_grouped = grouped_buffer.buf;
-    const int16_t *groups = group_buffer.buf;
-    size_t group_count = COUNT(group_sums, double);
-    double curvature_share = sqrt(1 - count_gain * count_gain);
-    for (Py_ssize_t row = 0; row < labels.len; row++, indexes += field_count) {
-        int label = ((uint8_t *)labels.buf)[row];
-        Py_ssize_t intercept = label < TRANSACTION ? 0 : count - 1;
-        double logit = 0, squared_allocation = 0;
-        int row_group_count = 0;
-        for (Py_ssize_t field = 0; field < field_count; field++) {
-            Py_ssize_t index = field ? indexes[field] : intercept;
-            double allocation = clamp(allocations[index], 1e-6, 1e6);
-            logit += weights[index];
-            squared_allocation += allocation * allocation;
-            row_group_count += is_grouped[index] && (size_t)groups[index] < group_count;
-            __builtin_prefetch((double *)sum_buffer.buf + 3 * index);
-            __builtin_prefetch(gains + index);
+} Mechanism;
+
+/* Each array has one element per row. Loops over one field of many rows have no unpredictable
+ * branches, and their cache misses overlap. */
+typedef struct {
+    const uint16_t *indexes;
+    const uint8_t *labels;
+    int size;
+    double logits[BLOCK_SIZE], squared_allocations[BLOCK_SIZE];
+    int group_counts[BLOCK_SIZE];
+    double gradients[BLOCK_SIZE], curvatures[BLOCK_SIZE], side_norms[BLOCK_SIZE];
+    double normalizers[BLOCK_SIZE], group_gradients[BLOCK_SIZE];
+} Block;
+
+INLINE void list_parameters(const Mechanism *m, const Block *b, Py_ssize_t field, int32_t *restrict indexes) {
+    for (int row = 0; row < b->size; row++)
+        indexes[row] = field ? b->indexes[row * m->field_count + field] : b->labels[row] < TRANSACTION ? 0 : m->count - 1;
+}
+
+INLINE double get_allocation(const Mechanism *m, int32_t index) { return clamp(m->allocations[index], 1e-6, 1e6); }
+INLINE int has_group(const Mechanism *m, int32_t index) { return (size_t)m->groups[index] < m->group_count; }
+INLINE int is_in_group(const Mechanism *m, int32_t index) { return has_group(m, index) & (m->is_grouped[index] != 0); }
+
+VECTORIZED static void read_field(const Mechanism *m, Block *restrict b, Py_ssize_t field) {
+    int32_t indexes[BLOCK_SIZE];
+    list_parameters(m, b, field, indexes);
+    for (int row = 0; row < b->size; row++) {
+        double allocation = get_allocation(m, indexes[row]);
+        b->logits[row] += m->weights[indexes[row]];
+        b->squared_allocations[row] += allocation * allocation;
+    }
+    if (has_group(m, m->offsets[field]))
+        for (int row = 0; row < b->size; row++) b->group_counts[row] += is_in_group(m, indexes[row]);
+    if (m->offsets[field + 1] - m->offsets[field] > BLOCK_SIZE) /* A smaller field stays in the cache. */
+        for (int row = 0; row < b->size; row++) {
+            __builtin_prefetch(m->sums + CHANNEL_COUNT * indexes[row]);
+            __builtin_prefetch(m->gains + indexes[row]);
         }
-        double probability = 1 / (1 + exp(-clamp(logit, -MAX_LOGIT, MAX_LOGIT)));
+}
+
+VECTORIZED static void compute_derivatives(const Mechanism *m, Block *restrict b) {
+    double odds_against[BLOCK_SIZE];
+    for (int row = 0; row < b->size; row++) odds_against[row] = exp(-clamp(b->logits[row], -MAX_LOGIT, MAX_LOGIT));
+    for (int row = 0; row < b->size; row++) {
+        int label = b->labels[row], group_count = b->group_counts[row];
+        double probability = 1 / (1 + odds_against[row]);
         double curvature = probability * (1 - probability), gradient, side_norm;
         if (label < TRANSACTION) {
             gradient = probability - (label == FRAUD);
             side_norm = sqrt(1 - gradient * gradient);
         } else {
-            double row_weight = report_gain * clamp(probability_clip / probability, 0, 1);
+            double row_weight = m->report_gain * clamp(m->probability_clip / probability, 0, 1);
             gradient = label == TRANSACTION ? row_weight * probability : -row_weight;
-            side_norm = label == TRANSACTION ? transaction_side_norm : 0;
+            side_norm = label == TRANSACTION ? m->transaction_side_norm : 0;
             curvature *= row_weight;
         }
-        double squared_norm = row_group_count ? 1 + group_share : 1;
-        double normalizer = 1 / sqrt(squared_allocation * squared_norm);
-        double group_gradient = row_group_count ? gradient * sqrt(group_share / (squared_norm * row_group_count)) : 0;
-        for (Py_ssize_t field = 0; field < field_count; field++) {
-            Py_ssize_t index = field ? indexes[field] : intercept;
-            double share = clamp(allocations[index], 1e-6, 1e6) * normalizer;
-            double *sums = (double *)sum_buffer.buf + 3 * index;
-            sums[0] += share * gradient;
-            sums[1] += share * clamp(curvature * gains[index], 0, curvature_share * side_norm);
-            sums[2] += share * count_gain * side_norm;
-            if (is_grouped[index] && (size_t)groups[index] < group_count)
-                ((double *)group_sums.buf)[groups[index]] += group_gradient;
-        }
+        double squared_norm = 1 + m->group_share * (group_count > 0);
+        b->gradients[row] = gradient, b->curvatures[row] = curvature, b->side_norms[row] = side_norm;
+        b->normalizers[row] = 1 / sqrt(b->squared_allocations[row] * squared_norm);
+        b->group_gradients[row] = gradient * sqrt(m->group_share / (squared_norm * Py_MAX(group_count, 1)));
+    }
+}
+
+INLINE void add_to_groups(const Mechanism *m, const Block *b, const int32_t *indexes) {
+    int rows[BLOCK_SIZE], count = 0;
+    for (int row = 0; row < b->size; count += is_in_group(m, indexes[row++])) rows[count] = row;
+    for (int i = 0; i < count; i++) m->group_sums[m->groups[indexes[rows[i]]]] += b->group_gradients[rows[i]];
+}
+
+VECTORIZED static void add_field(const Mechanism *m, const Block *b, Py_ssize_t field) {
+    int32_t indexes[BLOCK_SIZE];
+    double terms[CHANNEL_COUNT][BLOCK_SIZE], curvature_share = sqrt(1 - m->count_gain * m->count_gain);
+    list_parameters(m, b, field, indexes);
+    for (int row = 0; row < b->size; row++) {
+        double share = get_allocation(m, indexes[row]) * b->normalizers[row], side_norm = b->side_norms[row];
+        terms[0][row] = share * b->gradients[row];
+        terms[1][row] = share * clamp(b->curvatures[row] * m->gains[indexes[row]], 0, curvature_share * side_norm);
+        terms[2][row] = share * m->count_gain * side_norm;
+    }
+    for (int row = 0; row < b->size; row++)
+        for (int channel = 0; channel < CHANNEL_COUNT; channel++)
+            m->sums[CHANNEL_COUNT * indexes[row] + channel] += terms[channel][row];
+    if (has_group(m, m->offsets[field]))
+        add_to_groups(m, b, indexes);
+}
+
+static PyObject *add_rows(PyObject *self, PyObject *args) {
+    BUFFER(sums); BUFFER(group_sums); BUFFER(weights); BUFFER(allocations); BUFFER(gains); BUFFER(is_grouped);
+    BUFFER(indexes); BUFFER(labels); BUFFER(offsets); BUFFER(groups);
+    double group_share, count_gain, report_gain, probability_clip, transaction_side_norm;
+    if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*y*y*ddddd", &sums, &group_sums, &weights, &allocations, &gains,
+                          &is_grouped, &indexes, &labels, &offsets, &groups, &group_share, &count_gain, &report_gain,
+                          &probability_clip, &transaction_side_norm))
+        return NULL;
+    Py_ssize_t count = COUNT(weights, float), field_count = COUNT(offsets, int64_t) - 1;
+    REQUIRE(field_count > 0 && ((int64_t *)offsets.buf)[0] == 0 && ((int64_t *)offsets.buf)[field_count] == count - 1);
+    REQUIRE(COUNT(sums, double) == CHANNEL_COUNT * count && allocations.len == weights.len && gains.len == weights.len);
+    REQUIRE(is_grouped.len == count && COUNT(groups, int16_t) == count);
+    REQUIRE(COUNT(indexes, uint16_t) == labels.len * field_count);
+    REQUIRE(are_rows_valid(indexes.buf, labels.buf, labels.len, offsets.buf, field_count));
+    Mechanism m = {sums.buf, group_sums.buf, weights.buf, allocations.buf, gains.buf, is_grouped.buf, groups.buf,
+                   offsets.buf, count, field_count, COUNT(group_sums, double), group_share, count_gain, report_gain,
+                   probability_clip, transaction_side_norm};
+    for (Py_ssize_t start = 0; start < labels.len; start += BLOCK_SIZE) {
+        Block block = {(uint16_t *)indexes.buf + start * field_count, (uint8_t *)labels.buf + start,
+                       Py_MIN(BLOCK_SIZE, labels.len - start)};
+        for (Py_ssize_t field = 0; field < field_count; field++) read_field(&m, &block, field);
+        compute_derivatives(&m, &block);
+        for (Py_ssize_t field = 0; field < field_count; field++) add_field(&m, &block, field);
     }
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_mechanism, METHOD(add_rows))
+/* Returns (double)word, without that conversion's branch on a random bit. */
+INLINE double convert_word(uint64_t word) { return 0x1p32 * (uint32_t)(word >> 32) + (uint32_t)word; }
+
+/* The Box-Muller transform. `random_bytes` has three rows of 64-bit words: the high
+ * and the low half of each radius's uniform, and the angles. */
+static PyObject *compute_normals(PyObject *self, PyObject *args) {
+    BUFFER(normals); BUFFER(random_bytes);
+    if (!PyArg_ParseTuple(args, "w*y*", &normals, &random_bytes)) return NULL;
+    Py_ssize_t pair_count = COUNT(normals, double[2]);
+    REQUIRE(normals.len % sizeof(double[2]) == 0 && COUNT(random_bytes, uint64_t[3]) == pair_count);
+    const uint64_t *high = random_bytes.buf, *low = high + pair_count, *turns = low + pair_count;
+    for (Py_ssize_t i = 0; i < pair_count; i++) {
+        double uniform = 0x1p-64 * convert_word(high[i]) + 0x1p-128 * convert_word(low[i]) + 0x1p-128;
+        double radius = sqrt(-2 * log(clamp(uniform, 0, 1))), angle = 2 * M_PI * 0x1p-64 * convert_word(turns[i]);
+        ((double *)normals.buf)[i] = radius * cos(angle);
+        ((double *)normals.buf)[pair_count + i] = radius * sin(angle);
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *release_sums(PyObject *self, PyObject *args) {
+    BUFFER(output_buffer); BUFFER(sum_buffer); BUFFER(index_buffer); BUFFER(normal_buffer);
+    Py_ssize_t window_count;
+    double noise_multiplier, grid_resolution;
+    if (!PyArg_ParseTuple(args, "w*w*ny*y*dd", &output_buffer, &sum_buffer, &window_count, &index_buffer,
+                          &normal_buffer, &noise_multiplier, &grid_resolution))
+        return NULL;
+    REQUIRE(window_count > 0 && index_buffer.itemsize == sizeof(int64_t));
+    Py_ssize_t count = COUNT(index_buffer, int64_t), channel_count = COUNT(sum_buffer, double) / window_count;
+    REQUIRE(COUNT(output_buffer, float) == channel_count * count && COUNT(normal_buffer, double) == channel_count * count);
+    const int64_t *indexes = index_buffer.buf;
+    for (Py_ssize_t i = 0; i < count; i++)
+        if (indexes[i] <= (i ? indexes[i - 1] : -1) || indexes[i] >= window_count)
+            return PyErr_Format(PyExc_ValueError, "indexes must increase and be below %zd, or a window could be "
+                                                  "released twice", window_count);
+    double grid_step = noise_multiplier / grid_resolution;
+    for (Py_ssize_t i = 0; i < count; i++)
+        for (Py_ssize_t channel = 0; channel < channel_count; channel++) {
+            double *sum = (double *)sum_buffer.buf + indexes[i] * channel_count + channel;
+            double noise = grid_resolution * ((double *)normal_buffer.buf)[channel * count + i];
+            ((float *)output_buffer.buf)[channel * count + i] = rint(*sum / grid_step + noise) * grid_step;
+            *sum = 0;
+        }
+    Py_RETURN_NONE;
+}
+
+DEFINE_MODULE(_mechanism, METHOD(add_rows), METHOD(compute_normals), METHOD(release_sums))

@@ -19,3 +19,16 @@ def add_rows(
     transaction_side_norm: float,
     /,
 ) -> None: ...
+def compute_normals(normals: NDArray[np.float64], random_bytes: NDArray[np.uint8], /) -> None: ...
+
+# Adds noise to the sums at `indexes`, rounds them to the grid, and resets them to zero.
+def release_sums(
+    outputs: NDArray[np.float32],  # (channel, index), overwritten
+    sums: NDArray[np.float64],  # (window, channel)
+    window_count: int,
+    indexes: NDArray[np.int64],
+    normals: NDArray[np.float64],  # one for each output
+    noise_multiplier: float,
+    grid_resolution: float,
+    /,
+) -> None: ...

@@ -1,8 +1,7 @@
 /* Budgets, couplings and curvature gains of all parameters, for learning.planning.
  * tests/learning/planning_twin.py states the arithmetic. The first and the last field are intercepts. */
-#include "native.h"
+#include "float_math.h"
 
-#define LOG2_E ((float)M_LOG2E)
 #define MAX_LOG2_SIZE 29.897353f /* of 1e9 */
 enum { MAX_FIELD_COUNT = 1024, MAX_CLOSING_ATTEMPT_COUNT = 4 };
 
@@ -19,18 +18,6 @@ typedef struct {
     Py_ssize_t count, field_count;
     float *exposures, *allocations, *couplings, *odds, *demands, *gains, *field_exposures;
 } Plan;
-
-INLINE float select_min(float first, float second) { return first < second ? first : second; }
-INLINE float select_max(float first, float second) { return first > second ? first : second; }
-
-/* 2^exponent within a relative 3e-7. It is always a normal number, as compute_log2 requires. */
-INLINE float compute_exp2(float exponent) {
-    exponent = select_min(select_max(exponent, -120), 120);
-    int32_t biased = exponent + 127.5f, bits = biased << 23;
-    float x = (exponent - (biased - 127)) * (float)M_LN2, power;
-    memcpy(&power, &bits, sizeof power);
-    return power * (1 + x * (1 + x * (1 / 2.f + x * (1 / 6.f + x * (1 / 24.f + x * (1 / 120.f + x * (1 / 720.f)))))));
-}
 
 /* Returns the field's mean demand. Leaves in `couplings` the log2 of each weight's variance over that
  * of one observation which spans the time scale. */

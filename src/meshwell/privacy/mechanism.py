@@ -69,12 +69,11 @@ class WindowSource(Protocol):
 
 def draw_normals(random_source: RandomSource, count: int) -> Float64Array:
     """Return standard normals by the Box-Muller transform, with a 128-bit uniform per radius."""
-    random_bytes = np.empty(24 * math.ceil(count / 2), np.uint8)
+    pair_count = (count + 1) // 2
+    random_bytes, normals = np.empty(24 * pair_count, np.uint8), np.empty(2 * pair_count)
     random_source.fill_bytes(random_bytes)
-    high, low, turns = random_bytes.view("<u8").reshape(3, -1) * 2.0**-64
-    radii = np.sqrt(-2 * np.log(np.minimum(1, high + 2.0**-64 * low + 2.0**-128)))
-    angles = 2 * np.pi * turns
-    return np.concatenate([radii * np.cos(angles), radii * np.sin(angles)])[:count]
+    _mechanism.compute_normals(normals, random_bytes)
+    return normals[:count]
 
 
 class WindowMechanism:
@@ -172,10 +171,16 @@ class WindowMechanism:
         return self._release_sums(self._group_sums, groups)
 
     def _release_sums(self, all_sums: Float64Array, indexes: IntArray) -> Float32Array:
-        if (np.diff(indexes, prepend=-1) <= 0).any():
-            raise ValueError("indexes must increase, or a window could be released twice")
-        sums = all_sums[indexes].T
-        all_sums[indexes] = 0
-        grid_step = self.noise_multiplier / GRID_RESOLUTION
-        noise = GRID_RESOLUTION * draw_normals(self._random_source, sums.size).reshape(sums.shape)
-        return np.asarray(np.rint(sums / grid_step + noise) * grid_step, np.float32)
+        """Raises ValueError unless `indexes` increase, or a window could be released twice."""
+        outputs = np.empty((*all_sums.shape[1:], len(indexes)), np.float32)
+        normals = draw_normals(self._random_source, outputs.size)
+        _mechanism.release_sums(
+            outputs,
+            all_sums,
+            len(all_sums),
+            indexes,
+            normals,
+            self.noise_multiplier,
+            GRID_RESOLUTION,
+        )
+        return outputs
