@@ -37,7 +37,6 @@ FORMATS = (
     "CSV with $ and FALSE",
     "CSV with € after a decimal comma",
 )
-PRODUCER_COUNT = 4
 DISTINCT_BODY_COUNT = 16
 # Each request replaces these, so that its rows are new and on time.
 ID_PREFIX, EVENT_TIME = 987_654_321, 1_234_567_890
@@ -103,12 +102,12 @@ def send_bodies(member, producer_number, bodies, duration_s):
 class Benchmark:
     """Each measure_ method yields (table, row, column, value)."""
 
-    def __init__(self, member, process, directory, duration_s, seed):
+    def __init__(self, member, process, directory, duration_s, seed, producer_count):
         self._member, self._process = member, process
         self._directory, self._duration_s = directory, duration_s
         self._client = member.create_client()
         self._workload, self._rng = StandardWorkload(seed=seed), np.random.default_rng(seed)
-        self._pool = ProcessPoolExecutor(PRODUCER_COUNT)
+        self._producer_count, self._pool = producer_count, ProcessPoolExecutor(producer_count)
         self._producer_numbers = itertools.count()
 
     def generate_columns(self, row_count, first_id=ID_PREFIX * 10**5, event_time=EVENT_TIME):
@@ -140,7 +139,7 @@ class Benchmark:
             ]
             first_count = self.count_transactions()
             start_s, start_cpu_s = time.perf_counter(), sum(self._process.cpu_times()[:2])
-            results = self.run_producers(PRODUCER_COUNT, bodies)
+            results = self.run_producers(self._producer_count, bodies)
             elapsed_s = time.perf_counter() - start_s
             cpu_s = sum(self._process.cpu_times()[:2]) - start_cpu_s
             total = row_count * sum(batch_count for _, batch_count in results)
@@ -247,8 +246,11 @@ def print_tables(tables):
 @click.option("--duration", "duration_s", default=1.5, help="Seconds per ingest measurement.")
 @click.option("--file-rows", default=1_000_000, help="Rows in each file for the ingest command.")
 @click.option("--peer-python", help="A Python with river and vowpalwabbit, to measure them too.")
+@click.option(
+    "--producers", "producer_count", default=4, help="Each waits for its acknowledgement."
+)
 @click.option("--seed", default=0)
-def main(core, repeats, duration_s, file_rows, peer_python, seed):
+def main(core, repeats, duration_s, file_rows, peer_python, producer_count, seed):
     """Print each figure as its median (and range) over the passes."""
     tables = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
     settings = ClusterSettings(declared_rates=(1_500.0,) * 3)
@@ -258,7 +260,9 @@ def main(core, repeats, duration_s, file_rows, peer_python, seed):
         process = psutil.Process(cluster.get_pid(0))
         for thread in process.threads():
             os.sched_setaffinity(thread.id, {core})
-        benchmark = Benchmark(cluster.members[0], process, Path(name), duration_s, seed)
+        benchmark = Benchmark(
+            cluster.members[0], process, Path(name), duration_s, seed, producer_count
+        )
         for _ in range(repeats):
             results = itertools.chain(
                 benchmark.measure_requests(),
