@@ -71,3 +71,7 @@ round followed the schedule, which no isolated process corrects. It now follows 
 Two liveness reports were errors of the checker. In seed 41947 a common clock error lasted 18 s from the
 boot, and the checker counted only the 10 s from round 0. In seed 41871 it expected a member with a delay of
 80 s to share 65 s after a wipe, although earlier rows are fenced. That wait now counts from the wipe, as from a first start.
+
+A process that had heard no member also followed a step of its clock while it ran, by up to 250 rounds,
+and published nothing for that long after the repair. That was 6 of the failing random seeds, such as 33002.
+Only a start needs the clock, so the round now advances by the uptime from its first number on.

@@ -71,3 +71,14 @@ def test_repair_of_the_clock_ends_the_wait(network):
     assert list_served_rounds(network, 50) == []
     network.wall_errors_s.clear()
     assert previous_round < run_until_published(network).round < previous_round + 60
+
+
+@pytest.mark.parametrize("step_s", [40, YEAR_S])
+def test_step_of_a_running_learners_clock_uses_up_no_rounds(network, step_s):
+    stop_others(network)
+    network.restart_learner(0)
+    run_until_published(network)
+    network.wall_errors_s[0] = step_s
+    network.run_rounds(5)
+    network.wall_errors_s.clear()
+    assert len(set(list_served_rounds(network, 30))) > 15

@@ -20,7 +20,7 @@ class RoundNumbers:
         self.first_round = self.current_round = stored.reserved_round
         self.offset = self._min_offset = stored.round_offset
         self._tolerance_rounds = tolerance_rounds
-        self._has_started = False
+        self._has_started, self._max_start_round = False, 0
         # An upgraded member is isolated until its neighbors upgrade too. Its first start follows
         # the own clock, as the release that wrote the ledger did.
         is_upgrade = stored.used_watermarks_s is None and stored.reserved_round > 0
@@ -42,7 +42,11 @@ class RoundNumbers:
         start_round = clock_round - uptime_rounds + self._tolerance_rounds
         if max_round <= start_round and not self._has_started:
             return None  # A process with a newer disk may have used it.
-        return min(max(clock_round, disk_round) if stored_round else clock_round, max_round)
+        safe_round = min(max(clock_round, disk_round) if stored_round else clock_round, max_round)
+        if not self._has_started:
+            self._max_start_round = safe_round - uptime_rounds + self._tolerance_rounds
+        # A later forward step protects no earlier number, and its repair would cause a wait.
+        return min(safe_round, self._max_start_round + uptime_rounds)
 
     def advance_round(self, schedule_round: int, uptime_rounds: int) -> bool:
         """Set `current_round`, and return whether it is unused. It is 0 until genesis."""
