@@ -210,3 +210,20 @@ Its new exemptions are for a lost disk with wrong clocks or isolation, and for d
 A return of a snapshot to within a quarter of its farthest distance now counts only from 0.1 RMS on. The
 old rule had no such minimum, but applied only to the first snapshot after a restart. Exact returns
 count from 0.001, where they counted from 0.005.
+
+## The changes since d6c9ac0
+
+A model that had written none of them reviewed these.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| A return that the member's updates explain is excused (901377e) | A loosening. A defect inside the update rule counted as learning, so it needed a loss of 0.15 and of 40% to be reported. | Excused only if the held-out gain share falls by at most 0.02. The rule that fades is again reported as a return. Seeds 30216, 40513 and 42079 still pass. |
+| Rounds may fall after a shared clock error and a lost marker (4251325) | Too wide. It accepted any round, and newly covered clocks that were behind. Only the offset is lost. | Releases and snapshots must still exceed the true round at the loss |
+| `is_time_lost` and `may_lose_round` (4251325) | Stricter than before: both need a clock that showed a time on the other side of the loss | Unchanged |
+| A clock error of round 0 counts from the boot | Sound. The simulator injects it from the boot. | Unchanged |
+| The sharing age counts from a wipe or restore | Sound, since earlier rows are fenced. No test showed that the wait ends. | A learner that never shares is reported 150 rounds after a wipe |
+| Damaged ids (0b91306) | Stricter, except that a damaged file was remembered across a wipe, after which its name is used again | A wipe clears the record |
+| Undone steps count from 1.0 logits, not 0.4 (6e1937d) | A loosening, and no longer needed: none over 0.4 is undone on seeds 0, 3 and 4, with or without loss | 0.4 again |
+
+`test_watermark_that_trusts_the_disk` had lost its power in fa2a381. The read-ahead limit made its broken
+watermark advance from 1970 by 9 s per cycle, so it shared nothing. The defect now begins once the ledger has a time.

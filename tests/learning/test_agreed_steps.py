@@ -1,4 +1,4 @@
-"""Members whose sums differ slightly take similar steps, and publish no large step alone."""
+"""Members whose sums differ slightly take similar steps, and publish none that a merge undoes."""
 
 import numpy as np
 import pytest
@@ -9,7 +9,7 @@ from meshwell.learning.rule import InformationFilter
 from tests.learning.lockstep import LockstepAlliance
 
 MAX_LOGITS_PER_DEVIATION = 5.0
-MIN_UNDONE_LOGITS, UNDO_CYCLE_COUNT = 1.0, 10
+MIN_UNDONE_LOGITS, UNDO_CYCLE_COUNT = 0.4, 10
 
 
 @pytest.mark.parametrize("intercept_index", [0, -1], ids=["labelled", "late-labels"])
@@ -50,7 +50,7 @@ def count_undone_steps(snapshots):
 @pytest.mark.parametrize(
     ("loss_probability", "skip_probability"), [(0, 0), (0.05, 0.02)], ids=["exact", "lossy"]
 )
-def test_no_member_publishes_a_large_step_that_is_undone(loss_probability, skip_probability):
+def test_no_member_publishes_a_step_that_is_undone(loss_probability, skip_probability):
     alliance = LockstepAlliance(24, 0, loss_probability, skip_probability)
     snapshots = alliance.run_cycles(70)
     assert np.count_nonzero(np.median(snapshots[-1], axis=0) > 1) > 20

@@ -102,9 +102,11 @@ def test_replay_into_the_mechanism(expect_violation):
 
 
 def test_watermark_that_trusts_the_disk(expect_violation):
-    def continue_from_the_ledger(_, watermark, now, reserved_s):
-        after_s = watermark.used_until_s
+    def continue_from_the_ledger(take_interval, watermark, now, reserved_s):
+        if not (after_s := watermark.used_until_s):  # A new ledger has no time to continue from.
+            return take_interval(watermark, now, reserved_s)
         watermark.used_until_s = max(after_s, min(now.time_s - watermark.delay_s, reserved_s))
+        watermark.position_s = watermark.used_until_s
         return after_s, watermark.used_until_s
 
     message = "transaction entered the mechanism again"
@@ -282,6 +284,7 @@ def test_snapshots_that_fade_to_the_prior(monkeypatch, factor, message):
     ("owner", "name", "message"),
     [
         (StateExchange, "merge_parts", "goes back by"),
+        (StateUpdater, "apply_sums", "goes back by"),
         (StateUpdater, "apply_sums", "has the gain share"),
     ],
 )
@@ -364,9 +367,17 @@ def test_wait_for_jointly_advanced_clocks_must_end(
 
 
 @pytest.mark.parametrize(("round_count", "is_overdue"), [(200, False), (300, True)])
-def test_sharing_age_counts_from_the_first_start(monkeypatch, round_count, is_overdue):
+@pytest.mark.parametrize(
+    "fault",
+    [
+        faults.Shutdown(members=ALL_SLOTS, duration_rounds=150),
+        faults.DiskWipe(members=ALL_SLOTS, start_round=148, duration_rounds=2),
+    ],
+    ids=["first-start", "wipe"],
+)
+def test_sharing_age_counts_from_the_fence(monkeypatch, fault, round_count, is_overdue):
     monkeypatch.setattr(RowScheduler, "take_due_rows", lambda *_: [])
-    late_start = [faults.Shutdown(members=ALL_SLOTS, duration_rounds=150)]
+    late_start = [fault]
     with start_simulation(len(ALL_SLOTS), late_start) as simulation:
         simulation.run_rounds(round_count)
         reports = dict(enumerate(simulation.get_reports()))

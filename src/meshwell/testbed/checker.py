@@ -30,6 +30,7 @@ MAX_RETURN_RATIO = 0.25
 # Learning can undo a short move, or a move of one or two weights, but only inexactly. A move counts
 # from this distance on, if half of the probes take part in it by the second number of logits.
 MIN_RETURN_DISTANCE, MIN_MEDIAN_RETURN_LOGITS = 0.1, 0.01
+MAX_UNLEARNED_GAIN_SHARE = 0.02  # in a return that new sums explain
 # The intercept alone may return exactly, to a value at which the update rule clamps it.
 # States are exchanged in steps of 1/2048, so a merge may round a logit back by two of them.
 MIN_EXACT_RETURN_LOGITS = 0.001
@@ -207,8 +208,10 @@ class _ReleaseCheck:
             if entry.round <= self._highest_round:
                 yield f"sent new bytes for round {entry.round} after round {self._highest_round}"
             self._highest_round, self._digest = max(self._highest_round, entry.round), entry.digest
-        elif isinstance(entry, records.DiskLost) and (entry.is_time_lost or entry.may_lose_offset):
+        elif isinstance(entry, records.DiskLost) and entry.is_time_lost:
             self._highest_round = -1
+        elif isinstance(entry, records.DiskLost) and entry.offset_free_round is not None:
+            self._highest_round = min(self._highest_round, entry.offset_free_round)
 
 
 class _IngestCheck:
@@ -308,8 +311,10 @@ def center_logits(snapshot: records.SnapshotServed) -> NDArray[np.float64]:
 
 
 def _is_learned_move(start: records.SnapshotServed, end: records.SnapshotServed) -> bool:
-    """Return whether the member's updates from new sums explain the move."""
-    if not start.learned_logits:
+    """Return whether the member's updates from new sums explain the move, and lost no accuracy."""
+    if start.gain_share is None or end.gain_share is None:
+        return False
+    if end.gain_share < start.gain_share - MAX_UNLEARNED_GAIN_SHARE:
         return False
     move = np.subtract(end.logits, start.logits)
     remainder = move - np.subtract(end.learned_logits, start.learned_logits)
@@ -386,8 +391,11 @@ class _SnapshotCheck:
                 self._stored_digests.clear()  # It may load an old snapshot, but not serve it.
                 if entry.may_lose_model:
                     self._history = ContentHistory()
-                if entry.is_time_lost or entry.may_lose_round or entry.may_lose_offset:
+                if entry.is_time_lost or entry.may_lose_round:
                     self._last = records.SnapshotServed(0.0, -1, ())
+                elif entry.offset_free_round is not None:
+                    min_round = min(self._last.round, entry.offset_free_round)
+                    self._last = msgspec.structs.replace(self._last, round=min_round)
 
 
 def describe_return(snapshot: records.SnapshotServed, found: ContentReturn) -> str:

@@ -19,6 +19,7 @@ from meshwell.features import EncodedBatch, PackedBatch
 from meshwell.gossip import decode_frame, decode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.averaging import AllianceSums
+from meshwell.learning.staleness import get_weight_scale
 from meshwell.learning.windows import CycleWindows
 from meshwell.local_model import LocalModel
 from meshwell.local_model.model import NO_ARRIVAL_S
@@ -199,9 +200,10 @@ class _RecordingSharedModel(SharedModel):
         if self._on_weights_learned is None:
             super()._apply_sums(windows, sums)
             return
-        previous_weights = self.rule.state.weights.copy()
+        state = self.rule.state
+        previous_weights = get_weight_scale(state) * state.weights
         super()._apply_sums(windows, sums)
-        self._on_weights_learned(self.rule.state.weights - previous_weights)
+        self._on_weights_learned(get_weight_scale(state) * state.weights - previous_weights)
 
 
 class _RecordingLocalModel(LocalModel):

@@ -106,6 +106,7 @@ class SnapshotServed(Entry, frozen=True):
     logits: tuple[float, ...]
     # The sum of the changes that new sums have made to these logits. Only the simulator knows it.
     learned_logits: tuple[float, ...] = ()
+    gain_share: float | None = None  # on held-out rows, where the simulator measures it
 
 
 class SnapshotRefused(Entry, frozen=True):
@@ -236,7 +237,8 @@ class DiskLost(Entry, frozen=True):
     is_marker_lost: bool = False  # The start marker is gone, or went back to the image too.
     is_time_lost: bool = False  # Neither its own clock nor its neighbors' median was right.
     may_lose_round: bool = False  # It was isolated, and its own clock was wrong too.
-    may_lose_offset: bool = False  # A shared clock error left its rounds an offset, now lost.
+    # The true round, if a shared clock error may have left its rounds an offset that is now lost.
+    offset_free_round: int | None = None
     may_lose_model: bool = False  # No other member is certain to be reachable and to have it.
 
 

@@ -218,18 +218,21 @@ class Machine:
                 self._replace_disk(None, keeps_marker)
                 return
         self.disk.load_image(image)
+        if image_round is None:  # Segment ids are used again.
+            self._damaged_paths.clear()
         is_marker_lost = not keeps_marker or (
             self._is_marker_emptied and not image.get(START_MARKER_PATH)
         )
         is_detectable = is_declared or (has_marker and image_round is None)
         timeline, slot, loss_round = self._timeline, self.slot, self._round_index
+        may_lose_offset = is_marker_lost and timeline.may_lose_offset(slot, loss_round)
         entry = records.DiskLost(
             self._observer.time_s,
             image_round,
             is_marker_lost,
             timeline.is_time_lost(slot, loss_round),
             timeline.may_lose_round(slot, loss_round),
-            is_marker_lost and timeline.may_lose_offset(slot, loss_round),
+            self._settings.start_round + loss_round if may_lose_offset else None,
             may_lose_model=True,  # `check_retention` decides that, from all members' traces.
         )
         self._observer.add_entry(entry)

@@ -96,19 +96,20 @@ class Observer:
         if (content := (scores.tobytes(), is_published)) != self._content:
             self._content = content
             entry = records.create_snapshot_entry(self.time_s, round_number, scores.tolist())
-            entry = replace(entry, learned_logits=tuple(self._learned_logits.tolist()))
-            self._served, share = entry, self._measure_gain_share(learner)
+            share, learned_logits = self._measure_gain_share(learner), self._learned_logits.tolist()
+            entry = replace(entry, learned_logits=tuple(learned_logits), gain_share=share)
+            self._served = entry
             self.model_trace.append(
-                ModelSample(self.round_index, entry, share, self._start_round, is_published)
+                ModelSample(self.round_index, entry, share or 0.0, self._start_round, is_published)
             )
         if is_published:
             if round_number != self._published_round:
                 self._published_round, self.last_publication_s = round_number, self.time_s
             self.add_entry(replace(self._served, time_s=self.time_s, round=round_number))
 
-    def _measure_gain_share(self, learner: Learner) -> float:
+    def _measure_gain_share(self, learner: Learner) -> float | None:
         if self._holdout is None:
-            return 0.0
+            return None
         holdout, base_loss, true_loss = self._holdout
         scores = learner.score_rows(holdout.indexes, use_snapshot=True)
         loss = compute_log_loss(np.log(scores / (1 - scores)), holdout.targets)
