@@ -1,5 +1,6 @@
 """The feed's batches, as the load generator encodes them and the learner reads them."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -9,6 +10,7 @@ from meshwell.features import (
     RowKind,
     concatenate_batches,
 )
+from meshwell.native._json_arrays import encode_array
 from meshwell.testbed import faults
 from meshwell.testbed.feed import Feed
 from meshwell.testbed.job import JobSettings
@@ -110,6 +112,38 @@ def test_a_new_producer_resends_the_same_rows_in_another_order(workload):
     assert original.id_hashes.tolist() != resent.id_hashes.tolist()
     pairs = [set(zip(rows.id_hashes, rows.event_times, strict=True)) for rows in (original, resent)]
     assert pairs[0] == pairs[1]
+
+
+def test_native_arrays_are_the_bytes_that_msgspec_writes():
+    rng, limits = np.random.default_rng(0), np.iinfo(np.int64)
+    integers = rng.integers(limits.min, limits.max, 20_000) >> rng.integers(0, 64, 20_000)
+    supported = [
+        integers,
+        integers[::-3],
+        integers[:0],
+        integers.astype(np.int8),
+        np.array([limits.min, limits.max, 0, 9, 10, 10**18]),
+        np.fmod(integers, 10**15) / 1_000,
+        np.fmod(integers, 10**13) / 100,
+        np.array([0.0, -0.0, 0.001, 0.01, 0.1, 100.0, 999_999_999_999.999]),
+    ]
+    for values in supported:
+        assert encode_array(values) == msgspec.json.encode(values.tolist())
+    others = [0.1 + 0.2, 1e-4, 1e12, 1e300, np.nan, np.inf, True, "a", [1], np.uint64(2**63)]
+    for values in (np.array([value]) for value in others):
+        assert encode_array(values) is None
+        assert encode_columns({"a": values}) == msgspec.json.encode({"a": values.tolist()})
+
+
+@pytest.mark.parametrize("label_delay_s", [0.0, 1.0])
+def test_prepared_rounds_have_the_same_batches_in_the_same_rounds(workload, label_delay_s):
+    stall = faults.ProducerStall(members=[0], start_round=13, duration_rounds=3)
+    feed_faults = [*ALL_FEED_FAULTS, stall]
+    feeds = [create_feed(workload, feed_faults, label_delay_s=label_delay_s) for _ in range(2)]
+    for end_round in range(1, 30):
+        feeds[0].prepare_rounds(end_round + -end_round % 5)
+        actual, expected = (encode_columns(take_batches(feed, end_round)) for feed in feeds)
+        assert actual == expected
 
 
 @pytest.mark.parametrize("label_delay_s", [0.0, 1.0])

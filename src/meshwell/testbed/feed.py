@@ -91,10 +91,18 @@ class Feed:
                 self._enqueue_round()
             elif (batch := self._queue[0])[1:3] < self._position:
                 self._queue.popleft()
+            elif batch.round > round_index:
+                break
             else:
                 self._position = batch.producer_index, batch.sequence
                 return batch
         return None
+
+    def prepare_rounds(self, end_round: int) -> list[FeedBatch]:
+        """Return the remaining batches before `end_round`. Faults added later miss them."""
+        while self._next_round < end_round:
+            self._enqueue_round()
+        return [batch for batch in self._queue if batch[1:3] >= self._position]
 
     def seek_sequence(self, sequence: int) -> None:
         """Continue from this `sequence` of the last batch's producer."""

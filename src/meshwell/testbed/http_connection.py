@@ -15,12 +15,36 @@ class LoadResponse(NamedTuple):
     body: bytes
 
 
+class _ResponseReader(asyncio.Protocol):
+    """Sets `response`, to None if the connection ends first."""
+
+    def __init__(self) -> None:
+        self.response: asyncio.Future[LoadResponse | None] = asyncio.Future()
+        self._input = b""
+
+    def data_received(self, data: bytes) -> None:
+        self._input += data
+        head, separator, body = self._input.partition(b"\r\n\r\n")
+        if separator:
+            (content_length,) = CONTENT_LENGTH_PATTERN.findall(head)
+            if len(body) >= int(content_length):
+                self._input = b""
+                self._set_response(LoadResponse(int(head.split(None, 2)[1]), body))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._set_response(None)
+
+    def _set_response(self, response: LoadResponse | None) -> None:
+        if not self.response.done():
+            self.response.set_result(response)
+
+
 class LoadConnection:
     """One request at a time to a learner on loopback. It reconnects after a failure."""
 
     def __init__(self, port: int) -> None:
         self._port = port
-        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._connection: tuple[asyncio.Transport, _ResponseReader] | None = None
 
     async def send_request(
         self, method: str, target: str, token: str, json_body: bytes = b""
@@ -31,24 +55,27 @@ class LoadConnection:
             f"Authorization: Bearer {token}\r\nContent-Type: application/json\r\n"
             f"Content-Length: {len(json_body)}\r\n\r\n"
         )
-        try:
-            async with asyncio.timeout(TIMEOUT_S):
-                return await self._exchange_messages(head.encode() + json_body)
-        except (OSError, EOFError):
-            self.close()
+        loop = asyncio.get_running_loop()
+        if self._connection is None or self._connection[0].is_closing():
+            try:
+                async with asyncio.timeout(TIMEOUT_S):
+                    self._connection = await loop.create_connection(
+                        _ResponseReader, LOOPBACK_HOST, self._port
+                    )
+            except OSError:
+                return None
+        transport, reader = self._connection
+        if transport.is_closing():
             return None
+        reader.response = loop.create_future()
+        transport.write(head.encode() + json_body)
+        timer = loop.call_later(TIMEOUT_S, transport.abort)
+        try:
+            return await reader.response
+        finally:
+            timer.cancel()
 
     def close(self) -> None:
-        if self._streams is not None:
-            self._streams[1].transport.abort()
-            self._streams = None
-
-    async def _exchange_messages(self, request: bytes) -> LoadResponse:
-        if self._streams is None or self._streams[0].at_eof() or self._streams[1].is_closing():
-            self.close()
-            self._streams = await asyncio.open_connection(LOOPBACK_HOST, self._port)
-        reader, writer = self._streams
-        writer.write(request)
-        head = await reader.readuntil(b"\r\n\r\n")
-        (content_length,) = CONTENT_LENGTH_PATTERN.findall(head)
-        return LoadResponse(int(head.split()[1]), await reader.readexactly(int(content_length)))
+        if self._connection is not None:
+            self._connection[0].abort()
+            self._connection = None

@@ -11,11 +11,14 @@ import time
 from collections.abc import Sequence
 from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from meshwell.errors import MeshwellError
+from meshwell.native._json_arrays import encode_array
 from meshwell.testbed import records
 from meshwell.testbed.cluster import ClusterMember
 from meshwell.testbed.faults import Fault
@@ -29,6 +32,8 @@ MEMBERS_PER_WORKER = 75
 RETRY_INTERVAL_S, RETRY_TIMEOUT_S = 0.05, 180.0
 RETRYABLE_STATUSES = (429, 503)
 CANARY_INTERVAL_ROUNDS = 100
+# With warm caches a round's rows cost a fifth. More rounds would block other members for over 1 ms.
+PREPARED_ROUND_COUNT = 5
 GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
@@ -69,7 +74,11 @@ async def sleep_until(time_s: float) -> None:
 
 
 def encode_columns(columns: Columns) -> bytes:
-    return msgspec.json.encode(columns, enc_hook=np.ndarray.tolist)
+    return msgspec.json.encode(columns, enc_hook=_convert_column)
+
+
+def _convert_column(values: NDArray[Any]) -> object:
+    return values.tolist() if (text := encode_array(values)) is None else msgspec.Raw(text)
 
 
 def generate_load(
@@ -121,6 +130,7 @@ class _MemberLoad:
         self._feed = Feed(settings.job, member.index, rows, origin_s, settings.first_round)
         self._feed.add_faults(faults)
         self._add_entry: records.AddEntry = lambda entry: None
+        self._bodies: dict[tuple[int, int], bytes] = {}  # by producer index and sequence
         self._retry_count = 0
         if settings.record_directory is not None:
             self._add_entry = records.EntryWriter(settings.record_directory / member.id).add_entry
@@ -146,6 +156,9 @@ class _MemberLoad:
         is_position_known = False
         await sleep_until(feed.get_due_time(first_round - 1))
         for round_index in range(first_round, self._settings.job.round_count):
+            if is_position_known and (round_index + self._member.index) % PREPARED_ROUND_COUNT == 0:
+                batches = feed.prepare_rounds(round_index + PREPARED_ROUND_COUNT)
+                self._bodies = {batch[1:3]: encode_columns(batch.columns) for batch in batches}
             while (batch := feed.get_batch(round_index)) is not None:
                 if is_position_known:
                     is_position_known = await self._send_batch(batch)
@@ -156,7 +169,8 @@ class _MemberLoad:
 
     async def _send_batch(self, batch: FeedBatch) -> bool:
         """Return False if the learner expects another sequence."""
-        body, due_s = encode_columns(batch.columns), self._feed.get_due_time(batch.round)
+        position, due_s = batch[1:3], self._feed.get_due_time(batch.round)
+        body = self._bodies.pop(position, None) or encode_columns(batch.columns)
         await sleep_until(due_s)
         self._add_entry(batch.create_entry(time.time(), due_s))
         target = f"/v1/producers/{batch.producer_id}/batches/{batch.sequence}?kind={batch.kind}"
@@ -165,7 +179,6 @@ class _MemberLoad:
             return False
         values = _decode_response(response)
         receipt = records.Receipt(*map(values.__getitem__, records.Receipt.__struct_fields__))
-        position = batch.producer_index, batch.sequence
         self._add_entry(
             records.BatchAcknowledged(time.time(), *position, self._retry_count, receipt)
         )
