@@ -56,7 +56,8 @@ class TestWrongClock:
     def test_neighbors_schedules_are_not_votes(self, error_s):
         now, schedule_round = Instant(0, GENESIS_S), int(min(error_s, YEAR_S) / 0.2)
         clock = RoundClock(GENESIS_S, 0.2, now)
-        clock.advance_round(now, [PeerClock(GENESIS_S, schedule_round, [schedule_round])] * 6, True)
+        neighbor = PeerClock(GENESIS_S, schedule_round, [(0, schedule_round)])
+        clock.advance_round(now, [neighbor] * 6, True)
         assert (clock.schedule_round, clock.next_start_s) == (0, 0.2)
 
     def test_repairing_every_wall_clock_repairs_the_schedule(self, error_s):

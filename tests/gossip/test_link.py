@@ -3,6 +3,7 @@ from unittest.mock import Mock
 import pytest
 
 from meshwell.gossip import Frame, Link, PeerProtocolError
+from meshwell.gossip.clock import MAX_SAMPLE_COUNT
 from meshwell.gossip.link import (
     MAX_STATE_BURST_COUNT,
     MAX_UNACKNOWLEDGED_FRAMES,
@@ -104,3 +105,11 @@ def test_empty_answer_does_not_delay_the_first_state():
     mesh.models[1].state = b"state"
     mesh.run_rounds(2)
     assert mesh.models[0].states[-1] == (1, b"state")
+
+
+def test_clock_samples_of_a_link_that_is_no_neighbor_are_bounded():
+    link = Link(0)
+    for sequence in range(1, 3 * MAX_SAMPLE_COUNT):
+        send_release(link)
+        link.accept_frame(Frame(sequence, sequence, 0, 0.0), sequence, 0)
+    assert len(link.clock.round_samples) == MAX_SAMPLE_COUNT

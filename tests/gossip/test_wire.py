@@ -1,3 +1,4 @@
+import itertools
 import math
 
 import msgspec
@@ -15,7 +16,8 @@ from meshwell.gossip import (
     encode_frame,
     encode_release,
 )
-from meshwell.gossip.wire import Ballot, Tally
+from meshwell.gossip.wire import NO_BALLOT, Ballot, Tally
+from tests.gossip import wire_twin
 
 BALLOT = Ballot(True, 7, (Tally(-2, 0x0103, 0x80), Tally(5, 0, 1)))
 RELEASE = Release(9, -3, b"payload")
@@ -74,3 +76,28 @@ def test_other_version_is_refused(version):
 def test_clock_that_is_not_finite_is_refused(wall_s):
     with pytest.raises(PeerProtocolError, match="wall_s"):
         decode_frame(encode_frame(msgspec.structs.replace(FRAME, wall_s=wall_s)))
+
+
+def decode_or_refuse(decode, data):
+    try:
+        return decode(data)
+    except PeerProtocolError:
+        return None
+
+
+@pytest.mark.parametrize("ballot", [NO_BALLOT, BALLOT])
+@pytest.mark.parametrize("state", [None, b"state"])
+def test_every_changed_byte_decodes_as_in_the_plain_twin(ballot, state):
+    data = encode_frame(msgspec.structs.replace(FRAME, ballot=ballot, state=state))
+    for offset, value in itertools.product(range(len(data)), range(256)):
+        changed = data[:offset] + bytes([value]) + data[offset + 1 :]
+        expected = decode_or_refuse(wire_twin.decode_frame, changed)
+        assert decode_or_refuse(decode_frame, changed) == expected
+
+
+@pytest.mark.parametrize(
+    "changes", [{"sequence": 2**32}, {"acknowledged_sequence": -1}, {"reachability": b"short"}]
+)
+def test_field_that_does_not_fit_is_not_encoded(changes):
+    with pytest.raises(ValueError, match=next(iter(changes))):
+        encode_frame(msgspec.structs.replace(FRAME, **changes))

@@ -26,10 +26,10 @@ class UnreadableFileError(ConfigError):
     """A later read of the same file may succeed."""
 
 
-def read_file_stamp(path: Path) -> FileStamp:
+def read_file_stamp(path: str | Path) -> FileStamp:
     """Return a value that changes when `path` is edited or replaced, or None on an error."""
     try:
-        status = path.stat()
+        status = os.stat(path)
     except OSError:
         return None
     return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns

@@ -32,7 +32,7 @@ class ConfigWatcher:
 
     def __init__(self, config_path: Path) -> None:
         self._config_path = config_path
-        self._stamps: dict[Path, FileStamp] = {}
+        self._stamps: dict[str, FileStamp] = {}
         self._errors: list[str] = []  # of the last reload
         self.is_current = True
         self.config = self._load_config()
@@ -50,7 +50,9 @@ class ConfigWatcher:
         The valid part of a change is loaded, so that a refused alliance file cannot delay a lower
         cap or a block.
         """
-        is_modified = any(read_file_stamp(path) != stamp for path, stamp in self._stamps.items())
+        is_modified = False
+        for path, stamp in self._stamps.items():
+            is_modified |= read_file_stamp(path) != stamp
         if self.is_current and not is_modified:
             return []
         previous_errors, self._errors = self._errors, []
@@ -91,8 +93,8 @@ class ConfigWatcher:
 
     def _load_config(self) -> MemberConfig:
         # Each stamp precedes the read of its file, so a concurrent change causes another reload.
-        self._stamps = {self._config_path: read_file_stamp(self._config_path)}
+        self._stamps = {str(self._config_path): read_file_stamp(str(self._config_path))}
         config = load_member_config(self._config_path)
         for path in (config.alliance_path, config.key_path, config.certificate_path):
-            self._stamps[path] = read_file_stamp(path)
+            self._stamps[str(path)] = read_file_stamp(str(path))
         return config

@@ -35,7 +35,7 @@ from meshwell.core.store import StoredState, Write, WriteQueue
 from meshwell.core.writes import WriteScheduler
 from meshwell.errors import MeshwellError
 from meshwell.features import EncodedBatch, FeatureSpec, RowKind, compute_probabilities, sum_terms
-from meshwell.gossip import Instant, Release, encode_release
+from meshwell.gossip import Instant, encode_release
 from meshwell.learning import SharedModel
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.local_model import LocalModel
@@ -206,7 +206,7 @@ class Learner:
         release = b""
         if round_number is not None:
             if is_releasing:
-                release = encode_release(Release(round_number, schedule_round, payload))
+                release = encode_release((round_number, schedule_round, payload))
                 self._gate.commit_release(release)
             self._publish_snapshot(round_number)
         is_contributor = control.state in CONTRIBUTOR_STATES and not self.is_suspended

@@ -1,7 +1,6 @@
 """Connects the shared model to the network: links, their frames and the schedule of rounds."""
 
 from collections.abc import Collection
-from operator import attrgetter
 
 import numpy as np
 
@@ -17,12 +16,10 @@ from meshwell.gossip import (
     Reachability,
     RoundClock,
     decode_frame,
-    decode_release,
     encode_frame,
+    split_release,
 )
 from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
-
-_get_frame, _get_clock = attrgetter("frame"), attrgetter("clock")
 
 
 class Peers:
@@ -86,8 +83,8 @@ class Peers:
                 is_sender_joining = frame.is_contributor and not frame.release
                 shared.receive_state(slot, frame.state, frame.schedule_round, is_sender_joining)
             if frame.release:
-                release = decode_release(frame.release)
-                shared.receive_payload(slot, release.payload, release.schedule_round)
+                _, schedule_round, payload = split_release(frame.release)
+                shared.receive_payload(slot, payload, schedule_round)
         except ValueError as error:
             raise PeerProtocolError(str(error)) from error
 
@@ -95,13 +92,12 @@ class Peers:
         """Select the neighbors and advance the clock."""
         self.tick += 1
         changes = self.overlay.advance_tick(self.tick)
-        clocks = list(map(_get_clock, self.overlay.neighbor_links))
-        self.clock.advance_round(now, clocks, is_joining)
+        self.clock.advance_round(now, self.overlay.neighbor_clocks, is_joining)
         return changes
 
     def list_wall_offsets_s(self) -> list[float]:
         """Return each neighbor's wall clock minus our monotonic clock."""
-        return [link.clock.wall_offset_s for link in self.overlay.neighbor_links]
+        return [clock.wall_offset_s for clock in self.overlay.neighbor_clocks]
 
     def list_listener_slots(self) -> list[int]:
         """Return the subscribers that release nothing, such as exhausted members."""
@@ -125,7 +121,7 @@ class Peers:
         overlay, clock, shared = self.overlay, self.clock, self._shared
         schedule_round, needs_state = clock.schedule_round, shared.needs_state
         reachability = self.reachability.advance_round(
-            schedule_round, bool(release), map(_get_frame, overlay.neighbor_links)
+            schedule_round, bool(release), overlay.neighbor_links
         )
         if schedule_round % CYCLE_ROUND_COUNT == CYCLE_ROUND_COUNT - 1:
             shared.reachable_count = self.reachability.count_members()

@@ -14,6 +14,7 @@ from meshwell.gossip.wire import (
     decode_release,
     encode_frame,
     encode_release,
+    split_release,
 )
 
 __all__ = [
@@ -32,4 +33,5 @@ __all__ = [
     "decode_release",
     "encode_frame",
     "encode_release",
+    "split_release",
 ]

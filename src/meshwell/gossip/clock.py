@@ -12,7 +12,9 @@ learner's bias toward its own clock is thereby bounded, so the network converges
 
 import math
 import statistics
+from collections import deque
 from collections.abc import Iterable, Sequence
+from functools import partial
 
 import msgspec
 
@@ -32,11 +34,13 @@ MAX_HOLD_S = 3_600.0
 # A start has no earlier reading to hold. A schedule this far beyond the ledger's time may be a long
 # outage or a wrong date on most machines, so it is followed at once, but confirmed only later.
 MAX_UNCONFIRMED_STEP_S, STEP_CONFIRMATION_S = 600.0, 15.0
-MAX_SCHEDULE_TIME_S = 1e11
+MAX_SCHEDULE_TIME_S, MAX_VOTE_S = 1e11, 1e12
+ROUND_START_MARGIN = 1e-3  # in rounds, against rounding at a deadline without jitter
 # Deadlines are spread over this part of the round. The rest is for the frames' transit.
 JITTER_WINDOW_ROUNDS = 0.7
 # A sample of a neighbor's schedule is unbiased, and wrong by up to half a round.
 SAMPLE_SMOOTHING = 0.15
+MAX_SAMPLE_COUNT = 64  # per link, because no vote consumes those of a subscriber
 PHASE_DEADBAND_ROUNDS = 0.15
 MIN_PHASE_ROUNDS = 0.45  # Smaller corrections may be sampling error, and are not made.
 MAX_PHASE_STEP_ROUNDS = 0.2  # With the send jitter, a larger step could skip a round.
@@ -52,8 +56,11 @@ class PeerClock(msgspec.Struct, gc=False):
 
     wall_offset_s: float = 0.0  # its wall clock minus our monotonic clock
     schedule_round: int = 0  # of its newest frame
-    # Per frame since our last round: an estimate of its schedule round during our next round.
-    round_samples: list[float] = []
+    # Per frame since our last vote: our monotonic clock in the round that read it, and an estimate
+    # of its schedule round during that round.
+    round_samples: deque[tuple[float, float]] = msgspec.field(
+        default_factory=partial(deque, maxlen=MAX_SAMPLE_COUNT)
+    )
     # Their moving average, minus our monotonic clock in rounds.
     schedule_offset_rounds: float = math.inf
     ballot: Ballot = NO_BALLOT
@@ -114,11 +121,14 @@ class RoundClock:
         self._neighbors = neighbors
         self._tick += 1
         self._locate_round(now)
-        offsets, has_ballot = self._sample_schedules()
-        is_voting = has_ballot or is_joining or self._tick % VOTE_INTERVAL_ROUNDS == 0
-        if is_voting:
-            self._run_vote(now, offsets, is_joining)
+        is_voting = is_joining or self._tick % VOTE_INTERVAL_ROUNDS == 0
+        is_voting |= self.ballot is not NO_BALLOT
+        for neighbor in neighbors:
+            is_voting |= neighbor.ballot is not NO_BALLOT
         if is_voting or self._is_shifting:
+            offsets = self._sample_schedules()
+            if is_voting:
+                self._run_vote(now, offsets, is_joining)
             self._correct_phase(offsets)
 
     def read_confirmed_round(self, now: Instant) -> int:
@@ -152,30 +162,30 @@ class RoundClock:
     def _locate_round(self, now: Instant) -> None:
         interval_s = self._round_interval_s
         time_rounds = now.monotonic_s / interval_s + self._offset
-        self.schedule_round = math.floor(time_rounds + 1e-3)
+        self.schedule_round = math.floor(time_rounds + ROUND_START_MARGIN)
         elapsed_s = (time_rounds - self.schedule_round) * interval_s
         # The wall clock at the round's start. `now.wall_s` itself would let a neighbor subtract the
-        # jitter from a frame's arrival time, which leaves the round's CPU time.
-        self.vote_s = round(now.wall_s - elapsed_s, 3)
+        # jitter from a frame's arrival time, which leaves the round's CPU time. It is rounded to
+        # milliseconds without `round`, whose decimal conversion is slow.
+        self.vote_s = (min(now.wall_s - elapsed_s, MAX_VOTE_S) * 1e3 + 0.5) // 1 / 1e3
         self.next_start_s = now.monotonic_s - elapsed_s + interval_s
 
-    def _sample_schedules(self) -> tuple[list[float], bool]:
-        """Return the offset of each neighbor's schedule, and whether anyone sends a ballot."""
-        offsets, has_ballot = [], self.ballot is not NO_BALLOT
-        start_rounds = self.next_start_s / self._round_interval_s - 1
+    def _sample_schedules(self) -> list[float]:
+        """Return the offset of each neighbor's schedule. Call before any change of `_offset`."""
+        offsets, own_offset, interval_s = [], self._offset, self._round_interval_s
         for neighbor in self._neighbors:
             offset = neighbor.schedule_offset_rounds
-            for round_sample in neighbor.round_samples:
-                sample = round_sample - start_rounds
+            for monotonic_s, round_sample in neighbor.round_samples:
+                own_round = (monotonic_s / interval_s + own_offset + ROUND_START_MARGIN) // 1
+                sample = round_sample - own_round + own_offset
                 is_step = abs(sample - offset) > self._tolerance_rounds
                 offset = sample if is_step else offset + SAMPLE_SMOOTHING * (sample - offset)
             neighbor.round_samples.clear()
             neighbor.schedule_offset_rounds = offset
             if offset == math.inf:  # The link's round trip is not yet known.
-                offset = neighbor.schedule_round + 0.5 - start_rounds
+                offset = neighbor.schedule_round + 0.5 - self.schedule_round + own_offset
             offsets.append(offset)
-            has_ballot = has_ballot or neighbor.ballot is not NO_BALLOT
-        return offsets, has_ballot
+        return offsets
 
     def _run_vote(self, now: Instant, schedules: list[float], is_joining: bool) -> None:
         own_offset = self._convert_offset(now.wall_s - now.monotonic_s)

@@ -64,13 +64,13 @@ class Link:
         if frame.sequence <= self.frame.sequence:
             return False
         self.frame = frame
-        self.clock.wall_offset_s = frame.wall_s - monotonic_s
-        self.clock.schedule_round = frame.schedule_round
-        self.clock.ballot = frame.ballot
+        clock, schedule_round = self.clock, frame.schedule_round
+        clock.wall_offset_s = frame.wall_s - monotonic_s
+        clock.schedule_round, clock.ballot = schedule_round, frame.ballot
         if acknowledged_sequence:
             self._acknowledged_sequence = acknowledged_sequence
             round_trip_ticks = self._sent_sequence + 1 - acknowledged_sequence
-            self.clock.round_samples.append(frame.schedule_round + round_trip_ticks / 2)
+            clock.round_samples.append((monotonic_s, schedule_round + round_trip_ticks / 2))
         return True
 
     def create_frame(self, common: Frame, has_peer_state: bool = False) -> Frame:

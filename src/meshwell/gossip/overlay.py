@@ -17,6 +17,7 @@ from functools import lru_cache
 
 import msgspec
 
+from meshwell.gossip.clock import PeerClock
 from meshwell.gossip.link import Link
 from meshwell.gossip.wire import Frame
 
@@ -60,6 +61,7 @@ class Overlay:
         self.selected_slots: set[int] = set()
         self.neighbor_slots: list[int] = []  # the links that are mixed
         self.neighbor_links: list[Link] = []
+        self.neighbor_clocks: list[PeerClock] = []
         self.subscriber_slots: list[int] = []
         self._candidate_lists: list[Sequence[int]] = []  # per ring and direction, nearest first
         self._permitted_slots: Collection[int] = ()  # including our own
@@ -164,6 +166,7 @@ class Overlay:
                 if link.frame.is_contributor:
                     del self._failure_ticks[slot]
         self.neighbor_links = [self.links[slot] for slot in self.neighbor_slots]
+        self.neighbor_clocks = [link.clock for link in self.neighbor_links]
         return OverlayChanges(self._new_dials, close_slots)
 
     def _select_neighbors(self, tick: int) -> None:

@@ -2,26 +2,28 @@
 
 A frame is a per-link header and up to three optional parts: a ballot on the time, the round's
 release, which is the same bytes on every link, and a full state. Any frame may be lost.
+`native/_wire.c` encodes and decodes all but the ballot.
 """
 
-import math
 import struct
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import astuple
 
 from meshwell.errors import MeshwellError
+from meshwell.native import _wire
 
 WIRE_VERSION = 3
 REACHABILITY_BYTES = 65
 MAX_TALLY_COUNT, MAX_BITMAP_BYTES = 3, 2_048  # one bit per roster slot
 
-_FRAME_HEADER = struct.Struct(f"<BBIIqd{REACHABILITY_BYTES}sI")
-_RELEASE_HEADER = struct.Struct("<Qq")
+_FRAME_HEADER_BYTES, _RELEASE_HEADER_BYTES = 30 + REACHABILITY_BYTES, 16
 _BALLOT_HEADER = struct.Struct("<?BBH")
 _MAX_BALLOT_BYTES = _BALLOT_HEADER.size + MAX_TALLY_COUNT * (8 + 2 * MAX_BITMAP_BYTES)
-HEADER_BYTES = _FRAME_HEADER.size + _MAX_BALLOT_BYTES + _RELEASE_HEADER.size  # at most
-_IS_CONTRIBUTOR, _IS_SELECTED, _NEEDS_STATE, _HAS_STATE, _HAS_BALLOT = 1, 2, 4, 8, 16
+HEADER_BYTES = _FRAME_HEADER_BYTES + _MAX_BALLOT_BYTES + _RELEASE_HEADER_BYTES  # at most
 
 
 class PeerProtocolError(MeshwellError):
@@ -71,55 +73,7 @@ class Release(NamedTuple):
 
 def encode_frame(frame: Frame) -> bytes:
     ballot = b"" if frame.ballot is NO_BALLOT else _encode_ballot(frame.ballot)
-    flags = (
-        _IS_CONTRIBUTOR * frame.is_contributor
-        | _IS_SELECTED * frame.is_selected
-        | _NEEDS_STATE * frame.needs_state
-        | _HAS_STATE * (frame.state is not None)
-        | _HAS_BALLOT * bool(ballot)
-    )
-    header = _FRAME_HEADER.pack(
-        WIRE_VERSION,
-        flags,
-        frame.sequence,
-        frame.acknowledged_sequence,
-        frame.schedule_round,
-        frame.wall_s,
-        frame.reachability,
-        len(frame.release),
-    )
-    return header + ballot + frame.release + (frame.state or b"")
-
-
-def decode_frame(data: bytes) -> Frame:
-    if len(data) < _FRAME_HEADER.size:
-        raise PeerProtocolError(f"frame has {len(data)} bytes, expected {_FRAME_HEADER.size}")
-    version, flags, sequence, acknowledged, schedule_round, wall_s, reachability, release_bytes = (
-        _FRAME_HEADER.unpack_from(data)
-    )
-    if version != WIRE_VERSION:
-        raise PeerProtocolError(f"frame has wire version {version}, expected {WIRE_VERSION}")
-    if not math.isfinite(wall_s):
-        raise PeerProtocolError(f"frame has wall_s={wall_s}")
-    ballot, release_offset = NO_BALLOT, _FRAME_HEADER.size
-    if flags & _HAS_BALLOT:
-        ballot, release_offset = _decode_ballot(data)
-    state_offset, has_state = release_offset + release_bytes, flags & _HAS_STATE
-    if len(data) < state_offset or (len(data) > state_offset and not has_state):
-        raise PeerProtocolError(f"frame has {len(data)} bytes, expected {state_offset}")
-    return Frame(
-        sequence,
-        acknowledged,
-        schedule_round,
-        wall_s,
-        flags & _IS_CONTRIBUTOR != 0,
-        flags & _IS_SELECTED != 0,
-        flags & _NEEDS_STATE != 0,
-        reachability,
-        data[release_offset:state_offset],
-        data[state_offset:] if has_state else None,
-        ballot,
-    )
+    return _wire.encode_frame(astuple(frame), ballot)
 
 
 def _encode_ballot(ballot: Ballot) -> bytes:
@@ -131,12 +85,12 @@ def _encode_ballot(ballot: Ballot) -> bytes:
     return b"".join(parts)
 
 
-def _decode_ballot(data: bytes) -> tuple[Ballot, int]:
-    """Return the ballot of the frame `data`, and the offset of its end."""
-    start = _FRAME_HEADER.size + _BALLOT_HEADER.size
+def _decode_ballot(data: bytes, offset: int) -> tuple[Ballot, int]:
+    """Return the ballot at `offset` in the frame `data`, and the offset of its end."""
+    start = offset + _BALLOT_HEADER.size
     if len(data) < start:
         raise PeerProtocolError(f"frame has {len(data)} bytes, expected {start}")
-    is_holding, hop_count, tally_count, size = _BALLOT_HEADER.unpack_from(data, _FRAME_HEADER.size)
+    is_holding, hop_count, tally_count, size = _BALLOT_HEADER.unpack_from(data, offset)
     if tally_count > MAX_TALLY_COUNT or size > MAX_BITMAP_BYTES:
         raise PeerProtocolError(f"frame has {tally_count} tallies with bitmaps of {size} bytes")
     end = start + tally_count * (8 + 2 * size)
@@ -151,13 +105,14 @@ def _decode_ballot(data: bytes) -> tuple[Ballot, int]:
     return Ballot(is_holding, hop_count, tallies), end
 
 
-def encode_release(release: Release) -> bytes:
-    return _RELEASE_HEADER.pack(release.round, release.schedule_round) + release.payload
-
-
 def decode_release(data: bytes) -> Release:
     """Decode `Frame.release`."""
-    if len(data) < _RELEASE_HEADER.size:
-        raise PeerProtocolError(f"release has {len(data)} bytes, expected {_RELEASE_HEADER.size}")
-    round_number, schedule_round = _RELEASE_HEADER.unpack_from(data)
-    return Release(round_number, schedule_round, data[_RELEASE_HEADER.size :])
+    return Release(*split_release(data))
+
+
+# Both raise PeerProtocolError.
+decode_frame: Callable[[bytes], Frame] = partial(
+    _wire.decode_frame, Frame, PeerProtocolError, _decode_ballot, NO_BALLOT
+)
+split_release = partial(_wire.split_release, PeerProtocolError)
+encode_release = _wire.encode_release

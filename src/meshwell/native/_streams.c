@@ -9,10 +9,6 @@ enum { SOCKET, INCOMING, WRITE_INPUT, DECRYPT, PLAINTEXT, ENCRYPT, READ_OUTPUT, 
 
 #define ITEM(stream, index) PyList_GET_ITEM(stream, index)
 
-static void release_object(PyObject **object) { Py_XDECREF(*object); }
-/* A new reference that is released at the end of its scope. */
-#define OWNED(name) PyObject *name __attribute__((cleanup(release_object)))
-
 static int is_stream(PyObject *stream) {
     return PyList_CheckExact(stream) && PyList_GET_SIZE(stream) == ITEM_COUNT &&
            PyBytes_CheckExact(ITEM(stream, PLAINTEXT)) && PyBytes_CheckExact(ITEM(stream, UNSENT));

@@ -19,6 +19,10 @@
 /* A buffer for the "y*" and "w*" formats that is released at the end of its scope. */
 #define BUFFER(name) Py_buffer name __attribute__((cleanup(PyBuffer_Release))) = {0}
 
+/* A new reference that is released at the end of its scope. */
+static inline void release_object(PyObject **object) { Py_XDECREF(*object); }
+#define OWNED(name) PyObject *name __attribute__((cleanup(release_object)))
+
 #define COUNT(buffer, type) ((buffer).len / (Py_ssize_t)sizeof(type))
 
 #define REQUIRE(condition) \

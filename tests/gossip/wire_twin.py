@@ -1,0 +1,25 @@
+"""A plain version of native/_wire.c."""
+
+import math
+import struct
+
+from meshwell.gossip.wire import NO_BALLOT, Frame, PeerProtocolError, _decode_ballot
+
+FRAME_HEADER = struct.Struct("<BBIIqd65sI")
+
+
+def decode_frame(data):
+    if len(data) < FRAME_HEADER.size:
+        raise PeerProtocolError("short header")
+    version, flags, *numbers, reachability, release_bytes = FRAME_HEADER.unpack_from(data)
+    if version != 3 or not math.isfinite(numbers[-1]):
+        raise PeerProtocolError("invalid header")
+    ballot, start = NO_BALLOT, FRAME_HEADER.size
+    if flags & 16:
+        ballot, start = _decode_ballot(data, start)
+    end = start + release_bytes
+    if len(data) < end or (len(data) > end and not flags & 8):
+        raise PeerProtocolError("wrong length")
+    booleans = (bool(flags & bit) for bit in (1, 2, 4))
+    state = data[end:] if flags & 8 else None
+    return Frame(*numbers, *booleans, reachability, data[start:end], state, ballot)
