@@ -16,7 +16,12 @@ from meshwell.node.event_log import EventLog
 from meshwell.node.frame_stream import StreamState, read_streams, write_streams
 from meshwell.node.handshake import Authenticator, PeerConnection
 from meshwell.node.rate_limit import TokenBucket
-from meshwell.node.sockets import connect_socket, limit_duration, wait_until_readable
+from meshwell.node.sockets import (
+    are_sockets_connected,
+    connect_socket,
+    limit_duration,
+    wait_until_readable,
+)
 
 HANDSHAKE_TIMEOUT_S = 5.0
 MAX_INBOUND_HANDSHAKE_COUNT = 128
@@ -33,6 +38,7 @@ MAX_KEY_AGE_S = 3_600.0
 MAX_FRAMES_PER_ROUND, FRAME_BURST_COUNT = 3, 48
 # Seconds until the next dial of our own advertised address, by what answered the last one.
 OWN_DIAL_INTERVALS_S = {"this_process": 60.0, "another_process": 0.5, "nothing": 5.0}
+OWN_ACCEPT_DELAY_S = 0.05  # in which this process accepts such a dial, if it leads here
 
 
 class PeerNetwork:
@@ -57,7 +63,7 @@ class PeerNetwork:
         self._frame_buckets: dict[int, TokenBucket] = {}
         self._rekey_timers: dict[int, asyncio.TimerHandle] = {}
         self._dials: dict[int, asyncio.Task[None]] = {}
-        self._inbound_handshakes: list[asyncio.Task[None]] = []  # Oldest first.
+        self._inbound_handshakes: dict[asyncio.Task[None], socket.socket] = {}  # Oldest first.
         self._ban_end_times_s: dict[int, float] = {}
         self._resolver = ThreadPoolExecutor(RESOLVER_THREAD_COUNT, "resolver")
 
@@ -122,10 +128,10 @@ class PeerNetwork:
                 self._log.write_event("warning", "accept_failed", reason=str(error))
                 continue
             if len(self._inbound_handshakes) >= MAX_INBOUND_HANDSHAKE_COUNT:
-                self._inbound_handshakes[0].cancel()
+                next(iter(self._inbound_handshakes)).cancel()
             task = asyncio.create_task(self._admit_peer(connection, address[0]))
-            self._inbound_handshakes.append(task)
-            task.add_done_callback(self._inbound_handshakes.remove)
+            self._inbound_handshakes[task] = connection
+            task.add_done_callback(self._inbound_handshakes.pop)
 
     async def _admit_peer(self, peer_socket: socket.socket, host: str) -> None:
         with contextlib.ExitStack() as cleanup:
@@ -174,17 +180,29 @@ class PeerNetwork:
                     self._drop_link(slot, TimeoutError("the keys expired and the redial failed"))
 
     async def _dial_own_address(self) -> None:
-        """Exchange hellos with the copy of this member to which its advertised address leads."""
-        authenticator, slot = self._authenticator, self._own_slot
         while not self._learner.is_superseded:
             responder = "nothing"
             with contextlib.suppress(OSError, UnicodeError, MeshwellError):
-                address = authenticator.tls.get_dial_address(slot)
+                address = self._authenticator.tls.get_dial_address(self._own_slot)
                 with await connect_socket(*address, self._resolver) as peer_socket:
-                    async with limit_duration("handshake", HANDSHAKE_TIMEOUT_S):
-                        connection = await authenticator.authenticate_outbound(peer_socket, slot)
-                responder = "another_process" if connection.has_foreign_claim else "this_process"
+                    responder = await self._identify_responder(peer_socket)
             await asyncio.sleep(OWN_DIAL_INTERVALS_S[responder])
+
+    async def _identify_responder(self, peer_socket: socket.socket) -> str:
+        """Exchange hellos with the copy of this member to which its advertised address leads.
+
+        If this process holds both ends of the TCP connection, the answer needs no handshake.
+        """
+        await asyncio.sleep(OWN_ACCEPT_DELAY_S)
+        for task, accepted_socket in self._inbound_handshakes.items():
+            if are_sockets_connected(peer_socket, accepted_socket):
+                task.cancel()
+                return "this_process"
+        async with limit_duration("handshake", HANDSHAKE_TIMEOUT_S):
+            connection = await self._authenticator.authenticate_outbound(
+                peer_socket, self._own_slot
+            )
+        return "another_process" if connection.has_foreign_claim else "this_process"
 
     def _handle_overlap(self, must_stop: bool) -> None:
         stopping_copy = "this" if must_stop else "other"

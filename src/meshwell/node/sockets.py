@@ -39,6 +39,17 @@ def create_listener(setting_name: str, address: str) -> socket.socket:
     return listener
 
 
+def are_sockets_connected(first: socket.socket, second: socket.socket) -> bool:
+    """Return whether both are the ends of one connection, without address translation."""
+    try:
+        names = first.getsockname(), first.getpeername(), second.getpeername(), second.getsockname()
+    except OSError:
+        return False
+    # A dual-stack listener reports an IPv4 address in its IPv6 form.
+    addresses = [(host.removeprefix("::ffff:"), port) for host, port, *_ in names]
+    return addresses[:2] == addresses[2:]
+
+
 def is_loopback_listener(listener: socket.socket) -> bool:
     return ipaddress.ip_address(listener.getsockname()[0]).is_loopback
 
