@@ -62,7 +62,7 @@ def compute_posterior(
     count_deviations += np.sqrt(noise_variances + observations.fraud_sizes * observed_excesses)
     # An uncertain intercept also shows the errors of the other weights.
     model_variances = constants.MIN_OBSERVATION_VARIANCE + (
-        windows.is_intercept * np.minimum(prior.variances, 0.3)
+        windows.is_intercept * np.minimum(prior.variances, 0.3) * np.minimum(ratios, 1)
     )
     variances = (
         np.square(count_deviations) / 4
