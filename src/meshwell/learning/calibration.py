@@ -88,19 +88,18 @@ class Calibration:
         return declared_logit + change - self._planner.estimate_mean_logit(weight_scale)
 
     def _estimate_rate_change(self) -> float:
-        """Return the smallest change of the declared logit that the reports allow."""
-        mean_age_cycles = self.age_cycles / (1 + MEMORY_AGE_SHARE)
-        log_share = self._compute_log_share(mean_age_cycles)
-        logit = self._state.calibration.item(0)
-        deviation = self._compute_reported_logit() - logit
-        deviation -= self._compute_log_share(self.age_cycles) - log_share
+        """Return the change of the declared logit that the reports support."""
+        age_cycles, mean_logit = self.age_cycles, self._state.calibration.item(0)
+        log_share = self._compute_log_share(age_cycles)
+        logit = mean_logit - self._compute_log_share(age_cycles / (1 + MEMORY_AGE_SHARE))
+        deviation = self._compute_reported_logit() - log_share - logit
         logit += deviation * math.exp(-((deviation / MEAN_LOGIT_ERROR) ** 2))
-        # Reports from history have no delay, so a low share does not prove that any are missing.
-        min_logit = logit - log_share * math.exp(2 * log_share)
-        # They may also take twice the declared delay, so their absence proves nothing before it.
-        spare_cycles = mean_age_cycles - max(self._label_delay_cycles, SETTLING_CYCLE_COUNT / 2)
-        max_logit = logit - self._compute_log_share(spare_cycles) if spare_cycles > 0 else math.inf
-        return min(max(self._declared_logit, min_logit), max_logit) - self._declared_logit
+        # The declared delay may be wrong, and history has none, so a low share proves little. The
+        # rate is at least the reported one, whatever the delay.
+        change = math.exp(2 * log_share) * (logit - self._declared_logit)
+        if change > 0:
+            change = max(change, mean_logit - self._declared_logit)
+        return change * min(1.0, age_cycles / SETTLING_CYCLE_COUNT) ** 2
 
     def _compute_reported_logit(self) -> float:
         logit = self._state.weights.item(-1) + self._planner.estimate_mean_logit()

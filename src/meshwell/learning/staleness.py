@@ -18,6 +18,7 @@ from meshwell.learning.state import SharedState
 # at MIN_SLOPE, which is the upper range of that, to 1 at MAX_SLOPE.
 STALE_SLOPE, MIN_SLOPE, MAX_SLOPE = 0.6, 0.76, 0.95
 PRIOR_SQUARE = 0.01  # the variance of the logits, below which a model is mostly noise
+MIN_SCALE = 0.001  # With 0, a snapshot would repeat the first one, as it does after a rollback.
 COPY_COUNT, MIN_LAG_CYCLES = 3, 16
 # The state stores the scale plus this. Its element is never lower with prompt labels, or in a state
 # of format 2, so both have a scale of 1.
@@ -25,10 +26,10 @@ SCALE_OFFSET = -15.0
 
 
 def get_weight_scale(state: SharedState) -> float:
-    """Return the factor, from 0 to 1, by which the snapshot multiplies the weights."""
+    """Return the factor, up to 1, by which the snapshot multiplies the weights."""
     if state.intercept_index == 0:
         return 1.0
-    return min(1.0, max(0.0, state.calibration.item(2) - SCALE_OFFSET))
+    return min(1.0, max(MIN_SCALE, state.calibration.item(2) - SCALE_OFFSET))
 
 
 class StalenessEstimator:
@@ -47,7 +48,10 @@ class StalenessEstimator:
         self._copies = np.frombuffer(data, self._copy_type)
 
     def update_scale(self, cycle: int) -> None:
-        if self._state.intercept_index == 0 or cycle < MIN_LAG_CYCLES:
+        if self._state.intercept_index == 0:
+            return
+        if cycle <= 2 * MIN_LAG_CYCLES:  # Until exposures are measured, no mean rate is known.
+            self._state.calibration[2] = (cycle / (2 * MIN_LAG_CYCLES)) ** 2 + SCALE_OFFSET
             return
         epoch, epochs = self._compute_epoch(cycle), self._copies["epoch"]
         if epoch in epochs.tolist():
