@@ -29,6 +29,9 @@ The last row also has the local model's queue of batches, which was added at the
 profile, the scheduler's own part fell from 165 to 130 µs, and the model's from 185 to 103 on average.
 Waiting rows that arrive in order are no longer sorted and copied: 17 µs per round became 7.
 
+A checkpoint joined all waiting rows on the event loop, which took 4.6 ms for 90,000 rows. It now takes
+references to their arrays in 0.03 ms, and the log's thread copies them without the GIL.
+
 ### Head templates
 
 An earlier prototype skipped the parser for an identical head. It was a second path around the token
@@ -90,7 +93,8 @@ Thousands of rows per CPU second, in 300-row JSON batches on one core, in altern
 | 12 | 280, 292 | 325, 340 |
 
 The encoder is now 7% of this, the kernel 36% and the interpreter 28%. By stage, the log's thread with id
-lookups and segments takes 45%, the completion 28% and the request 17%.
+lookups and segments takes 45%, the completion 28% and the request 17%. Batches of 10,000 rows are no cheaper per row:
+there the local model's refits took a third, and checkpoints a seventh.
 
 ## Scores
 

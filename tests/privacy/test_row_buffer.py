@@ -68,3 +68,19 @@ def test_waiting_rows_are_not_in_memory(tmp_path):
     tracemalloc.stop()
     assert buffer.row_count == 1_000_000
     assert memory_bytes < 0.1 * buffer.row_count * DTYPE.itemsize
+
+
+def test_state_copies_no_sorted_row_and_ignores_later_changes(tmp_path):
+    buffer, batches = create_buffer(tmp_path), []
+    for index in range(300):
+        batches.append(create_rows(300 * index, np.full(300, index)))
+        buffer.add_rows(batches[-1])
+    tracemalloc.start()
+    state = buffer.get_state()
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak_bytes < 2 * row_buffer.MAX_UNSORTED_ROW_COUNT * DTYPE.itemsize
+    buffer.take_rows(0, 150)
+    buffer.add_rows(create_rows(10**6, [200.0]))
+    rows = np.frombuffer(state.pack_rows(17).unpack_rows(), DTYPE)
+    assert rows[rows["id"].argsort()].tobytes() == b"".join(batches)

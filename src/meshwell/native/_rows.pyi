@@ -31,5 +31,5 @@ def apply_rules(
     `rules[row_class, flags % FLAG_SET_COUNT]` is a row's group and training label.
     """
 
-def are_rows_sorted(rows: bytes, row_bytes: int, /) -> bool:
+def are_rows_sorted(rows: bytes | memoryview, row_bytes: int, /) -> bool:
     """Return whether the times with which the packed records begin never decrease."""

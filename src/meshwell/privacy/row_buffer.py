@@ -34,8 +34,9 @@ def create_row_dtype(field_count: int) -> np.dtype[np.void]:
     return np.dtype([*fields, ("label", "u1", ())])
 
 
-def _view_bytes(rows: RowArray) -> memoryview:
-    return rows.view(np.uint8).data
+def _join_rows(parts: Iterable[RowArray]) -> memoryview:
+    """Copies without the GIL, which `bytes.join` would hold for milliseconds."""
+    return np.concatenate([np.empty(0, np.uint8), *(x.view(np.uint8) for x in parts)]).data
 
 
 class RowSegmentLayout(msgspec.Struct, frozen=True, array_like=True):
@@ -57,14 +58,23 @@ class RowBufferState(msgspec.Struct, frozen=True, array_like=True):
     is_packed: bool = False  # whether `rows` is a result of `pack_table`
 
     def pack_rows(self, field_count: int) -> "RowBufferState":
-        rows = pack_table(self.rows, get_column_sizes(create_row_dtype(field_count)))
+        rows = pack_table(self.unpack_rows(), get_column_sizes(create_row_dtype(field_count)))
         return RowBufferState(self.segments, rows, is_packed=True)
 
-    def unpack_rows(self) -> bytes:
+    def unpack_rows(self) -> bytes | memoryview:
         try:
             return unpack_table(self.rows) if self.is_packed else self.rows
         except ValueError as error:
             raise RecordError(f"the stored waiting rows are malformed: {error}") from error
+
+
+class _SharedState(RowBufferState, frozen=True):
+    """Refers to the buffer's arrays, which never change, so that another thread can copy them."""
+
+    parts: list[RowArray] = []  # instead of `rows`
+
+    def unpack_rows(self) -> memoryview:
+        return _join_rows(self.parts)
 
 
 @dataclass(slots=True, eq=False)
@@ -126,7 +136,7 @@ class RowBuffer:
         self._read_ranges: dict[_Cursor, range] = {}  # of the latest read task
         self.row_count = sum(layout.row_count for layout in state.segments)
         self.skipped_row_count = self._unstored_row_count = self._unsorted_row_count = 0
-        self.add_rows(state.unpack_rows())
+        self.add_rows(bytes(state.unpack_rows()))
 
     @property
     def is_full(self) -> bool:
@@ -189,19 +199,20 @@ class RowBuffer:
         return [cursor.layout.segment_id for cursor in ended]
 
     def get_state(self) -> RowBufferState:
-        parts = [_view_bytes(chunk.rows) for chunk in self._chunks if not chunk.is_stored]
-        rows = b"".join([*self._new_rows, *parts])
-        return RowBufferState([cursor.layout for cursor in self._cursors], rows)
+        """Store the result of its `pack_rows`, which any thread may call."""
+        self._sort_new_rows()
+        parts = [chunk.rows for chunk in self._chunks if not chunk.is_stored]
+        return _SharedState([cursor.layout for cursor in self._cursors], parts=parts)
 
-    def _sort_rows(self, parts: Iterable[bytes | memoryview]) -> RowArray:
-        rows = np.frombuffer(data := b"".join(parts), self._dtype)
+    def _sort_rows(self, data: bytes | memoryview) -> RowArray:
+        rows = np.frombuffer(data, self._dtype)
         if are_rows_sorted(data, self._row_bytes):
             return rows
         return rows.take(rows["time"].argsort(kind="stable"))
 
     def _sort_new_rows(self) -> None:
         if self._new_rows:
-            self._push_chunk(_Chunk(self._sort_rows(self._new_rows), is_stored=False))
+            self._push_chunk(_Chunk(self._sort_rows(b"".join(self._new_rows)), is_stored=False))
             self._new_rows, self._unsorted_row_count = [], 0
 
     def _push_chunk(self, chunk: _Chunk) -> None:
@@ -250,7 +261,7 @@ class RowBuffer:
     def _write_segment(
         self, segment_id: int, rows_by_chunk: dict[_Chunk, RowArray]
     ) -> Callable[[], None]:
-        rows = self._sort_rows(map(_view_bytes, rows_by_chunk.values()))
+        rows = self._sort_rows(_join_rows(rows_by_chunk.values()))
         starts = range(0, len(rows), BLOCK_ROW_COUNT)
         sizes = get_column_sizes(self._dtype)
         blocks = [pack_table(rows[start:][:BLOCK_ROW_COUNT].tobytes(), sizes) for start in starts]
