@@ -24,6 +24,9 @@ of 0.27, and one then claims three times its information. The table has the lowe
 - **Spread.** In 101 honest adoptions of random seeds, the excess loss was at most 1.3 times what the
   learner's variances predict, and in six on the standard workload 0.08 times. The limit is 4. The
   variances are so wide that a negated model is within it, hence the slope.
+- **The slope** must also be two deviations off. Without that, a side that had learned mostly noise refused
+  a better informed majority for all 24 cycles after a heal (seeds 33109 and 52109). Those refusals were
+  within 0.9 deviations; the erased and negated states were at 2.9 to 12.
 - **An empty learner** checks only the mean rate. Its priors would refuse a true model of data with
   strong fields, and nobody would then adopt from the survivor.
 - **A timeout** of 24 cycles keeps a true, sudden change from splitting the alliance.

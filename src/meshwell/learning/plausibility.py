@@ -17,8 +17,8 @@ from meshwell.learning.state import StatePart
 MAX_MEAN_LOGIT = 3.0  # No fraud model predicts more, except with such a base rate.
 DEVIATION_COUNT = 4.0
 MEAN_LOGIT_MARGIN = 0.5  # The intercept's variance leaves out the errors of the other weights.
-MIN_LEARNED_SQUARE = 0.01  # the variance of the logits, below which a model is mostly noise
-MAX_UNLEARNED_SHARE = 0.5
+# A state may undo this share of what the learner has learned, or this many of its deviations.
+MAX_UNLEARNED_SHARE, MAX_UNLEARNED_DEVIATIONS = 0.5, 2.0
 
 
 class Plausibility(enum.IntEnum):
@@ -58,7 +58,9 @@ def assess_part(
     # A better informed state keeps what this one has learned, so the slope between them is about 1.
     weights = np.append(own_snapshot, 0)
     weights -= fields.expand_values(fields.sum_values(shares * weights))
-    square = float(shares @ np.square(weights))
-    if square > MIN_LEARNED_SQUARE and (shares * weights) @ changes < -MAX_UNLEARNED_SHARE * square:
+    direction = shares * weights
+    deviation = math.sqrt(np.square(direction) @ variances)
+    limit = max(MAX_UNLEARNED_SHARE * direction @ weights, MAX_UNLEARNED_DEVIATIONS * deviation)
+    if direction @ changes < -limit:
         return Plausibility.WRONG_WEIGHTS
     return Plausibility.PLAUSIBLE
