@@ -12,7 +12,7 @@ import numpy as np
 from meshwell.learning.fields import Fields
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.schedule import ScheduleSettings
-from meshwell.learning.state import StatePart
+from meshwell.learning.state import EXTRA_COLUMN_COUNT, StatePart
 
 MAX_MEAN_LOGIT = 3.0  # No fraud model predicts more, except with such a base rate.
 DEVIATION_COUNT = 4.0
@@ -33,8 +33,9 @@ def assess_part(
 ) -> Plausibility:
     """Compare the unscaled snapshot that `part` would give with that of `rule`."""
     state, fields, other = rule.state, Fields(sizes), InformationFilter(settings, sizes)
-    for source in (state.decode_part(state.encode_part()), part):
-        other.state.merge_parts([source], 1, has_vote=False)
+    if len(part.columns) < state.parameter_count + EXTRA_COLUMN_COUNT:
+        other.state.merge_parts([state.decode_part(state.encode_part())], 1, has_vote=False)
+    other.state.merge_parts([part], 1, has_vote=False)
     own_snapshot, snapshot = rule.compute_snapshot(1.0), other.compute_snapshot(1.0)
     own_logit = own_snapshot.item(0) + rule.planner.estimate_mean_logit()
     logit = snapshot.item(0) + other.planner.estimate_mean_logit()

@@ -1,5 +1,6 @@
 """When a learner merges, adopts or refuses its neighbors' states. See docs/algorithm.md."""
 
+import hashlib
 import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
@@ -80,6 +81,7 @@ class StateExchange:
     ) -> None:
         self._state, self._information, self.has_state = state, information, has_state
         self._assess_part = assess_part
+        self._assessments: dict[bytes, Plausibility] = {}  # by the hash of both states
         self._refusing_cycle_count = 0
         # A neighbor's last vote differed on them. They are sent until the members agree.
         self.disputed_indexes = np.zeros(0, np.int64)
@@ -147,6 +149,7 @@ class StateExchange:
         self, parts: Mapping[int, Vote], neighbor_slots: Sequence[int], has_vote: bool
     ) -> bool:
         """Merge one cycle's parts, by slot, and return True. A minority changes nothing."""
+        self._assessments.clear()
         votes, refused_votes = self._split_votes(parts, neighbor_slots)
         self.is_ahead_of_majority = 2 * len(refused_votes) > len(neighbor_slots)
         self._refusing_cycle_count += self.is_ahead_of_majority
@@ -209,7 +212,14 @@ class StateExchange:
             required = (
                 Plausibility.WRONG_WEIGHTS if information.is_empty else Plausibility.PLAUSIBLE
             )
-        return self._assess_part(vote.part) < required
+        return self._get_assessment(vote.part) < required
+
+    def _get_assessment(self, part: StatePart) -> Plausibility:
+        """An assessment takes milliseconds, and a waiting learner needs it in every round."""
+        states = self._state.encode_part() + part.columns.tobytes() + part.codes.tobytes()
+        if (key := hashlib.sha256(states).digest()) not in self._assessments:
+            self._assessments[key] = self._assess_part(part)
+        return self._assessments[key]
 
     def _select_leading_votes(self, votes: Sequence[Vote], neighbor_count: int) -> list[Vote]:
         """Return the votes with clearly more information, if they are too many to be a lie."""
@@ -316,6 +326,6 @@ class StateExchange:
                 self._approach_vote(newer)
         self.is_joining = self.needs_state = self.is_state_lost = self.is_behind = False
         self.has_state, self._waiting_round_count, self._answers = True, 0, {}
-        self._cycles_since_request = 0
+        self._cycles_since_request, self._assessments = 0, {}
         self.is_ahead_of_majority = 2 * len(refused_votes) > len(slots)
         return was_replaced or bool(leading_votes)
