@@ -4,6 +4,7 @@ A batch only adds to a sample and to exact counts. A refit, which any thread may
 into one weight vector.
 """
 
+import math
 import zlib
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -18,6 +19,7 @@ from meshwell.local_model.fit import Fit, StreamLosses, fit_model
 from meshwell.local_model.formats import NO_ARRIVALS, InheritedModel, State, decode_state
 from meshwell.local_model.ratios import compute_lifetime_terms
 from meshwell.local_model.sample import (
+    CONTROL_BYTES,
     Rows,
     compute_newest_control_rate,
     create_row_dtype,
@@ -29,11 +31,12 @@ from meshwell.local_model.weights import Weights
 from meshwell.native import _local_model
 from meshwell.storage.records import RecordError
 
-MERGE_BYTES, MAX_NEW_BYTES = 1 << 20, 8 << 20  # of new rows: for a task, and for a merge at once
-MAX_QUEUED_BATCH_COUNT, MAX_QUEUED_BATCH_ROW_COUNT = 8, 1_000
+MERGE_BYTES = 2_000_000  # of sampled controls and new rows, at which a task merges them
+MAX_NEW_BYTES = 8 << 20  # at which they are merged at once
+MAX_QUEUED_BATCH_COUNT, MAX_QUEUED_BATCH_ROW_COUNT = 16, 1_000
 PROBE_ROW_COUNT, PHASE_INDEX_COUNT = 16, 1_024
-LABEL_CODES = bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD])
-CONTROL_CODES = bytes([LabelCode.LEGITIMATE, LabelCode.TRANSACTION])
+LEGITIMATE, FRAUD = bytes([LabelCode.LEGITIMATE]), bytes([LabelCode.FRAUD])
+TRANSACTION = bytes([LabelCode.TRANSACTION])
 MAX_COUNTED_ROW_COUNT = 2**30
 NO_ARRIVAL_S = 1e10  # later than every valid time
 
@@ -61,7 +64,7 @@ class LocalModel:
         self._queue: list[tuple[EncodedBatch | PackedBatch, float]] = []  # with `arrival_s`
         # Parameters in proportion to their rows, and their values in the last refit's snapshot.
         self._probe_indexes = np.empty(0, np.intp)
-        self._probe_values: Float32Array = np.empty(0, np.float32)
+        self._probe_values: list[float] = []
         self._merged_row_count = 0
         self._first_arrival_s, self._last_arrival_s = NO_ARRIVALS
         self._inherited: InheritedModel | None = None
@@ -120,11 +123,9 @@ class LocalModel:
         if not self._schedule.has_new_rows:  # Equal for two learners only if their rows are.
             self._schedule.set_phase(zlib.crc32(bytes(rows.indexes[:PHASE_INDEX_COUNT])) / 2**32)
         labels = bytes(rows.labels)
-        is_filtered = not (is_restated or labels.translate(None, LABEL_CODES))
-        statement_count = len(labels.translate(None, CONTROL_CODES))
-        self._schedule.add_batch(
-            len(labels), statement_count, is_filtered and self._is_filtering(len(labels))
-        )
+        codes = labels.translate(None, LEGITIMATE)
+        is_filtered = not (is_restated or codes.strip(FRAUD)) and self._is_filtering(len(labels))
+        self._schedule.add_batch(len(labels), len(codes) - codes.count(TRANSACTION), is_filtered)
 
     def _is_filtering(self, row_count: int) -> bool:
         """A file's batch is refitted at once, so the filter would only delay its response."""
@@ -174,8 +175,8 @@ class LocalModel:
 
     def _compute_squared_change(self, snapshot: Float32Array) -> float:
         """Estimate the sum of squared changes of a row's terms since the last refit."""
-        changes = snapshot.take(self._probe_indexes) - self._probe_values
-        return float(changes @ changes) / PROBE_ROW_COUNT
+        values = snapshot.take(self._probe_indexes).tolist()
+        return math.dist(values, self._probe_values) ** 2 / PROBE_ROW_COUNT
 
     def create_refit_task(self, snapshot: Float32Array) -> Callable[[], Callable[[], None]] | None:
         """Return a due refit or merge. Run it on any thread, and its result on this one."""
@@ -183,7 +184,8 @@ class LocalModel:
             return None
         if self._schedule.is_due:
             return self._start_refit(snapshot)
-        return self._start_merge() if self._new_byte_count > MERGE_BYTES else None
+        byte_count = min(self._sample.nbytes, CONTROL_BYTES) + self._new_byte_count
+        return self._start_merge() if byte_count > MERGE_BYTES else None
 
     def _start_merge(self) -> Callable[[], Callable[[], None]]:
         """Thin the new rows, which in a young model can outgrow the sample between two refits."""
@@ -235,7 +237,7 @@ class LocalModel:
         row_count = self._count_rows()
         change = self._schedule.start_refit(row_count, self._compute_squared_change(snapshot))
         self._is_refitting, self._snapshot, self._fitted_snapshot = True, snapshot, snapshot.copy()
-        self._probe_values = snapshot.take(self._probe_indexes)
+        self._probe_values = snapshot.take(self._probe_indexes).tolist()
         arrival_period_s = self._first_arrival_s, self._last_arrival_s
         rows = self._new_rows.copy(), row_count, self._row_counts.astype(np.float32)
         return partial(self._run_refit, *rows, arrival_period_s, change)
@@ -273,6 +275,6 @@ class LocalModel:
             self._set_sample(sample, len(new_rows), row_count)
             self._fit, self._inherited = fit, inherited
             self._probe_indexes = probe_indexes
-            self._probe_values = self._fitted_snapshot.take(probe_indexes)
+            self._probe_values = self._fitted_snapshot.take(probe_indexes).tolist()
 
         return apply_refit
