@@ -4,7 +4,8 @@ from scipy.special import expit
 
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.local_model import LocalModel
-from meshwell.testbed.workload.cards import DAY_S, FIELD_SIZES, generate_card_history
+from meshwell.testbed.workload.cards import DAY_S, FIELD_SIZES, CardHistory, generate_card_history
+from tests.importer.simulated_stolen_cards import generate_transactions
 from tests.local_model.support import (
     START_S,
     TERMINAL,
@@ -129,6 +130,21 @@ def test_bursts_on_stolen_cards_are_not_taken_for_foresight(delay_day_count, is_
     base_loss = -rate * np.log(rate) - (1 - rate) * np.log1p(-rate)
     assert np.mean(np.logaddexp(0, logits) - labels * logits) < 0.45 * base_loss
     assert expit(logits).mean() == pytest.approx(rate, rel=0.2)
+
+
+def test_fields_that_identify_stolen_cards_cost_little():
+    """A city or job has few cards, so a regression alone would learn their finished bursts."""
+    table, losses = generate_transactions(100, 0.4, seed=3), []
+    times = table.time.to_numpy().astype("datetime64[s]").astype(float)
+    amounts = (3 * np.log1p(table.amount)).astype(int)
+    columns = np.stack([0 * amounts, amounts, table.category, table.city, table.job], axis=1)
+    for field_count in (3, 5):
+        sizes = (columns.max(0) + 1).tolist()[:field_count]
+        indexes = np.uint16(columns[:, :field_count] + np.cumsum([0, *sizes[:-1]]))
+        history = CardHistory(indexes, table.is_fraud.to_numpy() > 0, times)
+        labels, logits = replay_history(history, 7 * DAY_S, field_sizes=sizes)
+        losses.append(np.mean(np.logaddexp(0, logits) - labels * logits))
+    assert losses[1] < 1.02 * losses[0]
 
 
 @pytest.mark.parametrize(("delay_day_count", "max_loss_share"), [(0, 0.5), (7, 0.8)])
