@@ -117,5 +117,7 @@ of `test_one_member_barely_moves_a_rare_weight`, whose bound is 0.5.
 
 The base rate has 0.0855. The bound was kept, so the snapshot has under half of 0.3.0's gain here. Joining
 then gains 0.47%, below the verdict's 0.5%, and that test's helpful case moved from epsilon 8 to 20.
+Epsilon 8 is tested again: with prompt labels the verdict holds (0.82%). With late ones the gain of 0.48% must exceed its interval, and
+the loss must be below 0.3.0's 0.0827. That release passed only because its training alone was 1.8% worse than today's.
 The estimated field variance changed nothing, whatever its limits: it sets the drift, and not the
 variance with which a weight starts. Letting it do so is the next thing to try.

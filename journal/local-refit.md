@@ -102,3 +102,66 @@ Thread CPU time per 300 labelled rows, alternating with 0.3.0 three times on a l
   so the floor of 0.3.0 is back, except under an untrained snapshot.
 - A resent label 0 overrode a later report. A row now remembers its last label, and only a changed label overrides.
 - Rows that no regression could use changed no score. A term of 0.005 times each parameter's lifetime log ratio covers them.
+
+## Cost, again
+
+In real learners at 1,500 rows/s (rounds 200 to 600, a loaded machine) the model took 340 us per round, against 180 in 0.3.0.
+
+| Change | Gain by itself |
+| --- | --- |
+| Up to 16 small batches wait for a read, and share the cache misses | With the next row: 85 to 39 and 108 to 66 us per batch, in two runs with a flushed cache |
+| Legitimate rows share one step of the filter per 0.03 expected frauds | The warm kernel, 26 to 14 us; the mean loss changed by 0.01% |
+| New rows are sampled at the current rate, not the last refit's; an unstable sort | Merges in rounds 500 to 1,000: 75 to 31 us |
+| A filtered feed refits after 400 rounds instead of 200 | Half of the refits; no change in the mean loss |
+| A task merges new rows at 2 MB | Held between refits: 4.8 to 2.9 MB. It costs about 40 us per round while the model is young. |
+| The snapshot's change is measured on 16 rows' worth of parameters | 8 to 4 us; 256 rows gave the same losses |
+| Counting four indexes at a time | None; removed |
+| The first refit after 30,000 rows instead of 12,000 | One refit less, for 0.04% of loss; left out |
+
+A profile of 24 learners then gave 250 us of 5,300, where the first had 340 of 4,600. The aim of 120 us is missed. What is left is page faults in
+merges and refits, whose temporary arrays reach 7 MB, and about 100 us per batch of cold code. A native merge was not built.
+
+The extra merges broke the limit of 10% between two orders of the same rows, which had held only narrowly. Ranks were estimated
+from all sampled rows, so they depended on earlier merges, and 50 to 80 rows of a sample differed. Counting only
+rows that every order keeps leaves at most 2, and took the largest difference of a logit from 0.074 to 0.024 (six seeds).
+
+## Priors of the blend
+
+A terminal scored 0.14 after four frauds, because the ratios' prior allowed no large coefficient. The family's column is the
+mean loss over the true model's, for 100 members of seeds 100 to 108 with prompt labels and recorded snapshots.
+
+| Prior | Terminal | Family | Under floods, reports after 20 s (seeds 9, 10): loss over the snapshot's |
+| --- | --- | --- | --- |
+| Gaussian | 0.14 | 1.2444 | 0.953 |
+| A wider Gaussian for the ratios | 0.46 to 0.51 at precision 3 | 1.2498 at precision 2 | |
+| Cauchy for every coefficient | 0.62 | 1.2447 | 0.968: a flood's frauds count as independent, and coefficients reached 3.7 |
+| Cauchy for the ratios only (chosen) | Above 0.5 | 1.2449 | 0.954 |
+
+Those floods showed a bug in the floor for unreported fraud. A snapshot that still expected a flood had a high level on the newest
+rows, so the floor raised every score: in a test, to 12 times the rate. It now also requires missing reports (0.954 to 0.950).
+Without any floor, 2 of the 100 members were over 2% behind with late reports, instead of 7. It stays, since partial reporting needs it.
+More refits for slow feeds, four times the sweeps, and more shrinkage of the recent level each changed that count by about one.
+
+## Against the prototype
+
+Loss over the prototype's, on our own generators after the descriptions of two public simulators (`tests/importer/simulated_*.py`),
+with reports after 7 days and seed 1. No public data was used.
+
+| Stream | Replay | `meshwell backtest`, pooled | A real learner, with daily files |
+| --- | --- | --- | --- |
+| Stolen cards: amount, category, hour (the last two columns also have the merchant) | 1.00 | 1.00 | 1.00 |
+| The same with merchant, city, state and job | 0.79 | | |
+| Terminals | 0.94 | 0.88 | 0.89 |
+| The same with a card-relative amount | 0.95 | | |
+
+The last two columns are from shorter files, while every coefficient had a Cauchy prior. The backtest's test period differs by a few hours.
+
+With the snapshot of 8 members, the last two streams were 0.7% and 2.7% behind training alone (seed 100), and 0.0% and 0.2% with the
+snapshot's terminal weights set to zero. The snapshot has already learned the validation period's frauds, so the blend overrates it.
+Ratios from the regression alone, and a blend factor on the snapshot's large fields, gained nothing. A remedy needs past snapshots.
+
+## On seeds that were not tuned on
+
+Of 74 members (family seeds 0 and 14 to 19), 72 are within 2% with prompt labels and 61 with reports after 20 s. Before these
+changes they were 73 and 59, and the worst with reports was 17.5% behind instead of 10.9%. For reports, the snapshots were
+recorded with prompt labels and replayed 20 s late.

@@ -181,7 +181,7 @@ shifts of 0.5 to 4 logits: 5 of its 8 unannounced shifts were off by 14 to 35% b
 
 | Test | 0.3.0 | Now | Verdict |
 | --- | --- | --- | --- |
-| A terminal turns fraudulent and is cleared (deleted): median score after 4 frauds; after 9 further legitimate rows | Above 0.5; below 0.05 | 0.14; 0.08 | **A regression**, the refit's known weakness in fast campaigns. The test is back with limits of 0.1 and 0.1. |
+| A terminal turns fraudulent and is cleared (deleted): median score after 4 frauds; after 9 further legitimate rows | Above 0.5; below 0.05 | 0.14; 0.08 | **A regression**, since [fixed](local-refit.md#priors-of-the-blend). The test is back with its original limits. |
 | A clock that is wrong at boot, with two right neighbors, after the join | 10 rounds | 11 if ahead, 46 if behind; 1 while joining | The ballot's cost. Tested again, with 14 and 50. |
 | A clock that was behind is repaired, with one neighbor | 10 rounds | The step's length, up to an hour | By design: a forward step is held. Tested again. |
 | The memory of stored ids | Flat | Filters grow with the ids, to 376 kB for 90,000 ids in 33 segments | A trade for disk reads; see [id-store.md](id-store.md). It is bounded per id and segment. |
