@@ -25,7 +25,7 @@ from meshwell.learning import (
     payload,
     planning,
 )
-from meshwell.learning.averaging import AllianceSums, Averager, Codes, list_columns
+from meshwell.learning.averaging import AllianceSums, Averager, list_columns
 from meshwell.learning.rule import InformationFilter
 from meshwell.privacy import groups
 from meshwell.privacy.mechanism import (
@@ -180,7 +180,7 @@ class ProductNetwork:
                 self.attacker.schedule_round = 7 * cycle + step
                 self.attacker.forge_values(forged[:, :-1], columns[:-1])
                 sent[0] = payload.encode_values(forged)
-            codes = [Codes(columns, data) for data in sent]
+            codes = [(columns, data) for data in sent]
             sent = [
                 averager.mix_step(step, {slot: codes[slot] for slot in slots})
                 for averager, slots in zip(self.averagers, self.neighbors.tolist(), strict=True)

@@ -1,18 +1,30 @@
-"""native/_averaging.c in NumPy. `mix_step` searches for each factor on a grid."""
+"""native/_averaging.c and _states.c in NumPy. `mix_step` searches for each factor on a grid."""
 
 import numpy as np
 
-from meshwell.learning.payload import decode_values
+from meshwell.learning import limits
+from meshwell.learning.payload import CODE_UNIT, CODES_PER_NEPER, decode_values
 
 CANDIDATE_FACTORS = np.linspace(0, 1, 1_001)
 
 
+def encode_values(values):
+    codes = np.arcsinh(values / CODE_UNIT) * CODES_PER_NEPER + 128.5
+    return bytes(codes.clip(0, 255).astype(np.uint8))
+
+
+def start_flows(history, indexes, scales, snrs, durations, energy_weights):
+    """Return the links' long flows, the energy weights and the peaks, at `indexes`."""
+    retentions = np.exp(-durations / limits.LONG_FLOW_TIME_SCALES)
+    variances = np.square(scales[[0, 1, 2, 0]])
+    history[indexes, 0] = variances[-1] = variances[-1] + history[indexes, 0] * retentions**2
+    peaks = np.sqrt(variances[-1]) * (snrs / limits.MIN_SCALE).clip(limits.MIN_PEAK_SHARE, 1)
+    return history[indexes, 1:].T * retentions, energy_weights / variances, peaks
+
+
 def decode_sources(sources, probe_count):
     values = np.array(
-        [
-            decode_values(data) @ np.equal.outer(columns, sources[0].columns)
-            for columns, data in sources
-        ]
+        [decode_values(data) @ np.equal.outer(columns, sources[0][0]) for columns, data in sources]
     )
     values[:, 2, probe_count:] = values[:, 2, probe_count:].clip(0)
     return values
@@ -22,10 +34,10 @@ def limit_deviations(values, scales, level_start, probe_count, step_limits):
     """Return the medians and the deviations."""
     ordered, trimmed_count = np.sort(values, axis=0), len(values) // 3
     ranges = step_limits.range_factor * (ordered[~trimmed_count] - ordered[trimmed_count])
-    limits, probe_limits = step_limits.deviations.swapaxes(1, 2)[..., None] * scales
-    limits = np.where(np.arange(scales.shape[1]) < probe_count, probe_limits, limits + ranges)
+    value_limits, probe_limits = step_limits.deviations.swapaxes(1, 2)[..., None] * scales
+    bounds = np.where(np.arange(scales.shape[1]) < probe_count, probe_limits, value_limits + ranges)
     medians = np.median(values, axis=0)
-    deviations = (values - medians).clip(-limits, limits)
+    deviations = (values - medians).clip(-bounds, bounds)
     levels = deviations[:, :, level_start:probe_count]
     energies = np.square(levels.clip(max=0)).mean((1, 2))
     levels /= np.sqrt(np.maximum(energies / step_limits.level_energies, 1))[:, None, None]
@@ -88,3 +100,16 @@ def compute_trimmed_means(values, columns, parts, vote_count, trimmed_count):
         positions = part_columns.searchsorted(columns).clip(max=len(part_columns) - 1)
         np.copyto(vote, codes[:, positions], where=part_columns[positions] == columns)
     return np.sort(votes, axis=0)[trimmed_count : vote_count - trimmed_count].mean(axis=0)
+
+
+def encode_part(table, indexes, codes_per_unit):
+    codes = np.rint(table[:, [*indexes, -2, -1]] * codes_per_unit).clip(-32_767, 32_767)
+    return indexes.astype("<u2").tobytes() + codes.astype("<i2").tobytes()
+
+
+def list_disputed_indexes(weights, parts, codes_per_unit, min_logits, max_count):
+    indexes = np.concatenate([columns[:-2] for columns, _ in parts])
+    codes = np.concatenate([codes[0, :-2] for _, codes in parts])
+    distances = np.abs(codes / codes_per_unit[0] - weights[indexes])
+    positions = np.argsort(-distances, kind="stable")[:max_count]
+    return indexes[positions[distances[positions] > min_logits]]

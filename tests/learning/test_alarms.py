@@ -16,7 +16,6 @@ from meshwell.learning.averaging import (
     FIXED_COLUMN_COUNT,
     PROBE_COLUMN_COUNT,
     Averager,
-    Codes,
     list_columns,
 )
 from meshwell.learning.limits import MemberLimits
@@ -73,7 +72,7 @@ def average_levels(flood_scores, false_offsets, declared_factor):
         for step in range(CYCLE_ROUND_COUNT):
             sent[0] = encode_values(decode_values(sent[0]) + offsets)
             sent = [
-                averager.mix_step(step, {slot: Codes(columns, sent[slot]) for slot in slots})
+                averager.mix_step(step, {slot: (columns, sent[slot]) for slot in slots})
                 for averager, slots in zip(averagers, neighbors.tolist(), strict=True)
             ]
         levels = np.mean([averager.get_group_levels() for averager in averagers[1:]], axis=0)

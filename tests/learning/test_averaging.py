@@ -8,14 +8,14 @@ from meshwell.learning.averaging import (
     FIXED_COLUMN_COUNT,
     PROBE_COLUMN_COUNT,
     Averager,
-    Codes,
     list_columns,
 )
-from meshwell.learning.flows import MAX_RECORDED_LINK_COUNT, FlowArguments
+from meshwell.learning.flows import MAX_RECORDED_LINK_COUNT, FlowArguments, LinkFlows
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CODE_FORMAT, decode_values, encode_values
 from meshwell.learning.state import CODE_FORMAT as STATE_FORMAT
-from meshwell.native import _averaging
+from meshwell.learning.state import CODES_PER_UNIT, SharedState
+from meshwell.native import _averaging, _states
 from tests.learning import averaging_twin
 
 MEMBER_COUNT, PARAMETER_COUNT, CYCLE_COUNT = 20, 100, 40
@@ -28,7 +28,7 @@ NEIGHBOR_SLOTS = (np.add.outer(range(MEMBER_COUNT), [1, -1, 4, -4, 7, -7]) % MEM
 
 def mix_all(averagers, neighbor_slots, step, sent):
     return [
-        averager.mix_step(step, {slot: Codes(COLUMNS, sent[slot]) for slot in slots})
+        averager.mix_step(step, {slot: (COLUMNS, sent[slot]) for slot in slots})
         for averager, slots in zip(averagers, neighbor_slots, strict=True)
     ]
 
@@ -87,7 +87,7 @@ def test_large_declaration_does_not_excuse_variance_without_curvature(curvature,
 def test_flows_survive_an_absence_and_only_the_oldest_link_is_forgotten():
     averager = Averager(MEMBER_LIMITS, MEMBER_COUNT - 1, PARAMETER_COUNT)
     zeros, offsets = (
-        Codes(COLUMNS, encode_values(np.outer([size, 0, 0], COLUMNS >= 0))) for size in (0, 100)
+        (COLUMNS, encode_values(np.outer([size, 0, 0], COLUMNS >= 0))) for size in (0, 100)
     )
 
     def admit_offset(slot):
@@ -122,11 +122,12 @@ def test_inflation_is_the_member_count_over_the_members_covered(covered_count, e
 def test_kernel_equals_its_twin(seed):
     rng = np.random.default_rng(seed)
     link_count, sources = rng.integers(1, 9), []
+    size, share = (3 * seed, 0.9) if seed % 5 else (25 * seed, rng.choice([0.5, 0.99, 1]))
     for _ in range(1 + link_count):
-        columns = list_columns(np.flatnonzero(rng.random(3 * seed) < 0.9), 3 * seed)
+        columns = list_columns(np.flatnonzero(rng.random(size) < share), size)
         values = rng.normal(0, rng.lognormal(), (3, len(columns)))
-        sources.append(Codes(columns, encode_values(values)))
-    count, rows = len(sources[0].columns), rng.permutation(10)[:link_count]
+        sources.append((columns, encode_values(values)))
+    count, rows = len(sources[0][0]), rng.permutation(10)[:link_count]
     mixed, earlier, scales = rng.random((3, 3, count), "f")
     arguments = earlier, scales, sources, PROBE_COLUMN_COUNT, FIXED_COLUMN_COUNT, 7, 0.2
     level_energies = rng.random(1 + link_count, "f") / 20
@@ -143,7 +144,8 @@ def test_kernel_equals_its_twin(seed):
     for actual, values in zip((mixed, earlier, flow_arguments.flows[rows]), expected, strict=True):
         np.testing.assert_allclose(actual, values, atol=3e-3 * np.abs(values).max())
     low, high = (
-        decode_values(encode_values(mixed + error * abs(mixed))) for error in (-1e-4, 1e-4)
+        decode_values(averaging_twin.encode_values(mixed + error * abs(mixed)))
+        for error in (-1e-4, 1e-4)
     )
     assert np.all((low <= decode_values(codes)) & (decode_values(codes) <= high))
 
@@ -205,7 +207,7 @@ def test_merge_equals_that_of_the_twin(part_count, has_vote):
     table = rng.uniform(-20, 20, (3, 200)).astype(np.float32)
     arguments = parts, part_count // 2 + 1, vote_count, vote_count // 3, *STATE_FORMAT
     expected, expected_changes = averaging_twin.merge_parts(table, *arguments)
-    changes = _averaging.merge_parts(table, *arguments)
+    changes = _states.merge_parts(table, *arguments)
     np.testing.assert_array_equal(table, expected)
     np.testing.assert_array_equal(np.frombuffer(changes, np.float32), expected_changes)
 
@@ -214,4 +216,44 @@ def test_merge_equals_that_of_the_twin(part_count, has_vote):
 def test_merge_refuses_a_column_outside_the_table(column):
     table, part = np.zeros((3, 200), np.float32), (np.array([column]), np.ones((3, 1), np.int16))
     with pytest.raises(ValueError, match="column_count"):
-        _averaging.merge_parts(table, [part], 1, 1, 0, *STATE_FORMAT)
+        _states.merge_parts(table, [part], 1, 1, 0, *STATE_FORMAT)
+
+
+def test_flows_start_as_those_of_the_twin():
+    rng, slots = np.random.default_rng(0), (4, 2, 9)
+    flows, history = LinkFlows(MEMBER_LIMITS, PARAMETER_COUNT, 2), np.zeros((len(ONES), 4))
+    for _ in range(20):
+        indexes = np.flatnonzero(rng.random(len(ONES)) < 0.5)
+        scales = 0.1 + rng.random((3, 5 + len(indexes)), "f")
+        snrs, durations = rng.random((2, len(indexes)), "f")
+        flows.start_cycle(indexes, scales, snrs, durations)
+        actual, weights = flows.get_arguments(slots), MEMBER_LIMITS.compute_energy_weights(snrs)
+        expected = averaging_twin.start_flows(
+            history, indexes, scales[:, 5:], snrs, durations, weights
+        )
+        arrays = actual.flows[:, -1], actual.energy_weights, actual.peaks
+        for values, expected_values, fixed_value in zip(
+            arrays, expected, (0, 0, np.inf), strict=True
+        ):
+            np.testing.assert_allclose(values[..., 5:], expected_values, rtol=1e-5)
+            assert (values[..., :5] == fixed_value).all()
+        assert not actual.flows[:, :-1].any()
+        actual.flows[:] = rng.normal(size=actual.flows.shape)
+        history[indexes, 1:] = actual.flows[:, -1, 5:].T
+
+
+@pytest.mark.parametrize("max_count", [5, 10_000])
+def test_parts_and_disputes_equal_those_of_the_twin(max_count):
+    rng, state, parts = np.random.default_rng(0), SharedState(PARAMETER_COUNT), []
+    for share in (0, 0.3, 0.9, 1):
+        state._table[:] = rng.normal(0, 15, state._table.shape)
+        indexes = np.flatnonzero(rng.random(PARAMETER_COUNT) < share)
+        data = state.encode_part(indexes)
+        assert data == averaging_twin.encode_part(state._table, indexes, CODES_PER_UNIT)
+        parts.append(state.decode_part(data))
+    expected = averaging_twin.list_disputed_indexes(
+        state.weights, parts, CODES_PER_UNIT, 9, max_count
+    )
+    assert sorted(state.list_disputed_indexes(parts, 9, max_count)) == sorted(expected) != []
+    with pytest.raises(ValueError, match="are_indexes_below"):
+        state.encode_part(np.array([-1]))

@@ -28,13 +28,8 @@ FIXED_COLUMNS = np.arange(-FIXED_COLUMN_COUNT, 0)
 NOMINAL_DEGREE = 6
 MOMENTUM = 1 / (NOMINAL_DEGREE - 1)
 NO_LEVELS = np.zeros(BATCH_SIZE, np.float32)
-
-
-class Codes(NamedTuple):
-    """One member's values in one step."""
-
-    columns: IntArray
-    data: bytes
+# One member's int64 columns, and its codes in one step.
+Codes = tuple[IntArray | bytes, bytes]
 
 
 class AllianceSums(NamedTuple):
@@ -64,9 +59,11 @@ def compute_probes(is_member: BoolArray, slot: int) -> Float32Array:
 class Averager:
     def __init__(self, member_limits: MemberLimits, own_slot: int, parameter_count: int) -> None:
         self._limits, self._own_slot = member_limits, own_slot
-        self.flows = LinkFlows(member_limits, parameter_count)
+        self.flows = LinkFlows(member_limits, parameter_count, NOMINAL_DEGREE)
         self._probes = compute_probes(member_limits.is_member, own_slot)
-        self._fixed_scales = np.full((CHANNEL_COUNT, FIXED_COLUMN_COUNT), PROBE_MAGNITUDE)
+        self._fixed_scales = np.full(
+            (CHANNEL_COUNT, FIXED_COLUMN_COUNT), PROBE_MAGNITUDE, np.float32
+        )
         self._fixed_scales[:, PROBE_COLUMN_COUNT:] = member_limits.group_scale
         self._inflation = 1.0
         prior_weight = member_limits.prior_weights.item(own_slot)
@@ -89,22 +86,23 @@ class Averager:
         self._limits.fit_own_sums(sums, scales, self._own_slot)
         self._min_variances = self._limits.compute_min_variances(snrs)
         self._even_variances = limits.EVEN_MIN_VARIANCE_SHARE * scales[2]
-        self._scales = np.hstack([self._fixed_scales, member_count * scales], dtype=np.float32)
+        self._scales = np.concatenate([self._fixed_scales, member_count * scales], axis=1)
         self.flows.start_cycle(columns[FIXED_COLUMN_COUNT:], self._scales, snrs, durations)
         levels = group_levels.reshape(CHANNEL_COUNT, -1)
-        self._values = np.hstack([self._probes, levels, member_count * sums], dtype=np.float32)
-        self._own_codes = Codes(columns, encode_values(self._values))
+        parts = self._probes, levels, member_count * sums
+        self._values = np.concatenate(parts, axis=1, dtype=np.float32)
+        self._columns, self._codes = columns, encode_values(self._values)
         self._earlier_step, self._earlier_values = -2, self._values.copy()
-        return self._own_codes.data
+        return self._codes
 
     def mix_step(self, step: int, neighbor_codes: Mapping[int, Codes]) -> bytes:
         """Mix the codes that the neighbors sent in `step`, by slot. Return the next step's."""
-        slots, sources = tuple(neighbor_codes), [self._own_codes, *neighbor_codes.values()]
-        codes = _averaging.mix_step(
+        slots = tuple(neighbor_codes)
+        self._codes = _averaging.mix_step(
             self._values,
             self._earlier_values,
             self._scales,
-            sources,
+            [(self._columns, self._codes), *neighbor_codes.values()],
             PROBE_COLUMN_COUNT,
             FIXED_COLUMN_COUNT,
             max(NOMINAL_DEGREE, len(slots)),  # An absent neighbor adds nothing.
@@ -113,8 +111,8 @@ class Averager:
             *self._limits.get_step_limits(step, (self._own_slot, *slots)),
             *self.flows.get_arguments(slots),
         )
-        self._earlier_step, self._own_codes = step, Codes(self._own_codes.columns, codes)
-        return codes
+        self._earlier_step = step
+        return self._codes
 
     def compute_group_scores(self, gradients: Float32Array) -> Float32Array:
         """Return the member's values whose average is the groups' excess frauds, in deviations."""
@@ -124,11 +122,12 @@ class Averager:
         return self._values[:, PROBE_COLUMN_COUNT:FIXED_COLUMN_COUNT].ravel()
 
     def get_sums(self) -> AllianceSums:
-        probes = self._values[:, :PROBE_COLUMN_COUNT] / PROBE_MAGNITUDE
+        probes = self._values[:, :PROBE_COLUMN_COUNT].ravel().tolist()
         scores, curvatures, variances = self._values[:, FIXED_COLUMN_COUNT:]
         # A false score raises a weight, and so its own next limit, but not the true curvature.
         variances = np.maximum(variances, self._even_variances - 2 * np.maximum(curvatures, 0))
-        self._inflation = 1 + self._limits.member_count * float(np.square(probes).mean())
+        mean_square = (math.hypot(*probes) / PROBE_MAGNITUDE) ** 2 / len(probes)
+        self._inflation = 1 + self._limits.member_count * mean_square
         return AllianceSums(
             scores,
             curvatures,

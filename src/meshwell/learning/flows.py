@@ -13,6 +13,7 @@ from meshwell.arrays import Float32Array, IntArray
 from meshwell.learning import limits
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT
+from meshwell.native import _averaging
 
 MAX_RECORDED_LINK_COUNT = 16  # whose flows are kept, so that reconnecting does not reset them
 DIFFERENCE_RETENTION = 31 / 32  # per round
@@ -32,15 +33,16 @@ class FlowArguments(NamedTuple):
 
 
 class LinkFlows:
-    def __init__(self, member_limits: MemberLimits, parameter_count: int) -> None:
+    def __init__(self, member_limits: MemberLimits, parameter_count: int, link_count: int) -> None:
+        """The arrays start with rows for `link_count` links, and grow if there are more."""
         self._limits = member_limits
         self._difference_sums = np.zeros((MAX_RECORDED_LINK_COUNT, 2), np.float32)
         self._rows: dict[int, int] = {}  # by slot, least recently mixed first
-        self._long_flows: list[Float32Array] = []  # by row
-        self._long_variances = np.zeros(parameter_count + 1, np.float32)
+        # By parameter: the long flow's variance, and then the long flow of each row.
+        self._history = np.zeros((parameter_count + 1, 1 + link_count), np.float32)
         self._indexes = np.zeros(0, np.int64)
-        self._flows = np.zeros((0, CHANNEL_COUNT + 1, 0), np.float32)
-        self._columns = slice(0, None)
+        self._flows = np.zeros((link_count, CHANNEL_COUNT + 1, 0), np.float32)
+        self._weights, self._peaks = np.zeros((2, 0), np.float32)
         self._select_links(())
 
     def start_cycle(
@@ -54,30 +56,34 @@ class LinkFlows:
 
         `durations` are the windows' lengths in time scales.
         """
-        long_flows = self._long_flows
-        for row, row_flows in zip(long_flows, self._flows[:, -1, self._columns], strict=True):
-            row[self._indexes] = row_flows
-        self._indexes, self._columns = indexes, slice(-len(indexes), None)
-        retentions = np.exp(durations * (-1 / limits.LONG_FLOW_TIME_SCALES))
-        self._flows = np.zeros((len(long_flows), CHANNEL_COUNT + 1, scales.shape[1]), np.float32)
-        for row, row_flows in zip(long_flows, self._flows[:, -1, self._columns], strict=True):
-            np.multiply(row[indexes], retentions, out=row_flows)
-        variances = np.square(scales[[0, 1, 2, 0], self._columns])
-        variances[-1] += self._long_variances[indexes] * np.square(retentions)
-        self._long_variances[indexes] = variances[-1]
-        self._weights = np.zeros(self._flows.shape[1:], np.float32)
-        self._weights[:, self._columns] = self._limits.compute_energy_weights(snrs) / variances
-        self._peaks = np.full(scales.shape[1], np.inf, np.float32)
-        peak_shares = (snrs / limits.MIN_SCALE).clip(limits.MIN_PEAK_SHARE, 1)
-        self._peaks[self._columns] = np.sqrt(variances[-1]) * peak_shares
+        link_count, column_count = len(self._flows), scales.shape[1]
+        flows = np.empty((link_count, CHANNEL_COUNT + 1, column_count), np.float32)
+        self._weights = np.zeros(flows.shape[1:], np.float32)
+        self._weights[:, -len(indexes) :] = self._limits.compute_energy_weights(snrs)
+        self._peaks = np.empty(column_count, np.float32)
+        _averaging.start_flows(
+            flows,
+            self._weights,
+            self._peaks,
+            self._history,
+            link_count,
+            self._flows,
+            self._indexes,
+            indexes,
+            scales,
+            snrs,
+            durations,
+            limits.LONG_FLOW_TIME_SCALES,
+            limits.MIN_SCALE,
+            limits.MIN_PEAK_SHARE,
+        )
+        self._flows, self._indexes = flows, indexes
+        self._update_arguments()
 
     def get_arguments(self, slots: tuple[int, ...]) -> FlowArguments:
         if slots != self.mixed_slots:
             self._select_links(slots)
-        rows, energies, factors = self._link_arguments
-        return FlowArguments(
-            self._flows, self._difference_sums, rows, self._weights, self._peaks, energies, factors
-        )
+        return self._arguments
 
     def get_limited_share(self, slot: int) -> float:
         refused, total = self._difference_sums[self._rows[slot]] if slot in self._rows else (0, 0)
@@ -87,15 +93,21 @@ class LinkFlows:
         self.mixed_slots = slots
         energies, peak_factors = self._limits.compute_flow_limits(slots)
         self._link_arguments = bytes(map(self._assign_row, slots)), energies, peak_factors
+        self._update_arguments()
+
+    def _update_arguments(self) -> None:
+        rows, energies, factors = self._link_arguments
+        self._arguments = FlowArguments(
+            self._flows, self._difference_sums, rows, self._weights, self._peaks, energies, factors
+        )
 
     def _assign_row(self, slot: int) -> int:
-        row = self._rows.pop(slot, None)
-        if row is None and len(self._rows) == MAX_RECORDED_LINK_COUNT:
+        row = self._rows.pop(slot, len(self._rows))
+        if row == MAX_RECORDED_LINK_COUNT:
             row = self._rows.pop(next(iter(self._rows)))
-            self._long_flows[row][:] = self._flows[row] = self._difference_sums[row] = 0
-        elif row is None:
-            row = len(self._rows)
-            self._long_flows.append(np.zeros_like(self._long_variances))
+            self._history[:, 1 + row] = self._flows[row] = self._difference_sums[row] = 0
+        elif row == len(self._flows):
+            self._history = np.insert(self._history, 1 + row, 0, axis=1)
             self._flows = np.insert(self._flows, row, 0, axis=0)
         self._rows[slot] = row
         return row

@@ -87,13 +87,12 @@ class Information:
     def set_cycle(self, cycle: int, time_scale_cycles: float) -> None:
         """Decay the values. `cycle` may be wrong, so that is reversible until they change."""
         cycle, longest = max(0, cycle), MAX_HALF_LIFE_TIME_SCALES * time_scale_cycles
-        self._half_lives = np.array(
-            [longest, (longest * MIN_HALF_LIFE_CYCLES) ** 0.5, MIN_HALF_LIFE_CYCLES]
-        )
+        self._half_lives = longest, (longest * MIN_HALF_LIFE_CYCLES) ** 0.5, MIN_HALF_LIFE_CYCLES
         elapsed = max(0.0, cycle - self._cycle)
         self._present_cycle, self._present = cycle, self._values * self._compute_retentions(cycle)
-        residuals = np.minimum(self._values[:2, 0], RESIDUAL_INFORMATION)
-        self._present[:2, 0] = np.maximum(self._present[:2, 0], residuals)
+        for row in (0, 1):
+            residual = min(self._values.item(row, 0), RESIDUAL_INFORMATION)
+            self._present[row, 0] = max(self._present.item(row, 0), residual)
         self.total, self.gathered, self._missed, self.at_join = self._present
         # A cycle that the learner did not see had the mean gain, or the recent one if it is higher.
         age_share = 1 - 0.5 ** (max(1.0, min(cycle, self._cycle)) / longest)
@@ -130,7 +129,8 @@ class Information:
     def _compute_retentions(self, cycle: int) -> Float64Array:
         # Values with a future date have an unknown age, and must not pass for recent ones.
         ages = (max(0.0, cycle - self._cycle), *[abs(cycle - self._cycle)] * 2)
-        return np.asarray(0.5 ** np.minimum(ages / self._half_lives, MAX_HALF_LIFE_COUNTS))
+        terms = zip(ages, self._half_lives, MAX_HALF_LIFE_COUNTS, strict=True)
+        return np.array([0.5 ** min(age / half_life, count) for age, half_life, count in terms])
 
     def _commit_values(self) -> None:
         self._cycle, self._values = self._present_cycle, self._present.copy()

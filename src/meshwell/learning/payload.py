@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.native import _averaging
 from meshwell.native._indexes import decode_columns
 
 CHANNEL_COUNT = 3
@@ -38,8 +39,8 @@ def decode_payload(data: bytes) -> Payload:
 
 
 def encode_values(values: Float32Array) -> bytes:
-    codes: Float32Array = np.arcsinh(values * (1 / CODE_UNIT)) * CODES_PER_NEPER + 128.5
-    return bytes(codes.clip(0, 255).astype(np.uint8))
+    values = np.ascontiguousarray(values, np.float32)
+    return _averaging.encode_values(values, CODE_UNIT, CODES_PER_NEPER)
 
 
 def decode_values(codes: bytes) -> Float32Array:

@@ -8,23 +8,20 @@ from typing import NamedTuple
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
-from meshwell.learning import payload
+from meshwell.learning import payload, stored_model
 from meshwell.learning.alarms import GroupAlarms
-from meshwell.learning.averaging import AllianceSums, Averager, Codes, list_columns
-from meshwell.learning.calibration import CERTAIN_VARIANCE
+from meshwell.learning.averaging import AllianceSums, Averager, list_columns
 from meshwell.learning.contribution import MemberWeighting
-from meshwell.learning.information import RECORD_BYTES, Information, compute_gain
+from meshwell.learning.inbox import CycleInbox, CycleInboxes
+from meshwell.learning.information import compute_gain
 from meshwell.learning.limits import MemberLimits
 from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
 from meshwell.learning.plausibility import assess_part
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
-from meshwell.learning.staleness import get_weight_scale
-from meshwell.learning.state_exchange import StateExchange, Vote, decode_vote, list_sent_indexes
+from meshwell.learning.state_exchange import StateExchange, list_sent_indexes
 from meshwell.learning.windows import CycleWindows
-from meshwell.native._indexes import decode_columns
 from meshwell.privacy import RowWeighting, WindowSource
-from meshwell.storage.records import RecordError
 
 MAX_IGNORED_COMMON_EXCESS = 0.35
 # A cycle's work is spread over its rounds, because all learners are in the same step. Step 0 closes
@@ -33,20 +30,9 @@ MAX_IGNORED_COMMON_EXCESS = 0.35
 UPDATE_STEPS, ADMISSION_STEPS = (1, 2), (6, 5)
 VOTE_STEP, PLAN_STEP, SNAPSHOT_STEP, COUNT_STEP = 2, 3, 5, 6
 MIN_REPORTED_LIMITED_SHARE = 0.25
-MIN_INVERTIBLE_SCALE = 0.05  # A stored scale has an error of up to 0.0005.
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMERGED_UPDATE_COUNT = 5  # Neighbors that never vote must not freeze the snapshot.
 MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
-
-
-class CycleInbox:
-    """What the neighbors have sent for one cycle, by slot."""
-
-    def __init__(self) -> None:
-        self.columns: dict[int, IntArray] = {}
-        self.state_parts: dict[int, Vote] = {}
-        self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
-        self.is_merged: bool | None = None  # None until the merge has been tried
 
 
 class CycleResult(NamedTuple):
@@ -68,24 +54,9 @@ class SharedModel:
         self._source = source
         self.rule = InformationFilter(settings, field_sizes)
         state = self.rule.state
-        is_trained = snapshot is not None and bool(snapshot[1:].any())
-        try:
-            self._information = Information(summary[:RECORD_BYTES], is_trained)
-            part_bytes = len(state.encode_part())
-            self.rule.staleness.load_copies(checkpoint[part_bytes:])
-            for part in filter(None, (checkpoint[:part_bytes], summary[RECORD_BYTES:])):
-                state.merge_parts([state.decode_part(part)], 1, has_vote=False)
-        except ValueError as error:
-            raise RecordError(f"the stored shared model is malformed: {error}") from error
-        if snapshot is not None and not state.intercept_index:
-            state.calibration[2] = np.log(CERTAIN_VARIANCE)  # Publish its intercept as it is.
-        if snapshot is not None:
-            first_index = 1 if state.intercept_index else 0  # else the intercept is derived
-            if (scale := get_weight_scale(state)) > MIN_INVERTIBLE_SCALE:
-                state.weights[first_index:-1] = snapshot[first_index:] / scale
-            self.rule.plan_cycle(0)
+        self._information = stored_model.load_state(self.rule, snapshot, checkpoint, summary)
         self.parameters = self.rule.compute_snapshot() if snapshot is None else snapshot
-        self.summary = summary  # the information of `parameters`, and the state of its intercept
+        self.summary = summary  # stored with `parameters`
         self.update_count = self._unmerged_update_count = 0
         self.max_state_bytes = payload.INFORMATION_BYTES + state.max_part_bytes
         self.max_payload_bytes = 2 * state.max_part_bytes + 64
@@ -96,8 +67,7 @@ class SharedModel:
         self._has_exposure = bool(checkpoint)
         self._cycles_since_join = math.inf  # the last one at which the learner had missed cycles
         self._roster_key = b""
-        self._leading_column_count = len(list_columns(np.zeros(0, np.int64), 0)) - 1
-        self._inboxes: dict[int, CycleInbox] = {}
+        self._inboxes = CycleInboxes(state)
         self._round: int | None = None
         self._counted_cycle: int | None = None
         self._member_count = self._unmixed_round_count = self._absent_cycle_count = 0
@@ -196,38 +166,16 @@ class SharedModel:
         return counts * CYCLE_ROUND_COUNT - step
 
     def encode_windows(self, indexes: IntArray) -> bytes:
-        """Return what the rule knows about the open windows at `indexes`. It depends on no row."""
-        parts = self.rule.windows, self.rule.updater.common_errors
-        return b"".join(part.get_window_sums(indexes).astype("<f4").tobytes() for part in parts)
+        return stored_model.encode_windows(self.rule, indexes)
 
     def load_windows(self, indexes: IntArray, data: bytes) -> None:
-        try:
-            sums = np.frombuffer(data, "<f4").reshape(7, len(indexes))
-        except ValueError as error:
-            raise RecordError(f"the stored window plan is malformed: {error}") from error
-        self.rule.windows.set_window_sums(indexes, sums[:4])
-        self.rule.updater.common_errors.set_window_sums(indexes, sums[4:])
+        stored_model.load_windows(self.rule, indexes, data)
 
     def receive_payload(self, slot: int, data: bytes, schedule_round: int) -> None:
         """Raises ValueError if `data` is malformed."""
         cycle, step = divmod(schedule_round, CYCLE_ROUND_COUNT)
-        if (
-            not data
-            or self._round is None
-            or not 0 <= cycle - self._round // CYCLE_ROUND_COUNT <= 1
-        ):
-            return
-        message = payload.decode_payload(data)
-        inbox = self._inboxes.get(cycle) or self._inboxes.setdefault(cycle, CycleInbox())
-        if message.indexes is not None:
-            counts = self.rule.state.parameter_count, self._leading_column_count, 1
-            inbox.columns[slot] = np.frombuffer(decode_columns(message.indexes, *counts), np.int64)
-        if message.state:
-            inbox.state_parts[slot] = decode_vote(self.rule.state, message.state)
-        if (columns := inbox.columns.get(slot)) is not None:
-            if len(message.codes) != CHANNEL_COUNT * len(columns):
-                raise ValueError(f"got {len(message.codes)} codes for {len(columns)} columns")
-            inbox.codes[step][slot] = Codes(columns, message.codes)
+        if data and self._round is not None and 0 <= cycle - self._round // CYCLE_ROUND_COUNT <= 1:
+            self._inboxes[cycle].add_payload(slot, data, step)
 
     def receive_state(
         self, slot: int, data: bytes, schedule_round: int, is_sender_joining: bool
@@ -242,7 +190,7 @@ class SharedModel:
     def encode_checkpoint(self) -> bytes:
         if not self._exchange.has_state:
             return b""
-        return self.rule.state.encode_part() + self.rule.staleness.encode_copies()
+        return stored_model.encode_checkpoint(self.rule)
 
     def get_neighbor_status(self, slot: int) -> tuple[bool, bool, float]:
         """Return whether the neighbor is mixed, whether it is limited, and its limited share."""
@@ -278,9 +226,9 @@ class SharedModel:
         if not neighbor_slots or not 0 < schedule_round - previous_round <= CYCLE_ROUND_COUNT:
             self._windows = None
         end_step = step if cycle == previous_cycle else CYCLE_ROUND_COUNT
-        inbox, codes = self._inboxes.get(previous_cycle) or CycleInbox(), b""
+        inbox, codes = self._inboxes[previous_cycle], b""
         if cycle != previous_cycle:
-            self._inboxes = {cycle: self._inboxes.get(cycle) or CycleInbox()}
+            self._inboxes.retain_cycle(cycle)
         if self.is_joining:
             if cycle != previous_cycle:
                 self._count_cycle(previous_cycle)  # Its rows still enter the open windows.
@@ -423,5 +371,5 @@ class SharedModel:
 
     def _update_snapshot(self) -> None:
         self.parameters = self.rule.compute_snapshot()
-        self.summary = self._information.encode_record() + self.rule.state.encode_intercept_part()
+        self.summary = stored_model.encode_summary(self.rule, self._information)
         self.update_count += 1

@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import Float32Array, IntArray
-from meshwell.learning.payload import INDEX_BYTES, encode_indexes
-from meshwell.native import _averaging
+from meshwell.learning.payload import INDEX_BYTES
+from meshwell.native import _states
 from meshwell.native._indexes import decode_columns
 
 # After the parameters come the intercept of transactions and fraud reports, and a column in which
@@ -25,9 +25,11 @@ CODES_PER_UNIT = np.array([[2048], [1024], [1024]], np.float32)
 MIN_CODES = CODES_PER_UNIT * np.array([[-14, -14, -16], [-14, -14, 0], [-20, -20, -30]], np.float32)
 MAX_CODES = CODES_PER_UNIT * np.array([[8, 8, 8], [1, 1, 30], [6, 14, 30]], np.float32)
 CODE_FORMAT = CODES_PER_UNIT, MIN_CODES, MAX_CODES
-COLUMN_BYTES = 2 * len(CODES_PER_UNIT)
+CODE_TYPE = np.dtype("<i2")
+COLUMN_BYTES = CODE_TYPE.itemsize * len(CODES_PER_UNIT)
 CLEAR_LOG_VARIANCE_GAP = 0.2  # between the two intercepts
 MIN_COMMON_EXPOSURE = 0.01
+DISPUTE_TYPE = np.dtype([("index", np.int32), ("distance", np.float32)])
 
 
 class StatePart(NamedTuple):
@@ -51,19 +53,18 @@ class SharedState:
     @property
     def intercept_index(self) -> int:
         """The better known intercept: 0 if most rows are labelled, else `parameter_count`."""
-        is_unlabelled = self.log_variances[-1] < self.log_variances[0] - CLEAR_LOG_VARIANCE_GAP
-        return self.parameter_count if is_unlabelled else 0
+        gap = self.log_variances.item(0) - self.log_variances.item(-1)
+        return self.parameter_count if gap > CLEAR_LOG_VARIANCE_GAP else 0
 
     @property
     def has_prompt_labels(self) -> bool:
         """False also while neither intercept is clearly better known."""
-        return bool(self.log_variances[0] < self.log_variances[-1] - CLEAR_LOG_VARIANCE_GAP)
+        return self.log_variances.item(-1) - self.log_variances.item(0) > CLEAR_LOG_VARIANCE_GAP
 
     def encode_part(self, indexes: IntArray | None = None) -> bytes:
         """Encode the parameters at the increasing `indexes`, or all of them."""
         indexes = np.arange(self.parameter_count) if indexes is None else indexes
-        codes = self._compute_codes(np.concatenate([indexes, self._extra_columns]))
-        return encode_indexes(indexes) + codes.astype("<i2").tobytes()
+        return _states.encode_part(self._table, indexes, self._extra_columns, CODES_PER_UNIT)
 
     def encode_intercept_part(self) -> bytes:
         """Encode what the published intercept depends on. A derived one needs the exposures too."""
@@ -82,7 +83,7 @@ class SharedState:
             raise ValueError(f"a state of {len(data)} bytes has no whole number of parameters")
         offset = INDEX_BYTES * index_count
         columns = decode_columns(data[:offset], self.parameter_count, 0, EXTRA_COLUMN_COUNT)
-        codes = np.frombuffer(data, "<i2", offset=offset).reshape(3, -1)
+        codes = np.ndarray((3, index_count + EXTRA_COLUMN_COUNT), CODE_TYPE, data, offset)
         return StatePart(np.frombuffer(columns, np.int64), codes)
 
     def merge_parts(
@@ -96,25 +97,24 @@ class SharedState:
         vote_count = len(parts) + has_vote
         trimmed_count = min(vote_count // 3, 1 if is_bridging else vote_count)
         counts = quorum, vote_count, trimmed_count
-        changes = _averaging.merge_parts(self._table, list(parts), *counts, *CODE_FORMAT)
+        changes = _states.merge_parts(self._table, list(parts), *counts, *CODE_FORMAT)
         return np.frombuffer(changes, np.float32)
 
     def list_disputed_indexes(
         self, parts: Sequence[StatePart], min_logits: float, max_count: int
     ) -> IntArray:
         """Return the parameters of the weights in `parts` that differ most, with repetitions."""
-        indexes = np.concatenate([part.columns[:-EXTRA_COLUMN_COUNT] for part in parts])
-        codes = np.concatenate([part.codes[0, :-EXTRA_COLUMN_COUNT] for part in parts])
-        distances = np.abs(codes / CODES_PER_UNIT[0] - self.weights[indexes])
-        positions = np.flatnonzero(distances > min_logits)
-        return indexes[positions[np.argsort(-distances[positions], kind="stable")[:max_count]]]
+        data = _states.list_disputes(
+            self.weights[:-1], list(parts), CODES_PER_UNIT.item(0), min_logits
+        )
+        disputes = np.frombuffer(data, DISPUTE_TYPE)
+        if len(disputes) > max_count:
+            disputes = disputes[np.argsort(-disputes["distance"], kind="stable")[:max_count]]
+        return disputes["index"].astype(np.int64)
 
     def approach_part(self, part: StatePart, max_change: float) -> None:
         """Move each of `part`'s weights, and the mean odds, by at most `max_change` logits."""
-        changes = (part.codes[0] - self._compute_codes(part.columns)[0]) / CODES_PER_UNIT[0]
+        own_codes = np.rint(self._table[0, part.columns] * CODES_PER_UNIT[0])
+        changes = (part.codes[0] - own_codes.clip(-32_767, 32_767)) / CODES_PER_UNIT[0]
         self._table[0, part.columns] += (steps := changes.clip(-max_change, max_change))
         self.log_exposures[part.columns[:-1]] += steps[:-1]  # Exposure is proportional to the odds.
-
-    def _compute_codes(self, columns: IntArray) -> Float32Array:
-        codes: Float32Array = np.rint(self._table.take(columns, axis=1) * CODES_PER_UNIT)
-        return codes.clip(-32_767, 32_767)

@@ -8,7 +8,7 @@ def mix_step(
     mixed: NDArray[np.float32],  # (channel, column), overwritten
     earlier: NDArray[np.float32],  # the learner's own limited values, replaced by this step's
     scales: NDArray[np.float32],
-    sources: Sequence[tuple[NDArray[np.int64], bytes]],  # a list of columns and codes, own first
+    sources: Sequence[tuple[object, bytes]],  # a list of int64 columns and codes, own first
     level_start: int,  # the first column of the groups' levels
     probe_count: int,  # the columns of probes and levels
     degree: float,
@@ -16,16 +16,23 @@ def mix_step(
     /,
     *fields: object,  # of payload.CODE_FORMAT, limits.StepLimits and flows.FlowArguments
 ) -> bytes: ...
+def encode_values(values: NDArray[np.float32], unit: float, codes_per_neper: float, /) -> bytes: ...
 
-# Returns the float32 changes of row 0. The table stands in for the votes that `parts` lack.
-def merge_parts(
-    table: NDArray[np.float32],  # (row, column), updated
-    parts: Sequence[tuple[NDArray[np.int64], NDArray[np.int16]]],  # a list
-    quorum: int,
-    vote_count: int,
-    trimmed_count: int,  # at each end
-    codes_per_unit: NDArray[np.float32],
-    min_codes: NDArray[np.float32],  # as in learning.state
-    max_codes: NDArray[np.float32],
+# Stores the previous cycle's long flows in `history`, and fills the first three arrays.
+def start_flows(
+    flows: NDArray[np.float32],  # (link, flow, column)
+    energy_weights: NDArray[np.float32],  # (flow, column), to be divided by the flows' variances
+    peaks: NDArray[np.float32],
+    history: NDArray[np.float32],  # (parameter, 1 + link)
+    link_count: int,
+    old_flows: NDArray[np.float32],
+    old_indexes: NDArray[np.int64],
+    indexes: NDArray[np.int64],  # the parameters of the last columns
+    scales: NDArray[np.float32],  # (channel, column)
+    snrs: NDArray[np.float32],  # by index
+    durations: NDArray[np.float32],  # by index
+    long_flow_time_scales: float,
+    min_scale: float,
+    min_peak_share: float,
     /,
-) -> bytes: ...
+) -> None: ...

@@ -1,9 +1,9 @@
 /* The limits on flows, which learning.flows describes. */
-#include "native.h"
+#include "sources.h"
 
 /* A link has a flow for each channel in this cycle, and then the long flow of its scores.
  * Each has an energy, and the last energy is that of the variances in excess of the curvatures. */
-enum { CHANNEL_COUNT = 3, FLOW_COUNT = 4, ENERGY_COUNT = 5, MAX_SOURCE_COUNT = 16 };
+enum { FLOW_COUNT = 4, ENERGY_COUNT = 5 };
 static const float MAX_REQUEST_RATIO = 1e6;
 
 /* The fields of learning.flows.FlowArguments. */
@@ -128,4 +128,45 @@ static void admit_differences(float *own, float *factors, float *removed, const 
             add_multiple(link_flows[link] + flow * count, differences[link] + flow % CHANNEL_COUNT * count,
                          factors[link], count);
     }
+}
+
+/* A row of `history` has one parameter's variance of the long flow, and then each link's long flow. */
+static PyObject *start_flows(PyObject *self, PyObject *args) {
+    BUFFER(flow_buffer); BUFFER(weight_buffer); BUFFER(peak_buffer); BUFFER(history_buffer); BUFFER(old_flows);
+    BUFFER(old_indexes); BUFFER(indexes); BUFFER(scale_buffer); BUFFER(snr_buffer); BUFFER(duration_buffer);
+    Py_ssize_t link_count;
+    float time_scales, min_scale, min_peak_share;
+    if (!PyArg_ParseTuple(args, "w*w*w*w*n" "y*y*y*y*y*y*fff", &flow_buffer, &weight_buffer, &peak_buffer,
+                          &history_buffer, &link_count, &old_flows, &old_indexes, &indexes, &scale_buffer, &snr_buffer,
+                          &duration_buffer, &time_scales, &min_scale, &min_peak_share))
+        return NULL;
+    REQUIRE(0 < link_count && link_count <= UINT8_MAX);
+    Py_ssize_t count = COUNT(peak_buffer, float), old_count = COUNT(old_flows, float) / (link_count * FLOW_COUNT);
+    Py_ssize_t start = count - COUNT(indexes, int64_t), old_start = old_count - COUNT(old_indexes, int64_t);
+    Py_ssize_t parameter_count = COUNT(history_buffer, float) / (1 + link_count);
+    REQUIRE(start >= 0 && COUNT(snr_buffer, float) == count - start && duration_buffer.len == snr_buffer.len);
+    REQUIRE(COUNT(weight_buffer, float) == FLOW_COUNT * count && flow_buffer.len == link_count * weight_buffer.len);
+    REQUIRE(COUNT(scale_buffer, float) == CHANNEL_COUNT * count && old_start >= 0);
+    REQUIRE(are_indexes_below(&indexes, parameter_count) && are_indexes_below(&old_indexes, parameter_count));
+    float *history = history_buffer.buf, *weights = weight_buffer.buf, *peaks = peak_buffer.buf;
+    const float *scales = scale_buffer.buf;
+    for (Py_ssize_t i = old_start; i < old_count; i++) {
+        float *row = history + (1 + link_count) * ((int64_t *)old_indexes.buf)[i - old_start];
+        for (int link = 0; link < link_count; link++)
+            row[1 + link] = ((float *)old_flows.buf)[(link * FLOW_COUNT + CHANNEL_COUNT) * old_count + i];
+    }
+    memset(flow_buffer.buf, 0, flow_buffer.len);
+    for (Py_ssize_t i = 0; i < start; i++) peaks[i] = INFINITY;
+    for (Py_ssize_t i = start; i < count; i++) {
+        float *row = history + (1 + link_count) * ((int64_t *)indexes.buf)[i - start];
+        float retention = expf(-((float *)duration_buffer.buf)[i - start] / time_scales);
+        for (int link = 0; link < link_count; link++)
+            ((float *)flow_buffer.buf)[(link * FLOW_COUNT + CHANNEL_COUNT) * count + i] = retention * row[1 + link];
+        row[0] = compute_square(scales[i]) + compute_square(retention) * row[0];
+        for (int flow = 0; flow < CHANNEL_COUNT; flow++) weights[flow * count + i] /= compute_square(scales[flow * count + i]);
+        weights[CHANNEL_COUNT * count + i] /= row[0];
+        float peak_share = ((float *)snr_buffer.buf)[i - start] / min_scale;
+        peaks[i] = sqrtf(row[0]) * select_min(select_max(peak_share, min_peak_share), 1);
+    }
+    Py_RETURN_NONE;
 }

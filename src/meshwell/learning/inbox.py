@@ -1,0 +1,49 @@
+"""Decodes the neighbors' payloads, and keeps them until the step that needs them."""
+
+from meshwell.learning import payload
+from meshwell.learning.averaging import FIXED_COLUMN_COUNT, Codes
+from meshwell.learning.schedule import CYCLE_ROUND_COUNT
+from meshwell.learning.state import SharedState
+from meshwell.learning.state_exchange import Vote, decode_vote
+from meshwell.native._indexes import decode_columns
+
+COLUMN_BYTES = 8
+
+
+class CycleInbox:
+    """What the neighbors have sent for one cycle, by slot."""
+
+    def __init__(self, state: SharedState) -> None:
+        self._state = state
+        self.columns: dict[int, bytes] = {}  # int64, as from `averaging.list_columns`
+        self.state_parts: dict[int, Vote] = {}
+        self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
+        self.is_merged: bool | None = None  # None until the merge has been tried
+
+    def add_payload(self, slot: int, data: bytes, step: int) -> None:
+        """Raises ValueError if `data` is malformed."""
+        message = payload.decode_payload(data)
+        if message.indexes is not None:
+            counts = self._state.parameter_count, FIXED_COLUMN_COUNT, 1
+            self.columns[slot] = decode_columns(message.indexes, *counts)
+        if message.state:
+            self.state_parts[slot] = decode_vote(self._state, message.state)
+        if (columns := self.columns.get(slot)) is not None:
+            column_count = len(columns) // COLUMN_BYTES
+            if len(message.codes) != payload.CHANNEL_COUNT * column_count:
+                raise ValueError(f"got {len(message.codes)} codes for {column_count} columns")
+            self.codes[step][slot] = columns, message.codes
+
+
+class CycleInboxes(dict[int, CycleInbox]):
+    """By cycle. Reading a missing one creates it."""
+
+    def __init__(self, state: SharedState) -> None:
+        self._state = state
+
+    def __missing__(self, cycle: int) -> CycleInbox:
+        return self.setdefault(cycle, CycleInbox(self._state))
+
+    def retain_cycle(self, cycle: int) -> None:
+        for other_cycle in self.keys() - {cycle}:
+            del self[other_cycle]

@@ -1,0 +1,60 @@
+"""What a learner stores of the shared model, and how a restart loads it."""
+
+import numpy as np
+
+from meshwell.arrays import Float32Array, IntArray
+from meshwell.learning.calibration import CERTAIN_VARIANCE
+from meshwell.learning.information import RECORD_BYTES, Information
+from meshwell.learning.rule import InformationFilter
+from meshwell.learning.staleness import get_weight_scale
+from meshwell.storage.records import RecordError
+
+MIN_INVERTIBLE_SCALE = 0.05  # A stored scale has an error of up to 0.0005.
+
+
+def encode_checkpoint(rule: InformationFilter) -> bytes:
+    return rule.state.encode_part() + rule.staleness.encode_copies()
+
+
+def encode_summary(rule: InformationFilter, information: Information) -> bytes:
+    """Return what is stored with a snapshot: its information, and the state of its intercept."""
+    return information.encode_record() + rule.state.encode_intercept_part()
+
+
+def load_state(
+    rule: InformationFilter, snapshot: Float32Array | None, checkpoint: bytes, summary: bytes
+) -> Information:
+    """Replace the initial state of `rule`, and return the loaded state's information."""
+    state = rule.state
+    is_trained = snapshot is not None and bool(snapshot[1:].any())
+    try:
+        information = Information(summary[:RECORD_BYTES], is_trained)
+        part_bytes = len(state.encode_part())
+        rule.staleness.load_copies(checkpoint[part_bytes:])
+        for part in filter(None, (checkpoint[:part_bytes], summary[RECORD_BYTES:])):
+            state.merge_parts([state.decode_part(part)], 1, has_vote=False)
+    except ValueError as error:
+        raise RecordError(f"the stored shared model is malformed: {error}") from error
+    if snapshot is not None and not state.intercept_index:
+        state.calibration[2] = np.log(CERTAIN_VARIANCE)  # Publish its intercept as it is.
+    if snapshot is not None:
+        first_index = 1 if state.intercept_index else 0  # else the intercept is derived
+        if (scale := get_weight_scale(state)) > MIN_INVERTIBLE_SCALE:
+            state.weights[first_index:-1] = snapshot[first_index:] / scale
+        rule.plan_cycle(0)
+    return information
+
+
+def encode_windows(rule: InformationFilter, indexes: IntArray) -> bytes:
+    """Return what the rule knows about the open windows at `indexes`. It depends on no row."""
+    parts = rule.windows, rule.updater.common_errors
+    return b"".join(part.get_window_sums(indexes).astype("<f4").tobytes() for part in parts)
+
+
+def load_windows(rule: InformationFilter, indexes: IntArray, data: bytes) -> None:
+    try:
+        sums = np.frombuffer(data, "<f4").reshape(7, len(indexes))
+    except ValueError as error:
+        raise RecordError(f"the stored window plan is malformed: {error}") from error
+    rule.windows.set_window_sums(indexes, sums[:4])
+    rule.updater.common_errors.set_window_sums(indexes, sums[4:])
