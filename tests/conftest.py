@@ -3,6 +3,8 @@ import os
 import pytest
 from hypothesis import settings
 
+# NumPy otherwise starts one busy-waiting thread per core in every worker.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 settings.register_profile("seeded", derandomize=True, deadline=None, max_examples=50, database=None)
 settings.load_profile("seeded")
 

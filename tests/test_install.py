@@ -1,12 +1,15 @@
 """The package works from a wheel and from a git URL, in a clean environment."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
+from packaging.requirements import Requirement
 
 REPOSITORY = Path(__file__).parent.parent
 BUILD_FILE_NAMES = (
@@ -62,3 +65,11 @@ def test_demo_runs_after_a_clean_install(tmp_path, source_directory, origin):
     assert "alliance" in run_command(meshwell, "--help", cwd=tmp_path)
     run_command(meshwell, "demo", "--members", "4", "--duration", "10", cwd=tmp_path)
     assert "image/svg+xml" in (tmp_path / "meshwell-demo.html").read_text()
+
+
+def test_lock_file_pins_every_dependency_with_hashes():
+    text = (REPOSITORY / "requirements.lock").read_text()
+    versions = dict(re.findall(r"(?m)^([\w-]+)==(\S+) \\\n +--hash=sha256:", text))
+    project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
+    for requirement in map(Requirement, project["dependencies"]):
+        assert versions[requirement.name] in requirement.specifier
