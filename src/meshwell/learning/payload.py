@@ -18,6 +18,7 @@ CODE_VALUES = (CODE_UNIT * np.sinh((np.arange(256) - 128) / CODES_PER_NEPER)).as
 CODE_FORMAT = CODE_VALUES, CODE_UNIT, CODES_PER_NEPER
 INDEX_BYTES = 2
 INFORMATION_BYTES, MAX_INFORMATION = 12, 1e12
+_SENT_INFORMATION, _INFORMATION = struct.Struct("<3f"), struct.Struct("3d")
 
 
 class Payload(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -63,7 +64,9 @@ def decode_information(data: bytes) -> Float64Array:
     """Decode the start of a state."""
     if len(data) < INFORMATION_BYTES:
         raise ValueError(f"a state has {len(data)} bytes, expected at least {INFORMATION_BYTES}")
-    values = struct.unpack_from("<3f", data)
-    if not (min(values) >= 0 and sum(values) < math.inf):
+    values = _SENT_INFORMATION.unpack_from(data)
+    if not (min(values) >= 0 and (total := sum(values)) < math.inf):
         raise ValueError(f"information is {list(values)}, expected finite values of at least 0")
-    return np.array([min(value, MAX_INFORMATION) for value in values])
+    if total > MAX_INFORMATION:
+        values = tuple(min(value, MAX_INFORMATION) for value in values)
+    return np.frombuffer(_INFORMATION.pack(*values))  # `np.array` takes several times as long.
