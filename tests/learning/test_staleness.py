@@ -82,3 +82,15 @@ def test_learner_without_copies_keeps_the_scale_that_it_adopted():
         assert get_weight_scale(rule.state) == pytest.approx(
             get_weight_scale(source.state), abs=0.001
         )
+
+
+@pytest.mark.parametrize("first_cycle", [DELAY_CYCLES, 10 * DELAY_CYCLES])
+@pytest.mark.parametrize(("deviation", "expected_scale"), [(0.0, 0.0), (1.0, 1.0)])
+def test_first_reports_of_an_older_alliance_start_from_its_present_weights(
+    first_cycle, deviation, expected_scale
+):
+    rule = InformationFilter(SCHEDULE, FIELD_SIZES)
+    rule.state.weights[1:-1] = np.random.default_rng(0).normal(0, deviation, VALUE_COUNT)
+    rule.state.log_variances[-1] -= 1
+    rule.staleness.update_scale(first_cycle)
+    assert get_weight_scale(rule.state) == pytest.approx(expected_scale, abs=0.01)

@@ -56,6 +56,12 @@ class StalenessEstimator:
         epoch, epochs = self._compute_epoch(cycle), self._copies["epoch"]
         if epoch in epochs.tolist():
             return
+        if not len(epochs) and self._state.calibration[1] < math.log(4 * MIN_LAG_CYCLES):
+            # Reports have just begun, so they have not changed the weights in the earlier epochs.
+            epochs = np.arange(epoch - COPY_COUNT, epoch)
+            self._copies = np.array(
+                [(item, self._state.weights) for item in epochs], self._copy_type
+            )
         for earlier_weights in self._copies["weights"][epochs == epoch - COPY_COUNT]:
             slope = self._compute_slope(earlier_weights.astype(np.float32), cycle)
             scale = np.clip((slope - MIN_SLOPE) / (MAX_SLOPE - MIN_SLOPE), 0, 1)
