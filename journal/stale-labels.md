@@ -1,0 +1,76 @@
+# Labels that are stale when they arrive
+
+`credit-union` replaces its weights every three days, and a report is shared after 12. The snapshot was up to
+1.5 gain share below the constant at the declared rate, where the floor is 0.02.
+
+## Method
+
+Unless stated, figures are from the filter on exact sums of the members' limited releases, with thinned
+transactions: 90 days of ten members, or the family at 16 members with scaled noise. Their unit is 0.8 of the
+true model's gain. A repeat differs by about 0.02. Seed 0 was among the production streams examined.
+
+## The measure
+
+The slope of the weights on their copy of one delay earlier, weighted by rows, from day 34:
+
+| Weights last | Slope | Best scale in hindsight |
+| --- | --- | --- |
+| 3 days | 0.37 to 0.79 | About 0.15 |
+| 9 days | 0.24 to 0.85 | About 0.1 |
+| 30 days | 0.68 to 1.06 | 0.3 to 0.9 |
+| 90 days | 0.82 to 1.14 | 0.7 to 1.0 |
+
+Wrong guess: that the slope is the scale. Delays overlap and the filter has a memory, so weights without any
+persistence have a slope of 0.6, at every alliance size tried. Half the lag separated the cases less. Weights by
+variance, or common parameters alone, separated them no better. The scale rises from 0 at 0.76 to 1 at 0.95. An
+end at 1.0 lost 0.035 with slow drift, and one at 0.88 gained nothing.
+
+No evidence exists before two delays have passed, and the floor was already broken on day 14. What has been
+learned since the copy therefore counts with the persistence that `drift_horizon` declares, which by default
+is none. The price: with slow drift the snapshot is constant until day 30 to 36, where it had 0.3 to 0.6 on day 18.
+
+The scale replaced the mean volume in the shared state, so a joiner gets it and no format changed. A scale of exactly 0
+repeated the first snapshot, which P5's checker rightly cannot tell from a rollback. It is at least 0.001.
+
+## The rate
+
+| Published rate | Family at a delay of 200 s: mean; lowest against the declared rate |
+| --- | --- |
+| A limit around the declared rate that widens with age | -0.37; -0.42 |
+| The rate nearest the declared one that a delay of twice the declared one allows | 0.08; -1.06 |
+| The change times the reported share | 0.12; -0.18 |
+| The change times the share squared (chosen) | 0.06; -0.06 |
+| The change times the share cubed | -0.02; -0.06 |
+
+The second row stays at the declared rate for a whole delay. The estimate of the mean logit, which is wrong by up to
+0.3, then raises scores that are already too high. The chosen rule removed the trust limit and its constant.
+The mean and the following of small deviations stay.
+
+| Lowest against the declared rate | Before | After |
+| --- | --- | --- |
+| Weights last 3 days, six streams | -0.37 to -1.29 | -0.006 or better |
+| 9 days, three streams | -0.99 to -1.43 | 0.00, -0.11, -0.17 |
+| 30 days, three streams | -0.04 to -0.74 | 0.00, -0.04, -0.20 |
+| Family seeds 100 to 111 at 20 s | -0.032 | -0.012 |
+| The same at 200 s | -0.41 | -0.059 and -0.021 at one sample each; the others -0.003 |
+
+The standard workload is unchanged: 1.031 with prompt labels, and 1.005 and 1.006 at 20 s, over eight runs each.
+
+## A base rate 100 times too high
+
+The other weights' errors were given a variance in proportion to the rate, not to its square, so a window without
+any fraud lowered the intercept by only 0.35. Eight members reach -0.03 at about round 112 now, against 140 before
+and 84 in 0.3.0. Discarding the open windows at each such step doubled the gain at round 300, but was slower until
+round 100, and was not kept.
+
+## Tried without a gain
+
+- Slow drift, four seeds, from 0.534: windows of half or twice the length, faster decay, shorter campaigns, even
+  allocations and larger steps gave 0.524 to 0.538. Half the prior variance gave 0.555, but is not specific to late labels.
+- History, seeds 3 to 5, from 0.565: no assumed drift gave 0.578, and with it half the period 0.593. Allocations, clips,
+  step limits and members' weights gave at most 0.594, and seed 3 at most 0.577. A tenth of the noise gives 0.72.
+
+## Left
+
+A change of the drift's speed is noticed one delay late. One scale serves all fields, although campaigns go stale
+sooner than the rest.
