@@ -94,3 +94,14 @@ def test_first_reports_of_an_older_alliance_start_from_its_present_weights(
     rule.state.log_variances[-1] -= 1
     rule.staleness.update_scale(first_cycle)
     assert get_weight_scale(rule.state) == pytest.approx(expected_scale, abs=0.01)
+
+
+@pytest.mark.parametrize("delay_s", [2, 20])
+def test_weights_keep_their_scale_if_the_horizon_far_exceeds_the_delay(delay_s):
+    rule = InformationFilter(ScheduleSettings(0.2, 3_000, BASE_RATE, delay_s), FIELD_SIZES)
+    rule.state.log_variances[-1] -= 1
+    rng = np.random.default_rng(0)
+    for cycle in range(32, 200):
+        rule.state.weights[1:-1] = rng.normal(size=VALUE_COUNT)
+        rule.staleness.update_scale(cycle)
+        assert get_weight_scale(rule.state) == 1

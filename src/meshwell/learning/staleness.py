@@ -77,7 +77,11 @@ class StalenessEstimator:
         return math.floor(COPY_COUNT * lag_count)
 
     def _compute_slope(self, earlier_weights: Float32Array, cycle: int) -> float:
-        """For what has been learned since the copy, the declared horizon replaces the evidence."""
+        """Return at least the slope that the declared horizon implies.
+
+        That slope also stands for what has been learned since the copy. A lower measurement under a
+        long horizon shows noise or a merge of two states, and must not withdraw the model.
+        """
         state, fields = self._state, self._fields
         row_shares = np.exp(state.log_exposures - state.weights)
         row_shares /= fields.expand_values(fields.sum_values(row_shares))
@@ -91,4 +95,4 @@ class StalenessEstimator:
         persistence = self._settings.compute_persistence(cycle)
         prior_slope = STALE_SLOPE + (1 - STALE_SLOPE) * persistence
         product = float(row_shares @ (earlier * present)) + prior_slope * new_square
-        return product / (earlier_square + new_square)
+        return max(prior_slope, product / (earlier_square + new_square))
