@@ -146,7 +146,7 @@ class Attacker:
 
     def _rewrite_state(self, data: bytes) -> bytes:
         information, (columns, codes) = decode_vote(self._state, data)
-        self.forge_information(information)
+        self.forge_information(information := information.copy())
         table = codes / CODES_PER_UNIT
         self.forge_state(table, columns)
         codes = np.clip(table * CODES_PER_UNIT, -32_768, 32_767).astype("<i2")
