@@ -32,6 +32,9 @@ is none. The price: with slow drift the snapshot is constant until day 30 to 36,
 The scale replaced the mean volume in the shared state, so a joiner gets it and no format changed. A scale of exactly 0
 repeated the first snapshot, which P5's checker rightly cannot tell from a rollback. It is at least 0.001.
 
+Wrong guess: that a low slope is evidence under any horizon. With a delay of 2 s, about 8% of the random fault runs
+withdrew a trained model. The slope is now at least the declared one, and 60 new runs had no violation.
+
 ## The rate
 
 | Published rate | Family at a delay of 200 s: mean; lowest against the declared rate |
