@@ -20,7 +20,7 @@ class SnapshotPublisher:
         self.published_round: int | None = None  # of `state.snapshot`
         self._update_count: int | None = None  # of the published or the pending parameters
         self.pending: tuple[int, SnapshotRecord] | None = None
-        self._is_in_flight = False
+        self.is_in_flight = False
 
     def publish_snapshot(
         self, round_number: int, parameters: Float32Array, summary: bytes, update_count: int
@@ -40,15 +40,15 @@ class SnapshotPublisher:
     def take_records(self) -> list[SnapshotRecord]:
         if self.pending is None:
             return []
-        self._is_in_flight = True
+        self.is_in_flight = True
         return [self.pending[1]]
 
     def complete_records(self, is_durable: bool) -> None:
-        if self.pending is None or not self._is_in_flight:
+        if self.pending is None or not self.is_in_flight:
             return
         if is_durable:
             self.published_round, record = self.pending
             self._state.apply_snapshot(record)
         else:
             self._update_count = None
-        self.pending, self._is_in_flight = None, False
+        self.pending, self.is_in_flight = None, False

@@ -62,11 +62,11 @@ class PackedBatchRecord(BatchRecord, tag=2):
         return BatchRecord(**fields)
 
 
-def pack_record(record: msgspec.Struct) -> msgspec.Struct:
+def encode_log_record(record: msgspec.Struct) -> bytes:
     if type(record) is not BatchRecord:
-        return record
+        return encode_record(record)
     field_count = len(record.indexes) // (2 * len(record.labels) or 1)
-    return PackedBatchRecord(
+    packed = PackedBatchRecord(
         record.producer_id,
         record.sequence,
         record.cursor,
@@ -81,6 +81,7 @@ def pack_record(record: msgspec.Struct) -> msgspec.Struct:
         record.stored_id_values,
         record.report_times and pack_table(record.report_times, b"\x08"),
     )
+    return encode_record(packed)
 
 
 class ProducerEntry(msgspec.Struct, array_like=True):

@@ -16,7 +16,7 @@ from meshwell.core.records import (
     Checkpoint,
     LogRecord,
     PackedBatchRecord,
-    pack_record,
+    encode_log_record,
 )
 from meshwell.core.settings import LearnerSettings
 from meshwell.privacy import LedgerRecord, decode_ledger_record, merge_records
@@ -54,7 +54,10 @@ class WriteQueue(StrEnum):
     REFITS = "refits"  # of the local model, which use no disk
 
 
-class Write(msgspec.Struct):
+LEDGER, BATCH_LOG = WriteQueue.LEDGER, WriteQueue.BATCH_LOG  # An enum's attributes are slow.
+
+
+class Write(msgspec.Struct, gc=False):
     queue: WriteQueue
     records: Sequence[msgspec.Struct]
     # Encodes a checkpoint that covers all earlier writes. Never combined with `records`.
@@ -114,7 +117,7 @@ class LearnerStore:
         """Make `write` durable or raise StorageError. Queues may run concurrently."""
         if write.task is not None:
             write.apply_result = write.task()
-        if write.queue is WriteQueue.LEDGER:
+        if write.queue is LEDGER:
             self._append_record(cast(LedgerRecord, write.records[0]))
             self._update_marker()
         elif write.checkpoint is not None:
@@ -122,7 +125,7 @@ class LearnerStore:
             for segment_id in write.obsolete_segment_ids:
                 self._segments.remove_segment(segment_id)
         elif write.records:
-            records = [encode_record(pack_record(record)) for record in write.records]
+            records = map(encode_log_record, write.records)
             try:
                 write.byte_count = self._batch_log.append(records)
             except UncertainWriteError:

@@ -1,12 +1,15 @@
 """Chooses each queue's next write, and applies its result. One write per queue is in flight."""
 
+from collections.abc import Sequence
 from functools import partial
+
+from msgspec import Struct
 
 from meshwell.core.ingest import Ingest
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.publisher import SnapshotPublisher
 from meshwell.core.records import SharingCheckpoint, encode_checkpoint
-from meshwell.core.store import Write, WriteQueue
+from meshwell.core.store import BATCH_LOG, LEDGER, Write, WriteQueue
 from meshwell.privacy import LedgerView, StoredWindows
 
 CHECKPOINT_LOG_BYTES = 10 << 20  # At 1,500 rows/s, the periodic checkpoint comes first.
@@ -41,14 +44,24 @@ class WriteScheduler:
     def take_write(self, queue: WriteQueue, wall_s: float) -> Write | None:
         if queue in self._busy_queues:
             return None
-        if queue is WriteQueue.LEDGER:
+        write: Write | None
+        if queue is BATCH_LOG:
+            is_due = self._is_checkpoint_due or self._log_bytes >= CHECKPOINT_LOG_BYTES
+            if is_due and self._is_attempt_allowed("checkpoint"):
+                write = self._take_checkpoint()
+            else:
+                records: Sequence[Struct]
+                records, task = self._ingest.take_records()
+                # A snapshot never waits for a batch: its round would show that one arrived.
+                if self._publisher.pending is not None:
+                    records = [*self._publisher.take_records(), *records]
+                write = Write(queue, records, None, (), task) if records else None
+        elif queue is LEDGER:
             record = self._ledger.take_record(wall_s)
             write = None if record is None else Write(queue, [record])
-        elif queue is WriteQueue.BATCH_LOG:
-            write = self._take_checkpoint() or self._take_group_commit()
         elif queue is WriteQueue.REFITS:
-            task = self._state.local_model.create_refit_task(self._state.snapshot)
-            write = None if task is None else Write(queue, [], task=task)
+            refit = self._state.local_model.create_refit_task(self._state.snapshot)
+            write = None if refit is None else Write(queue, [], task=refit)
         else:
             write = self._take_segment_task(queue)
         if write is not None:
@@ -58,20 +71,22 @@ class WriteScheduler:
     def complete_write(self, write: Write, is_durable: bool, max_row_count: int) -> bool:
         """A write stays in flight until its rows are trained, so no checkpoint splits a batch."""
         if is_durable:
-            self.failure_ages.pop(write.operation, None)
+            if self.failure_ages:
+                self.failure_ages.pop(write.operation, None)
             if write.apply_result is not None:
                 write.apply_result()
                 write.apply_result = None
         else:
             self.failure_ages[write.operation] = 0
-        if write.queue is WriteQueue.LEDGER:
+        if write.queue is LEDGER:
             self._ledger.complete_record(is_durable)
         elif write.checkpoint is not None and not is_durable:
             self._is_checkpoint_due = True
             self._obsolete_segment_ids += write.obsolete_segment_ids
         elif write.records:
             self._log_bytes += write.byte_count
-            self._publisher.complete_records(is_durable)
+            if self._publisher.is_in_flight:
+                self._publisher.complete_records(is_durable)
             if not is_durable:
                 self._ingest.fail_records(write.may_be_recovered)
             elif not self._ingest.apply_durable_records(max_row_count):
@@ -82,21 +97,12 @@ class WriteScheduler:
     def _is_attempt_allowed(self, operation: str) -> bool:
         return self.failure_ages.get(operation, RETRY_INTERVAL_ROUNDS) >= RETRY_INTERVAL_ROUNDS
 
-    def _take_checkpoint(self) -> Write | None:
-        is_due = self._is_checkpoint_due or self._log_bytes >= CHECKPOINT_LOG_BYTES
-        if not is_due or not self._is_attempt_allowed("checkpoint"):
-            return None
+    def _take_checkpoint(self) -> Write:
         checkpoint, obsolete_ids = self._state.create_checkpoint(self._sharing)
         obsolete_ids += self._obsolete_segment_ids
         self._is_checkpoint_due, self._log_bytes, self._obsolete_segment_ids = False, 0, []
         encode = partial(encode_checkpoint, checkpoint, self._state.local_model.field_count)
-        return Write(WriteQueue.BATCH_LOG, [], encode, obsolete_ids)
-
-    def _take_group_commit(self) -> Write | None:
-        """A snapshot never waits for a batch's sync: its round would show that a batch arrived."""
-        batch_records, task = self._ingest.take_records()
-        records = [*self._publisher.take_records(), *batch_records]
-        return Write(WriteQueue.BATCH_LOG, records, task=task) if records else None
+        return Write(BATCH_LOG, [], encode, obsolete_ids)
 
     def _take_segment_task(self, queue: WriteQueue) -> Write | None:
         if not self._is_attempt_allowed(queue):

@@ -96,7 +96,8 @@ class DiskWriter:
         self._writers = {
             queue: QueueWriter(queue, learner, store, report_failure) for queue in WriteQueue
         }
-        self._writers[WriteQueue.BATCH_LOG].follower = self._writers[WriteQueue.REFITS]
+        self._batch_writer = self._writers[WriteQueue.BATCH_LOG]
+        self._batch_writer.follower = self._writers[WriteQueue.REFITS]
 
     @property
     def is_idle(self) -> bool:
@@ -125,7 +126,7 @@ class DiskWriter:
         if self._submitted_row_count >= SEGMENT_POLL_ROW_COUNT:
             self._submitted_row_count = 0
             self._writers[WriteQueue.SEGMENTS].start_write()
-        self._writers[WriteQueue.BATCH_LOG].start_write()
+        self._batch_writer.start_write()
 
     def stop_threads(self) -> None:
         for writer in self._writers.values():

@@ -8,7 +8,7 @@ head. Opening converts it, and replaces any checkpoint file beside it.
 """
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -123,7 +123,7 @@ class BatchLog:
         records = (record for group in groups for record in self._split_group(group))
         return _get_checkpoint(head), records
 
-    def append(self, records: Sequence[bytes]) -> int:
+    def append(self, records: Iterable[bytes]) -> int:
         """Append all of `records` or none, with one sync. Return the bytes that they occupy."""
         if self._has_failed_checkpoint:
             self._resolve_checkpoint()

@@ -31,17 +31,6 @@ def build_union_filter(segments: Sequence[KeySegment]) -> UnionFilter:
     return UnionFilter(frozenset(segment.layout.segment_id for segment in segments), union)
 
 
-class _FilterList:
-    def __init__(self, segments: list[KeySegment]) -> None:
-        self._segments, self._filters = segments, [segment.filter for segment in segments]
-        self._column_counts = bytes(segment.column_count for segment in segments)
-
-    def find_matches(self, id_hashes: bytes) -> list[tuple[int, KeySegment]]:
-        matches = find_filter_matches(self._filters, self._column_counts, id_hashes, KEY_MULTIPLIER)
-        count = len(self._segments)
-        return [(match // count, self._segments[match % count]) for match in matches]
-
-
 class KeyLookup:
     """Any thread may use it."""
 
@@ -49,35 +38,46 @@ class KeyLookup:
         self, directory: SegmentDirectory, segments: Sequence[KeySegment], union: UnionFilter
     ) -> None:
         covered = [item for item in segments if item.layout.segment_id in union.segment_ids]
-        self._directory, self._union_filter = directory, union.filter if covered else None
-        self._covered = _FilterList(covered)
-        self._uncovered = _FilterList([item for item in segments if item not in covered])
+        self._directory = directory
+        self._covered = KeyLookup(directory, covered, UnionFilter()) if covered else None
+        self._segments = [item for item in segments if item not in covered]
+        # The union filter is last, and stands for all covered segments.
+        self._filters = [item.filter for item in self._segments] + [union.filter] * bool(covered)
+        column_counts = bytes(segment.column_count for segment in self._segments)
+        self._column_counts = column_counts.ljust(len(self._filters), b"\0")
 
     def read_values(self, id_hashes: bytes) -> dict[int, int]:
         """Return the largest value of each id that has one, by its index. Blocks."""
-        hashes, values = memoryview(id_hashes).cast("Q"), dict[int, int]()
-        for start in range(0, len(hashes), LOOKUP_ID_COUNT):
-            candidates, requests = [], []
+        values: dict[int, int] = {}
+        for start in range(0, len(id_hashes) // 8, LOOKUP_ID_COUNT):
             part = id_hashes[8 * start : 8 * (start + LOOKUP_ID_COUNT)]
-            for index, segment in self._find_matches(part):
-                key = hashes[start + index] * KEY_MULTIPLIER & MAX_KEY
-                block_index = segment.find_block_index(key)
-                candidates.append((start + index, key, segment, block_index))
-                requests.append(locate_block(segment.parts, block_index))
-            if not requests:
-                continue
-            blocks = self._directory.read_scattered_blocks(requests)
-            for (index, key, segment, block_index), block in zip(candidates, blocks, strict=True):
-                if (value := segment.find_value(key, block_index, block)) > values.get(index, 0):
-                    values[index] = value
+            matches = find_filter_matches(self._filters, self._column_counts, part, KEY_MULTIPLIER)
+            if matches:
+                for index, value in self._read_matches(part, matches):
+                    if value > values.get(start + index, 0):
+                        values[start + index] = value
         return values
 
-    def _find_matches(self, id_hashes: bytes) -> list[tuple[int, KeySegment]]:
-        matches = self._uncovered.find_matches(id_hashes)
-        if self._union_filter is not None:
-            indexes = find_filter_matches([self._union_filter], b"\0", id_hashes, KEY_MULTIPLIER)
-            selected = b"".join([id_hashes[8 * index : 8 * index + 8] for index in indexes])
-            matches += [
-                (indexes[i], segment) for i, segment in self._covered.find_matches(selected)
-            ]
-        return matches
+    def _read_matches(self, id_hashes: bytes, matches: list[int]) -> list[tuple[int, int]]:
+        """Return an id's index and a value, or 0, for each segment that may have the id."""
+        hashes, candidates, requests = memoryview(id_hashes).cast("Q"), [], []
+        union_indexes = []
+        for match in matches:
+            index, filter_index = divmod(match, len(self._filters))
+            if filter_index == len(self._segments):
+                union_indexes.append(index)
+                continue
+            segment, key = self._segments[filter_index], hashes[index] * KEY_MULTIPLIER & MAX_KEY
+            block_index = segment.find_block_index(key)
+            candidates.append((index, key, segment, block_index))
+            requests.append(locate_block(segment.parts, block_index))
+        blocks = self._directory.read_scattered_blocks(requests)
+        values = [
+            (index, segment.find_value(key, block_index, block))
+            for (index, key, segment, block_index), block in zip(candidates, blocks, strict=True)
+        ]
+        if self._covered is not None:
+            selected = b"".join([id_hashes[8 * index : 8 * index + 8] for index in union_indexes])
+            found = self._covered.read_values(selected)
+            values += [(union_indexes[index], value) for index, value in found.items()]
+        return values

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from contextlib import closing, suppress
 from pathlib import Path
+from zlib import crc32
 
 from meshwell.storage.errors import (
     StorageError,
@@ -11,18 +12,18 @@ from meshwell.storage.errors import (
     create_storage_error,
 )
 from meshwell.storage.file_system import File, FileSystem
-from meshwell.storage.frames import CONFIRMED_FIELD_OFFSET, PAGE_BYTES, encode_counter
+from meshwell.storage.frames import CONFIRMED_FIELD_OFFSET, PAGE_BYTES
 from meshwell.storage.log_file import LogFormat
 from meshwell.storage.pages import (
     PREPARED_PAGE,
     decode_pages,
+    encode_counters,
     encode_first_page,
     encode_paged_frame,
 )
 
 
 def _write_durably(file: File, offset: int, data: bytes) -> None:
-    """This syncs the counters too, which then reveal a device that loses an earlier frame."""
     file.write(offset, data)
     file.sync()
 
@@ -37,6 +38,10 @@ class PagedLog:
         self._file_system, self._format = file_system, log_format
         self._file: File | None = None
         self._end_page = self._prepared_page_count = 0
+        self._growth_page_count = log_format.growth_bytes // PAGE_BYTES
+        # The file grows when this few pages are left. The number differs between the logs of one
+        # disk, which would otherwise all grow in the same round.
+        self._min_free_count = 1 + crc32(bytes(self.path)) % self._growth_page_count
         self._failed_page_count = 0  # of a failed frame that is not yet erased
         # Whether an earlier process may have left sectors with the stamp of the next frame.
         self._is_position_used = True
@@ -51,7 +56,7 @@ class PagedLog:
         for payload in payloads:
             frames.append(encode_paged_frame(self.base_position + page, payload))
             page += len(frames[-1]) // PAGE_BYTES
-        free_count = self._format.growth_bytes // PAGE_BYTES
+        free_count = self._growth_page_count
         header = encode_first_page(self._format.magic, self.base_position + page, page + free_count)
         with convert_os_errors("replace", self.path):
             with closing(self._file_system.open_file(temporary_path, "create")) as file:
@@ -77,7 +82,9 @@ class PagedLog:
         self._file, self.has_discarded_torn_write = file, found.has_torn_frame
         self._end_page, self._prepared_page_count = found.end_page, found.prepared_page_count
         if found.payloads:
-            self._write_counters(file)
+            counters = encode_counters(self.end_position, self._prepared_page_count)
+            with suppress(OSError):
+                file.write(CONFIRMED_FIELD_OFFSET, counters)
         return found.payloads
 
     def append(self, payload: bytes) -> int:
@@ -113,24 +120,31 @@ class PagedLog:
     def _write_frame(self, file: File, payload: bytes) -> int:
         frame = encode_paged_frame(self.base_position + self._end_page, payload)
         end_page = self._end_page + len(frame) // PAGE_BYTES
-        if end_page >= (start_page := self._prepared_page_count):
-            page_count = end_page + self._format.growth_bytes // PAGE_BYTES
-            _write_durably(file, start_page * PAGE_BYTES, PREPARED_PAGE * (page_count - start_page))
-            self._prepared_page_count = page_count
+        if end_page + self._min_free_count > (page_count := self._prepared_page_count):
+            page_count = self._prepare_pages(file, end_page)
+        counters = encode_counters(self.base_position + end_page, page_count)
         self._failed_page_count = end_page - self._end_page
-        _write_durably(file, self._end_page * PAGE_BYTES, frame)
+        file.write(self._end_page * PAGE_BYTES, frame)
+        file.sync()  # also of the previous counters, which reveal a device that loses frames
         self._end_page, self._failed_page_count, self._is_position_used = end_page, 0, False
-        self._write_counters(file)
+        self._prepared_page_count = page_count
+        try:  # noqa: SIM105 - With cold caches, `suppress` costs as much as the write.
+            file.write(CONFIRMED_FIELD_OFFSET, counters)
+        except OSError:
+            pass  # Older counters are also true.
         return len(frame)
+
+    def _prepare_pages(self, file: File, end_page: int) -> int:
+        """Return the new page count. The frame's sync covers pages that the frame does not need."""
+        start_page = self._prepared_page_count
+        page_count = end_page + self._min_free_count + self._growth_page_count
+        file.write(start_page * PAGE_BYTES, PREPARED_PAGE * (page_count - start_page))
+        if end_page >= start_page:
+            file.sync()
+        return page_count
 
     def _erase_frame(self, file: File) -> None:
         _write_durably(
             file, self._end_page * PAGE_BYTES, PREPARED_PAGE * (self._failed_page_count or 1)
         )
         self._failed_page_count = 0
-
-    def _write_counters(self, file: File) -> None:
-        """The next frame syncs them. A failure is harmless, because older values are also true."""
-        counters = encode_counter(self.end_position) + encode_counter(self._prepared_page_count)
-        with suppress(OSError):
-            file.write(CONFIRMED_FIELD_OFFSET, counters)

@@ -9,7 +9,7 @@ is mapped or stays open between reads, so damage raises no signal and segments c
 
 import errno
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
@@ -94,24 +94,31 @@ class SegmentDirectory:
         return self._write_blocks(segment_id, block_bytes, groups)
 
     def read_blocks(self, shape: SegmentShape, indexes: range) -> list[Block]:
-        with ExitStack() as stack:
-            return self._read_checked(self._open_segment(shape, stack), shape, indexes)
+        file = self._open_segment(shape)
+        try:
+            return self._read_checked(file, shape, indexes)
+        finally:
+            if file is not None:
+                file.close()
 
     def read_scattered_blocks(self, requests: Sequence[tuple[SegmentShape, int]]) -> list[Block]:
         """Return the block with each index. The device reads them concurrently."""
         blocks: list[Block] = []
         for start in range(0, len(requests), MAX_OPEN_FILE_COUNT):
             group = requests[start : start + MAX_OPEN_FILE_COUNT]
-            with ExitStack() as stack:
-                files: dict[SegmentShape, File | None] = {}
+            files: dict[SegmentShape, File | None] = {}
+            try:
                 for shape, index in group:
                     if (file := files.get(shape)) is None:
-                        file = files[shape] = self._open_segment(shape, stack)
-                    if file is not None:
+                        file = files[shape] = self._open_segment(shape)
+                    if file is not None and len(group) > 1:
                         stride = shape.block_bytes + _CHECKSUM_BYTES
                         file.prefetch(index * stride, stride)
                 for shape, index in group:
                     blocks += self._read_checked(files[shape], shape, range(index, index + 1))
+            finally:  # With cold caches, an `ExitStack` costs as much as the read.
+                for file in filter(None, files.values()):
+                    file.close()
         return blocks
 
     def scan_blocks(self, shape: SegmentShape, start: int, end: int) -> Iterator[list[Block]]:
@@ -147,17 +154,15 @@ class SegmentDirectory:
     def get_path(self, segment_id: int) -> Path:
         return _get_segment_path(self._directory, segment_id)
 
-    def _open_segment(self, shape: SegmentShape, stack: ExitStack) -> File | None:
+    def _open_segment(self, shape: SegmentShape) -> File | None:
         """Return None if the file is lost. Other errors, such as EMFILE, are not damage."""
         path = self.get_path(shape.segment_id)
         try:
-            file = self._file_system.open_file(path, "read")
+            return self._file_system.open_file(path, "read")
         except OSError as error:
             if error.errno in (errno.ENOENT, errno.EIO):
                 return None
             raise create_storage_error("open", path, error) from error
-        stack.callback(file.close)
-        return file
 
     def _read_checked(self, file: File | None, shape: SegmentShape, indexes: range) -> list[Block]:
         blocks: list[Block] = [None] * len(indexes)
