@@ -97,4 +97,21 @@ static PyObject *find_values(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_hash_table, METHOD(create_values), METHOD(merge_values), METHOD(find_values))
+static PyObject *list_entries(PyObject *self, PyObject *args) {
+    BUFFER(table_keys); BUFFER(table_values);
+    if (!PyArg_ParseTuple(args, "y*y*", &table_keys, &table_values)) return NULL;
+    Py_ssize_t size = COUNT(table_keys, uint64_t), count = 0;
+    REQUIRE(COUNT(table_values, uint32_t) == size);
+    const uint64_t *slot_keys = table_keys.buf;
+    for (Py_ssize_t slot = 0; slot < size; slot++) count += slot_keys[slot] != 0;
+    PyObject *keys = PyBytes_FromStringAndSize(NULL, count * sizeof(uint64_t));
+    PyObject *values = PyBytes_FromStringAndSize(NULL, count * sizeof(uint32_t));
+    /* The next entry overwrites an empty slot's copy, which saves an unpredictable branch. */
+    for (Py_ssize_t slot = 0, i = 0; keys && values && i < count; i += slot_keys[slot++] != 0) {
+        ((uint64_t *)PyBytes_AS_STRING(keys))[i] = slot_keys[slot];
+        ((uint32_t *)PyBytes_AS_STRING(values))[i] = ((uint32_t *)table_values.buf)[slot];
+    }
+    return Py_BuildValue("NN", keys, values);
+}
+
+DEFINE_MODULE(_hash_table, METHOD(create_values), METHOD(merge_values), METHOD(find_values), METHOD(list_entries))

@@ -36,3 +36,6 @@ def find_values(
     /,
 ) -> None:
     """Raise each uint32 of `values` to that of its id's entry, if it has one."""
+
+def list_entries(table_keys: memoryview, table_values: memoryview, /) -> tuple[bytes, bytes]:
+    """Return the keys and the values of the slots that are not empty, in the slots' order."""

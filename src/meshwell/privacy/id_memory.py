@@ -11,7 +11,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
-from meshwell.native._hash_table import create_values, find_values, merge_values
+from meshwell.native._hash_table import create_values, find_values, list_entries, merge_values
 from meshwell.privacy.id_rules import LOST_FLAGS
 from meshwell.storage import key_segments_version_2 as version_2
 from meshwell.storage.key_lookup import KEY_MULTIPLIER
@@ -71,13 +71,13 @@ class _Table:
         self.entry_count, _ = merge_values(*self.views, keys, 1, b"", values, 0)
 
     def read_entries(self) -> Iterator[Entries]:
-        slots = np.flatnonzero(self.keys)
-        slots = slots[self.keys[slots].argsort(kind="stable")]  # fast: slots are nearly in order
-        yield Entries(self.keys[slots], self.values[slots])
+        key_bytes, value_bytes = self.encode_entries()
+        keys, values = np.frombuffer(key_bytes, np.uint64), np.frombuffer(value_bytes, np.uint32)
+        order = keys.argsort(kind="stable")  # fast: slots are nearly in order
+        yield Entries(keys.take(order), values.take(order))
 
     def encode_entries(self) -> tuple[bytes, bytes]:
-        slots = np.flatnonzero(self.keys)
-        return self.keys[slots].tobytes(), self.values[slots].tobytes()
+        return list_entries(*self.views)
 
 
 class IdMemory:
