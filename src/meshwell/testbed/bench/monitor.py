@@ -52,16 +52,30 @@ class MemberMonitor:
                 await self._record_observation()
 
     async def collect_snapshots(self) -> None:
-        """Requests are spread around each measured round, so that they delay no other request."""
+        """Requests are spread around each measured round, so that they delay no other request.
+
+        The files would take the learners' CPU time and disk, so they are written after the load,
+        unless faults are expected, which may end this process.
+        """
         start_time_s, plan = time.time(), self._run.settings.create_plan()
         required_rounds = [item for item in plan.accuracy_rounds if item >= plan.heal_round]
+        bodies: dict[Path, bytes] = {}
         for round_number in plan.measured_rounds:
             path = records.get_snapshot_path(self._directory, round_number)
             deadline_s = self._run.get_round_time(round_number + SNAPSHOT_TIMEOUT_ROUNDS)
             if deadline_s > start_time_s and not is_present(path):
                 offset_rounds = (self._phase - 0.5) * SNAPSHOT_SPREAD_ROUNDS
                 await sleep_until(self._run.get_round_time(round_number + offset_rounds))
-                await self._save_snapshot(path, deadline_s, round_number in required_rounds)
+                body = await self._fetch_snapshot(deadline_s, round_number in required_rounds)
+                if body and plan.faults:
+                    _save_snapshot(path, body)
+                elif body:
+                    bodies[path] = body
+        end_round = self._run.settings.round_count + SNAPSHOT_SPREAD_ROUNDS
+        await sleep_until(self._run.get_round_time(end_round))
+        for path, body in bodies.items():
+            _save_snapshot(path, body)
+            await asyncio.sleep(0)  # Another member's last request may be waiting.
 
     async def send_scoring_load(self) -> None:
         """Request times are a Poisson process, so that they do not lock to the round's phase."""
@@ -94,7 +108,7 @@ class MemberMonitor:
         self._connection.close()
         self._writer.close()
 
-    async def _save_snapshot(self, path: Path, deadline_s: float, is_required: bool) -> None:
+    async def _fetch_snapshot(self, deadline_s: float, is_required: bool) -> bytes | None:
         """A required snapshot is missing after enough refusals, however slow the machine is."""
         refusal_count, token = 0, self._member.tokens.monitor
         while time.time() < deadline_s or (
@@ -104,12 +118,10 @@ class MemberMonitor:
         ):
             response = await self._connection.send_request("GET", SNAPSHOT_TARGET, token)
             if response is not None and response.status == 200:
-                data = base64.b64decode(msgspec.json.decode(response.body)["parameters"])
-                np.save(path.with_suffix(".tmp.npy"), np.frombuffer(data, "<f4"))
-                path.with_suffix(".tmp.npy").rename(path)
-                return
+                return response.body
             refusal_count += response is not None
             await asyncio.sleep(self._run.settings.schedule.round_interval_s)
+        return None
 
     async def _score_holdout(self, workload: StandardWorkload) -> None:
         round_count = self._run.settings.round_count
@@ -147,6 +159,12 @@ class MemberMonitor:
             )
         elif response is not None:
             self._writer.add_entry(records.SnapshotRefused(time.time()))
+
+
+def _save_snapshot(path: Path, response_body: bytes) -> None:
+    data = base64.b64decode(msgspec.json.decode(response_body)["parameters"])
+    np.save(path.with_suffix(".tmp.npy"), np.frombuffer(data, "<f4"))
+    path.with_suffix(".tmp.npy").rename(path)
 
 
 def run_monitor_tasks(
