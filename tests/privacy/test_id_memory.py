@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from meshwell.native._filters import add_to_bloom_filter, find_filter_matches
-from meshwell.native._hash_table import merge_values
+from meshwell.native._hash_table import list_entries, merge_values
 from meshwell.privacy import id_memory
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
 from meshwell.privacy.id_rules import CLAIMS_LOST, CONTENT_CHANGED
@@ -338,3 +338,15 @@ def test_full_table_is_an_error():
     keys, values = np.arange(1, 4, dtype="u8"), np.ones(3, "u4")
     with pytest.raises(ValueError, match="slot >= 0"):
         merge_values(np.zeros(2, "u8"), np.zeros(2, "u4"), keys, 1, b"", values, 0)
+
+
+@pytest.mark.parametrize("load", [0, 0.1, 0.8, 1])
+@pytest.mark.parametrize("size", [0, 1, 7, 1_024])
+def test_listed_entries_are_the_slots_with_a_key(size, load):
+    rng = np.random.default_rng(size)
+    keys = rng.integers(1, 2**64, size, np.uint64) * (rng.random(size) < load)
+    values = rng.integers(0, 2**32, size, np.uint32)
+    expected = keys[keys != 0].tobytes(), values[keys != 0].tobytes()
+    assert list_entries(keys.data, values.data) == expected
+    with pytest.raises(ValueError, match="table_values"):
+        list_entries(keys.data, memoryview(bytes(4 * size + 4)))
