@@ -66,6 +66,7 @@ class QueueWriter:
             except Exception as error:
                 loop.call_soon_threadsafe(self._report_failure, error)
                 return
+            del write  # A refit or a segment task refers to megabytes of obsolete data.
             eventfd_write(self._done_event, 1)
             eventfd_read(self._start_event)
 

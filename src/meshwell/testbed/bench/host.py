@@ -102,7 +102,7 @@ def prepare_run(
 def run_locally(directory: Path, settings: BenchSettings, report: ProgressCallback) -> None:
     """Prepare the run and execute it on loopback, holding its ports in between."""
     with prepare_run(directory, settings, create_cluster_settings(settings)) as cluster:
-        _HostRun(cluster, directory / RECORD_DIRECTORY_NAME, report).execute_run()
+        _HostRun(cluster, directory / RECORD_DIRECTORY_NAME, report).execute_run(is_resumable=False)
 
 
 def run_host(directory: Path, host_index: int, report: ProgressCallback) -> list[int]:
@@ -115,7 +115,7 @@ def run_host(directory: Path, host_index: int, report: ProgressCallback) -> list
     record_directory = directory / RECORD_DIRECTORY_NAME
     settings = load_run(record_directory).settings
     with _open_cluster(directory, settings, manifest.settings, host_index) as cluster:
-        _HostRun(cluster, record_directory, report).execute_run()
+        _HostRun(cluster, record_directory, report).execute_run(is_resumable=True)
     return [member.index for member in cluster.local_members]
 
 
@@ -138,12 +138,14 @@ class _HostRun:
             for member in self._members
         }
 
-    def execute_run(self) -> None:
+    def execute_run(self, is_resumable: bool) -> None:
         settings = self._run.settings
         with contextlib.ExitStack() as resources:
             for writer in self._writers.values():
                 resources.callback(writer.close)
-            workers = [resources.enter_context(group) for group in self._start_workers()]
+            workers = [
+                resources.enter_context(group) for group in self._start_workers(is_resumable)
+            ]
             self._start_learners()
             injector = FaultInjector(self._cluster, self._run, self._writers)
             executor, stop = resources.enter_context(ThreadPoolExecutor(2)), threading.Event()
@@ -184,10 +186,10 @@ class _HostRun:
             f"at genesis {ready_time_s - self._run.genesis_time_s:+.1f} s"
         )
 
-    def _start_workers(self) -> list[WorkerGroup]:
+    def _start_workers(self, is_resumable: bool) -> list[WorkerGroup]:
         run, members = self._run, self._members
         arguments = (MEMBERS_PER_MONITOR_WORKER, run, self._record_directory)
-        polling_tasks = (MemberMonitor.poll_status, MemberMonitor.collect_snapshots)
+        collect = functools.partial(MemberMonitor.collect_snapshots, is_resumable=is_resumable)
         load_settings = LoadSettings(
             run.settings,
             run.genesis_time_s,
@@ -195,7 +197,7 @@ class _HostRun:
             has_canaries=run.settings.is_recording_learners,
         )
         return [
-            WorkerGroup(run_monitor_tasks, members, *arguments, *polling_tasks),
+            WorkerGroup(run_monitor_tasks, members, *arguments, MemberMonitor.poll_status, collect),
             WorkerGroup(
                 run_monitor_tasks,
                 [member for member in members if member.index % SCORING_MEMBER_STRIDE == 0],

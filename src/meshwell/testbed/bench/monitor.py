@@ -51,11 +51,11 @@ class MemberMonitor:
                 await sleep_until(self._run.get_round_time(position))
                 await self._record_observation()
 
-    async def collect_snapshots(self) -> None:
+    async def collect_snapshots(self, is_resumable: bool) -> None:
         """Requests are spread around each measured round, so that they delay no other request.
 
-        The files would take the learners' CPU time and disk, so they are written after the load,
-        unless faults are expected, which may end this process.
+        The files take the learners' CPU time and disk, so they are written after the load, unless
+        another process may have to resume the run.
         """
         start_time_s, plan = time.time(), self._run.settings.create_plan()
         required_rounds = [item for item in plan.accuracy_rounds if item >= plan.heal_round]
@@ -67,7 +67,7 @@ class MemberMonitor:
                 offset_rounds = (self._phase - 0.5) * SNAPSHOT_SPREAD_ROUNDS
                 await sleep_until(self._run.get_round_time(round_number + offset_rounds))
                 body = await self._fetch_snapshot(deadline_s, round_number in required_rounds)
-                if body and plan.faults:
+                if body and is_resumable:
                     _save_snapshot(path, body)
                 elif body:
                     bodies[path] = body
