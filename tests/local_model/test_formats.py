@@ -59,3 +59,13 @@ def test_invalid_state_is_refused(change):
     state = msgspec.msgpack.decode(train_model(snapshot).encode_state()) | change
     with pytest.raises(RecordError, match="local model"):
         LocalModel(snapshot, SIZES, 0.003, msgspec.msgpack.encode(state))
+
+
+def test_state_reader_returns_the_state_at_its_creation():
+    rng = np.random.default_rng(0)
+    model = train_model(snapshot := create_truth(rng))
+    model.learn_rows(create_rows(rng, snapshot, 500).pack_columns())
+    read_state, expected = model.create_state_reader(), model.encode_state()
+    model.learn_rows(create_rows(rng, snapshot, 5_000))
+    model.refit_model(snapshot)
+    assert msgspec.msgpack.encode(read_state()) == expected != model.encode_state()

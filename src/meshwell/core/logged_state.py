@@ -1,7 +1,8 @@
 """The state that the batch log defines. A running learner and a replay apply records alike."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from copy import deepcopy
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from meshwell.core.records import (
     LogRecord,
     SharingCheckpoint,
     SnapshotRecord,
+    encode_checkpoint,
 )
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch, concatenate_batches
 from meshwell.features.feed_profile import FeedProfile
@@ -135,8 +137,10 @@ class LoggedState:
         self.fraud_report_count += report_count
         return counts
 
-    def create_checkpoint(self, sharing: SharingCheckpoint) -> tuple[Checkpoint, list[int]]:
-        """Also return the ids of the segments that only earlier checkpoints refer to.
+    def create_checkpoint(
+        self, sharing: SharingCheckpoint
+    ) -> tuple[Callable[[], bytes], list[int]]:
+        """Return its encoder, and the ids of the segments that only earlier checkpoints refer to.
 
         Only the producers are not copied. They do not change before the next batch is applied.
         """
@@ -147,11 +151,11 @@ class LoggedState:
             self.producers.entries,
             self.transaction_count,
             self.fraud_report_count,
-            self.local_model.encode_state(),
-            self.snapshot.astype("<f4", copy=False).tobytes(),
+            snapshot=self.snapshot.astype("<f4", copy=False).tobytes(),
             scheduler=msgspec.structs.replace(scheduler_state, retention=retention),
             snapshot_summary=self.snapshot_summary,
             feed_profile=self.feed.encode_state(),
             **sharing._asdict(),
         )
-        return checkpoint, obsolete_segment_ids
+        local_model = self.local_model.create_state_reader(), self.local_model.field_count
+        return partial(encode_checkpoint, checkpoint, *local_model), obsolete_segment_ids

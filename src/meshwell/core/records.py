@@ -1,5 +1,6 @@
 """The contents of the batch log and its checkpoint. Arrays are little-endian bytes."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -7,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshwell.features import EncodedBatch
-from meshwell.local_model.formats import pack_state
+from meshwell.local_model.formats import State, pack_state
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.privacy import SchedulerState, StoredWindows
 from meshwell.storage.records import RecordError, UnixTime, encode_record
@@ -119,14 +120,16 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     feed_profile: bytes = b""
 
 
-def encode_checkpoint(checkpoint: Checkpoint, field_count: int) -> bytes:
+def encode_checkpoint(
+    checkpoint: Checkpoint, read_local_model: Callable[[], State], field_count: int
+) -> bytes:
     """Pack the large tables. This takes milliseconds, so it runs on the writing thread."""
-    scheduler, local_model = checkpoint.scheduler, checkpoint.local_model
+    scheduler = checkpoint.scheduler
     buffers = {kind: state.pack_rows(field_count) for kind, state in scheduler.buffers.items()}
     return encode_record(
         replace(
             checkpoint,
-            local_model=local_model and pack_state(local_model, field_count),
+            local_model=pack_state(read_local_model(), field_count),
             scheduler=replace(scheduler, buffers=buffers),
         )
     )

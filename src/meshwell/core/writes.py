@@ -1,14 +1,13 @@
 """Chooses each queue's next write, and applies its result. One write per queue is in flight."""
 
 from collections.abc import Sequence
-from functools import partial
 
 from msgspec import Struct
 
 from meshwell.core.ingest import Ingest
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.publisher import SnapshotPublisher
-from meshwell.core.records import SharingCheckpoint, encode_checkpoint
+from meshwell.core.records import SharingCheckpoint
 from meshwell.core.store import BATCH_LOG, LEDGER, Write, WriteQueue
 from meshwell.privacy import LedgerView, StoredWindows
 
@@ -98,10 +97,9 @@ class WriteScheduler:
         return self.failure_ages.get(operation, RETRY_INTERVAL_ROUNDS) >= RETRY_INTERVAL_ROUNDS
 
     def _take_checkpoint(self) -> Write:
-        checkpoint, obsolete_ids = self._state.create_checkpoint(self._sharing)
+        encode, obsolete_ids = self._state.create_checkpoint(self._sharing)
         obsolete_ids += self._obsolete_segment_ids
         self._is_checkpoint_due, self._log_bytes, self._obsolete_segment_ids = False, 0, []
-        encode = partial(encode_checkpoint, checkpoint, self._state.local_model.field_count)
         return Write(BATCH_LOG, [], encode, obsolete_ids)
 
     def _take_segment_task(self, queue: WriteQueue) -> Write | None:

@@ -62,12 +62,9 @@ class _Version2(msgspec.Struct):
     sample: _Version2Sample | None
 
 
-def pack_state(data: bytes, field_count: int) -> bytes:
-    """Return an equivalent state of about half the size. Any thread may call it."""
-    state, sizes = (
-        msgspec.msgpack.decode(data, type=State),
-        get_column_sizes(create_row_dtype(field_count)),
-    )
+def pack_state(state: State, field_count: int) -> bytes:
+    """Encode `state` at about half its size. Any thread may call it."""
+    sizes = get_column_sizes(create_row_dtype(field_count))
     sample, new_rows = pack_table(state.sample, sizes), pack_table(state.new_rows, sizes)
     return msgspec.msgpack.encode(replace(state, sample=sample, new_rows=new_rows, is_packed=True))
 

@@ -96,11 +96,15 @@ class LocalModel:
 
     def encode_state(self) -> bytes:
         """Return the state for the member's own checkpoint. The fit follows from it."""
+        return msgspec.msgpack.encode(self.create_state_reader()())
+
+    def create_state_reader(self) -> Callable[[], State]:
+        """Return a function, for any thread, that builds the current state. This copies no rows."""
         self._learn_queued_rows()
-        rows = cast(bytes, self._sample.view(np.uint8).data), b"".join(self._new_rows)
+        sample, parts = cast(bytes, self._sample.view(np.uint8).data), self._new_rows.copy()
         counts = self._row_counts.astype("<u4").tobytes(), self._merged_row_count
-        arrival_period_s = self._first_arrival_s, self._last_arrival_s
-        return msgspec.msgpack.encode(State(3, *rows, *counts, self._inherited, arrival_period_s))
+        inherited, arrival_period_s = self._inherited, (self._first_arrival_s, self._last_arrival_s)
+        return lambda: State(3, sample, b"".join(parts), *counts, inherited, arrival_period_s)
 
     def learn_rows(self, rows: EncodedBatch | PackedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
         """Add transactions and reports that are new. `arrival_s` replaces missing times.
