@@ -30,7 +30,9 @@ class CommonErrors:
         self._start_totals[indexes] = self._totals
 
     def get_window_sums(self, indexes: IntArray) -> Float32Array:
-        return (self._totals - self._start_totals[indexes]).T.astype(np.float32)
+        sums = np.empty((len(self._totals), len(indexes)), np.float32)
+        np.subtract(self._totals[:, None], self._start_totals.take(indexes, 0).T, out=sums)
+        return sums
 
     def set_window_sums(self, indexes: IntArray, sums: Float32Array) -> None:
         self._start_totals[indexes] = self._totals - sums.T

@@ -55,7 +55,7 @@ class OpenWindows:
         self._sums[:, indexes] = 0
 
     def get_window_sums(self, indexes: IntArray) -> Float32Array:
-        return self._sums[:, indexes]
+        return self._sums.take(indexes, 1)
 
     def set_window_sums(self, indexes: IntArray, sums: Float32Array) -> None:
         self._sums[:, indexes] = sums

@@ -124,7 +124,7 @@ class WindowMechanism:
         is_replaced = (self._hold_times_s <= self.time_s) & (durations_s > 0)
         self._hold_times_s[is_replaced] = self.time_s + durations_s[is_replaced]
         indexes = np.flatnonzero(self._hold_times_s > self.time_s)
-        columns = indexes.astype("<u4"), self._hold_times_s[indexes], self._sums[indexes]
+        columns = indexes.astype("<u4"), self._hold_times_s[indexes], self._sums.take(indexes, 0)
         return StoredWindows(*(column.tobytes() for column in columns))
 
     def load_windows(self, windows: StoredWindows) -> None:
