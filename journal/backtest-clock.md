@@ -34,10 +34,27 @@ The snapshot's log loss, one run per cell, with the local model of 0.3.0. 1x is 
 From 1x on, each file has one verdict: "Joining helps" at epsilon 30, and otherwise "no gain". The first file
 said "Joining helps" at 200 and 1,000 rounds: too few rounds flatter a stationary file.
 
-A dependence remains. On the merchant files 2x is never better than 1x: up to 0.4% worse at epsilon 4 and 8,
-and 1.3% and 2.1% at epsilon 30. So a close verdict leans toward joining. The untested explanation is the first
-horizon: these files span two or three, and a real alliance's time scale starts at ten minutes, where 1x starts
-at a whole horizon.
+## The dependence that remained
+
+On the merchant files 2x was never better than 1x, and up to 2.1% worse. At epsilon 30 it turned "Joining helps" into "no gain".
+The first guess was the first horizon, whose time scale starts lower with more rounds. That was wrong: an alliance that starts
+one horizon old closes as many windows at any count, and the dependence stayed.
+
+The cause was in the update rule, and real time has far more cycles still. Two tests judged a member by one *cycle's* windows: the
+mean square of its own sums, and the ratio of frauds that means wrong labels. With few windows per cycle, one fraudulent merchant
+failed both, so the most informative windows were shrunk or dropped. Both now spread over at least 32 windows, as the limits
+of flows already did. The snapshot's loss on 200 merchants, with 3 members at epsilon 20, for seeds 3 and 4:
+
+| Variant | 6,000 rounds | 24,000 rounds |
+| --- | --- | --- |
+| Before | 0.0805, 0.0803 | 0.0807, 0.0813 |
+| Before, one horizon old | 0.0803, 0.0803 | 0.0818, 0.0818 |
+| That, with only the mean square changed | 0.0800 | 0.0813 |
+| That, with only the test of labels removed | 0.0803 | 0.0809 |
+| That, with both | 0.0800, 0.0802 | 0.0800, 0.0802 |
+| The product, a new alliance | 0.0800, 0.0800 | 0.0799, 0.0803 |
+
+The price: in a cycle of one window, labels count as wrong only from 160 times the expected frauds, instead of 6.
 
 ## A wrong guess
 

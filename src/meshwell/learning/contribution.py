@@ -4,9 +4,9 @@ import math
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array
+from meshwell.arrays import Float32Array
 from meshwell.learning import constants
-from meshwell.learning.limits import scale_weights
+from meshwell.learning.limits import MIN_ENERGY_WINDOW_COUNT, scale_weights
 from meshwell.learning.windows import CycleWindows
 from meshwell.privacy import COUNT_GAIN, NoisedSums
 
@@ -53,7 +53,7 @@ class MemberWeighting:
         was_inverted, self._is_inverted = self._is_inverted, self._are_labels_inverted(noised)
         if was_inverted or self._is_inverted:  # The last inverted rows may be too few to show.
             return np.zeros_like(sums), False
-        factor = self._compute_reporting_factor(sums.sum(1, dtype=np.float64), time_scale_cycles)
+        factor = self._compute_reporting_factor(sums, time_scale_cycles)
         if factor < 1:
             scale_weights(sums, np.maximum(factor, MIN_INTERCEPT_FACTOR * windows.is_intercept))
         return sums, factor > 0
@@ -79,9 +79,12 @@ class MemberWeighting:
         inverted_count = np.count_nonzero(excesses > threshold)
         return bool(inverted_count > 1 + np.count_nonzero(excesses < -threshold) / 4)
 
-    def _compute_reporting_factor(self, totals: Float64Array, time_scale_cycles: float) -> float:
+    def _compute_reporting_factor(self, sums: Float32Array, time_scale_cycles: float) -> float:
+        totals = sums.sum(1, dtype=np.float64)
         score, curvature, variance = totals.tolist()
         excess = -score - SIGNIFICANCE_DEVIATIONS * math.sqrt(variance)
+        # One fraudulent merchant can dominate a cycle of few windows, with right labels.
+        excess *= min(1, sums.shape[1] / MIN_ENERGY_WINDOW_COUNT)
         if excess > (MAX_REPORTING_RATIO - 1) * max(curvature, 0):
             return 0.0
         decay = variance / REPORTING_MEMORY_INFORMATION + 1 / time_scale_cycles

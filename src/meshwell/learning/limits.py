@@ -153,7 +153,8 @@ class MemberLimits:
         score, curvature, variance = np.abs(sums) / (scales * limits.deviations[0])
         excess = np.maximum(np.maximum(score, curvature), np.sqrt(np.maximum(variance, 1)))
         scale_weights(sums, 1 / excess)
-        mean_square = np.square(CHANNEL_WEIGHTS * sums / scales).sum() / sums.shape[1]
+        window_count = max(sums.shape[1], MIN_ENERGY_WINDOW_COUNT)
+        mean_square = np.square(CHANNEL_WEIGHTS * sums / scales).sum() / window_count
         if mean_square > (max_mean_square := MEAN_SQUARE_FACTOR * self._shares[own_slot]):
             scale_weights(sums, np.sqrt(max_mean_square / mean_square))
 
