@@ -11,6 +11,7 @@ from meshwell.learning.state_exchange import (
     DISAGREEMENT_LOGITS,
     DISTRUST_TIMEOUT_CYCLES,
     RECOVERY_CYCLE_COUNT,
+    RELAY_ROUNDS,
     STATELESS_ADOPTION_TIMEOUT_ROUNDS,
     UNDO_TIMEOUT_CYCLES,
     StateExchange,
@@ -166,6 +167,29 @@ def test_joiner_waits_for_the_final_answers_of_joining_neighbors():
         assert exchange.list_final_slots() == ([] if is_sender_joining else list(SLOTS))
         exchange.advance_rounds(1, SLOTS)
         assert exchange.is_joining == is_sender_joining
+
+
+@pytest.mark.parametrize(
+    ("answer_count", "ratio", "is_sender_joining"),
+    [(5, 1.001, True), (5, 1, False), (4, 1.001, False)],
+    ids=["newer-offers", "level-quorum", "newer-quorum"],
+)
+def test_joiner_waits_for_a_holder_that_started_with_it(answer_count, ratio, is_sender_joining):
+    member, state = Member(cycle_count=30), SharedState(PARAMETER_COUNT)
+    exchange, information = member.exchange, member.information
+    exchange.advance_rounds(30, ())
+    information.set_cycle(cycle := member.cycle + 30, TIME_SCALE_CYCLES)
+    exchange.start_cycle(cycle, MEMBER_COUNT)
+    for slot in range(answer_count):
+        data = encode_vote(ratio * information.total, member.state.encode_part())
+        exchange.receive_state(slot, data, cycle, is_sender_joining)
+    for _ in range(ADOPTION_TIMEOUT_ROUNDS - RELAY_ROUNDS + 1):  # until the holder's offer arrives
+        exchange.advance_rounds(1, SLOTS)
+    state.weights[:] = -1
+    data = encode_vote(3 * information.total, state.encode_part())
+    exchange.receive_state(SLOTS[-1], data, cycle, is_sender_joining=True)
+    exchange.advance_rounds(1, SLOTS)
+    assert member.weight == -1
 
 
 def test_newer_of_two_idle_states_has_more_information():

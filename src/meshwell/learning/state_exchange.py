@@ -24,6 +24,7 @@ ADOPTION_TIMEOUT_ROUNDS, STATELESS_ADOPTION_TIMEOUT_ROUNDS = 11, 17
 # One that adopts waits this much less, and so answers the others in time. One that has heard of no
 # newer state by then offers its own.
 RELAY_ROUNDS = 6
+OFFER_ROUNDS = ADOPTION_TIMEOUT_ROUNDS - RELAY_ROUNDS
 # One that lost its disk continues without adopting only after this. Every member may have lost it.
 LOST_STATE_TIMEOUT_ROUNDS = 40
 MAX_ISOLATED_ROUNDS = 25  # after this the state counts as old
@@ -103,9 +104,7 @@ class StateExchange:
 
     def encode_vote(self, indexes: IntArray | None = None) -> bytes:
         """Return the state at `indexes`, or nothing while the learner may be behind."""
-        is_offering = self._is_current and (
-            self._waiting_round_count >= ADOPTION_TIMEOUT_ROUNDS - RELAY_ROUNDS
-        )
+        is_offering = self._is_current and self._waiting_round_count >= OFFER_ROUNDS
         if self.is_behind or (self.is_joining and not is_offering):
             return b""
         return encode_vote(self._information.total, self._state.encode_part(indexes))
@@ -282,11 +281,14 @@ class StateExchange:
         votes, refused_votes = self._split_votes(full_states, slots)
         leading_votes = self._select_leading_votes(votes, len(slots))
         answer_count = len(set(slots).intersection(self.list_final_slots()))
+        # A silent neighbor may be joining too, with the only current state. Its offer comes later.
+        is_offer_needed = self.is_joining and not leading_votes
+        wait_rounds = OFFER_ROUNDS + 1 if is_offer_needed else QUORUM_WAIT_ROUNDS
         has_quorum = answer_count >= ADOPTION_QUORUM and (
             answer_count == len(slots)
             or (
                 2 * min(answer_count, len(leading_votes or votes)) > len(slots)
-                and self._waiting_round_count > QUORUM_WAIT_ROUNDS
+                and self._waiting_round_count > wait_rounds
             )
         )
         if self.is_joining:
@@ -297,9 +299,10 @@ class StateExchange:
         all_votes, _ = self._split_votes(full_states, list({*slots, *full_states}))
         is_current = self._is_current
         timeout = ADOPTION_TIMEOUT_ROUNDS if is_current else STATELESS_ADOPTION_TIMEOUT_ROUNDS
-        timeout -= RELAY_ROUNDS * bool(
-            leading_votes or (is_current and self._find_newer_vote(all_votes))
-        )
+        if leading_votes:
+            timeout -= RELAY_ROUNDS
+        elif is_current and self._find_newer_vote(all_votes):
+            timeout -= RELAY_ROUNDS // 2  # A clear lead, which is relayed first, may still arrive.
         if not has_quorum and self._waiting_round_count < timeout:
             return False
         if not leading_votes and self._recovery_cycle_count and self._information.is_deficient:
