@@ -22,6 +22,7 @@ from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.staleness import get_weight_scale
 from meshwell.learning.windows import CycleWindows
 from meshwell.local_model import LocalModel
+from meshwell.local_model.formats import State
 from meshwell.local_model.model import NO_ARRIVAL_S
 from meshwell.privacy import RandomSource
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
@@ -206,17 +207,22 @@ class _RecordingSharedModel(SharedModel):
         self._on_weights_learned(get_weight_scale(state) * state.weights - previous_weights)
 
 
+def _compute_digest(state: State) -> int:
+    return zlib.crc32(msgspec.msgpack.encode(state))
+
+
 class _RecordingLocalModel(LocalModel):
     def __init__(self, recorder: Recorder, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._recorder = recorder
-        digest = zlib.crc32(super().encode_state())
+        digest = _compute_digest(super().create_state_reader()())
         recorder.add_entry(records.LocalModelLoaded(recorder.get_time(), digest))
 
-    def encode_state(self) -> bytes:
-        state, recorder = super().encode_state(), self._recorder
-        recorder.add_entry(records.LocalModelSaved(recorder.get_time(), zlib.crc32(state)))
-        return state
+    def create_state_reader(self) -> Callable[[], State]:
+        read_state, recorder = super().create_state_reader(), self._recorder
+        digest = _compute_digest(read_state())
+        recorder.add_entry(records.LocalModelSaved(recorder.get_time(), digest))
+        return read_state
 
     def learn_rows(self, rows: EncodedBatch | PackedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
         super().learn_rows(rows, arrival_s)
