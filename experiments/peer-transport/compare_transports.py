@@ -2,6 +2,7 @@
 
 `python compare_transports.py DELAY_MS LOSS_PERCENT`. Processes in two sites average a vector in
 cycles, with the product's handshake, frame stream and jitter. The variants alternate.
+It runs at commit 34f6a4b.
 """
 
 import asyncio

@@ -1,7 +1,6 @@
 """Frames over a real TLS connection on loopback."""
 
 import asyncio
-import select
 import socket
 import ssl
 
@@ -12,6 +11,7 @@ from meshwell.gossip import PeerProtocolError
 from meshwell.node.counters import TransportCounters
 from meshwell.node.frame_stream import HandshakeThrottle, read_streams, write_streams
 from meshwell.node.handshake import Authenticator
+from meshwell.node.sockets import wait_until_readable
 from meshwell.testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import LENGTH_PREFIX
 from tests.waiting import wait_until
@@ -120,7 +120,7 @@ def test_failed_stream_is_reported_and_the_others_are_served(streams, counters):
         frames = [(2, b"frame"), (3, b"no link")]
         errors = write_streams({1: failed, 2: streams[0].state}, frames, counters)
         assert {slot: type(error) for slot, error in errors.items()} == {1: BrokenPipeError}
-        select.select([streams[1].socket], [], [], 10)
+        asyncio.run(asyncio.wait_for(wait_until_readable(streams[1].socket), 10))
         frames, errors = read_streams({1: failed, 2: streams[1].state}, 5, counters)
     assert frames == {2: [b"frame"]}
     assert {slot: type(error) for slot, error in errors.items()} == {1: ConnectionResetError}
