@@ -55,6 +55,15 @@ Of 2,000 more seeds, 17 then had a P5 report. These changes were measured togeth
 A bound per row instead of per weight would copy more honest cycles, but lets a liar move one merchant
 17 times as far. It was not run.
 
+Short runs with two to four overlapping restarts, rollbacks, pauses and partitions (5 to 9 members)
+find such cases at a fifth of the cost of a random seed. Of the first 500, 5 failed.
+
+| Cause | Change | Result |
+| --- | --- | --- |
+| After a general restart, an offer that was newer by 0.1% ended the wait one round before the holder's arrived | Only a clear lead shortens the wait by 6 rounds, and a marginal one by 3 | All 5 passed, and seed 50824. 2 of the next 500 failed. |
+| A level quorum ended it after 4 rounds, while the holder was joining too | Without a lead, a joiner waits 7 rounds for a silent neighbor | Repaired one of those 2. One of the 5 again returns by 0.0007. |
+| Two of three neighbors left during a cycle, so one vote confirmed its update. They returned and outvoted it. | The majority is of the neighbors that began the cycle | Seed 20285, which had begun to fail again |
+
 ## Unlearning or a rollback
 
 On seed 30216 every member learns 0.28 on one weight, and takes it back 330 rounds later from new sums.

@@ -36,6 +36,18 @@ def test_update_is_published_after_a_majority_vote_or_a_timeout(voter_count):
     assert model.update_count > update_count
 
 
+def test_vote_of_the_only_remaining_neighbor_confirms_no_update():
+    model = create_model()
+    run_cycles(model, range(6), SLOTS)
+    update_count = model.update_count
+    for step in range(CYCLE_ROUND_COUNT):
+        schedule_round, slots = 6 * CYCLE_ROUND_COUNT + step, SLOTS[:1] if step else SLOTS
+        data = model.run_round(schedule_round, slots, True)
+        for slot in slots:
+            model.receive_payload(slot, data, schedule_round)
+    assert model.update_count == update_count
+
+
 @pytest.mark.parametrize("has_late_labels", [False, True])
 def test_state_that_calls_every_row_fraud_is_impossible(has_late_labels):
     settings = ScheduleSettings()

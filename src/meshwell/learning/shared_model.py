@@ -269,7 +269,9 @@ class SharedModel:
         if is_plan_due:
             self.rule.plan_cycle(cycle)
         if is_snapshot_due:
-            self._update_merged_snapshot(bool(inbox.is_merged))
+            # Neighbors that left during the cycle lack its update, and can return to outvote it.
+            is_majority_present = 2 * len(inbox.state_parts) > len(inbox.columns)
+            self._update_merged_snapshot(bool(inbox.is_merged) and is_majority_present)
         if step >= COUNT_STEP:
             self._count_cycle(cycle)
 
