@@ -9,6 +9,7 @@ from meshwell.learning.fields import INTERCEPTS, Fields
 from meshwell.learning.planning import (
     MAX_CLOSING_COUNT,
     MAX_CURVATURE_CLIP,
+    MIN_AGE_CYCLES,
     MIN_INTERCEPT_COUPLING,
 )
 from meshwell.learning.state import SharedState
@@ -73,11 +74,27 @@ class WindowPlanner:
         field_demands[INTERCEPTS] = demands[INTERCEPTS].min()
         return demands, field_demands[1:].sum() - field_demands
 
+    def _compute_campaign_couplings(self, time_scale_cycles: float) -> Float32Array:
+        expand_values = self._fields.expand_values
+        exposures = self.exposures / np.exp(np.maximum(self._state.weights, 0) / 2, dtype=float)
+        shares = exposures / expand_values(self._field_exposures)
+        rates = expand_values(self._fields.campaign_counts) * np.minimum(
+            shares, constants.MAX_CAMPAIGN_SHARE
+        )
+        snrs = self.total_exposure * time_scale_cycles * exposures * self.allocations
+        couplings = constants.CAMPAIGN_COUPLING * (rates * snrs) ** (2 / 3) / time_scale_cycles
+        return np.asarray(couplings, np.float32)
+
     def _compute_couplings(
         self, ratios: Float32Array, cycle: int, time_scale_cycles: float
     ) -> Float32Array:
         couplings = ratios ** (constants.COUPLING_EXPONENT / 2)
-        couplings *= self._fields.expand_values(self._fields.couplings / time_scale_cycles)
+        if self._state.has_prompt_labels:
+            couplings *= self._fields.expand_values(self._fields.couplings / time_scale_cycles)
+            couplings *= max(1, (constants.YOUNG_CYCLE_COUNT / max(cycle, MIN_AGE_CYCLES)) ** 0.5)
+            couplings = np.maximum(couplings, self._compute_campaign_couplings(time_scale_cycles))
+        else:
+            couplings *= self._fields.expand_values(self._fields.late_couplings / time_scale_cycles)
         for _ in range(4):
             closing_count = np.minimum(couplings, 1).sum()
             if closing_count <= MAX_CLOSING_COUNT:

@@ -96,17 +96,37 @@ def test_time_scale_grows_with_age_up_to_the_horizon():
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_campaign_is_learned_and_forgotten_and_shortens_its_window(seed):
+def test_campaign_is_learned_and_forgotten_and_has_short_windows(seed):
     stream, rank = PoissonStream(seed), 30
     stream.run_cycles(200)
     quiet_window_count, quiet_rate = stream.count_windows(1 + rank, 64), stream.true_rates[rank]
     stream.true_rates[rank] *= 20
     stream.run_cycles(64)
     assert stream.get_rates()[rank] / quiet_rate == pytest.approx(20, rel=0.4)
-    assert stream.count_windows(1 + rank, 64) > quiet_window_count
+    assert stream.count_windows(1 + rank, 64) >= min(quiet_window_count + 1, 48)
     stream.true_rates[rank] = quiet_rate
     stream.run_cycles(32)
     assert stream.get_rates()[rank] / quiet_rate < 3
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_campaign_shortens_a_long_window(seed):
+    stream, rank = PoissonStream(seed), 150
+    stream.run_cycles(200)
+    quiet_window_count = stream.count_windows(1 + rank, 64)
+    stream.true_rates[rank] *= 20
+    stream.run_cycles(64)
+    assert stream.count_windows(1 + rank, 64) > quiet_window_count
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_campaign_at_a_popular_parameter_is_learned_within_three_cycles(seed):
+    stream, rank = PoissonStream(seed), 15
+    stream.run_cycles(200 + seed)
+    quiet_rate = stream.true_rates[rank]
+    stream.true_rates[rank] *= 20
+    stream.run_cycles(3)
+    assert stream.get_rates()[rank] / quiet_rate > 8
 
 
 @pytest.mark.parametrize("factor", [0.01, 0.1, 10, 100])
@@ -184,9 +204,13 @@ def test_own_deviation_that_a_merge_removed_leaves_the_next_steps_unchanged(devi
         stream = PoissonStream(0)
         stream.run_cycles(50)
         rule = stream.rule
+        rule.windows.end_cycle()  # A window of one cycle would otherwise close empty.
         for cycle in range(51, 55):
+            rule.plan_cycle(cycle)
+            couplings = rule.planner.couplings.copy()  # The windows are those of the alliance.
             rule.state.weights += own_deviation
             rule.plan_cycle(cycle)
+            rule.planner.couplings[:] = couplings
             windows = rule.windows.close_windows(cycle)
             rule.state.weights -= own_deviation
             rule.windows.end_cycle()

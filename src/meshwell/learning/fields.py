@@ -30,6 +30,7 @@ class Fields:
         self.jump_variances = create(constants.CAMPAIGN_VARIANCE, constants.INTERCEPT_JUMP_VARIANCE)
         self.max_steps = create(constants.MAX_STEP, constants.INTERCEPT_MAX_STEP)
         self.couplings = create(constants.COUPLING, constants.INTERCEPT_COUPLING)
+        self.late_couplings = create(constants.LATE_COUPLING, constants.INTERCEPT_COUPLING)
         self.initial_exposures = create(constants.INITIAL_EXPOSURE, 1)
         self.allocations = create(constants.ALLOCATION, constants.INTERCEPT_ALLOCATION)
         # With fewer fields, each explains more of the variance and of the campaigns.
@@ -37,6 +38,11 @@ class Fields:
         is_small = self.sizes[1:-1] <= MAX_SMALL_FIELD_SIZE
         self.initial_variances[1:-1] *= np.where(is_small, factor, min(factor, 1))
         self.jump_rates[1:-1] *= factor
+        # Campaigns per time scale that a field's windows must notice. A smaller field sees those of
+        # the largest too, and with short windows it would absorb them.
+        relative_sizes = self.sizes / self.sizes.max()
+        self.campaign_counts = (self.jump_rates * self.sizes * relative_sizes**2).astype(np.float32)
+        self.campaign_counts[INTERCEPTS] = 0
 
     def create_values(
         self, value: float | tuple[float, float], intercept_value: float

@@ -1,7 +1,9 @@
 """Chooses each parameter's allocation and coupling from the shared state.
 
-A parameter's *coupling* is one over its window's length. Its *demand* for a row's norm is high if
-its weight is uncertain, unless it has too few rows to be learned.
+A parameter's *coupling* is one over its window's length. It is the greater of two: one follows the
+weight's drift, and one notices a campaign, which is likelier and costlier where there are more rows.
+Its *demand* for a row's norm is high if its weight is uncertain, unless it has too few rows to be
+learned.
 """
 
 import math
@@ -21,6 +23,7 @@ MAX_CLOSING_COUNT = 500  # per cycle, apart from the windows that reach their gr
 MIN_INTERCEPT_COUPLING = 6.7  # per time scale, so that an idle alliance notices new rows
 MAX_CURVATURE_CLIP = 0.4
 MAX_LOGIT = 30.0
+MIN_AGE_CYCLES = 8
 
 
 class PlanSettings(NamedTuple):
@@ -32,6 +35,8 @@ class PlanSettings(NamedTuple):
     allocation_exponent: float
     intercept_share: float  # of a row's demand, added to each intercept's
     coupling_exponent: float
+    campaign_coupling: float
+    max_campaign_share: float
     max_closing_count: float
     intercept_coupling: float  # added to each intercept's
     min_coupling: float
@@ -65,7 +70,7 @@ class WindowPlanner:
             state.log_exposures,
             fields.sizes,
             fields.allocations,
-            fields.couplings,
+            *self._compute_field_rates(cycle),
             self._create_settings(cycle, time_scale_cycles),
         )
         self.weighting.weights[:] = state.weights
@@ -78,6 +83,15 @@ class WindowPlanner:
         row_sums = sum_values(np.exp(state.log_exposures - state.weights))
         odds_sums = sum_values(np.exp(state.log_exposures + (weight_scale - 1) * state.weights))
         return float(np.log(odds_sums / row_sums)[1:-1].sum())
+
+    def _compute_field_rates(self, cycle: int) -> tuple[Float32Array, Float32Array]:
+        """Return each field's coupling for drift, and the campaigns that its windows must notice."""
+        fields = self._fields
+        if not self._state.has_prompt_labels:  # No window shows a campaign before its reports do.
+            return fields.late_couplings, np.zeros_like(fields.campaign_counts)
+        # A young alliance is far from its steady state, so an early estimate is worth more.
+        young_factor = max(1, math.sqrt(constants.YOUNG_CYCLE_COUNT / max(cycle, MIN_AGE_CYCLES)))
+        return fields.couplings * young_factor, fields.campaign_counts
 
     def _create_settings(self, cycle: int, time_scale_cycles: float) -> PlanSettings:
         state, intercept_index = self._state, self._state.intercept_index
@@ -93,6 +107,8 @@ class WindowPlanner:
             constants.INTERCEPT_ALLOCATION_SHARE
             + constants.INTERCEPT_ALLOCATION_PER_VARIANCE * variance,
             constants.COUPLING_EXPONENT,
+            constants.CAMPAIGN_COUPLING,
+            constants.MAX_CAMPAIGN_SHARE,
             MAX_CLOSING_COUNT,
             MIN_INTERCEPT_COUPLING / time_scale_cycles,
             max(constants.MIN_COUPLING / time_scale_cycles, young_coupling),

@@ -8,12 +8,12 @@ enum { MAX_FIELD_COUNT = 1024, MAX_CLOSING_ATTEMPT_COUNT = 4 };
 /* The fields of learning.planning.PlanSettings. */
 typedef struct {
     float total_exposure, time_scale, reliability, min_reliability, allocation_variance, allocation_exponent,
-        intercept_share, coupling_exponent, max_closing_count, intercept_coupling, min_coupling,
-        intercept_odds, curvature_clip, clip_per_snr, max_clip;
+        intercept_share, coupling_exponent, campaign_coupling, max_campaign_share, max_closing_count,
+        intercept_coupling, min_coupling, intercept_odds, curvature_clip, clip_per_snr, max_clip;
 } Settings;
 
 typedef struct {
-    const float *weights, *log_variances, *log_exposures, *field_allocations, *field_couplings;
+    const float *weights, *log_variances, *log_exposures, *field_allocations, *field_couplings, *campaign_counts;
     const int64_t *sizes;
     Py_ssize_t count, field_count;
     float *exposures, *allocations, *couplings, *odds, *demands, *gains, *field_exposures;
@@ -43,13 +43,22 @@ VECTORIZED static float compute_demands(Plan p, Settings s, Py_ssize_t field, Py
 
 /* Replaces the field's demands by their roots. */
 VECTORIZED static void compute_allocations(Plan p, Settings s, Py_ssize_t field, Py_ssize_t start, float other_demand) {
-    float coupling = p.field_couplings[field] / s.time_scale;
+    float log_coupling = log2f(p.field_couplings[field] / s.time_scale);
+    float log_campaign_coupling = log2f(s.campaign_coupling / s.time_scale) +
+        2 / 3.f * (log2f(p.campaign_counts[field] + 1e-30f) + log2f(s.total_exposure * s.time_scale));
+    float log_field_exposure = log2f(p.field_exposures[field]), log_max_share = log2f(s.max_campaign_share);
     Py_ssize_t end = start + p.sizes[field];
 #pragma omp simd
     for (Py_ssize_t i = start; i < end; i++) {
         float share = p.demands[i] / (p.demands[i] + other_demand);
         p.allocations[i] = sqrtf(share), p.demands[i] = sqrtf(p.demands[i]);
-        p.couplings[i] = coupling * compute_exp2(s.coupling_exponent / 2 * (p.couplings[i] + compute_log2(share)));
+        float log_share = compute_log2(share);
+        /* A campaign that has begun raises the exposure, but not the chance of another. */
+        float log_exposure = LOG2_E * (p.log_exposures[i] - select_max(p.weights[i], 0) / 2);
+        float log_campaign_share = select_min(log_exposure - log_field_exposure, log_max_share);
+        p.couplings[i] = compute_exp2(select_max(
+            log_coupling + s.coupling_exponent / 2 * (p.couplings[i] + log_share),
+            log_campaign_coupling + 2 / 3.f * (log_campaign_share + log_exposure + log_share / 2)));
     }
 }
 
@@ -98,24 +107,26 @@ static void fill_plan(Plan p, Settings s) {
 
 static PyObject *compute_plan(PyObject *self, PyObject *args) {
     BUFFER(output); BUFFER(field_exposures); BUFFER(weights); BUFFER(variances); BUFFER(exposures);
-    BUFFER(sizes); BUFFER(allocations); BUFFER(couplings);
+    BUFFER(sizes); BUFFER(allocations); BUFFER(couplings); BUFFER(campaign_counts);
     Settings s;
-    if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*(fffffffffffffff)", &output, &field_exposures, &weights, &variances,
-                          &exposures, &sizes, &allocations, &couplings, &s.total_exposure, &s.time_scale,
+    if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*y*(fffffffffffffffff)", &output, &field_exposures, &weights, &variances,
+                          &exposures, &sizes, &allocations, &couplings, &campaign_counts, &s.total_exposure, &s.time_scale,
                           &s.reliability, &s.min_reliability, &s.allocation_variance, &s.allocation_exponent,
-                          &s.intercept_share, &s.coupling_exponent, &s.max_closing_count, &s.intercept_coupling,
+                          &s.intercept_share, &s.coupling_exponent, &s.campaign_coupling, &s.max_campaign_share,
+                          &s.max_closing_count, &s.intercept_coupling,
                           &s.min_coupling, &s.intercept_odds, &s.curvature_clip, &s.clip_per_snr, &s.max_clip))
         return NULL;
     Py_ssize_t count = COUNT(weights, float), field_count = COUNT(sizes, int64_t), total_size = 0;
     REQUIRE(variances.len == weights.len && exposures.len == weights.len && output.len == 6 * weights.len);
     REQUIRE(2 <= field_count && field_count <= MAX_FIELD_COUNT && COUNT(allocations, float) == field_count);
     REQUIRE(couplings.len == allocations.len && field_exposures.len == allocations.len);
+    REQUIRE(campaign_counts.len == allocations.len);
     for (const int64_t *size = sizes.buf; size < (int64_t *)sizes.buf + field_count; total_size += *size++)
         REQUIRE(0 < *size && *size <= count);
     REQUIRE(total_size == count);
     float *rows = output.buf;
-    fill_plan((Plan){weights.buf, variances.buf, exposures.buf, allocations.buf, couplings.buf, sizes.buf, count,
-                     field_count, rows, rows + count, rows + 2 * count, rows + 3 * count, rows + 4 * count,
+    fill_plan((Plan){weights.buf, variances.buf, exposures.buf, allocations.buf, couplings.buf, campaign_counts.buf,
+                     sizes.buf, count, field_count, rows, rows + count, rows + 2 * count, rows + 3 * count, rows + 4 * count,
                      rows + 5 * count, field_exposures.buf}, s);
     Py_RETURN_NONE;
 }
