@@ -1,8 +1,8 @@
 """Chooses each parameter's allocation and coupling from the shared state.
 
 A parameter's *coupling* is one over its window's length. It is the greater of two: one follows the
-weight's drift, and one notices a campaign, which is likelier and costlier where there are more rows.
-Its *demand* for a row's norm is high if its weight is uncertain, unless it has too few rows to be
+weight's drift, and one notices a campaign, which is likelier and costlier with more rows. Its
+*demand* for a row's norm is high if its weight is uncertain, unless it has too few rows to be
 learned.
 """
 
@@ -85,7 +85,7 @@ class WindowPlanner:
         return float(np.log(odds_sums / row_sums)[1:-1].sum())
 
     def _compute_field_rates(self, cycle: int) -> tuple[Float32Array, Float32Array]:
-        """Return each field's coupling for drift, and the campaigns that its windows must notice."""
+        """Return each field's coupling for drift, and the campaigns that it must notice."""
         fields = self._fields
         if not self._state.has_prompt_labels:  # No window shows a campaign before its reports do.
             return fields.late_couplings, np.zeros_like(fields.campaign_counts)
