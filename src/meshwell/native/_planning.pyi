@@ -10,6 +10,7 @@ def compute_plan(
     field_sizes: NDArray[np.int64],
     field_allocations: NDArray[np.float32],
     field_couplings: NDArray[np.float32],
+    campaign_counts: NDArray[np.float32],
     settings: tuple[float, ...],  # a planning.PlanSettings
     /,
 ) -> None: ...
