@@ -91,7 +91,8 @@ class WindowPlanner:
         couplings = ratios ** (constants.COUPLING_EXPONENT / 2)
         if self._state.has_prompt_labels:
             couplings *= self._fields.expand_values(self._fields.couplings / time_scale_cycles)
-            couplings *= max(1, (constants.YOUNG_CYCLE_COUNT / max(cycle, MIN_AGE_CYCLES)) ** 0.5)
+            age_ratio = constants.YOUNG_CYCLE_COUNT / max(cycle, MIN_AGE_CYCLES)
+            couplings[1:-1] *= max(1, age_ratio**0.5)
             couplings = np.maximum(couplings, self._compute_campaign_couplings(time_scale_cycles))
         else:
             couplings *= self._fields.expand_values(self._fields.late_couplings / time_scale_cycles)

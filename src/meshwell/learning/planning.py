@@ -91,7 +91,9 @@ class WindowPlanner:
             return fields.late_couplings, np.zeros_like(fields.campaign_counts)
         # A young alliance is far from its steady state, so an early estimate is worth more.
         young_factor = max(1, math.sqrt(constants.YOUNG_CYCLE_COUNT / max(cycle, MIN_AGE_CYCLES)))
-        return fields.couplings * young_factor, fields.campaign_counts
+        couplings = fields.couplings.copy()
+        couplings[1:-1] *= young_factor  # A dishonest member would move an intercept further.
+        return couplings, fields.campaign_counts
 
     def _create_settings(self, cycle: int, time_scale_cycles: float) -> PlanSettings:
         state, intercept_index = self._state, self._state.intercept_index
