@@ -1,5 +1,6 @@
 """Damage and torn writes in the batch log, whose frames overwrite those of earlier checkpoints."""
 
+import contextlib
 import itertools
 import random
 from pathlib import Path
@@ -164,3 +165,29 @@ def test_logs_in_different_directories_grow_at_different_frames_with_no_further_
         needs_sync = growth_indexes[-1] == 64  # The frame fills the last prepared page.
         assert operations.count("sync") == growth_indexes[-1] + needs_sync
     assert max(map(growth_indexes.count, growth_indexes)) <= 8
+
+
+@pytest.mark.parametrize("failure", [None, "full disk", "failed sync", "crash"])
+def test_reserved_log_keeps_its_records_and_does_not_grow(failure):
+    def crash_at_sync(operation):
+        if operation == "sync" and failure == "crash":
+            raise SimulatedCrash
+
+    for seed in range(5):
+        disk, log = write_log()
+        disk.rng.seed(seed)
+        disk.is_full, disk.on_operation = failure == "full disk", crash_at_sync
+        disk.sync_failure_probability = float(failure == "failed sync")
+        with contextlib.suppress(SimulatedCrash):
+            log.reserve_bytes(2**20)
+        disk.is_full, disk.sync_failure_probability, operations = False, 0.0, []
+        disk.on_operation = operations.append
+        if failure == "crash":
+            disk.lose_power()
+            log, _, _ = open_log(disk)
+        records = [bytes([index]) * 4_500 for index in range(80)]
+        for record in records:
+            log.append([record])
+        assert failure or operations.count("write") == 2 * len(records)
+        disk.lose_power()
+        assert open_log(disk)[2] == RECORDS + records

@@ -39,6 +39,7 @@ from meshwell.storage.records import decode_record, encode_record
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 COPY_ATTEMPT_COUNT = 10
+RESERVED_LOG_BYTES = 5 << 20  # about the log between two checkpoints, at 1,500 rows/s
 # One in this many renewals is permanent: one every 6 minutes, or 20 MB a year. A young ledger keeps
 # more, so that an anchor covers nearly all of its time.
 MAX_RENEWAL_COUNT, RECORDS_PER_ADDED_RENEWAL = 128, 16
@@ -112,6 +113,10 @@ class LearnerStore:
             for record in filter(None, records)
         )
         return StoredState(ledger_record, checkpoint, unpacked_records, self._segments)
+
+    def reserve_log(self) -> None:
+        """Call after `recover_state`. A log that grows under load writes each page twice."""
+        self._batch_log.reserve_bytes(RESERVED_LOG_BYTES)
 
     def execute_write(self, write: Write) -> None:
         """Make `write` durable or raise StorageError. Queues may run concurrently."""

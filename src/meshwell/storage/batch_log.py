@@ -132,6 +132,9 @@ class BatchLog:
             parts += _LENGTH.pack(len(record)), record
         return self._log.append(b"".join(parts))
 
+    def reserve_bytes(self, byte_count: int) -> None:
+        self._log.reserve_bytes(byte_count)
+
     def write_checkpoint(self, state: bytes) -> None:
         """Atomically replace the checkpoint and all records by `state`, which must cover them."""
         position, self._has_failed_checkpoint = self._log.end_position, True

@@ -106,6 +106,17 @@ class PagedLog:
                 UncertainWriteError(str(failure)) if self._failed_page_count else failure
             ) from error
 
+    def reserve_bytes(self, byte_count: int) -> None:
+        """Prepare the file up to `byte_count` now. After a failure, appends grow it as usual."""
+        step = self._growth_page_count  # A larger write gets larger folios, which slow each sync.
+        pages = range(self._prepared_page_count, byte_count // PAGE_BYTES, step)
+        if (file := self._file) is not None and pages:
+            with suppress(OSError):
+                for page in pages:
+                    file.write(page * PAGE_BYTES, PREPARED_PAGE * step)
+                file.sync()
+                self._prepared_page_count = pages[-1] + step
+
     def restart(self, base_position: int) -> None:
         """Discard all frames. `base_position` must be durable, and at least `end_position`."""
         self.base_position, self._end_page = base_position, 1

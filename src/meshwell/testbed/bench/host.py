@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from meshwell.core.store import RESERVED_LOG_BYTES
 from meshwell.privacy import DEFAULT_DELTA
 from meshwell.testbed import records
 from meshwell.testbed.bench.injector import FaultInjector
@@ -44,6 +45,7 @@ from meshwell.testbed.recorder import compute_id_stride
 from meshwell.testbed.worker_process import WorkerGroup
 
 MEMBERS_PER_MONITOR_WORKER = 125
+DISK_BYTES_PER_S = 150e6  # assumed for the learners' start
 CPU_SAMPLE_COUNT = 7
 # Reading a learner's PSS takes about 10 ms, so it is read once during the load and once after it.
 MEMORY_SAMPLE_INDEX = 2
@@ -60,7 +62,8 @@ def create_cluster_settings(
 ) -> ClusterSettings:
     """By default, genesis leaves enough time for this host to start all learners."""
     if genesis_delay_s is None:
-        genesis_delay_s = 7 + settings.member_count * (0.015 + 0.4 / count_usable_cores())
+        member_s = 0.015 + 0.4 / count_usable_cores() + RESERVED_LOG_BYTES / DISK_BYTES_PER_S
+        genesis_delay_s = 7 + settings.member_count * member_s
     workload = settings.create_workload()
     return ClusterSettings(
         declared_rates=tuple(workload.declared_rates.tolist()),
