@@ -64,3 +64,9 @@ The ramp costs no accuracy. Mean gain share of seven streams of 64 members in th
 Whether a window is due, and whether a group raises an alarm, are thresholds too. A region can therefore still publish a
 step and lose it over the next cycles. In the test's alliance, exact and with loss, 10 and 26 moves over 0.4 were undone
 before, and 0 to 2 are now. Over 1.0, it was 2 and 5, and is 0.
+
+Those counts were seed 0's luck. At 3f41f8b, 8 of 28 runs (seeds 0 to 13, exact and lossy) undo 45 moves over 0.4, of which
+13 are over 1.0. The lossy run of seed 0 is among them, so the test fails with either limit. In its largest case 6 of 24 members
+closed a window that the others kept open, and stepped by 1.6 alone. Holding a published weight for up to 8 cycles while any
+neighbor's vote lacks the move left 11 moves in 3 runs, seed 0 included. It held 0.7 weights per member and cycle. It was not
+kept, because it does not remove the cause and its cost in accuracy was not measured.
