@@ -36,9 +36,14 @@ class ReplayClock:
         scale = self.round_count * self.schedule.round_interval_s / self.period_s
         delay_s = self.schedule.label_delay_cycles * CYCLE_ROUND_COUNT
         delay_s *= self.schedule.round_interval_s
+        # The rule extends a short horizon to the delay by itself, and infers staleness from it.
+        declared_horizon_s = (
+            self.schedule.drift_horizon or math.inf
+        ) * self.schedule.round_interval_s
+        horizon_s = min(self.horizon_s, declared_horizon_s)
         return replace(
             self.schedule,
-            drift_horizon=math.ceil(self.horizon_s * self.round_count / self.period_s),
+            drift_horizon=math.ceil(horizon_s * self.round_count / self.period_s),
             label_delay_s=delay_s * scale,
         )
 
