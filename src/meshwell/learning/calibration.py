@@ -97,9 +97,8 @@ class Calibration:
         # The declared delay may be wrong, and history has none, so a low share proves little. The
         # rate is at least the reported one, whatever the delay.
         change = math.exp(2 * log_share) * (logit - self._declared_logit)
-        if change > 0:
-            change = max(change, mean_logit - self._declared_logit)
-        return change * min(1.0, age_cycles / SETTLING_CYCLE_COUNT) ** 2
+        change *= min(1.0, age_cycles / SETTLING_CYCLE_COUNT) ** 2
+        return max(change, mean_logit - self._declared_logit) if change > 0 else change
 
     def _compute_reported_logit(self) -> float:
         logit = self._state.weights.item(-1) + self._planner.estimate_mean_logit()
