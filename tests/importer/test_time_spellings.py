@@ -7,7 +7,13 @@ from zoneinfo import ZoneInfo
 import pyarrow
 import pytest
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, InvalidInputError, RowEncoder
+from meshwell.features import (
+    DEFAULT_FEATURE_SPEC,
+    NEW_ALLIANCE_FEATURE_SPEC,
+    FeatureSpec,
+    InvalidInputError,
+    RowEncoder,
+)
 from meshwell.importer import ReadOptions, read_file
 from meshwell.importer.sample import read_sample
 from tests.features.samples import format_csv, format_json_lines
@@ -151,7 +157,7 @@ def test_unjoined_time_of_day_is_reported(write_input):
 
 
 def test_check_shows_the_first_times_as_read(write_input):
-    row = dict.fromkeys(DEFAULT_FEATURE_SPEC.column_names, 1) | ROW
+    row = dict.fromkeys(NEW_ALLIANCE_FEATURE_SPEC.column_names, 1) | ROW
     del row["hour"]
     path = write_input(format_csv([row | {"Date": "12/15/2026", "Time": "9:15 AM"}] * 5))
     arguments = ("data", "check", path, "--time-zone", "America/Chicago")
