@@ -151,22 +151,6 @@ def test_sectors_of_two_torn_frames_do_not_form_a_damaged_one():
             disk.lose_power()
 
 
-def test_logs_in_different_directories_grow_at_different_frames_with_no_further_sync():
-    growth_indexes = []
-    for directory in (DIRECTORY / f"member-{index}" for index in range(64)):
-        disk, operations = create_disk(), []
-        log = BatchLog(disk, directory)
-        log.recover_records()
-        disk.on_operation, sizes = operations.append, [disk.get_file_sizes()]
-        while sizes[-1] == sizes[0]:
-            log.append([b"one page"])
-            sizes.append(disk.get_file_sizes())
-        growth_indexes.append(len(sizes) - 1)
-        needs_sync = growth_indexes[-1] == 64  # The frame fills the last prepared page.
-        assert operations.count("sync") == growth_indexes[-1] + needs_sync
-    assert max(map(growth_indexes.count, growth_indexes)) <= 8
-
-
 @pytest.mark.parametrize("failure", [None, "full disk", "failed sync", "crash"])
 def test_reserved_log_keeps_its_records_and_does_not_grow(failure):
     def crash_at_sync(operation):

@@ -3,7 +3,6 @@
 from collections.abc import Iterable
 from contextlib import closing, suppress
 from pathlib import Path
-from zlib import crc32
 
 from meshwell.storage.errors import (
     StorageError,
@@ -39,9 +38,6 @@ class PagedLog:
         self._file: File | None = None
         self._end_page = self._prepared_page_count = 0
         self._growth_page_count = log_format.growth_bytes // PAGE_BYTES
-        # The file grows when this few pages are left. The number differs between the logs of one
-        # disk, which would otherwise all grow in the same round.
-        self._min_free_count = 1 + crc32(bytes(self.path)) % self._growth_page_count
         self._failed_page_count = 0  # of a failed frame that is not yet erased
         # Whether an earlier process may have left sectors with the stamp of the next frame.
         self._is_position_used = True
@@ -131,28 +127,20 @@ class PagedLog:
     def _write_frame(self, file: File, payload: bytes) -> int:
         frame = encode_paged_frame(self.base_position + self._end_page, payload)
         end_page = self._end_page + len(frame) // PAGE_BYTES
-        if end_page + self._min_free_count > (page_count := self._prepared_page_count):
-            page_count = self._prepare_pages(file, end_page)
-        counters = encode_counters(self.base_position + end_page, page_count)
+        if end_page >= (start_page := self._prepared_page_count):
+            page_count = end_page + self._growth_page_count
+            _write_durably(file, start_page * PAGE_BYTES, PREPARED_PAGE * (page_count - start_page))
+            self._prepared_page_count = page_count
+        counters = encode_counters(self.base_position + end_page, self._prepared_page_count)
         self._failed_page_count = end_page - self._end_page
         file.write(self._end_page * PAGE_BYTES, frame)
         file.sync()  # also of the previous counters, which reveal a device that loses frames
         self._end_page, self._failed_page_count, self._is_position_used = end_page, 0, False
-        self._prepared_page_count = page_count
         try:  # noqa: SIM105 - With cold caches, `suppress` costs as much as the write.
             file.write(CONFIRMED_FIELD_OFFSET, counters)
         except OSError:
             pass  # Older counters are also true.
         return len(frame)
-
-    def _prepare_pages(self, file: File, end_page: int) -> int:
-        """Return the new page count. The frame's sync covers pages that the frame does not need."""
-        start_page = self._prepared_page_count
-        page_count = end_page + self._min_free_count + self._growth_page_count
-        file.write(start_page * PAGE_BYTES, PREPARED_PAGE * (page_count - start_page))
-        if end_page >= start_page:
-            file.sync()
-        return page_count
 
     def _erase_frame(self, file: File) -> None:
         _write_durably(
