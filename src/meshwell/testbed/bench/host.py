@@ -62,7 +62,7 @@ def create_cluster_settings(
 ) -> ClusterSettings:
     """By default, genesis leaves enough time for this host to start all learners."""
     if genesis_delay_s is None:
-        member_s = 0.015 + 0.4 / count_usable_cores() + RESERVED_LOG_BYTES / DISK_BYTES_PER_S
+        member_s = 0.015 + 0.8 / count_usable_cores() + RESERVED_LOG_BYTES / DISK_BYTES_PER_S
         genesis_delay_s = 7 + settings.member_count * member_s
     workload = settings.create_workload()
     return ClusterSettings(
