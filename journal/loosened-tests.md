@@ -223,7 +223,7 @@ A model that had written none of them reviewed these.
 | A clock error of round 0 counts from the boot | Sound. The simulator injects it from the boot. | Unchanged |
 | The sharing age counts from a wipe or restore | Sound, since earlier rows are fenced. No test showed that the wait ends. | A learner that never shares is reported 150 rounds after a wipe |
 | Damaged ids (0b91306) | Stricter, except that a damaged file was remembered across a wipe, after which its name is used again | A wipe clears the record |
-| Undone steps count from 1.0 logits, not 0.4 (6e1937d) | A loosening, and no longer needed: none over 0.4 is undone on seeds 0, 3 and 4, with or without loss | 0.4 again |
+| Undone steps count from 1.0 logits, not 0.4 (6e1937d) | A loosening that covered a [real fault](agreed-steps.md#what-remains), which occurs in 8 of 28 runs | 0.4 again. The lossy case fails with either limit at 3f41f8b. |
 
 `test_watermark_that_trusts_the_disk` had lost its power in fa2a381. The read-ahead limit made its broken
 watermark advance from 1970 by 9 s per cycle, so it shared nothing. The defect now begins once the ledger has a time.

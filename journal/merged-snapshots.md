@@ -86,4 +86,9 @@ one that a joiner has served (40669, at a gain share near 0). A join ends after 
 holder that is slower is missed. More information is not always a better model: on 33106 a returning
 member adopts 9.8 for its 7.5 from all three neighbors, and its gain share falls from 0.19 to 0.01.
 
+Of 600 seeds at bbb69c5, 3 failed, and 60442 passes since. On 60307 late labels are recognized only in
+cycle 9, and the scale of weights that were already served falls from 1 to 0.06. On 60649 all members
+unlearn noise, but one member's own updates do not explain its move. On 50829, before the changes above,
+three equally informed sides met, and a member changed sides twice.
+
 An empty learner still cannot tell a liar's plausible state from a survivor's ([false states](false-states.md)).
