@@ -170,6 +170,10 @@ class Learner:
         """Stop releasing permanently: another copy of this member has run since that time."""
         self._gate.record_overlap(overlap_start_s)
 
+    def set_overloaded(self, is_overloaded: bool) -> None:
+        """While the host lacks CPU time, links are kept longer and dials are made one at a time."""
+        self._peers.overlay.is_overloaded = is_overloaded
+
     def open_link(self, slot: int) -> bool:
         return self._peers.open_link(slot)
 

@@ -45,10 +45,11 @@ class Link:
             and debt_frames <= (MAX_STATE_BURST_COUNT - 1) * STATE_INTERVAL_FRAMES
         )
 
-    def has_timed_out(self, tick: int) -> bool:
+    def has_timed_out(self, tick: int, timeout_factor: int = 1) -> bool:
+        unacknowledged_count = self._sent_sequence - self._acknowledged_sequence
         return (
-            tick - self._last_frame_tick > SILENCE_TIMEOUT_TICKS
-            or self._sent_sequence - self._acknowledged_sequence > MAX_UNACKNOWLEDGED_FRAMES
+            tick - self._last_frame_tick > timeout_factor * SILENCE_TIMEOUT_TICKS
+            or unacknowledged_count > timeout_factor * MAX_UNACKNOWLEDGED_FRAMES
         )
 
     def accept_frame(self, frame: Frame, tick: int, monotonic_s: float) -> bool:

@@ -33,6 +33,9 @@ MAX_REDIALS_PER_TICK = 2
 CONNECT_GRACE_TICKS = 5  # a dial that takes longer no longer holds up the search
 REDIAL_TICKS_PER_RANK = 5
 UNSELECTED_TIMEOUT_TICKS = 10
+# On an overloaded host, a slow dial or a silent link is no evidence that the peer has failed, and
+# handshakes with substitutes would sustain the overload. So timeouts are longer, and dials serial.
+OVERLOAD_TIMEOUT_FACTOR = 4
 # In a small roster the rings often repeat a neighbor. A learner left with fewer than MIN_DEGREE
 # selects further members on the first ring, and those within this rank mix with it in return.
 SMALL_ROSTER_SIZE, MAX_RECIPROCAL_RANK = 64, 4
@@ -73,6 +76,7 @@ class Overlay:
         self._new_dials: list[int] = []
         self._redials: dict[int, float] = {}  # due this tick, with elapsed time over interval
         self._dial_limit: float = MAX_DIAL_COUNT
+        self.is_overloaded = False  # set by the driver
         # Whether the selection depends on no timer, so that it stands until a link changes.
         self.is_settled = False
 
@@ -126,24 +130,25 @@ class Overlay:
 
     def advance_tick(self, tick: int) -> OverlayChanges:
         """Drop dead links, select the neighbors, and return the connections to change."""
+        timeout_factor = OVERLOAD_TIMEOUT_FACTOR if self.is_overloaded else 1
         if self.is_settled:
             for link in self.links.values():
-                if link.has_timed_out(tick):
+                if link.has_timed_out(tick, timeout_factor):
                     break
                 link.last_selected_tick = tick
             else:
                 return NO_CHANGES
-        return self._update_links(tick)
+        return self._update_links(tick, timeout_factor)
 
     def list_failed_slots(self) -> list[int]:
         """Return the members that would be neighbors, had their last dial or link not failed."""
         return sorted(self._skipped_slots)
 
-    def _update_links(self, tick: int) -> OverlayChanges:
+    def _update_links(self, tick: int, timeout_factor: int) -> OverlayChanges:
         close_slots = [
             slot
             for slot, link in self.links.items()
-            if link.has_timed_out(tick) or slot not in self._permitted_slots
+            if link.has_timed_out(tick, timeout_factor) or slot not in self._permitted_slots
         ]
         for slot in close_slots:
             self.close_link(slot, tick)
@@ -160,7 +165,7 @@ class Overlay:
                 link.last_selected_tick = tick
                 continue
             self.is_settled = False
-            if tick - link.last_selected_tick > UNSELECTED_TIMEOUT_TICKS:
+            if tick - link.last_selected_tick > timeout_factor * UNSELECTED_TIMEOUT_TICKS:
                 self.close_link(slot, tick)
                 close_slots.append(slot)
                 if link.frame.is_contributor:
@@ -242,7 +247,7 @@ class Overlay:
         return tick - self._attempt_ticks[slot] >= CONNECT_GRACE_TICKS
 
     def _start_dial(self, slot: int, tick: int) -> None:
-        if len(self._dialing_slots) < int(self._dial_limit):
+        if len(self._dialing_slots) < (1 if self.is_overloaded else int(self._dial_limit)):
             self._dialing_slots.add(slot)
             self._attempt_ticks[slot] = tick
             self._new_dials.append(slot)

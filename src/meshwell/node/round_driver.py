@@ -19,6 +19,8 @@ from meshwell.node.metrics import Metrics
 from meshwell.node.peer_network import PeerNetwork
 
 POLL_INTERVAL_S = 0.002  # while a due round waits for a reload
+# The host is overloaded while two of the recent rounds started this late. One follows any pause.
+OVERLOAD_LATENESS_S, OVERLOAD_WINDOW_S = 0.05, 3.0
 
 
 def read_clock() -> Instant:
@@ -48,7 +50,8 @@ class RoundDriver:
         self._report_failure = report_failure
         self._has_current_settings = has_current_settings
         self._loop = asyncio.get_running_loop()
-        self._is_running = True
+        self._is_running, self._is_overloaded = True, False
+        self._late_start_times_s = [-math.inf, -math.inf]  # the last two
         self._timer = create_timer()
         self._loop.add_reader(self._timer, self._handle_timer)
         set_timer(self._timer, 0)
@@ -80,6 +83,8 @@ class RoundDriver:
     def _run_round(self, now: Instant) -> None:
         learner, counters = self._learner, self._counters
         deadline_s, previous_round = learner.next_deadline_s, learner.schedule_round
+        if self._is_overloaded or now.monotonic_s - deadline_s > OVERLOAD_LATENESS_S:
+            self._update_overload(now.monotonic_s, deadline_s)
         self._network.deliver_frames(now)
         output = learner.run_round(now)
         self._network.send_frames(output.frames)
@@ -102,6 +107,12 @@ class RoundDriver:
                 "warning", "round_late", lateness_s=lateness_s, skipped_count=skipped_count
             )
         self._metrics.observe_round(lateness_s, end_s - now.monotonic_s)
+
+    def _update_overload(self, now_s: float, deadline_s: float) -> None:
+        if now_s - deadline_s > OVERLOAD_LATENESS_S:
+            self._late_start_times_s = [self._late_start_times_s[1], now_s]
+        self._is_overloaded = now_s - self._late_start_times_s[0] < OVERLOAD_WINDOW_S
+        self._learner.set_overloaded(self._is_overloaded)
 
     def _apply_changes(self, output: RoundOutput) -> None:
         for slot in output.close_slots:
