@@ -61,6 +61,21 @@ every leading answer twice per round. Results are now kept by the hash of both s
 not first merged with the own. Afterwards 22 learners on one busy core took 5,600 µs, with under 45 in that
 function. These are single runs, and the other cluster of the first run spent only 210 µs there.
 
+Handshakes sustained it too. The overlay took a slow dial or a late frame for a failure, and dialed
+substitutes. Now, while rounds start late, a learner has one dial in flight and four times the timeouts.
+`experiments/link-cpu/measure_churn.py 60 40` starts 60 idle learners on one core. The variants ran at the same
+time on different cores of a busy machine, and two were repeated on other cores:
+
+| Lateness that counts | Active after 10 s | After 20 s | Failed dials in 40 s | Link ends opened (about 380 stay) |
+| --- | --- | --- | --- | --- |
+| None, as before | 3, 5 | 3, 5 | 3,442, 3,387 | 573 and still rising, 996 |
+| 20 ms | 35 | 60 | 299 | 696 |
+| **50 ms** | 32, 60 | 60, 60 | 321, 374 | 729, 672 |
+
+The higher threshold is kept, because a false alarm slows the search across a partition. The three parts
+were not measured apart. The simulator has no lateness, so it never takes this path. A context per peer
+and direction is already cached, and one for all peers would weaken the pinning.
+
 A subscriber's clock samples were never consumed, and grew until its link closed. They are now bounded.
 
 ## Rounds that seemed to be skipped and repeated
