@@ -33,7 +33,15 @@ could then fall from 6 to 3.5.
 | Both couplings; S without the weight's odds | 0.9545 | 0.863 | 357 |
 | And a higher coupling for drift in the first 100 cycles | 0.9545 | 0.870 | 368 |
 | And S with the whole odds | 0.9530 | 0.869 | 383 |
-| **S with their root, as built** | 0.9550 | 0.871 | 375 |
+| S with their root | 0.9550 | 0.871 | 375 |
+| **That, but the old coupling in the first 128 cycles, as built** | 0.9550 | 0.866 | 374 |
+
+As built, card testing gives 0.907, `uneven` 0.674 and 32 members 0.890. With the product's averaging, the last but one row
+raises seeds 3 and 4 from 0.953 and 0.925 to 0.956 and 0.931.
+
+The higher coupling in a young alliance was removed again. At 9ec2e48 it exposes a violation of P5 on random seed 3240, where
+one of four members goes back by 0.1 in round 250. Its cause was not traced. With 100 cycles instead of 128, which is
+the longest window, noise alone undid 0.08 of a trained model on one seed of five, where a test allows 0.05 and the others gave at most 0.014.
 
 These also had a floor on the step's correction and a prior by rows (see below), which together give 0.9511:
 

@@ -9,7 +9,6 @@ from meshwell.learning.fields import INTERCEPTS, Fields
 from meshwell.learning.planning import (
     MAX_CLOSING_COUNT,
     MAX_CURVATURE_CLIP,
-    MIN_AGE_CYCLES,
     MIN_INTERCEPT_COUPLING,
 )
 from meshwell.learning.state import SharedState
@@ -89,13 +88,13 @@ class WindowPlanner:
         self, ratios: Float32Array, cycle: int, time_scale_cycles: float
     ) -> Float32Array:
         couplings = ratios ** (constants.COUPLING_EXPONENT / 2)
-        if self._state.has_prompt_labels:
+        if self._state.has_prompt_labels and cycle >= constants.YOUNG_CYCLE_COUNT:
             couplings *= self._fields.expand_values(self._fields.couplings / time_scale_cycles)
-            age_ratio = constants.YOUNG_CYCLE_COUNT / max(cycle, MIN_AGE_CYCLES)
-            couplings[1:-1] *= max(1, age_ratio**0.5)
             couplings = np.maximum(couplings, self._compute_campaign_couplings(time_scale_cycles))
         else:
-            couplings *= self._fields.expand_values(self._fields.late_couplings / time_scale_cycles)
+            couplings *= self._fields.expand_values(
+                self._fields.single_couplings / time_scale_cycles
+            )
         for _ in range(4):
             closing_count = np.minimum(couplings, 1).sum()
             if closing_count <= MAX_CLOSING_COUNT:

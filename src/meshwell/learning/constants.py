@@ -40,14 +40,14 @@ MAX_VARIANCE = 2.0
 
 # Windows.
 COUPLING = (3.5, 0.15)
-LATE_COUPLING = (6.0, 0.2)  # with late labels, for drift and campaigns together
+# For drift and campaigns together: with late labels, and in an alliance's first cycles.
+SINGLE_COUPLING, YOUNG_CYCLE_COUNT = (6.0, 0.2), 128
 COUPLING_EXPONENT = 0.8
 # A window is also short enough to notice a campaign. See journal/campaign-windows.md.
 CAMPAIGN_COUPLING = 30.0  # at one campaign and an SNR of 1 per time scale
 MAX_CAMPAIGN_SHARE = 0.003  # of a field's campaigns, for one parameter
 MIN_COUPLING = 3.0
 INTERCEPT_COUPLING = 20.0
-YOUNG_CYCLE_COUNT = 100  # Before it, COUPLING rises with the root of this over the age.
 YOUNG_COUPLING = 0.5  # over the age in cycles
 MAX_YOUNG_COUPLING = 0.1
 INITIAL_EXPOSURE = (0.001, -0.7)

@@ -30,7 +30,7 @@ class Fields:
         self.jump_variances = create(constants.CAMPAIGN_VARIANCE, constants.INTERCEPT_JUMP_VARIANCE)
         self.max_steps = create(constants.MAX_STEP, constants.INTERCEPT_MAX_STEP)
         self.couplings = create(constants.COUPLING, constants.INTERCEPT_COUPLING)
-        self.late_couplings = create(constants.LATE_COUPLING, constants.INTERCEPT_COUPLING)
+        self.single_couplings = create(constants.SINGLE_COUPLING, constants.INTERCEPT_COUPLING)
         self.initial_exposures = create(constants.INITIAL_EXPOSURE, 1)
         self.allocations = create(constants.ALLOCATION, constants.INTERCEPT_ALLOCATION)
         # With fewer fields, each explains more of the variance and of the campaigns.

@@ -23,7 +23,6 @@ MAX_CLOSING_COUNT = 500  # per cycle, apart from the windows that reach their gr
 MIN_INTERCEPT_COUPLING = 6.7  # per time scale, so that an idle alliance notices new rows
 MAX_CURVATURE_CLIP = 0.4
 MAX_LOGIT = 30.0
-MIN_AGE_CYCLES = 8
 
 
 class PlanSettings(NamedTuple):
@@ -87,13 +86,11 @@ class WindowPlanner:
     def _compute_field_rates(self, cycle: int) -> tuple[Float32Array, Float32Array]:
         """Return each field's coupling for drift, and the campaigns that it must notice."""
         fields = self._fields
-        if not self._state.has_prompt_labels:  # No window shows a campaign before its reports do.
-            return fields.late_couplings, np.zeros_like(fields.campaign_counts)
-        # A young alliance is far from its steady state, so an early estimate is worth more.
-        young_factor = max(1, math.sqrt(constants.YOUNG_CYCLE_COUNT / max(cycle, MIN_AGE_CYCLES)))
-        couplings = fields.couplings.copy()
-        couplings[1:-1] *= young_factor  # A dishonest member would move an intercept further.
-        return couplings, fields.campaign_counts
+        # No window shows a campaign before its reports do, and a young alliance needs an early
+        # estimate of every weight.
+        if not self._state.has_prompt_labels or cycle < constants.YOUNG_CYCLE_COUNT:
+            return fields.single_couplings, np.zeros_like(fields.campaign_counts)
+        return fields.couplings, fields.campaign_counts
 
     def _create_settings(self, cycle: int, time_scale_cycles: float) -> PlanSettings:
         state, intercept_index = self._state, self._state.intercept_index
