@@ -165,3 +165,13 @@ Ratios from the regression alone, and a blend factor on the snapshot's large fie
 Of 74 members (family seeds 0 and 14 to 19), 72 are within 2% with prompt labels and 61 with reports after 20 s. Before these
 changes they were 73 and 59, and the worst with reports was 17.5% behind instead of 10.9%. For reports, the snapshots were
 recorded with prompt labels and replayed 20 s late.
+
+## Card-relative features
+
+`python -m benchmarks.local_card_features` at commit `9093956`, with reports after 7 days:
+
+| The local model's fields | Log loss | Average precision |
+| --- | --- | --- |
+| The terminal, and `amount` with edges at 200 and 500 | 0.0274 | 0.50 |
+| Also an edge at 220 | 0.0257 | 0.60 |
+| Also `amount_ratio` | 0.0217 | 0.68 |

@@ -219,3 +219,7 @@ channel:
 
 The tests therefore require a minimum estimate, so that a change of the rule cannot blind the audit
 unnoticed.
+
+At commit `aaf2907`, against a recorded `mu` of 0.672, two more broken learners were reported. With 80% of the
+noise, transactions and reports gave 0.745 (epsilon at least 4.21). With no noise on groups, 49,152 guesses gave
+0.851 (4.78). In release 0.3.0's traffic audit, the best of 70 single features had an AUC of 0.516 idle and 0.521 saturated.

@@ -1,4 +1,4 @@
-"""The shared model's update rule, which sees noised values only, and the private local model."""
+"""The shared model's update rule, which sees noised values only."""
 
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.shared_model import SharedModel

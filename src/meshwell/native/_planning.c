@@ -1,4 +1,4 @@
-/* Budgets, couplings and curvature gains of all parameters, for learning.planning.
+/* Allocations, couplings and curvature gains of all parameters, for learning.planning.
  * tests/learning/planning_twin.py states the arithmetic. The first and the last field are intercepts. */
 #include "float_math.h"
 

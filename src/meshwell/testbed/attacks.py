@@ -1,6 +1,23 @@
 """Simulated dishonest members: they hold valid keys and rewrite an honest learner's frames.
 
-Colluders derive one plan from the seed. docs/dishonest-members.md describes each attack.
+Colluders derive one plan from the seed. Exceeding a limit has no penalty, so attackers request more
+and get exactly the limit. By name in `ATTACKERS`, an attacker sends:
+
+    extreme, sign-flip, frozen: the largest values; its own, negated; its first cycle's, forever
+    targeted, adaptive-one: many rows without fraud at the target merchant; only their score
+    false-campaign, false-campaigns: many frauds at the target; at 100 merchants
+    adaptive, equivocate: steady scores with random signs; with other signs for each neighbor
+    adaptive-sparse: the same, on weights that matter and are restored slowly
+    adaptive-split: the same, with signs that add up within rows and cancel in the mean
+    oscillate, oscillate-split, oscillate-merchant: scores that change sign every 120 rounds, on
+        all common weights; split; split in the four largest fields
+    overconfident, underconfident: false curvatures and variances
+    probes: probes that suggest a partition
+    false-alarms, no-alarms: the highest level for every group; the lowest
+    masks: a curvature for every window, due or not
+    state: an offset in every state, also to a joining learner
+    false-lead, false-lag: the same, with too much information; with none
+    metadata: false rounds, clock and reachability
 """
 
 import random
