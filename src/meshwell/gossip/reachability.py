@@ -1,5 +1,6 @@
-"""Counts the members that release into this learner's part of the network, for its status.
+"""Counts the members that release into this learner's part of the network.
 
+The count is in the status, and a rise starts a recovery in `learning.state_exchange`.
 The roster is split into pages of a fixed size. In each epoch, the learners flood a bitmap of one
 page, so a larger roster refreshes the count less often and costs no more per round.
 """
