@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-NATIVE_SOURCES := $(wildcard src/meshwell/*/_*.c src/meshwell/*/*.h)
+NATIVE_SOURCES := $(wildcard src/*/native/_*.c src/*/native/*.h)
 
 .PHONY: install demo test test-lowest lint samples
 

@@ -1,4 +1,4 @@
-"""Build each `src/meshwell/<package>/_<name>.c` as the extension module of the same name."""
+"""Build each `src/<package>/native/_<name>.c` as the extension module of the same name."""
 
 from pathlib import Path
 

@@ -13,12 +13,12 @@ import click
 import numpy as np
 
 from meshwell.learning import limits
-from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
-from meshwell.testbed.cores import count_usable_cores
-from meshwell.testbed.evaluation import create_evaluator
-from meshwell.testbed.simulation import SimulationSettings, run_simulation, summarize_attack
-from meshwell.testbed.simulation.runner import SimulationResult, plan_run
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
+from meshwell_testbed.cores import count_usable_cores
+from meshwell_testbed.evaluation import create_evaluator
+from meshwell_testbed.simulation import SimulationSettings, run_simulation, summarize_attack
+from meshwell_testbed.simulation.runner import SimulationResult, plan_run
+from meshwell_testbed.workload import StandardWorkload
 
 CONTROL, UNLIMITED = "none", "unlimited"
 DEFAULT_CASES = (UNLIMITED, *(f"{name}:{count}" for name in ATTACK_NAMES for count in (1, 6)))

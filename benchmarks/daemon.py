@@ -18,8 +18,8 @@ import click
 import numpy as np
 
 from meshwell.client import ClientError, encode_body
-from meshwell.testbed.cluster import Cluster, ClusterSettings
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.workload import StandardWorkload
 
 WORKLOAD = StandardWorkload(seed=0)
 BATCH_ROW_COUNT = 300

@@ -26,7 +26,7 @@ from meshwell.storage.key_segments import MAX_KEY, Entries, KeySegment
 from meshwell.storage.merge_policy import count_entries, select_merge_sources
 from meshwell.storage.records import encode_record
 from meshwell.storage.segments import SegmentDirectory
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 
 FLUSHES_PER_DAY = 1_500 * DAY_S // FREEZE_ENTRY_COUNT
 FLUSH_COUNTS = {7: FREEZE_ENTRY_COUNT, 60: FREEZE_ENTRY_COUNT * 3 // 1_000}  # by retention days

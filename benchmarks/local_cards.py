@@ -8,8 +8,8 @@ import sys
 import numpy as np
 from scipy.special import expit
 
-from meshwell.testbed.evaluation import compute_log_loss
-from meshwell.testbed.workload.cards import DAY_S, generate_card_history
+from meshwell_testbed.evaluation import compute_log_loss
+from meshwell_testbed.workload.cards import DAY_S, generate_card_history
 from tests.local_model.test_accuracy import replay_history
 
 # Rows, days, bursts and terminals.

@@ -22,8 +22,8 @@ from meshwell.features import (
     concatenate_batches,
 )
 from meshwell.local_model import LocalModel
-from meshwell.testbed.evaluation import compute_log_loss, compute_ranking_quality
-from meshwell.testbed.workload import create_workload
+from meshwell_testbed.evaluation import compute_log_loss, compute_ranking_quality
+from meshwell_testbed.workload import create_workload
 from tests.importer.simulated_terminals import generate_transactions
 
 STREAMS = ("standard:0", "uneven:0", "family:0", "family:1", "family:2", "terminals:0")

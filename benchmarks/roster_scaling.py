@@ -6,9 +6,9 @@ from concurrent.futures import ProcessPoolExecutor
 import click
 import psutil
 
-from meshwell.testbed.cores import count_usable_cores
-from meshwell.testbed.simulation import Simulation, SimulationSettings
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.cores import count_usable_cores
+from meshwell_testbed.simulation import Simulation, SimulationSettings
+from meshwell_testbed.workload import StandardWorkload
 
 WARM_UP_ROUNDS = 24
 MEAN_RATE = 100.0

@@ -13,8 +13,8 @@ from pathlib import Path
 
 import numpy as np
 
-from meshwell.testbed.cluster import Cluster, ClusterSettings
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.workload import StandardWorkload
 
 ROW_COUNTS = {"live": (0, 1_000_000, 5_000_000, 20_000_000), "export": (5_000_000,)}
 LOAD_BATCH_ROW_COUNT, TIMED_BATCH_COUNT = 5_000, 100

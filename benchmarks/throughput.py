@@ -25,8 +25,8 @@ import pyarrow.parquet
 from meshwell.client import Body, Scorer, encode_body
 from meshwell.client.scorer import save_snapshot
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
-from meshwell.testbed.cluster import Cluster, ClusterSettings
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.workload import StandardWorkload
 
 ROW_COUNTS = (1, 300, 10_000)
 FORMATS = (

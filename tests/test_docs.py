@@ -23,8 +23,8 @@ import click
 import pytest
 
 from meshwell.cli import root_command
-from meshwell.testbed.cluster import Cluster, ClusterSettings
-from meshwell.testbed.cluster.ports import PortReservation
+from meshwell_testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster.ports import PortReservation
 from tests.cli.members import generate_batch
 
 REPOSITORY = Path(__file__).parent.parent

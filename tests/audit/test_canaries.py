@@ -7,9 +7,9 @@ import struct
 import pytest
 
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
-from meshwell.testbed.audit import ObservedLearner
-from meshwell.testbed.audit.observer import DECLARED_RATES, LEARNER_SLOT
-from meshwell.testbed.cluster import ClusterSettings
+from meshwell_testbed.audit import ObservedLearner
+from meshwell_testbed.audit.observer import DECLARED_RATES, LEARNER_SLOT
+from meshwell_testbed.cluster import ClusterSettings
 from tests.audit import defects
 from tests.node.support import connect_api, encode_request, generate_rows, read_reply, send_request
 

@@ -10,8 +10,8 @@ import pytest
 from click.testing import CliRunner
 
 from meshwell.cli import root_command
-from meshwell.testbed.audit import MembershipSettings, audit_membership, membership
-from meshwell.testbed.audit.membership import compute_mu_bound
+from meshwell_testbed.audit import MembershipSettings, audit_membership, membership
+from meshwell_testbed.audit.membership import compute_mu_bound
 from tests.audit import defects
 
 

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 from scipy.stats import mannwhitneyu
 
-from meshwell.testbed.audit import TrafficSettings, audit_traffic
-from meshwell.testbed.audit.traffic import TrialRecord, evaluate_trials
-from meshwell.testbed.evaluation.measures import compute_auc
+from meshwell_testbed.audit import TrafficSettings, audit_traffic
+from meshwell_testbed.audit.traffic import TrialRecord, evaluate_trials
+from meshwell_testbed.evaluation.measures import compute_auc
 from tests.audit import traffic_defects
 
 SETTINGS = {"trial_count": 200, "round_interval_s": 0.04}

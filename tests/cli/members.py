@@ -11,8 +11,8 @@ import numpy as np
 from meshwell.client import Client, ClientError
 from meshwell.config import load_member_config
 from meshwell.config.member_edits import update_member_file
-from meshwell.testbed.cluster.ports import PortReservation
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.cluster.ports import PortReservation
+from meshwell_testbed.workload import StandardWorkload
 from tests import waiting
 
 MESHWELL = [sys.executable, "-m", "meshwell"]

@@ -13,7 +13,7 @@ from click.testing import CliRunner
 from meshwell.cli import main, root_command
 from meshwell.config import load_alliance
 from meshwell.config.member_edits import update_member_file
-from meshwell.testbed.cluster.ports import PortReservation
+from meshwell_testbed.cluster.ports import PortReservation
 from tests.config.support import create_alliance
 
 

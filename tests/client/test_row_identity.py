@@ -7,7 +7,7 @@ import pytest
 
 from meshwell.client import ApiError, InvalidBatchError
 from meshwell.client.messages import encode_body
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import generate_rows
 
 

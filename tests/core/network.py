@@ -13,8 +13,8 @@ from meshwell.gossip import decode_frame
 from meshwell.learning import ScheduleSettings
 from meshwell.privacy import calibrate_noise_multiplier
 from meshwell.storage import LocalFileSystem, StorageError
-from meshwell.testbed.simulation import SimulationSettings
-from meshwell.testbed.simulation.network import NetworkInterface
+from meshwell_testbed.simulation import SimulationSettings
+from meshwell_testbed.simulation.network import NetworkInterface
 
 GENESIS_TIME_S = 1.8e9
 ROUND_INTERVAL_S = 0.2

@@ -10,7 +10,7 @@ import pytest
 
 from meshwell.core import Outcome
 from meshwell.storage import BatchLog, LocalFileSystem, StorageError, UncertainWriteError
-from meshwell.testbed.simulation.disk import SimulatedDisk
+from meshwell_testbed.simulation.disk import SimulatedDisk
 from tests.core.network import create_batch
 
 

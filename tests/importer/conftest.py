@@ -3,7 +3,7 @@ from pathlib import Path
 import pytest
 
 from meshwell.config.member_edits import update_member_file
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.features.samples import SPEC
 from tests.importer.support import IngestDriver
 

@@ -12,7 +12,7 @@ from meshwell.cli import root_command
 from meshwell.features import DEFAULT_FEATURE_SPEC, InvalidInputError, RowEncoder, RowKind
 from meshwell.features.feed_profile import MAX_ROW_COUNT, FeedProfile
 from meshwell.importer import join
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 
 FILE_NUMBERS = count()
 REPORT_TIME = "2026-12-20T10:11:12Z"

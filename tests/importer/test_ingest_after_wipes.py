@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.features.samples import SPEC, format_csv
 from tests.importer.support import IngestDriver
 from tests.importer.test_ingest_with_ids import create_rows, get_sharing_counts

@@ -4,7 +4,7 @@ from scipy.special import expit
 
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.local_model import LocalModel
-from meshwell.testbed.workload.cards import DAY_S, FIELD_SIZES, CardHistory, generate_card_history
+from meshwell_testbed.workload.cards import DAY_S, FIELD_SIZES, CardHistory, generate_card_history
 from tests.importer.simulated_stolen_cards import generate_transactions
 from tests.local_model.support import (
     START_S,

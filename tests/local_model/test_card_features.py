@@ -9,9 +9,9 @@ import pytest
 from scipy.special import expit
 
 from examples.card_relative_amount import compute_amount_ratios
-from meshwell.testbed.backtest.figures import compute_ranking_quality
-from meshwell.testbed.evaluation import compute_log_loss
-from meshwell.testbed.workload.cards import DAY_S, CardHistory
+from meshwell_testbed.backtest.figures import compute_ranking_quality
+from meshwell_testbed.evaluation import compute_log_loss
+from meshwell_testbed.workload.cards import DAY_S, CardHistory
 from tests.importer.simulated_terminals import generate_transactions
 from tests.local_model.test_accuracy import replay_history
 

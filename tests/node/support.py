@@ -17,8 +17,8 @@ import numpy as np
 import psutil
 
 from meshwell.node.counters import ON_TIME_LIMIT_S
-from meshwell.testbed.cluster import Cluster, ClusterSettings
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.workload import StandardWorkload
 from tests.waiting import wait_until
 
 WORKLOAD = StandardWorkload(member_count=4, seed=11)

@@ -21,7 +21,7 @@ from meshwell.node.api_tls import create_api_tls_context
 from meshwell.node.http_connection import HEAD_TIMEOUT_S
 from meshwell.node.http_server import MAX_CONNECTION_COUNT
 from meshwell.operations import run_checks
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import connect_api, encode_request, generate_rows, read_events, read_reply
 from tests.programs import find_program
 from tests.waiting import wait_until

@@ -9,7 +9,7 @@ import pytest
 
 from meshwell.client import AsyncClient, encode_body
 from meshwell.config import load_member_config
-from meshwell.testbed.bench.instrumentation import delay_syncs
+from meshwell_testbed.bench.instrumentation import delay_syncs
 from tests.node.support import generate_columns, generate_rows, get_status, run_cluster
 
 ROW_COUNT, INTERVAL_S = 300, 0.2

@@ -12,7 +12,7 @@ from meshwell.node.counters import TransportCounters
 from meshwell.node.frame_stream import HandshakeThrottle, read_streams, write_streams
 from meshwell.node.handshake import Authenticator
 from meshwell.node.sockets import wait_until_readable
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import LENGTH_PREFIX
 from tests.waiting import wait_until
 

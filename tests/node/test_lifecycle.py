@@ -16,7 +16,7 @@ from meshwell.config.member_edits import update_member_file
 from meshwell.core import LearnerStore
 from meshwell.node.counters import ON_TIME_LIMIT_S
 from meshwell.storage import LocalFileSystem
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import (
     compute_own_lateness_s,
     encode_rows,

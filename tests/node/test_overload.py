@@ -9,7 +9,7 @@ import pytest
 
 from meshwell.client import ApiError, AsyncClient, encode_body
 from meshwell.config import load_member_config
-from meshwell.testbed.bench.instrumentation import delay_syncs
+from meshwell_testbed.bench.instrumentation import delay_syncs
 from tests.node.support import expect_rounds_on_time, generate_columns, get_status, run_cluster
 
 ROW_COUNT = 20_000

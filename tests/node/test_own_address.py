@@ -11,7 +11,7 @@ from meshwell.config import ConfigWatcher
 from meshwell.node import peer_network
 from meshwell.node.counters import TransportCounters
 from meshwell.node.sockets import are_sockets_connected
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 
 
 async def copy_bytes(reader, writer):

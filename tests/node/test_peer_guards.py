@@ -16,7 +16,7 @@ from meshwell.gossip import Frame, encode_frame
 from meshwell.node.event_log import LINE_BURST_COUNT, LINES_PER_S
 from meshwell.node.handshake import HELLO_PREFIX, encode_hello
 from meshwell.node.peer_network import HANDSHAKE_TIMEOUT_S, MAX_INBOUND_HANDSHAKE_COUNT
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import (
     LENGTH_PREFIX,
     expect_rounds_on_time,

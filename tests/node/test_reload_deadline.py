@@ -12,7 +12,7 @@ from meshwell.config import ConfigWatcher, load_member_config
 from meshwell.config.files import SECRET_MODE, write_file
 from meshwell.config.member_edits import update_member_file
 from meshwell.core import Learner, LearnerStore
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import get_status, read_events, run_cluster
 from tests.waiting import wait_until
 

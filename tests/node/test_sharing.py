@@ -10,7 +10,7 @@ from click.testing import CliRunner
 from meshwell.cli import root_command
 from meshwell.client import ApiError, RowCounts, Scorer
 from meshwell.config.member_edits import update_member_file
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import generate_rows
 from tests.waiting import wait_until
 

@@ -18,7 +18,7 @@ from meshwell.core import PauseReason
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from meshwell.operations import Severity, run_checks
 from meshwell.privacy.row_counts import RECENT_PERIOD_S
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.certificates import install_certificate_chain
 from tests.node.sample_status import NEIGHBOR, STATUS, create_recent_rows, create_status_document
 from tests.node.support import generate_columns, run_cluster

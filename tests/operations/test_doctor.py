@@ -16,7 +16,7 @@ from meshwell.features import FeatureSpec, Field
 from meshwell.gossip import WIRE_VERSION
 from meshwell.operations import Severity, peer_checks, run_checks
 from meshwell.operations.learner_checks import check_running_learner
-from meshwell.testbed.cluster.ports import PortReservation
+from meshwell_testbed.cluster.ports import PortReservation
 from tests.config.support import create_card, distribute_alliance, get_config_path
 from tests.node.certificates import install_certificate_chain
 from tests.node.sample_status import create_recent_rows, create_status_document

@@ -8,7 +8,7 @@ import pytest
 
 from meshwell.config import get_start_marker_path, load_member_config
 from meshwell.operations.backup import MEMBER_DIRECTORY_NAME, create_backup
-from meshwell.testbed.cluster import Cluster, ClusterSettings
+from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.support import read_events
 from tests.programs import find_program
 

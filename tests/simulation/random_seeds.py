@@ -15,11 +15,11 @@ from unittest.mock import patch
 import click
 
 from meshwell.privacy import id_memory, row_buffer
-from meshwell.testbed.assessment import RECOVERY_ROUNDS
-from meshwell.testbed.checker import Violation
-from meshwell.testbed.cores import count_usable_cores
-from meshwell.testbed.faults import get_heal_round
-from meshwell.testbed.simulation import SimulationSettings, run_simulation
+from meshwell_testbed.assessment import RECOVERY_ROUNDS
+from meshwell_testbed.checker import Violation
+from meshwell_testbed.cores import count_usable_cores
+from meshwell_testbed.faults import get_heal_round
+from meshwell_testbed.simulation import SimulationSettings, run_simulation
 
 
 def create_settings(seed):

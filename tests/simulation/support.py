@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from meshwell.testbed.simulation import Simulation, SimulationSettings
+from meshwell_testbed.simulation import Simulation, SimulationSettings
 
 
 def start_simulation(member_count=6, faults=None, scenario="none", **fields):

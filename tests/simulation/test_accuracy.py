@@ -6,17 +6,17 @@ import numpy as np
 import pytest
 
 from meshwell.features import compute_probabilities
-from meshwell.testbed.evaluation import create_holdout
-from meshwell.testbed.faults import (
+from meshwell_testbed.evaluation import create_holdout
+from meshwell_testbed.faults import (
     ExtraRows,
     InvertedLabels,
     MissingReports,
     Shutdown,
     create_partition,
 )
-from meshwell.testbed.simulation import Simulation, SimulationSettings
-from meshwell.testbed.studies.measures import collect_snapshots, compute_true_shares
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.simulation import Simulation, SimulationSettings
+from meshwell_testbed.studies.measures import collect_snapshots, compute_true_shares
+from meshwell_testbed.workload import StandardWorkload
 
 SEED = 3
 MIN_SHARE = -0.02

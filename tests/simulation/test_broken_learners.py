@@ -21,11 +21,11 @@ from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.scheduler import RowScheduler
 from meshwell.privacy.watermark import Watermark
 from meshwell.storage import BatchLog, StorageError
-from meshwell.testbed import faults
-from meshwell.testbed.records import CANARY_TEXT
-from meshwell.testbed.simulation import SimulationSettings, run_simulation
-from meshwell.testbed.simulation.liveness import check_liveness
-from meshwell.testbed.simulation.process import SeededRandomSource
+from meshwell_testbed import faults
+from meshwell_testbed.records import CANARY_TEXT
+from meshwell_testbed.simulation import SimulationSettings, run_simulation
+from meshwell_testbed.simulation.liveness import check_liveness
+from meshwell_testbed.simulation.process import SeededRandomSource
 from tests.simulation.support import get_violations, start_simulation
 
 ALL_SLOTS = range(4)

@@ -3,7 +3,7 @@
 import pytest
 
 from meshwell.core import LearnerState
-from meshwell.testbed.faults import ClockFault, Crash, DiskWipe, Pause
+from meshwell_testbed.faults import ClockFault, Crash, DiskWipe, Pause
 from tests.simulation.support import get_violations, start_simulation
 
 DAY_S = 86_400

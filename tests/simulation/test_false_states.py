@@ -5,10 +5,10 @@ from functools import partial
 import numpy as np
 import pytest
 
-from meshwell.testbed.attacks import ATTACKERS, FalseInformationAttacker
-from meshwell.testbed.faults import Attack, Crash, DiskWipe, Shutdown
-from meshwell.testbed.simulation import SimulationSettings, run_simulation, runner
-from meshwell.testbed.simulation.retention import ModelSample
+from meshwell_testbed.attacks import ATTACKERS, FalseInformationAttacker
+from meshwell_testbed.faults import Attack, Crash, DiskWipe, Shutdown
+from meshwell_testbed.simulation import SimulationSettings, run_simulation, runner
+from meshwell_testbed.simulation.retention import ModelSample
 
 SITUATIONS = {
     "all return": [Crash(members=range(6), start_round=150, duration_rounds=100)],

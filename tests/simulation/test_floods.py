@@ -4,8 +4,8 @@ import pytest
 
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
 from meshwell.learning import planning
-from meshwell.testbed.simulation import Simulation, SimulationSettings
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.simulation import Simulation, SimulationSettings
+from meshwell_testbed.workload import StandardWorkload
 
 MERCHANT_IDS, START_ROUND, END_ROUND = range(60_000, 60_008), 700, 900
 

@@ -12,11 +12,11 @@ from meshwell.core import Instant, Learner, LearnerSettings, LearnerStore
 from meshwell.errors import MeshwellError
 from meshwell.privacy import DEFAULT_DELTA
 from meshwell.storage import BatchLog, Ledger
-from meshwell.testbed.faults import Crash
-from meshwell.testbed.simulation import Adversary, Simulation, SimulationSettings
-from meshwell.testbed.simulation.disk import SimulatedDisk
-from meshwell.testbed.simulation.machine import Machine
-from meshwell.testbed.simulation.process import DATA_DIRECTORY, SeededRandomSource
+from meshwell_testbed.faults import Crash
+from meshwell_testbed.simulation import Adversary, Simulation, SimulationSettings
+from meshwell_testbed.simulation.disk import SimulatedDisk
+from meshwell_testbed.simulation.machine import Machine
+from meshwell_testbed.simulation.process import DATA_DIRECTORY, SeededRandomSource
 from tests.simulation.support import start_simulation
 
 EDGE_VALUES = [

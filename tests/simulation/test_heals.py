@@ -2,8 +2,8 @@
 
 import pytest
 
-from meshwell.testbed.faults import ProducerStall, create_partition
-from meshwell.testbed.simulation import SimulationSettings, run_simulation
+from meshwell_testbed.faults import ProducerStall, create_partition
+from meshwell_testbed.simulation import SimulationSettings, run_simulation
 
 SLOTS = list(range(12))
 HEAL_ROUND = 200

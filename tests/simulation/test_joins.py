@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshwell.testbed.simulation import run_simulation
+from meshwell_testbed.simulation import run_simulation
 from tests.simulation.random_seeds import create_settings
 
 

@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 
 from meshwell.config.member import DAY_S
-from meshwell.testbed.faults import Crash, Shutdown, select_faults
-from meshwell.testbed.studies import StudySettings
-from meshwell.testbed.studies.history import measure_warm_start
-from meshwell.testbed.studies.production import create_production_settings
+from meshwell_testbed.faults import Crash, Shutdown, select_faults
+from meshwell_testbed.studies import StudySettings
+from meshwell_testbed.studies.history import measure_warm_start
+from meshwell_testbed.studies.production import create_production_settings
 
 
 def test_history_with_reports_trains_the_snapshot_from_its_first_minutes():

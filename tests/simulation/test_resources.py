@@ -13,10 +13,10 @@ from meshwell.features import RowEncoder
 from meshwell.local_model import sample
 from meshwell.privacy import id_memory
 from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT
-from meshwell.testbed import checker
-from meshwell.testbed.faults import Crash
-from meshwell.testbed.simulation import SimulationSettings
-from meshwell.testbed.simulation.process import DATA_DIRECTORY
+from meshwell_testbed import checker
+from meshwell_testbed.faults import Crash
+from meshwell_testbed.simulation import SimulationSettings
+from meshwell_testbed.simulation.process import DATA_DIRECTORY
 from tests.simulation.support import get_violations, start_simulation
 
 PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
@@ -33,7 +33,7 @@ def get_product_bytes():
     sizes = np.zeros(2)
     for statistic in tracemalloc.take_snapshot().statistics("filename"):
         name = statistic.traceback[0].filename
-        if name.startswith(os.path.dirname(arrays.__file__)) and "/meshwell/testbed/" not in name:
+        if name.startswith(os.path.dirname(arrays.__file__) + os.sep):
             sizes[0 if name.endswith(SEGMENT_FILE_NAMES) else 1] += statistic.size
     return sizes
 

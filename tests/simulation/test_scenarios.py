@@ -12,12 +12,12 @@ from meshwell.cli import root_command
 from meshwell.core import Learner
 from meshwell.core.publisher import SnapshotPublisher
 from meshwell.learning import ScheduleSettings
-from meshwell.testbed.evaluation import Accuracy
-from meshwell.testbed.faults import create_partition, find_disconnected_members
-from meshwell.testbed.scenarios import SCENARIOS
-from meshwell.testbed.simulation import SimulationSettings, plan_run, run_simulation
-from meshwell.testbed.simulation.liveness import check_liveness
-from meshwell.testbed.simulation.textbook_run import create_adjacency
+from meshwell_testbed.evaluation import Accuracy
+from meshwell_testbed.faults import create_partition, find_disconnected_members
+from meshwell_testbed.scenarios import SCENARIOS
+from meshwell_testbed.simulation import SimulationSettings, plan_run, run_simulation
+from meshwell_testbed.simulation.liveness import check_liveness
+from meshwell_testbed.simulation.textbook_run import create_adjacency
 from tests.simulation import random_seeds
 from tests.simulation.support import count_events, get_violations, start_simulation
 

@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 
 from meshwell.core import LearnerState
-from meshwell.testbed.faults import (
+from meshwell_testbed.faults import (
     BitFlip,
     Crash,
     CrashAtOperation,

@@ -2,9 +2,9 @@
 
 import pytest
 
-from meshwell.testbed.faults import ClockFault, Crash, DiskWipe, create_partition
-from meshwell.testbed.simulation import SimulationSettings
-from meshwell.testbed.simulation.timeline import FaultTimeline
+from meshwell_testbed.faults import ClockFault, Crash, DiskWipe, create_partition
+from meshwell_testbed.simulation import SimulationSettings
+from meshwell_testbed.simulation.timeline import FaultTimeline
 
 ISOLATION = create_partition([[0], [1, 2, 3, 4]], 0, 400)
 

@@ -15,7 +15,7 @@ from meshwell.storage.frames import (
     encode_file_header,
     encode_frame,
 )
-from meshwell.testbed.simulation.disk import SimulatedCrash, SimulatedDisk
+from meshwell_testbed.simulation.disk import SimulatedCrash, SimulatedDisk
 
 DIRECTORY = Path("/data")
 

@@ -9,7 +9,7 @@ import pytest
 
 from meshwell.storage import BatchLog, CorruptionError, StorageError
 from meshwell.storage.batch_log import count_used_bytes
-from meshwell.testbed.simulation.disk import SimulatedCrash, SimulatedDisk
+from meshwell_testbed.simulation.disk import SimulatedCrash, SimulatedDisk
 
 DIRECTORY = Path("/data")
 PATH = DIRECTORY / "batches.log"

@@ -18,7 +18,7 @@ from meshwell.storage import (
     salvage_ledger,
 )
 from meshwell.storage.records import encode_record
-from meshwell.testbed.simulation.disk import SimulatedCrash, SimulatedDisk
+from meshwell_testbed.simulation.disk import SimulatedCrash, SimulatedDisk
 from tests.operations.ledgers import FILE_SYSTEM, create_records, flip_bit, read_records
 
 DIRECTORY = Path("/data")

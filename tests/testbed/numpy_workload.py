@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from meshwell.testbed.workload.standard import (
+from meshwell_testbed.workload.standard import (
     CODED_COLUMNS,
     MERCHANT_COUNT,
     NUMERIC_COLUMNS,

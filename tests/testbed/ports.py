@@ -2,7 +2,7 @@
 
 import contextlib
 
-from meshwell.testbed.cluster.ports import PortReservation
+from meshwell_testbed.cluster.ports import PortReservation
 
 
 @contextlib.contextmanager

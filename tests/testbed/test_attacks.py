@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from meshwell.learning import limits
-from meshwell.testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
-from meshwell.testbed.simulation import Simulation, SimulationSettings
-from meshwell.testbed.simulation.settings import SimulationError
+from meshwell_testbed.attacks import ATTACK_NAMES, create_adversary, get_target_index
+from meshwell_testbed.simulation import Simulation, SimulationSettings
+from meshwell_testbed.simulation.settings import SimulationError
 
 SETTINGS = SimulationSettings(member_count=12, round_count=200, workload_name="small")
 MAX_TARGET_SHIFT, MAX_RMS_SHIFT, MAX_SHIFT = 0.5, 0.15, 1.5

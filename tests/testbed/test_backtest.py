@@ -10,15 +10,15 @@ from scipy import stats
 
 from meshwell.features import EncodedBatch, FeatureSpec, Field, LabelCode, RowEncoder
 from meshwell.importer import ReadOptions
-from meshwell.testbed.backtest.clock import create_clock
-from meshwell.testbed.backtest.figures import (
+from meshwell_testbed.backtest.clock import create_clock
+from meshwell_testbed.backtest.figures import (
     compare_losses,
     compute_card_precision,
     compute_day_indexes,
     compute_figures,
     describe_verdict,
 )
-from meshwell.testbed.backtest.history import (
+from meshwell_testbed.backtest.history import (
     DAY_S,
     History,
     HistoryFiles,
@@ -26,10 +26,10 @@ from meshwell.testbed.backtest.history import (
     match_reports,
     read_history,
 )
-from meshwell.testbed.backtest.run import BacktestSettings, Predictions, run_backtest
-from meshwell.testbed.backtest.split import SplitHistory
-from meshwell.testbed.evaluation.measures import compute_auc
-from meshwell.testbed.sample_files import generate_sample_files, write_sample_files
+from meshwell_testbed.backtest.run import BacktestSettings, Predictions, run_backtest
+from meshwell_testbed.backtest.split import SplitHistory
+from meshwell_testbed.evaluation.measures import compute_auc
+from meshwell_testbed.sample_files import generate_sample_files, write_sample_files
 
 FEATURES = FeatureSpec("label", (Field(("merchant_id",), 1_000),))
 

@@ -9,9 +9,9 @@ import pytest
 from meshwell.features import EncodedBatch, FeatureSpec, Field, LabelCode, RowEncoder
 from meshwell.importer import ReadOptions
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
-from meshwell.testbed.backtest.clock import create_clock
-from meshwell.testbed.backtest.completeness import list_warnings
-from meshwell.testbed.backtest.history import (
+from meshwell_testbed.backtest.clock import create_clock
+from meshwell_testbed.backtest.completeness import list_warnings
+from meshwell_testbed.backtest.history import (
     DAY_S,
     BacktestError,
     History,
@@ -19,9 +19,9 @@ from meshwell.testbed.backtest.history import (
     create_reports,
     read_history,
 )
-from meshwell.testbed.backtest.run import Predictions
-from meshwell.testbed.backtest.score_file import write_scores
-from meshwell.testbed.backtest.split import SplitHistory
+from meshwell_testbed.backtest.run import Predictions
+from meshwell_testbed.backtest.score_file import write_scores
+from meshwell_testbed.backtest.split import SplitHistory
 
 FEATURES = FeatureSpec("label", (Field(("merchant_id",), 100),))
 START_S, DAY_ROUND_COUNT = 1_700_000_000, 432_000

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from meshwell.testbed import records
-from meshwell.testbed.assessment import Assessment, RecoverySample, RunPlan
-from meshwell.testbed.checker import MemberChecker
+from meshwell_testbed import records
+from meshwell_testbed.assessment import Assessment, RecoverySample, RunPlan
+from meshwell_testbed.checker import MemberChecker
 
 NOISE_MULTIPLIER = 1.5
 
@@ -197,12 +197,12 @@ def test_entries_survive_the_file(tmp_path):
 
 
 def test_the_checker_imports_nothing_from_the_learner():
-    code = "import sys, meshwell.testbed.checker; print(*sys.modules)"
+    code = "import sys, meshwell_testbed.checker; print(*sys.modules)"
     names = subprocess.check_output([sys.executable, "-c", code], text=True).split()
-    assert {name for name in names if name.startswith("meshwell.")} == {
-        "meshwell.testbed",
-        "meshwell.testbed.checker",
-        "meshwell.testbed.records",
+    assert {name for name in names if name.startswith("meshwell")} == {
+        "meshwell_testbed",
+        "meshwell_testbed.checker",
+        "meshwell_testbed.records",
     }
 
 

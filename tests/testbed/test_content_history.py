@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from meshwell.testbed import records
-from meshwell.testbed.checker import ContentHistory, MemberChecker
+from meshwell_testbed import records
+from meshwell_testbed.checker import ContentHistory, MemberChecker
 
 MOVE = np.linspace(-0.5, 0.5, records.PROBE_ROW_COUNT)
 

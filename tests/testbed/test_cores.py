@@ -2,7 +2,7 @@
 
 import os
 
-from meshwell.testbed.bench import BenchSettings, create_cluster_settings
+from meshwell_testbed.bench import BenchSettings, create_cluster_settings
 
 
 def test_genesis_is_later_on_fewer_usable_cores(monkeypatch):

@@ -13,8 +13,8 @@ import pytest
 from rich.console import Console
 
 from meshwell.node.counters import TransportCounters
-from meshwell.testbed import demo
-from meshwell.testbed.report import render_report
+from meshwell_testbed import demo
+from meshwell_testbed.report import render_report
 
 
 def test_demo_run_and_its_views(tmp_path):

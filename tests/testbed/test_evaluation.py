@@ -3,7 +3,7 @@ import pytest
 
 from meshwell.errors import MeshwellError
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
-from meshwell.testbed.evaluation import (
+from meshwell_testbed.evaluation import (
     DRIFT_VARIANCES,
     Holdout,
     NonPrivateLearner,
@@ -17,8 +17,8 @@ from meshwell.testbed.evaluation import (
     get_evaluation_rounds,
     summarize_evaluations,
 )
-from meshwell.testbed.evaluation.measures import estimate_disagreements, sketch_models
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.evaluation.measures import estimate_disagreements, sketch_models
+from meshwell_testbed.workload import StandardWorkload
 
 
 def test_native_newton_step_matches_numpy():

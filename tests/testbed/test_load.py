@@ -10,13 +10,13 @@ from meshwell.features import (
     RowKind,
     concatenate_batches,
 )
-from meshwell.native._json_arrays import encode_array
-from meshwell.testbed import faults
-from meshwell.testbed.feed import Feed
-from meshwell.testbed.job import JobSettings
-from meshwell.testbed.load import RawRows, encode_columns
-from meshwell.testbed.simulation.producer import EncodedRows, SharedStream, convert_batch
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed import faults
+from meshwell_testbed.feed import Feed
+from meshwell_testbed.job import JobSettings
+from meshwell_testbed.load import RawRows, encode_columns
+from meshwell_testbed.native._json_arrays import encode_array
+from meshwell_testbed.simulation.producer import EncodedRows, SharedStream, convert_batch
+from meshwell_testbed.workload import StandardWorkload
 from tests.features.samples import run_to_completion
 
 ORIGIN_S = 1.8e9 + 0.0123

@@ -5,9 +5,9 @@ from xml.etree import ElementTree
 import pytest
 
 from meshwell.errors import MeshwellError
-from meshwell.testbed.bench.verdict import describe_verdict
-from meshwell.testbed.checker import Violation
-from meshwell.testbed.report import Plot, Report, Table, write_report
+from meshwell_testbed.bench.verdict import describe_verdict
+from meshwell_testbed.checker import Violation
+from meshwell_testbed.report import Plot, Report, Table, write_report
 
 TEXT = '<img src="x"> & $\\undefined$'
 

@@ -3,10 +3,10 @@ import pytest
 from click.testing import CliRunner
 
 from meshwell.cli import root_command
-from meshwell.testbed.studies import STUDIES, StudySettings
-from meshwell.testbed.studies.measures import collect_snapshots, compute_true_shares
-from meshwell.testbed.studies.robustness import RobustnessCase, run_case
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.studies import STUDIES, StudySettings
+from meshwell_testbed.studies.measures import collect_snapshots, compute_true_shares
+from meshwell_testbed.studies.robustness import RobustnessCase, run_case
+from meshwell_testbed.workload import StandardWorkload
 
 MAX_LOSS_SHARE = 0.002
 

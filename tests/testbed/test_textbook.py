@@ -3,14 +3,14 @@ import pytest
 
 from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder
 from meshwell.privacy import calibrate_noise_multiplier
-from meshwell.testbed.evaluation import compute_base_loss, create_holdout, evaluate_models
-from meshwell.testbed.textbook import (
+from meshwell_testbed.evaluation import compute_base_loss, create_holdout, evaluate_models
+from meshwell_testbed.textbook import (
     TextbookNetwork,
     TextbookNoise,
     compute_noise_scale,
     compute_rates,
 )
-from meshwell.testbed.workload import STANDARD_SCHEDULE, StandardWorkload
+from meshwell_testbed.workload import STANDARD_SCHEDULE, StandardWorkload
 
 FIELD_SIZES = DEFAULT_FEATURE_SPEC.field_sizes
 FIELD_COUNT = len(FIELD_SIZES)

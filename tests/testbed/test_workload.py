@@ -6,15 +6,15 @@ import pytest
 from scipy import stats
 
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
-from meshwell.testbed.workload import (
+from meshwell_testbed.workload import (
     CreditUnionWorkload,
     FamilyWorkload,
     StandardWorkload,
     create_workload,
     get_campaign_merchants,
 )
-from meshwell.testbed.workload.family import draw_parameters
-from meshwell.testbed.workload.floods import FloodParameters
+from meshwell_testbed.workload.family import draw_parameters
+from meshwell_testbed.workload.floods import FloodParameters
 from tests.testbed import numpy_workload
 
 

@@ -10,24 +10,29 @@ from typing import NoReturn
 import click
 
 from meshwell.cli import commands
+from meshwell.cli.extensions import ExtensibleGroup
 from meshwell.errors import MeshwellError
 
+COMMAND_NAMES = frozenset(module.name for module in pkgutil.iter_modules(commands.__path__))
 
-class LazyGroup(click.Group):
-    """Imports `commands.<name>.command` on use, so that a learner loads no test bed code."""
+
+class LazyGroup(ExtensibleGroup):
+    """Imports `commands.<name>.command` on use."""
 
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return sorted(module.name for module in pkgutil.iter_modules(commands.__path__))
+        return sorted([*COMMAND_NAMES, *super().list_commands(ctx)])
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        if cmd_name not in self.list_commands(ctx):
-            return None
+        if cmd_name not in COMMAND_NAMES:
+            return super().get_command(ctx, cmd_name)
         command: click.Command = importlib.import_module(f"{commands.__name__}.{cmd_name}").command
         return command
 
 
 @click.group(
-    cls=LazyGroup, context_settings={"show_default": True, "help_option_names": ["-h", "--help"]}
+    cls=LazyGroup,
+    entry_point_group="meshwell.commands",
+    context_settings={"show_default": True, "help_option_names": ["-h", "--help"]},
 )
 @click.version_option(package_name="meshwell")
 def root_command() -> None:

@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from meshwell.testbed import records
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed import records
+from meshwell_testbed.workload import StandardWorkload
 from tests.testbed.ports import reserve_consecutive_ports
 from tests.waiting import wait_until
 

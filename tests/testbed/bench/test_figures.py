@@ -4,11 +4,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from meshwell.testbed import records
-from meshwell.testbed.bench.figures import compute_figures, summarize_costs
-from meshwell.testbed.bench.results import compute_local_model_figures
-from meshwell.testbed.bench.settings import BenchSettings, Run
-from meshwell.testbed.row_tally import RowTally, summarize_row_counts
+from meshwell_testbed import records
+from meshwell_testbed.bench.figures import compute_figures, summarize_costs
+from meshwell_testbed.bench.results import compute_local_model_figures
+from meshwell_testbed.bench.settings import BenchSettings, Run
+from meshwell_testbed.row_tally import RowTally, summarize_row_counts
 
 
 def create_approximation(expected):

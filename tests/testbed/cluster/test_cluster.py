@@ -8,9 +8,9 @@ from ipaddress import IPv4Address
 
 import pytest
 
-from meshwell.testbed.cluster import Cluster, ClusterError, ClusterSettings, ports
-from meshwell.testbed.cluster.ports import PortReservation
-from meshwell.testbed.faults import LinkFault
+from meshwell_testbed.cluster import Cluster, ClusterError, ClusterSettings, ports
+from meshwell_testbed.cluster.ports import PortReservation
+from meshwell_testbed.faults import LinkFault
 from tests.waiting import wait_until
 
 SETTINGS = ClusterSettings((100.0,) * 4, has_proxies=True)

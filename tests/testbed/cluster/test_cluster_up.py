@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from meshwell.client import Client
-from meshwell.testbed.workload import StandardWorkload
+from meshwell_testbed.workload import StandardWorkload
 from tests.testbed.ports import reserve_consecutive_ports
 from tests.waiting import wait_until
 

@@ -1,6 +1,5 @@
 """`meshwell data`."""
 
-import time
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -10,7 +9,8 @@ from click.core import ParameterSource
 from rich.console import Console
 from rich.table import Column, Table
 
-from meshwell.cli.options import DIRECTORY_PATH, FILE_PATH, FiniteRange, config_option, json_option
+from meshwell.cli.extensions import ExtensibleGroup
+from meshwell.cli.options import FILE_PATH, config_option, json_option
 from meshwell.cli.read_options import (
     add_read_options,
     exclude_option,
@@ -20,9 +20,7 @@ from meshwell.cli.read_options import (
     reports_option,
 )
 from meshwell.config import load_alliance, load_member_config
-from meshwell.config.member import DAY_S
 from meshwell.features import (
-    ID_COLUMN,
     NEW_ALLIANCE_FEATURE_SPEC,
     FeatureSpec,
     InvalidInputError,
@@ -36,10 +34,9 @@ from meshwell.importer.inference import infer_feature_spec
 from meshwell.importer.profile import FileProfile, profile_file
 from meshwell.importer.report_statements import find_fraud_ids, read_statements
 from meshwell.paths import is_present
-from meshwell.testbed.sample_files import generate_sample_files, write_sample_files
 
 
-@click.group()
+@click.group(cls=ExtensibleGroup, entry_point_group="meshwell.commands.data")
 def command() -> None:
     """Inspect a file of transactions, or write sample files. Nothing is sent."""
 
@@ -118,39 +115,6 @@ def infer_features(
         fraud_ids=fraud_ids,
     )
     click.echo(format_feature_spec(spec), nl=False)
-
-
-@command.command("sample")
-@click.argument("directory", type=DIRECTORY_PATH, default="sample")
-@click.option(
-    "--rows", "row_count", type=click.IntRange(1, 5_000_000), default=20_000, help="Transactions."
-)
-@click.option(
-    "--days",
-    "day_count",
-    type=FiniteRange(0, 3_650, min_open=True),
-    help="The period that they cover.  [default: 30; with --start-now, 1]",
-)
-@click.option(
-    "--start-now",
-    is_flag=True,
-    help="Start the period now instead of ending it now, so that a test cluster shares the rows.",
-)
-@click.option("--seed", type=click.IntRange(0), default=0, help="Selects the rows.")
-def write_samples(
-    directory: Path, row_count: int, day_count: float | None, start_now: bool, seed: int
-) -> None:
-    """Write synthetic transactions.csv, fraud_reports.csv and labelled.csv to DIRECTORY.
-
-    The last one is the first with a label column. Do not ingest them into a real alliance.
-    """
-    # A learner fences rows that are over a day ahead.
-    duration_s = (day_count or (1 if start_now else 30)) * DAY_S
-    start_s = int(time.time() - (0 if start_now else duration_s))
-    files = generate_sample_files(row_count, start_s, duration_s, seed)
-    write_sample_files(directory, files)
-    for name, columns in files.items():
-        click.echo(f"Wrote {len(columns[ID_COLUMN])} rows to {directory / name}.")
 
 
 def _load_spec(config_path: Path, features_path: Path | None) -> tuple[FeatureSpec, str]:

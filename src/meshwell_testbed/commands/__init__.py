@@ -1,0 +1,1 @@
+"""Subcommands of `meshwell`, which pyproject.toml registers as entry points."""
