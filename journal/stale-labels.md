@@ -35,6 +35,15 @@ repeated the first snapshot, which P5's checker rightly cannot tell from a rollb
 Wrong guess: that a low slope is evidence under any horizon. With a delay of 2 s, about 8% of the random fault runs
 withdrew a trained model. The slope is now at least the declared one, and 60 new runs had no violation.
 
+## Small alliances
+
+The sample's backtest broke P5 without a fault. Wrong guess: a noisy slope. The scale applied only while the reports'
+intercept was the better known one. With 20,000 rows both variances fall by noise alone, to logs of about -2.7, and their
+difference moves between -1.4 and 0.4. The scale therefore jumped between 1 and 0.001 a dozen times.
+
+Hysteresis of 0.2 on both sides still broke P5, and a wider one would leave a small alliance with prompt labels on the
+reports' intercept. Now, once labels have been late, the scale applies until the labelled intercept's log variance is below -4.
+
 ## The rate
 
 | Published rate | Family at a delay of 200 s: mean; lowest against the declared rate |

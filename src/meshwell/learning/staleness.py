@@ -23,11 +23,23 @@ COPY_COUNT, MIN_LAG_CYCLES = 3, 16
 # The state stores the scale plus this. Its element is never lower with prompt labels, or in a state
 # of format 2, so both have a scale of 1.
 SCALE_OFFSET = -15.0
+# Without any labelled rows, noise lowers their intercept's log variance to about -3.
+MAX_PROVEN_LOG_VARIANCE = -4.0
+
+
+def are_weights_scaled(state: SharedState) -> bool:
+    """Return whether labels are late, or have been and prompt labels are not proven since.
+
+    In a small alliance, noise decides again and again which intercept is better known.
+    """
+    has_had_late_labels = state.calibration.item(1) > 0
+    is_unproven = state.log_variances.item(0) > MAX_PROVEN_LOG_VARIANCE
+    return state.intercept_index > 0 or (has_had_late_labels and is_unproven)
 
 
 def get_weight_scale(state: SharedState) -> float:
     """Return the factor, up to 1, by which the snapshot multiplies the weights."""
-    if state.intercept_index == 0:
+    if not are_weights_scaled(state):
         return 1.0
     return min(1.0, max(MIN_SCALE, state.calibration.item(2) - SCALE_OFFSET))
 
@@ -48,7 +60,7 @@ class StalenessEstimator:
         self._copies = np.frombuffer(data, self._copy_type)
 
     def update_scale(self, cycle: int) -> None:
-        if self._state.intercept_index == 0:
+        if not are_weights_scaled(self._state):
             return
         if cycle <= 2 * MIN_LAG_CYCLES:  # Until exposures are measured, no mean rate is known.
             self._state.calibration[2] = (cycle / (2 * MIN_LAG_CYCLES)) ** 2 + SCALE_OFFSET

@@ -6,7 +6,7 @@ from meshwell.arrays import Float32Array, IntArray
 from meshwell.learning.calibration import CERTAIN_VARIANCE
 from meshwell.learning.information import RECORD_BYTES, Information
 from meshwell.learning.rule import InformationFilter
-from meshwell.learning.staleness import get_weight_scale
+from meshwell.learning.staleness import are_weights_scaled, get_weight_scale
 from meshwell.storage.records import RecordError
 
 MIN_INVERTIBLE_SCALE = 0.05  # A stored scale has an error of up to 0.0005.
@@ -35,12 +35,13 @@ def load_state(
             state.merge_parts([state.decode_part(part)], 1, has_vote=False)
     except ValueError as error:
         raise RecordError(f"the stored shared model is malformed: {error}") from error
-    if snapshot is not None and not state.intercept_index:
+    if snapshot is not None and not are_weights_scaled(state):
         state.calibration[2] = np.log(CERTAIN_VARIANCE)  # Publish its intercept as it is.
     if snapshot is not None:
-        first_index = 1 if state.intercept_index else 0  # else the intercept is derived
+        if not state.intercept_index:  # else the intercept is derived
+            state.weights[0] = snapshot[0]
         if (scale := get_weight_scale(state)) > MIN_INVERTIBLE_SCALE:
-            state.weights[first_index:-1] = snapshot[first_index:] / scale
+            state.weights[1:-1] = snapshot[1:] / scale
         rule.plan_cycle(0)
     return information
 
