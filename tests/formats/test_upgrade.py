@@ -69,7 +69,8 @@ def test_running_alliance_upgrades_one_member_at_a_time(tmp_path):
         upgrade_member(birch)
         wait_for_full_mesh(alder, birch)
         wait_for_full_mesh(cedar, dogwood)
-        assert alder.run("doctor", "--all").stdout.count("runs release 0.2.0") == 2
+        findings = alder.run("doctor", "--all").stdout
+        assert findings.count("runs an older release (wire version 1,") == 2
         upgrade_member(cedar)
         upgrade_member(dogwood)
         check_model_stays_trained(members)

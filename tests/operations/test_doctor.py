@@ -105,11 +105,14 @@ def test_wrong_clock_is_diagnosed(tmp_path, watchers):
     assert float(message.split()[0]) == pytest.approx(3_600, abs=30)
 
 
-def test_neighbor_on_the_previous_release_is_diagnosed(tmp_path, watchers):
+@pytest.mark.parametrize("version", [*range(1, WIRE_VERSION), WIRE_VERSION + 1])
+def test_neighbor_on_another_release_is_diagnosed(tmp_path, watchers, version):
     birch = watchers["birch"]
-    with serve_once(birch.config.peer_listen_address, create_probe_handler(birch, link_version=1)):
+    handler = create_probe_handler(birch, link_version=version)
+    with serve_once(birch.config.peer_listen_address, handler):
         message = find_message(tmp_path, Severity.WARNING, "neighbor birch")
-    assert "release 0.2.0" in message and "two networks" in message
+    expected = "an older release" if version < WIRE_VERSION else "a newer release"
+    assert f"{expected} (wire version {version}," in message and "two networks" in message
 
 
 def test_learner_that_was_not_restarted_after_the_upgrade_is_diagnosed(tmp_path, watchers):

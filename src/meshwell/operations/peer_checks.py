@@ -61,8 +61,9 @@ def _check_peer(
         message = "runs another alliance; compare `meshwell alliance fingerprint` with that member"
         return Finding(FAILURE, subject, message), offset_s
     if reply.link_version != WIRE_VERSION:
-        release = "release 0.2.0" if reply.link_version == 1 else "a newer release"
-        lagging_party = "you upgrade" if reply.link_version > WIRE_VERSION else "all have upgraded"
+        is_newer = reply.link_version > WIRE_VERSION
+        release = "a newer release" if is_newer else "an older release"
+        lagging_party = "you upgrade" if is_newer else "all have upgraded"
         message = (
             f"runs {release} (wire version {reply.link_version}, yours is {WIRE_VERSION}); the two "
             f"versions form two networks, which train separately until {lagging_party}"
