@@ -111,7 +111,7 @@ def test_wiped_learner_ingests_but_serves_no_model_until_it_has_caught_up(
         lambda: client.score(rows, "snapshot"),
         lambda: run_command(cluster, "snapshot", "export", path),
     ):
-        with pytest.raises(ApiError, match="HTTP 503"):
+        with pytest.raises(ApiError, match=r"HTTP 503.*waiting for a neighbor"):
             call()
     assert path.read_bytes() == exported_content
     cluster.start([1, 2])

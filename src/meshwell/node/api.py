@@ -253,9 +253,8 @@ def _parse_batch_arguments(target: Target) -> tuple[str, int, str | None, bool, 
 
 def _require_ready(value: T | None) -> T:
     if value is None:
-        raise HttpError(
-            503, "not_ready", "the learner has no current model yet: it is starting or catching up"
-        )
+        cause = "it is starting, catching up, or waiting for a neighbor after an outage"
+        raise HttpError(503, "not_ready", f"the learner has no current model yet: {cause}")
     return value
 
 
