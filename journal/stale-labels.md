@@ -68,6 +68,30 @@ The mean and the following of small deviations stay.
 
 The standard workload is unchanged: 1.031 with prompt labels, and 1.005 and 1.006 at 20 s, over eight runs each.
 
+## The rate after one and a half delays
+
+With eight members, a delay of 200 s and seed 3, the mean score at round 1,500 fell below 0.8 of the fraud rate: 0.84 before
+ea5b343, 0.81 at it, 0.79 at 920a624, 0.78 at 5d2dcac and 0.75 later. No single change caused it. The declared rate
+gives 0.78 there, because the fraud rate rises after most reported transactions.
+
+The trained intercept followed the expected rise of the reports only while it was below them at the declared rate, so
+it lagged whenever it was above. It now follows until it leads them by a factor of 2, the only value tried.
+
+| Mean score over the fraud rate, by seed | 3 | 101 | 102 | 103 | 104 | 105 | Mean absolute log |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.75 | 0.81 | 0.75 | 1.01 | 0.77 | 1.10 | 0.19 |
+| A lead of 2 (chosen) | 0.83 | 0.75 | 0.77 | 1.03 | 0.78 | 0.97 | 0.17 |
+
+The gain is within the noise of six runs, and half of the seeds stay below 0.8. Reverting 920a624 gave 0.83 on seed 3, the
+only one run, and would lose the next section's gain. Applied to the final states from before, the limit that widens with age gave 0.79 on
+seed 3, the exact mean share without following deviations 0.79, and the same without shrinking the change 0.80.
+
+## Labels that turn out to be late
+
+A small alliance served weights for two cycles before its labels were known to be late. The rise of the scale over the first 32 cycles then
+lowered it from 1 to 0.06, which broke P5 (random seed 60307). That rise now applies only to weights that are still mostly noise.
+The simulator counted every fall of the scale as learned, also one from a cycle number that went back. It now requires a measured slope.
+
 ## A base rate 100 times too high
 
 The other weights' errors were given a variance in proportion to the rate, not to its square, so a window without

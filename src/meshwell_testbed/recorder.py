@@ -201,10 +201,14 @@ class _RecordingSharedModel(SharedModel):
         if self._on_weights_learned is None:
             super()._apply_sums(windows, sums)
             return
-        state = self.rule.state
-        previous_weights = get_weight_scale(state) * state.weights
+        state, staleness = self.rule.state, self.rule.staleness
+        previous_scale, previous_copies = get_weight_scale(state), staleness.encode_copies()
+        previous_weights = previous_scale * state.weights
         super()._apply_sums(windows, sums)
-        self._on_weights_learned(get_weight_scale(state) * state.weights - previous_weights)
+        scale = get_weight_scale(state)
+        if staleness.encode_copies() == previous_copies:  # No slope was measured to justify a fall.
+            scale = max(scale, previous_scale)
+        self._on_weights_learned(scale * state.weights - previous_weights)
 
 
 def _compute_digest(state: State) -> int:

@@ -105,3 +105,14 @@ def test_weights_keep_their_scale_if_the_horizon_far_exceeds_the_delay(delay_s):
         rule.state.weights[1:-1] = rng.normal(size=VALUE_COUNT)
         rule.staleness.update_scale(cycle)
         assert get_weight_scale(rule.state) == 1
+
+
+@pytest.mark.parametrize("cycle", [2, 8, 31])
+@pytest.mark.parametrize(("deviation", "is_kept"), [(0.0, False), (0.05, False), (0.2, True)])
+def test_served_model_is_kept_when_labels_turn_out_to_be_late(cycle, deviation, is_kept):
+    rule = InformationFilter(SCHEDULE, FIELD_SIZES)
+    rule.state.weights[1:-1] = np.random.default_rng(0).normal(0, deviation, VALUE_COUNT)
+    assert get_weight_scale(rule.state) == 1
+    rule.state.log_variances[-1] -= 1
+    rule.staleness.update_scale(cycle)
+    assert (get_weight_scale(rule.state) == 1) == is_kept

@@ -19,6 +19,9 @@ SETTLING_CYCLE_COUNT = 50
 # The trained intercept starts at the expected share of reports, or a small alliance's other weights
 # would absorb their absence. Below this share, it would be slow to find the reports from history.
 MIN_INITIAL_SHARE = 0.1
+# It follows the expected rise of that share until it leads the expected reports by this. With 0, it
+# would lag whenever the fraud rate or the noise puts it above them.
+MAX_LEAD_LOGIT = math.log(2)
 MEMORY_AGE_SHARE = 1 / 3  # The first cycles depend most on the shape of the delay.
 # The other weights' mean is an estimate. Deviations well below this are taken to be its error.
 MEAN_LOGIT_ERROR = 0.4
@@ -65,7 +68,7 @@ class Calibration:
         state.calibration[:2] = values = np.log([mean_odds, age_cycles + 1])
         self._remainders = values - state.calibration[:2]
         # Follow the expected rise of the reporting rate, or the other weights would absorb it.
-        missing_logit = self._declared_logit + log_share - logit
+        missing_logit = self._declared_logit + min(0.0, log_share + MAX_LEAD_LOGIT) - logit
         state.weights[-1] += min(next_log_share - log_share, max(0.0, missing_logit))
 
     def compute_intercept(self, weight_scale: float) -> float:

@@ -63,7 +63,8 @@ class StalenessEstimator:
         if not are_weights_scaled(self._state):
             return
         if cycle <= 2 * MIN_LAG_CYCLES:  # Until exposures are measured, no mean rate is known.
-            self._state.calibration[2] = (cycle / (2 * MIN_LAG_CYCLES)) ** 2 + SCALE_OFFSET
+            if not self._has_unscaled_model():
+                self._state.calibration[2] = (cycle / (2 * MIN_LAG_CYCLES)) ** 2 + SCALE_OFFSET
             return
         epoch, epochs = self._compute_epoch(cycle), self._copies["epoch"]
         if epoch in epochs.tolist():
@@ -81,6 +82,13 @@ class StalenessEstimator:
         kept_copies = self._copies[(epoch - COPY_COUNT < epochs) & (epochs < epoch)]
         new_copy = np.array((epoch, self._state.weights), self._copy_type)
         self._copies = np.append(kept_copies, new_copy)
+
+    def _has_unscaled_model(self) -> bool:
+        """Return whether the snapshot has a model at a scale of 1. Only a slope may withdraw it."""
+        weights, sum_values = self._state.weights, self._fields.sum_values
+        sizes = sum_values(np.ones_like(weights))
+        variances = sum_values(np.square(weights)) / sizes - np.square(sum_values(weights) / sizes)
+        return get_weight_scale(self._state) == 1 and bool(variances.sum() > PRIOR_SQUARE)
 
     def _compute_epoch(self, cycle: int) -> int:
         """COPY_COUNT epochs last one label delay, or half the age of a younger alliance."""
