@@ -22,7 +22,6 @@ def test_aliases_are_the_test_bed_modules():
     from meshwell.testbed.cluster import Cluster
     from meshwell.testbed.faults import Crash
     from meshwell.testbed.simulation import Simulation
-
     from meshwell_testbed import cluster, faults, simulation
 
     assert (Cluster, Crash, Simulation) == (cluster.Cluster, faults.Crash, simulation.Simulation)

@@ -13,11 +13,11 @@ import sys
 import time
 
 import numpy as np
+
 from meshwell.consensus import Mixer, NeighborRelease, Quantizer, SnapshotAverage, StepRule
 from meshwell.consensus.schedule import MemberScale
-from meshwell.core.shared_model import SharedModel
-
 from meshwell.core.ingest import pack_indexes
+from meshwell.core.shared_model import SharedModel
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
 from meshwell.local_model import LocalModel
 from meshwell.privacy import Accountant, ResidualMechanism, SystemRandomSource

@@ -8,8 +8,8 @@ import sys
 from unittest import mock
 
 import numpy as np
-from meshwell.consensus import Mixer
 
+from meshwell.consensus import Mixer
 from meshwell.testbed.attacks import create_adversary, get_target_index
 from meshwell.testbed.evaluation import create_evaluator, get_evaluation_rounds
 from meshwell.testbed.simulation import SimulationSettings, run_simulation

@@ -11,13 +11,13 @@ import multiprocessing
 
 import click
 import numpy as np
-from meshwell.consensus import Quantizer, defense
-from meshwell.testbed.studies.network import NetworkCase, Shard, create_rings, create_shared_array
 
+from meshwell.consensus import Quantizer, defense
 from meshwell.features import DEFAULT_FEATURE_SPEC
 from meshwell.testbed.attacks import TRACKING_GAIN, compute_split_directions
 from meshwell.testbed.cores import count_usable_cores
 from meshwell.testbed.evaluation import compute_base_loss, create_holdout, evaluate_models
+from meshwell.testbed.studies.network import NetworkCase, Shard, create_rings, create_shared_array
 from meshwell.testbed.workload import StandardWorkload
 
 MEMBER_COUNT, ATTACKER_COUNT, SEED = 600, 6, 3

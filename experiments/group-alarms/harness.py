@@ -14,7 +14,6 @@ from pathlib import Path
 
 import numba
 import numpy as np
-from meshwell.testbed.attacks import ATTACKERS
 
 from meshwell.features import DEFAULT_FEATURE_SPEC
 from meshwell.learning import (
@@ -35,6 +34,7 @@ from meshwell.privacy.mechanism import (
     REPORT_GAIN,
     TRANSACTION_SIDE_NORM,
 )
+from meshwell.testbed.attacks import ATTACKERS
 
 FIELD_SIZES = DEFAULT_FEATURE_SPEC.field_sizes
 SIZE = sum(FIELD_SIZES) + 1

@@ -7,9 +7,9 @@ import time
 import timeit
 
 import numpy as np
-from meshwell.learning.local_model_filters import Filters
 
 from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.learning.local_model_filters import Filters
 from meshwell.native import _averaging, _hash_table
 from meshwell.privacy import RowWeighting, SystemRandomSource, WindowMechanism
 from meshwell.testbed.workload import StandardWorkload

@@ -21,17 +21,17 @@ import numpy as np
 import sites
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from meshwell.config import ConfigWatcher
+from meshwell.node.counters import TransportCounters
+from meshwell.node.frame_stream import FrameStream, HandshakeThrottle
+from meshwell.node.sockets import connect_socket, create_listener
 from meshwell.testbed.cluster.manifest import (
     ClusterSettings,
     Placement,
     create_manifest,
     load_manifest,
 )
-
-from meshwell.config import ConfigWatcher
-from meshwell.node.counters import TransportCounters
-from meshwell.node.frame_stream import FrameStream, HandshakeThrottle
-from meshwell.node.sockets import connect_socket, create_listener
 
 MEMBER_COUNT, VALUE_COUNT, INTERVAL_S, START_DELAY_S = 48, 500, 0.2, 15
 CYCLE_ROUND_COUNT, REPEAT_COUNT = 8, 12

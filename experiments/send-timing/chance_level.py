@@ -2,11 +2,11 @@
 """The AUC that the traffic audit's best statistic reaches by chance, with no lateness at all."""
 
 import numpy as np
-from meshwell.protocol import SendJitter
-from meshwell.testbed.audit.windows import compare_windows
 
 from meshwell.privacy import SystemRandomSource
+from meshwell.protocol import SendJitter
 from meshwell.testbed.audit.traffic import WINDOW_FRAME_COUNTS
+from meshwell.testbed.audit.windows import compare_windows
 
 CYCLE_COUNT, PHASE_FRAME_COUNT, TRIAL_COUNT = 31, 50, 400
 

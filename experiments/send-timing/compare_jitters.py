@@ -7,6 +7,7 @@ The lateness is drawn from gamma distributions with the means and deviations of 
 from unittest.mock import patch
 
 import numpy as np
+
 from meshwell.protocol import jitter
 from meshwell.testbed.audit.replay import LatenessTrace, compare_replays
 

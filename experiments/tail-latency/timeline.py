@@ -19,8 +19,8 @@ import time
 from pathlib import Path
 
 import numpy as np
-from meshwell.testbed.bench.member_record import load_member_record
 
+from meshwell.testbed.bench.member_record import load_member_record
 from meshwell.testbed.bench.settings import load_run
 from meshwell.testbed.records import LOG_FILE_NAME, BatchEvent, get_snapshot_path
 
