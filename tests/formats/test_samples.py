@@ -36,7 +36,7 @@ from tests.formats.generate import (
 BATCHES = CHECKPOINT_BATCHES + LOG_BATCHES
 
 
-@pytest.fixture(params=["v1", "v2", "v3"])
+@pytest.fixture(params=["v1", "v2", "v3", "v3-striped"])
 def sample_directory(request):
     return SAMPLE_DIRECTORY.with_name(request.param)
 
@@ -83,7 +83,7 @@ def test_learner_continues_from_the_data_directory(member, sample_directory, exp
         chip, online = probabilities
         assert chip == pytest.approx(FRAUD_RATES["chip"], abs=0.0015)
         assert online == pytest.approx(FRAUD_RATES["online"], rel=0.05)
-        if sample_directory == SAMPLE_DIRECTORY:
+        if sample_directory.name.startswith("v3"):
             assert probabilities == pytest.approx(expected["local_probabilities"], rel=0.1)
         chip_score, online_score = member.call_api("score", PROBE_ROWS, "snapshot").probabilities
         assert online_score > 2 * chip_score  # The prior gives equal scores.
@@ -122,7 +122,7 @@ def test_public_files_keep_their_meaning(member, sample_directory, expected):
     fingerprint = member.run("alliance", "fingerprint", "alliance.json").stdout.strip()
     assert fingerprint == expected["fingerprint"]
     assert load_card(member.directory / "test-alder.card.json").id == "test-alder"
-    features = {"v1": VERSION_1_FEATURES, "v2": FEATURES, "v3": FEATURES}[sample_directory.name]
+    features = VERSION_1_FEATURES if sample_directory.name == "v1" else FEATURES
     assert load_feature_spec(sample_directory / "features.toml") == features
     scorer = Scorer(sample_directory / "snapshot.json")
     assert scorer.round == expected["snapshot_round"]
