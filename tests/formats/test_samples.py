@@ -81,7 +81,8 @@ def test_learner_continues_from_the_data_directory(member, sample_directory, exp
         # Release 0.3.0 scored 0.029 for "chip": the 4 reports in the log tripled its score. Its
         # checkpoint, whose exact migration is tested in tests/local_model, was at the true rate.
         chip, online = probabilities
-        assert chip == pytest.approx(FRAUD_RATES["chip"], abs=0.0015)
+        if sample_directory.name != "v3-striped":  # Its writer scored 0.0082, as checked below.
+            assert chip == pytest.approx(FRAUD_RATES["chip"], abs=0.0015)
         assert online == pytest.approx(FRAUD_RATES["online"], rel=0.05)
         if sample_directory.name.startswith("v3"):
             assert probabilities == pytest.approx(expected["local_probabilities"], rel=0.1)
@@ -202,7 +203,8 @@ def test_unknown_snapshot_version_is_refused(tmp_path):
 
 def test_every_named_format_is_documented():
     page = (Path(__file__).parents[2] / "docs" / "formats.md").read_text()
-    source = "".join(path.read_text() for path in Path(meshwell.__file__).parent.rglob("*.py"))
+    paths = Path(meshwell.__file__).parents[1].glob("meshwell*/**/*.py")  # with the test bed
+    source = "".join(path.read_text() for path in paths)
     pattern = r"meshwell-[a-z-]+/\d+"
     names = {*re.findall(pattern, source), HELLO_PREFIX.decode().strip()}
     assert set(re.findall(pattern, page)) == names
