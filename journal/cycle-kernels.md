@@ -27,9 +27,15 @@ Microseconds per round. Each row is one change's own stage.
 | Votes and summaries are encoded in `_states` | 1 | 58 | 44 |
 | Flows start in a kernel, and a parameter's long flows are adjacent | 1 | 67 | 51 |
 | A neighbor's columns stay bytes, and its codes are a plain tuple | 1 | 111 | 85 |
+| The posterior in `_posterior`, 32 windows at a time | 2 | 128 | 11 |
+| Common errors in `_update` | 2 | 38 | 7 |
+| Observations in `_update` | 2 | 20 | 8 |
+| Exposures in `_update` | 2 | 13 | 8 |
+| A member's weights in `_contribution` | 2 | 55 | 27 |
 
-Run 1 also had a trial kernel for the posterior (113 before, 16 after), and the shared model fell from
-988 to 705. The aims are missed.
+Run 1 also had the posterior's kernel, and the shared model fell from 988 to 705. Run 2 compared the last
+five rows with a tree that had the first nine: 962 and 756. Together that is about two thirds of the
+start, or 530 of the 795. The aims are missed.
 
 ## Wrong guesses and failures
 
@@ -42,7 +48,7 @@ Run 1 also had a trial kernel for the posterior (113 before, 16 after), and the 
 
 ## Results are equal up to rounding
 
-Each kernel has a NumPy twin in the tests. With these changes, 24 members in lockstep published
+Each kernel has a NumPy twin in the tests. With the first nine changes, 24 members in lockstep published
 the same weights as before for 20 cycles, to one code of a vote. Later, runs diverge, because a window's
 closing is a threshold. Rounding therefore decides whether one seed has an [undone step](agreed-steps.md).
 

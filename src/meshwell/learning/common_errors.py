@@ -8,13 +8,15 @@ import math
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.arrays import Float32Array, IntArray
 from meshwell.learning.posterior import Observations
 from meshwell.learning.state import SharedState
 from meshwell.learning.windows import CycleWindows
+from meshwell.native import _update
 
 MIN_RATIO, MAX_RATIO = 0.02, 50.0
 SIGNIFICANCE_DEVIATIONS = 1.5
+SHRINKAGE = SIGNIFICANCE_DEVIATIONS, MIN_RATIO - 1, MAX_RATIO
 
 
 class CommonErrors:
@@ -39,20 +41,20 @@ class CommonErrors:
 
     def update_ratios(self, windows: CycleWindows, observations: Observations) -> Float32Array:
         """Return observed over predicted frauds of all rows, by window; 1 for an intercept."""
-        for position in np.flatnonzero(windows.is_intercept):
+        for position in windows.is_intercept.nonzero()[0].tolist():
             excess, variance = (values.item(position) for values in observations[:2])
-            if windows.indexes[position] == self._state.intercept_index or variance < 0.25:
+            if windows.indexes.item(position) == self._state.intercept_index or variance < 0.25:
                 noise = windows.cycle_counts.item(position) / windows.allocation_sums.item(position)
                 predicted = noise / math.sqrt(variance)
                 self._totals += excess * predicted, predicted, noise**2
-                self.last_excess = _shrink_excesses(np.array(excess), np.array(variance)).item()
-        sums = (self._totals - self._start_totals[windows.indexes]).T + 1e-9
-        self._start_totals[windows.indexes] = self._totals
-        excesses = _shrink_excesses(sums[0] / sums[1], sums[2] / sums[1] ** 2)
-        return np.asarray(1 + excesses * ~windows.is_intercept, np.float32)
-
-
-def _shrink_excesses(excesses: Float64Array, variances: Float64Array) -> Float64Array:
-    signals = np.maximum(excesses**2 - SIGNIFICANCE_DEVIATIONS**2 * variances, 0)
-    excesses = excesses * signals / (signals + variances) / (1 + variances**2)
-    return np.asarray(excesses.clip(MIN_RATIO - 1, MAX_RATIO))
+                self.last_excess = _update.shrink_excess(excess, variance, SHRINKAGE)
+        ratios = np.empty(len(windows.indexes), np.float32)
+        _update.take_common_ratios(
+            ratios,
+            self._start_totals,
+            self._totals,
+            windows.indexes,
+            windows.is_intercept,
+            SHRINKAGE,
+        )
+        return ratios

@@ -8,6 +8,7 @@ from meshwell.arrays import Float32Array
 from meshwell.learning import constants
 from meshwell.learning.limits import MIN_ENERGY_WINDOW_COUNT, scale_weights
 from meshwell.learning.windows import CycleWindows
+from meshwell.native import _contribution
 from meshwell.privacy import COUNT_GAIN, NoisedSums
 
 SIGNIFICANCE_DEVIATIONS = 4.0
@@ -23,7 +24,7 @@ class MemberWeighting:
     def __init__(self, parameter_count: int, noise_multiplier: float) -> None:
         self._noise_multiplier = noise_multiplier
         # Decaying sums for a least-squares estimate of the member's rows per unit of volume.
-        self._count_sums = np.zeros((2, parameter_count + 1), np.float32)
+        self._count_sums = np.zeros((parameter_count + 1, 2), np.float32)
         self._is_inverted = False
         self.reset_reporting()
 
@@ -38,18 +39,7 @@ class MemberWeighting:
         Far too few or too many frauds mean wrong labels or a wrong intercept. The member then
         contributes to the intercept alone, with a low weight that cancels if all members do so.
         """
-        # A row with an unexpected label adds almost nothing to the count.
-        errors = np.maximum(np.abs(noised.gradients) - 3 * self._noise_multiplier, 0)
-        counts = self._estimate_counts(noised.counts / COUNT_GAIN + errors, windows)
-        expected = counts * windows.probabilities * (1 - windows.probabilities)
-        noise_variance = self._noise_multiplier**2
-        weights = expected / (noise_variance + constants.LABEL_VARIANCE * expected)
-        # A flood's rows are not in the counts. Other windows would only gain noise.
-        has_floor = windows.is_long | windows.is_intercept | (windows.weights > MIN_FLOOD_WEIGHT)
-        np.maximum(weights, min_weight, out=weights, where=has_floor)
-        curvatures = noised.curvatures * windows.curvature_units
-        variances = noise_variance + constants.LABEL_VARIANCE * np.maximum(curvatures, 0)
-        sums = weights * np.stack([noised.gradients, curvatures, weights * variances])
+        sums = self._compute_weighted_sums(noised, windows, min_weight)
         was_inverted, self._is_inverted = self._is_inverted, self._are_labels_inverted(noised)
         if was_inverted or self._is_inverted:  # The last inverted rows may be too few to show.
             return np.zeros_like(sums), False
@@ -58,16 +48,25 @@ class MemberWeighting:
             scale_weights(sums, np.maximum(factor, MIN_INTERCEPT_FACTOR * windows.is_intercept))
         return sums, factor > 0
 
-    def _estimate_counts(self, counts: Float32Array, windows: CycleWindows) -> Float32Array:
-        """Return the member's rows in each window, or about 0 where noise could explain them."""
-        volumes = windows.allocation_sums
-        sums = constants.COUNT_RETENTION * self._count_sums.take(windows.indexes, axis=1)
-        sums += volumes * counts, volumes * volumes + 1e-30
-        self._count_sums[:, windows.indexes] = sums
-        gains = volumes / sums[1]
-        estimates = np.maximum(gains * sums[0], 1e-6)
-        variances = (self._noise_multiplier / COUNT_GAIN) ** 2 * gains * volumes
-        return np.asarray(estimates / (1 + constants.COUNT_SHRINKAGE * variances / estimates**2))
+    def _compute_weighted_sums(
+        self, noised: NoisedSums, windows: CycleWindows, min_weight: float
+    ) -> Float32Array:
+        # A flood's rows are not in the counts. Other windows would only gain noise.
+        has_floor = windows.is_long | windows.is_intercept | (windows.weights > MIN_FLOOD_WEIGHT)
+        rows = windows.allocation_sums, windows.probabilities, windows.curvature_units
+        sums = np.empty((3, len(windows.indexes)), np.float32)
+        _contribution.compute_weighted_sums(
+            sums,
+            self._count_sums,
+            windows.indexes,
+            np.concatenate((*noised, *rows, np.float32(min_weight) * has_floor), dtype=np.float32),
+            self._noise_multiplier,
+            COUNT_GAIN,
+            constants.COUNT_RETENTION,
+            constants.COUNT_SHRINKAGE,
+            constants.LABEL_VARIANCE,
+        )
+        return sums
 
     def _are_labels_inverted(self, noised: NoisedSums) -> bool:
         """Return whether, in many windows, unexpected frauds clearly outnumber all other rows.

@@ -8,6 +8,7 @@ from meshwell.arrays import BoolArray, Float32Array
 from meshwell.learning import constants
 from meshwell.learning.state import SharedState
 from meshwell.learning.windows import CycleWindows
+from meshwell.native import _update
 
 MAX_LOG_EXPOSURE = 20.0
 MATURE_EXPOSURE_MARGIN = math.log(1.5)  # Smaller rises of an exposure are mostly noise.
@@ -26,19 +27,15 @@ class ExposureEstimator:
         self, windows: CycleWindows, snrs: Float32Array, is_measured: BoolArray
     ) -> None:
         """Move exposures toward an upper bound, so that no window stays too long to show rows."""
-        log_exposures, noises = self._state.log_exposures, windows.curvature_units
-        snrs = np.maximum(snrs, 0)
-        upper_bounds = np.hypot(snrs, constants.EXPOSURE_NOISE_DEVIATIONS * noises)
-        volumes = (
-            np.where(windows.is_intercept, windows.allocation_sums, windows.volumes)
-            / windows.odds_ratios
-        )
-        log_ratios = np.log(upper_bounds / volumes) - log_exposures[windows.indexes]
-        signals = np.square(np.maximum(np.minimum(windows.snrs, 1e6), snrs))
-        gains = 1 - (1 - constants.EXPOSURE_SMOOTHING) / (1 + np.square(log_ratios))
-        gains *= is_measured * signals / (signals + np.square(noises))
-        log_exposures[windows.indexes] = np.clip(
-            log_exposures[windows.indexes] + gains * log_ratios, -MAX_LOG_EXPOSURE, MAX_LOG_EXPOSURE
+        rows = (snrs, is_measured, windows.is_intercept, windows.volumes, windows.allocation_sums)
+        expected = windows.snrs, windows.curvature_units, windows.odds_ratios
+        _update.update_exposures(
+            self._state.log_exposures,
+            windows.indexes,
+            np.concatenate((*rows, *expected), dtype=np.float32),
+            constants.EXPOSURE_NOISE_DEVIATIONS,
+            constants.EXPOSURE_SMOOTHING,
+            MAX_LOG_EXPOSURE,
         )
 
     def update_maturities(self, windows: CycleWindows, label_delay_cycles: float) -> Float32Array:

@@ -71,7 +71,7 @@ class StepLimits(NamedTuple):
 def compute_scales(expected_snrs: Float32Array) -> Float32Array:
     """Return the (channel, parameter) units of the limits."""
     squares = np.square(expected_snrs.clip(MIN_INFORMATION_SCALE, MAX_SCALE))
-    return np.stack([expected_snrs.clip(MIN_SCALE, MAX_SCALE), squares, squares])
+    return np.array([expected_snrs.clip(MIN_SCALE, MAX_SCALE), squares, squares])
 
 
 def cap_declarations(ratios: Float64Array) -> Float64Array:
@@ -140,7 +140,7 @@ class MemberLimits:
         window_count = max(weights.sum(), MIN_ENERGY_WINDOW_COUNT)
         # A false score moves a weight by its size times the weight's variance, at any SNR.
         scores, information = np.ones_like(weights), self._information_weight * weights
-        return np.asarray(np.stack([scores, information, information, scores]) / window_count)
+        return np.asarray(np.array([scores, information, information, scores]) / window_count)
 
     def compute_min_variances(self, expected_snrs: Float32Array) -> Float32Array:
         share = EVEN_MIN_VARIANCE_SHARE * min(1, EVEN_MAX_SHARE / self._max_share)

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from meshwell.arrays import Float32Array
 from meshwell.learning import constants
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.common_errors import CommonErrors
@@ -12,6 +11,7 @@ from meshwell.learning.fields import Fields
 from meshwell.learning.posterior import Observations, Prior, compute_posterior
 from meshwell.learning.state import SharedState
 from meshwell.learning.windows import CycleWindows
+from meshwell.native import _update
 
 MIN_WEIGHT, MAX_WEIGHT = -14.0, 8.0
 MIN_VARIANCE, MAX_EXCESS, MAX_SIGNIFICANT_EXCESS = 1e-6, 1e4, 30
@@ -48,9 +48,8 @@ class StateUpdater:
         # unmerged step would make that deviation oscillate and grow.
         windows.odds_ratios[:] *= np.exp(state.weights[windows.indexes] - windows.weights)
         scores, curvatures, variances = (values[has_sums] for values in sums[:3])
-        observations = self._create_observations(
-            scores, curvatures, np.sqrt(sums.inflation * variances), sums.row_snr, windows
-        )
+        sums = AllianceSums(scores, curvatures, variances, sums.inflation, sums.row_snr)
+        observations = self._create_observations(sums, windows)
         common_ratios = self.common_errors.update_ratios(windows, observations)
         is_weight, common_squares = ~windows.is_intercept, np.square(common_ratios - 1)
         is_unobserved = is_weight & (windows.cycle_counts > observed_cycle_count)
@@ -70,33 +69,27 @@ class StateUpdater:
         prior = self._create_prior(windows, time_scale_cycles)
         return self._update_weights(prior, observations, windows)
 
-    def _create_observations(
-        self,
-        scores: Float32Array,
-        curvatures: Float32Array,
-        deviations: Float32Array,
-        row_snr: float,
-        windows: CycleWindows,
-    ) -> Observations:
-        # A score is predicted minus observed frauds, so it bounds a curvature that was clipped.
-        curvatures = np.maximum(curvatures, scores - 4 * deviations)
-        # Frauds are rows too, even without a curvature to show them, unless the alliance is idle.
-        # A threshold here would split the members, whose sums differ by a few percent.
-        low, high = constants.FRAUD_DEVIATIONS
-        row_shares = ((-scores / deviations - low) / (high - low)).clip(0, windows.volumes > 1)
-        curvatures = np.maximum(curvatures, row_shares * -scores / MAX_SIGNIFICANT_EXCESS)
-        curvatures = np.maximum(curvatures, (np.abs(scores) + deviations) / MAX_EXCESS)
-        variances = np.square(deviations / curvatures)
-        fraud_snrs = (
-            constants.FRAUD_SIZE_FACTOR * row_snr * windows.allocation_sums / windows.cycle_counts
+    def _create_observations(self, sums: AllianceSums, windows: CycleWindows) -> Observations:
+        rows = (
+            windows.volumes,
+            windows.allocation_sums,
+            windows.cycle_counts,
+            windows.curvature_units,
         )
-        fraud_sizes = np.minimum(fraud_snrs * deviations / curvatures, 0.9 * variances)
-        # A curvature near its own noise may be from no rows at all. That of transactions is never
-        # far above it.
-        factor = 2 if self._state.intercept_index else 10
-        doubts = np.square(np.minimum(factor * windows.curvature_units**2 * variances, 30))
-        variances /= row_shares + (1 - row_shares) / (1 + doubts)
-        return Observations(-scores / curvatures, variances, fraud_sizes)
+        outputs = np.empty((len(Observations._fields), len(windows.indexes)), np.float32)
+        _update.create_observations(
+            outputs,
+            np.concatenate((*sums[:3], *rows), dtype=np.float32),
+            sums.inflation,
+            constants.FRAUD_SIZE_FACTOR * sums.row_snr,
+            constants.FRAUD_DEVIATIONS,
+            MAX_SIGNIFICANT_EXCESS,
+            MAX_EXCESS,
+            # A curvature near its own noise may be from no rows at all. That of transactions is
+            # never far above it.
+            2 if self._state.intercept_index else 10,
+        )
+        return Observations(*outputs)
 
     def _create_prior(self, windows: CycleWindows, time_scale_cycles: float) -> Prior:
         state, indexes = self._state, windows.indexes

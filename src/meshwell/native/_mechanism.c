@@ -179,6 +179,7 @@ static PyObject *release_sums(PyObject *self, PyObject *args) {
         if (indexes[i] <= (i ? indexes[i - 1] : -1) || indexes[i] >= window_count)
             return PyErr_Format(PyExc_ValueError, "indexes must increase and be below %zd, or a window could be "
                                                   "released twice", window_count);
+    for (Py_ssize_t i = 0; i < count; i++) __builtin_prefetch((double *)sum_buffer.buf + indexes[i] * channel_count);
     double grid_step = noise_multiplier / grid_resolution;
     for (Py_ssize_t i = 0; i < count; i++)
         for (Py_ssize_t channel = 0; channel < channel_count; channel++) {
