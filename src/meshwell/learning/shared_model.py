@@ -20,6 +20,7 @@ from meshwell.learning.plausibility import assess_part
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.state_exchange import StateExchange, list_sent_indexes
+from meshwell.learning.step_holds import StepHolds
 from meshwell.learning.windows import CycleWindows
 from meshwell.privacy import RowWeighting, WindowSource
 
@@ -62,6 +63,7 @@ class SharedModel:
         self.max_payload_bytes = 2 * state.max_part_bytes + 64
         assess = partial(assess_part, settings, field_sizes, self.rule)
         self._exchange = StateExchange(state, self._information, snapshot is not None, assess)
+        self._holds = StepHolds(state)
         self._contribution = MemberWeighting(state.parameter_count, source.noise_multiplier)
         self.alarms = GroupAlarms(field_sizes)
         self._has_exposure = bool(checkpoint)
@@ -218,7 +220,11 @@ class SharedModel:
         round_count = abs(schedule_round - previous_round)
         self._unmixed_round_count = (self._unmixed_round_count + 1) * is_releasing
         was_joining, own_information = self.is_joining, self._information.total.tolist()
-        if self._exchange.advance_rounds(round_count, neighbor_slots, listener_slots):
+        needed_state = self.needs_state
+        has_adopted = self._exchange.advance_rounds(round_count, neighbor_slots, listener_slots)
+        if has_adopted or (needed_state and not self.needs_state):
+            self._holds.reset_holds()
+        if has_adopted:
             has_missed_cycles = bool((self._information.total > own_information).any())
             self._complete_join(max(previous_cycle, cycle - 1), has_missed_cycles)
             if was_joining:  # A running learner's adoption waits for the next merge, as updates do.
@@ -269,6 +275,7 @@ class SharedModel:
         if is_plan_due:
             self.rule.plan_cycle(cycle)
         if is_snapshot_due:
+            self._holds.record_votes(inbox.state_parts, slots)
             # Neighbors that left during the cycle lack its update, and can return to outvote it.
             is_majority_present = 2 * len(inbox.state_parts) > len(inbox.columns)
             self._update_merged_snapshot(bool(inbox.is_merged) and is_majority_present)
@@ -373,5 +380,6 @@ class SharedModel:
 
     def _update_snapshot(self) -> None:
         self.parameters = self.rule.compute_snapshot()
+        self._holds.apply_holds(self.parameters)
         self.summary = stored_model.encode_summary(self.rule, self._information)
         self.update_count += 1
