@@ -73,9 +73,15 @@ def test_members_that_are_split_on_a_rare_weight_come_to_agree():
     for slot, index in enumerate(indexes):
         for neighbor in {slot, *alliance.neighbor_slots[slot], *alliance.neighbor_slots[slot + 1]}:
             alliance.models[neighbor].rule.state.weights[index] -= 1
-    spreads = np.ptp(alliance.run_cycles(60)[:, :, indexes], axis=1)
-    assert np.median(spreads[0]) > 0.9
-    assert spreads[-1].max() < 0.25
+
+    def compute_state_spreads():
+        return np.ptp([model.rule.state.weights[indexes] for model in alliance.models], axis=0)
+
+    alliance.run_cycles(1)
+    assert np.median(compute_state_spreads()) > 0.9  # The snapshots hold such a step back.
+    snapshots = alliance.run_cycles(59)[-1]
+    assert np.ptp(snapshots[:, indexes], axis=0).max() < 0.25
+    assert compute_state_spreads().max() < 0.25
 
 
 def test_members_publish_in_the_same_round_whichever_votes_are_lost():
