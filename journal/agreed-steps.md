@@ -66,7 +66,34 @@ step and lose it over the next cycles. In the test's alliance, exact and with lo
 before, and 0 to 2 are now. Over 1.0, it was 2 and 5, and is 0.
 
 Those counts were seed 0's luck. At 3f41f8b, 8 of 28 runs (seeds 0 to 13, exact and lossy) undo 45 moves over 0.4, of which
-13 are over 1.0. The lossy run of seed 0 is among them, so the test fails with either limit. In its largest case 6 of 24 members
-closed a window that the others kept open, and stepped by 1.6 alone. Holding a published weight for up to 8 cycles while any
-neighbor's vote lacks the move left 11 moves in 3 runs, seed 0 included. It held 0.7 weights per member and cycle. It was not
-kept, because it does not remove the cause and its cost in accuracy was not measured.
+13 are over 1.0. With the posterior in a kernel, which changes only rounding, 11 runs undo 42.
+
+In most traced cases, a region had closed a window earlier than the others. At the next closing its window was half as old and
+its exposure lower, so its floor on the variance was lower (0.01 against 0.21). It read equal sums as a step of 1.6, and the
+others as none. That cause is **not removed**: the floor is a limit on dishonest members, and each member derives it alone.
+
+## Holding a published step
+
+`step_holds.py` keeps a weight's published value while neighbors lack its step of over 0.2, for at most 8 snapshots. The state
+is unchanged, so all rows but the last have the same 28 trajectories. *Held* is in weights per member and cycle.
+
+| A step is held while | Runs | Undone | Held |
+| --- | --- | --- | --- |
+| Never | 11 | 42 | 0 |
+| One of this cycle's votes lacks it | 3 | 8 | 0.42 |
+| Two of this cycle's votes lack it | 6 | 15 | 0.06 |
+| One neighbor's last vote on the weight lacks it | 1 | 2 | 2.86 |
+| Two neighbors' last votes lack it | 3 | 3 | 0.50 |
+| That, but lost votes do not count toward starting a hold | 5 | 6 | 0.12 |
+| **That, but a hold starts only if one of the two votes arrived** | 4 | 4 | 0.36 |
+| Never, but exposures that differ by 0.3 are sent again as disputed | 10 | 20 | 0 |
+
+With one dissenter, a single dishonest neighbor delays every step. If lost votes alone start a hold, two silent neighbors do.
+With the chosen rule, a dishonest neighbor needs a second neighbor's dissent or lost vote, and gains at most 8 snapshots.
+
+The rule was chosen on those seeds, the test's included. **On seeds 14 to 27 the gain is smaller: from 47 moves in 11 runs to 22 in 8.**
+Of the 22, 11 are one event that the holds cause: the median state went from 3.0 to 3.9 to 3.2, and 11 members published the 3.9
+while the median member did not.
+
+`simulate --members 32 --rounds 800 --seed 3`, without and with holds: median gain share 0.7920 and 0.7917, worst 1% 0.7906 in
+both, disagreement 0.0152 and 0.0150.
