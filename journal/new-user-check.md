@@ -214,3 +214,44 @@ Left as it is:
   after 270 s. The local models stayed between 0.01 and 0.06. One such file did not do that to 0.3.0:
   ten seconds after the last row, the mean score was 0.004, still near the declared rate.
 - The first member to upgrade is `isolated`, so `doctor` fails there, and says why.
+# A new user's check of 0.4.0
+
+Someone who had not written the code followed the manual in fresh clones and from wheels: at
+297088d, and again after the test bed's move (3ac9030; the last upgrade at a499baa). The machine was
+shared, so no time here is a product figure.
+
+## What worked
+
+| Check | Result |
+| --- | --- |
+| `make demo` on 4 cores, before and after the move | 16 and 34 members; gain share 69% and 75%, against 63% and 66% alone |
+| A wheel, also one built from the sdist; an install from `requirements.lock` | Every example of joining.md runs |
+| Transactions, a dispute file of ids and dates, scores, explanations, audit, backup | As documented |
+| 0.3.0's examples of the client, files, features, scoring, operating and the simulator | Run unchanged |
+| `txn_count_1h` in files, CSV bodies, JSON rows and columns, against a new alliance | Ignored. A `--column` that names it is refused, with the list of columns. |
+| Three members of 0.3.0, upgraded one at a time under load | Each has exactly the 50,700 rows that its 0.3.0 client sent. The audits pass. |
+| Data of 0.2.0, 0.3.0 and d6c9ac0 | The snapshot's scores are the old release's. All 400,000 ids in d6c9ac0's segments, and a sample of 50,000 of 0.3.0's, are duplicates when resent. |
+| Backups of those three versions and of this one | Restore, and pass the audit |
+
+## Fixed
+
+- `doctor` called a neighbor on 0.3.0 "a newer release": it took every wire version but 1 for newer.
+  Its test now covers every older version and the next one.
+- A learner that restarts alone after minutes is ready and scores, but has no snapshot until a
+  neighbor answers or its uptime covers the outage. The 503 said only "starting or catching up".
+- `make lint` failed in a fresh clone after the move. Ruff sorted imports by whether their modules
+  exist, and its cache hid the change.
+
+## Left as it is
+
+- The first member to upgrade has heard no neighbor since its start, so it skips and counts the rows
+  that fall due until a second follows. Upgrading two members together avoids that.
+- A state stored by 0.3.0 gets `ASSUMED_INFORMATION` without a date, while that of members who
+  upgraded earlier has decayed since. In an alliance a few minutes old, theirs was 9,275 against
+  10,000. The later member then refuses their votes for its 24 recovery cycles (34 s), and serves its
+  own stored model; with only two upgraded members, neither trains meanwhile. All three runs then
+  agreed. A restore of a 0.3.0 backup does the same. The refusal also protects a late member from
+  an early one that has been isolated for days, so it stays. Once the upgraded members have gained
+  more than has decayed, it should not occur; that was not measured.
+- Emptying `txn_count_1h` in an old alliance changes a row's features. A resent earlier row then counts
+  as changed, and an unjoined dispute file is refused while the recent feed still has the column.
