@@ -214,13 +214,14 @@ Left as it is:
   after 270 s. The local models stayed between 0.01 and 0.06. One such file did not do that to 0.3.0:
   ten seconds after the last row, the mean score was 0.004, still near the declared rate.
 - The first member to upgrade is `isolated`, so `doctor` fails there, and says why.
-# A new user's check of 0.4.0
+
+## The check of 0.4.0
 
 Someone who had not written the code followed the manual in fresh clones and from wheels: at
 297088d, and again after the test bed's move (3ac9030; the last upgrade at a499baa). The machine was
 shared, so no time here is a product figure.
 
-## What worked
+### What worked
 
 | Check | Result |
 | --- | --- |
@@ -233,7 +234,7 @@ shared, so no time here is a product figure.
 | Data of 0.2.0, 0.3.0 and d6c9ac0 | The snapshot's scores are the old release's. All 400,000 ids in d6c9ac0's segments, and a sample of 50,000 of 0.3.0's, are duplicates when resent. |
 | Backups of those three versions and of this one | Restore, and pass the audit |
 
-## Fixed
+### Fixed
 
 - `doctor` called a neighbor on 0.3.0 "a newer release": it took every wire version but 1 for newer.
   Its test now covers every older version and the next one.
@@ -242,7 +243,7 @@ shared, so no time here is a product figure.
 - `make lint` failed in a fresh clone after the move. Ruff sorted imports by whether their modules
   exist, and its cache hid the change.
 
-## Left as it is
+### Left as it is
 
 - The first member to upgrade has heard no neighbor since its start, so it skips and counts the rows
   that fall due until a second follows. Upgrading two members together avoids that.
