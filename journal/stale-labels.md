@@ -91,6 +91,8 @@ seed 3, the exact mean share without following deviations 0.79, and the same wit
 A small alliance served weights for two cycles before its labels were known to be late. The rise of the scale over the first 32 cycles then
 lowered it from 1 to 0.06, which broke P5 (random seed 60307). That rise now applies only to weights that are still mostly noise.
 The simulator counted every fall of the scale as learned, also one from a cycle number that went back. It now requires a measured slope.
+That exception let a false state at a late cold start reach a gain share of -3.23: it raised the labelled intercept's variance, which selected the reports' untrained intercept.
+The exception now requires reports (-1.7). Capping that log variance at 0 in `intercept_index` also gave -1.7, and was not kept because it changes training with prompt labels.
 
 ## A base rate 100 times too high
 

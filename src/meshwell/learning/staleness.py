@@ -11,7 +11,7 @@ import numpy as np
 from meshwell.arrays import Float32Array
 from meshwell.learning.fields import Fields
 from meshwell.learning.schedule import ScheduleSettings
-from meshwell.learning.state import SharedState
+from meshwell.learning.state import CLEAR_LOG_VARIANCE_GAP, SharedState
 
 # The slope of the weights on their earlier copy. It is well above 0 even for weights that have no
 # persistence, because delays overlap and the filter has a memory. The scale rises linearly from 0
@@ -63,7 +63,9 @@ class StalenessEstimator:
         if not are_weights_scaled(self._state):
             return
         if cycle <= 2 * MIN_LAG_CYCLES:  # Until exposures are measured, no mean rate is known.
-            if not self._has_unscaled_model():
+            # A rise of the labelled intercept's variance also selects the reports' untrained one.
+            has_reports = self._state.log_variances.item(-1) < -CLEAR_LOG_VARIANCE_GAP
+            if not (has_reports and self._has_unscaled_model()):
                 self._state.calibration[2] = (cycle / (2 * MIN_LAG_CYCLES)) ** 2 + SCALE_OFFSET
             return
         epoch, epochs = self._compute_epoch(cycle), self._copies["epoch"]
