@@ -2,7 +2,7 @@
  * Each loop over `i` covers one block of windows. */
 #include "float_math.h"
 
-enum { BLOCK_SIZE = 32, NODE_COUNT = 25 };
+enum { BLOCK_SIZE = 32, GRID_POINT_COUNT = 25 };
 typedef float Values[BLOCK_SIZE];
 
 typedef struct {
@@ -54,12 +54,12 @@ INLINE void create_nodes(Node *restrict nodes, const Inputs *in, Settings s) {
         set_component(&jump, i, in->jump_weights[i] - weight, in->jump_variances[i], in->jump_rates[i] * duration);
         set_component(&redraw, i, -weight, in->field_variances[i], end_rate * duration + error_probability);
     }
-    for (int k = 0; k < NODE_COUNT; k++)
+    for (int k = 0; k < GRID_POINT_COUNT; k++)
         for (int i = 0; i < BLOCK_SIZE; i++) {
             Node *node = nodes + k;
-            float growth = compute_exp((2.f * k / (NODE_COUNT - 1) - 1) * spans[i]);
+            float growth = compute_exp((2.f * k / (GRID_POINT_COUNT - 1) - 1) * spans[i]);
             float error = node->errors[i] = deviations[i] / 2 * (growth - 1 / growth), odds_ratio = compute_exp(error);
-            node->widths[i] = 1.f / (NODE_COUNT - 1) * spans[i] * deviations[i] * (growth + 1 / growth);
+            node->widths[i] = 1.f / (GRID_POINT_COUNT - 1) * spans[i] * deviations[i] * (growth + 1 / growth);
             node->masses[i] = node->widths[i] * (compute_density(&drift, i, error) + compute_density(&jump, i, error) +
                                                  compute_density(&redraw, i, error));
             node->odds_ratios[i] = odds_ratio * in->odds_ratios[i];
@@ -71,12 +71,12 @@ INLINE void create_nodes(Node *restrict nodes, const Inputs *in, Settings s) {
 /* Multiplies the masses by the likelihood: a Poisson count plus Gaussian noise, by the generalized
  * Anscombe transform. */
 INLINE void apply_likelihood(Node *restrict nodes, const Inputs *in, Settings s) {
-    Values exponents[NODE_COUNT], max_exponents, observed_excesses, observed_deviations;
+    Values exponents[GRID_POINT_COUNT], max_exponents, observed_excesses, observed_deviations;
     for (int i = 0; i < BLOCK_SIZE; i++) {
         max_exponents[i] = -INFINITY, observed_excesses[i] = select_max(in->excesses[i], -1);
         observed_deviations[i] = sqrtf(in->noise_variances[i] + in->fraud_sizes[i] * observed_excesses[i]);
     }
-    for (int k = 0; k < NODE_COUNT; k++)
+    for (int k = 0; k < GRID_POINT_COUNT; k++)
         for (int i = 0; i < BLOCK_SIZE; i++) {
             Node *node = nodes + k;
             float ratio = node->odds_ratios[i], excess = (ratio - 1) * node->legitimate_ratios[i];
@@ -95,7 +95,7 @@ INLINE void apply_likelihood(Node *restrict nodes, const Inputs *in, Settings s)
             max_exponents[i] = select_max(max_exponents[i], exponents[k][i]);
             node->masses[i] *= count_deviation * sqrtf(precision);
         }
-    for (int k = 0; k < NODE_COUNT; k++)
+    for (int k = 0; k < GRID_POINT_COUNT; k++)
         for (int i = 0; i < BLOCK_SIZE; i++)
             nodes[k].masses[i] *= compute_exp(select_max(exponents[k][i] - max_exponents[i], s.min_log_likelihood));
 }
@@ -103,7 +103,7 @@ INLINE void apply_likelihood(Node *restrict nodes, const Inputs *in, Settings s)
 /* Sets the steps that make the predicted fraud rates unbiased, at the present masses. */
 INLINE void compute_steps(float *restrict steps, const Node *nodes) {
     Values frauds = {0}, legitimates = {0};
-    for (const Node *node = nodes; node < nodes + NODE_COUNT; node++)
+    for (const Node *node = nodes; node < nodes + GRID_POINT_COUNT; node++)
         for (int i = 0; i < BLOCK_SIZE; i++) {
             frauds[i] += node->masses[i] * node->fraud_ratios[i];
             legitimates[i] += node->masses[i] * node->legitimate_ratios[i];
@@ -112,16 +112,16 @@ INLINE void compute_steps(float *restrict steps, const Node *nodes) {
 }
 
 VECTORIZED static void integrate_block(float *restrict steps, float *restrict variances, const Inputs *in, Settings s) {
-    Node nodes[NODE_COUNT];
+    Node nodes[GRID_POINT_COUNT];
     Values prior_steps, totals = {0}, means = {0}, squares = {0};
     create_nodes(nodes, in, s);
     compute_steps(prior_steps, nodes);
     apply_likelihood(nodes, in, s);
     compute_steps(steps, nodes);
-    for (Node *node = nodes; node < nodes + NODE_COUNT; node++)
+    for (Node *node = nodes; node < nodes + GRID_POINT_COUNT; node++)
         for (int i = 0; i < BLOCK_SIZE; i++) totals[i] += node->masses[i], means[i] += node->masses[i] * node->errors[i];
     for (int i = 0; i < BLOCK_SIZE; i++) means[i] /= totals[i];
-    for (Node *node = nodes; node < nodes + NODE_COUNT; node++)
+    for (Node *node = nodes; node < nodes + GRID_POINT_COUNT; node++)
         for (int i = 0; i < BLOCK_SIZE; i++) squares[i] += node->masses[i] * compute_square(node->errors[i] - means[i]);
     for (int i = 0; i < BLOCK_SIZE; i++) {
         float noise_variance = in->noise_variances[i], variance = in->variances[i];
