@@ -1,7 +1,13 @@
 """The product stands without the test bed, whose documented names keep working."""
 
+import pkgutil
 import subprocess
 import sys
+from importlib import import_module
+
+import pytest
+
+import meshwell_testbed
 
 IMPORT_PRODUCT = """
 import importlib, pkgutil, sys, meshwell
@@ -19,9 +25,13 @@ def test_product_imports_no_test_bed():
 
 
 def test_aliases_are_the_test_bed_modules():
-    from meshwell.testbed.cluster import Cluster
-    from meshwell.testbed.faults import Crash
-    from meshwell.testbed.simulation import Simulation
-    from meshwell_testbed import cluster, faults, simulation
-
-    assert (Cluster, Crash, Simulation) == (cluster.Cluster, faults.Crash, simulation.Simulation)
+    names = [
+        item.name for item in pkgutil.walk_packages(meshwell_testbed.__path__, "meshwell_testbed.")
+    ]
+    assert "meshwell_testbed.simulation.runner" in names
+    for name in names:
+        alias = name.replace("meshwell_testbed", "meshwell.testbed")
+        assert import_module(alias) is import_module(name)
+        assert import_module(name).__spec__.name == name
+    with pytest.raises(ModuleNotFoundError):
+        import_module("meshwell.testbed.absent")
