@@ -24,6 +24,26 @@ changes costs that is not known. Seed 2 of `uneven` was once 0.064 below the flo
 Held rows lose far more on seeds 1 and 2 than on seed 0, so the earlier conclusion from seed 0 alone, that 0.08 is out of
 reach, was wrong.
 
+## Cost
+
+1,000 learners for 250 rounds on one quiet 32-core machine, three alternating runs. Each commit has its own load generator.
+
+| | 0.2.0 | 04cb732 | Target | 4db2ae2, 200 rounds, another machine |
+| --- | --- | --- | --- | --- |
+| CPU per round, ms | 2.59, 2.59, 2.61 | 3.96, 3.70, 3.49 | 2.9 | 4.5 to 5.0 |
+| Acknowledgement p99, ms | 10.5, 10.1, 10.8 | 770, 518, 546 | 16 | 5,000 to 29,000 |
+| Score p99, ms | 5.6, 4.8, 5.4 | 39, 21, 19 | 8 | 1,000 to 29,000 |
+| Rows shared | | 99.1%, 99.9%, 99.9% | 99.9% | 24% to 53% |
+
+The profile is still flat. No part reached its share of the target: see the [request](request-path.md), the [links](link-cpu.md), the
+[cycle](cycle-kernels.md) and the [writes](write-costs.md). Parity for ids, the synced log header and the snapshot's own sync each keep
+a promise, and raised the bytes written from 25 kB to about 30.
+
+The default run at ccfc12d on one machine had a gain share of 0.943 and no violation.
+
+Against 0.3.0, at 254ec89: 300-row batches saturate at 310,000, 524,000 and 442,000 rows/s against 216,000, 396,000 and 313,000. Private memory
+is 44 MB against 40, and 55 against 46 after a restart. Ingesting a file a second time is about half as fast, for an unknown reason.
+
 ## Random faults
 
 | Commit | Failed seeds |
