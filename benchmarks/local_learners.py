@@ -14,7 +14,7 @@ import vowpalwabbit
 from river import linear_model, optim
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
     EncodedBatch,
     FeatureSpec,
     Field,
@@ -47,10 +47,10 @@ def create_stream(name, seed):
         spec = FeatureSpec("TX_FRAUD", fields)
         table = generate_transactions(90, seed=seed)[[*spec.column_names, spec.label_column]]
         return spec, RowEncoder(spec).encode_columns(table.to_dict("list"))
-    workload, encoder = create_workload(name, None, seed), RowEncoder(DEFAULT_FEATURE_SPEC)
+    workload, encoder = create_workload(name, None, seed), RowEncoder(BENCHMARK_FEATURES)
     member = int(np.argmax(workload.rates * (600 * workload.rates < MAX_ROW_COUNT)))
     rounds = [workload.encode_member_round(member, index, encoder) for index in range(3_000)]
-    return DEFAULT_FEATURE_SPEC, concatenate_batches(rounds)
+    return BENCHMARK_FEATURES, concatenate_batches(rounds)
 
 
 def run_local_model(spec, batch):

@@ -24,7 +24,7 @@ import pyarrow.parquet
 
 from meshwell.client import Body, Scorer, encode_body
 from meshwell.client.scorer import save_snapshot
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder
 from meshwell_testbed.cluster import Cluster, ClusterSettings
 from meshwell_testbed.workload import StandardWorkload
 
@@ -131,7 +131,7 @@ class Benchmark:
         return [future.result() for future in futures]
 
     def measure_requests(self):
-        encoder = RowEncoder(DEFAULT_FEATURE_SPEC)
+        encoder = RowEncoder(BENCHMARK_FEATURES)
         for body_format, row_count in itertools.product(FORMATS, ROW_COUNTS):
             bodies = [
                 create_body(self.generate_columns(row_count), body_format)
@@ -161,9 +161,7 @@ class Benchmark:
         path, snapshot = self._directory / "snapshot.json", self._client.get_snapshot()
         calls = {
             "GET /v1/snapshot, decoded": lambda _: self._client.get_snapshot(),
-            "Write the snapshot file": lambda _: save_snapshot(
-                snapshot, DEFAULT_FEATURE_SPEC, path
-            ),
+            "Write the snapshot file": lambda _: save_snapshot(snapshot, BENCHMARK_FEATURES, path),
             "Load it into a Scorer": lambda _: Scorer(path),
         }
         for name, call in calls.items():
@@ -215,7 +213,7 @@ class Benchmark:
                 raise RuntimeError("transaction_count differs from the rows of the file")
 
     def measure_peers(self, python, core):
-        batch = RowEncoder(DEFAULT_FEATURE_SPEC).encode_columns(self.generate_columns(200_000))
+        batch = RowEncoder(BENCHMARK_FEATURES).encode_columns(self.generate_columns(200_000))
         path = self._directory / "batch.npz"
         np.savez(path, indexes=batch.indexes[:, 1:], labels=batch.labels)
         script = Path(__file__).with_name("peer_learners.py")

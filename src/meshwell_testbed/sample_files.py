@@ -11,7 +11,7 @@ from meshwell.arrays import Float64Array
 from meshwell.config.member import DAY_S
 from meshwell.errors import MeshwellError
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
     EVENT_TIME_COLUMN,
     ID_COLUMN,
     REPORT_TIME_COLUMN,
@@ -40,15 +40,15 @@ def generate_sample_files(
         ID_COLUMN: np.array([f"{ID_PREFIX}{seed}-{start_s:x}-t{i}" for i in range(row_count)]),
         EVENT_TIME_COLUMN: _format_times(times),
         "card_token": np.array([f"tok_{card_id:06x}" for card_id in rows["card_id"].tolist()]),
-        **{name: rows[name] for name in DEFAULT_FEATURE_SPEC.column_names},
+        **{name: rows[name] for name in BENCHMARK_FEATURES.column_names},
         "hour": (times % DAY_S // 3_600).astype(int),
         "present_score": np.round(odds / (1 + odds), 5),
     }
-    labels = rows[DEFAULT_FEATURE_SPEC.label_column]
+    labels = rows[BENCHMARK_FEATURES.label_column]
     return {
         "transactions.csv": transactions,
         "fraud_reports.csv": _draw_reports(transactions, times, labels, start_s + duration_s, rng),
-        "labelled.csv": {**transactions, DEFAULT_FEATURE_SPEC.label_column: labels},
+        "labelled.csv": {**transactions, BENCHMARK_FEATURES.label_column: labels},
     }
 
 

@@ -6,7 +6,7 @@ import struct
 
 import pytest
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder
 from meshwell_testbed.audit import ObservedLearner
 from meshwell_testbed.audit.observer import DECLARED_RATES, LEARNER_SLOT
 from meshwell_testbed.cluster import ClusterSettings
@@ -22,7 +22,7 @@ MONITOR_PATHS = ("/v1/snapshot", "/v1/snapshot?encoding=base64", "/v1/status", "
 
 def create_patterns():
     """Return each canary in the encodings that a leak could have, all in lower case."""
-    indexes = RowEncoder(DEFAULT_FEATURE_SPEC).encode_rows([ROW]).indexes[0]
+    indexes = RowEncoder(BENCHMARK_FEATURES).encode_rows([ROW]).indexes[0]
     texts = [TEXT, str(CARD_NUMBER), str(AMOUNT), f"{CARD_NUMBER:x}", TEXT.encode().hex()]
     texts += [separator.join(map(str, indexes[-5:])) for separator in (",", ", ")]
     patterns = [text.encode(encoding) for text in texts for encoding in ("utf-8", "utf-16-le")]

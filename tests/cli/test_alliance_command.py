@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from meshwell.cli import root_command
 from meshwell.config import load_alliance, save_alliance
-from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, Field, format_feature_spec
+from meshwell.features import BENCHMARK_FEATURES, FeatureSpec, Field, format_feature_spec
 from tests.config.support import create_alliance
 from tests.formats.previous_release import VERSION_1_DIRECTORY
 
@@ -19,7 +19,7 @@ def invoke_command(arguments, input_text=None):
 def test_founding_options_reach_the_file_and_later_versions(tmp_path, monkeypatch):
     create_alliance(tmp_path)
     monkeypatch.chdir(tmp_path)
-    features = replace(DEFAULT_FEATURE_SPEC, fields=DEFAULT_FEATURE_SPEC.fields[:3])
+    features = replace(BENCHMARK_FEATURES, fields=BENCHMARK_FEATURES.fields[:3])
     (tmp_path / "features.toml").write_text(format_feature_spec(features))
     invoke_command(
         "build alder/alder.card.json --output v1.json --features features.toml --ring-count 2 "

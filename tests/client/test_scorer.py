@@ -12,7 +12,7 @@ from meshwell.cli import root_command
 from meshwell.client import ApiError, Client, Scorer, Snapshot, TransportError
 from meshwell.client.scorer import OlderSnapshotError, save_snapshot
 from meshwell.config import ConfigError
-from meshwell.features import DEFAULT_FEATURE_SPEC, InvalidInputError
+from meshwell.features import BENCHMARK_FEATURES, InvalidInputError
 from tests.cli.members import wait_until
 from tests.features.samples import ENCODER, ROW, SPEC, convert_to_columns, generate_rows
 from tests.node.support import run_cluster
@@ -140,9 +140,7 @@ def test_threads_see_whole_snapshots_during_replacement(path):
 
 def test_snapshot_of_another_specification_is_not_saved(path):
     with pytest.raises(ConfigError, match="differs"):
-        save_snapshot(
-            Snapshot(1, np.zeros(20_000), SPEC.compute_hash()), DEFAULT_FEATURE_SPEC, path
-        )
+        save_snapshot(Snapshot(1, np.zeros(20_000), SPEC.compute_hash()), BENCHMARK_FEATURES, path)
 
 
 def test_local_model_is_exported_as_a_private_file_that_scores_like_the_learner(tmp_path, path):

@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 
 from meshwell.config import Alliance, RosterEntry, ShareDelays
 from meshwell.core import BatchRequest, Instant, Learner, LearnerSettings, LearnerStore, WriteQueue
-from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch
+from meshwell.features import BENCHMARK_FEATURES, EncodedBatch
 from meshwell.gossip import decode_frame
 from meshwell.learning import ScheduleSettings
 from meshwell.privacy import calibrate_noise_multiplier
@@ -32,7 +32,7 @@ class SeededSource:
 
 def create_batch(seed, row_count=20):
     rng = np.random.default_rng(seed)
-    sizes = np.array(DEFAULT_FEATURE_SPEC.field_sizes)
+    sizes = np.array(BENCHMARK_FEATURES.field_sizes)
     indexes = rng.integers(0, sizes, (row_count, len(sizes))) + np.cumsum(sizes) - sizes
     return EncodedBatch(indexes.astype(np.uint16), (rng.random(row_count) < 0.1).astype(np.uint8))
 
@@ -44,7 +44,7 @@ class Network:
             alliance_id="0" * 32,
             version=1,
             genesis_time_s=GENESIS_TIME_S,
-            features=DEFAULT_FEATURE_SPEC,
+            features=BENCHMARK_FEATURES,
             schedule=ScheduleSettings(),
             members=tuple(
                 RosterEntry(

@@ -6,7 +6,7 @@ import json
 import random
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
     FeatureSpec,
     Field,
     RowEncoder,
@@ -80,7 +80,7 @@ def assert_batch_matches(batch, rows):
 
 def encode_default_field(name, values):
     """Return the parameter index of each value in one field of the default specification."""
-    spec = DEFAULT_FEATURE_SPEC
+    spec = BENCHMARK_FEATURES
     columns = {column: [None] * len(values) for column in spec.column_names} | {name: values}
     indexes = RowEncoder(spec).encode_columns(columns, kind=None).indexes
     return indexes[:, spec.field_names.index(name)].tolist()

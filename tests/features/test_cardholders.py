@@ -6,7 +6,7 @@ import re
 import pytest
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
     InvalidInputError,
     find_cardholder_columns,
     format_value,
@@ -53,7 +53,7 @@ def test_long_merchant_ids_are_not_card_numbers(row_count):
     rng = random.Random(0)
     for _ in range(30):
         ids = [rng.randrange(4 * 10**14, 5 * 10**14) for _ in range(row_count)]
-        samples = dict.fromkeys(DEFAULT_FEATURE_SPEC.column_names, ()) | {"merchant_id": ids}
+        samples = dict.fromkeys(BENCHMARK_FEATURES.column_names, ()) | {"merchant_id": ids}
         assert find_cardholder_columns(samples) == {}
 
 

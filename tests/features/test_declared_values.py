@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
     FeatureSpec,
     Field,
     InvalidValueError,
@@ -44,7 +44,7 @@ def test_spellings_share_a_parameter_that_is_not_the_missing_one(name, spellings
     assert len(set(indexes)) == 1 and missing_index not in indexes
 
 
-@pytest.mark.parametrize("name", DEFAULT_FEATURE_SPEC.column_names)
+@pytest.mark.parametrize("name", BENCHMARK_FEATURES.column_names)
 def test_markers_for_a_missing_value(name):
     markers = [None, "", "NULL", "N/A", "None", "<NA>", "(blank)", "?", "-", "Unknown", '=""']
     assert len(set(encode_default_field(name, markers))) == 1
@@ -73,9 +73,9 @@ def test_value_outside_the_declaration_is_refused(name, values, reason):
 
 
 def test_refund_shares_no_parameter_with_a_purchase():
-    rows = [dict.fromkeys(DEFAULT_FEATURE_SPEC.column_names, 1) | {"amount": x} for x in (-9, 0.5)]
-    refund, purchase = RowEncoder(DEFAULT_FEATURE_SPEC).encode_rows(rows, kind=None).indexes
-    names = DEFAULT_FEATURE_SPEC.field_names
+    rows = [dict.fromkeys(BENCHMARK_FEATURES.column_names, 1) | {"amount": x} for x in (-9, 0.5)]
+    refund, purchase = RowEncoder(BENCHMARK_FEATURES).encode_rows(rows, kind=None).indexes
+    names = BENCHMARK_FEATURES.field_names
     assert [names[i] for i in (refund != purchase).nonzero()[0]] == ["amount", "mcc*amount"]
 
 
@@ -87,7 +87,7 @@ def test_major_countries_and_small_integers_have_distinct_parameters():
 
 
 def test_country_table_has_every_two_letter_code():
-    rule = create_column_rules(DEFAULT_FEATURE_SPEC, None)["merchant_country"]
+    rule = create_column_rules(BENCHMARK_FEATURES, None)["merchant_country"]
     pairs = [a + b for a in string.ascii_uppercase for b in string.ascii_uppercase]
     assert (rule.convert_plain_values(pairs) != DEFERRED_CODE).sum() == 249 + len(["UK", "XK"])
 
@@ -112,9 +112,9 @@ def test_version_1_keeps_categories_that_version_2_calls_missing():
 
 def test_default_mapping_does_not_change():
     """Members on different releases must agree, so these values are part of the protocol."""
-    row = dict.fromkeys(DEFAULT_FEATURE_SPEC.column_names, 7) | ROW | {"merchant_country": "IS"}
-    assert RowEncoder(DEFAULT_FEATURE_SPEC).encode_rows([row]).indexes.tolist() == [
+    row = dict.fromkeys(BENCHMARK_FEATURES.column_names, 7) | ROW | {"merchant_country": "IS"}
+    assert RowEncoder(BENCHMARK_FEATURES).encode_rows([row]).indexes.tolist() == [
         [0, 6, 22, 32, 50, 61, 86, 119, 131, 144, 177, 201, 366, 506, 1293, 4439, 10584]
     ]
-    assert DEFAULT_FEATURE_SPEC.compute_hash().startswith("5a96db40b042bf8b")
-    assert DEFAULT_FEATURE_SPEC.parameter_count == 20_000
+    assert BENCHMARK_FEATURES.compute_hash().startswith("5a96db40b042bf8b")
+    assert BENCHMARK_FEATURES.parameter_count == 20_000

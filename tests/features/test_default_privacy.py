@@ -5,7 +5,7 @@ from itertools import takewhile
 import pytest
 
 from meshwell.config.building import build_alliance
-from meshwell.features import DEFAULT_FEATURE_SPEC
+from meshwell.features import BENCHMARK_FEATURES
 from meshwell.importer.inference import infer_feature_spec
 from meshwell.operations import Severity, run_checks
 from tests.config.support import create_alliance, create_card, distribute_alliance, get_config_path
@@ -13,10 +13,10 @@ from tests.config.support import create_alliance, create_card, distribute_allian
 
 def test_new_alliance_lacks_only_the_transaction_count(tmp_path):
     names = set(create_alliance(tmp_path).features.field_names)
-    assert names ^ set(DEFAULT_FEATURE_SPEC.field_names) == {"txn_count_1h"}
+    assert names ^ set(BENCHMARK_FEATURES.field_names) == {"txn_count_1h"}
 
 
-@pytest.mark.parametrize("options", [{}, {"features": DEFAULT_FEATURE_SPEC}])
+@pytest.mark.parametrize("options", [{}, {"features": BENCHMARK_FEATURES}])
 def test_doctor_warns_only_if_the_alliance_has_the_count(tmp_path, options):
     distribute_alliance(tmp_path, build_alliance([create_card(tmp_path, "alder")], **options))
     findings = run_checks(get_config_path(tmp_path, "alder"))

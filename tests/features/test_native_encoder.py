@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
     DecimalMark,
     Field,
     InvalidInputError,
@@ -26,8 +26,8 @@ from tests.features import twin
 from tests.features.samples import SPEC, create_body, format_csv, generate_rows, run_to_completion
 
 DECLARED_SPEC = replace(
-    DEFAULT_FEATURE_SPEC,
-    fields=(*DEFAULT_FEATURE_SPEC.fields, Field(("device",), codes=(("a", 1), "na", -1, "1.5"))),
+    BENCHMARK_FEATURES,
+    fields=(*BENCHMARK_FEATURES.fields, Field(("device",), codes=(("a", 1), "na", -1, "1.5"))),
 )
 FRAGMENTS = [*"0001159..,,-+ eE$aZ'=\"{}:#\t\0é", "000", "e+14", "CR", "am", "US", "Total"]
 WORDS = [*RESERVED_WORDS, *LABEL_WORDS, "us", "usa", "namibia", "total", "a", "a.", "a  b"]
@@ -167,18 +167,18 @@ def test_formatted_amount_has_the_value_that_the_rule_gives(mark):
     ],
 )
 def test_common_spelling_needs_no_python_call(column, text, monkeypatch):
-    row = dict.fromkeys((*DEFAULT_FEATURE_SPEC.column_names, "is_fraud"), 1) | {column: text}
+    row = dict.fromkeys((*BENCHMARK_FEATURES.column_names, "is_fraud"), 1) | {column: text}
     monkeypatch.setattr("meshwell.features.csv_body.convert_value", lambda *_: pytest.fail(text))
     body = format_csv([row], delimiter=";").encode(), "text/csv"
-    assert encode_natively(DEFAULT_FEATURE_SPEC, [], body) is not None
+    assert encode_natively(BENCHMARK_FEATURES, [], body) is not None
 
 
 def test_comma_as_delimiter_and_decimal_mark_needs_no_python_call(monkeypatch):
-    row = dict.fromkeys((*DEFAULT_FEATURE_SPEC.column_names, "is_fraud"), 1) | {"amount": "12,50 €"}
-    expected = encode_with_twin(DEFAULT_FEATURE_SPEC, row, DecimalMark.COMMA)
+    row = dict.fromkeys((*BENCHMARK_FEATURES.column_names, "is_fraud"), 1) | {"amount": "12,50 €"}
+    expected = encode_with_twin(BENCHMARK_FEATURES, row, DecimalMark.COMMA)
     monkeypatch.setattr("meshwell.features.csv_body.convert_value", lambda *_: pytest.fail())
     body = format_csv([row]).encode(), "text/csv; decimal=comma"
-    assert expected is not None and encode_natively(DEFAULT_FEATURE_SPEC, [], body) == expected
+    assert expected is not None and encode_natively(BENCHMARK_FEATURES, [], body) == expected
 
 
 @pytest.mark.parametrize("body_format", ["rows", "columns", "csv"])
@@ -208,9 +208,9 @@ def draw_number_text(rng):
 )
 def test_column_that_is_parsed_in_blocks_equals_its_rows(column, edge_count):
     """Rows are parsed one value at a time, which the tests above compare with the twin."""
-    fields = [x for x in DEFAULT_FEATURE_SPEC.fields if x.columns == (column,) != ("amount",)]
+    fields = [x for x in BENCHMARK_FEATURES.fields if x.columns == (column,) != ("amount",)]
     fields.append(Field(("amount",), edges=tuple(2.5 * 2**index for index in range(edge_count))))
-    spec = replace(DEFAULT_FEATURE_SPEC, fields=tuple(fields))
+    spec = replace(BENCHMARK_FEATURES, fields=tuple(fields))
     rng, encoder = random.Random(column), RowEncoder(spec)
     others = [name for name in (*spec.column_names, "is_fraud") if name != column]
 

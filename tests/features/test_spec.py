@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
     DecimalMark,
     FeatureSpecError,
     Field,
@@ -48,7 +48,7 @@ CODE_LISTS = [
 
 @pytest.mark.parametrize(
     "field",
-    [field for field in DEFAULT_FEATURE_SPEC.fields if not field.is_hashed],
+    [field for field in BENCHMARK_FEATURES.fields if not field.is_hashed],
     ids=lambda field: field.name,
 )
 def test_no_value_shares_the_default_parameter_of_a_missing_value(field):
@@ -57,7 +57,7 @@ def test_no_value_shares_the_default_parameter_of_a_missing_value(field):
         values += [
             f"{letter}-{number}" for letter in string.ascii_uppercase for number in range(99)
         ]
-    rule = create_column_rules(DEFAULT_FEATURE_SPEC, None)[field.name]
+    rule = create_column_rules(BENCHMARK_FEATURES, None)[field.name]
     valid_values = []
     for value in values:
         with suppress(ValueError):
@@ -73,7 +73,7 @@ def test_usual_codes_have_distinct_default_parameters(name, values):
     assert len(set(encode_default_field(name, list(values)))) == len(values)
 
 
-@pytest.mark.parametrize("spec", [SPEC, DEFAULT_FEATURE_SPEC])
+@pytest.mark.parametrize("spec", [SPEC, BENCHMARK_FEATURES])
 def test_file_round_trip(spec, tmp_path):
     path = tmp_path / "features.toml"
     path.write_text(format_feature_spec(spec))

@@ -9,7 +9,7 @@ import pytest
 from click.testing import CliRunner
 
 from meshwell.cli import root_command
-from meshwell.features import DEFAULT_FEATURE_SPEC, InvalidInputError, RowEncoder, RowKind
+from meshwell.features import BENCHMARK_FEATURES, InvalidInputError, RowEncoder, RowKind
 from meshwell.features.feed_profile import MAX_ROW_COUNT, FeedProfile
 from meshwell.importer import join
 from meshwell_testbed.cluster import Cluster, ClusterSettings
@@ -186,7 +186,7 @@ def test_reused_ids_fail_the_command_and_a_resend_does_not(member):
 
 
 def test_the_profile_is_bounded_follows_the_feed_and_survives_a_restart():
-    spec, rows = DEFAULT_FEATURE_SPEC, [x | {"hour": 1} for x in create_transactions(3_000, "")]
+    spec, rows = BENCHMARK_FEATURES, [x | {"hour": 1} for x in create_transactions(3_000, "")]
     old_rows, new_rows = (
         RowEncoder(spec).encode_rows([row | changes for row in rows], RowKind.TRANSACTIONS)
         for changes in ({"mcc": None}, {})

@@ -5,8 +5,8 @@ import pandas as pd
 import pytest
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
-    NEW_ALLIANCE_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
+    DEFAULT_FEATURES,
     InvalidInputError,
     RowEncoder,
     check_cardholder_columns,
@@ -131,8 +131,8 @@ def test_zero_padded_amounts_need_their_decimals(infer_spec):
 
 
 def test_default_specification_is_preferred_if_the_values_fit(infer_spec):
-    row = dict.fromkeys((*DEFAULT_FEATURE_SPEC.column_names, "is_fraud"), 1)
-    assert infer_spec(format_csv([row])) == NEW_ALLIANCE_FEATURE_SPEC
+    row = dict.fromkeys((*BENCHMARK_FEATURES.column_names, "is_fraud"), 1)
+    assert infer_spec(format_csv([row])) == DEFAULT_FEATURES
     rows = [row | {"mcc": name} for name in ("fuel", "food")]
     assert infer_spec(format_csv(rows)).column_names == ("mcc",)
 

@@ -8,8 +8,8 @@ import pyarrow
 import pytest
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
-    NEW_ALLIANCE_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
+    DEFAULT_FEATURES,
     FeatureSpec,
     InvalidInputError,
     RowEncoder,
@@ -21,7 +21,7 @@ from tests.importer.support import format_parquet, run_command
 
 CHICAGO = ZoneInfo("America/Chicago")
 INSTANT = datetime(2026, 12, 15, 9, 15, tzinfo=CHICAGO)
-HOUR_FIELDS = tuple(field for field in DEFAULT_FEATURE_SPEC.fields if field.name == "hour")
+HOUR_FIELDS = tuple(field for field in BENCHMARK_FEATURES.fields if field.name == "hour")
 SPEC = FeatureSpec("is_fraud", HOUR_FIELDS, version=2)
 ROW = {"transaction_id": "t1", "is_fraud": 0}
 FORMATS = [format_csv, format_json_lines, format_parquet]
@@ -157,7 +157,7 @@ def test_unjoined_time_of_day_is_reported(write_input):
 
 
 def test_check_shows_the_first_times_as_read(write_input):
-    row = dict.fromkeys(NEW_ALLIANCE_FEATURE_SPEC.column_names, 1) | ROW
+    row = dict.fromkeys(DEFAULT_FEATURES.column_names, 1) | ROW
     del row["hour"]
     path = write_input(format_csv([row | {"Date": "12/15/2026", "Time": "9:15 AM"}] * 5))
     arguments = ("data", "check", path, "--time-zone", "America/Chicago")
@@ -194,6 +194,6 @@ def test_timestamp_in_the_hour_column_follows_the_time_zone_option(value, write_
 
 
 def test_check_warns_of_an_hour_column_in_utc(write_input):
-    row = dict.fromkeys(DEFAULT_FEATURE_SPEC.column_names, 1) | ROW | {"hour": INSTANT}
+    row = dict.fromkeys(BENCHMARK_FEATURES.column_names, 1) | ROW | {"hour": INSTANT}
     output = run_command("data", "check", write_input(format_parquet([row]))).output
     assert "Warning: 'hour' is in UTC" in output

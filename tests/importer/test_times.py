@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, InvalidInputError, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, FeatureSpec, InvalidInputError, RowEncoder
 from meshwell.importer import ReadOptions, read_file
 from meshwell.importer.times import parse_time_zone, parse_times
 from tests.features.samples import ROW, SPEC, format_csv
@@ -155,7 +155,7 @@ def test_any_text_is_a_time_missing_or_an_error(texts):
     ],
 )
 def test_absent_hour_column_is_derived_from_the_time(text, zone, expected_hour, write_input):
-    fields = tuple(field for field in DEFAULT_FEATURE_SPEC.fields if field.name == "hour")
+    fields = tuple(field for field in BENCHMARK_FEATURES.fields if field.name == "hour")
     spec = FeatureSpec("is_fraud", fields, version=2)
     path = write_input(format_times([text], "TX_DATETIME"))
     batch = read_file(path, spec, ReadOptions(time_zone=zone)).batch

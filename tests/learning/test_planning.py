@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from meshwell.features import DEFAULT_FEATURE_SPEC
+from meshwell.features import BENCHMARK_FEATURES
 from meshwell.learning.fields import Fields
 from meshwell.learning.planning import WindowPlanner
 from meshwell.learning.state import CODES_PER_UNIT, MAX_CODES, MIN_CODES, SharedState
@@ -23,7 +23,7 @@ def draw_state(rng, parameter_count, is_extreme):
 
 
 @pytest.mark.parametrize("is_extreme", [False, True])
-@pytest.mark.parametrize("field_sizes", [(1, 2), (1, 7, 33, 500), DEFAULT_FEATURE_SPEC.field_sizes])
+@pytest.mark.parametrize("field_sizes", [(1, 2), (1, 7, 33, 500), BENCHMARK_FEATURES.field_sizes])
 def test_plan_equals_that_of_the_twin(field_sizes, is_extreme):
     rng, fields = np.random.default_rng(len(field_sizes)), Fields(field_sizes)
     for _ in range(30):

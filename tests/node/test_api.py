@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from meshwell.client import Client
-from meshwell.features import DEFAULT_FEATURE_SPEC, MAX_BODY_BYTES, MAX_ROW_COUNT, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, MAX_BODY_BYTES, MAX_ROW_COUNT, RowEncoder
 from meshwell.node.http_connection import (
     BODY_TIMEOUT_S,
     MAX_HEAD_BYTES,
@@ -217,7 +217,7 @@ def test_features_are_served_to_every_scope(member):
     check_error(send_request(member, "GET", "/v1/features", "wrong"), 401, "unauthorized")
     for scope in ("ingest", "score", "monitor"):
         with Client(member.api_url, **{f"{scope}_token": getattr(member.tokens, scope)}) as client:
-            assert client.get_features() == DEFAULT_FEATURE_SPEC
+            assert client.get_features() == BENCHMARK_FEATURES
 
 
 def test_public_endpoints_unknown_paths_and_methods(member):
@@ -231,7 +231,7 @@ def test_public_endpoints_unknown_paths_and_methods(member):
 
 def test_snapshot_scores_follow_from_the_snapshot(member):
     columns = generate_columns(10_000)
-    indexes = RowEncoder(DEFAULT_FEATURE_SPEC).encode_columns(columns).indexes
+    indexes = RowEncoder(BENCHMARK_FEATURES).encode_columns(columns).indexes
     del columns["is_fraud"]
     body = json.dumps(columns).encode()
 
@@ -242,7 +242,7 @@ def test_snapshot_scores_follow_from_the_snapshot(member):
         return pair[0]["round"] == pair[1]["round"] and pair
 
     scores, snapshot = wait_until(fetch_same_round)
-    assert snapshot["feature_spec_hash"] == DEFAULT_FEATURE_SPEC.compute_hash()
+    assert snapshot["feature_spec_hash"] == BENCHMARK_FEATURES.compute_hash()
     logits = np.array(snapshot["parameters"])[indexes].sum(axis=1)
     np.testing.assert_allclose(scores["probabilities"], 1 / (1 + np.exp(-logits)), rtol=1e-5)
 

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from meshwell.core import Write, WriteQueue
-from meshwell.features import DEFAULT_FEATURE_SPEC, MAX_ROW_COUNT
+from meshwell.features import BENCHMARK_FEATURES, MAX_ROW_COUNT
 from meshwell.node.api import MemberApi
 from meshwell.node.disk_writer import QueueWriter
 from meshwell.node.http_messages import Request, Response, Target
@@ -56,7 +56,7 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
         submit_batch=lambda *_: events.append("batch"),
     )
     writer = SimpleNamespace(start_batch_write=lambda _: None)
-    api = MemberApi(learner, DEFAULT_FEATURE_SPEC, writer, None, lambda: None, None, None, None)
+    api = MemberApi(learner, BENCHMARK_FEATURES, writer, None, lambda: None, None, None, None)
     batch_route, score_route = api.create_routes()[:2]
     batch = Request(Target(batch_route, ["producer", "0"], {}, ""), 0, encode_rows(MAX_ROW_COUNT))
     score = Request(Target(score_route, [], {}, ""), 0, encode_rows(1))

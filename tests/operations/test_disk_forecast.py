@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from meshwell.features import DEFAULT_FEATURE_SPEC
+from meshwell.features import BENCHMARK_FEATURES
 from meshwell.operations.disk_forecast import check_disk_forecast
 from meshwell.operations.findings import OK, WARNING
 
@@ -21,7 +21,7 @@ def test_forecast_follows_the_feed(tmp_path, monkeypatch, kind, has_late_reports
         member_id="a", has_late_reports=has_late_reports, data_directory=tmp_path
     )
     member = SimpleNamespace(declared_rate=1_500.0)
-    alliance = SimpleNamespace(get_member=lambda _: member, features=DEFAULT_FEATURE_SPEC)
+    alliance = SimpleNamespace(get_member=lambda _: member, features=BENCHMARK_FEATURES)
     counts = {name: {"scheduled": int(name == kind)} for name in ("labelled", "transactions")}
     finding = check_disk_forecast(
         config, alliance, {"row_counts": counts, "share_delay_s": {kind: 60}}

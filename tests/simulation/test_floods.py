@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder
 from meshwell.learning import planning
 from meshwell_testbed.simulation import Simulation, SimulationSettings
 from meshwell_testbed.workload import StandardWorkload
@@ -29,7 +29,7 @@ def count_learned_floods(label_delay_s):
         parameters = simulation.get_snapshots()[0].parameters
     columns = {name: values[:8] for name, values in workload.generate_round(0).columns.items()}
     columns["merchant_id"][:] = MERCHANT_IDS
-    indexes = RowEncoder(DEFAULT_FEATURE_SPEC).encode_columns(columns).indexes[:, -1]
+    indexes = RowEncoder(BENCHMARK_FEATURES).encode_columns(columns).indexes[:, -1]
     return (parameters[indexes] > 2).sum()
 
 

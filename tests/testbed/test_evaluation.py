@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from meshwell.errors import MeshwellError
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder
 from meshwell_testbed.evaluation import (
     DRIFT_VARIANCES,
     Holdout,
@@ -94,10 +94,10 @@ def test_evaluation_rounds_span_the_last_sixth():
 def test_gain_share_is_one_for_the_pooled_model_and_at_most_zero_for_a_constant():
     workload, rounds = StandardWorkload(8, seed=11), (170, 200)
     evaluator = create_evaluator(workload, rounds, holdout_row_count=50_000)
-    parameter_count = DEFAULT_FEATURE_SPEC.parameter_count
+    parameter_count = BENCHMARK_FEATURES.parameter_count
     learners = [NonPrivateLearner(parameter_count, variance) for variance in DRIFT_VARIANCES]
     constant = learners[0].parameters.copy()
-    encoder, evaluations = RowEncoder(DEFAULT_FEATURE_SPEC), []
+    encoder, evaluations = RowEncoder(BENCHMARK_FEATURES), []
     for round_number in range(200):
         batch = encoder.encode_columns(workload.generate_round(round_number).columns)
         for learner in learners:
@@ -115,7 +115,7 @@ def test_gain_share_is_one_for_the_pooled_model_and_at_most_zero_for_a_constant(
 @pytest.mark.parametrize("changed", [slice(0, 1), slice(1, 30), slice(None)])
 def test_sketches_estimate_the_disagreement(changed):
     holdout = create_holdout(StandardWorkload(4, 0), 10)
-    models = np.zeros((8, DEFAULT_FEATURE_SPEC.parameter_count), np.float32)
+    models = np.zeros((8, BENCHMARK_FEATURES.parameter_count), np.float32)
     models[:, 0] = -6
     models[:, changed] += np.random.default_rng(0).normal(0, 0.05, models[:, changed].shape)
     estimates = estimate_disagreements(sketch_models(models, holdout.indexes))

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
     RowEncoder,
     RowKind,
     concatenate_batches,
@@ -20,7 +20,7 @@ from meshwell_testbed.workload import StandardWorkload
 from tests.features.samples import run_to_completion
 
 ORIGIN_S = 1.8e9 + 0.0123
-ENCODER = RowEncoder(DEFAULT_FEATURE_SPEC)
+ENCODER = RowEncoder(BENCHMARK_FEATURES)
 ALL_FEED_FAULTS = [
     faults.ExtraRows(members=[0], start_round=3, duration_rounds=2, rate_factor=2),
     faults.ExtraRows(members=[0], start_round=4, duration_rounds=1, row_count=9),

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, EncodedBatch, RowEncoder
 from meshwell.privacy import calibrate_noise_multiplier
 from meshwell_testbed.evaluation import compute_base_loss, create_holdout, evaluate_models
 from meshwell_testbed.textbook import (
@@ -12,7 +12,7 @@ from meshwell_testbed.textbook import (
 )
 from meshwell_testbed.workload import STANDARD_SCHEDULE, StandardWorkload
 
-FIELD_SIZES = DEFAULT_FEATURE_SPEC.field_sizes
+FIELD_SIZES = BENCHMARK_FEATURES.field_sizes
 FIELD_COUNT = len(FIELD_SIZES)
 NO_ROWS = EncodedBatch(np.zeros((0, FIELD_COUNT), np.uint16), np.zeros(0, np.uint8))
 
@@ -46,7 +46,7 @@ def test_a_neighbor_receives_the_calibrated_noise_and_an_isolated_member_none(no
 
 @pytest.mark.parametrize("noise", TextbookNoise)
 def test_learns_when_the_noise_is_small(noise):
-    workload, encoder = StandardWorkload(2, 3), RowEncoder(DEFAULT_FEATURE_SPEC)
+    workload, encoder = StandardWorkload(2, 3), RowEncoder(BENCHMARK_FEATURES)
     network = TextbookNetwork(noise, [500.0] * 2, FIELD_SIZES, STANDARD_SCHEDULE, 3)
     for index in range(400):
         batches = [workload.encode_member_round(member, index, encoder) for member in range(2)]

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder
 from meshwell_testbed.workload import (
     CreditUnionWorkload,
     FamilyWorkload,
@@ -141,7 +141,7 @@ def test_family_labels_follow_the_drawn_fraud_rate(seed):
 
 
 def test_encoding_a_group_of_members_equals_encoding_each(workload):
-    encoder, member_indexes = RowEncoder(DEFAULT_FEATURE_SPEC), [3, 59, 10]
+    encoder, member_indexes = RowEncoder(BENCHMARK_FEATURES), [3, 59, 10]
     batches = workload.encode_round(17, member_indexes, encoder)
     for member_index, batch in zip(member_indexes, batches, strict=True):
         expected = workload.encode_member_round(member_index, 17, encoder)

@@ -13,7 +13,7 @@ from meshwell.config.validation import (
     check_range,
     create_setting_error,
 )
-from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec
+from meshwell.features import BENCHMARK_FEATURES, FeatureSpec
 from meshwell.learning import ScheduleSettings
 
 ALLIANCE_FORMAT = "meshwell-alliance/1"
@@ -49,7 +49,7 @@ class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     genesis_time_s: float  # Unix time of round 0.
     ring_count: int = DEFAULT_RING_COUNT
     schedule: ScheduleSettings = msgspec.field(default_factory=ScheduleSettings)
-    features: FeatureSpec = DEFAULT_FEATURE_SPEC
+    features: FeatureSpec = BENCHMARK_FEATURES
     members: tuple[RosterEntry, ...]
     former_members: tuple[FormerMember, ...] = ()
 

@@ -9,7 +9,7 @@ from meshwell.config.card import MemberCard
 from meshwell.config.card_signing import verify_alliance
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.validation import ConfigError
-from meshwell.features import NEW_ALLIANCE_FEATURE_SPEC, FeatureSpec
+from meshwell.features import DEFAULT_FEATURES, FeatureSpec
 from meshwell.learning import ScheduleSettings
 
 
@@ -17,7 +17,7 @@ def build_alliance(
     cards: Iterable[MemberCard],
     *,
     genesis_time_s: float | None = None,
-    features: FeatureSpec = NEW_ALLIANCE_FEATURE_SPEC,
+    features: FeatureSpec = DEFAULT_FEATURES,
     schedule: ScheduleSettings | None = None,
     ring_count: int = DEFAULT_RING_COUNT,
 ) -> Alliance:

@@ -33,8 +33,8 @@ from meshwell.features.scores import (
     sum_terms,
 )
 from meshwell.features.spec import (
-    DEFAULT_FEATURE_SPEC,
-    NEW_ALLIANCE_FEATURE_SPEC,
+    BENCHMARK_FEATURES,
+    DEFAULT_FEATURES,
     FeatureSpec,
     Field,
     format_feature_spec,
@@ -43,13 +43,15 @@ from meshwell.features.spec import (
 from meshwell.features.spelling import DecimalMark
 from meshwell.features.transactions import spread_times
 
+DEFAULT_FEATURE_SPEC = BENCHMARK_FEATURES  # Deprecated: its name up to release 0.3.0.
+
 __all__ = [
-    "DEFAULT_FEATURE_SPEC",
+    "BENCHMARK_FEATURES",
+    "DEFAULT_FEATURES",
     "EVENT_TIME_COLUMN",
     "ID_COLUMN",
     "MAX_BODY_BYTES",
     "MAX_ROW_COUNT",
-    "NEW_ALLIANCE_FEATURE_SPEC",
     "REPORT_TIME_COLUMN",
     "RETRACTION_COLUMN",
     "ColumnRule",

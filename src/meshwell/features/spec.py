@@ -240,10 +240,11 @@ def format_feature_spec(spec: FeatureSpec) -> str:
     return "\n[[fields]]\n".join(map(format_table, [document, *fields]))
 
 
+# The fields of the synthetic workloads, and of alliance files without a `features` table.
 # The edges are literals, because computed ones could differ between machines in the last bit.
 # The small sizes keep the usual code lists free of collisions: see tests/features/test_spec.py.
 # fmt: off
-DEFAULT_FEATURE_SPEC = FeatureSpec(
+BENCHMARK_FEATURES = FeatureSpec(
     version=2,
     label_column="is_fraud",
     fields=(
@@ -276,9 +277,9 @@ DEFAULT_FEATURE_SPEC = FeatureSpec(
 )
 # fmt: on
 
-# One transaction changes `txn_count_1h` in its card's later rows, which the privacy bound holds
-# fixed. Only older alliances and the synthetic workloads, which draw it per row, have that field.
-NEW_ALLIANCE_FEATURE_SPEC = msgspec.structs.replace(
-    DEFAULT_FEATURE_SPEC,
-    fields=tuple(field for field in DEFAULT_FEATURE_SPEC.fields if field.name != "txn_count_1h"),
+# The fields of a new alliance. One real transaction changes `txn_count_1h` in its card's later
+# rows, which the privacy bound holds fixed. The synthetic workloads draw that column per row.
+DEFAULT_FEATURES = msgspec.structs.replace(
+    BENCHMARK_FEATURES,
+    fields=tuple(field for field in BENCHMARK_FEATURES.fields if field.name != "txn_count_1h"),
 )

@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 
 from meshwell.arrays import Float64Array
 from meshwell.features import (
+    DEFAULT_FEATURES,
     EVENT_TIME_COLUMN,
     ID_COLUMN,
-    NEW_ALLIANCE_FEATURE_SPEC,
     ColumnRule,
     DecimalMark,
     FeatureSpec,
@@ -82,7 +82,7 @@ _GROWING_PATTERN = re.compile(
 )
 # The years 2000 to 2049 as spreadsheet day numbers, Unix seconds and Unix milliseconds.
 _DATE_NUMBER_RANGES = ((36_526, 54_789), (9.46e8, 2.53e9), (9.46e11, 2.53e12))
-_DEFAULT_FIELDS = {field.name: field for field in NEW_ALLIANCE_FEATURE_SPEC.fields}
+_DEFAULT_FIELDS = {field.name: field for field in DEFAULT_FEATURES.fields}
 _GROWING_REASON = "it is a date or a counter, whose values future rows never repeat"
 _NUMBER_RULE = NumberRule(Field(("number",), edges=(0.0,)), is_required=True)
 
@@ -112,7 +112,7 @@ class _Sample:
     ) -> None:
         self._anonymous_columns = anonymous_columns
         self._columns, self._decimal_mark = columns, decimal_mark
-        self._rules = create_column_rules(NEW_ALLIANCE_FEATURE_SPEC, RowKind.LABELLED)
+        self._rules = create_column_rules(DEFAULT_FEATURES, RowKind.LABELLED)
         row_count = len(next(iter(columns.values())))
         labels = self._parse_cells(self._rules["is_fraud"], label_cells) or [0] * row_count
         self._labels = np.array([label or 0 for label in labels], np.float64)
@@ -279,7 +279,7 @@ def infer_feature_spec(
             f"the file has no label column named {' or '.join(label_names)}; "
             "name it with --label-column"
         )
-    label_name = next(iter(labels), NEW_ALLIANCE_FEATURE_SPEC.label_column)
+    label_name = next(iter(labels), DEFAULT_FEATURES.label_column)
     excluded = find_columns(excluded_columns)
     for name in set(excluded_columns).difference(excluded):
         raise InvalidInputError(f"cannot exclude {name!r}: the file has no such column")
@@ -298,11 +298,11 @@ def infer_feature_spec(
     reasons |= _find_label_copies(candidates, label_cells)
     fitting_names = {
         default_name
-        for default_name, name in find_columns(NEW_ALLIANCE_FEATURE_SPEC.column_names).items()
+        for default_name, name in find_columns(DEFAULT_FEATURES.column_names).items()
         if name in candidates.keys() - reasons and sample.fits_default_column(name, default_name)
     }
-    if fitting_names == set(NEW_ALLIANCE_FEATURE_SPEC.column_names):
-        return replace(NEW_ALLIANCE_FEATURE_SPEC, label_column=label_name)
+    if fitting_names == set(DEFAULT_FEATURES.column_names):
+        return replace(DEFAULT_FEATURES, label_column=label_name)
     fields = []
     for name in candidates:
         if isinstance(result := reasons.get(name) or sample.infer_field(name), Field):

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from meshwell.features import (
-    DEFAULT_FEATURE_SPEC,
+    DEFAULT_FEATURES,
     EVENT_TIME_COLUMN,
     EncodedBatch,
     FeatureSpec,
@@ -19,7 +19,7 @@ from meshwell.importer.options import ReadOptions
 from meshwell.importer.reader import read_file
 
 _UNREAD_COLUMN = "unread"  # A specification needs one field.
-_SPEC = FeatureSpec(DEFAULT_FEATURE_SPEC.label_column, (Field((_UNREAD_COLUMN,), 2),))
+_SPEC = FeatureSpec(DEFAULT_FEATURES.label_column, (Field((_UNREAD_COLUMN,), 2),))
 
 
 def read_statements(path: Path, options: ReadOptions) -> EncodedBatch:

@@ -19,7 +19,7 @@ from meshwell.config import (
 from meshwell.config.building import build_alliance
 from meshwell.config.creation import create_member
 from meshwell.config.files import SECRET_MODE, read_json_file, write_json_file
-from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec
+from meshwell.features import BENCHMARK_FEATURES, FeatureSpec
 from meshwell.learning import ScheduleSettings
 from meshwell.paths import is_present
 from meshwell_testbed.cluster.errors import ClusterError
@@ -48,7 +48,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     epsilon: float = DEFAULT_EPSILON_CAP
     noise_multiplier: float | None = None
     schedule: ScheduleSettings = STANDARD_SCHEDULE
-    features: FeatureSpec = DEFAULT_FEATURE_SPEC
+    features: FeatureSpec = BENCHMARK_FEATURES
     genesis_delay_s: float = 0.0
     has_proxies: bool = False
     placement: Placement | None = None

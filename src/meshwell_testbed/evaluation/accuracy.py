@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float64Array
-from meshwell.features import DEFAULT_FEATURE_SPEC, FeatureSpec, RowEncoder, compute_probabilities
+from meshwell.features import BENCHMARK_FEATURES, FeatureSpec, RowEncoder, compute_probabilities
 from meshwell_testbed.evaluation.baselines import BaselineModels, train_baselines
 from meshwell_testbed.evaluation.measures import (
     Holdout,
@@ -70,7 +70,7 @@ def get_evaluation_rounds(round_count: int) -> tuple[int, ...]:
     return tuple(sorted({round_count - index * round_count // 30 for index in range(6)}))
 
 
-def encode_holdout(columns: Columns, features: FeatureSpec = DEFAULT_FEATURE_SPEC) -> Holdout:
+def encode_holdout(columns: Columns, features: FeatureSpec = BENCHMARK_FEATURES) -> Holdout:
     """Encode a workload's rows, with their true probabilities as the targets."""
     indexes = RowEncoder(features).encode_columns(columns).indexes
     return Holdout(indexes, columns["true_probability"])

@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 
 from meshwell.arrays import ByteArray, Float64Array, IndexArray, IntArray
-from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, EncodedBatch, RowEncoder
 from meshwell_testbed.evaluation.measures import create_thread_pool
 from meshwell_testbed.native import _evaluation
 from meshwell_testbed.workload import STANDARD_SCHEDULE, StandardWorkload
@@ -76,7 +76,7 @@ def train_baselines(
     order = np.argsort(workload.rates)
     members = (None, int(order[len(order) // 2]), int(order[-1]))
     variances = get_drift_variances(workload)
-    parameter_count = DEFAULT_FEATURE_SPEC.parameter_count
+    parameter_count = BENCHMARK_FEATURES.parameter_count
     learner_members = [member for member in members for _ in variances]
     learners = [
         NonPrivateLearner(parameter_count, variance, workload.fraud_rate)
@@ -97,7 +97,7 @@ def _generate_chunks(
     workload: StandardWorkload, rounds: Sequence[int], pool: ThreadPoolExecutor
 ) -> Iterator[tuple[int, list[_EncodedRound]]]:
     """Yield (end round, rounds before it) for consecutive chunks, generating one chunk ahead."""
-    encoder = RowEncoder(DEFAULT_FEATURE_SPEC)
+    encoder = RowEncoder(BENCHMARK_FEATURES)
 
     def encode_round(round_number: int) -> _EncodedRound:
         rows = workload.generate_round(round_number)

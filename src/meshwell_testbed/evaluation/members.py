@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, RowEncoder, concatenate_batches
+from meshwell.features import BENCHMARK_FEATURES, EncodedBatch, RowEncoder, concatenate_batches
 from meshwell.local_model import LocalModel
 from meshwell_testbed.evaluation.accuracy import encode_holdout
 from meshwell_testbed.evaluation.measures import Holdout, compute_log_loss
@@ -28,7 +28,7 @@ def create_member_holdout(workload: StandardWorkload, member: int, round_number:
 
 def compute_alone_loss(workload: StandardWorkload, member: int, rounds: Sequence[int]) -> float:
     """Return the mean expected loss at `rounds` of a local model that never gets a snapshot."""
-    spec, base_rate = DEFAULT_FEATURE_SPEC, workload.declared_base_rate
+    spec, base_rate = BENCHMARK_FEATURES, workload.declared_base_rate
     prior = np.zeros(spec.parameter_count, np.float32)
     prior[0] = np.log(base_rate / (1 - base_rate))
     model, encoder, losses = LocalModel(prior, spec.field_sizes, base_rate), RowEncoder(spec), []

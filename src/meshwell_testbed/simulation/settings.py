@@ -7,7 +7,7 @@ from functools import lru_cache
 from meshwell.config import DEFAULT_EPSILON_CAP, Alliance, RosterEntry, ShareDelays
 from meshwell.core import LearnerSettings
 from meshwell.errors import MeshwellError
-from meshwell.features import DEFAULT_FEATURE_SPEC, EncodedBatch, FeatureSpec, Field, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, EncodedBatch, FeatureSpec, Field, RowEncoder
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 from meshwell_testbed import workload as workloads
 from meshwell_testbed.assessment import RECOVERY_ROUNDS
@@ -91,7 +91,7 @@ class SimulationSettings(JobSettings):
     def features(self) -> FeatureSpec:
         if self.custom_features is not None:
             return self.custom_features
-        return SMALL_FEATURE_SPEC if self.is_small else DEFAULT_FEATURE_SPEC
+        return SMALL_FEATURE_SPEC if self.is_small else BENCHMARK_FEATURES
 
     @property
     def origin_s(self) -> float:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshwell.arrays import Float64Array
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder
 from meshwell.learning import ScheduleSettings
 from meshwell_testbed.evaluation import Holdout, evaluate_models
 from meshwell_testbed.report import Table
@@ -56,7 +56,7 @@ def _measure_half_recovery(
 
     Campaigns that start in the first half of `rounds` are followed for half of `rounds`.
     """
-    window, encoder, times = len(rounds) // 2, RowEncoder(DEFAULT_FEATURE_SPEC), []
+    window, encoder, times = len(rounds) // 2, RowEncoder(BENCHMARK_FEATURES), []
     interval_s = rounds.step * workload.round_interval_s
     for start, merchant in _find_campaigns(workload, rounds[:window]):
         time_s, rng = rounds[start] * workload.round_interval_s, np.random.default_rng(merchant)

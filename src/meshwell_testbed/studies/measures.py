@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder
 from meshwell_testbed.evaluation import (
     Holdout,
     NonPrivateLearner,
@@ -56,8 +56,8 @@ def compute_true_shares(
 
 def train_alone(workload: StandardWorkload, member: int, rounds: Sequence[int]) -> Float64Array:
     """Return the member's models without noise or neighbors, by round and drift variance."""
-    encoder = RowEncoder(DEFAULT_FEATURE_SPEC)
-    parameter_count = DEFAULT_FEATURE_SPEC.parameter_count
+    encoder = RowEncoder(BENCHMARK_FEATURES)
+    parameter_count = BENCHMARK_FEATURES.parameter_count
     learners = [
         NonPrivateLearner(parameter_count, variance, workload.fraud_rate)
         for variance in get_drift_variances(workload)

@@ -12,7 +12,7 @@ from meshwell.arrays import Float32Array, Float64Array
 from meshwell.config import RosterEntry, ShareDelays
 from meshwell.config.member import DAY_S, DEFAULT_SHARE_DELAYS
 from meshwell.core import LearnerSettings
-from meshwell.features import DEFAULT_FEATURE_SPEC, RowEncoder
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder
 from meshwell.learning import ScheduleSettings
 from meshwell.local_model import LocalModel
 from meshwell_testbed import faults
@@ -121,7 +121,7 @@ def train_median_member(
     settings: ProductionSettings, workload: CreditUnionWorkload
 ) -> list[Float32Array]:
     """Return its local model without any snapshot. It gets each dispute file at once."""
-    member, spec = int(np.argsort(workload.rates)[settings.member_count // 2]), DEFAULT_FEATURE_SPEC
+    member, spec = int(np.argsort(workload.rates)[settings.member_count // 2]), BENCHMARK_FEATURES
     rows = EncodedRows(SharedStream([member], workload, RowEncoder(spec)), member)
     feed, base_rate = Feed(settings, member, rows, settings.origin_s), settings.schedule.base_rate
     feed.add_faults([settings.create_dispute_files()])

@@ -21,7 +21,7 @@ from meshwell.cli.read_options import (
 )
 from meshwell.config import load_alliance, load_member_config
 from meshwell.features import (
-    NEW_ALLIANCE_FEATURE_SPEC,
+    DEFAULT_FEATURES,
     FeatureSpec,
     InvalidInputError,
     RowKind,
@@ -122,10 +122,10 @@ def _load_spec(config_path: Path, features_path: Path | None) -> tuple[FeatureSp
         return load_feature_spec(features_path), str(features_path)
     config_source = click.get_current_context().get_parameter_source("config_path")
     if config_source is ParameterSource.DEFAULT and not is_present(config_path):
-        return NEW_ALLIANCE_FEATURE_SPEC, "the default"
+        return DEFAULT_FEATURES, "the default"
     alliance_path = load_member_config(config_path).alliance_path
     if not is_present(alliance_path):
-        return NEW_ALLIANCE_FEATURE_SPEC, "the default, because no alliance file is installed"
+        return DEFAULT_FEATURES, "the default, because no alliance file is installed"
     return load_alliance(alliance_path).features, str(alliance_path)
 
 
