@@ -227,3 +227,23 @@ A model that had written none of them reviewed these.
 
 `test_watermark_that_trusts_the_disk` had lost its power in fa2a381. The read-ahead limit made its broken
 watermark advance from 1970 by 9 s per cycle, so it shared nothing. The defect now begins once the ledger has a time.
+
+### The rest, up to 0d287a3
+
+Another model, which had written none of them, read the edits to existing tests since d6c9ac0, and those to the checker since 96634bc.
+
+| Change | The original on the new code | Verdict |
+| --- | --- | --- |
+| A campaign needs at most 48 windows in 64 cycles, not more than before it (`test_rule.py`) | 2 of 5 seeds fail, with 64 windows both before and after | The test was wrong, but 48 let a campaign lengthen the window. The limit is now 64. |
+| The test of a member's own deviation pins the couplings (`test_rule.py`) | Passes | A loosening. The original is back. |
+| Checkpoints every 49 rounds, not 50 (`test_resources.py`) | **Fails**: 555 kB against 303, because the log takes a second step of growth | A change of timing. **Still loose.** |
+| No true rate for "chip" in `v3-striped` | Not run | Sound. The sample has 13 frauds in 2,217 labelled chip rows, or 0.0059. The tolerance of 0.0015 is below the standard error of 0.0021. |
+| The split in `test_agreed_steps.py` is measured in the states | Not run | Sound. That is the precondition, and the result is now checked in both states and snapshots. |
+| The id-damage tests damage two files | Not run | Sound. One file must now lose nothing. The read error costs four blocks because it is injected in every file. |
+| A start with a clock far ahead and no neighbor publishes nothing (`test_outages.py`, `test_rollback.py`) | Not run | A documented loss of availability |
+| A fall of the scale counts as learned only after a measured slope (60a4373) | | Stricter |
+
+7d002ac loosened the product, and `test_sparse_cycles.py` expects that. Too many frauds are judged per cycle, and
+the sums over cycles detect only too few. In 1,000 equal cycles, `_compute_reporting_factor` stayed 1 for 150 times the
+expected frauds in one window, 38 times in 4, and 19 times in 8. With 32 windows, 7 times gives 0. **This is open.** The effect
+on a snapshot, after the other limits, was not measured.

@@ -355,3 +355,21 @@ These are from 10,000 seeds of `tests.simulation.random_seeds` at af6a061, with 
 | 1515 | A wrong clock paused sharing, and then the delay rose to 80 s. The check added both waits. | Checker corrected: it allows one delay after the change. |
 | 4710 | A flipped bit in an id segment fails one batch on every retry. | Documented under P4 |
 | 8025 | A restored member has no neighbor to adopt a model from: two are exhausted and one has left. | Documented: it answers 503 until it has adopted one. |
+
+## Documented limits that are faults under default settings
+
+These are from reading the manual just before 0d287a3. None was reproduced for this list.
+
+| Kind | Limit | Page |
+| --- | --- | --- |
+| Broken promise | 73 of 10,000 fault runs, the heal of 24 isolated members, and a disagreement of 0.17 | guarantees.md |
+| Wrong result | Snapshots below the declared rate by 0.064 on `uneven` and 0.2 with stale labels, where 0.02 is allowed | accuracy.md |
+| Wrong result | Mean scores of 0.14 to 3.7 times the fraud rate, and a lower rate when reports pause | accuracy.md |
+| Wrong result | Local scores stay at 95% of the snapshot's level for a member with less fraud, and the loss can be 10.9% above the better of its two parts | local-model.md |
+| Wrong result | A row that is resent after its id expired trains the local model again | data.md |
+| Wrong result | A dispute file in other units passes without a join | data.md |
+| Wrong result | One member can set the model back when most start or return | dishonest-members.md |
+| Loss | Rows that fall due in an outage are never shared, and a crash drops deferred rows. The local model keeps both. | privacy.md |
+| Leak | `txn_count_1h` in alliances from before 0.4.0, with only a warning | privacy.md |
+| Leak | A row's effect on others through overload, damaged blocks or a checkpoint | privacy.md |
+| Leak | A member's load shows in send times, at an AUC of 0.89. The traffic audit is of 0.3.0. | privacy-audit.md |

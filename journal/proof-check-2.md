@@ -56,3 +56,13 @@ These come from reading, and have no test.
 
 The [membership audit](../docs/privacy-audit.md#epsilon) was repeated. It still reports 80% of the noise,
 and groups without noise.
+
+## The native kernels
+
+A third reader found no leak in `_mechanism.c`, `_rows.c`, `_contribution.c`, `_states.c`, `_wire.c` and `_streams.c`, nor in the gate,
+scheduler, holds, warm-up, agreed clock and union filter. The other kernels, the ledger and the id memory were not read.
+
+A kernel that leaves part of an output unwritten could send freed rows. So
+`meshwell simulate --workload small --members 4 --rounds 200 --faults random --seed 7 --json` ran with `MALLOC_PERTURB_` of
+85 and 170, `PYTHONMALLOC=malloc` and glibc's thread cache off. The trace checksums were equal. That covers neither large
+fields nor NumPy's cache of small buffers.

@@ -103,7 +103,7 @@ def test_campaign_is_learned_and_forgotten_and_has_short_windows(seed):
     stream.true_rates[rank] *= 20
     stream.run_cycles(64)
     assert stream.get_rates()[rank] / quiet_rate == pytest.approx(20, rel=0.4)
-    assert stream.count_windows(1 + rank, 64) >= min(quiet_window_count + 1, 48)
+    assert stream.count_windows(1 + rank, 64) >= min(quiet_window_count + 1, 64)
     stream.true_rates[rank] = quiet_rate
     stream.run_cycles(32)
     assert stream.get_rates()[rank] / quiet_rate < 3
@@ -204,13 +204,9 @@ def test_own_deviation_that_a_merge_removed_leaves_the_next_steps_unchanged(devi
         stream = PoissonStream(0)
         stream.run_cycles(50)
         rule = stream.rule
-        rule.windows.end_cycle()  # A window of one cycle would otherwise close empty.
         for cycle in range(51, 55):
-            rule.plan_cycle(cycle)
-            couplings = rule.planner.couplings.copy()  # The windows are those of the alliance.
             rule.state.weights += own_deviation
             rule.plan_cycle(cycle)
-            rule.planner.couplings[:] = couplings
             windows = rule.windows.close_windows(cycle)
             rule.state.weights -= own_deviation
             rule.windows.end_cycle()
