@@ -61,6 +61,15 @@ def test_sample_that_starts_now_is_not_fenced_for_being_ahead(tmp_path, kind):
     assert json.loads(result.output)["time_range"][1] <= time.time() + 86_400
 
 
+def test_sample_does_not_depend_on_the_wall_clock(tmp_path, monkeypatch):
+    contents = []
+    for wall_s in (1.8e9, 1.9e9 + 12_345):
+        monkeypatch.setattr(time, "time", lambda wall_s=wall_s: wall_s)
+        run_command("data", "sample", tmp_path, "--rows", 2_000)
+        contents.append({path.name: path.read_bytes() for path in tmp_path.iterdir()})
+    assert contents[0] == contents[1]
+
+
 def test_sample_does_not_overwrite_other_files(tmp_path):
     (tmp_path / "labelled.csv").write_text("transaction_id\n1\n")
     with pytest.raises(MeshwellError, match="not a sample"):

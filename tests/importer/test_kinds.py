@@ -57,7 +57,7 @@ def test_backtest_maps_the_columns_that_only_reports_have(tmp_path, monkeypatch)
     options = "--column reported_at=Opened --column is_retracted=Closed --members 2"
     options += " --drift-horizon 0"
     result = run_command("backtest", "transactions.csv", "--fraud-reports", path, *options.split())
-    assert "local model" in result.output
+    assert "local model" in result.output and "defect" not in result.output
 
 
 def test_error_for_reports_without_features_says_to_join(write_input):

@@ -59,7 +59,10 @@ def create_history(merchants, labels, delay_s=0.0, cards=None):
 def run_short_backtest(history, member_count, round_count, epsilon=4):
     """Uses fewer rounds than the command, and no share delay."""
     clock = replace(create_clock(history, None, 0), round_count=round_count)
-    return run_backtest(history, BacktestSettings(member_count, epsilon, report_delay_s=0), clock)
+    settings = BacktestSettings(member_count, epsilon, report_delay_s=0)
+    predictions = run_backtest(history, settings, clock)
+    assert not predictions.violations
+    return predictions
 
 
 @pytest.mark.parametrize("row_count", [7, 5_000])
@@ -217,6 +220,7 @@ def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):
     result = run_command(tmp_path, *arguments, "--json")
     assert result.returncode == 0, result.stderr
     output = json.loads(result.stdout)
+    assert "defect" not in output["verdict"]
     assert (output["rows"], output["test_rows"]) == (60_000, 12_000)
     models = output["models"]
     for name in ("alone", "snapshot", "local model", "pooled"):
@@ -227,6 +231,7 @@ def test_command_finds_the_signal_in_a_file_with_its_own_columns(tmp_path):
     assert all(text in report for text in ("&lt;b&gt;", "not your own gain", "<dt>pooled"))
     text_result = run_command(tmp_path, *arguments, "--rounds", 200)
     assert f"{models['snapshot']['log_loss']:.5f}" in text_result.stdout
+    assert "defect" not in text_result.stdout
 
 
 def test_command_replays_a_pair_of_files_in_any_row_order(tmp_path):
@@ -265,7 +270,7 @@ def test_command_replays_a_pair_of_files_in_any_row_order(tmp_path):
         history.present_scores[rows], history.transactions.labels[rows]
     )
     assert constant["auc"] == 0.5
-    assert "the reports are cut off" in output["verdict"]
+    assert "the reports are cut off" in output["verdict"] and "defect" not in output["verdict"]
     written = pd.read_csv(tmp_path / "scores.csv")
     source = pd.read_csv(files.path).iloc[written["row"] - 1]
     assert written["transaction_id"].tolist() == source["transaction_id"].tolist()

@@ -5,7 +5,7 @@ training on that step, as it would in production.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -18,6 +18,7 @@ from meshwell.local_model import LocalModel
 from meshwell_testbed.backtest.clock import ReplayClock
 from meshwell_testbed.backtest.history import TEST_SHARE, BacktestError, History
 from meshwell_testbed.backtest.split import SharedRows, SplitHistory
+from meshwell_testbed.checker import Violation
 from meshwell_testbed.cores import count_usable_cores
 from meshwell_testbed.evaluation import compute_logits
 from meshwell_testbed.simulation import Simulation, SimulationSettings, limit_worker_count
@@ -41,6 +42,7 @@ class Predictions:
     history: History
     rows: slice
     logits: dict[str, Float64Array]
+    violations: Sequence[Violation] = ()  # by the simulated learners
 
     @property
     def labels(self) -> Float64Array:
@@ -74,8 +76,9 @@ def run_backtest(
     logits = np.empty((len(names), batch.row_count - test_start))
     shared_rows = SharedRows(split, clock, settings.report_delay_s, base_rate)
     start_rounds = clock.compute_rounds(batch.event_times[bounds[:-1]])
+    violations: list[Violation] = []
     for step, snapshots in enumerate(
-        _generate_snapshots(history, shared_rows, settings, clock, start_rounds, prior)
+        _generate_snapshots(history, shared_rows, settings, clock, start_rounds, prior, violations)
     ):
         rows = np.arange(max(bounds[step], test_start), bounds[step + 1])
         for member, snapshot in enumerate(snapshots):
@@ -95,7 +98,8 @@ def run_backtest(
         new = arrivals.get_rows(step)
         pooled.learn_rows(new)
         on_step()
-    return Predictions(history, slice(test_start, None), dict(zip(names, logits, strict=True)))
+    logits_by_name = dict(zip(names, logits, strict=True))
+    return Predictions(history, slice(test_start, None), logits_by_name, violations)
 
 
 def _check_labels(history: History, test_start: int) -> None:
@@ -125,8 +129,9 @@ def _generate_snapshots(
     clock: ReplayClock,
     start_rounds: IntArray,
     prior: Float32Array,
+    violations: list[Violation],
 ) -> Iterator[list[Float32Array]]:
-    """Yield every member's snapshot from before each of `start_rounds`."""
+    """Yield every member's snapshot before each of `start_rounds`, then extend `violations`."""
     simulation_settings = SimulationSettings(
         member_count=settings.member_count,
         round_count=clock.round_count,
@@ -141,5 +146,4 @@ def _generate_snapshots(
             simulation.run_rounds(start_round - simulation.round_index)
             yield [item.parameters if item else prior for item in simulation.get_snapshots()]
         for report in simulation.get_reports():
-            if report.violations:
-                raise BacktestError(f"a simulated learner failed: {report.violations[0]}")
+            violations.extend(report.violations)

@@ -14,6 +14,7 @@ from meshwell_testbed.backtest.figures import (
 )
 from meshwell_testbed.backtest.history import TEST_SHARE, History
 from meshwell_testbed.backtest.run import STEP_COUNT, Predictions
+from meshwell_testbed.checker import Violation
 from meshwell_testbed.evaluation import compute_ranking_quality, compute_row_losses
 from meshwell_testbed.report import Plot, Table
 
@@ -54,6 +55,18 @@ def describe_timing(history: History, clock: ReplayClock, report_delay_s: float)
         f"Fraud is reported after a median of {history.compute_median_delay_s() / DAY_S:.3g} days, "
         f"and shared {report_delay_s / DAY_S:.3g} days later. {horizon}"
     )
+
+
+def describe_violations(violations: Sequence[Violation]) -> list[str]:
+    """Return one warning for each promise that a simulated learner violated."""
+    warnings = []
+    for promise in sorted({item.promise for item in violations}):
+        items = [item for item in violations if item.promise == promise]
+        warnings.append(
+            f"Warning: the figures include a defect in a simulated learner ({items[0]}; "
+            f"violations of this kind: {len(items)})."
+        )
+    return warnings
 
 
 def create_table(figures: dict[str, ModelFigures], alert_rate: float, top_card_count: int) -> Table:

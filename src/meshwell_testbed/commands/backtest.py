@@ -156,6 +156,7 @@ def command(
         predictions = run_backtest(
             history, settings, clock, lambda: progress.update(task, advance=1, refresh=True)
         )
+    warnings += summary.describe_violations(predictions.violations)
     figures = compute_figures(predictions, alert_rate, top_card_count)
     inputs = {
         "rows": history.transactions.row_count,

@@ -10,6 +10,8 @@ from meshwell.config.member import DAY_S
 from meshwell.features import ID_COLUMN
 from meshwell_testbed.sample_files import generate_sample_files, write_sample_files
 
+DEFAULT_END_S = 1_767_225_600  # 2026-01-01T00:00Z, so that a seed always gives the same files
+
 
 @click.command("sample")
 @click.argument("directory", type=DIRECTORY_PATH, default="sample")
@@ -25,7 +27,7 @@ from meshwell_testbed.sample_files import generate_sample_files, write_sample_fi
 @click.option(
     "--start-now",
     is_flag=True,
-    help="Start the period now instead of ending it now, so that a test cluster shares the rows.",
+    help="Start the period now, so that a test cluster shares the rows.  [default: end with 2025]",
 )
 @click.option("--seed", type=click.IntRange(0), default=0, help="Selects the rows.")
 def command(
@@ -37,7 +39,7 @@ def command(
     """
     # A learner fences rows that are over a day ahead.
     duration_s = (day_count or (1 if start_now else 30)) * DAY_S
-    start_s = int(time.time() - (0 if start_now else duration_s))
+    start_s = int(time.time() if start_now else DEFAULT_END_S - duration_s)
     files = generate_sample_files(row_count, start_s, duration_s, seed)
     write_sample_files(directory, files)
     for name, columns in files.items():
