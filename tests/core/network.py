@@ -111,6 +111,7 @@ class Network:
                 zip(ids.tolist(), labels.tolist(), strict=True)
             ),
         )
+        store.repair_marker()
         return self.learners[slot]
 
     def kill_learner(self, slot):

@@ -8,10 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from meshwell.core import Outcome
+from meshwell.core import Outcome, read_start_marker
 from meshwell.storage import BatchLog, LocalFileSystem, StorageError, UncertainWriteError
 from meshwell_testbed.simulation.disk import SimulatedDisk
 from tests.core.network import create_batch
+from tests.core.test_rollback import lose_disk
 
 
 def get_status(network):
@@ -60,6 +61,37 @@ def test_damaged_marker_beside_an_intact_ledger_is_replaced(network):
     assert not network.restart_learner(0).get_status().is_rollback_unresolved
     network.run_rounds(60)
     assert path.read_bytes().startswith(b"MWRECORD")
+
+
+def test_marker_keeps_its_record_after_a_flipped_bit_in_any_byte(network):
+    path, file_system = network.directory / "0" / "started", LocalFileSystem()
+    data, (expected_record,) = path.read_bytes(), read_start_marker(file_system, path)
+    for offset in range(len(data)):
+        damaged_data = bytearray(data)
+        damaged_data[offset] ^= 1 << offset % 8
+        path.write_bytes(damaged_data)
+        assert read_start_marker(file_system, path) == [expected_record]
+
+
+@pytest.mark.parametrize("damage", ["emptied", "overwritten", "deleted", "outdated"])
+def test_start_repairs_the_marker_before_it_reports_a_spend(network, damage):
+    path = network.directory / "0" / "started"
+    contents = {"emptied": b"", "overwritten": b"damaged", "outdated": path.read_bytes()}
+    network.restart_learner(0, epsilon_cap=8.0)
+    network.run_rounds(60)
+    path.unlink()
+    if damage in contents:
+        path.write_bytes(contents[damage])
+    epsilon_spent = network.restart_learner(0, epsilon_cap=8.0).get_status().epsilon_spent
+    lose_disk(network, "wipe", epsilon_cap=1.0)
+    assert get_status(network).epsilon_spent >= epsilon_spent > 7.9
+
+
+def test_unwritable_marker_that_has_the_spend_does_not_stop_releases(network):
+    (network.directory / "0" / "started.tmp").mkdir()
+    network.restart_learner(0)
+    network.run_rounds(60)
+    assert get_status(network).release_count > 0
 
 
 @pytest.mark.parametrize("failure_count", [1, 2])

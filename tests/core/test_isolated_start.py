@@ -82,3 +82,54 @@ def test_step_of_a_running_learners_clock_uses_up_no_rounds(network, step_s):
     network.run_rounds(5)
     network.wall_errors_s.clear()
     assert len(set(list_served_rounds(network, 30))) > 15
+
+
+@pytest.mark.parametrize("error_s", [-10, -3_600])
+@pytest.mark.parametrize("contact_rounds", [12, 200])
+def test_single_neighbor_keeps_an_old_image_with_a_slow_clock_from_reusing_rounds(
+    network, error_s, contact_rounds
+):
+    copy = network.copy_disk(0)
+    for slot in range(2, 5):
+        network.kill_learner(slot)
+    previous_round = list_served_rounds(network, 100)[-1]
+    network.wall_errors_s[0] = error_s
+    lose_disk(network, "image", copy)
+    served_rounds = list_served_rounds(network, contact_rounds)
+    stop_others(network)
+    served_rounds += list_served_rounds(network, 40)
+    network.wall_errors_s.clear()
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    served_rounds += list_served_rounds(network, 80)
+    assert served_rounds[0] > previous_round
+
+
+@pytest.mark.parametrize("error_s", [20, 40])
+def test_rounds_of_a_repaired_clock_are_waited_out_during_the_isolation(network, error_s):
+    stop_others(network)
+    for start_error_s, round_count in ((error_s, 40), (0, 230)):
+        network.wall_errors_s[0] = start_error_s
+        learner = network.restart_learner(0)
+        assert list_served_rounds(network, round_count)
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    network.run_rounds(50)
+    assert learner.get_status().release_count > 0
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("kind", ["new_machine", "image"])
+def test_ids_that_arrive_while_the_clock_is_far_behind_count_once(network, kind, has_restart):
+    copy = network.copy_disk(0)
+    network.time_s += YEAR_S
+    network.wall_errors_s[0] = -YEAR_S / 2
+    lose_disk(network, kind, copy)
+    rows = network.create_rows(range(1, 101))
+    assert network.send_rows(rows) == (0, 0, 100, 0)
+    network.wall_errors_s.clear()
+    if has_restart:
+        network.restart_learner(0)
+    network.run_rounds(130)
+    network.send_rows(rows)
+    assert network.learners[0].get_status().transaction_count == 100

@@ -3,7 +3,7 @@
 import pytest
 
 from meshwell.core import LearnerState
-from meshwell_testbed.faults import ClockFault, Crash, DiskWipe, Pause
+from meshwell_testbed.faults import ClockFault, Crash, DiskWipe, Pause, create_partition
 from tests.simulation.support import get_violations, start_simulation
 
 DAY_S = 86_400
@@ -82,4 +82,18 @@ def test_starts_during_a_short_step_of_every_clock_do_not_stop_sharing(
 def test_sharing_begins_soon_after_a_start_long_after_the_last_agreed_time():
     with start_simulation(5, start_round=10**7) as simulation:
         simulation.run_rounds(80)
+        assert [status.pause_reason for status in simulation.get_statuses()] == [None] * 5
+
+
+@pytest.mark.parametrize("isolation_round", [70, 85])
+def test_short_step_is_not_confirmed_by_the_schedule_of_an_isolated_learner(isolation_round):
+    faults = [
+        ClockFault(members=range(5), start_round=40, duration_rounds=50, offset_s=100 * DAY_S),
+        Crash(members=range(5), start_round=36, duration_rounds=5),
+        *create_partition([[0], range(1, 5)], isolation_round, 120),
+        ClockFault(members=[0], start_round=80, duration_rounds=100, offset_s=3_600),
+    ]
+    with start_simulation(5, faults) as simulation:
+        simulation.run_rounds(300)
+        assert_on_schedule(simulation, 300)
         assert [status.pause_reason for status in simulation.get_statuses()] == [None] * 5

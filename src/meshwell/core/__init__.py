@@ -4,6 +4,7 @@ from meshwell.core.ingest import BatchRequest, BatchResult, Outcome
 from meshwell.core.learner import Learner, RoundOutput
 from meshwell.core.publisher import Snapshot
 from meshwell.core.settings import LearnerSettings
+from meshwell.core.start_marker import read_start_marker
 from meshwell.core.status import (
     LearnerState,
     LearnerStatus,
@@ -15,7 +16,6 @@ from meshwell.core.store import (
     Write,
     WriteQueue,
     copy_rows,
-    read_start_marker,
 )
 from meshwell.gossip import Instant
 from meshwell.privacy import LedgerRecord, SharingCounts, decode_ledger_record

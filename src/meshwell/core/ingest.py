@@ -182,7 +182,7 @@ class Ingest:
             outcome = Outcome.DUPLICATE if is_same else Outcome.CONTENT_CONFLICT
             pending.retries += ((on_done, outcome),)
         elif sequence == next_sequence or (producer_id, sequence - 1) in self._pending:
-            times, arrival_s, expiry_limit_s = scheduler.assign_times(
+            times, id_times, arrival_s, expiry_limit_s = scheduler.assign_times(
                 rows, producer_id, request.is_local_only, wall_s
             )
             record = BatchRecord(
@@ -197,6 +197,7 @@ class Ingest:
                 b"" if rows.transaction_times == times else rows.transaction_times,
                 arrival_s,
                 expiry_limit_s,
+                id_times=id_times,
             )
             if rows.row_count and rows.labels[0] >= FRAUD_REPORT:
                 record.report_times = rows.event_times

@@ -29,6 +29,7 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     # What `IdMemory`'s reader found, so that a replay reads no segment. Set just before the write.
     stored_id_values: bytes = b""
     report_times: bytes = b""  # `reported_at`, in a batch of reports
+    id_times: bytes = b""  # as in `TimedBatch`
 
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""
@@ -81,6 +82,7 @@ def encode_log_record(record: msgspec.Struct) -> bytes:
         record.expiry_limit_s,
         record.stored_id_values,
         record.report_times and pack_table(record.report_times, b"\x08"),
+        record.id_times,
     )
     return encode_record(packed)
 

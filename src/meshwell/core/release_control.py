@@ -58,13 +58,16 @@ class ReleaseControl:
         """Renew the reservation and admit rows. Return the round's number, and if it releases."""
         tick, schedule_round = self._peers.tick, self._clock.schedule_round
         round_count, self._update_tick = tick - self._update_tick, tick
-        time = self._read_time(now, round_count)
+        time, interval_s = self._read_time(now, round_count), self._time.round_interval_s
         has_neighbor = bool(self._peers.overlay.neighbor_slots)
         is_searching = self._publisher.published_round is None and tick <= JOIN_TIMEOUT_TICKS
         is_joining = self._is_joining() if has_neighbor else is_searching
+        uptime_rounds = int((now.monotonic_s - self._start_monotonic_s) / interval_s)
+        neighbor_rounds = [clock.schedule_round for clock in self._peers.overlay.neighbor_clocks]
+        self.rounds.observe_neighbors(neighbor_rounds, uptime_rounds)
         round_number = None
         if not is_joining or time.is_agreed:  # by now the neighbors have corrected a wrong clock
-            round_number = self._reserve_round_number(now, time, has_neighbor)
+            round_number = self._reserve_round_number(now, time, uptime_rounds, has_neighbor)
         round_number = None if is_joining else round_number
         self._set_state(self._select_state(round_number, has_neighbor, is_joining))
         is_releasing = self._authorize_release(round_number, time, is_suspended)
@@ -95,20 +98,22 @@ class ReleaseControl:
         return time
 
     def _reserve_round_number(
-        self, now: Instant, time: RoundTime, has_neighbor: bool
+        self, now: Instant, time: RoundTime, uptime_rounds: int, has_neighbor: bool
     ) -> int | None:
         """Return the round's number, if it is unused and durably reserved."""
-        rounds, base_round = self.rounds, self._clock.schedule_round
-        interval_s = self._time.round_interval_s
-        uptime_rounds = int((now.monotonic_s - self._start_monotonic_s) / interval_s)
+        rounds, clock = self.rounds, self._clock
+        base_round: int | None = clock.schedule_round
         rounds.is_confirmed |= time.is_agreed or self._peers.is_round_confirmed()
         if not rounds.is_confirmed:
             # The schedule of an isolated process does not follow a repair of its clock.
-            base_round += int(self._clock.get_wall_error_s(now) / interval_s)
-            if (safe_round := rounds.limit_unconfirmed_round(base_round, uptime_rounds)) is None:
-                self.has_lacked_round = True
-                return None
-            base_round = safe_round
+            error_rounds = int(clock.get_wall_error_s(now) / self._time.round_interval_s)
+            has_snapshot = self._publisher.published_round is not None
+            base_round = rounds.limit_unconfirmed_round(
+                clock.schedule_round + error_rounds, uptime_rounds, has_snapshot
+            )
+        if base_round is None or rounds.is_before_start(base_round, uptime_rounds):
+            self.has_lacked_round = True
+            return None
         is_unused = rounds.advance_round(base_round, uptime_rounds)
         self._gate.reserve_ahead(base_round, rounds.offset, time, has_neighbor)
         is_usable = is_unused and self._ledger.is_round_reserved(rounds.current_round)

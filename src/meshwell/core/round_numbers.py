@@ -6,6 +6,10 @@ number until its uptime has covered their difference. If the alliance's schedule
 ahead, counting continues from the last number, and the ledger keeps the difference as an offset.
 """
 
+import math
+import statistics
+from collections.abc import Sequence
+
 from meshwell.privacy import LedgerRecord
 from meshwell.privacy.ledger import RESERVED_ROUND_COUNT
 
@@ -21,6 +25,7 @@ class RoundNumbers:
         self.offset = self._min_offset = stored.round_offset
         self._tolerance_rounds = tolerance_rounds
         self._has_started, self._max_start_round = False, 0
+        self._neighbor_start_round = -math.inf  # this process's start, on the neighbors' schedule
         # An upgraded member is isolated until its neighbors upgrade too. Its first start follows
         # the own clock, as the release that wrote the ledger did.
         is_upgrade = stored.used_watermarks_s is None and stored.reserved_round > 0
@@ -32,7 +37,19 @@ class RoundNumbers:
         self.last_used_round = self.current_round = self.last_used_round + 1
         return self.current_round
 
-    def limit_unconfirmed_round(self, clock_round: int, uptime_rounds: int) -> int | None:
+    def observe_neighbors(self, schedule_rounds: Sequence[int], uptime_rounds: int) -> None:
+        if schedule_rounds and not self._has_started:
+            self._neighbor_start_round = statistics.median_low(schedule_rounds) - uptime_rounds
+
+    def is_before_start(self, base_round: int, uptime_rounds: int) -> bool:
+        """Return whether the neighbors last had a later schedule, which had passed `base_round`."""
+        start_round, tolerance = self._neighbor_start_round, self._tolerance_rounds
+        is_behind = base_round + tolerance < start_round + uptime_rounds
+        return not self._has_started and is_behind and base_round <= start_round + tolerance
+
+    def limit_unconfirmed_round(
+        self, clock_round: int, uptime_rounds: int, has_snapshot: bool
+    ) -> int | None:
         """Return a round that is safe if the own clock or the disk is right, or None if none is."""
         stored_round = max(0, self.first_round - self._min_offset - RESERVED_ROUND_COUNT)
         disk_round = stored_round + uptime_rounds  # has surely begun, unless the disk is empty
@@ -45,6 +62,9 @@ class RoundNumbers:
         safe_round = min(max(clock_round, disk_round) if stored_round else clock_round, max_round)
         if not self._has_started:
             self._max_start_round = safe_round - uptime_rounds + self._tolerance_rounds
+        if has_snapshot and safe_round - clock_round <= MAX_UNCONFIRMED_ROUND_COUNT:
+            # A lead over the clock is waited out now, while the snapshot does not change.
+            safe_round = min(safe_round, clock_round)
         # A later forward step protects no earlier number, and its repair would cause a wait.
         return min(safe_round, self._max_start_round + uptime_rounds)
 

@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -19,6 +19,12 @@ from meshwell.core.records import (
     encode_log_record,
 )
 from meshwell.core.settings import LearnerSettings
+from meshwell.core.start_marker import (
+    get_marked_values,
+    is_marker_ahead,
+    read_start_marker,
+    write_start_marker,
+)
 from meshwell.privacy import LedgerRecord, decode_ledger_record, merge_records
 from meshwell.privacy.ledger_record import is_renewal
 from meshwell.storage import (
@@ -30,11 +36,8 @@ from meshwell.storage import (
     UncertainWriteError,
     copy_batch_log,
     lock_directory,
-    read_record_file,
-    write_record_file,
 )
 from meshwell.storage.batch_log import read_checkpoint
-from meshwell.storage.errors import is_write_protected
 from meshwell.storage.records import decode_record, encode_record
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
@@ -161,29 +164,27 @@ class LearnerStore:
         self._ledger.append(encode_record(record))
 
     def detect_disk_loss(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
-        """Mark the ledger as restored if it is empty, or lacks the marker's spend or round offset.
-
-        The marker is a copy of a ledger record outside the data directory. It tells a wipe from a
-        first start, so that a wiped learner serves no untrained model. No row's privacy needs it.
-        """
+        """Mark the ledger as restored if it is empty or behind the start marker."""
         self._marker_path, record = marker_path, self._read_last_record()
         is_lost = self._ledger.last_record is None and self._file_system.has_file(marker_path)
         try:
             markers = read_start_marker(self._file_system, marker_path)
-        except CorruptionError:  # The next ledger write replaces it.
+        except CorruptionError:  # `repair_marker` replaces it.
             if is_lost:
                 raise
             return False
         for marker in markers:
-            self._marked_values = _get_marked_values(marker)
-            # Release 0.3.0 wrote the marker when the settings changed, before it charged them.
-            is_newer = marker.reserved_round > record.reserved_round
-            spend = marker.compute_max_mu_squared() if is_newer else marker.mu_squared
-            is_lost |= spend > record.mu_squared
-            is_lost |= is_newer and marker.round_offset > record.round_offset
+            self._marked_values = get_marked_values(marker)
+            is_lost |= is_marker_ahead(marker, record)
         if is_lost:
             self.mark_restored(settings, wall_s, markers)
         return is_lost
+
+    def repair_marker(self) -> None:
+        """Call once a learner has accepted the ledger. Its first ledger write may be much later."""
+        if self._ledger.last_record is not None:
+            with suppress(StorageError):  # Ledger writes retry while the marker lacks a value.
+                self._update_marker(is_forced=True)
 
     def close(self) -> None:
         self._resources.close()
@@ -201,29 +202,14 @@ class LearnerStore:
             encode_record(record), ledger.renewal_count < max_count and is_renewal(previous, record)
         )
 
-    def _update_marker(self) -> None:
+    def _update_marker(self, is_forced: bool = False) -> None:
         """A failure fails the ledger write, unless the member directory is read-only."""
         record = self._read_last_record()
-        values = _get_marked_values(record)
-        if self._marker_path is not None and values != self._marked_values:
-            try:
-                write_record_file(self._file_system, self._marker_path, encode_record(record))
-            except StorageError as error:
-                if not is_write_protected(error):
-                    raise
-            else:
-                self._marked_values = values
-
-
-def _get_marked_values(record: LedgerRecord) -> tuple[float, ...]:
-    """Return the values that no clock gives back."""
-    return record.mu_squared, record.compute_max_mu_squared(), record.round_offset
-
-
-def read_start_marker(file_system: FileSystem, marker_path: Path) -> list[LedgerRecord]:
-    """Return the marker's record, if it has one."""
-    data = read_record_file(file_system, marker_path)
-    return [] if data is None else [decode_ledger_record(data)]
+        path, values = self._marker_path, get_marked_values(record)
+        if path is None or (values == self._marked_values and not is_forced):
+            return
+        if write_start_marker(self._file_system, path, record):
+            self._marked_values = values
 
 
 def copy_rows(

@@ -135,7 +135,11 @@ class RoundClock:
         """Return `schedule_round`, less any large forward step that has not yet lasted."""
         step_rounds = self._offset - self._confirmed_offset
         if step_rounds * self._round_interval_s > MAX_UNCONFIRMED_STEP_S:
-            self._step_monotonic_s = min(self._step_monotonic_s, now.monotonic_s)
+            offsets_s = [now.wall_s - now.monotonic_s, *(n.wall_offset_s for n in self._neighbors)]
+            lead_rounds = self._offset - self._convert_offset(max(offsets_s))
+            # An isolated learner keeps its schedule, so a step lasts only while a clock shows it.
+            if lead_rounds > self._tolerance_rounds or self._step_monotonic_s == math.inf:
+                self._step_monotonic_s = now.monotonic_s
             if now.monotonic_s < self._step_monotonic_s + STEP_CONFIRMATION_S:
                 return self.schedule_round - round(step_rounds)
         self._confirmed_offset = max(self._confirmed_offset, self._offset)

@@ -80,6 +80,7 @@ def _recover_learner(
         lambda path: log.write_event("error", "segment_damaged", path=str(path))
     )
     learner = create_learner(settings, watcher.alliance, stored, SystemRandomSource(), read_clock())
+    store.repair_marker()
     store.reserve_log()
     if store.has_discarded_torn_write:
         reason = "the batch log ended in an incomplete write that was never acknowledged"

@@ -44,6 +44,7 @@ class SpendLedger:
         )
         self.fence_s = stored.fence_s
         self.wall_s = 0.0  # at the latest round, corrected by the neighbors' clocks
+        self.is_clock_confirmed = False  # whether both clocks have passed this process's start
         self.last_release_round = stored.last_release_round
         self.has_failed, self.release_count = False, 0
         self._round_interval_s = round_interval_s
@@ -95,9 +96,10 @@ class SpendLedger:
         self.wall_s = wall_s
         self._in_flight_round_count += round_count * (self._in_flight is not None)
         self._is_write_due |= self.has_failed and self._in_flight is None
+        self.is_clock_confirmed = now.is_agreed and now.start_s <= now.time_s
         if self.draft.fence_s:
             return
-        if now.is_agreed and now.start_s <= now.time_s:
+        if self.is_clock_confirmed:
             self.fence_s = max(1.0, now.start_s - now.tolerance_s)  # by the later clock
             self.update_draft(fence_s=self.fence_s)
         else:

@@ -19,7 +19,7 @@ import numpy as np
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch, RowKind
 from meshwell.native._rows import apply_rules, classify_rows, mask_times
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
-from meshwell.privacy.id_retention import LONG_RETENTION_S, IdRetention
+from meshwell.privacy.id_retention import LONG_RETENTION_S, IdRetention, compute_id_times
 from meshwell.privacy.id_rules import REPORT_CLAIMED, create_rule_tables
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.random_source import RandomSource, draw_integer
@@ -50,6 +50,7 @@ class TimedBatch(Protocol):
     labels: bytes
     id_hashes: bytes
     share_times: bytes  # float64; `encode_fenced_time` for a fenced row
+    id_times: bytes  # If not empty, ids are remembered from these times and not from `share_times`.
     arrival_s: float
     expiry_limit_s: float  # Ids that expired before this time count as unknown.
     stored_id_values: bytes  # from `create_id_reader`
@@ -148,8 +149,8 @@ class RowScheduler:
 
     def assign_times(
         self, rows: PackedBatch, producer_id: str, is_local_only: bool, wall_s: float
-    ) -> tuple[bytes, float, float]:
-        """Return the `share_times`, `arrival_s` and `expiry_limit_s` of a `TimedBatch`."""
+    ) -> tuple[bytes, bytes, float, float]:
+        """Return a `TimedBatch`'s `share_times`, `id_times`, `arrival_s` and `expiry_limit_s`."""
         queue, ledger, limit_s = self._get_queue(rows.labels), self._ledger, self._expiry_limit_s
         if wall_s < (agreed_time_s := ledger.draft.agreed_time_s):  # A slow clock would expire ids.
             wall_s = float(agreed_time_s)
@@ -167,7 +168,10 @@ class RowScheduler:
             times = self._adjust_times(rows.unpack_columns(), queue, times, unfenced_id, wall_s)
         if limit_s < self._pending_limit_s:
             self._pending_limit_s = limit_s
-        return times, wall_s, limit_s
+        id_times = b""
+        if fenced_count and not ledger.is_clock_confirmed:
+            id_times = compute_id_times(rows.event_times, times, wall_s + MAX_FUTURE_S)
+        return times, id_times, wall_s, limit_s
 
     def _get_queue(self, labels: bytes) -> _RowQueue:
         for queue in self._queues:
@@ -224,7 +228,7 @@ class RowScheduler:
             id_hashes,
             classes.translate(self._added_flags),
             indexes,
-            times,
+            batch.id_times or times,
             batch.stored_id_values,
             limit_s if limit_s > arrival_s else arrival_s,  # Clocks may have been ahead together.
             self._retention.get_retention_s(queue.kind, is_clock_ahead),

@@ -25,7 +25,15 @@ def read_record_file(file_system: FileSystem, path: Path) -> bytes | None:
     return record
 
 
-def write_record_file(file_system: FileSystem, path: Path, record: bytes) -> None:
+def salvage_record_file(file_system: FileSystem, path: Path) -> bytes | None:
+    """Return an intact copy of a damaged file's record, if it has one."""
+    with _create_log(file_system, path).open_reader(is_header_checked=False) as reader:
+        return next(reader.salvage_payloads(), None)
+
+
+def write_record_file(
+    file_system: FileSystem, path: Path, record: bytes, copy_count: int = 1
+) -> None:
     """Replace the file atomically. It is durable on return."""
     with closing(_create_log(file_system, path)) as log:
-        log.replace([record])
+        log.replace([record] * copy_count)

@@ -10,7 +10,7 @@ import numpy as np
 from meshwell.arrays import ByteArray
 from meshwell.config import Alliance
 from meshwell.core import Instant, Learner, LearnerSettings, LearnerStore, Write, WriteQueue
-from meshwell.core.store import read_start_marker
+from meshwell.core.start_marker import read_start_marker
 from meshwell.storage import StorageError
 from meshwell_testbed.simulation.disk import SimulatedDisk
 
@@ -74,6 +74,7 @@ class LearnerProcess:
         self.learner = create_learner(
             settings, alliance, self.store.recover_state(), random_source, now
         )
+        self.store.repair_marker()
         self._tick = 0
         self._pending_writes: dict[WriteQueue, _PendingWrite] = {}
 
