@@ -97,3 +97,15 @@ def test_short_step_is_not_confirmed_by_the_schedule_of_an_isolated_learner(isol
         simulation.run_rounds(300)
         assert_on_schedule(simulation, 300)
         assert [status.pause_reason for status in simulation.get_statuses()] == [None] * 5
+
+
+@pytest.mark.parametrize("first_step_s", [30, 1_800])
+def test_clock_that_is_repaired_in_two_steps_reaches_a_single_neighbors_schedule(first_step_s):
+    faults = [
+        ClockFault(members=[0], start_round=40, duration_rounds=30, offset_s=-first_step_s),
+        ClockFault(members=[0], start_round=40, duration_rounds=60, offset_s=-3_600),
+        Crash(members=[0], start_round=40, duration_rounds=5),
+    ]
+    with start_simulation(2, faults) as simulation:
+        simulation.run_rounds(200)
+        assert_on_schedule(simulation, 200)

@@ -87,7 +87,7 @@ class RoundClock:
         # The wall clock before a held forward step, and before the last backward step.
         self._trusted_offset = self._previous_trusted_offset = self._offset
         self._trusted_time_s, self._is_holding = now.monotonic_s, False
-        # If so, the next forward step is a repair.
+        # If so, forward steps are repairs, until the clock has reached the confirmed time.
         self._is_wall_behind = (
             last_agreed_s - now.wall_s > self._tolerance_rounds * round_interval_s
         )
@@ -232,7 +232,7 @@ class RoundClock:
             and not (is_on_schedule or self._is_near(own_offset, self._previous_trusted_offset))
         )
         if not self._is_holding:
-            self._is_wall_behind &= step_rounds <= self._tolerance_rounds
+            self._is_wall_behind &= own_offset + self._tolerance_rounds < self._confirmed_offset
             if step_rounds < -self._tolerance_rounds:
                 self._previous_trusted_offset = self._trusted_offset
             self._trusted_offset, self._trusted_time_s = own_offset, monotonic_s
