@@ -7,6 +7,7 @@ import pytest
 
 from meshwell.core import LearnerState
 from meshwell.learning import SharedModel
+from meshwell.learning.served_model import ServedModel
 from tests.core.network import Network, create_batch
 from tests.core.test_rollback import compute_logits, train_model
 
@@ -63,14 +64,14 @@ def test_majority_that_lost_its_disks_adopts_the_survivors_model(
 
 
 def test_trained_state_that_was_stored_without_information_is_not_erased(network, monkeypatch):
-    update_snapshot = SharedModel._update_snapshot
+    update_snapshot = ServedModel.update_snapshot
 
-    def update_without_summary(model):
-        update_snapshot(model)
+    def update_without_summary(model, cycle):
+        update_snapshot(model, cycle)
         model.summary = b""
 
     with monkeypatch.context() as patch:
-        patch.setattr(SharedModel, "_update_snapshot", update_without_summary)
+        patch.setattr(ServedModel, "update_snapshot", update_without_summary)
         served_logits, progress = train_until_idle(network)
     network.restart_learner(0)
     for slot in range(1, 5):

@@ -12,7 +12,7 @@ from meshwell.core.publisher import SnapshotPublisher
 from meshwell.core.records import BatchRecord
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
-from meshwell.learning import SharedModel
+from meshwell.learning import SharedModel, served_model
 from meshwell.learning.state_exchange import StateExchange
 from meshwell.learning.update import StateUpdater
 from meshwell.local_model import LocalModel
@@ -240,11 +240,13 @@ def test_resent_rows_train_the_local_model_again(expect_violation):
 
 
 @pytest.mark.parametrize(("promise", "message"), [("P3", "new bytes"), ("P5", "round fell")])
-def test_round_numbers_that_trust_the_disk(expect_violation, promise, message):
+def test_round_numbers_that_trust_the_disk(monkeypatch, expect_violation, promise, message):
     def count_from_the_ledger(_, rounds, schedule_round, uptime_rounds):
         rounds.current_round = max(0, min(schedule_round, rounds.current_round + 1))
         return True
 
+    # Otherwise the count passes the served round before the first snapshot.
+    monkeypatch.setattr(SharedModel, "is_snapshot_unconfirmed", False)
     expect_violation(
         promise, message, RoundNumbers, "advance_round", count_from_the_ledger, ROLLBACK
     )
@@ -298,6 +300,7 @@ def test_state_that_fades_to_the_prior_while_updates_continue(monkeypatch, owner
             instance._state.weights[1:-1] *= 0.3
         return result
 
+    monkeypatch.setattr(served_model, "MAX_RETENTION_CYCLES", 0)  # which would mask the defect
     monkeypatch.setattr(owner, name, fade_weights)
     messages = run_dense_workload()
     assert any(message in item for item in messages), messages

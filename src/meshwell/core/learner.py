@@ -327,6 +327,9 @@ class Learner:
             ):
                 return
         shared = self._shared
+        is_first = self.published_round is None
+        if is_first and self._peers.overlay.neighbor_slots and shared.is_snapshot_unconfirmed:
+            return
         self._publisher.publish_snapshot(
             round_number, shared.parameters, shared.summary, shared.update_count
         )

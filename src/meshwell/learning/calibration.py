@@ -42,7 +42,7 @@ class Calibration:
         log_share = self._compute_log_share(SETTLING_CYCLE_COUNT)
         state.weights[-1] += max(log_share, math.log(MIN_INITIAL_SHARE))
         self._remainders = np.zeros(2)  # A cycle's change can be below the state's precision.
-        self._mean_volume = 0.0
+        self._mean_volume, self._volume_count = 0.0, 0  # since the process started
 
     @property
     def age_cycles(self) -> float:
@@ -61,7 +61,8 @@ class Calibration:
         # Exposure is proportional to the odds and to the volume of rows.
         volume = math.exp(state.log_exposures[-1] - logit)
         rate = 1 / min(1 + MEMORY_AGE_SHARE * age_cycles, time_scale_cycles)
-        self._mean_volume = (1 - rate) * (self._mean_volume or volume) + rate * volume
+        self._volume_count += 1
+        self._mean_volume += max(rate, 1 / self._volume_count) * (volume - self._mean_volume)
         gain = min(1.0, rate * volume / self._mean_volume)
         mean_odds = math.exp(state.calibration.item(0) + self._remainders.item(0))
         mean_odds += gain * (math.exp(logit) * max(0.01, 1 + excess) - mean_odds)

@@ -72,6 +72,11 @@ class Information:
         self.set_cycle(0, MIN_HALF_LIFE_CYCLES)
 
     @property
+    def age_cycles(self) -> float:
+        """Since the last update or merge. Infinite if there was none."""
+        return abs(self._present_cycle - self._cycle)
+
+    @property
     def is_empty(self) -> bool:
         return bool(self.total[0] <= CLEAR_MARGIN)
 

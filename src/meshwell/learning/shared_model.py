@@ -19,8 +19,8 @@ from meshwell.learning.payload import CHANNEL_COUNT, Payload, encode_payload
 from meshwell.learning.plausibility import assess_part
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
+from meshwell.learning.served_model import ServedModel
 from meshwell.learning.state_exchange import StateExchange, list_sent_indexes
-from meshwell.learning.step_holds import StepHolds
 from meshwell.learning.windows import CycleWindows
 from meshwell.privacy import RowWeighting, WindowSource
 
@@ -33,7 +33,7 @@ VOTE_STEP, PLAN_STEP, SNAPSHOT_STEP, COUNT_STEP = 2, 3, 5, 6
 MIN_REPORTED_LIMITED_SHARE = 0.25
 MAX_ABSENT_CYCLE_COUNT = 5  # in which most neighbors can restart and join
 MAX_UNMERGED_UPDATE_COUNT = 5  # Neighbors that never vote must not freeze the snapshot.
-MAX_UNMIXED_ROUNDS = 4 * CYCLE_ROUND_COUNT
+MAX_UNMIXED_ROUNDS = MAX_CONFIRMATION_ROUNDS = 4 * CYCLE_ROUND_COUNT
 
 
 class CycleResult(NamedTuple):
@@ -56,14 +56,13 @@ class SharedModel:
         self.rule = InformationFilter(settings, field_sizes)
         state = self.rule.state
         self._information = stored_model.load_state(self.rule, snapshot, checkpoint, summary)
-        self.parameters = self.rule.compute_snapshot() if snapshot is None else snapshot
-        self.summary = summary  # stored with `parameters`
-        self.update_count = self._unmerged_update_count = 0
+        self.served = ServedModel(self.rule, self._information, field_sizes, snapshot, summary)
+        self._unmerged_update_count = 0
+        self._confirmation_round_count = MAX_CONFIRMATION_ROUNDS  # which remain
         self.max_state_bytes = payload.INFORMATION_BYTES + state.max_part_bytes
         self.max_payload_bytes = 2 * state.max_part_bytes + 64
         assess = partial(assess_part, settings, field_sizes, self.rule)
         self._exchange = StateExchange(state, self._information, snapshot is not None, assess)
-        self._holds = StepHolds(state)
         self._contribution = MemberWeighting(state.parameter_count, source.noise_multiplier)
         self.alarms = GroupAlarms(field_sizes)
         self._has_exposure = bool(checkpoint)
@@ -77,6 +76,18 @@ class SharedModel:
         self._windows: CycleWindows | None = None  # those being averaged
         self._are_windows_outdated = False  # whether their rows were summed at too wrong a model
         self._result: CycleResult | None = None  # of the previous cycle
+
+    @property
+    def parameters(self) -> Float32Array:
+        return self.served.parameters
+
+    @property
+    def summary(self) -> bytes:
+        return self.served.summary
+
+    @property
+    def update_count(self) -> int:
+        return self.served.update_count
 
     @property
     def is_joining(self) -> bool:
@@ -95,6 +106,11 @@ class SharedModel:
     def is_outdated(self) -> bool:
         """Whether the neighbors' state is likely to replace this one."""
         return self.is_joining or self._exchange.is_behind
+
+    @property
+    def is_snapshot_unconfirmed(self) -> bool:
+        """A disk can go back undetected, and the served state may still be several hops away."""
+        return self._confirmation_round_count > 0 and (self._round or 0) > MAX_CONFIRMATION_ROUNDS
 
     @property
     def is_state_lost(self) -> bool:
@@ -223,12 +239,13 @@ class SharedModel:
         needed_state = self.needs_state
         has_adopted = self._exchange.advance_rounds(round_count, neighbor_slots, listener_slots)
         if has_adopted or (needed_state and not self.needs_state):
-            self._holds.reset_holds()
+            self.served.holds.reset_holds()
         if has_adopted:
             has_missed_cycles = bool((self._information.total > own_information).any())
             self._complete_join(max(previous_cycle, cycle - 1), has_missed_cycles)
-            if was_joining:  # A running learner's adoption waits for the next merge, as updates do.
-                self._update_snapshot()
+            # A running learner's adoption waits for the next merge, as updates do.
+            if was_joining and self.served.is_state_newer(cycle):
+                self.served.update_snapshot(cycle)
         if not neighbor_slots or not 0 < schedule_round - previous_round <= CYCLE_ROUND_COUNT:
             self._windows = None
         end_step = step if cycle == previous_cycle else CYCLE_ROUND_COUNT
@@ -239,6 +256,7 @@ class SharedModel:
             if cycle != previous_cycle:
                 self._count_cycle(previous_cycle)  # Its rows still enter the open windows.
             return b""
+        self._confirmation_round_count -= 1
         self._run_stages(previous_cycle, previous_step, end_step, inbox, neighbor_slots)
         if self._windows is not None:
             received = inbox.codes[end_step - 1]
@@ -275,19 +293,12 @@ class SharedModel:
         if is_plan_due:
             self.rule.plan_cycle(cycle)
         if is_snapshot_due:
-            self._holds.record_votes(inbox.state_parts, slots)
+            self.served.holds.record_votes(inbox.state_parts, slots)
             # Neighbors that left during the cycle lack its update, and can return to outvote it.
             is_majority_present = 2 * len(inbox.state_parts) > len(inbox.columns)
-            self._update_merged_snapshot(bool(inbox.is_merged) and is_majority_present)
+            self._update_snapshot(cycle, bool(inbox.is_merged) and is_majority_present)
         if step >= COUNT_STEP:
             self._count_cycle(cycle)
-
-    def _update_merged_snapshot(self, is_merged: bool) -> None:
-        """Publish only what most neighbors have voted on: a later merge could undo the rest."""
-        if is_merged:
-            self._unmerged_update_count = 0
-        if is_merged or self._unmerged_update_count > MAX_UNMERGED_UPDATE_COUNT:
-            self._update_snapshot()
 
     def _decay_information(self) -> None:
         cycle = (self._round or 0) // CYCLE_ROUND_COUNT
@@ -339,10 +350,12 @@ class SharedModel:
         self._information.add_gain(compute_gain(windows, sums), is_alliance_split)
         self._unmerged_update_count += 1
         observed_cycle_count = self._cycles_since_join - 2
+        previous_weights = self.served.compute_scaled_weights()
         if not self.rule.end_cycle(windows, sums, self._exchange.is_settling, observed_cycle_count):
             self._source.discard_rows()
             self._reset_plan(slice(None))
             self._are_windows_outdated = True
+        self.served.record_update(previous_weights)
 
     def _encode_vote(self, cycle: int) -> bytes:
         indexes = np.zeros(0, np.int64) if self._result is None else self._result.windows.indexes
@@ -378,8 +391,10 @@ class SharedModel:
             self._source.discard_rows(slice(1, -1))  # all but the intercepts
         return sums
 
-    def _update_snapshot(self) -> None:
-        self.parameters = self.rule.compute_snapshot()
-        self._holds.apply_holds(self.parameters)
-        self.summary = stored_model.encode_summary(self.rule, self._information)
-        self.update_count += 1
+    def _update_snapshot(self, cycle: int, is_merged: bool) -> None:
+        """Publish only what most neighbors have voted on: a later merge could undo the rest."""
+        is_overdue = self._unmerged_update_count > MAX_UNMERGED_UPDATE_COUNT
+        if is_overdue or (is_merged and self.served.is_state_newer(cycle)):
+            self.served.update_snapshot(cycle)
+            self._unmerged_update_count *= not is_merged
+            self._confirmation_round_count = 0

@@ -44,6 +44,10 @@ def get_weight_scale(state: SharedState) -> float:
     return min(1.0, max(MIN_SCALE, state.calibration.item(2) - SCALE_OFFSET))
 
 
+def _convert_slope(slope: float) -> float:
+    return min(1.0, max(0.0, (slope - MIN_SLOPE) / (MAX_SLOPE - MIN_SLOPE)))
+
+
 class StalenessEstimator:
     """A learner that lacks the earlier copy leaves the scale to its neighbors' votes."""
 
@@ -66,7 +70,7 @@ class StalenessEstimator:
             # A rise of the labelled intercept's variance also selects the reports' untrained one.
             has_reports = self._state.log_variances.item(-1) < -CLEAR_LOG_VARIANCE_GAP
             if not (has_reports and self._has_unscaled_model()):
-                self._state.calibration[2] = (cycle / (2 * MIN_LAG_CYCLES)) ** 2 + SCALE_OFFSET
+                self._state.calibration[2] = self._compute_min_scale(cycle) + SCALE_OFFSET
             return
         epoch, epochs = self._compute_epoch(cycle), self._copies["epoch"]
         if epoch in epochs.tolist():
@@ -79,11 +83,23 @@ class StalenessEstimator:
             )
         for earlier_weights in self._copies["weights"][epochs == epoch - COPY_COUNT]:
             slope = self._compute_slope(earlier_weights.astype(np.float32), cycle)
-            scale = np.clip((slope - MIN_SLOPE) / (MAX_SLOPE - MIN_SLOPE), 0, 1)
-            self._state.calibration[2] = scale + SCALE_OFFSET
+            self._state.calibration[2] = _convert_slope(slope) + SCALE_OFFSET
         kept_copies = self._copies[(epoch - COPY_COUNT < epochs) & (epochs < epoch)]
         new_copy = np.array((epoch, self._state.weights), self._copy_type)
         self._copies = np.append(kept_copies, new_copy)
+
+    def apply_min_scale(self, cycle: int) -> None:
+        """A stored or merged scale may be from an earlier cycle, in which it was still rising."""
+        if get_weight_scale(self._state) < (scale := self._compute_min_scale(cycle)):
+            self._state.calibration[2] = scale + SCALE_OFFSET
+
+    def _compute_min_scale(self, cycle: int) -> float:
+        if cycle <= 2 * MIN_LAG_CYCLES:
+            return (max(0, cycle) / (2 * MIN_LAG_CYCLES)) ** 2
+        return _convert_slope(self._compute_prior_slope(cycle))
+
+    def _compute_prior_slope(self, cycle: int) -> float:
+        return STALE_SLOPE + (1 - STALE_SLOPE) * self._settings.compute_persistence(cycle)
 
     def _has_unscaled_model(self) -> bool:
         """Return whether the snapshot has a model at a scale of 1. Only a slope may withdraw it."""
@@ -114,7 +130,6 @@ class StalenessEstimator:
         earlier_square = float(row_shares @ np.square(earlier))
         new_square = max(0.0, float(row_shares @ np.square(present)) - earlier_square)
         new_square += PRIOR_SQUARE
-        persistence = self._settings.compute_persistence(cycle)
-        prior_slope = STALE_SLOPE + (1 - STALE_SLOPE) * persistence
+        prior_slope = self._compute_prior_slope(cycle)
         product = float(row_shares @ (earlier * present)) + prior_slope * new_square
         return max(prior_slope, product / (earlier_square + new_square))
