@@ -5,7 +5,13 @@ import pytest
 from meshwell.core import LearnerState
 from meshwell.core.round_numbers import MAX_UNCONFIRMED_ROUND_COUNT
 from tests.core.network import ROUND_INTERVAL_S
-from tests.core.test_rollback import YEAR_S, lose_disk, run_until_published, stop_others
+from tests.core.test_rollback import (
+    YEAR_S,
+    lose_disk,
+    run_until_published,
+    stop_others,
+    train_model,
+)
 
 
 def list_served_rounds(network, round_count):
@@ -133,3 +139,13 @@ def test_ids_that_arrive_while_the_clock_is_far_behind_count_once(network, kind,
     network.run_rounds(130)
     network.send_rows(rows)
     assert network.learners[0].get_status().transaction_count == 100
+
+
+def test_isolated_old_image_does_not_replace_a_served_model_at_its_start(network):
+    """Its disk and clock equal those after a long outage, which therefore must wait too."""
+    copy = network.copy_disk(0)
+    train_model(network)
+    stop_others(network)
+    network.time_s += 60
+    lose_disk(network, "image", copy)
+    assert list_served_rounds(network, 100) == []

@@ -3,7 +3,14 @@
 import pytest
 
 from meshwell.core import LearnerState
-from meshwell_testbed.faults import ClockFault, Crash, DiskWipe, Pause, create_partition
+from meshwell_testbed.faults import (
+    ClockFault,
+    Crash,
+    DiskWipe,
+    Pause,
+    SettingsChange,
+    create_partition,
+)
 from tests.simulation.support import get_violations, start_simulation
 
 DAY_S = 86_400
@@ -109,3 +116,19 @@ def test_clock_that_is_repaired_in_two_steps_reaches_a_single_neighbors_schedule
     with start_simulation(2, faults) as simulation:
         simulation.run_rounds(200)
         assert_on_schedule(simulation, 200)
+
+
+@pytest.mark.parametrize("offset_s", [-8, 8])
+@pytest.mark.parametrize("fault_type", [Crash, DiskWipe])
+def test_only_contributor_corrects_its_schedule_from_exhausted_members(fault_type, offset_s):
+    faults = [
+        SettingsChange(members=[1, 2], start_round=30, cap_factor=0.25),
+        ClockFault(members=[0], start_round=60, duration_rounds=20, offset_s=offset_s),
+        fault_type(members=[0], start_round=60, duration_rounds=5),
+        Crash(members=[1], start_round=90, duration_rounds=5),
+    ]
+    with start_simulation(3, faults) as simulation:
+        simulation.run_rounds(200)
+        rounds = [snapshot and snapshot.round for snapshot in simulation.get_snapshots()]
+        assert rounds == pytest.approx([200] * 3, abs=3)
+        assert get_violations(simulation) == []

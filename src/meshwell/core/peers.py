@@ -89,10 +89,13 @@ class Peers:
             raise PeerProtocolError(str(error)) from error
 
     def start_round(self, now: Instant, is_joining: bool) -> OverlayChanges:
-        """Select the neighbors and advance the clock."""
+        """Select the neighbors and advance the clock. Without any, the listeners' clocks vote."""
         self.tick += 1
         changes = self.overlay.advance_tick(self.tick)
-        self.clock.advance_round(now, self.overlay.neighbor_clocks, is_joining)
+        clocks = self.overlay.neighbor_clocks or [
+            self.overlay.links[slot].clock for slot in self.list_listener_slots()
+        ]
+        self.clock.advance_round(now, clocks, is_joining)
         return changes
 
     def list_wall_offsets_s(self) -> list[float]:

@@ -99,7 +99,6 @@ class Machine:
         self._image_rounds: set[int] = set()
         self._images: dict[int, dict[Path, bytes]] = {}  # By the round in which each was saved.
         self._timeline = FaultTimeline(settings, [])
-        self._is_marker_emptied = False
         self._damaged_paths: set[Path] = set()
         self._operation_counts: Counter[Fault] = Counter()
         self._recovery_read_bytes: Counter[Path] = Counter()
@@ -220,16 +219,13 @@ class Machine:
         self.disk.load_image(image)
         if image_round is None:  # Segment ids are used again.
             self._damaged_paths.clear()
-        is_marker_lost = not keeps_marker or (
-            self._is_marker_emptied and not image.get(START_MARKER_PATH)
-        )
         is_detectable = is_declared or (has_marker and image_round is None)
         timeline, slot, loss_round = self._timeline, self.slot, self._round_index
-        may_lose_offset = is_marker_lost and timeline.may_lose_offset(slot, loss_round)
+        may_lose_offset = not keeps_marker and timeline.may_lose_offset(slot, loss_round)
         entry = records.DiskLost(
             self._observer.time_s,
             image_round,
-            is_marker_lost,
+            not keeps_marker,
             timeline.is_time_lost(slot, loss_round),
             timeline.may_lose_round(slot, loss_round),
             self._settings.start_round + loss_round if may_lose_offset else None,
@@ -288,16 +284,12 @@ class Machine:
         try:
             self._start_process()
         except CorruptionError as error:
-            # A damaged segment must not cost the rows and the model in the logs.
-            if not self._observer.event_counts["BitFlip"] or error.path.match(SEGMENT_PATTERN):
+            # A damaged segment or start marker must not cost the rows and the model in the logs.
+            is_redundant = error.path.match(SEGMENT_PATTERN) or error.path == START_MARKER_PATH
+            if not self._observer.event_counts["BitFlip"] or is_redundant:
                 self._observer.add_error(str(error))
             self._observer.event_counts["corruption_detected"] += 1
-            if error.path == START_MARKER_PATH:  # The operator empties it, and keeps the logs.
-                self.disk.load_image(self.disk.get_durable_image() | {START_MARKER_PATH: b""})
-                self._is_marker_emptied = True
-                self._end_process()
-            else:
-                self._replace_disk(None, keeps_marker=True)
+            self._replace_disk(None, keeps_marker=True)
         except StorageError:
             self._end_process()
 
