@@ -6,6 +6,7 @@ from meshwell.core import LearnerState
 from meshwell_testbed.faults import (
     ClockFault,
     Crash,
+    DiskRollback,
     DiskWipe,
     Pause,
     SettingsChange,
@@ -132,3 +133,26 @@ def test_only_contributor_corrects_its_schedule_from_exhausted_members(fault_typ
         rounds = [snapshot and snapshot.round for snapshot in simulation.get_snapshots()]
         assert rounds == pytest.approx([200] * 3, abs=3)
         assert get_violations(simulation) == []
+
+
+@pytest.mark.parametrize("offset_s", [-60, -3_600])
+def test_new_machine_follows_a_repair_to_its_only_neighbors_schedule(offset_s):
+    faults = [
+        ClockFault(members=[0], start_round=40, duration_rounds=30, offset_s=offset_s),
+        DiskWipe(members=[0], start_round=40, duration_rounds=5, is_machine_replaced=True),
+    ]
+    with start_simulation(2, faults) as simulation:
+        simulation.run_rounds(200)
+        assert_on_schedule(simulation, 200)
+
+
+@pytest.mark.parametrize("offset_s", [30, 3_600])
+def test_fast_clock_that_the_only_neighbor_disputes_numbers_no_release(offset_s):
+    faults = [
+        ClockFault(members=[0], start_round=40, duration_rounds=220, offset_s=offset_s),
+        Crash(members=[0], start_round=40, duration_rounds=5),
+        DiskRollback(members=[0], start_round=260, duration_rounds=5, age_rounds=230),
+    ]
+    with start_simulation(2, faults) as simulation:
+        simulation.run_rounds(330)
+        assert_on_schedule(simulation, 330)

@@ -64,7 +64,7 @@ class ReleaseControl:
         is_joining = self._is_joining() if has_neighbor else is_searching
         uptime_rounds = int((now.monotonic_s - self._start_monotonic_s) / interval_s)
         neighbor_rounds = [clock.schedule_round for clock in self._peers.overlay.neighbor_clocks]
-        self.rounds.observe_neighbors(neighbor_rounds, uptime_rounds)
+        self.rounds.observe_neighbors(schedule_round, neighbor_rounds, uptime_rounds)
         round_number = None
         if not is_joining or time.is_agreed:  # by now the neighbors have corrected a wrong clock
             round_number = self._reserve_round_number(now, time, uptime_rounds, has_neighbor)
@@ -103,15 +103,18 @@ class ReleaseControl:
         """Return the round's number, if it is unused and durably reserved."""
         rounds, clock = self.rounds, self._clock
         base_round: int | None = clock.schedule_round
-        rounds.is_confirmed |= time.is_agreed or self._peers.is_round_confirmed()
-        if not rounds.is_confirmed:
+        is_agreed = time.is_agreed and not rounds.is_disputed(clock.schedule_round, uptime_rounds)
+        rounds.is_confirmed = rounds.is_confirmed or is_agreed or self._peers.is_round_confirmed()
+        if not rounds.is_confirmed and has_neighbor:
+            base_round = None
+        elif not rounds.is_confirmed:
             # The schedule of an isolated process does not follow a repair of its clock.
             error_rounds = int(clock.get_wall_error_s(now) / self._time.round_interval_s)
             has_snapshot = self._publisher.published_round is not None
             base_round = rounds.limit_unconfirmed_round(
                 clock.schedule_round + error_rounds, uptime_rounds, has_snapshot
             )
-        if base_round is None or rounds.is_before_start(base_round, uptime_rounds):
+        if base_round is None:
             self.has_lacked_round = True
             return None
         is_unused = rounds.advance_round(base_round, uptime_rounds)

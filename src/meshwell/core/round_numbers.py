@@ -1,14 +1,13 @@
 """The numbers of releases and snapshots: the rounds since genesis, so no disk can take them back.
 
-A process that has heard no other member cannot tell an old disk from a clock that is ahead. Like a
+A process that no other member confirms cannot tell an old disk from a clock that is ahead. Like a
 watermark, it then begins after the later of the two and advances by the earlier, so it has no
 number until its uptime has covered their difference. If the alliance's schedule itself ran far
 ahead, counting continues from the last number, and the ledger keeps the difference as an offset.
 """
 
-import math
-import statistics
 from collections.abc import Sequence
+from statistics import median_high, median_low
 
 from meshwell.privacy import LedgerRecord
 from meshwell.privacy.ledger import RESERVED_ROUND_COUNT
@@ -25,7 +24,7 @@ class RoundNumbers:
         self.offset = self._min_offset = stored.round_offset
         self._tolerance_rounds = tolerance_rounds
         self._has_started, self._max_start_round = False, 0
-        self._neighbor_start_round = -math.inf  # this process's start, on the neighbors' schedule
+        self._neighbor_start_round: int | None = None  # this process's start, on their schedule
         # An upgraded member is isolated until its neighbors upgrade too. Its first start follows
         # the own clock, as the release that wrote the ledger did.
         is_upgrade = stored.used_watermarks_s is None and stored.reserved_round > 0
@@ -37,15 +36,20 @@ class RoundNumbers:
         self.last_used_round = self.current_round = self.last_used_round + 1
         return self.current_round
 
-    def observe_neighbors(self, schedule_rounds: Sequence[int], uptime_rounds: int) -> None:
-        if schedule_rounds and not self._has_started:
-            self._neighbor_start_round = statistics.median_low(schedule_rounds) - uptime_rounds
+    def observe_neighbors(
+        self, schedule_round: int, neighbor_rounds: Sequence[int], uptime_rounds: int
+    ) -> None:
+        """Record their median. Of two middle values, `schedule_round` selects the nearer."""
+        if neighbor_rounds and not self.is_confirmed:
+            middle_rounds = median_low(neighbor_rounds), median_high(neighbor_rounds)
+            median_round = min(middle_rounds, key=lambda other: abs(other - schedule_round))
+            self._neighbor_start_round = median_round - uptime_rounds
 
-    def is_before_start(self, base_round: int, uptime_rounds: int) -> bool:
-        """Return whether the neighbors last had a later schedule, which had passed `base_round`."""
-        start_round, tolerance = self._neighbor_start_round, self._tolerance_rounds
-        is_behind = base_round + tolerance < start_round + uptime_rounds
-        return not self._has_started and is_behind and base_round <= start_round + tolerance
+    def is_disputed(self, schedule_round: int, uptime_rounds: int) -> bool:
+        """Return whether the neighbors had another schedule when they were last heard."""
+        if (start_round := self._neighbor_start_round) is None:
+            return False
+        return abs(schedule_round - uptime_rounds - start_round) > self._tolerance_rounds
 
     def limit_unconfirmed_round(
         self, clock_round: int, uptime_rounds: int, has_snapshot: bool
@@ -61,6 +65,10 @@ class RoundNumbers:
             return None  # A process with a newer disk may have used it.
         safe_round = min(max(clock_round, disk_round) if stored_round else clock_round, max_round)
         if not self._has_started:
+            if (neighbor_start_round := self._neighbor_start_round) is not None and (
+                safe_round <= neighbor_start_round + self._tolerance_rounds
+            ):
+                return None
             self._max_start_round = safe_round - uptime_rounds + self._tolerance_rounds
         if has_snapshot and safe_round - clock_round <= MAX_UNCONFIRMED_ROUND_COUNT:
             # A lead over the clock is waited out now, while the snapshot does not change.

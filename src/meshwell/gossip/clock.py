@@ -193,7 +193,7 @@ class RoundClock:
 
     def _run_vote(self, now: Instant, schedules: list[float], is_joining: bool) -> None:
         own_offset = self._convert_offset(now.wall_s - now.monotonic_s)
-        self._follow_own_clock(own_offset, now.monotonic_s)
+        self._follow_own_clock(own_offset, now.monotonic_s, schedules)
         votes = [self._offset if self._is_holding else own_offset]
         for neighbor, schedule in zip(self._neighbors, schedules, strict=True):
             is_holding = neighbor.ballot.is_holding
@@ -219,7 +219,9 @@ class RoundClock:
                 self._trusted_offset = self._previous_trusted_offset = min(target, own_offset)
             self.ballot = self.ballot._replace(tallies=())  # They refer to the previous round.
 
-    def _follow_own_clock(self, own_offset: float, monotonic_s: float) -> None:
+    def _follow_own_clock(
+        self, own_offset: float, monotonic_s: float, schedules: list[float]
+    ) -> None:
         # The phase correction returns the schedule to a clock that is near it, and to no other.
         is_on_schedule = self._is_near(own_offset, self._offset)
         self._phase_rounds = self._offset - own_offset if is_on_schedule else 0.0
@@ -230,6 +232,7 @@ class RoundClock:
             and monotonic_s - self._trusted_time_s < hold_s
             and not self._is_wall_behind
             and not (is_on_schedule or self._is_near(own_offset, self._previous_trusted_offset))
+            and self._count_near(own_offset, schedules) < max(1, len(schedules))
         )
         if not self._is_holding:
             self._is_wall_behind &= own_offset + self._tolerance_rounds < self._confirmed_offset
