@@ -60,6 +60,7 @@ def test_new_sums_lower_a_weight_immediately_even_while_it_is_retained():
     member.learn_step(-0.5)
     assert member.publish_weight() == WEIGHT - 0.5
     member.weights[INDEX] = 0
+    member.publish_weight()
     member.learn_step(-0.5)
     assert member.publish_weight() == WEIGHT - 1
 
@@ -76,6 +77,13 @@ def test_state_that_gains_more_than_it_loses_is_served_whole():
     member = Member()
     member.weights[INDEX : INDEX + 3] = 0, WEIGHT, WEIGHT
     assert member.publish_weight() == 0
+
+
+def test_merge_that_extends_the_members_own_step_is_served():
+    member = Member()
+    member.learn_step(-0.25)
+    member.weights[INDEX] -= 0.5
+    assert member.publish_weight() == WEIGHT - 0.75
 
 
 def test_undone_adoption_is_not_retained():

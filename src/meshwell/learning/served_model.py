@@ -19,6 +19,8 @@ from meshwell.learning.stored_model import encode_summary
 # on small differences, and have longer to relearn a large weight.
 MIN_LOST_LOGITS, LOST_LOGITS_PER_SNAPSHOT = 0.08, 0.04
 MAX_RETENTION_CYCLES = 48  # well within the 500 rounds in which members must agree
+# Members' steps from the same sums differ. A merge that extends a step up to this is no loss.
+MAX_STEP_RATIO = 4
 
 
 class ServedModel:
@@ -49,6 +51,7 @@ class ServedModel:
     def record_update(self, previous_weights: Float32Array) -> None:
         """`previous_weights` are from `compute_scaled_weights`, before new sums were applied."""
         weights, steps = self._supported_weights, self.compute_scaled_weights() - previous_weights
+        np.multiply(steps, MAX_STEP_RATIO, out=steps, where=self._retention_counts == 0)
         np.clip(weights + steps, np.minimum(weights, 0), np.maximum(weights, 0), out=weights)
 
     def update_snapshot(self, cycle: int) -> None:
