@@ -17,8 +17,6 @@ MIN_WEIGHT, MAX_WEIGHT = -14.0, 8.0
 MIN_VARIANCE, MAX_EXCESS, MAX_SIGNIFICANT_EXCESS = 1e-6, 1e4, 30
 # Above this squared error of the intercept, members may have withheld all other sums.
 MAX_MEASURABLE_COMMON_SQUARE = 0.1
-# Assumed for a window whose start the learner missed, because the rate of reports changes fast.
-UNOBSERVED_COMMON_SQUARE = 0.25
 
 
 class StateUpdater:
@@ -53,8 +51,6 @@ class StateUpdater:
         common_ratios = self.common_errors.update_ratios(windows, observations)
         is_weight, common_squares = ~windows.is_intercept, np.square(common_ratios - 1)
         is_unobserved = is_weight & (windows.cycle_counts > observed_cycle_count)
-        if state.intercept_index:
-            common_squares[is_unobserved] += UNOBSERVED_COMMON_SQUARE
         observations.noise_variances[:] += constants.COMMON_ERROR_FACTOR * common_squares
         is_measured = (common_squares <= MAX_MEASURABLE_COMMON_SQUARE) & ~is_unobserved
         if is_settling:
