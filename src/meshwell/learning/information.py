@@ -86,6 +86,12 @@ class Information:
         total = self.total[0]
         return self.is_empty or bool(total + self._missed[0] > CLEAR_RATIO * total)
 
+    @property
+    def age_share(self) -> float:
+        """The mean gain over the recent one if that is clearly higher, as after a heal, else 1."""
+        recent_gain = self.total.item(-1) * (1 - 0.5 ** (1 / MIN_HALF_LIFE_CYCLES))
+        return min(1.0, (CLEAR_RATIO * self._mean_gain + CLEAR_MARGIN) / max(recent_gain, 1e-9))
+
     def encode_record(self) -> bytes:
         return _RECORD.pack(self._cycle, *self._values[:2].flat)
 

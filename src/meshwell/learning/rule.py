@@ -60,10 +60,11 @@ class InformationFilter:
     def compute_time_scale_cycles(self, cycle: int) -> float:
         return self._settings.compute_time_scale_cycles(cycle, self.state.intercept_index > 0)
 
-    def plan_cycle(self, cycle: int) -> None:
+    def plan_cycle(self, cycle: int, age_share: float = 1.0) -> None:
+        """With `age_share` below 1, as after a heal, windows are those of a younger alliance."""
         self._cycle, self.time_scale_cycles = cycle, self.compute_time_scale_cycles(cycle)
         self.updater.priors.update_estimates(cycle, self.time_scale_cycles)
-        self.planner.plan_cycle(cycle, self.time_scale_cycles)
+        self.planner.plan_cycle(round(age_share * cycle), self.time_scale_cycles)
 
     def compute_snapshot(self, weight_scale: float | None = None) -> Float32Array:
         """Return the prediction for the present, unless `weight_scale` replaces the state's."""

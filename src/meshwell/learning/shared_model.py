@@ -291,7 +291,7 @@ class SharedModel:
             has_vote, is_plan_due = self._windows is not None, True
             inbox.is_merged = self._exchange.merge_parts(inbox.state_parts, slots, has_vote)
         if is_plan_due:
-            self.rule.plan_cycle(cycle)
+            self.rule.plan_cycle(cycle, self._information.age_share)
         if is_snapshot_due:
             self.served.holds.record_votes(inbox.state_parts, slots)
             # Neighbors that left during the cycle lack its update, and can return to outvote it.
@@ -309,7 +309,7 @@ class SharedModel:
         self._source.discard_rows(outdated_indexes)
         self._reset_plan(outdated_indexes)
         self.rule.updater.exposures.reset_maturity()
-        self.rule.plan_cycle(cycle)
+        self.rule.plan_cycle(cycle, self._information.age_share)
         if has_missed_cycles:
             self._align_windows(cycle)
             self._cycles_since_join = 0

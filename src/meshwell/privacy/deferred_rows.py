@@ -12,7 +12,7 @@ from meshwell.privacy.row_buffer import RowArray
 MAX_DEFERRED_CYCLE_COUNT = 256  # 6 minutes, or 22 MB at 1,500 rows per second
 # The part of the waiting cycles that enters in each cycle, rounded up. A constant rate would end
 # abruptly, and leave the exposures too high.
-CATCH_UP_SHARE = 1 / 40
+CATCH_UP_SHARE = 1 / 20
 
 
 class DeferredRows:
