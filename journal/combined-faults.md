@@ -13,7 +13,7 @@ fails without it.
 | The round fell (100004); releases reused rounds (short runs) | One clock against one neighbor's is a tie, so a new process numbered rounds by its own. | It numbers none while most neighbors have another schedule, and remembers theirs in isolation. |
 | No snapshot for 29 s (101521) | An isolated process kept the lead of a repaired clock, and waited it out after the heal. | It waits during the isolation. |
 | No sharing for an hour (102112) | A step of 8 s counted as lasting, because an isolated learner's schedule kept it. | A step lasts only while a wall clock shows it. |
-| A repaired clock was held for an hour (short runs) | The repair had two steps, or the ledger was empty. | No step is held below the confirmed time, or onto the schedule of all neighbors. |
+| A repaired clock was held for an hour (short runs) | The repair had two steps, or the ledger was empty. | No step is held below the confirmed time, or if it takes a joining learner onto the schedule of all neighbors. |
 | The only contributor kept a wrong schedule (short runs) | Exhausted members had no vote. | They vote if there is no neighbor. |
 
 Rejected: remembering all of a batch's ids from its latest row, because one row would then affect others; and
@@ -25,7 +25,11 @@ remembering every future row from its own time, because a feed with a wrong unit
   heal, the learner waits for them, which is within P5's 500 rounds but not the simulator's 150. Any number that it
   used meanwhile would extend the time in which a rollback lowers its round.
 - Exhausted members have no links among themselves. If no member contributes, one that lost its disk never answers.
-- Two members whose clocks each stepped several times can keep two schedules.
+- After several steps of their clocks, an alliance of two can keep a wrong schedule.
+- An isolated new machine whose clock steps back before its first snapshot lowers its round.
+
+Of 600 further short runs, 8 failed, none on P1 to P4. Six were of the last three kinds, and one was a return of
+content. In the other, the wait for a disputed schedule let a new machine score untrained. Scores now await the ballot.
 - An id without a time, which arrives under a clock and a ledger that are both far behind, still expires early.
 
 ## The snapshot after a long isolated outage

@@ -149,3 +149,15 @@ def test_isolated_old_image_does_not_replace_a_served_model_at_its_start(network
     network.time_s += 60
     lose_disk(network, "image", copy)
     assert list_served_rounds(network, 100) == []
+
+
+def test_only_neighbors_wrong_clock_delays_scores_until_the_ballots_timeout(network):
+    stop_others(network)
+    network.time_s += 500
+    network.wall_errors_s[1] = 3_600
+    network.start_learner(1)
+    learner = network.restart_learner(0)
+    network.run_rounds(100)
+    assert learner.scoring_round is None
+    network.run_rounds(100)
+    assert learner.scoring_round is not None

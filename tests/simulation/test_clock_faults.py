@@ -156,3 +156,14 @@ def test_fast_clock_that_the_only_neighbor_disputes_numbers_no_release(offset_s)
     with start_simulation(2, faults) as simulation:
         simulation.run_rounds(330)
         assert_on_schedule(simulation, 330)
+
+
+def test_short_common_step_in_which_the_only_neighbor_starts_numbers_no_future_round():
+    faults = [
+        ClockFault(members=[0, 1], start_round=93, duration_rounds=50, offset_s=100 * DAY_S),
+        DiskWipe(members=[1], start_round=80, duration_rounds=28, is_machine_replaced=True),
+    ]
+    with start_simulation(2, faults) as simulation:
+        simulation.run_rounds(220)
+        assert_on_schedule(simulation, 220)
+        assert max(snapshot.round for snapshot in simulation.get_snapshots()) < 250

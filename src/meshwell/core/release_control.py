@@ -32,7 +32,7 @@ class ReleaseControl:
         self.rounds = RoundNumbers(gate.ledger.durable, tolerance_rounds)
         self.state = LearnerState.JOINING
         self.pause_reason: PauseReason | None = PauseReason.NOT_ACTIVE
-        self.has_lacked_round = False  # whether it was isolated with no safe round number
+        self.has_lacked_round = False  # whether its join ended with no safe round number
         self.events: list[LogEvent] = []
         self._start_monotonic_s, self._update_tick = now.monotonic_s, 0
 
@@ -115,7 +115,7 @@ class ReleaseControl:
                 clock.schedule_round + error_rounds, uptime_rounds, has_snapshot
             )
         if base_round is None:
-            self.has_lacked_round = True
+            self.has_lacked_round |= not has_neighbor or clock.has_ballot_timed_out
             return None
         is_unused = rounds.advance_round(base_round, uptime_rounds)
         self._gate.reserve_ahead(base_round, rounds.offset, time, has_neighbor)

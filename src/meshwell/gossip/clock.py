@@ -101,10 +101,14 @@ class RoundClock:
         self._locate_round(now)
 
     @property
+    def has_ballot_timed_out(self) -> bool:
+        return self._tick > MAX_DISPUTE_EPOCHS * self._tallies.epoch_round_count
+
+    @property
     def is_disputed(self) -> bool:
         """Whether a new process should await a ballot, in which its schedule has no majority."""
         tallies = self._tallies
-        if not self.ballot.tallies or self._tick > MAX_DISPUTE_EPOCHS * tallies.epoch_round_count:
+        if not self.ballot.tallies or self.has_ballot_timed_out:
             return False
         return (
             2 * tallies.get_members(self._offset).bit_count() <= tallies.roster_bitmap.bit_count()
@@ -193,7 +197,7 @@ class RoundClock:
 
     def _run_vote(self, now: Instant, schedules: list[float], is_joining: bool) -> None:
         own_offset = self._convert_offset(now.wall_s - now.monotonic_s)
-        self._follow_own_clock(own_offset, now.monotonic_s, schedules)
+        self._follow_own_clock(own_offset, now.monotonic_s, schedules if is_joining else [])
         votes = [self._offset if self._is_holding else own_offset]
         for neighbor, schedule in zip(self._neighbors, schedules, strict=True):
             is_holding = neighbor.ballot.is_holding
@@ -222,6 +226,7 @@ class RoundClock:
     def _follow_own_clock(
         self, own_offset: float, monotonic_s: float, schedules: list[float]
     ) -> None:
+        """A forward step onto all of `schedules` is not held."""
         # The phase correction returns the schedule to a clock that is near it, and to no other.
         is_on_schedule = self._is_near(own_offset, self._offset)
         self._phase_rounds = self._offset - own_offset if is_on_schedule else 0.0
