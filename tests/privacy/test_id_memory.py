@@ -21,6 +21,7 @@ from meshwell.storage import (
     key_lookup,
     key_segments,
     key_store,
+    segments,
     stripes,
 )
 from meshwell.storage.key_lookup import KEY_MULTIPLIER
@@ -350,3 +351,16 @@ def test_listed_entries_are_the_slots_with_a_key(size, load):
     assert list_entries(keys.data, values.data) == expected
     with pytest.raises(ValueError, match="table_values"):
         list_entries(keys.data, memoryview(bytes(4 * size + 4)))
+
+
+def test_resent_ids_share_the_reads_of_their_blocks(tmp_path, monkeypatch):
+    (memory, ids), spans, read_range = store_ids(tmp_path), [], segments._read_range
+
+    def record_read(file, shape, indexes):
+        spans.append([(shape, index) for index in indexes])
+        return read_range(file, shape, indexes)
+
+    monkeypatch.setattr(segments, "_read_range", record_read)
+    assert set(add_ids(memory, ids[:5_000])) == {4}
+    blocks = [block for span in spans for block in span]
+    assert 0 < len(spans) < 20 and len(blocks) == len(set(blocks))

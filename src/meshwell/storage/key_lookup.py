@@ -1,6 +1,7 @@
 """Finds ids in a fixed list of segments: probes their filters, and reads the blocks that match."""
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from meshwell.native._filters import add_to_bloom_filter, find_filter_matches
@@ -10,7 +11,7 @@ from meshwell.storage.segments import SegmentDirectory
 from meshwell.storage.stripes import locate_block
 
 KEY_MULTIPLIER = 0x9E3779B97F4A7C15  # odd, so distinct id hashes have distinct keys
-LOOKUP_ID_COUNT = 2_000  # at a time; each may need a block in memory
+LOOKUP_ID_COUNT, MAX_READ_BLOCK_COUNT = 5_000, 2_000  # in memory at a time
 UNION_BITS_PER_KEY = 8  # A false match costs only the probes of the segments' own filters.
 
 
@@ -58,26 +59,30 @@ class KeyLookup:
                         values[start + index] = value
         return values
 
-    def _read_matches(self, id_hashes: bytes, matches: list[int]) -> list[tuple[int, int]]:
-        """Return an id's index and a value, or 0, for each segment that may have the id."""
-        hashes, candidates, requests = memoryview(id_hashes).cast("Q"), [], []
+    def _read_matches(self, id_hashes: bytes, matches: list[int]) -> Iterator[tuple[int, int]]:
+        """Yield an id's index and a value, or 0, for each segment that may have the id."""
+        hashes, segments = memoryview(id_hashes).cast("Q"), self._segments
+        # By segment and block. The ids of a resent file share blocks, and each is read once.
+        candidates = defaultdict[tuple[int, int], list[tuple[int, int]]](list)
         union_indexes = []
         for match in matches:
             index, filter_index = divmod(match, len(self._filters))
-            if filter_index == len(self._segments):
+            if filter_index == len(segments):
                 union_indexes.append(index)
                 continue
-            segment, key = self._segments[filter_index], hashes[index] * KEY_MULTIPLIER & MAX_KEY
-            block_index = segment.find_block_index(key)
-            candidates.append((index, key, segment, block_index))
-            requests.append(locate_block(segment.parts, block_index))
-        blocks = self._directory.read_scattered_blocks(requests)
-        values = [
-            (index, segment.find_value(key, block_index, block))
-            for (index, key, segment, block_index), block in zip(candidates, blocks, strict=True)
-        ]
+            key = hashes[index] * KEY_MULTIPLIER & MAX_KEY
+            block_index = segments[filter_index].find_block_index(key)
+            candidates[filter_index, block_index].append((index, key))
+        locations = sorted(candidates)
+        for start in range(0, len(locations), MAX_READ_BLOCK_COUNT):
+            group = locations[start : start + MAX_READ_BLOCK_COUNT]
+            blocks = self._directory.read_scattered_blocks(
+                [locate_block(segments[item].parts, block_index) for item, block_index in group]
+            )
+            for (filter_index, block_index), block in zip(group, blocks, strict=True):
+                for index, key in candidates[filter_index, block_index]:
+                    yield index, segments[filter_index].find_value(key, block_index, block)
         if self._covered is not None:
             selected = b"".join([id_hashes[8 * index : 8 * index + 8] for index in union_indexes])
-            found = self._covered.read_values(selected)
-            values += [(union_indexes[index], value) for index, value in found.items()]
-        return values
+            for index, value in self._covered.read_values(selected).items():
+                yield union_indexes[index], value

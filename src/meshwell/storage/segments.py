@@ -68,6 +68,14 @@ def _read_range(file: File, shape: SegmentShape, indexes: range) -> list[Block]:
     return blocks
 
 
+def _join_consecutive_indexes(indexes: Iterable[int]) -> list[range]:
+    spans: list[range] = []
+    for index in indexes:
+        start = spans.pop().start if spans and spans[-1].stop == index else index
+        spans.append(range(start, index + 1))
+    return spans
+
+
 class SegmentDirectory:
     """Any thread may use it."""
 
@@ -103,23 +111,30 @@ class SegmentDirectory:
 
     def read_scattered_blocks(self, requests: Sequence[tuple[SegmentShape, int]]) -> list[Block]:
         """Return the block with each index. The device reads them concurrently."""
-        blocks: list[Block] = []
-        for start in range(0, len(requests), MAX_OPEN_FILE_COUNT):
-            group = requests[start : start + MAX_OPEN_FILE_COUNT]
+        indexes: dict[SegmentShape, list[int]] = {}
+        for shape, index in requests:
+            indexes.setdefault(shape, []).append(index)
+        shapes, blocks = list(indexes), dict[tuple[SegmentShape, int], Block]()
+        for start in range(0, len(shapes), MAX_OPEN_FILE_COUNT):
             files: dict[SegmentShape, File | None] = {}
+            reads = []
             try:
-                for shape, index in group:
-                    if (file := files.get(shape)) is None:
-                        file = files[shape] = self._open_segment(shape)
-                    if file is not None and len(group) > 1:
-                        stride = shape.block_bytes + _CHECKSUM_BYTES
-                        file.prefetch(index * stride, stride)
-                for shape, index in group:
-                    blocks += self._read_checked(files[shape], shape, range(index, index + 1))
+                for shape in shapes[start : start + MAX_OPEN_FILE_COUNT]:
+                    file = files[shape] = self._open_segment(shape)
+                    stride = shape.block_bytes + _CHECKSUM_BYTES
+                    for span in _join_consecutive_indexes(indexes[shape]):
+                        reads.append((file, shape, span))
+                        if file is not None and len(requests) > 1:
+                            file.prefetch(span.start * stride, len(span) * stride)
+                for file, shape, span in reads:
+                    for index, block in enumerate(
+                        self._read_checked(file, shape, span), span.start
+                    ):
+                        blocks[shape, index] = block
             finally:  # With cold caches, an `ExitStack` costs as much as the read.
                 for file in filter(None, files.values()):
                     file.close()
-        return blocks
+        return [blocks[request] for request in requests]
 
     def scan_blocks(self, shape: SegmentShape, start: int, end: int) -> Iterator[list[Block]]:
         """Yield the blocks with indexes from `start` up to `end`, one read at a time."""
