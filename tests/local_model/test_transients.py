@@ -116,3 +116,27 @@ def test_refit_after_a_snapshot_change_equals_a_first_fit(logit_change, is_chang
     scores = expit(model.compute_logits(snapshot, rows.indexes))
     expected = expit(train_model(snapshot, rows).compute_logits(snapshot, rows.indexes))
     assert scores.mean() == pytest.approx(expected.mean(), rel=0.1)
+
+
+@pytest.mark.parametrize("scale", [1e3, 1e20, 1e30, 1e37])
+def test_snapshot_of_any_finite_size_is_fitted_without_overflow(scale):
+    rng = np.random.default_rng(0)
+    truth = create_truth(rng)
+    model = train_model(truth, create_rows(rng, truth, 3_000))
+    with np.errstate(all="raise", under="ignore"):
+        model.refit_model(truth * np.float32(scale))
+    assert np.abs(model.compute_weights(truth)).max() < 1_000
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("has_reports", [False, True])
+def test_flood_in_the_newest_rows_does_not_raise_other_scores(seed, has_reports):
+    rng = np.random.default_rng(seed)
+    truth = create_truth(rng, -6)
+    rows, flood = create_rows(rng, truth, 100_000), slice(94_000, 96_000, 2)
+    rows.indexes[flood, 2:], rows.labels[flood] = (11, TERMINAL), 1
+    batches = change_code(rows, LabelCode.TRANSACTION), create_reports(rows, 3_000)
+    model = train_model(truth, *(batches if has_reports else [rows]))
+    indexes = rows.indexes[(rows.indexes[:, 2] == 11) & (rows.indexes[:, -1] != TERMINAL)]
+    scores = expit(model.compute_logits(truth, indexes))
+    assert scores.mean() < 3 * expit(truth[indexes].sum(1)).mean()

@@ -16,8 +16,12 @@ from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.features import LabelCode
 from meshwell.features.scores import MAX_LOGIT
 from meshwell.local_model.ratios import compute_ratios
-from meshwell.local_model.training_set import TrainingSet
-from meshwell.local_model.weights import MIN_LARGE_FIELD_SIZE, Weights
+from meshwell.local_model.training_set import (
+    MIN_LARGE_FIELD_SIZE,
+    TrainingSet,
+    compute_flood_factors,
+)
+from meshwell.local_model.weights import Weights
 from meshwell.native import _local_model
 
 # The lanes of the regressions. The last two do not see the validation rows.
@@ -25,18 +29,22 @@ CORRECTION, ALONE, PAST_CORRECTION, PAST_ALONE = range(4)
 BIAS_VARIANCE, INITIAL_VARIANCE, VARIANCE_RANGE = 4.0, 0.2, (0.01, 4.0)
 COLD_SWEEP_COUNT, WARM_SWEEP_COUNT = 12, 5
 VALIDATION_SHARE, MAX_VALIDATION_FRAUD_COUNT = 0.2, 1_000
-# The mean, the precision at the mean and the inverse squared Cauchy scale (0 for a Gaussian) of the
-# intercept, the correction, training alone, a large field's further share of the correction, and
-# each ratio. A ratio's coefficient is almost free on strong evidence, as of fraudulent terminals.
-BLEND_PRIORS = ((0, 1, 0), (0.6, 20, 0), (0.15, 20, 0), (-0.1, 20, 0), (0.06, 50, 25))
+# A coefficient's mean, precision at the mean, inverse squared Cauchy scale (0 for a Gaussian) and
+# lower bound. The snapshot has seen the validation rows, so they underrate its correction.
+BLEND_PRIORS = (
+    (0, 1, 0, -math.inf),  # the intercept
+    (0.6, 20, 0, 0.6),  # the correction
+    (0.15, 20, 0, 0),  # training alone
+    (-0.1, 20, 0, -math.inf),  # a large field's further share of the correction
+    (0.06, 50, 25, 0),  # a ratio: almost free on strong evidence, as of fraudulent terminals
+)
 BLEND_STEP_COUNT, BLEND_TOLERANCE = 12, 0.02
 # At this squared score, half of a change in the level is taken for chance: of the newest rows
 # against all rows, and of those against the snapshot.
 RECENT_SQUARED_SCORE, LEVEL_SQUARED_SCORE = 8.0, 2.0
 MIN_REPORTED_LEVEL = 0.95  # of the snapshot's level, for a feed of transactions and reports
-# The filter starts with the evidence of at most this many frauds. Only with the filter do scores
-# follow a share of the snapshot's changes, because it undoes what both models have learned.
-MAX_FILTER_FRAUD_COUNT, FILTER_SNAPSHOT_FACTOR = 1_000, 0.6
+MAX_FILTER_FRAUD_COUNT = 1_000  # The filter starts with the evidence of at most this many frauds.
+SNAPSHOT_FACTOR = 0.6  # the share of the snapshot's changes that scores follow between refits
 
 
 class StreamLosses(NamedTuple):
@@ -57,7 +65,6 @@ class Regressions(NamedTuple):
 class Fit(NamedTuple):
     weights: Weights
     regressions: Regressions | None = None
-    blend: Float32Array | None = None
     losses: StreamLosses | None = None
 
 
@@ -78,7 +85,10 @@ def fit_model(
 ) -> Fit:
     """Starting from `previous` saves time. `change`, from 0 to 1, is how much it is outdated."""
     sizes, has_fraud = np.array(field_sizes), rows.is_fraud.any()
-    past_count, start, delay_s = _split_rows(rows)
+    snapshot = snapshot.clip(-MAX_LOGIT, MAX_LOGIT)  # This bounds every input of the blend.
+    flood_factors = compute_flood_factors(rows, sizes)
+    rows = rows._replace(weights=rows.weights * flood_factors)
+    past_count, start, delay_s = _split_rows(rows, flood_factors)
     offsets = np.zeros((len(snapshot), 4), np.float32)
     offsets[:, CORRECTION] = offsets[:, PAST_CORRECTION] = snapshot
     offsets[0, [ALONE, PAST_ALONE]] = math.log(base_rate / (1 - base_rate))
@@ -102,11 +112,11 @@ def fit_model(
     features = np.concatenate(inputs)
     priors = np.repeat(BLEND_PRIORS, [1, 1, 1, len(fields), 2 * len(fields)], axis=0)
     validation = rows.is_fraud[start:].astype(np.float32), rows.weights[start:]
-    initial_blend = previous.blend if previous else None
-    blend = _fit_blend(features, priors, snapshot_logits[start:], *validation, initial_blend)
+    blend = _fit_blend(features, priors, snapshot_logits[start:], *validation)
 
     weights, alone_factor = Weights(field_sizes), float(blend[2])
-    factors, coefficients = np.full(len(sizes), blend[1]), np.zeros_like(weights.coefficients)
+    factors = np.full(len(sizes), blend[1])
+    coefficients = np.zeros_like(weights.coefficients)
     factors[fields] += blend[3 : 3 + len(fields)]
     coefficients[:, fields] = blend[3 + len(fields) :].reshape(-1, 2).T
     full, past = lanes[::2] * factors.repeat(sizes) + alone_factor * lanes[1::2]
@@ -134,15 +144,16 @@ def fit_model(
     if rows.codes[start:].max() <= LabelCode.FRAUD.value:
         fraud_count = min(int(rows.is_fraud.sum()), MAX_FILTER_FRAUD_COUNT)
         weights.start_filter(fraud_count * _compute_fraud_shares(row_shares, weights.values, sizes))
-        weights.snapshot_factor = FILTER_SNAPSHOT_FACTOR
-        weights.values -= FILTER_SNAPSHOT_FACTOR * snapshot
-    return Fit(weights, regressions, blend, losses)
+    weights.snapshot_factor = SNAPSHOT_FACTOR
+    weights.values -= SNAPSHOT_FACTOR * snapshot
+    return Fit(weights, regressions, losses)
 
 
-def _split_rows(rows: TrainingSet) -> _Split:
+def _split_rows(rows: TrainingSet, flood_factors: Float32Array) -> _Split:
     if len(frauds := np.flatnonzero(rows.is_fraud)) == 0:
         return _Split(0, 0, 0.0)
-    count = min(math.ceil(VALIDATION_SHARE * len(frauds)), MAX_VALIDATION_FRAUD_COUNT)
+    sums = flood_factors[frauds[::-1]].cumsum(dtype=float)
+    count = 1 + int(sums.searchsorted(min(VALIDATION_SHARE * sums[-1], MAX_VALIDATION_FRAUD_COUNT)))
     # The period starts just after a fraud: starting with one would bias its rate.
     start = int(frauds[-count - 1]) + 1 if len(frauds) > 1 else 0
     delays = np.sort(rows.delays[frauds[-count:]])  # `np.median` would import 1 MB of `numpy.ma`.
@@ -250,18 +261,19 @@ def _fit_blend(
     offsets: Float32Array,
     labels: Float32Array,
     weights: Float32Array,
-    previous: Float32Array | None,
 ) -> Float32Array:
-    """Return the coefficients of a logistic regression on `features`, by Newton's method."""
-    means, peak_precisions, tail_factors = priors.T.astype(np.float32)
-    blend = previous if previous is not None and len(previous) == len(means) else means
+    """Return the coefficients of a logistic regression on `features`, by projected Newton."""
+    means, peak_precisions, tail_factors, lower_bounds = priors.T.astype(np.float32)
+    blend = means
     for _ in range(BLEND_STEP_COUNT):
         probabilities = _apply_sigmoid(offsets + blend @ features)
         precisions = peak_precisions / (1 + tail_factors * (blend - means) ** 2)
         hessian = (features * (weights * probabilities * (1 - probabilities))) @ features.T
         gradient = features @ (weights * (labels - probabilities)) - precisions * (blend - means)
-        step = np.linalg.solve(hessian.astype(float) + np.diag(precisions), gradient)
-        blend = (blend + step / max(1, np.abs(step).max())).astype(np.float32)
+        is_free = (blend > lower_bounds) | (gradient > 0)
+        hessian = hessian.astype(float) * np.outer(is_free, is_free) + np.diag(precisions)
+        step = np.linalg.solve(hessian, gradient * is_free)
+        blend = np.maximum(blend + step / max(1, np.abs(step).max()), lower_bounds, dtype="f4")
         if np.abs(step).max() < BLEND_TOLERANCE:
             break
     return np.asarray(blend)

@@ -23,6 +23,7 @@ from meshwell.local_model.sample import (
     Rows,
     compute_newest_control_rate,
     create_row_dtype,
+    find_frauds,
     merge_rows,
 )
 from meshwell.local_model.schedule import BULK_ROW_COUNT, RefitSchedule
@@ -90,7 +91,7 @@ class LocalModel:
         self._inherited = state.inherited
         self._first_arrival_s, self._last_arrival_s = state.arrival_period_s
         self._set_sample(self._sample, 0, state.row_count)
-        self._schedule.add_batch(BULK_ROW_COUNT, 0)
+        self._schedule.add_batch(BULK_ROW_COUNT, int(find_frauds(self._sample["code"]).sum()))
         if reports is not None:
             self._add_rows(reports, NO_ARRIVAL_S, is_restated=False)
 

@@ -2,9 +2,9 @@
 
 # A refit is due after this many rounds, or when the rows have grown by this multiple.
 REFIT_ROUND_COUNT, REFIT_GROWTH = 200, 3.0
-# Rows that the filter cannot follow also count against this limit, and a model of few rows waits
-# only one round per this many rows.
-REFIT_ROW_COUNT, ROWS_PER_ROUND, MIN_ROUND_COUNT = 54_000, 1_000, 24
+# Rows that the filter cannot follow also count against this limit, and a new fraud waits only one
+# round per this many earlier frauds and retractions.
+REFIT_ROW_COUNT, STATEMENTS_PER_ROUND, MIN_ROUND_COUNT = 54_000, 3, 24
 # While the filter follows all new rows, a refit waits for this many rounds, or for a growth by
 # this multiple and by this many rows.
 FILTERED_ROUND_COUNT, FILTERED_GROWTH, MIN_FILTERED_ROW_COUNT = 400, 7.0, 12_000
@@ -26,7 +26,7 @@ class RefitSchedule:
         self._is_bulk, self._warm_row_count = False, 0
         # No batch has come since the last call of `advance_rounds`, or since the one before.
         self._is_idle = self._is_paused = True
-        self._has_new_frauds = False
+        self._has_new_frauds, self._statement_count = False, 0
         self._is_filtered = True  # every batch since the last refit, or else the last batch
 
     def set_phase(self, uniform: float) -> None:
@@ -36,6 +36,7 @@ class RefitSchedule:
     def add_batch(self, row_count: int, statement_count: int, is_filtered: bool = False) -> None:
         self._new_row_count += row_count
         self._warm_row_count += row_count
+        self._statement_count += statement_count
         self._has_new_frauds |= statement_count > 0
         self._is_bulk |= row_count >= BULK_ROW_COUNT or statement_count >= BULK_STATEMENT_COUNT
         self._is_filtered = is_filtered and (self._is_filtered or not self.has_new_rows)
@@ -57,8 +58,8 @@ class RefitSchedule:
             self._is_bulk = self._spend_credit()  # A file has come in small batches.
         elif squared_change > MAX_SQUARED_CHANGE or (self._is_idle and self.has_new_rows):
             self._spend_credit()
-        interval = max(MIN_ROUND_COUNT, self._fitted_row_count / ROWS_PER_ROUND)
-        interval = min(interval, REFIT_ROUND_COUNT)
+        interval = max(MIN_ROUND_COUNT, self._statement_count / STATEMENTS_PER_ROUND)
+        interval = min(interval, REFIT_ROUND_COUNT) if self._has_new_frauds else REFIT_ROUND_COUNT
         is_urgent = self._has_new_frauds and self._new_row_count < SLOW_FEED_ROW_COUNT
         if self._is_filtered and not is_urgent:
             interval = FILTERED_ROUND_COUNT if self.has_new_rows else REFIT_ROUND_COUNT

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IndexArray
+from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.features import LabelCode
 from meshwell.local_model.sample import (
     MAX_FLAT_ROW_COUNT,
@@ -15,12 +15,15 @@ from meshwell.local_model.sample import (
     find_frauds,
 )
 
+MIN_LARGE_FIELD_SIZE = 100
 MAX_REPORT_LEAD_S = 60.0
 MIN_FEED_LAG_S = 3_600.0
 MIN_OBSERVABLE_SHARE = 0.1
 FILE_S = 60.0  # Reports that are this close in time came together.
 # A row's weight halves within this multiple of all rows.
 WEIGHT_HALVING_SHARE = 1.5
+# One merchant has at most this many independent frauds, plus this multiple of the mean rate.
+MAX_INDEPENDENT_FRAUD_COUNT, MAX_INDEPENDENT_RATE_FACTOR = 20, 3
 
 
 class TrainingSet(NamedTuple):
@@ -82,6 +85,21 @@ def create_training_set(
     columns = np.ascontiguousarray(sample["indexes"].T)
     weights = weights.astype(np.float32)
     return TrainingSet(columns, is_fraud, times, delays, ranks, counts, weights, codes)
+
+
+def compute_flood_factors(rows: TrainingSet, field_sizes: IntArray) -> Float32Array:
+    """Return factors on `rows.weights` that count a flood at one merchant as few frauds.
+
+    The largest field stands for merchants. A merchant's rows share a factor, which keeps its rate.
+    """
+    if field_sizes.max() < MIN_LARGE_FIELD_SIZE:
+        return np.ones_like(rows.weights)
+    indexes = rows.columns[field_sizes.argmax()]
+    control_counts = np.bincount(indexes, rows.counts * ~rows.is_fraud)
+    fraud_counts = np.bincount(indexes[rows.is_fraud], minlength=len(control_counts))
+    mean_odds = fraud_counts.sum() / (control_counts.sum() + 1)
+    limits = MAX_INDEPENDENT_FRAUD_COUNT + MAX_INDEPENDENT_RATE_FACTOR * mean_odds * control_counts
+    return np.asarray((limits / np.maximum(limits, fraud_counts)).take(indexes), np.float32)
 
 
 def _estimate_maturities(

@@ -7,11 +7,11 @@ import numpy as np
 from meshwell.arrays import Float32Array
 from meshwell.features import EncodedBatch, PackedBatch
 from meshwell.local_model.ratios import PRIOR_FRAUD_COUNT, Ratios
+from meshwell.local_model.training_set import MIN_LARGE_FIELD_SIZE
 from meshwell.native._local_model import decay_sums, filter_rows
 
 # Old frauds fade in steps of this share of the shorter half-life, and of at least this many rows.
 DECAY_STEP, MIN_STEP_ROW_COUNT = 0.2, 1_500
-MIN_LARGE_FIELD_SIZE = 100
 SMALL_FIELD_VARIANCE, LARGE_FIELD_VARIANCE = 0.03, 0.25  # of the filter, without earlier frauds
 MIN_FILTER_ERROR = 0.03  # in expected frauds; rows with a lower score share a step of the filter
 FILTERED_RATIO_SHARE = 0.5  # of the ratios' response to a fraud, since the filter also responds
