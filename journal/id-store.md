@@ -94,3 +94,19 @@ and its failure fails that write. The other order would make a crash between the
 
 A frame whose sync failed stays in the page cache, where the next start found it. It is now overwritten
 with zeros and synced before the refusal. If that fails too, the answer is `outcome_unknown`.
+
+## Resent files
+
+Every id of a resent file matches a filter, and each match read and checked its own block, with files reopened every 16 blocks.
+That was 64% of the samples of the learner's worker threads. These are its CPU seconds for the second and the third
+`ingest` of 300,000 labelled rows, one run each on a loaded machine:
+
+| | CPU | Wall time of the command |
+| --- | --- | --- |
+| 0.3.0 | 2.1, 2.2 | 3.7, 3.6 |
+| One read per id | 5.6, 5.8 | 5.9, 6.6 |
+| One read per block and batch | 2.7, 5.0 | 3.6, 4.8 |
+| Also one open per file, and one read for consecutive blocks | 2.5, 3.0 | 3.3, 3.5 |
+
+About 40% of the rest is the local model, which refits after each batch although no label changed. In a store far larger
+than the file, few ids share a block, so the gain there will be smaller. That was not measured.

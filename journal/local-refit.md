@@ -175,3 +175,40 @@ recorded with prompt labels and replayed 20 s late.
 | The terminal, and `amount` with edges at 200 and 500 | 0.0274 | 0.50 |
 | Also an edge at 220 | 0.0257 | 0.60 |
 | Also `amount_ratio` | 0.0217 | 0.68 |
+
+## Floods, and snapshots that were trained on late reports
+
+The 61 of 74 above flattered the model, because those snapshots had prompt labels. `experiments/local-refit` records real
+ones: 27 alliances of 12 members and 8 of 100 for tuning (seeds from 100), with at most 12 members measured in each.
+Each cell has the members over 2% behind with reports after 20 s, and the mean loss over the true model's.
+
+| Variant | 304 in small alliances | 85 in large ones |
+| --- | --- | --- |
+| Before | 28; 1.266 | 22; 1.353 |
+| Only a fresh fit for every score | 15; 1.259 | |
+| Only without the floor for unreported fraud | 26; 1.250 | |
+| Only a floor of 0.9 from the geometric mean | 25; 1.263 | |
+| That, and the blend starts from its prior | 25; 1.263 | |
+| That, and scores follow half of the snapshot's changes | 24; 1.261 | |
+| That, and training alone is blended with the corrected snapshot | 22; 1.251 | |
+| That, and refits wait by frauds instead of rows (39% fewer) | 23; 1.252 | |
+| Similar, with floods counted as 20 frauds and training alone at 0.4 or more | 25; 1.252 | 18; 1.324 |
+| Chosen | 31; 1.259 | 23; 1.336 |
+
+The product counts floods as 20 frauds, follows the snapshot, waits by frauds, starts the blend from its prior, and bounds its
+coefficients from below: a ratio's had reached -5. After a flood of 1,000 rows, other merchants' rows that shared one value
+with it had scored up to 240 times their rate, and now 1.1 to 2.0 times. Terminals with reports after 7 days lose 3%.
+The blend with the corrected snapshot was left out: it moved the scores of a stored sample by over 10%, and more
+weight on training alone cost over 1% against an exact snapshot at 300 rows. A stronger live response to reports, more shrinkage of the
+recent level and a longer validation period gained nothing.
+
+On reporting seeds (0 to 19 with 12 members, 0 to 3 with 100), 52 of 256 members were over 2% behind, and now 48; the mean went from
+1.212 to 1.205, with 36% fewer refits. With prompt labels it was 8 and is 9, at the same mean. **The aim of 1% is far off.**
+The causes left are the age of a fit, which the baseline lacks; the floor, which cannot tell a snapshot that is too high from
+partial reporting; and probably that the snapshot has seen the validation rows.
+
+A test run once warned of an overflow in the blend's Hessian. It was not seen again, also with BLAS buffers full of large
+values. The snapshot was the only input without a bound, and weights of 1e20 broke a fit, so a fit now clips them.
+
+The writer of `tests/formats/v3-striped` scores 0.0082 for a nominal rate of 0.01. Its 2,217 labelled "chip" rows
+have only 13 frauds (0.0059), and the 577 with the probe's amount have 6 (0.0104). The score lies between them: it is sampling error.

@@ -42,7 +42,7 @@ a promise, and raised the bytes written from 25 kB to about 30.
 The default run at ccfc12d on one machine had a gain share of 0.943 and no violation.
 
 Against 0.3.0, at 254ec89: 300-row batches saturate at 310,000, 524,000 and 442,000 rows/s against 216,000, 396,000 and 313,000. Private memory
-is 44 MB against 40, and 55 against 46 after a restart. Ingesting a file a second time is about half as fast, for an unknown reason.
+is 44 MB against 40, and 55 against 46 after a restart. Ingesting a file a second time was about half as fast: see [id-store.md](id-store.md#resent-files).
 
 ## Random faults
 
