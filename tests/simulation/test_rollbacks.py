@@ -4,8 +4,10 @@ import random
 
 import pytest
 
+from meshwell.core import LearnerState
 from meshwell_testbed.faults import Crash, DiskRollback, create_partition
 from meshwell_testbed.simulation import SimulationSettings, run_simulation
+from tests.simulation.support import start_simulation
 
 SLOTS = range(7)
 
@@ -34,3 +36,13 @@ def find_member_violations(seed):
 @pytest.mark.parametrize("seed", range(12))
 def test_snapshots_continue_after_a_heal_and_a_rollback_of_most_disks(seed):
     assert find_member_violations(seed) == []
+
+
+def test_restarted_learner_is_active_only_once_it_serves_a_snapshot():
+    with start_simulation(4, [Crash(members=[0], start_round=50, duration_rounds=2)]) as simulation:
+        simulation.run_rounds(53)
+        for _ in range(60):
+            simulation.run_rounds(1)
+            is_active = simulation.get_statuses()[0].state is LearnerState.ACTIVE
+            assert not is_active or simulation.get_snapshots()[0] is not None
+        assert is_active

@@ -296,12 +296,16 @@ class Learner:
         first_round = min(
             self._control.rounds.first_round, self._gate.ledger.durable.reserved_round
         )
-        is_unmixed = self._control.state is LearnerState.ACTIVE and not self._shared.is_mixing
+        state = self._control.state
+        if state is LearnerState.ACTIVE and not self._shared.is_mixing:
+            state = LearnerState.ISOLATED
+        elif state is LearnerState.ACTIVE and self.published_round is None:
+            state = LearnerState.JOINING  # It releases, but its first snapshot is not yet served.
         return create_status(
             self._logged,
             self._gate.ledger,
             self._peers,
-            state=LearnerState.ISOLATED if is_unmixed else self._control.state,
+            state=state,
             pause_reason=self._control.pause_reason,
             round_number=self.published_round or first_round,
             schedule_round=self.schedule_round,
