@@ -55,7 +55,7 @@ is 44 MB against 40, and 55 against 46 after a restart. Ingesting a file a secon
 | 04cb732, seeds 100000 to 109999 | 73 of 10,000 |
 
 Twenty of the 73 have a disagreement of 0.15 to 0.25 between 150 and 401 rounds after the heal. Most others are returns of content.
-None of the following is diagnosed:
+The following five are [fixed](combined-faults.md):
 
 - 105602 breaks P2. The cap is lowered to 1, a bit flips in a file, and a restore follows. The recorded spend falls from 4 to 1.
 - 107740 breaks P4. After a wipe, a clock a year behind, a rollback and a damaged segment, resent rows train twice.
@@ -73,6 +73,15 @@ All failing seeds:
 With 24 of 32 members isolated singly in rounds 100 to 1,000, the worst 1% had 0.854 at round 1,500, against 0.879 without the
 partition. That breaks P5's bound of 0.02, which 9fc0110 kept. The commit that lost it was not looked for. One member of 64 that
 declares 100 times the median rate and oscillates cost 0.006 in 600 rounds.
+
+### With the [served model](served-model.md)
+
+At 1f0cd36, 20 of the fresh seeds 300000 to 309999 fail, all on P5. None agrees late. None is traced.
+
+- Content returns: 301491 301820 303034 304692 305173 305534 307040 307224 308127 308229
+- Gain share falls: 301481 303571 304173 306499 307219 307499 308025 308279 308550. The earlier 10,000 had four of this kind. Four
+  of these nine are in rounds 614 to 635, long after the faults, so the expiry of retained weights is the suspect.
+- The round falls: 302084
 
 ## Power loss on real machines
 
