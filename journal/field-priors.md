@@ -31,6 +31,22 @@ that term, the log loss was 0.045 instead of 0.034.
 the pooled model's 0.60. That is 0.68 of it, and the aim of 0.8 is missed. A terminal has one row a day,
 so its windows' curvatures are mostly noise, and a weight rises by only about one logit per report.
 
+### A sparser stream
+
+That file was not kept. `experiments/field-priors/write_terminals.py` writes another, with 5,000 terminals and 450,000 rows. Seed 3,
+one run each; the pooled model was not measured. None of these changes was kept, because none was tried on other streams or attacks.
+
+| Change | Average precision | Without the scale of stale weights |
+| --- | --- | --- |
+| None | 0.08 | 0.10 |
+| The wide prior; a campaign weight of 6; four times the campaign rate | 0.11; 0.10; 0.09 | 0.12; 0.12; 0.10 |
+| A window's typical probability includes the other fields' mean weights | 0.08 | 0.14 |
+| That, and a field variance of at most 0.02 | 0.18 | 0.21 |
+
+- The three small fields' estimated variances stay at their maximum, and their weights have deviations of 0.4 to 0.7.
+- Their medians add up to -2 logits, which `CycleWindows.probabilities` omits. At a terminal's weight of 5.4 it is 0.82, so
+  the likelihood saturates and further reports change little.
+
 ## All changes together
 
 By `experiments/group-alarms/harness.py`, which has the alarms and members' own limits. The standard
