@@ -21,10 +21,10 @@ def test_rate_limit_is_per_event_and_text_stays_on_one_line(tmp_path):
     log = EventLog("member", descriptor)
     for _ in range(1000):
         log.write_event("warning", "frequent", reason='a\n{"event": "forged"}')
-    log.write_exception("rare", ValueError("card 4111x"))
+    log.write_exception("rare", ValueError("card 4111111111111111"))
     os.close(descriptor)
     text = (tmp_path / "log").read_text()
     events = [json.loads(line)["event"] for line in text.splitlines()]
     assert LINE_BURST_COUNT <= events.count("frequent") < 2 * LINE_BURST_COUNT
     assert set(events) == {"frequent", "rare"}
-    assert "4111x" not in text  # Digits alone can occur in a timestamp.
+    assert "41111111111" not in text  # Fewer digits can occur in a timestamp.
