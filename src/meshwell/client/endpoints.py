@@ -98,6 +98,7 @@ class Endpoints:
         cursor: str | None = None,
         local_only: bool = False,
         kind: RowKind | str = RowKind.LABELLED,
+        declaration_id: str | None = None,
     ) -> Call[BatchReceipt]:
         """Ingest a batch, without retries. With `local_only` it trains only the local model."""
         path = f"/v1/producers/{_quote_segment(producer_id)}/batches/{sequence:d}"
@@ -105,6 +106,7 @@ class Endpoints:
             "cursor": cursor,
             "local_only": "true" if local_only else None,
             "kind": None if kind == RowKind.LABELLED else kind,
+            "declaration": declaration_id,
         }
         body = yield from self._call_endpoint("PUT", path, "ingest", query, batch)
         return _decode_json(body, BatchReceipt)

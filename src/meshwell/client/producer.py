@@ -20,7 +20,10 @@ logger = logging.getLogger("meshwell.client")
 
 
 class ProducerCalls:
-    """`cursor` is the last acknowledged one. `retry_count` counts repeated requests."""
+    """`cursor` is the last acknowledged one. `retry_count` counts repeated requests.
+
+    If `declaration_id` is set to an unfenced id, its declaration covers this object's batches.
+    """
 
     def __init__(self, endpoints: Endpoints, producer_id: str, retry_timeout_s: float) -> None:
         self._endpoints = endpoints
@@ -29,6 +32,7 @@ class ProducerCalls:
         self.next_sequence = 0
         self.cursor: str | None = None
         self.is_fenced = True
+        self.declaration_id: str | None = None
         self.retry_count = 0
 
     def get_batch_row_count(self, max_row_count: int = DEFAULT_BATCH_ROW_COUNT) -> int:
@@ -57,7 +61,9 @@ class ProducerCalls:
         After an error, either send the same batch again or call `resume`.
         """
         arguments = (self.producer_id, self.next_sequence, encode_body(batch), cursor)
-        put_batch = partial(self._endpoints._put_batch, *arguments, local_only, kind)
+        put_batch = partial(
+            self._endpoints._put_batch, *arguments, local_only, kind, self.declaration_id
+        )
         receipt = yield from self._retry_call(put_batch)
         # Not receipt.next_sequence: if a second process with this id is ahead, jumping to its
         # sequence would ingest its rows again, where counting on finds duplicates or a conflict.

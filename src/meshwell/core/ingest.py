@@ -32,6 +32,7 @@ class Outcome(Enum):
     SEQUENCE_GAP = "sequence_gap"
     CONTENT_CONFLICT = "content_conflict"
     SEQUENCE_EXPIRED = "sequence_expired"  # used, but too old to compare the content
+    DECLARATION_EXPIRED = "declaration_expired"
     OVERLOADED = "overloaded"
     STORAGE_FAILED = "storage_failed"
     OUTCOME_UNKNOWN = "outcome_unknown"  # The write failed, but the next start may recover it.
@@ -43,6 +44,7 @@ class BatchRequest(Struct, frozen=True, gc=False):
     cursor: str | None
     batch: PackedBatch | EncodedBatch  # rows of one kind
     is_local_only: bool = False
+    declaration_id: str | None = None  # an unfenced id, whose declaration covers this batch
 
 
 class BatchResult(Struct, frozen=True, gc=False):
@@ -182,8 +184,10 @@ class Ingest:
             outcome = Outcome.DUPLICATE if is_same else Outcome.CONTENT_CONFLICT
             pending.retries += ((on_done, outcome),)
         elif sequence == next_sequence or (producer_id, sequence - 1) in self._pending:
+            if request.declaration_id and not self._ledger.is_unfenced(request.declaration_id):
+                return Outcome.DECLARATION_EXPIRED
             times, id_times, arrival_s, expiry_limit_s = scheduler.assign_times(
-                rows, producer_id, request.is_local_only, wall_s
+                rows, request.declaration_id or producer_id, request.is_local_only, wall_s
             )
             record = BatchRecord(
                 producer_id,

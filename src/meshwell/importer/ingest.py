@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from itertools import chain, pairwise
 from multiprocessing.pool import ThreadPool
 from typing import NamedTuple
+from uuid import uuid4
 
 import pyarrow as pa
 
@@ -85,7 +86,9 @@ class FileIngest:
             return self.summary
         producer, tracker = self._find_producer(first_rows), CursorTracker()
         if self.is_unfenced:
-            producer.remove_fence(is_history=True)
+            # The producer's own id is used by later runs too, and may be a hash of a row.
+            producer.declaration_id = f"ingest-{uuid4()}"
+            self.client.create_producer(producer.declaration_id).remove_fence(is_history=True)
         new_rows = self._skip_ingested_rows(chain([first_rows], chunks), producer, tracker)
         # Later rows are parsed while the learner works. The pool's thread is a daemon, so an
         # interrupt does not wait for its retries.
@@ -153,9 +156,8 @@ class FileIngest:
                 producer = self.client.create_producer(derive_producer_id(row, version))
                 if producer.next_sequence > 0:
                     return producer
-        is_shared = self.has_ids and not self.is_unfenced
         file_producer_id = derive_producer_id(first_row, CURSOR_VERSION)
-        return self.client.create_producer(SHARED_PRODUCER_ID if is_shared else file_producer_id)
+        return self.client.create_producer(SHARED_PRODUCER_ID if self.has_ids else file_producer_id)
 
     def _skip_ingested_rows(
         self, chunks: Iterable[ValidRows], producer: Producer, tracker: CursorTracker
@@ -212,6 +214,12 @@ class FileIngest:
             try:
                 return producer.send(body, cursor, self.is_local_only, self.reader.kind)
             except SequenceError as error:
+                if error.code == "declaration_expired":
+                    raise ResumeError(
+                        "the learner restarted, which ended --unfence. "
+                        f"{self.summary.durable_row_count} rows are ingested; unless it was wiped "
+                        "or restored, run the command again to continue"
+                    ) from None
                 # After a gap, the learner may lack earlier rows of this run.
                 if error.code == "sequence_gap" or not self.has_ids:
                     raise ResumeError(

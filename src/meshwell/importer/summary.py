@@ -33,6 +33,22 @@ def describe_report_check(
     )
 
 
+def _describe_fence(kind: RowKind, is_unfenced: bool) -> str:
+    text = (
+        "Rows are always fenced if their time is over a day ahead (check --time-zone), or if their "
+        "id may have expired or been lost."
+    )
+    if kind is RowKind.FRAUD_REPORTS:
+        text += " So is a report over 60 days after its transaction."
+    if is_unfenced:
+        return text
+    return (
+        f"{text} Others are fenced if their time is missing, or before the learner's first start "
+        "or a restore. Run again with --unfence only if those were not sent before a restore, "
+        "reinstallation or upgrade, or they are shared twice."
+    )
+
+
 @dataclass
 class IngestSummary:
     scheduled_row_count: int = 0
@@ -78,7 +94,7 @@ class IngestSummary:
         )
 
     def describe_sharing(
-        self, reader: FileReader, is_local_only: bool, is_joined: bool = False
+        self, reader: FileReader, is_local_only: bool, is_unfenced: bool, is_joined: bool
     ) -> str:
         """Return one line with the four counts and the advice that applies."""
         sentences = [
@@ -93,13 +109,8 @@ class IngestSummary:
                 f"raise share_delay_s.{reader.kind} in the member file."
             )
         if self.fenced_row_count > self.retraction_count and not is_local_only:
-            sentences.append(
-                (None if is_joined else reader.describe_absent_columns())
-                or "Rows are fenced if their time is missing, over a day ahead, or before the "
-                "learner's first start or a restore. Check --time-zone. Run again with --unfence "
-                "only if they were not sent before a restore, reinstallation or upgrade, or they "
-                "are shared twice."
-            )
+            absent_columns = None if is_joined or is_unfenced else reader.describe_absent_columns()
+            sentences.append(absent_columns or _describe_fence(reader.kind, is_unfenced))
         elif self.retraction_count:
             sentences.append("Retractions are always fenced.")
         return " ".join(sentences)

@@ -53,6 +53,7 @@ REFUSALS = {
     ),
     Outcome.CONTENT_CONFLICT: (409, "the sequence was already used for different rows"),
     Outcome.SEQUENCE_EXPIRED: (409, "the sequence was used too long ago to compare its rows"),
+    Outcome.DECLARATION_EXPIRED: (409, "the declaration was not made since the learner's start"),
     Outcome.OVERLOADED: (429, "too many rows are waiting for the disk"),
     Outcome.STORAGE_FAILED: (503, "the write to the batch log failed"),
     Outcome.OUTCOME_UNKNOWN: (
@@ -117,7 +118,7 @@ class MemberApi:
             return Route(method, path, name, scope, handler, schedule, query_names)
 
         batch_path = "/v1/producers/*/batches/*"
-        batch_query_names = ("cursor", "local_only", "kind")
+        batch_query_names = ("cursor", "local_only", "kind", "declaration")
         return [
             create_route(b"PUT", batch_path, "ingest", self._put_batch, *batch_query_names),
             create_route(b"POST", "/v1/score", "score", self._score_rows, "model", "explain"),
@@ -150,8 +151,10 @@ class MemberApi:
     def _put_batch(self, request: Request, respond: Responder) -> Job:
         producer_id, sequence, cursor, is_local_only, kind = _parse_batch_arguments(request.target)
         batch = yield from self._encode_body(request.body, request.target.content_type, kind)
+        sequence += request.sequence
+        declaration_id = request.target.query.get("declaration")
         self._learner.submit_batch(
-            BatchRequest(producer_id, sequence + request.sequence, cursor, batch, is_local_only),
+            BatchRequest(producer_id, sequence, cursor, batch, is_local_only, declaration_id),
             partial(_send_batch_result, respond),
         )
         self._writer.start_batch_write(batch.row_count)

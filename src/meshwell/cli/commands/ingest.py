@@ -169,8 +169,9 @@ def command(
     )
     if summary.rejected_row_count and rejects_path:
         click.echo(f"The rejected rows are in {rejects_path}.")
-    for line in (*reader.table.notes, summary.describe_sharing(reader, local_only, bool(join))):
-        click.echo(line)
+    for note in reader.table.notes:
+        click.echo(note)
+    click.echo(summary.describe_sharing(reader, local_only, unfence, bool(join)))
     errors = [summary.describe_changes(kind)] if summary.changed_row_count else []
     if join and join.unmatched_row_count and not rejects_path:
         errors.append(f"{join.describe_unmatched()} Pass --rejects FILE to list them all.")
