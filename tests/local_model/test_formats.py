@@ -52,7 +52,7 @@ def test_version_2_checkpoint_keeps_the_scores_of_release_0_3_0(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "change", [{"version": 4}, {"sample": b"x"}, {"new_rows": b"x"}, {"row_counts": b""}]
+    "change", [{"version": 5}, {"sample": b"x"}, {"new_rows": b"x"}, {"row_counts": b""}]
 )
 def test_invalid_state_is_refused(change):
     snapshot = create_truth(np.random.default_rng(0))

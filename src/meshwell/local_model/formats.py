@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from typing import Any, Literal
+from typing import Any, Final, Literal
 
 import msgspec
 import numpy as np
@@ -14,6 +14,7 @@ from meshwell.local_model.sample import create_row_dtype
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.storage.records import get_column_sizes
 
+VERSION: Final = 4
 MIN_INHERITED_FRAUD_COUNT, MAX_INHERITED_FRAUD_COUNT = 300.0, 1_000.0
 NO_ARRIVALS = math.inf, -math.inf
 INHERITED_SQUARED_CHANGE = 8.0
@@ -37,7 +38,7 @@ class InheritedModel(msgspec.Struct, frozen=True):
 
 
 class State(msgspec.Struct, frozen=True):
-    version: Literal[3]
+    version: Literal[3, 4]  # The rows of version 3 have only the first two flags.
     sample: bytes
     new_rows: bytes
     row_counts: bytes  # uint32
@@ -106,4 +107,4 @@ def _inherit_filters(snapshot: Float32Array, means: Any, blend: Any, fraud_count
     weights = ((1 - blend[1]) * snapshot + means @ blend).astype("<f4").tobytes()
     fraud_count = min(max(fraud_count, MIN_INHERITED_FRAUD_COUNT), MAX_INHERITED_FRAUD_COUNT)
     inherited = InheritedModel(weights, snapshot.astype("<f4").tobytes(), fraud_count)
-    return State(3, b"", b"", bytes(4 * len(means)), 0, inherited)
+    return State(VERSION, b"", b"", bytes(4 * len(means)), 0, inherited)
