@@ -3,9 +3,7 @@
 import csv
 import gzip
 import json
-import os
 import random
-import subprocess
 import uuid
 
 import numpy as np
@@ -218,27 +216,6 @@ def test_block_boundaries_change_no_row_or_line_number(block_length, write_input
     assert_batch_matches(read_batch(write_input(format_csv(rows))), rows)
     with pytest.raises(InvalidInputError, match=f"line {len(text.splitlines())}, 2 cells"):
         read_batch(write_input(text))
-
-
-def test_unterminated_line_is_held_back_while_a_writer_has_the_file_open(write_input):
-    rows = [{"is_fraud": 0, "merchant_id": "a", "mcc": 1, "amount": 1_234.5}] * 3
-    path = write_input(format_csv(rows).removesuffix("34.5\r\n"))
-    os.utime(path, (0, 0))
-    with (
-        path.open("ab") as file,
-        subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file) as writer,
-    ):
-        result = read_file(path, SPEC, ReadOptions())
-        writer.communicate(b"34.5")
-    assert_batch_matches(result.batch, rows[:2])
-    assert "still being written" in result.notes[0]
-    assert_batch_matches(read_batch(path), rows)
-
-
-def test_unterminated_line_is_held_back_if_the_file_grows(write_input, monkeypatch):
-    text = format_csv(ROWS[:3])
-    monkeypatch.setattr(text_input.time, "sleep", lambda _: write_input(text))
-    assert_batch_matches(read_batch(write_input(text[:-4])), ROWS[:2])
 
 
 def test_implied_decimals(write_input):

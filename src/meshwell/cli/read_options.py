@@ -138,6 +138,12 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
         multiple=True,
         help="State that the many categories of NAME identify no cardholder. Repeatable.",
     )
+    @click.option(
+        "--complete",
+        "is_complete",
+        is_flag=True,
+        help="State that the file is finished, so that a last line without a line break is read.",
+    )
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
         decimal_mark = arguments.pop("decimal_mark")
@@ -152,6 +158,7 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
             time_digits=arguments.pop("time_digits"),
             time_resolution_s=RESOLUTIONS_S.get(arguments.pop("time_resolution"), 0),
             anonymous_columns=arguments.pop("anonymous_columns"),
+            is_complete=arguments.pop("is_complete"),
         )
         command(read_options=read_options, **arguments)
 

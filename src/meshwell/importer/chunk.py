@@ -20,6 +20,14 @@ UNSUPPORTED_CELL = "[not a number or text]"
 REDACTED_CELL = "[redacted]"
 
 
+class UnterminatedLine(NamedTuple):
+    """A file's last row, if no line break follows it. In CSV, its last cell could continue."""
+
+    number: int
+    last_cell_index: int | None = None
+    is_quoted: bool = False
+
+
 @dataclass(frozen=True)
 class TableChunk:
     """Consecutive rows. Every column of `cells` is text, in which "" is a missing value.
@@ -34,6 +42,7 @@ class TableChunk:
     defects: dict[int, str] = field(default_factory=dict)
     summary_line_numbers: list[int] = field(default_factory=list)
     joined_index: int | None = None
+    unterminated_line: UnterminatedLine | None = None
 
     @property
     def header(self) -> list[str]:

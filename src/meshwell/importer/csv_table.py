@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
@@ -11,19 +12,24 @@ import pyarrow.csv
 from meshwell.features import InvalidInputError
 from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN, is_summary_row
 from meshwell.features.spelling import normalize_column_name
-from meshwell.importer.chunk import LineNumbers, TableChunk
+from meshwell.importer.chunk import LineNumbers, TableChunk, UnterminatedLine
 from meshwell.importer.csv_header import CsvLayout, check_quoted_line_breaks, split_line
-from meshwell.importer.text_input import MAX_ROW_LENGTH
+from meshwell.importer.text_input import MAX_ROW_LENGTH, terminate_line
 
 # Above the length of a block. Only blank lines, which Arrow expands to whole rows, can exceed it.
 MAX_BLOCK_CELL_COUNT = 2**22
+_OPEN_QUOTE_DEFECT = (
+    "a quoted cell does not end; check the quotation marks, and that the file is complete"
+)
 
 
 def read_csv_chunks(blocks: Iterable[str], layout: CsvLayout) -> Iterator[TableChunk]:
-    """Parse `blocks` of whole lines, the first of which follows the header."""
+    """Parse `blocks` of lines, the first of which follows the header."""
     next_line_number, open_record = layout.line_count + 1, ""
     open_line_numbers = np.empty(0, np.int64)
-    for block in blocks:
+    for raw_block in blocks:
+        block = terminate_line(raw_block)
+        is_terminated = len(block) == len(raw_block)
         line_count = block.count("\n")
         line_indexes = np.arange(line_count)
         if line_count * layout.row_width > MAX_BLOCK_CELL_COUNT:
@@ -55,16 +61,20 @@ def read_csv_chunks(blocks: Iterable[str], layout: CsvLayout) -> Iterator[TableC
             int(line_numbers[index]): split_line(record.replace("\n", " "), layout.delimiter)
             for index, record in irregular_records.items()
         }
-        yield _select_data_rows(
+        chunk = _select_data_rows(
             cells, line_numbers[is_regular][: len(cells)], irregular_rows, layout
         )
+        if not is_terminated:
+            number = int(line_numbers[-1 if open_record else -2])
+            line = UnterminatedLine(number, layout.row_width - 1, raw_block.endswith('"'))
+            chunk = replace(chunk, unterminated_line=line)
+            if open_record.count("\n") == 1:  # More lines may be rows after a stray quotation mark.
+                chunk.defects[number], open_record = _OPEN_QUOTE_DEFECT, ""
+        yield chunk
         if len(open_record) > MAX_ROW_LENGTH:
             break
     if open_record:
-        raise InvalidInputError(
-            f"line {open_line_numbers[0]}: a quoted cell does not end; check the quotation marks, "
-            "and that the file is complete"
-        )
+        raise InvalidInputError(f"line {open_line_numbers[0]}: {_OPEN_QUOTE_DEFECT}")
 
 
 def _remove_blank_lines(block: str) -> tuple[str, LineNumbers]:

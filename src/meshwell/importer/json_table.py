@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from itertools import chain
 from operator import methodcaller
 from typing import Any
@@ -11,7 +12,7 @@ import pyarrow as pa
 
 from meshwell.features import InputTooLargeError, InvalidInputError
 from meshwell.features.limits import MAX_COLUMN_COUNT
-from meshwell.importer.chunk import UNSUPPORTED_CELL, TableChunk
+from meshwell.importer.chunk import UNSUPPORTED_CELL, TableChunk, UnterminatedLine
 
 MAX_CHUNK_CELL_COUNT = 2**23
 _CONSTANT_CELLS = {None: "", True: "true", False: "false"}
@@ -43,7 +44,7 @@ class _SparseRows:
 
 
 def read_json_chunks(blocks: Iterable[str], mark_character: str) -> Iterator[TableChunk]:
-    """Parse `blocks` of whole lines. A chunk's header has every key so far. `{}` is a blank row."""
+    """Parse `blocks` of lines. A chunk's header has every key so far. `{}` is a blank row."""
     decoder = json.JSONDecoder(
         parse_float=methodcaller("replace", ".", mark_character),
         parse_int=str,
@@ -78,7 +79,8 @@ def read_json_chunks(blocks: Iterable[str], mark_character: str) -> Iterator[Tab
             rows.widths[line_number] = len(row)
         line_count += block.count("\n")
         if indexes_by_name:
-            yield rows.create_chunk(list(indexes_by_name))
+            last_line = None if block.endswith("\n") else UnterminatedLine(line_count + 1)
+            yield replace(rows.create_chunk(list(indexes_by_name)), unterminated_line=last_line)
         elif rows.defects:
             raise InvalidInputError(f"line {min(rows.defects)}: {rows.defects[min(rows.defects)]}")
     if not indexes_by_name:

@@ -60,7 +60,7 @@ class ReadOptions:
     DIGIT_LAYOUTS.
     `implied_decimals` gives the number of fraction digits of a column without a decimal mark.
     `time_zone` applies to the times that state none. `anonymous_columns` identify no cardholder,
-    however many categories they have.
+    however many categories they have. `is_complete` states that the last line is not truncated.
     """
 
     file_format: FileFormat | None = None
@@ -73,6 +73,7 @@ class ReadOptions:
     time_resolution_s: float = 0.0
     anonymous_columns: Sequence[str] = ()
     time_digits: str | None = None
+    is_complete: bool = False
 
     def find_column_indexes(self, header: Sequence[str], names: Sequence[str]) -> dict[str, int]:
         """Map each of `names` that the file has to its index in `header`."""

@@ -36,6 +36,7 @@ from meshwell.importer.rejects import REJECT_COLUMNS, unescape_cells
 from meshwell.importer.tables import FileTable, open_table
 from meshwell.importer.time_columns import describe_unjoined_time, join_time_columns
 from meshwell.importer.times import UndeclaredTimeError, parse_times
+from meshwell.importer.unterminated_line import read_complete_rows
 
 MAX_LISTED_COLUMN_COUNT = 40
 # Further from the present, a date such as 1970-01-01 or 9999-12-31 means "not reported".
@@ -53,7 +54,8 @@ class FileReader:
     ) -> None:
         self.table, self.spec, self.kind = table, spec, kind
         self.rules = _create_file_rules(spec, kind)
-        self.head = next(table.chunks)
+        self._chunks = read_complete_rows(table, self.rules, options)
+        self.head = next(self._chunks)
         self.options = options
         self._schema = get_row_schema(spec, kind)
         self._converter = ColumnConverter(self.rules, options)
@@ -70,7 +72,7 @@ class FileReader:
         """Yield every chunk from the head on. Call it once."""
         first_line_numbers: list[int] = []
         summary_row_count = 0
-        for source in chain([self.head], self.table.chunks):
+        for source in chain([self.head], self._chunks):
             summary_row_count += len(source.summary_line_numbers)
             first_line_numbers = first_line_numbers or source.summary_line_numbers
             yield self._encode_chunk(source)
@@ -82,6 +84,9 @@ class FileReader:
 
     def describe_rejection(self, chunk: FileChunk, line_number: int) -> str:
         return f"{self.table.location_unit} {line_number}, {chunk.rejections[line_number]}"
+
+    def describe_empty_file(self) -> str:
+        return ". ".join(["the file has no rows", *self.table.notes[:1]])
 
     def describe_absent_columns(self) -> str | None:
         """Return why the file's rows are fenced, if it lacks the id or the time."""
@@ -263,5 +268,5 @@ def read_file(
             batches.append(chunk.batch)
     batch = concatenate_batches(batches)
     if batch.row_count == 0:
-        raise InvalidInputError("the file has no rows")
+        raise InvalidInputError(reader.describe_empty_file())
     return FileRows(batch, extra_cells, reader.table.notes)

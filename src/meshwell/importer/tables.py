@@ -19,7 +19,7 @@ from meshwell.importer.csv_table import read_csv_chunks
 from meshwell.importer.json_table import read_json_chunks
 from meshwell.importer.options import FileFormat, ReadOptions
 from meshwell.importer.parquet_table import read_parquet_chunks
-from meshwell.importer.text_input import read_text_blocks
+from meshwell.importer.text_input import read_text_blocks, terminate_line
 
 _ADVICE_BY_FIRST_BYTES = {
     b"PK\x03\x04": "a spreadsheet workbook or ZIP archive; save it as CSV, or extract it",
@@ -64,12 +64,9 @@ class FileTable:
             self.location_unit = "row"
             return read_parquet_chunks(stream, mark_character)
         is_utf_16 = first_bytes.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-        try:
-            # The wrapper closes the file when it is collected.
-            self._text = io.TextIOWrapper(stream, "utf-16" if is_utf_16 else options.encoding)
-        except LookupError:
-            raise InvalidInputError(f"{options.encoding!r} is not a text encoding") from None
-        blocks = read_text_blocks(self._text, self.notes)
+        # A truncated gzip file lacks its trailer, and is refused.
+        is_complete = options.is_complete or isinstance(stream, gzip.GzipFile)
+        blocks = read_text_blocks(stream, "utf-16" if is_utf_16 else options.encoding, is_complete)
         first_block = next(blocks, "")
         first_characters = "".join(first_block.split(maxsplit=1))[:2]
         if not first_characters:
@@ -80,7 +77,7 @@ class FileTable:
             )
         if file_format == "jsonl" or (not file_format and first_characters[0] == "{"):
             return read_json_chunks(chain([first_block], blocks), mark_character)
-        layout = find_layout(first_block, names, options)
+        layout = find_layout(terminate_line(first_block), names, options)
         self.delimiter, self.decimal_mark = layout.delimiter, options.decimal_mark
         first_rows = first_block.split("\n", layout.line_count)[-1]
         return read_csv_chunks(chain([first_rows], blocks), layout)

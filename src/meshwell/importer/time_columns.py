@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshwell.config.member import DAY_S
-from meshwell.features import EVENT_TIME_COLUMN, InvalidInputError, format_value
+from meshwell.features import EVENT_TIME_COLUMN, REPORT_TIME_COLUMN, InvalidInputError, format_value
 from meshwell.features.spelling import MISSING_WORDS, normalize_column_name
 from meshwell.importer.chunk import TableChunk
 from meshwell.importer.options import COLUMN_ALIASES, ReadOptions
@@ -37,7 +37,7 @@ _CLOCK_PATTERN = r"(?i)^\s*\d\d?(:\d\d.*| ?[ap]\.?m\.?\s*)$"
 def join_time_columns(chunk: TableChunk, options: ReadOptions) -> TableChunk:
     """Return `chunk` with both parts in the event time's column, and the other column's index."""
     index = options.find_column_indexes(chunk.header, [EVENT_TIME_COLUMN]).get(EVENT_TIME_COLUMN)
-    if index is None or (indexes := _find_time_columns(chunk, index, options)) is None:
+    if index is None or (indexes := _find_time_columns(chunk.header, index, options)) is None:
         return chunk
     date_index, time_index = indexes
     cells, dates, times = chunk.cells[index], chunk.cells[date_index], chunk.cells[time_index]
@@ -51,6 +51,13 @@ def join_time_columns(chunk: TableChunk, options: ReadOptions) -> TableChunk:
         cells=chunk.cells.set_column(index, chunk.header[index], joined_cells),
         joined_index=date_index if index == time_index else time_index,
     )
+
+
+def list_time_indexes(header: list[str], options: ReadOptions) -> set[int]:
+    """Return the columns whose names suggest the event time, the report time or a part of one."""
+    keys = options.list_column_keys([EVENT_TIME_COLUMN, REPORT_TIME_COLUMN])
+    indexes = {index for index, name in enumerate(header) if normalize_column_name(name) in keys}
+    return indexes.union(*(_find_time_columns(header, index, options) or () for index in indexes))
 
 
 def describe_unjoined_time(chunk: TableChunk, index: int, used_indexes: set[int]) -> str | None:
@@ -70,10 +77,10 @@ def describe_unjoined_time(chunk: TableChunk, index: int, used_indexes: set[int]
 
 
 def _find_time_columns(
-    chunk: TableChunk, index: int, options: ReadOptions
+    header: list[str], index: int, options: ReadOptions
 ) -> tuple[int, int] | None:
     """Return the indexes of the date and the time of day. Only names decide, and no row does."""
-    keys = list(map(normalize_column_name, chunk.header))
+    keys = list(map(normalize_column_name, header))
     key, mapped_name = keys[index], options.column_mapping.get(EVENT_TIME_COLUMN, "")
     if mapped_name and normalize_column_name(mapped_name) != key:
         if not (time_name := mapped_name.partition("+")[2]):

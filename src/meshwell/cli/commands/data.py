@@ -70,7 +70,7 @@ def check_file(
     with open_file_reader(input_path, spec, read_options, kind) as reader:
         profile = profile_file(reader)
     if profile.valid_row_count + profile.rejected_row_count == 0:
-        raise InvalidInputError("the file has no rows")
+        raise InvalidInputError(reader.describe_empty_file())
     if is_json:
         click.echo(msgspec.json.encode(profile))
     else:
