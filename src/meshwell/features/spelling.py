@@ -193,6 +193,14 @@ def normalize_number(value: object, decimal_mark: DecimalMark) -> float | None:
     return float(number)
 
 
+def _may_be_rounded(text: str, number: Decimal) -> bool:
+    """Return whether `text` is the notation of a float, in which `number` may have lost digits."""
+    _, digits, exponent = number.as_tuple()
+    if abs(number) >= 2**53:
+        return "e" in text or (exponent != 0 and float(number) == number)
+    return abs(number) >= 10**6 and number.adjusted() >= len(digits)  # The units are not written.
+
+
 def normalize_category(value: object, decimal_mark: DecimalMark) -> CanonicalValue:
     """Return the canonical value for a categorical column."""
     text = normalize_scalar(value)
@@ -209,6 +217,8 @@ def normalize_category(value: object, decimal_mark: DecimalMark) -> CanonicalVal
         number = _match_number(text, _POINT_PATTERN)
     if number is None or not math.isfinite(float(number)):
         return text
-    if "e+" in text and number.adjusted() >= max(11, len(number.as_tuple().digits)):
-        raise ValueError("a spreadsheet has rounded this identifier; export the column as text")
+    if _may_be_rounded(text, number):
+        raise ValueError(
+            "a spreadsheet or a float has rounded this identifier; export the column as text"
+        )
     return int(number) if number == number.to_integral_value() else float(number)
