@@ -108,7 +108,7 @@ def test_unix_times_that_partly_fit_a_layout_are_read(write_input):
         ({"Date": 46371, "Time": 0.385416667}, {}),
         ({"Txn Date": "2026-12-15", "Time": "1899-12-30 09:15:00"}, {}),
         ({"event_date": "2026-12-15", "event_time": "09:15"}, {}),
-        ({"Date": "2026-12-14", "Timestamp": "2026-12-15 09:15"}, {}),
+        ({"Date": "2026-12-15", "Timestamp": "2026-12-15 09:15"}, {}),
         ({"Date": "2026-12-14", "event_time": 1797347700}, {}),
         ({"Date": "261215", "Time": 91500}, {"date_order": "ymd"}),
         ({"event_time": "20261215 0915"}, {"time_digits": "hhmm"}),
@@ -137,6 +137,7 @@ def test_typed_date_and_time_are_joined(date_value, write_input):
     [
         ({"Date": "2026-12-15", "Time": "1500"}, {}, "--time-digits hhmm or hhmmss"),
         ({"Date": "2026-12-15", "Time": "morning"}, {}, "expected a date"),
+        ({"Date": "2026-12-14", "Timestamp": "2026-12-15 09:15"}, {}, "'Date' and 'Timestamp'"),
         ({"event_time": "261215091500"}, {}, "--time-digits"),
         ({"event_time": "151220230915"}, {"date_order": "dmy"}, "--time-digits"),
         ({"event_time": "2613150915"}, {"time_digits": "YYMMDDhhmm"}, "expected a date"),

@@ -48,11 +48,12 @@ def test_truncated_line_is_read_correctly_or_reported(
 ):
     rows, format_rows = move_to_end(ROWS, last_name), FORMATS[file_format]
     content = format_rows(rows).encode(encoding)
+    line_count = len(format_rows(rows).splitlines())
     expected = list_rows(read_file(write_input(content), SPEC, OPTIONS).batch)
     for length in range(len(format_rows(rows[:2]).encode(encoding)) + 1, len(content)):
         os.utime(path := write_input(content[:length]), (0, 0))
         result = read_file(path, SPEC, OPTIONS)
-        is_reported = any("line 4" in note for note in result.notes)
+        is_reported = any(f"line {line_count}" in note for note in result.notes)
         assert list_rows(result.batch) == expected[: 2 if is_reported else 3], length
 
 

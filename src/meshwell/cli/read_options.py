@@ -123,8 +123,9 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
     @click.option(
         "--time-digits",
         metavar="LAYOUT",
-        type=click.Choice(["unix", *DIGIT_LAYOUTS]),
-        help="How to read a time of only digits: unix, or a layout such as YYMMDDhhmm or hhmm.",
+        type=click.Choice(["unix", "days", *DIGIT_LAYOUTS]),
+        help="How to read a time of only digits: unix, days (of a spreadsheet), or a layout such "
+        "as YYMMDDhhmm or hhmm.",
     )
     @click.option(
         "--time-resolution",
@@ -144,6 +145,12 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
         is_flag=True,
         help="State that the file is finished, so that a last line without a line break is read.",
     )
+    @click.option(
+        "--signed-amounts",
+        "has_signed_amounts",
+        is_flag=True,
+        help="State that negative amounts are refunds and all others purchases.",
+    )
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
         decimal_mark = arguments.pop("decimal_mark")
@@ -159,6 +166,7 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
             time_resolution_s=RESOLUTIONS_S.get(arguments.pop("time_resolution"), 0),
             anonymous_columns=arguments.pop("anonymous_columns"),
             is_complete=arguments.pop("is_complete"),
+            has_signed_amounts=arguments.pop("has_signed_amounts"),
         )
         command(read_options=read_options, **arguments)
 

@@ -73,6 +73,10 @@ class ConvertedColumn(NamedTuple):
         return self._replace(indexes=self.indexes[rows])
 
 
+def list_rows(cells: pa.RecordBatch) -> list[list[str]]:
+    return list(map(list, zip(*(column.to_pylist() for column in cells.columns), strict=True)))
+
+
 def format_json_columns(columns: Mapping[str, ConvertedColumn]) -> bytes:
     """Return a request body."""
     return msgspec.json.encode(

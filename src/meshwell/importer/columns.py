@@ -22,16 +22,26 @@ from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN
 from meshwell.features.rules import DEFERRED_CODE
 from meshwell.features.transactions import is_rounded_float
 from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL, ConvertedColumn
-from meshwell.importer.digit_times import check_unix_times, expand_digit_times
+from meshwell.importer.digit_times import (
+    MIN_PLAIN_TIME_S,
+    check_day_numbers,
+    check_unix_times,
+    expand_digit_times,
+)
 from meshwell.importer.options import ReadOptions
-from meshwell.importer.times import extract_hours, find_date_order, localize_hours, parse_times
+from meshwell.importer.times import (
+    extract_hours,
+    find_date_order,
+    localize_hours,
+    may_start_with_year,
+    parse_times,
+)
 
 # A spreadsheet keeps 15 digits of a number. So many longer ids end in 0 by chance once in 1e6.
 MIN_ROUNDED_ID_COUNT = 6
 MAX_TESTED_ID_COUNT = 64
 MIN_ROUNDING_ODDS = 1e9  # An integer is a float64 by chance once in the spacing of floats near it.
 MIN_SUMMED_ROW_COUNT = 8  # Fewer amounts can add up to the next one by chance.
-MIN_PLAIN_TIME_S = 1e9  # A number with fewer than 10 digits is not taken for Unix seconds.
 _PLACEHOLDER_REASONS = {
     UNSUPPORTED_CELL: "expected a number, text or null",
     REDACTED_CELL: "copy the value from the original file",
@@ -56,6 +66,8 @@ class ColumnConverter:
         converted: dict[str, ConvertedColumn] = {}
         time_names = [name for name in columns if self._rules[name].role is Role.TIME]
         self._find_date_order([columns[name] for name in time_names or derived_hour_names])
+        for name in time_names:
+            check_day_numbers(name, columns[name], self._options)
         for name in {*(time_names or derived_hour_names)} - self._checked_time_names:
             if check_unix_times(name, columns[name], self._options):
                 self._checked_time_names.add(name)
@@ -112,6 +124,11 @@ class ColumnConverter:
             cells = pa.concat_arrays([column.cast(pa.string()) for column in time_columns])
             if pc.match_substring_regex(cells, r"^\D*\d\d?\D|^\d{4}20\d\d\b").true_count:
                 self._date_order = find_date_order(cells)
+                if self._date_order != "ymd" and may_start_with_year(cells):
+                    raise InvalidInputError(
+                        "ambiguous dates, in which either number can be the year; "
+                        "pass --date-order dmy or ymd"
+                    )
         self._is_first_chunk = False
 
     def _convert_values(

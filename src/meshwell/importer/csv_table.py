@@ -138,7 +138,7 @@ def _select_data_rows(
     rows = dict(zip(line_numbers[is_unusual].tolist(), unusual_rows, strict=True)) | irregular_rows
     skipped_line_numbers, summary_line_numbers, defects = [], [], {}
     for line_number, row in sorted(rows.items()):
-        if not any(row) or _is_repeated_header(row, header, line_number):
+        if not any(row) or is_repeated_header(row, header, line_number):
             skipped_line_numbers.append(line_number)
         elif is_summary_row(row, header):
             summary_line_numbers.append(line_number)
@@ -166,12 +166,12 @@ def _find_unusual_rows(cells: pa.RecordBatch, layout: CsvLayout) -> pa.BooleanAr
     return is_unusual
 
 
-def _is_repeated_header(row: list[str], header: list[str], line_number: int) -> bool:
-    if 2 * len(set(row).intersection(header) - {""}) <= len(header):
+def is_repeated_header(row: list[str], header: list[str], line_number: int) -> bool:
+    """Raise InvalidInputError for a header that assigns the rows below it to other columns."""
+    keys, header_keys = (list(map(normalize_column_name, cells)) for cells in (row, header))
+    if 2 * len(set(keys).intersection(header_keys) - {""}) <= len(header):
         return False
-    if list(map(normalize_column_name, row[: len(header)])) != [
-        *map(normalize_column_name, header)
-    ]:
+    if keys[: len(header)] != header_keys:
         raise InvalidInputError(
             f"line {line_number} is a second header with other columns, or in another order; "
             "split the file there"

@@ -2,6 +2,7 @@
 
 import re
 import time
+from datetime import UTC
 
 import numpy as np
 import pyarrow as pa
@@ -10,11 +11,14 @@ import pyarrow.compute as pc
 from meshwell.config.member import DAY_S
 from meshwell.features import InvalidInputError
 from meshwell.importer.options import DIGIT_LAYOUTS, ReadOptions
+from meshwell.importer.times import parse_times
 
 # At most 60% of Unix times end in a valid minute, so 90% of this many rarely fit a layout.
 MIN_CONCLUSIVE_COUNT = 32
 MIN_FITTING_FRACTION = 0.9
 RECENT_PERIOD_S = 366 * DAY_S
+LIVE_PERIOD_S = 2 * DAY_S
+MIN_PLAIN_TIME_S = 1e9  # A number with fewer than 10 digits is not taken for Unix seconds.
 
 _FIELD_PATTERNS = {
     "C": "1",  # The century of IBM i.
@@ -28,7 +32,6 @@ _FIELD_PATTERNS = {
     "ff": r"\d\d",
 }
 _YEARLESS_LAYOUT = "MMDDhhmmss"  # Field 7 of ISO 8583.
-_UNIX_DIGIT_COUNTS = (10, 13, 16)
 _TWELVE_DIGIT_LAYOUTS = {
     "ymd": ("YYMMDDhhmmss", "YYYYMMDDhhmm"),
     "dmy": ("DDMMYYhhmmss", "DDMMYYYYhhmm"),
@@ -69,17 +72,12 @@ def check_unix_times(name: str, cells: pa.Array, options: ReadOptions) -> bool:
     if not len(digits):
         return False
     digits = pc.utf8_lpad(digits, 10, "0")
-    layouts = [
-        layout
-        for layout in (*DIGIT_LAYOUTS, _YEARLESS_LAYOUT)
-        if len(layout) in _UNIX_DIGIT_COUNTS
-        and pc.match_substring_regex(digits, _get_pattern(layout)).true_count
-        >= MIN_FITTING_FRACTION * len(digits)
-    ]
-    # A few recent Unix times can fit by chance, as in a small file of a live feed.
-    times = np.asarray(pc.utf8_slice_codeunits(digits, 0, 10).cast(pa.int64()))
-    is_recent = (np.abs(times - time.time()) < RECENT_PERIOD_S).all()
-    if layouts and (len(digits) >= MIN_CONCLUSIVE_COUNT or options.date_order or not is_recent):
+    layouts = _list_fitting_layouts(digits)
+    if layouts and (
+        len(digits) >= MIN_CONCLUSIVE_COUNT
+        or options.date_order
+        or not _is_only_unix_time_plausible(digits, layouts)
+    ):
         choices = " or ".join(["unix", *(x for x in layouts if x != _YEARLESS_LAYOUT)])
         advice = f", or export {_YEARLESS_LAYOUT} with the year" * (_YEARLESS_LAYOUT in layouts)
         raise InvalidInputError(
@@ -87,6 +85,44 @@ def check_unix_times(name: str, cells: pa.Array, options: ReadOptions) -> bool:
             f"pass --time-digits {choices}{advice}"
         )
     return True
+
+
+def check_day_numbers(name: str, cells: pa.Array, options: ReadOptions) -> None:
+    """Refuse a spreadsheet's day numbers that are also dates without their leading zero.
+
+    No day number from May 2018 to 2036 is one.
+    """
+    if options.time_digits == "days" or "DD" in (options.time_digits or ""):
+        return
+    cells = cells.filter(pc.match_substring_regex(cells, r"^\W*[3-6]\d{4}([.,]0*)?\W*$"))
+    digits = pc.utf8_lpad(_trim_digits(cells.unique()), 6, "0")
+    if len(digits) and (layouts := [x for x in _list_fitting_layouts(digits) if x != "YYMMDD"]):
+        raise InvalidInputError(
+            f"column {name!r}: ambiguous digits, either a spreadsheet's day numbers or "
+            f"{' or '.join(layouts)}; pass --time-digits {' or '.join(['days', *layouts])}"
+        )
+
+
+def _list_fitting_layouts(digits: pa.Array) -> list[str]:
+    return [
+        layout
+        for layout in (*DIGIT_LAYOUTS, _YEARLESS_LAYOUT)
+        if "DD" in layout
+        and pc.match_substring_regex(digits, _get_pattern(layout)).true_count
+        >= MIN_FITTING_FRACTION * len(digits)
+    ]
+
+
+def _is_only_unix_time_plausible(digits: pa.Array, layouts: list[str]) -> bool:
+    """A few Unix times can fit `layouts` by chance, as in a small file of a live feed."""
+    times = np.asarray(pc.utf8_slice_codeunits(digits, 0, 10).cast(pa.int64()))
+    if (distance_s := np.abs(times - time.time()).max()) < LIVE_PERIOD_S:
+        return True
+    for layout in set(layouts) - {_YEARLESS_LAYOUT}:
+        times = parse_times(_format_digits(digits, layout).drop_null(), UTC, None).times
+        if (np.abs(times - time.time()) < RECENT_PERIOD_S).any():
+            return False
+    return bool(distance_s < RECENT_PERIOD_S)
 
 
 def _trim_digits(cells: pa.Array) -> pa.Array:

@@ -23,7 +23,13 @@ from meshwell.features import (
     concatenate_batches,
 )
 from meshwell.importer.changed_columns import find_changed_columns
-from meshwell.importer.chunk import ConvertedColumn, FileChunk, LineNumbers, format_json_columns
+from meshwell.importer.chunk import (
+    ConvertedColumn,
+    FileChunk,
+    LineNumbers,
+    format_json_columns,
+    list_rows,
+)
 from meshwell.importer.cursor import (
     CURSOR_VERSION,
     READABLE_VERSIONS,
@@ -150,8 +156,8 @@ class FileIngest:
         """Return the producer of an earlier run over this file, or else a suitable one."""
         if self.producer_id is not None:
             return self.client.create_producer(self.producer_id)
-        [first_row] = _list_rows(first_rows.cells[:1])
-        for row in [first_row, *_list_rows(self.reader.head.cells[:CANDIDATE_ROW_COUNT])]:
+        [first_row] = list_rows(first_rows.cells[:1])
+        for row in [first_row, *list_rows(self.reader.head.cells[:CANDIDATE_ROW_COUNT])]:
             for version in READABLE_VERSIONS:
                 producer = self.client.create_producer(derive_producer_id(row, version))
                 if producer.next_sequence > 0:
@@ -227,7 +233,3 @@ class FileIngest:
                         "run the command again to continue"
                     ) from None
                 producer.resume()
-
-
-def _list_rows(cells: pa.RecordBatch) -> list[tuple[str, ...]]:
-    return list(zip(*(column.to_pylist() for column in cells.columns), strict=True))

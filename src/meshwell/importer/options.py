@@ -28,6 +28,11 @@ DIGIT_LAYOUTS = (
 
 _TRANSACTION_WORDS = ("transaction", "trans", "tran", "txn", "trx", "tx")
 _TIME_WORDS = ("timestamp", "datetime", "date", "time")
+# Any other alias of the event time could name another event, such as the load into a warehouse.
+TRANSACTION_TIME_ALIASES = (
+    "trans_date_trans_time",
+    *(f"{word}_{suffix}" for suffix in _TIME_WORDS for word in _TRANSACTION_WORDS),
+)
 # In order of preference. "id" is no alias: it is often a row number, which the next export reuses.
 COLUMN_ALIASES = {
     ID_COLUMN: (
@@ -35,12 +40,13 @@ COLUMN_ALIASES = {
         "trans_num",
     ),
     EVENT_TIME_COLUMN: (
+        *TRANSACTION_TIME_ALIASES,
         *(
             f"{word}_{suffix}"
             for suffix in _TIME_WORDS
-            for word in ("event", *_TRANSACTION_WORDS, "auth", "authorization", "")
+            for word in ("event", "auth", "authorization", "")
         ),
-        *("trans_date_trans_time", "authorized_at", "occurred_at"),
+        *("authorized_at", "occurred_at"),
     ),
     REPORT_TIME_COLUMN: tuple(
         f"{word}_{suffix}"
@@ -56,11 +62,12 @@ class ReadOptions:
     """`file_format`, `decimal_mark` and `date_order` are found from the content if they are None.
 
     `column_mapping` maps a column to its name in the file, or to "" if it is not to be read. The
-    event time can be mapped to "DATE_COLUMN+TIME_COLUMN". `time_digits` is "unix" or one of
-    DIGIT_LAYOUTS.
+    event time can be mapped to "DATE_COLUMN+TIME_COLUMN". `time_digits` is "unix", "days" (of a
+    spreadsheet) or one of DIGIT_LAYOUTS.
     `implied_decimals` gives the number of fraction digits of a column without a decimal mark.
     `time_zone` applies to the times that state none. `anonymous_columns` identify no cardholder,
     however many categories they have. `is_complete` states that the last line is not truncated.
+    `has_signed_amounts` states that exactly the negative amounts are refunds.
     """
 
     file_format: FileFormat | None = None
@@ -74,6 +81,7 @@ class ReadOptions:
     anonymous_columns: Sequence[str] = ()
     time_digits: str | None = None
     is_complete: bool = False
+    has_signed_amounts: bool = False
 
     def find_column_indexes(self, header: Sequence[str], names: Sequence[str]) -> dict[str, int]:
         """Map each of `names` that the file has to its index in `header`."""

@@ -28,13 +28,19 @@ from meshwell.features import (
 )
 from meshwell.features.schema import get_row_schema
 from meshwell.features.spelling import normalize_column_name
-from meshwell.importer.chunk import FileChunk, TableChunk
+from meshwell.importer.chunk import ConvertedColumn, FileChunk, TableChunk, list_rows
 from meshwell.importer.columns import ColumnConverter
+from meshwell.importer.csv_table import is_repeated_header
 from meshwell.importer.decimal_mark import DecimalMarkDetector
 from meshwell.importer.options import DateOrder, ReadOptions
+from meshwell.importer.qualifiers import check_meridiems, check_signs
 from meshwell.importer.rejects import REJECT_COLUMNS, unescape_cells
 from meshwell.importer.tables import FileTable, open_table
-from meshwell.importer.time_columns import describe_unjoined_time, join_time_columns
+from meshwell.importer.time_columns import (
+    check_time_aliases,
+    describe_unjoined_time,
+    join_time_columns,
+)
 from meshwell.importer.times import UndeclaredTimeError, parse_times
 from meshwell.importer.unterminated_line import read_complete_rows
 
@@ -169,9 +175,25 @@ class FileReader:
                 "UTC; pass --time-zone for the local hour."
             )
 
-    def _encode_chunk(self, source: TableChunk) -> FileChunk:
-        self._locate_columns(source.header)
-        source = join_time_columns(source, self.options)
+    def _check_qualifiers(self, source: TableChunk, converted: dict[str, ConvertedColumn]) -> None:
+        used_indexes = {*self.column_indexes.values(), source.joined_index}
+        unread_columns = {
+            name: source.cells[i] for i, name in enumerate(source.header) if i not in used_indexes
+        }
+        # The learner compares the amounts of fraud reports with its feed.
+        is_sign_known = self.options.has_signed_amounts or self.kind is RowKind.FRAUD_REPORTS
+        for name, index in self.column_indexes.items():
+            rule = self.rules[name]
+            if rule.role is Role.TIME or rule.format == "hour":
+                check_meridiems(name, source.cells[index], unread_columns)
+            elif rule.format == "amount" and not is_sign_known:
+                check_signs(name, converted[name], unread_columns)
+
+    def _encode_chunk(self, original: TableChunk) -> FileChunk:
+        self._locate_columns(original.header)
+        source = join_time_columns(original, self.options)
+        for name in self.rules.keys() & {EVENT_TIME_COLUMN, REPORT_TIME_COLUMN}:
+            check_time_aliases(name, original, source, self.options)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
         cells |= {name: pa.repeat("", len(source.cells)) for name in self._blank_names}
         if source.header[0] == REJECT_COLUMNS[0]:
@@ -180,6 +202,7 @@ class FileReader:
         converted = self._converter.convert_columns(
             cells, self._detector.mark, self._derived_hour_names
         )
+        self._check_qualifiers(source, converted)
         rejections, is_valid = dict(source.defects), np.ones(len(source.cells), bool)
         invalid_cells = set()
         for name, column in converted.items():
@@ -192,6 +215,10 @@ class FileReader:
                     raise InvalidInputError(f"{self.table.location_unit} {line_number}, {defect}")
                 rejections.setdefault(line_number, defect)
                 is_valid[row_index] = False
+        invalid_rows = list_rows(original.cells.filter(~is_valid))
+        for number, row in zip(source.line_numbers[~is_valid].tolist(), invalid_rows, strict=True):
+            if is_repeated_header(row, source.header, number):
+                del rejections[number]
         if ID_COLUMN not in cells and self._converter.ends_with_totals(converted):
             rejections[int(source.line_numbers[-1])] = (
                 "the sum of the rows above; remove the totals"

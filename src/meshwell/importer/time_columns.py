@@ -11,7 +11,14 @@ from meshwell.config.member import DAY_S
 from meshwell.features import EVENT_TIME_COLUMN, REPORT_TIME_COLUMN, InvalidInputError, format_value
 from meshwell.features.spelling import MISSING_WORDS, normalize_column_name
 from meshwell.importer.chunk import TableChunk
-from meshwell.importer.options import COLUMN_ALIASES, ReadOptions
+from meshwell.importer.digit_times import MIN_PLAIN_TIME_S, check_day_numbers, expand_digit_times
+from meshwell.importer.options import COLUMN_ALIASES, TRANSACTION_TIME_ALIASES, ReadOptions
+from meshwell.importer.time_agreement import (
+    check_conflicts,
+    find_clock_conflicts,
+    find_time_conflicts,
+    list_wall_times,
+)
 from meshwell.importer.times import normalize_time_cells
 
 PREVIEW_ROW_COUNT = 100
@@ -21,6 +28,8 @@ _ALIAS_KEYS = list(
     map(normalize_column_name, (EVENT_TIME_COLUMN, *COLUMN_ALIASES[EVENT_TIME_COLUMN]))
 )
 _TIME_KEYS = [*(key for key in _ALIAS_KEYS if "time" in key), "timeofday", "localtime"]
+_TRANSACTION_KEYS = set(map(normalize_column_name, TRANSACTION_TIME_ALIASES))
+_TIMESTAMP_KEYS = [key for key in _ALIAS_KEYS if key.endswith(("stamp", "datetime", "at"))]
 _DATE_KEYS = [key for key in _ALIAS_KEYS if key.endswith("date")]
 # A date alone, or with the midnight that spreadsheets and databases append to one.
 _DATE_PATTERN = (
@@ -31,26 +40,38 @@ _DATE_PATTERN = (
 _DATED_PATTERN = (
     r"(?i)^[^:]*(\d{8}|\d[-/]\w+[-/]\d|\d\.\d+\.\d{4}|[a-z]{3})|^[^:]{6,}:|^\d{5}[.,]\d*[1-9]"
 )
+# An instant that is midnight in some zone.
+_ROUND_TIME_PATTERN = r"(?i)[t ]\d\d:(00|15|30|45)(:00([.,]0+)?)? ?(z|utc|[-+][\d:]+)\s*$"
 _CLOCK_PATTERN = r"(?i)^\s*\d\d?(:\d\d.*| ?[ap]\.?m\.?\s*)$"
 
 
 def join_time_columns(chunk: TableChunk, options: ReadOptions) -> TableChunk:
     """Return `chunk` with both parts in the event time's column, and the other column's index."""
     index = options.find_column_indexes(chunk.header, [EVENT_TIME_COLUMN]).get(EVENT_TIME_COLUMN)
-    if index is None or (indexes := _find_time_columns(chunk.header, index, options)) is None:
-        return chunk
-    date_index, time_index = indexes
-    cells, dates, times = chunk.cells[index], chunk.cells[date_index], chunk.cells[time_index]
-    joined_cells = _join_cells(dates, times, options)
-    if index == time_index:  # A complete time needs no date.
-        joined_cells = pc.if_else(
-            pc.match_substring_regex(cells, _DATED_PATTERN), cells, joined_cells
-        )
-    return replace(
-        chunk,
-        cells=chunk.cells.set_column(index, chunk.header[index], joined_cells),
-        joined_index=date_index if index == time_index else time_index,
-    )
+    return chunk if index is None else _join_column(chunk, index, options)
+
+
+def check_time_aliases(
+    name: str, source: TableChunk, joined: TableChunk, options: ReadOptions
+) -> None:
+    """Refuse `source` if another column that could be the time `name` disagrees with `joined`."""
+    index = options.find_column_indexes(source.header, [name]).get(name)
+    keys = list(map(normalize_column_name, source.header))
+    if index is None or keys[index] == normalize_column_name(name):
+        return
+    used_indexes = [index]
+    if name == EVENT_TIME_COLUMN and joined.joined_index is not None:
+        used_indexes.append(joined.joined_index)
+    alias_keys = set(options.list_column_keys([name]))
+    if all(keys[i] in _TRANSACTION_KEYS for i in used_indexes) or (
+        keys[index] in _TRANSACTION_KEYS and "time" in keys[index]
+    ):
+        alias_keys &= _TRANSACTION_KEYS
+    for other_index, key in enumerate(keys):
+        if key in alias_keys and other_index not in used_indexes:
+            other_cells = _join_column(source, other_index, options).cells[other_index]
+            is_conflict = find_time_conflicts(joined.cells[index], other_cells, options)
+            check_conflicts(name, source, [*used_indexes, other_index], is_conflict)
 
 
 def list_time_indexes(header: list[str], options: ReadOptions) -> set[int]:
@@ -95,24 +116,76 @@ def _find_time_columns(
     candidates = [new.join(key.rsplit(old, 1)) for old, new in pairs]
     if is_time or key in _DATE_KEYS:
         candidates += _DATE_KEYS if is_time else _TIME_KEYS
+    if not mapped_name and key in _TRANSACTION_KEYS and key.endswith("time"):
+        candidates += _TIMESTAMP_KEYS
     for candidate in candidates:
         if candidate != key and candidate in keys:
             return (keys.index(candidate), index) if is_time else (index, keys.index(candidate))
     return None
 
 
-def _join_cells(dates: pa.Array, times: pa.Array, options: ReadOptions) -> pa.Array:
-    """Complete each date with its time of day. An unreadable one makes the result invalid."""
+def _join_column(chunk: TableChunk, index: int, options: ReadOptions) -> TableChunk:
+    if (indexes := _find_time_columns(chunk.header, index, options)) is None:
+        return chunk
+    date_index, time_index = indexes
+    date_key, time_key = (normalize_column_name(chunk.header[i]) for i in indexes)
+    dates, times = chunk.cells[date_index], chunk.cells[time_index]
+    mapped_name = options.column_mapping.get(EVENT_TIME_COLUMN, EVENT_TIME_COLUMN)
+    is_named = normalize_column_name(mapped_name) == normalize_column_name(chunk.header[index])
+    has_date = np.array(pc.match_substring_regex(times, _DATED_PATTERN))
+    if has_date.any() and not (is_named and index == time_index):
+        # A time of day can have a placeholder for a date, such as 1899-12-30.
+        readings = list_wall_times(times.filter(has_date), options)
+        has_date[has_date] = np.any([x.utc >= MIN_PLAIN_TIME_S for x in readings], axis=0)
+    check_day_numbers(chunk.header[date_index], dates.filter(~has_date), options)
+    dates = _convert_local_midnights(expand_digit_times(dates, options), options)
+    clocks = _normalize_clocks(times, options)
+    joined_cells = _join_cells(dates, clocks)
+    has_clock = np.array(pc.and_(joined_cells.is_null(), pc.match_substring_regex(dates, r"\d")))
+    # A whole time in a column that the user or its name assigns to the transaction needs no other.
+    is_preferred = is_named or (time_key in _TRANSACTION_KEYS and date_key not in _TRANSACTION_KEYS)
+    is_sufficient = (has_date if index == time_index else has_clock) & is_preferred
+    is_conflict = np.zeros(len(dates), bool)
+    if (rows := has_date & ~is_sufficient).any():
+        is_pair = date_key.removesuffix("date") == time_key.removesuffix("time")
+        is_conflict[rows] = find_time_conflicts(
+            dates.filter(rows), times.filter(rows), options, is_pair
+        )
+    if (rows := has_clock & ~has_date).any():
+        is_conflict[rows] = find_clock_conflicts(dates.filter(rows), clocks.filter(rows), options)
+    check_conflicts(EVENT_TIME_COLUMN, chunk, indexes, is_conflict)
+    is_time_used = has_date & (~has_clock | (index == time_index))
+    cells = pc.if_else(is_time_used, times, pc.coalesce(joined_cells, dates))
+    return replace(
+        chunk,
+        cells=chunk.cells.set_column(index, chunk.header[index], cells),
+        joined_index=date_index if index == time_index else time_index,
+    )
+
+
+def _convert_local_midnights(dates: pa.Array, options: ReadOptions) -> pa.Array:
+    """Write as a date each instant that starts a local day, which Parquet stores in UTC."""
+    is_candidate = pc.match_substring_regex(dates, _ROUND_TIME_PATTERN)
+    if options.time_zone is None or not is_candidate.true_count:
+        return dates
+    cells = dates.filter(is_candidate)
+    local_times = np.nan_to_num(next(list_wall_times(cells, options)).local, nan=1)
+    days, seconds = np.divmod(local_times, DAY_S)
+    local_dates = pa.array(days.astype(np.int32)).cast(pa.date32()).cast(pa.string())
+    return pc.replace_with_mask(dates, is_candidate, pc.if_else(seconds == 0, local_dates, cells))
+
+
+def _join_cells(dates: pa.Array, clocks: pa.Array) -> pa.Array:
+    """Complete each date alone with its time of day, even an invalid one. Other cells give null."""
     is_day_number = pc.match_substring_regex(dates, r"^\d{5}([.,]0*)?$")
     parts = pc.extract_regex(
         pc.if_else(is_day_number, normalize_time_cells(dates), dates), _DATE_PATTERN
     )
     date_cells, zones = parts.flatten()
-    clocks = _normalize_clocks(times, options)
     zones = pc.if_else(pc.match_substring_regex(clocks, r"(?i)^[\d:., apm]*$"), zones, "")
     joined = pc.binary_join_element_wise(date_cells, " ", clocks, zones, "")
     is_missing = pc.is_in(pc.ascii_lower(clocks), pa.array(sorted(MISSING_WORDS)))
-    return pc.if_else(is_missing, dates, pc.coalesce(joined, dates))
+    return pc.if_else(is_missing, dates, joined)
 
 
 def _normalize_clocks(cells: pa.Array, options: ReadOptions) -> pa.Array:

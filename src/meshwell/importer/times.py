@@ -1,6 +1,7 @@
 """Converts times, as exports spell them, to Unix seconds."""
 
 import re
+import time
 from collections import Counter
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
@@ -15,6 +16,7 @@ import pyarrow.compute as pc
 from meshwell.arrays import Float64Array
 from meshwell.config.member import DAY_S
 from meshwell.features.spelling import MISSING_WORDS
+from meshwell.features.transactions import MAX_UNIX_TIME_S
 from meshwell.importer.options import DateOrder
 
 SPREADSHEET_EPOCH = np.datetime64("1899-12-30T00:00:00")
@@ -55,18 +57,23 @@ _TIME_PATTERN = (
 )
 _INSTANT_PATTERN = r"(?i)^\s*\d{4}-\d\d-\d\d[t ][\d:.,]+ ?(z|utc|[-+][\d:]+)\s*$"
 _ZONE_NAME_PATTERN = r"(:\d\d(?:[:.,]\d+)*(?: ?[ap]\.?m\b\.?)?) *[a-z]{1,4}t$"
+_ANY_ZONE_PATTERN = r"^([^:]*(?::\d\d)+(?:[.,]\d+)?(?: ?[ap]\.?m\b)?).*$"
 _SUFFIX_PATTERN = re.compile(r"(?:([ap])\.?m\.?)? *(.*?)(?:\[.*\])?", re.DOTALL)
 _OFFSET_PATTERN = re.compile(r"(?i)(?:utc|gmt)? ?([-+])(\d{1,2})(?::?([0-5]\d))?")
+_MONTH_NAMES = ("%b", "%B")
 _DATE_FORMATS = (
-    *("%Y %m %d", "%Y %b %d"),
-    *(f"%d {month} {year}" for month in ("%b", "%B") for year in ("%Y", "%y")),
-    *(f"{month} %d {year}" for month in ("%b", "%B") for year in ("%Y", "%y")),
+    *(f"%Y {month} %d" for month in ("%m", *_MONTH_NAMES)),
+    *(f"%d {month} %Y" for month in _MONTH_NAMES),
+    *(f"{month} %d {year}" for month in _MONTH_NAMES for year in ("%Y", "%y")),
 )
+_DAY_FIRST_FORMATS = tuple(f"%d {month} %y" for month in _MONTH_NAMES)
 _ORDERED_DATE_FORMATS: dict[DateOrder, tuple[str, ...]] = {
-    "dmy": ("%d %m %Y", "%d %m %y"),
-    "mdy": ("%m %d %Y", "%m %d %y"),
-    "ymd": ("%y %m %d",),
+    "dmy": ("%d %m %Y", "%d %m %y", *_DAY_FIRST_FORMATS),
+    "mdy": ("%m %d %Y", "%m %d %y", *_DAY_FIRST_FORMATS),
+    "ymd": tuple(f"%y {month} %d" for month in ("%m", *_MONTH_NAMES)),
 }
+# Such as 15-Dec-26, which Oracle and Excel write with the day first.
+_NAMED_MONTH_PATTERN = r"^\D*\d\d\W*[a-z]{3,9}\W*\d\d$"
 
 
 class UndeclaredTimeError(ValueError):
@@ -112,6 +119,18 @@ def find_date_order(cells: pa.Array) -> DateOrder | None:
     return next(iter(cell_counts)) if len(cell_counts) == 1 and cell_counts.total() >= 2 else None
 
 
+def may_start_with_year(cells: pa.Array) -> bool:
+    """Return whether dates such as 26-Dec-15 are more recent with the year first than last."""
+    dates = _split_times(normalize_time_cells(cells)).field("date").unique()
+    dates = dates.filter(pc.match_substring_regex(dates, _NAMED_MONTH_PATTERN))
+    distances_s = [
+        [abs(readings[order].timestamp() - time.time()) for order in ("ymd", "dmy")]
+        for readings in map(_list_date_readings, dates.to_pylist())
+        if len(readings) == len(_ORDERED_DATE_FORMATS)
+    ]
+    return bool(distances_s) and bool(np.less(*np.max(distances_s, axis=0)))
+
+
 def parse_times(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -> ParsedTimes:
     """Parse a text column. Python code runs once per distinct hour, and Arrow does the rest."""
     cells = normalize_time_cells(cells)
@@ -146,14 +165,22 @@ def extract_hours(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None)
     if zone is None:
         cells = pc.replace_substring_regex(normalize_time_cells(cells), _ZONE_NAME_PATTERN, r"\1")
     times, resolutions_s, errors = parse_times(cells, zone or UTC, order)
-    has_hour = np.isfinite(times) & (resolutions_s == 0)
-    # Every UTC offset is a multiple of a quarter of an hour.
-    starts, indexes = np.unique(times[has_hour].clip(0) // 900 * 900, return_inverse=True)
-    hours = np.full(len(times), np.nan)
-    hours[has_hour] = np.take(
-        [datetime.fromtimestamp(x, zone or UTC).hour for x in starts], indexes
-    )
-    return ParsedTimes(hours, resolutions_s, errors)
+    hours = np.floor(compute_local_times(times, zone or UTC) / 3_600) % 24
+    return ParsedTimes(np.where(resolutions_s == 0, hours, np.nan), resolutions_s, errors)
+
+
+def parse_written_times(cells: pa.Array, order: DateOrder | None) -> ParsedTimes:
+    """Parse each time as if it were in UTC, whichever zone it states."""
+    cells = pc.replace_substring_regex(normalize_time_cells(cells), _ANY_ZONE_PATTERN, r"\1")
+    return parse_times(cells, UTC, order)
+
+
+def compute_local_times(times: Float64Array, zone: tzinfo) -> Float64Array:
+    """Add the UTC offset of `zone`, which changes only at multiples of a quarter of an hour."""
+    quarters = np.nan_to_num(times).clip(0, MAX_UNIX_TIME_S) // 900 * 900
+    starts, indexes = np.unique(quarters, return_inverse=True)
+    local_starts = [datetime.fromtimestamp(x, zone).replace(tzinfo=UTC).timestamp() for x in starts]
+    return np.asarray(times + (np.array(local_starts) - starts)[indexes])
 
 
 def localize_hours(cells: pa.Array, zone: tzinfo) -> pa.Array:
@@ -236,6 +263,8 @@ def _parse_date(text: str, order: DateOrder | None) -> datetime:
     if re.fullmatch(r".*\d[-/. ]\w+[-/. ]\d+ \d{1,4}|\d{6,8} \d{1,4}", text):
         raise ValueError("ambiguous time of day; pass --time-digits hhmm or hhmmss")
     readings = _list_date_readings(text)
+    if order is None and re.match(_NAMED_MONTH_PATTERN, text):  # See `may_start_with_year`.
+        order = "dmy"
     dates = {date for date_order, date in readings.items() if order in (None, date_order)}
     if len(dates) > 1:
         raise UndeclaredTimeError(f"ambiguous date; pass --date-order {' or '.join(readings)}")

@@ -1,0 +1,17 @@
+# Four layouts were misread without a message
+
+An independent tester of the importer found them. Each is now refused with its cause. No reader was
+built for them.
+
+| Layout | What happened | Cause | Refused if |
+| --- | --- | --- | --- |
+| Purchases are negative | All became refunds. | Nothing checked the sign convention. | A chunk has at least 3 negative amounts, and fewer positive ones. |
+| A debit/credit column | Refunds became purchases. | Unread columns were ignored. | It marks a positive amount as a credit, and its name is not that of a card type. |
+| An AM/PM column | Afternoons became mornings. | The same | It would change an hour. |
+| A second header in another case and order | With `--rejects`, the rows below it were read under the first header. | Headers were compared by exact spelling. | An invalid row has most of the header's names, in another order. |
+
+A file of refunds alone is valid, and a column `Type` can mean the card's type. `--signed-amounts`
+states either. Two negative purchases alone still pass, because a file of two refunds has the same
+bytes.
+
+The tests are `tests/importer/test_layout_refusals.py` and, for AM/PM, `test_ambiguous_times.py`.

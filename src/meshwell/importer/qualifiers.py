@@ -1,0 +1,65 @@
+"""Refuses a file in which an unread column, or a sign convention, changes what values mean."""
+
+import re
+from collections.abc import Iterator, Mapping
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from meshwell.features import InvalidInputError, format_value
+from meshwell.importer.chunk import ConvertedColumn
+
+PREVIEW_ROW_COUNT = 100
+MIN_NEGATIVE_COUNT = 3  # A small file of an ordinary feed can have fewer refunds and nothing else.
+
+_MERIDIEM_PATTERN = r"(?i)^\s*([ap]\.?m\.?)?\s*$"
+# The hours, without a zone or a suffix, that each half of the day would change.
+_HOURS_BY_MERIDIEM = {r"(?i)^\s*a\.?m\b": "12", r"(?i)^\s*p\.?m\b": "(0?[1-9]|1[01])"}
+_DIRECTION_PATTERN = r"(?i)^\s*(d|dr|db|dbit|debit|c|cr|crdt|credit|[-+])?\s*$"
+_CREDIT_PATTERN = r"(?i)^\s*(c|cr|crdt|credit)\s*$"
+_CARD_TYPE_PATTERN = re.compile(r"(?i)card|product|funding|account|acct|payment|method|tender")
+
+
+def check_meridiems(name: str, cells: pa.Array, unread_columns: Mapping[str, pa.Array]) -> None:
+    for column_name, meridiems in _find_columns(unread_columns, _MERIDIEM_PATTERN):
+        for meridiem, hour in _HOURS_BY_MERIDIEM.items():
+            marked_cells = cells.filter(pc.match_substring_regex(meridiems, meridiem))
+            pattern = rf"(^|[ T]){hour}:\d\d([:.,]\d+)*\s*$|^{hour}$"
+            if pc.match_substring_regex(marked_cells, pattern).true_count:
+                raise InvalidInputError(
+                    f"column {format_value(column_name)} has the AM or PM of {name!r}; write it in "
+                    "the same cell or export 24-hour times, or remove the column if it is unrelated"
+                )
+
+
+def check_signs(name: str, column: ConvertedColumn, unread_columns: Mapping[str, pa.Array]) -> None:
+    """Refuse amounts whose sign may not tell a refund from a purchase."""
+    amounts = column.distinct_values.astype(float)[column.indexes]
+    advice = (
+        "export purchases as positive and refunds as negative amounts, or pass --signed-amounts if "
+        "they already are"
+    )
+    negative_count = np.count_nonzero(amounts < 0)
+    if negative_count >= MIN_NEGATIVE_COUNT and negative_count > np.count_nonzero(amounts > 0):
+        raise InvalidInputError(
+            f"column {name!r}: {negative_count} of {len(amounts)} amounts are negative; {advice}"
+        )
+    for other_name, directions in _find_columns(unread_columns, _DIRECTION_PATTERN):
+        is_credit = pc.match_substring_regex(directions, _CREDIT_PATTERN)
+        if pc.equal(directions, "+").true_count:  # Otherwise "-" is a missing value.
+            is_credit = pc.equal(directions, "-")
+        if not _CARD_TYPE_PATTERN.search(other_name) and is_credit.filter(amounts > 0).true_count:
+            raise InvalidInputError(
+                f"column {format_value(other_name)} marks a positive {name!r} as a credit; {advice}"
+            )
+
+
+def _find_columns(columns: Mapping[str, pa.Array], pattern: str) -> Iterator[tuple[str, pa.Array]]:
+    """Yield the columns in which most values match `pattern`, which must match an empty cell."""
+    for name, cells in columns.items():
+        is_match = pc.match_substring_regex(cells[:PREVIEW_ROW_COUNT], pattern)
+        if 2 * is_match.true_count > len(is_match):
+            values = cells.filter(pc.not_equal(cells, ""))
+            if 2 * pc.match_substring_regex(values, pattern).true_count > len(values):
+                yield name, cells
