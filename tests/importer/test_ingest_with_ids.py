@@ -190,3 +190,26 @@ def test_unfence_applies_to_one_file_and_shares_its_rows_once(driver):
         driver.ingest_text(format_csv(rows[start : start + 10]), *options)
         assert get_sharing_counts(driver) == expected_counts
     assert driver.count_transactions() == 20
+
+
+def test_config_option_overrides_the_url_in_the_environment(driver, monkeypatch, tmp_path):
+    driver.ingest_text(format_csv(driver.rows[:300]))
+    monkeypatch.setenv("MESHWELL_API_URL", driver.member.api_url)
+    monkeypatch.setenv("MESHWELL_INGEST_TOKEN", "the-token-of-another-learner")
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "home"))
+    assert driver.ingest_text(format_csv(driver.rows[:400])) == (100, 300, 0)
+    assert not (tmp_path / "home").exists()
+
+
+def test_report_time_may_have_the_name_of_the_transactions_time(driver, write_input):
+    rows = create_rows(driver, 5)
+    for row in rows:
+        row["Date"] = row.pop("event_time")
+        del row["is_fraud"]
+    driver.ingest_text(format_csv(rows), "--kind", "transactions")
+    reports = [row | {"Date": row["Date"] + 60} for row in rows]
+    options = ("--kind", "fraud_reports", "--column", "reported_at=Date")
+    with pytest.raises(InvalidInputError, match="'event_time' is missing"):
+        driver.ingest_text(format_csv(reports), *options)
+    options += ("--transactions", write_input(format_csv(rows)))
+    assert driver.ingest_text(format_csv(reports), *options) == (5, 0, 0)

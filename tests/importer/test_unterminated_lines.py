@@ -30,7 +30,7 @@ def move_to_end(rows, name):
 
 
 def list_rows(batch):
-    columns = (batch.indexes, batch.labels, batch.id_hashes, batch.event_times)
+    columns = (batch.indexes, batch.labels, batch.id_hashes, batch.event_times.view("u8"))
     return list(zip(*(column.tolist() for column in columns), strict=True))
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+from click.core import ParameterSource
 
 from meshwell.cli.options import FILE_PATH, Command, config_option
 from meshwell.client import Client
@@ -16,6 +17,16 @@ from meshwell.config.member import check_alliance_installed
 
 def _get_token_variable(scope: str) -> str:
     return f"MESHWELL_{scope.upper()}_TOKEN"
+
+
+def get_api_url() -> str | None:
+    """Return the current command's --api-url. An explicit --config overrides its variable."""
+    context = click.get_current_context()
+    is_overridden = (
+        context.get_parameter_source("api_url") is ParameterSource.ENVIRONMENT
+        and context.get_parameter_source("config_path") is ParameterSource.COMMANDLINE
+    )
+    return None if is_overridden else context.params["api_url"]
 
 
 def pass_client(
@@ -61,7 +72,7 @@ def pass_client(
             config_path: Path, api_url: str | None, ca_path: Path | None, **options: object
         ) -> None:
             scope = select_scope(options) or default_scope
-            with create_client(scope, config_path, api_url, ca_path) as client:
+            with create_client(scope, config_path, get_api_url(), ca_path) as client:
                 command(client=client, **options)
 
         return run_command

@@ -89,10 +89,12 @@ class FileChunk:
     """Consecutive rows of a file.
 
     `rejections` maps the line number of each invalid row to its first defect, in order. `columns`
-    and `batch` hold the rows of `source` for which `is_valid`.
+    and `batch` hold the rows of `source` for which `is_valid`. `file_cells` are its cells before
+    the time columns were joined.
     """
 
     source: TableChunk
+    file_cells: pa.RecordBatch
     rejections: dict[int, str]
     invalid_cells: set[str]
     is_valid: NDArray[np.bool_]

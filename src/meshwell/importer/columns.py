@@ -52,7 +52,7 @@ class ColumnConverter:
     def __init__(self, rules: Mapping[str, ColumnRule], options: ReadOptions) -> None:
         self._rules = rules
         self._options = options
-        self._date_order, self._is_first_chunk = options.date_order, True
+        self.date_order, self._is_first_chunk = options.date_order, True
         self._checked_time_names: set[str] = set()
         self._number_sum, self._number_count = 0.0, 0
 
@@ -105,7 +105,7 @@ class ColumnConverter:
         resolutions_s = np.full(len(cells), self._options.time_resolution_s, np.float64)
         # DEFERRED_CODE is a negative float.
         if len(rows := np.flatnonzero(times < MIN_PLAIN_TIME_S)):
-            zone, order = self._options.time_zone, self._date_order
+            zone, order = self._options.time_zone, self.date_order
             times[rows], lengths_s, row_errors = parse_times(expanded_cells.take(rows), zone, order)
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
@@ -114,17 +114,17 @@ class ColumnConverter:
         return _convert_floats(rule, cells, times, errors)
 
     def _derive_hours(self, name: str, cells: pa.Array) -> ConvertedColumn:
-        zone, order = self._options.time_zone, self._date_order
+        zone, order = self._options.time_zone, self.date_order
         hours, _, errors = extract_hours(expand_digit_times(cells, self._options), zone, order)
         return _convert_floats(self._rules[name], cells, hours, errors)
 
     def _find_date_order(self, time_columns: list[pa.Array]) -> None:
         """Only the first chunk decides, or one row could select the chunk that does."""
-        if self._is_first_chunk and self._date_order is None and time_columns:
+        if self._is_first_chunk and self.date_order is None and time_columns:
             cells = pa.concat_arrays([column.cast(pa.string()) for column in time_columns])
             if pc.match_substring_regex(cells, r"^\D*\d\d?\D|^\d{4}20\d\d\b").true_count:
-                self._date_order = find_date_order(cells)
-                if self._date_order != "ymd" and may_start_with_year(cells):
+                self.date_order = find_date_order(cells)
+                if self.date_order != "ymd" and may_start_with_year(cells):
                     raise InvalidInputError(
                         "ambiguous dates, in which either number can be the year; "
                         "pass --date-order dmy or ymd"

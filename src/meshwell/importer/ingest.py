@@ -119,7 +119,10 @@ class FileIngest:
             source, is_valid = chunk.source, chunk.is_valid
             self.summary.rejected_row_count += len(chunk.rejections)
             if self.rejects is not None:
-                self.rejects.add_rows(chunk, self.reader.column_indexes.values())
+                indexes = self.reader.column_indexes.values()
+                self.rejects.add_rows(
+                    chunk, indexes, self.reader.date_order, self.reader.decimal_mark
+                )
             elif chunk.rejections:
                 raise InvalidInputError(
                     f"{self.reader.describe_rejection(chunk, min(chunk.rejections))}. "

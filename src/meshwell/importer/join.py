@@ -110,7 +110,7 @@ class ReportJoin:
 
     def _read_transactions(self, path: Path, is_anonymity_required: bool) -> Iterator[FileChunk]:
         """An invalid transaction is skipped, as it was not ingested either."""
-        spec, options = self.reports.spec, self._options
+        spec, options = self.reports.spec, self._options.remove_report_mapping()
         options = replace(options, column_mapping={**options.column_mapping, spec.label_column: ""})
         with open_file_reader(path, spec, options, RowKind.TRANSACTIONS) as reader:
             if ID_COLUMN not in reader.column_indexes:

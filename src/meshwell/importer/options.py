@@ -1,7 +1,7 @@
 """What the user declares about a file, and how its columns are found."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import tzinfo
 from typing import Literal
 
@@ -82,6 +82,15 @@ class ReadOptions:
     time_digits: str | None = None
     is_complete: bool = False
     has_signed_amounts: bool = False
+
+    def remove_report_mapping(self) -> "ReadOptions":
+        """Return the options for a file of transactions, if these also describe a dispute file."""
+        mapping = {
+            name: x
+            for name, x in self.column_mapping.items()
+            if name != REPORT_TIME_COLUMN or not x
+        }
+        return replace(self, column_mapping=mapping)
 
     def find_column_indexes(self, header: Sequence[str], names: Sequence[str]) -> dict[str, int]:
         """Map each of `names` that the file has to its index in `header`."""

@@ -73,10 +73,15 @@ def _concatenate_batches(batches: list[pa.RecordBatch]) -> pa.RecordBatch:
 
 
 def _format_column(column: pa.Array, mark_character: str, is_utc: bool) -> pa.Array:
+    is_uuid = column.type == pa.uuid()
     if isinstance(column, pa.ExtensionArray):
         column = column.storage
+    if isinstance(column, pa.DictionaryArray):
+        column = column.dictionary_decode()
     if column.type == pa.binary(16):
-        return pa.array([x and str(UUID(bytes=x)) for x in column.to_pylist()], pa.string())
+        return pa.array(
+            [x and _format_16_bytes(x, is_uuid) for x in column.to_pylist()], pa.string()
+        )
     if pa.types.is_timestamp(column.type) and (column.type.tz or is_utc):
         # The values are UTC whatever the zone is, and Arrow does not know the zone "Z".
         utc_text = column.view(pa.timestamp(column.type.unit)).cast(pa.string())
@@ -89,6 +94,12 @@ def _format_column(column: pa.Array, mark_character: str, is_utc: bool) -> pa.Ar
         return column.cast(pa.string())
     except pa.ArrowException:
         return pa.repeat(UNSUPPORTED_CELL, len(column))
+
+
+def _format_16_bytes(data: bytes, is_uuid: bool) -> str:
+    """Return text or a UUID. The variant byte of a standard UUID is not ASCII."""
+    uuid, text = UUID(bytes=data), data.rstrip(b"\0").decode(errors="surrogateescape")
+    return str(uuid) if is_uuid or uuid.version in range(1, 9) or not text.isprintable() else text
 
 
 def _format_floats(column: pa.Array) -> pa.Array:

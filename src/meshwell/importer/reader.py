@@ -17,6 +17,7 @@ from meshwell.features import (
     ID_COLUMN,
     REPORT_TIME_COLUMN,
     ColumnRule,
+    DecimalMark,
     EncodedBatch,
     FeatureSpec,
     InvalidInputError,
@@ -34,7 +35,7 @@ from meshwell.importer.csv_table import is_repeated_header
 from meshwell.importer.decimal_mark import DecimalMarkDetector
 from meshwell.importer.options import DateOrder, ReadOptions
 from meshwell.importer.qualifiers import check_meridiems, check_signs
-from meshwell.importer.rejects import REJECT_COLUMNS, unescape_cells
+from meshwell.importer.rejects import REJECT_COLUMNS, add_recorded_options, unescape_cells
 from meshwell.importer.tables import FileTable, open_table
 from meshwell.importer.time_columns import (
     check_time_aliases,
@@ -62,10 +63,12 @@ class FileReader:
         self.rules = _create_file_rules(spec, kind)
         self._chunks = read_complete_rows(table, self.rules, options)
         self.head = next(self._chunks)
-        self.options = options
+        self.options = options = add_recorded_options(options, self.head.header)
         self._schema = get_row_schema(spec, kind)
         self._converter = ColumnConverter(self.rules, options)
-        self._detector = DecimalMarkDetector(self.rules, table.decimal_mark, table.delimiter)
+        self._detector = DecimalMarkDetector(
+            self.rules, options.decimal_mark or table.decimal_mark, table.delimiter
+        )
         self._is_time_ignored = False
         self._blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
         self._check_kind()
@@ -73,6 +76,14 @@ class FileReader:
         joined_head = join_time_columns(self.head, options)
         self._drop_unreadable_time_alias(joined_head)
         self._add_time_notes(joined_head)
+
+    @property
+    def date_order(self) -> DateOrder | None:
+        return self._converter.date_order
+
+    @property
+    def decimal_mark(self) -> DecimalMark:
+        return self._detector.mark
 
     def read_chunks(self) -> Iterator[FileChunk]:
         """Yield every chunk from the head on. Call it once."""
@@ -118,6 +129,9 @@ class FileReader:
 
     def _locate_columns(self, header: list[str]) -> None:
         self.column_indexes = indexes = self.options.find_column_indexes(header, list(self.rules))
+        is_report_time = indexes.get(EVENT_TIME_COLUMN, -1) == indexes.get(REPORT_TIME_COLUMN)
+        if is_report_time and EVENT_TIME_COLUMN not in self.options.column_mapping:
+            del indexes[EVENT_TIME_COLUMN]
         self._derived_hour_names = [
             name
             for name, rule in self.rules.items()
@@ -204,12 +218,14 @@ class FileReader:
         )
         self._check_qualifiers(source, converted)
         rejections, is_valid = dict(source.defects), np.ones(len(source.cells), bool)
-        invalid_cells = set()
+        invalid_cells: set[str] = set()
         for name, column in converted.items():
+            joined_index = source.joined_index if name == EVENT_TIME_COLUMN else None
+            indexes = {self.column_indexes.get(name), joined_index} - {None}
             for row_index in np.flatnonzero(np.isin(column.indexes, list(column.errors))).tolist():
                 error = column.errors[column.indexes[row_index]]
                 line_number, cell = int(source.line_numbers[row_index]), cells[name][row_index]
-                invalid_cells.add(cell.as_py())
+                invalid_cells.update(original.cells[i][row_index].as_py() for i in indexes)
                 defect = f"column {name!r}, value {format_value(cell.as_py())}: {error}"
                 if isinstance(error, UndeclaredTimeError):
                     raise InvalidInputError(f"{self.table.location_unit} {line_number}, {defect}")
@@ -230,7 +246,9 @@ class FileReader:
             codes[index] = columns[name].codes if name in columns else rule.compute_code(None)
         batch = self._schema.create_batch(codes, 0, codes.shape[1])
         rejections = dict(sorted(rejections.items()))
-        return FileChunk(source, rejections, invalid_cells, is_valid, columns, batch)
+        return FileChunk(
+            source, original.cells, rejections, invalid_cells, is_valid, columns, batch
+        )
 
 
 def _create_file_rules(spec: FeatureSpec, kind: RowKind) -> dict[str, ColumnRule]:

@@ -19,8 +19,14 @@ from meshwell.importer.csv_table import read_csv_chunks
 from meshwell.importer.json_table import read_json_chunks
 from meshwell.importer.options import FileFormat, ReadOptions
 from meshwell.importer.parquet_table import read_parquet_chunks
+from meshwell.importer.rejects import is_rejects_text
 from meshwell.importer.text_input import read_text_blocks, terminate_line
 
+_ENCODINGS_BY_MARK = {
+    codecs.BOM_UTF8: "utf-8",
+    codecs.BOM_UTF16_LE: "utf-16",
+    codecs.BOM_UTF16_BE: "utf-16",
+}
 _ADVICE_BY_FIRST_BYTES = {
     b"PK\x03\x04": "a spreadsheet workbook or ZIP archive; save it as CSV, or extract it",
     b"\xd0\xcf\x11\xe0": "a spreadsheet workbook; save it as CSV",
@@ -33,13 +39,14 @@ _ADVICE_BY_FIRST_BYTES = {
 class FileTable:
     """An open file. Reading `chunks` adds to `notes`, which are sentences for the user.
 
-    `decimal_mark` is None if the rows have to show it.
+    `decimal_mark` is None if the rows have to show it. `delimiter` and `encoding` are those of its
+    rejects file.
     """
 
     def __init__(self, file: io.BufferedReader, names: Sequence[str], options: ReadOptions) -> None:
         self._file = file
         self.notes: list[str] = []
-        self.delimiter = ","
+        self.delimiter, self.encoding = ",", "utf-8"
         self.decimal_mark: DecimalMark | None = options.decimal_mark or DecimalMark.ASSUMED_POINT
         self.location_unit = "line"
         self.chunks = self._open_chunks(names, options)
@@ -53,20 +60,26 @@ class FileTable:
         stream: Any = self._file
         if stream.peek(2).startswith(b"\x1f\x8b"):
             stream = gzip.GzipFile(fileobj=stream)
-        first_bytes = stream.peek(8)
+        first_bytes = stream.peek(64)
         # Typed numbers become text with the decimal mark of the file's text cells.
         mark_character = "," if options.decimal_mark is DecimalMark.COMMA else "."
         for prefix, advice in _ADVICE_BY_FIRST_BYTES.items():
             if first_bytes.startswith(prefix):
                 raise InvalidInputError(f"the file is {advice}")
         file_format: FileFormat | None = options.file_format
+        if file_format == "parquet" and is_rejects_text(first_bytes.decode(errors="ignore")):
+            file_format = "csv"
         if file_format == "parquet" or (not file_format and first_bytes.startswith(b"PAR1")):
             self.location_unit = "row"
             return read_parquet_chunks(stream, mark_character)
-        is_utf_16 = first_bytes.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        marked_encodings = (
+            x for mark, x in _ENCODINGS_BY_MARK.items() if first_bytes.startswith(mark)
+        )
+        encoding = next(marked_encodings, None)
+        self.encoding = "utf-8" if encoding else options.encoding
         # A truncated gzip file lacks its trailer, and is refused.
         is_complete = options.is_complete or isinstance(stream, gzip.GzipFile)
-        blocks = read_text_blocks(stream, "utf-16" if is_utf_16 else options.encoding, is_complete)
+        blocks = read_text_blocks(stream, encoding or options.encoding, is_complete)
         first_block = next(blocks, "")
         first_characters = "".join(first_block.split(maxsplit=1))[:2]
         if not first_characters:
@@ -75,6 +88,8 @@ class FileTable:
             raise InvalidInputError(
                 "the file is a JSON array; write one object per line, for example with jq -c '.[]'"
             )
+        if is_rejects_text(first_block):
+            file_format = "csv"
         if file_format == "jsonl" or (not file_format and first_characters[0] == "{"):
             return read_json_chunks(chain([first_block], blocks), mark_character)
         layout = find_layout(terminate_line(first_block), names, options)

@@ -119,7 +119,8 @@ def read_history(files: HistoryFiles, seed: int) -> History:
     )
     features = features or infer_features()
     kind = RowKind.TRANSACTIONS if files.reports_path else RowKind.LABELLED
-    rows = read_file(files.path, features, options, kind, extra_columns)
+    feed_options = options.remove_report_mapping()
+    rows = read_file(files.path, features, feed_options, kind, extra_columns)
     order, has_times = _order_rows(files, rows, seed)
     order = order[_find_distinct_rows(rows)[order]]
     if not files.features_path:
@@ -127,7 +128,7 @@ def read_history(files: HistoryFiles, seed: int) -> History:
         test_rows = set(order[compute_test_start(len(order)) :].tolist())
         first_features, features = features, infer_features(test_rows=test_rows)
         if features != first_features:
-            rows = read_file(files.path, features, options, kind, extra_columns)
+            rows = read_file(files.path, features, feed_options, kind, extra_columns)
     transactions, notes = rows.batch.select_rows(order), list(rows.notes)
     if repeat_count := rows.batch.row_count - len(order):
         notes.append(f"{repeat_count:,} rows repeat a transaction, which counts once.")

@@ -9,7 +9,7 @@ import click
 from rich.console import Console
 from rich.progress import Progress
 
-from meshwell.cli.client_options import pass_client
+from meshwell.cli.client_options import get_api_url, pass_client
 from meshwell.cli.options import FILE_PATH, check_output_path
 from meshwell.cli.read_options import add_read_options, input_argument, kind_option
 from meshwell.client import Client
@@ -137,10 +137,11 @@ def command(
             reader = stack.enter_context(open_file_reader(input_path, spec, read_options, kind))
         has_ids = ID_COLUMN in reader.column_indexes
         history = stack.enter_context(open_history(_get_history_path(), input_path, has_ids))
-        delimiter = reader.table.delimiter
-        rejects = (
-            stack.enter_context(open_rejects(rejects_path, delimiter)) if rejects_path else None
-        )
+        rejects, table = None, reader.table
+        if rejects_path:
+            rejects = stack.enter_context(
+                open_rejects(rejects_path, table.delimiter, table.encoding)
+            )
         progress = Progress(console=console, transient=True, disable=not console.is_terminal)
         task = stack.enter_context(progress).add_task("Reading", total=None)
 
@@ -181,8 +182,7 @@ def command(
 
 def _get_history_path() -> Path:
     """Return a path beside the member file, or for a remote learner one of this user's."""
-    parameters = click.get_current_context().params
-    if parameters["api_url"] is None:
-        return Path(parameters["config_path"]).with_name(HISTORY_FILE_NAME)
-    learner_name = quote(parameters["api_url"], safe="")
+    if (api_url := get_api_url()) is None:
+        return Path(click.get_current_context().params["config_path"]).with_name(HISTORY_FILE_NAME)
+    learner_name = quote(api_url, safe="")
     return Path(click.get_app_dir("meshwell"), learner_name, HISTORY_FILE_NAME)
