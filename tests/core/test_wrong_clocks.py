@@ -91,7 +91,9 @@ def test_resumed_memory_image_is_a_jump_once_a_neighbor_is_heard():
     clock.read_time(now, 5_005, [1_000] * 6)
     assert not clock.read_time(now, 5_005, []).is_resumed
     assert clock.has_jumped(now, [1_060])
-    assert clock.read_time(now, 5_005, [1_060]).is_resumed
+    clock.read_time(now, 5_005, [1_060])
+    assert clock.is_step_pending  # which stops releases
+    assert clock.read_time(now, 5_005, [1_060] * 4).is_resumed
 
 
 @pytest.mark.parametrize("has_restart", [False, True])

@@ -5,7 +5,14 @@ import random
 from types import SimpleNamespace
 
 from meshwell.core.peers import Peers
-from meshwell.gossip import Instant, Release, decode_frame, encode_frame, encode_release
+from meshwell.gossip import (
+    Instant,
+    PeerProtocolError,
+    Release,
+    decode_frame,
+    encode_frame,
+    encode_release,
+)
 
 ROUND_INTERVAL_S = 0.2
 GENESIS_TIME_S = 1.8e9
@@ -92,7 +99,12 @@ class Mesh:
         peers, now, inbox = self.peers[slot], self.read_clock(slot), self._inboxes[slot]
         for arrival_s, sender, link, data in inbox:
             if arrival_s <= self.time_s and link is peers.overlay.links.get(sender):
-                peers.receive_frame(sender, data, now)
+                try:
+                    peers.receive_frame(sender, data, now)
+                except PeerProtocolError:
+                    assert sender in self.frame_changes
+                    peers.overlay.close_link(sender, peers.tick)
+                    self.peers[sender].overlay.close_link(slot, self.peers[sender].tick)
         inbox[:] = [item for item in inbox if item[0] > self.time_s]
         changes = peers.start_round(now, is_joining=peers.tick < 15)
         release = Release(peers.tick, peers.clock.schedule_round, peers.tick.to_bytes(4))

@@ -135,7 +135,7 @@ def test_small_step_of_a_wall_clock_repeats_and_skips_no_round():
     assert rounds == list(range(rounds[0], rounds[0] + len(rounds)))
 
 
-@pytest.mark.parametrize("shift_rounds", [-(2**60), -8, -2, 2, 8, 2**60])
+@pytest.mark.parametrize("shift_rounds", [-(2**60), -(2**38), -8, -2, 2, 8, 2**38, 2**60])
 @pytest.mark.parametrize("max_error_s", [0, 0.5])
 def test_dishonest_minority_keeps_schedules_within_the_honest_clocks(shift_rounds, max_error_s):
     rng = random.Random(shift_rounds)

@@ -52,7 +52,7 @@ def test_oversized_ballot_is_refused(tallies):
 
 @given(st.tuples(*[st.booleans()] * 3), st.binary(), st.none() | st.binary())
 def test_decoding_inverts_encoding(flags, release, state):
-    frame = Frame(2**32 - 1, 0, -(2**63), 1e308, *flags, release=release, state=state)
+    frame = Frame(2**32 - 1, 0, -(2**44), 1e11, *flags, release=release, state=state)
     assert decode_frame(encode_frame(frame)) == frame
 
 
@@ -72,10 +72,20 @@ def test_other_version_is_refused(version):
         decode_frame(bytes([version]) + encode_frame(FRAME)[1:])
 
 
-@pytest.mark.parametrize("wall_s", [math.nan, math.inf, -math.inf])
-def test_clock_that_is_not_finite_is_refused(wall_s):
+@pytest.mark.parametrize("wall_s", [math.nan, math.inf, -math.inf, 1.01e11, -1.01e11])
+def test_clock_out_of_range_is_refused(wall_s):
     with pytest.raises(PeerProtocolError, match="wall_s"):
         decode_frame(encode_frame(msgspec.structs.replace(FRAME, wall_s=wall_s)))
+
+
+@pytest.mark.parametrize("schedule_round", [2**44 + 1, -(2**44) - 1, -(2**63)])
+def test_schedule_round_out_of_range_is_not_decoded(schedule_round):
+    with pytest.raises(PeerProtocolError, match="schedule_round"):
+        decode_frame(encode_frame(Frame(1, 0, schedule_round, 0)))
+    with pytest.raises(PeerProtocolError, match="schedule_round"):
+        decode_release(encode_release((1, schedule_round, b"")))
+    ballot = Ballot(tallies=(Tally(schedule_round, 1, 1),))
+    assert decode_frame(encode_frame(Frame(1, 0, 0, 0, ballot=ballot))).ballot == NO_BALLOT
 
 
 def decode_or_refuse(decode, data):

@@ -1,6 +1,5 @@
 """A plain version of native/_wire.c."""
 
-import math
 import struct
 
 from meshwell.gossip.wire import NO_BALLOT, Frame, PeerProtocolError, _decode_ballot
@@ -12,7 +11,7 @@ def decode_frame(data):
     if len(data) < FRAME_HEADER.size:
         raise PeerProtocolError("short header")
     version, flags, *numbers, reachability, release_bytes = FRAME_HEADER.unpack_from(data)
-    if version != 3 or not math.isfinite(numbers[-1]):
+    if version != 3 or not (abs(numbers[2]) <= 2**44 and abs(numbers[3]) <= 1e11):
         raise PeerProtocolError("invalid header")
     ballot, start = NO_BALLOT, FRAME_HEADER.size
     if flags & 16:

@@ -1,16 +1,18 @@
 """Turns the own clock and the neighbors' median into the times that the watermarks follow.
 
 A process begins at the later of the two and advances to the earlier, so the clocks need not agree.
-Without neighbors, their last median continues on the monotonic clock.
+A neighbor that is absent votes for the last median, which continues on the monotonic clock. So the
+few neighbors that a partition leaves cannot move the time, unless their clocks' change lasts.
 """
 
 import math
 from collections.abc import Sequence
 
 from meshwell.gossip import Instant
-from meshwell.gossip.clock import TOLERANCE_ROUNDS, TOLERANCE_S
+from meshwell.gossip.clock import STEP_CONFIRMATION_S, TOLERANCE_ROUNDS, TOLERANCE_S
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import RoundTime
+from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT
 
 
 def _select_median_s(votes_s: Sequence[float], own_offset_s: float) -> float:
@@ -31,6 +33,11 @@ class AgreedClock:
         # Each offset is a wall clock minus the monotonic clock.
         self._stored_offset_s = (last_agreed_s or now.wall_s) - now.monotonic_s
         self._neighbor_offsets_s: list[float] = []  # their last median, once there is one
+        self._full_votes_s: Sequence[float] = ()  # of the last reading with no neighbor absent
+        self._outvoted_duration_s = 0.0  # for which only absent neighbors have outvoted a change
+        # Whether that change is a forward step. It may show that this is a resumed memory image,
+        # so nothing may be released. It may be a wrong clock, so no row may be dropped.
+        self.is_step_pending = False
         self._later_offset_s = -math.inf
         self.start_monotonic_s = self._last_monotonic_s = now.monotonic_s
         self._start_s = math.inf
@@ -51,7 +58,8 @@ class AgreedClock:
         monotonic_s = now.monotonic_s
         is_paused = monotonic_s - self._last_monotonic_s > self._max_gap_s
         # Frames that waited during a pause carry old times.
-        own_offset_s, *neighbor_offsets_s = self._read_offsets_s(now, () if is_paused else votes_s)
+        votes_s = self._add_absent_votes(now, votes_s) if votes_s and not is_paused else ()
+        own_offset_s, *neighbor_offsets_s = self._read_offsets_s(now, votes_s)
         self._neighbor_offsets_s, self._last_monotonic_s = neighbor_offsets_s, monotonic_s
         if not neighbor_offsets_s:
             if is_paused:
@@ -78,6 +86,23 @@ class AgreedClock:
         time_s = self._genesis_time_s + round_count * self.round_interval_s
         start_s = self._start_s + self.tolerance_s
         return RoundTime(time_s, start_s, True, is_resumed, self.tolerance_s)
+
+    def _add_absent_votes(self, now: Instant, votes_s: Sequence[float]) -> Sequence[float]:
+        absent_count = len(self._full_votes_s) - len(votes_s)
+        self.is_step_pending = False
+        if absent_count > 0:
+            _, median_s = self._read_offsets_s(now, votes_s)
+            is_changed = all(abs(median_s - old) > self.tolerance_s for old in self._full_votes_s)
+            self._outvoted_duration_s += now.monotonic_s - self._last_monotonic_s
+            self._outvoted_duration_s *= is_changed
+            # As in `RoundClock`, a step is held for its own length, here while rows can wait.
+            max_hold_s = MAX_DEFERRED_CYCLE_COUNT * CYCLE_ROUND_COUNT * self.round_interval_s
+            hold_s = min(abs(median_s - self._neighbor_offsets_s[0]), max_hold_s)
+            if self._outvoted_duration_s <= max(hold_s, STEP_CONFIRMATION_S):
+                self.is_step_pending = is_changed and self.has_jumped(now, votes_s)
+                return [*votes_s, *self._neighbor_offsets_s * absent_count]
+        self._full_votes_s, self._outvoted_duration_s = votes_s, 0.0
+        return votes_s
 
     def _read_offsets_s(self, now: Instant, votes_s: Sequence[float]) -> list[float]:
         """Return the own clock's offset, and the neighbors' if any was ever heard."""

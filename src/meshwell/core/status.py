@@ -24,7 +24,7 @@ class PauseReason(StrEnum):
     NOT_ACTIVE = "not_active"  # `state` has the cause
     SETTINGS_UNREADABLE = "settings_unreadable"
     LEDGER_BEHIND = "ledger_behind"  # ledger writes are too slow to reserve the present time
-    CLOCK_DISAGREES = "clock_disagrees"  # at the start; the difference is being waited out
+    CLOCK_DISAGREES = "clock_disagrees"  # the difference is being waited out
     CLOCK_BEHIND_LEDGER = "clock_behind_ledger"  # after a restart or a raised delay
 
 

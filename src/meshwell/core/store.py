@@ -13,6 +13,7 @@ from meshwell.core import version_1
 from meshwell.core.records import (
     CHECKPOINT_DECODER,
     LOG_DECODER,
+    BatchRecord,
     Checkpoint,
     LogRecord,
     PackedBatchRecord,
@@ -42,6 +43,7 @@ from meshwell.storage.records import decode_record, encode_record
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 
 COPY_ATTEMPT_COUNT = 10
+MAX_ARRIVAL_S = 1e12  # A later one is from false neighbors of release 0.4.0.
 RESERVED_LOG_BYTES = 5 << 20  # about the log between two checkpoints, at 1,500 rows/s
 # One in this many renewals is permanent: one every 6 minutes, or 20 MB a year. A young ledger keeps
 # more, so that an anchor covers nearly all of its time.
@@ -111,6 +113,9 @@ class LearnerStore:
             decode_record(record, LOG_DECODER, version_1.decode_log_record)
             for record in encoded_records
         ]
+        for record in records:
+            if isinstance(record, BatchRecord) and record.arrival_s > MAX_ARRIVAL_S:
+                record.arrival_s = float(max(ledger_record.wall_s, ledger_record.agreed_time_s))
         unpacked_records = (
             record.unpack_columns() if isinstance(record, PackedBatchRecord) else record
             for record in filter(None, records)
@@ -161,7 +166,7 @@ class LearnerStore:
             delta=settings.delta,
             is_exhausted=merged.mu_squared > settings_record.compute_mu_squared_cap(),
         )
-        self._ledger.append(encode_record(record))
+        self._ledger.append(encode_record(record, decode_ledger_record))
 
     def detect_disk_loss(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
         """Mark the ledger as restored if it is empty or behind the start marker."""
@@ -198,9 +203,8 @@ class LearnerStore:
         max_count = min(MAX_RENEWAL_COUNT, ledger.record_count // RECORDS_PER_ADDED_RENEWAL)
         renewed_round = previous.reserved_round if ledger.renewal_count else 0
         record = msgspec.structs.replace(record, renewed_round=renewed_round)
-        ledger.append(
-            encode_record(record), ledger.renewal_count < max_count and is_renewal(previous, record)
-        )
+        data = encode_record(record, decode_ledger_record)
+        ledger.append(data, ledger.renewal_count < max_count and is_renewal(previous, record))
 
     def _update_marker(self, is_forced: bool = False) -> None:
         """A failure fails the ledger write, unless the member directory is read-only."""

@@ -8,11 +8,10 @@ epochs of its own time, so a vote that is not renewed expires without a common s
 import math
 from collections.abc import Iterable
 
-from meshwell.gossip.wire import MAX_TALLY_COUNT, Tally
+from meshwell.gossip.wire import MAX_SCHEDULE_ROUND, MAX_TALLY_COUNT, Tally
 
 BALLOT_HOP_COUNT = 24  # about four times the overlay's diameter at 1,000 members
 MIN_EPOCH_ROUND_COUNT = 20
-MAX_ROUND = 2**62
 
 
 class TallySet:
@@ -39,7 +38,8 @@ class TallySet:
         merged: list[tuple[float, Tally]] = []
         for offset in (schedule_offset, vote_offset, *(offset for offset, _ in sources)):
             if all(abs(offset - other) > self._tolerance_rounds for other, _ in merged):
-                round_number = round(min(MAX_ROUND, max(-MAX_ROUND, offset + start_rounds)))
+                round_number = round(offset + start_rounds)
+                round_number = min(MAX_SCHEDULE_ROUND, max(-MAX_SCHEDULE_ROUND, round_number))
                 merged.append((offset, self._sum_tallies(offset, round_number, sources)))
         own_index = int(abs(vote_offset - schedule_offset) > self._tolerance_rounds)
         offset, own = merged[own_index]

@@ -19,7 +19,7 @@ from functools import partial
 import msgspec
 
 from meshwell.gossip.ballot import BALLOT_HOP_COUNT, TallySet
-from meshwell.gossip.wire import NO_BALLOT, Ballot
+from meshwell.gossip.wire import MAX_WALL_S, NO_BALLOT, Ballot
 
 # A neighbor's vote is late by the link's delay and by up to two rounds, so smaller differences are
 # not evidence.
@@ -34,7 +34,9 @@ MAX_HOLD_S = 3_600.0
 # A start has no earlier reading to hold. A schedule this far beyond the ledger's time may be a long
 # outage or a wrong date on most machines, so it is followed at once, but confirmed only later.
 MAX_UNCONFIRMED_STEP_S, STEP_CONFIRMATION_S = 600.0, 15.0
-MAX_SCHEDULE_TIME_S, MAX_VOTE_S = 1e11, 1e12
+# No clock or neighbor sets the schedule further from genesis. At the shortest round interval, it
+# then runs for 2,000 years before it reaches `wire.MAX_SCHEDULE_ROUND`.
+MAX_SCHEDULE_TIME_S = 1e11
 ROUND_START_MARGIN = 1e-3  # in rounds, against rounding at a deadline without jitter
 # Deadlines are spread over this part of the round. The rest is for the frames' transit.
 JITTER_WINDOW_ROUNDS = 0.7
@@ -175,7 +177,7 @@ class RoundClock:
         # The wall clock at the round's start. `now.wall_s` itself would let a neighbor subtract the
         # jitter from a frame's arrival time, which leaves the round's CPU time. It is rounded to
         # milliseconds without `round`, whose decimal conversion is slow.
-        self.vote_s = (min(now.wall_s - elapsed_s, MAX_VOTE_S) * 1e3 + 0.5) // 1 / 1e3
+        self.vote_s = (_limit_magnitude(now.wall_s - elapsed_s, MAX_WALL_S) * 1e3 + 0.5) // 1 / 1e3
         self.next_start_s = now.monotonic_s - elapsed_s + interval_s
 
     def _sample_schedules(self) -> list[float]:
@@ -277,8 +279,9 @@ class RoundClock:
         outvotes one that has half of the roster. The offset also needs two direct supporters.
         """
         own_members, rivals = self._tallies.get_members(self._offset), []
+        max_offset = MAX_SCHEDULE_TIME_S / self._round_interval_s
         for offset in (candidates := [votes[0], *schedules]):
-            if self._is_near(offset, self._offset):
+            if self._is_near(offset, self._offset) or abs(offset) > max_offset:
                 continue
             members = self._tallies.get_members(offset)
             vote_count = self._count_near(offset, votes)

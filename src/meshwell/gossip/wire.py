@@ -19,6 +19,8 @@ from meshwell.native import _wire
 WIRE_VERSION = 3
 REACHABILITY_BYTES = 65
 MAX_TALLY_COUNT, MAX_BITMAP_BYTES = 3, 2_048  # one bit per roster slot
+# Decoding refuses larger magnitudes. `clock.py` keeps a learner's own values within them.
+MAX_SCHEDULE_ROUND, MAX_WALL_S = 2**44, 1e11
 
 _FRAME_HEADER_BYTES, _RELEASE_HEADER_BYTES = 30 + REACHABILITY_BYTES, 16
 _BALLOT_HEADER = struct.Struct("<?BBH")
@@ -101,6 +103,7 @@ def _decode_ballot(data: bytes, offset: int) -> tuple[Ballot, int]:
         for round_number, bitmap, previous in struct.iter_unpack(
             f"<q{size}s{size}s", data[start:end]
         )
+        if abs(round_number) <= MAX_SCHEDULE_ROUND  # Release 0.4.0 relays any member's tally.
     )
     return Ballot(is_holding, hop_count, tallies), end
 

@@ -5,6 +5,8 @@ _Static_assert(PY_LITTLE_ENDIAN, "the headers are copied as they are in memory")
 
 enum { WIRE_VERSION = 3, REACHABILITY_BYTES = 65 };
 enum { IS_CONTRIBUTOR = 1, IS_SELECTED = 2, NEEDS_STATE = 4, HAS_STATE = 8, HAS_BALLOT = 16 };
+static const int64_t MAX_SCHEDULE_ROUND = INT64_C(1) << 44; /* as in gossip/wire.py */
+static const double MAX_WALL_S = 1e11;
 
 typedef struct __attribute__((packed)) {
     uint8_t version, flags;
@@ -22,6 +24,13 @@ typedef struct {
 
 static PyObject *get_flag(const FrameHeader *header, int flag) { return header->flags & flag ? Py_True : Py_False; }
 
+/* Returns 0 after setting an exception. */
+static int check_schedule_round(PyObject *error_type, long long round) {
+    if (-MAX_SCHEDULE_ROUND <= round && round <= MAX_SCHEDULE_ROUND) return 1;
+    PyErr_Format(error_type, "frame has schedule_round=%lld, expected a magnitude of at most 2**44", round);
+    return 0;
+}
+
 static PyObject *decode_frame(PyObject *self, PyObject *args) {
     PyObject *frame_type, *error_type, *decode_ballot, *ballot, *frame;
     if (!PyArg_ParseTuple(args, "OOOOS", &frame_type, &error_type, &decode_ballot, &ballot, &frame)) return NULL;
@@ -32,7 +41,8 @@ static PyObject *decode_frame(PyObject *self, PyObject *args) {
     memcpy(&header, data, sizeof header);
     if (header.version != WIRE_VERSION)
         return PyErr_Format(error_type, "frame has wire version %d, expected %d", header.version, WIRE_VERSION);
-    if (!isfinite(header.wall_s)) return PyErr_Format(error_type, "frame has a wall_s that is not finite");
+    if (!(fabs(header.wall_s) <= MAX_WALL_S)) return PyErr_Format(error_type, "frame has a wall_s outside -1e11 to 1e11");
+    if (!check_schedule_round(error_type, header.schedule_round)) return NULL;
     OWNED(ballot_and_end) = NULL;
     if (header.flags & HAS_BALLOT) {
         ballot_and_end = PyObject_CallFunction(decode_ballot, "On", frame, offset);
@@ -82,6 +92,7 @@ static PyObject *split_release(PyObject *self, PyObject *args) {
     if (size < offset) return PyErr_Format(error_type, "release has %zd bytes, expected %zd", size, offset);
     ReleaseHeader header;
     memcpy(&header, data, sizeof header);
+    if (!check_schedule_round(error_type, header.schedule_round)) return NULL;
     return Py_BuildValue("KLy#", (unsigned long long)header.round, (long long)header.schedule_round, data + offset, size - offset);
 }
 

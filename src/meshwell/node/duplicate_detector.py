@@ -64,7 +64,7 @@ class DuplicateDetector:
         """Return whether the message has a claim of another process, which may have ended."""
         try:
             message = msgspec.msgpack.decode(data, type=ClaimMessage)
-        except msgspec.DecodeError:
+        except (msgspec.DecodeError, RecursionError):
             return False
         if slot == self._own_slot:
             return self._receive_own_claim(slot, message.claim)

@@ -7,7 +7,14 @@ import msgspec
 from msgspec.structs import replace
 
 from meshwell.privacy.gaussian import compute_mu_limit
-from meshwell.storage.records import Count, Magnitude, RecordError, UnixTime, decode_record
+from meshwell.storage.records import (
+    Count,
+    Magnitude,
+    RecordError,
+    RoundNumber,
+    UnixTime,
+    decode_record,
+)
 
 ALL_PRODUCERS = "*"
 _ADVANCING_FIELDS = (
@@ -21,7 +28,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
 
     # No release or snapshot with a later round, and no spend above `mu_squared`, leaves the learner
     # before a further record is durable. Neither value ever decreases.
-    reserved_round: Count = 0
+    reserved_round: RoundNumber = 0
     mu_squared: Magnitude = 0.0
     is_exhausted: bool = False  # The cap is below `mu_squared`, or below the cost of a release.
     # A random value that changes whenever the disk is known to be restored or wiped; 0 if never.
@@ -40,7 +47,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     share_delays_s: tuple[Magnitude, Magnitude, Magnitude] = (0.0, 0.0, 0.0)
     agreed_time_s: Count = 0  # the latest on which the own and the neighbors' clocks agreed
     fence_s: UnixTime = 0.0  # Rows up to this time are fenced. 0 until the clocks first agree.
-    round_offset: Count = 0  # round numbers minus the rounds since genesis
+    round_offset: RoundNumber = 0  # round numbers minus the rounds since genesis
     is_state_lost: bool = False  # The stored model is older than one that was served.
     unfenced_producers: tuple[str, ...] = ()  # by this record, until the process ends
     # If not 0, another copy of this member ran from this time on, and this one stopped permanently.
@@ -49,8 +56,8 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     used_watermarks_s: tuple[UnixTime, UnixTime, UnixTime] | None = None
     # If set, the process stopped after this round and at `used_watermarks_s`. The next one may use
     # the rest of the reservation, once it has made a record of its own.
-    stop_round: Count | None = None
-    renewed_round: Count = 0  # `reserved_round` of the previous record, if that was a renewal
+    stop_round: RoundNumber | None = None
+    renewed_round: RoundNumber = 0  # `reserved_round` of the previous record, if that was a renewal
     stop_times_s: tuple[UnixTime, UnixTime] | None = None  # with `stop_round`; see `WarmUp`
 
     def compute_mu_squared_cap(self) -> float:

@@ -8,15 +8,18 @@ import msgspec
 import numpy as np
 
 from meshwell.errors import MeshwellError
+from meshwell.storage.errors import StorageError
 
 # Version 3 only appends fields to version 2, so one decoder reads both.
 RECORD_VERSION = 3
 
 Record = TypeVar("Record")
-# Checked on decoding. The bounds leave room for arithmetic, and exclude NaN and infinity.
+# The bounds leave room for arithmetic, and exclude NaN and infinity.
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Magnitude = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
-UnixTime = Annotated[float, msgspec.Meta(ge=-1e12, le=1e12)]
+# Release 0.4.0 stored rounds and times that follow from any 64-bit schedule round of its neighbors.
+RoundNumber = Annotated[int, msgspec.Meta(ge=0)]
+UnixTime = Annotated[float, msgspec.Meta(ge=-1e21, le=1e21)]
 
 _VERSION_PREFIX = bytes([RECORD_VERSION])
 
@@ -25,8 +28,17 @@ class RecordError(MeshwellError):
     """A record has a valid checksum but cannot be used by this learner."""
 
 
-def encode_record(record: msgspec.Struct) -> bytes:
-    return _VERSION_PREFIX + msgspec.msgpack.encode(record)
+def encode_record(record: msgspec.Struct, decode: Callable[[bytes], object] | None = None) -> bytes:
+    """Raises StorageError if the result fails `decode`, or by default the bounds of its type."""
+    try:
+        data = _VERSION_PREFIX + msgspec.msgpack.encode(record)
+        if decode is None:
+            msgspec.msgpack.decode(memoryview(data)[1:], type=type(record))
+        else:
+            decode(data)
+    except (msgspec.DecodeError, OverflowError, RecordError) as error:
+        raise StorageError(f"a {type(record).__name__} would be unreadable: {error}") from error
+    return data
 
 
 def get_column_sizes(dtype: np.dtype[np.void]) -> bytes:

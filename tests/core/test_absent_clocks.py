@@ -1,0 +1,59 @@
+"""A partition does not let the few neighbors that remain decide the time."""
+
+import numpy as np
+import pytest
+
+from meshwell.core import Instant
+from meshwell.core.agreed_clock import AgreedClock
+from meshwell_testbed.faults import LinkFault
+from tests.core.network import Network
+
+ROW_COUNT = 200
+
+
+def cut_links(network, slots):
+    """Separate member 0 from `slots` only."""
+    pairs = [([0], slots), (slots, [0])] if slots else []
+    for interface in network._interfaces:
+        interface.faults = [
+            LinkFault(members=sources, targets=targets, start_round=0, is_reset=True)
+            for sources, targets in pairs
+        ]
+
+
+@pytest.mark.parametrize("error_s", [-3_600, 20, 3_600])
+@pytest.mark.parametrize("step_index", range(3), ids=["before", "while_linked", "while_isolated"])
+def test_wrong_clock_of_the_last_and_first_neighbor_skips_no_row(tmp_path, error_s, step_index):
+    network = Network(tmp_path, 5)
+    network.run_rounds(60)
+    rows = network.create_rows(range(1, ROW_COUNT + 1), np.linspace(0, 30, ROW_COUNT))
+    assert network.send_rows(rows) == (ROW_COUNT, 0, 0, 0)
+    for index, slots in enumerate([[], [2, 3, 4], [1, 2, 3, 4], [2, 3, 4], []]):
+        if index == step_index:
+            network.wall_errors_s[1] = error_s
+        cut_links(network, slots)
+        network.run_rounds(45)
+    network.run_rounds(300)
+    status = network.learners[0].get_status()
+    assert (status.shared_row_count, status.skipped_row_count) == (ROW_COUNT, 0)
+
+
+def test_one_neighbor_that_is_newly_ahead_stops_releases_until_others_are_heard(network):
+    """This is also what a resumed memory image sees."""
+    cut_links(network, [2, 3, 4])
+    network.run_rounds(30)
+    network.wall_errors_s[1] = 3_600
+    network.run_rounds(7)
+    network.releases[0].clear()
+    network.run_rounds(30)
+    assert network.releases[0] == []
+    cut_links(network, [])
+    network.run_rounds(30)
+    assert network.releases[0]
+
+
+def test_step_that_lasts_counts_without_the_absent_neighbors():
+    clock = AgreedClock(0, 0.2, 990, Instant(0, 1_000))
+    clock.read_time(Instant(0, 1_000), 5_000, [1_000] * 6)
+    times = [clock.read_time(Instant(t, 1_000 + t), 5_000 + 5 * t, [1_060]) for t in range(1, 99)]
+    assert [index for index, time in enumerate(times) if time.is_resumed] == [60]
