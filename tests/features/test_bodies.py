@@ -72,7 +72,9 @@ def test_invalid_value_is_located_in_any_chunk(body_format, row_count, column, v
 def test_absent_column_is_named(body_format, row_count, column):
     rows = generate_rows(row_count)
     for row in rows:
-        del row[column]
+        value = row.pop(column)
+        if (body_format, column) == ("rows", "mcc"):  # Otherwise the value would be missing.
+            row["MCC"] = value
     with pytest.raises(InvalidInputError, match=f"absent: '{column}'"):
         encode_body(*create_body(rows, body_format))
 

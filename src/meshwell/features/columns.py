@@ -12,6 +12,13 @@ ColumnValues = Sequence[Any] | NDArray[Any]
 Columns = Mapping[str, ColumnValues]
 
 
+def has_rounded_integers(values: NDArray[Any] | np.generic) -> bool:
+    """Return whether `values` is narrower than float64, and beyond its range of exact integers."""
+    array = np.asanyarray(values)
+    is_narrow_float = array.dtype.kind == "f" and array.itemsize < 8
+    return is_narrow_float and bool((abs(array) >= 2 ** (np.finfo(array.dtype).nmant + 1)).any())
+
+
 def convert_column(name: str, values: Any, is_exact: bool) -> ColumnValues:
     """Return a NumPy, pandas, Arrow or Polars column as a list, an int64 or a float64 array.
 
@@ -27,14 +34,13 @@ def convert_column(name: str, values: Any, is_exact: bool) -> ColumnValues:
             "put a single row in an array"
         )
     kind = array.dtype.kind
-    is_narrow_float = is_exact and kind == "f" and array.itemsize < 8
-    if is_narrow_float and (abs(array) >= 2 ** (np.finfo(array.dtype).nmant + 1)).any():
+    if is_exact and has_rounded_integers(array):
         raise InvalidInputError(
             f"column {name!r} is {array.dtype}, which has rounded its values; "
             "use integers, float64 or text"
         )
-    # The conversion to NumPy turns nulls into NaN, rounds their column and drops time zones.
-    if array is not values and (kind not in "iuf" or np.isnan(array).any()):
+    # The conversion to NumPy turns nulls into NaN or other values, and drops time zones.
+    if array is not values:
         items = values.to_pylist() if hasattr(values, "to_pylist") else list(values)
         for index in np.flatnonzero(values.isna()) if hasattr(values, "isna") else ():
             items[index] = None

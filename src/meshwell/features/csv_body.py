@@ -124,7 +124,11 @@ class _RecordChecker:
     def is_data_record(self, row_index: int, offset: int, record: list[bytes]) -> bool:
         """Return False for a blank row, a repeated header or totals. Refuse a malformed row."""
         cells, header = _decode_cells(record), self._header
-        if not cells or cells == header.cells or is_summary_row(cells, header.cells):
+        # Scores are matched to rows by their order, so no record with every cell may lack one.
+        is_scored = self._schema.kind is None and len(record) >= len(header.cells)
+        if cells == header.cells or (
+            not is_scored and (not cells or is_summary_row(cells, header.cells))
+        ):
             self._skipped_row_count += 1
             if self._skipped_row_count > MAX_SKIPPED_ROW_COUNT:
                 raise InputTooLargeError(f"more than {MAX_SKIPPED_ROW_COUNT} lines without data")

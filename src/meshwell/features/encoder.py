@@ -62,7 +62,7 @@ class RowEncoder:
     def encode_rows(
         self, rows: Sequence[Mapping[str, Any]], kind: RowKind | None = RowKind.LABELLED
     ) -> EncodedBatch:
-        """Encode mappings from column name to value. A column absent from some rows is missing."""
+        """Encode mappings from column name to value. An absent key is a missing value."""
         schema = self._schemas[kind]
         names = schema.column_names
         if len(names) > 1 and set(map(type, rows)) == {dict}:
@@ -72,8 +72,7 @@ class RowEncoder:
         for number, row in enumerate(rows, start=1):
             if not isinstance(row, dict | Mapping):
                 raise InvalidInputError(f"row {number} must be a mapping, got {format_value(row)}")
-        if rows:
-            schema.require_columns([name for name in names if any(name in row for row in rows)])
+            schema.check_row_keys(number - 1, row)
         return _encode_sources(schema, [[row.get(name) for row in rows] for name in names])
 
     def encode_body(
@@ -142,5 +141,7 @@ def _encode_sources(schema: RowSchema, sources: Sequence[ColumnValues]) -> Encod
         block = tuple([values[start : start + ROWS_PER_CONVERSION] for values in sources])
         codes = np.empty((len(block), len(block[0])), np.uint64)
         _encoder.convert_columns(schema.native_columns, codes, convert_deferred, block, ord("."))
+        if schema.kind == RowKind.FRAUD_REPORTS:
+            schema.check_report_features(codes, start)
         batches.append(schema.create_batch(codes, 0, codes.shape[1]))
     return concatenate_batches(batches)

@@ -18,6 +18,7 @@ from meshwell.native import _encoder
 
 START_PATTERN = re.compile(rb"(?:\xef\xbb\xbf)?[ \t\r\n]*+[\[{]")
 LEFT_BRACKET = ord("[")
+_ROW_DECODER = json.JSONDecoder(parse_int=str)  # `int` refuses over 4,300 digits.
 
 
 def _decode_value(text: bytes) -> object:
@@ -29,13 +30,15 @@ def _decode_value(text: bytes) -> object:
 
 def _convert_deferred(schema: RowSchema, row_index: int, column_index: int, text: bytes) -> int:
     rule = schema.rules[column_index]
-    if not text:
-        raise InvalidInputError(f"row {row_index + 1}: required columns are absent: {rule.name!r}")
-    value = _decode_value(text)
+    value = _decode_value(text or b"null")
     if rule.role is Role.ID and isinstance(value, float) and b"e" in text.lower():
         reason = "a number with an exponent may be rounded; send the id as text"
         raise InvalidValueError(row_index, rule.name, text.decode(), reason)
     return convert_value(rule, row_index, value)
+
+
+def _check_row(schema: RowSchema, row_index: int, text: bytes) -> None:
+    schema.check_row_keys(row_index, _ROW_DECODER.decode(text.decode(errors="replace")))
 
 
 def _find_column(names: tuple[str, ...], key: bytes) -> int:
@@ -48,6 +51,8 @@ class JsonEncoder:
         self._schema = schema
         self._convert_deferred = partial(_convert_deferred, schema)
         self._find_column = partial(_find_column, schema.column_names)
+        self._check_row = partial(_check_row, schema)
+        self._required_flags = bytes(rule.is_required for rule in schema.rules)
         self._absent_counts = b"\xff" * (8 * len(schema.rules))  # int64 -1 for each column
 
     def encode_body(self, body: bytes) -> Generator[None, None, PackedBatch]:
@@ -72,6 +77,8 @@ class JsonEncoder:
                     body,
                     has_rows,
                     self._find_column,
+                    self._required_flags,
+                    self._check_row,
                     value_counts,
                     position,
                 )
@@ -83,13 +90,13 @@ class JsonEncoder:
                 break
             codes = schema.extend_codes(codes, position[1])
             yield
-        if row_count < 0:
+        if has_rows:  # The scan completes each row.
+            row_count = position[1]
+        elif row_count < 0:
             counts = memoryview(value_counts).cast("q").tolist()
-            row_count = position[1] if has_rows else schema.check_lengths(counts)
-            if row_count and -1 in counts:
-                absent_indexes = [index for index, count in enumerate(counts) if count < 0]
-                schema.check_absent_columns([schema.rules[index] for index in absent_indexes])
-                for index in () if has_rows else absent_indexes:  # The scan completes each row.
+            row_count = schema.check_lengths(counts)
+            for index, count in enumerate(counts):
+                if count < 0:
                     code = schema.rules[index].compute_code(None)
                     schema.view_codes(codes)[index, :row_count] = code
         return (yield from schema.pack_codes(codes, row_count))

@@ -69,6 +69,10 @@ class ColumnRule(ABC):
     def compute_code(self, value: Any) -> int:
         """Return the code of a canonical value."""
 
+    def _check_missing_value(self) -> None:
+        if self.is_required:
+            raise ValueError("a value is required in rows of this kind")
+
     def convert_plain_values(self, values: ColumnValues, decimal_mark: int = ord(".")) -> Codes:
         """Return the code of each plainly spelled value, and DEFERRED_CODE for the others."""
         codes = np.empty(len(values), np.uint64)

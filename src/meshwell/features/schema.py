@@ -2,7 +2,7 @@
 
 import functools
 from array import array
-from collections.abc import Container, Generator, Sequence
+from collections.abc import Collection, Container, Generator, Sequence
 from typing import cast
 
 import numpy as np
@@ -21,7 +21,7 @@ from meshwell.features.errors import InvalidInputError, InvalidValueError
 from meshwell.features.limits import MAX_ROW_COUNT, check_row_count
 from meshwell.features.rules import Codes, ColumnRule, LabelRule, NumberRule
 from meshwell.features.spec import FeatureSpec
-from meshwell.features.spelling import DecimalMark
+from meshwell.features.spelling import DecimalMark, normalize_column_name
 from meshwell.features.transactions import IdRule, TimeRule
 from meshwell.native import _encoder
 
@@ -100,9 +100,11 @@ class RowSchema:
     """
 
     def __init__(self, spec: FeatureSpec, kind: RowKind | None) -> None:
-        self._kind = kind
+        self.kind = kind
         feature_names = spec.column_names
         self.rules = [_create_feature_rule(spec, name) for name in feature_names]
+        self._feature_keys = {name: normalize_column_name(name) for name in feature_names}
+        self._missing_codes = np.array([[x.compute_code(None)] for x in self.rules], np.uint64)
         for rule in _create_kind_rules(spec.label_column, RowKind(kind)) if kind else ():
             if rule.name in feature_names:  # Version 1 did not reserve these names.
                 rule.name = f"row_{rule.name}"
@@ -128,10 +130,24 @@ class RowSchema:
         """Raise an error that names every required column that is not in `present_columns`."""
         self.check_absent_columns([rule for rule in self.rules if rule.name not in present_columns])
 
-    def check_absent_columns(self, absent_rules: Sequence[ColumnRule]) -> None:
+    def check_row_keys(self, row_index: int, keys: Collection[str]) -> None:
+        """An absent feature is missing, unless an unused key may hold it or all the features."""
+        absent_rules = [rule for rule in self.rules if rule.name not in keys]
+        unused_keys = {normalize_column_name(str(x)) for x in keys if x not in self.column_names}
+        if not unused_keys or any(name in keys for name in self._feature_keys):
+            absent_rules = [
+                rule
+                for rule in absent_rules
+                if rule.name not in self._feature_keys
+                or self._feature_keys[rule.name] in unused_keys
+            ]
+        if any(rule.is_required for rule in absent_rules):
+            self.check_absent_columns(absent_rules, f"row {row_index + 1}: ")
+
+    def check_absent_columns(self, absent_rules: Sequence[ColumnRule], prefix: str = "") -> None:
         if names := [repr(rule.name) for rule in absent_rules if rule.is_required]:
-            message = f"required columns are absent: {', '.join(names)}"
-            if self._kind == RowKind.LABELLED and isinstance(absent_rules[-1], LabelRule):
+            message = f"{prefix}required columns are absent: {', '.join(names)}"
+            if self.kind == RowKind.LABELLED and isinstance(absent_rules[-1], LabelRule):
                 message += "; rows without a label need kind 'transactions' or 'fraud_reports'"
             raise InvalidInputError(message)
         if len(absent_rules) == len(self.rules):
@@ -179,6 +195,8 @@ class RowSchema:
 
     def pack_codes(self, codes: bytearray, row_count: int) -> Generator[None, None, PackedBatch]:
         """Return the first `row_count` rows, in steps."""
+        if self.kind == RowKind.FRAUD_REPORTS:
+            self.check_report_features(self.view_codes(codes)[:, :row_count], 0)
         layout, column_count = self._layout, len(self.rules)
         stop = row_count if row_count < STEP_ROW_COUNT else STEP_ROW_COUNT
         columns = _encoder.pack_codes(layout, codes, column_count, 0, stop)
@@ -191,6 +209,15 @@ class RowSchema:
                 parts.append(_encoder.pack_codes(layout, codes, column_count, start, stop))
             columns = tuple(map(b"".join, zip(*parts, strict=True)))
         return PackedBatch(row_count, self._field_count, *columns)
+
+    def check_report_features(self, codes: Codes, first_row_index: int) -> None:
+        """Refuse a report without features, which would add a fraud to every missing value."""
+        is_empty = (codes[: len(self._missing_codes)] == self._missing_codes).all(axis=0)
+        if is_empty.any():
+            raise InvalidInputError(
+                f"row {first_row_index + is_empty.argmax() + 1}: every feature is missing; "
+                "a fraud report must repeat the features of its transaction"
+            )
 
 
 get_row_schema = functools.lru_cache(maxsize=32)(RowSchema)

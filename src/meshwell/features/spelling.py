@@ -14,6 +14,8 @@ from uuid import UUID
 
 import numpy as np
 
+from meshwell.features.columns import has_rounded_integers
+
 CanonicalValue = int | float | str | None
 
 MAX_TEXT_LENGTH = 1_024
@@ -203,6 +205,8 @@ def _may_be_rounded(text: str, number: Decimal) -> bool:
 
 def normalize_category(value: object, decimal_mark: DecimalMark) -> CanonicalValue:
     """Return the canonical value for a categorical column."""
+    if isinstance(value, np.floating) and has_rounded_integers(value):
+        raise ValueError(f"{value.dtype} has rounded this identifier; use an integer or text")
     text = normalize_scalar(value)
     if not isinstance(text, str):
         return text

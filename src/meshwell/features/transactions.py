@@ -23,6 +23,7 @@ MAX_UNIX_TIME_S = 1e10
 _INTEGER_ID_PATTERN = re.compile(
     r"([-+]?)([0-9]{1,3}(?:[,' ][0-9]{3})+|[0-9]{1,3}(?:\.[0-9]{3}){2,}|[0-9]+)(?:[.,]0+)?"
 )
+_DECIMAL_UUID_PATTERN = re.compile(r"[0-9]{8}(?:-[0-9]{4}){3}-[0-9]{12}")
 _ROUNDED_ID_REASON = "a float may have rounded this id; send it as text or an integer"
 _DAMAGED_PATTERN = re.compile(r"[0-9](?:[.,][0-9]+e\+?|e\+)[0-9]+|#{3,}|\W*\*{4,}\W*")
 
@@ -36,6 +37,7 @@ class IdRule(ColumnRule):
     def parse_value(self, value: object, decimal_mark: DecimalMark) -> str | None:
         scalar = spelling.normalize_scalar(value)
         if scalar is None or scalar in spelling.MISSING_WORDS:
+            self._check_missing_value()
             return None
         if isinstance(value, bool | np.bool_) or scalar in ("true", "false"):
             raise ValueError("expected an id, got a boolean")
@@ -52,6 +54,10 @@ class IdRule(ColumnRule):
         text = spelling.unwrap_text_cell(text).lstrip("'").strip()
         if text.startswith("{") and text.endswith("}"):  # A GUID.
             text = text[1:-1]
+        if _DECIMAL_UUID_PATTERN.fullmatch(text):  # It equals its digits, which are an integer.
+            text = text.replace("-", "")
+        if not text.isascii() and (text.isupper() or text.islower()):  # The hash folds ASCII ids.
+            text = unicodedata.normalize("NFKC", text.upper().lower())
         if match := _INTEGER_ID_PATTERN.fullmatch(text):
             number = int(match[1] + re.sub("[^0-9]", "", match[2]))
             if match.end(2) < len(text) and is_rounded_float(number):
@@ -81,6 +87,7 @@ class TimeRule(ColumnRule):
             value = str(value)
         time_s = spelling.normalize_scalar(value)
         if time_s is None or time_s in spelling.MISSING_WORDS:
+            self._check_missing_value()
             return None
         if isinstance(value, np.float32) or _DAMAGED_PATTERN.fullmatch(str(time_s)):
             raise ValueError("a spreadsheet or float32 has rounded this time; send ISO 8601")

@@ -45,6 +45,8 @@ def scan_json(
     body: bytes,
     has_rows: bool,
     find_column: Callable[[bytes], int],
+    required_flags: bytes,
+    check_row: Callable[[int, bytes], None],
     value_counts: Buffer,
     position: tuple[int, int, int, int],
     /,
@@ -55,7 +57,8 @@ def scan_json(
     bracket, 0, 0, 0), and the last has the offset `len(body)`.
     A deferred value is JSON text, or empty if a row lacks its key. `find_column` returns the index
     of a key that has an escape, or -1. `value_counts` is int64, initially -1: it receives each
-    column's number of rows up to its last value. Malformed JSON raises ValueError.
+    column's number of rows up to its last value. Malformed JSON raises ValueError. `check_row` gets
+    the index and text of each row that lacks the key of a column with a nonzero `required_flags`.
     """
 
 def read_csv_record(body: bytes, offset: int, delimiter: str, /) -> tuple[list[bytes], int]:

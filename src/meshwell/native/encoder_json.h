@@ -9,7 +9,8 @@ typedef struct {
     const char *body, *end, *step_start;
     Py_ssize_t row, column_index, key_count;
     int64_t *value_counts; /* Per column, the rows up to its latest value, or -1. */
-    PyObject *find_column;
+    const char *required_flags; /* One per column. */
+    PyObject *find_column, *check_row;
     Conversion conversion;
 } JsonScan;
 
@@ -152,6 +153,15 @@ static const char *read_row(JsonScan *scan, const char *start, Py_ssize_t *key_i
         if (!(cursor = check_length(start, read_value(scan, row, index, cursor)))) return NULL;
     }
     if (*cursor != '}') return raise_syntax_error(scan, cursor, "expected ',' or '}'");
+    int lacks_required_key = 0;
+    for (Py_ssize_t i = 0; i < conversion->column_count; i++)
+        lacks_required_key |= scan->required_flags[i] && scan->value_counts[i] <= row;
+    if (lacks_required_key) {
+        PyObject *result = PyObject_CallFunction(scan->check_row, "ny#", row, start, cursor + 1 - start);
+        if (!result) return NULL;
+        Py_DECREF(result);
+        conversion->step_bytes -= CALLBACK_COST_BYTES + CALLBACK_COST_PER_BYTE * (cursor - start);
+    }
     for (Py_ssize_t i = 0; i < conversion->column_count; i++)
         if (scan->value_counts[i] <= row && !store_code(conversion, row, i, convert_word(conversion->columns[i], "", 0)) &&
             !store_deferred(conversion, row, i, PyBytes_FromString("")))
@@ -225,15 +235,15 @@ static PyObject *scan_json(PyObject *self, PyObject *args) {
     PyObject *columns, *body;
     BUFFER(codes); BUFFER(value_counts);
     JsonScan scan;
-    Py_ssize_t offset;
+    Py_ssize_t offset, flag_count;
     int has_rows;
-    if (!PyArg_ParseTuple(args, "O!w*OnSpOw*(nnnn)", &PyTuple_Type, &columns, &codes, &scan.conversion.convert_deferred,
-                          &scan.conversion.step_bytes, &body, &has_rows, &scan.find_column, &value_counts, &offset,
-                          &scan.row, &scan.column_index, &scan.key_count) ||
+    if (!PyArg_ParseTuple(args, "O!w*OnSpOy#Ow*(nnnn)", &PyTuple_Type, &columns, &codes, &scan.conversion.convert_deferred,
+                          &scan.conversion.step_bytes, &body, &has_rows, &scan.find_column, &scan.required_flags, &flag_count,
+                          &scan.check_row, &value_counts, &offset, &scan.row, &scan.column_index, &scan.key_count) ||
         !load_conversion(&scan.conversion, columns, &codes))
         return NULL;
     REQUIRE(0 <= offset && offset < PyBytes_GET_SIZE(body) && 0 <= scan.row && scan.row < scan.conversion.capacity);
-    REQUIRE(COUNT(value_counts, int64_t) == scan.conversion.column_count);
+    REQUIRE(COUNT(value_counts, int64_t) == scan.conversion.column_count && flag_count == scan.conversion.column_count);
     REQUIRE(BETWEEN_COLUMNS <= scan.column_index && scan.column_index < scan.conversion.column_count);
     scan.body = PyBytes_AS_STRING(body), scan.step_start = scan.body + offset, scan.value_counts = value_counts.buf;
     scan.end = scan.body + PyBytes_GET_SIZE(body);

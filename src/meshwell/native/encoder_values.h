@@ -32,15 +32,16 @@ static uint64_t hash_text(const char *text, Py_ssize_t length) {
 INLINE uint64_t hash_integer_id(uint64_t id) { return mix_bits(id + GOLDEN_RATIO) ?: 1; }
 
 /* An id in upper case equals its lower case, and a UUID equals its 32 digits. An id in mixed case
- * keeps its case, because base-62 ids can differ in nothing else. */
+ * keeps its case, because base-62 ids can differ in nothing else. IdRule has already folded the
+ * case of an id that is not ASCII. */
 static uint64_t hash_text_id(const char *text, Py_ssize_t length) {
     int is_uuid = length == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-';
-    int has_lower_case = 0;
-    for (Py_ssize_t i = 0; i < length; i++) has_lower_case |= 'a' <= text[i] && text[i] <= 'z';
+    int is_case_kept = 0;
+    for (Py_ssize_t i = 0; i < length; i++) is_case_kept |= ('a' <= text[i] && text[i] <= 'z') || (uint8_t)text[i] > 127;
     uint64_t hash = FNV_OFFSET;
     for (Py_ssize_t i = 0; i < length; i++)
         if (!is_uuid || text[i] != '-')
-            hash = (hash ^ (has_lower_case ? (uint8_t)text[i] : Py_TOLOWER(text[i]))) * FNV_PRIME;
+            hash = (hash ^ (is_case_kept ? (uint8_t)text[i] : Py_TOLOWER(text[i]))) * FNV_PRIME;
     return hash_integer_id(hash);
 }
 
@@ -160,10 +161,10 @@ static uint64_t convert_timestamp(const Column *column, const char *text, Py_ssi
 /* Whether normalization would change only the letter case, and find no number or formula. */
 static int is_plain_text(const Column *column, const char *text, Py_ssize_t length) {
     if (!length || !Py_ISALNUM(*text) || text[length - 1] == ' ' || text[length - 1] == '.') return 0;
-    int is_word = 0, is_integer = *text != '0';
+    int is_word = 0, is_integer = *text != '0', may_be_padded_uuid = length == 36 && *text == '0';
     for (Py_ssize_t i = 0; i < length; i++) {
         if (text[i] < ' ' || text[i] > '~' || (text[i] == ' ' && text[i + 1] == ' ')) return 0;
-        is_word |= (Py_ISALPHA(text[i]) && Py_TOLOWER(text[i]) != 'e') | (column->role == ID && text[i] == '-');
+        is_word |= (Py_ISALPHA(text[i]) && Py_TOLOWER(text[i]) != 'e') | (column->role == ID && text[i] == '-' && !may_be_padded_uuid);
         is_integer &= is_digit(text[i]);
     }
     return is_word || (column->role == ID && is_integer && length > MAX_DIGIT_COUNT);
