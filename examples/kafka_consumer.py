@@ -11,15 +11,19 @@ skipping one is not. Wherever the position is in doubt, this consumer therefore 
   behind the group's offset. After an offset reset or on a recreated topic, the group's is behind.
   A partition starts at the lower of the two.
 - From an offset that no longer exists, Kafka's default is to skip to the end. We read all instead.
+- A recreated topic reuses offsets, and the Kafka client continues at its old one. So the cursor has
+  an anchor too: the offset and hash of a recent message. If that is gone, the partition restarts.
 """
 
 import argparse
 import functools
+import hashlib
 import json
 import logging
 import os
 import signal
 import sys
+import time
 from collections import defaultdict
 from contextlib import closing
 from pathlib import Path
@@ -47,58 +51,133 @@ from meshwell.client import (
 BATCH_ROW_COUNT = 2_000
 POLL_TIMEOUT_S = 0.2  # A row waits this long for its batch, so keep it far below share_delay_s.
 REQUEST_TIMEOUT_S = 30
+CHECK_INTERVAL_S, CHECK_TIMEOUT_S = 5, 1  # of the anchors and the learner's log
 REQUIRED_SETTINGS = {
     "enable.auto.offset.store": False,
     "auto.offset.reset": "earliest",
     "isolation.level": "read_committed",
     "partition.assignment.strategy": "range",  # `assign` requires an eager strategy.
 }
+PROBE_SETTINGS = {"enable.partition.eof": True, "fetch.wait.max.ms": 10}
+# After these errors, the Kafka client continues behind the messages that it could not read.
+UNREADABLE_MESSAGE_CODES = (
+    KafkaError._BAD_MSG,
+    KafkaError._BAD_COMPRESSION,
+    KafkaError._NOT_IMPLEMENTED,
+)
+
+PartitionKey = tuple[str, int]  # the topic and the partition's number
 
 
 class InvalidMessageError(Exception):
     """A message is not a row that the learner accepts."""
 
 
+def create_anchor(message: Message) -> str:
+    digest = hashlib.sha256(repr((message.timestamp(), message.value())).encode()).hexdigest()
+    return f"{message.offset()}:{digest[:16]}"
+
+
+def check_anchors(
+    probe: Consumer, anchors: dict[PartitionKey, str], timeout_s: float
+) -> dict[PartitionKey, bool]:
+    """Return whether each anchor's message exists, for the partitions that answer in time."""
+    results, deadline_s = {}, time.monotonic() + timeout_s
+    probe.assign([TopicPartition(*key, int(item.split(":")[0])) for key, item in anchors.items()])
+    while len(results) < len(anchors) and time.monotonic() < deadline_s:
+        if (message := probe.poll(POLL_TIMEOUT_S)) is None:
+            continue
+        key, error = (message.topic(), message.partition()), message.error()
+        if key not in results and (not error or error.code() == KafkaError._PARTITION_EOF):
+            results[key] = not error and create_anchor(message) == anchors[key]
+            probe.incremental_unassign([TopicPartition(*key)])
+    probe.unassign()
+    return results
+
+
 class Feed:
     def __init__(
-        self, consumer: Consumer, client: Client, kinds: dict[str, RowKind], skips_invalid: bool
+        self,
+        consumer: Consumer,
+        probe: Consumer,
+        client: Client,
+        kinds: dict[str, RowKind],
+        skips_invalid: bool,
     ) -> None:
         self._consumer, self._kinds, self._skips_invalid = consumer, kinds, skips_invalid
+        self._probe = probe  # reads anchors, outside the group
+        self._anchors: dict[PartitionKey, str] = {}
+        self._last_messages: dict[PartitionKey, Message] = {}
         self._get_producer = functools.cache(
             lambda topic, partition: client.create_producer(f"kafka-{kinds[topic]}-{partition}")
         )
 
     def consume_topics(self) -> None:
         self._consumer.subscribe(list(self._kinds), on_assign=self._assign_partitions)
+        next_check_s = 0.0
         while True:
+            if time.monotonic() >= next_check_s:
+                self._check_positions()
+                next_check_s = time.monotonic() + CHECK_INTERVAL_S
             batches = defaultdict(list)
             for message in self._consumer.consume(BATCH_ROW_COUNT, POLL_TIMEOUT_S):
                 if not (error := message.error()):
                     batches[message.topic(), message.partition()].append(message)
-                elif error.fatal():
+                elif error.fatal() or error.code() in UNREADABLE_MESSAGE_CODES:
                     raise KafkaException(error)
                 else:  # The Kafka client retries by itself.
                     logging.warning("%s", error.str())
             try:
                 for (topic, partition), messages in batches.items():
+                    self._anchors.setdefault((topic, partition), create_anchor(messages[0]))
                     self._send_messages(topic, partition, messages)
                     self._store_offset(messages[-1])
+                    self._last_messages[topic, partition] = messages[-1]
             except SequenceError:  # The learner lost its disk, or another consumer had a partition.
                 logging.warning("the learner's log has changed; going back to its cursors")
                 self._assign_partitions(self._consumer, self._consumer.assignment())
 
+    def _check_positions(self) -> None:
+        """Notice a recreated topic or a lost log, even if no message arrives."""
+        results = check_anchors(self._probe, self._anchors, CHECK_TIMEOUT_S)
+        if not all(results.values()) or any(map(self._has_log_changed, self._anchors)):
+            logging.warning("an anchor or the learner's log has changed; going back")
+            self._assign_partitions(self._consumer, self._consumer.assignment())
+        # A message that was read before its anchor was found again is from the same topic.
+        for key in results.keys() & self._last_messages.keys():
+            self._anchors[key] = create_anchor(self._last_messages[key])
+
+    def _has_log_changed(self, key: PartitionKey) -> bool:
+        producer = self._get_producer(*key)
+        expected_sequence = producer.next_sequence
+        producer.resume()
+        return producer.next_sequence != expected_sequence
+
     def _assign_partitions(self, consumer: Consumer, partitions: list[TopicPartition]) -> None:
+        offsets = self._read_cursors([(item.topic, item.partition) for item in partitions])
         starts = []
         for item in consumer.committed(partitions, REQUEST_TIMEOUT_S) if partitions else []:
-            offset = min(item.offset, self._read_cursor(item.topic, item.partition))
+            offset = min(item.offset, offsets[item.topic, item.partition])
             offset = offset if offset >= 0 else OFFSET_BEGINNING  # Negative: either has none.
             starts.append(TopicPartition(item.topic, item.partition, offset))
         consumer.assign(starts)
 
-    def _read_cursor(self, topic: str, partition: int) -> int:
-        producer = self._get_producer(topic, partition)
-        producer.resume()
-        return int(producer.cursor or OFFSET_BEGINNING)
+    def _read_cursors(self, keys: list[PartitionKey]) -> dict[PartitionKey, int]:
+        """Return the learner's offsets, and keep the anchors of those that are still valid."""
+        offsets, self._anchors, self._last_messages = {}, {}, {}
+        for key in keys:
+            producer = self._get_producer(*key)
+            producer.resume()
+            offset, _, anchor = (producer.cursor or "").partition(" ")
+            offsets[key] = int(offset or OFFSET_BEGINNING)
+            if anchor:
+                self._anchors[key] = anchor
+        # A partition that does not answer keeps its anchor, for `_check_positions`.
+        for key, exists in check_anchors(self._probe, self._anchors, REQUEST_TIMEOUT_S).items():
+            if not exists:
+                offsets[key] = OFFSET_BEGINNING
+                del self._anchors[key]
+        return offsets
 
     def _store_offset(self, message: Message) -> None:
         try:
@@ -110,8 +189,10 @@ class Feed:
     def _send_messages(self, topic: str, partition: int, messages: list[Message]) -> None:
         """A batch is refused whole, so bisect a refused one to find its invalid messages."""
         location = f"{topic}[{partition}] offset {messages[-1].offset()}"
+        cursor = f"{messages[-1].offset() + 1} {self._anchors[topic, partition]}"
+        producer = self._get_producer(topic, partition)
         try:
-            receipt = send_batch(self._get_producer(topic, partition), self._kinds[topic], messages)
+            receipt = send_batch(producer, self._kinds[topic], messages, cursor)
         except InvalidMessageError as error:
             if middle := len(messages) // 2:
                 self._send_messages(topic, partition, messages[:middle])
@@ -125,16 +206,16 @@ class Feed:
         logging.log(logging.WARNING if is_unshared else logging.INFO, "%s: %s", location, receipt)
 
 
-def send_batch(producer: Producer, kind: RowKind, messages: list[Message]) -> RowCounts:
+def send_batch(
+    producer: Producer, kind: RowKind, messages: list[Message], cursor: str
+) -> RowCounts:
     try:
         # A message without a value is a tombstone of a compacted topic.
         rows = [json.loads(value) for message in messages if (value := message.value())]
     except (ValueError, RecursionError):
         raise InvalidMessageError("the message is not JSON") from None
     try:
-        return (
-            producer.send(rows, str(messages[-1].offset() + 1), kind=kind) if rows else RowCounts()
-        )
+        return producer.send(rows, cursor, kind=kind) if rows else RowCounts()
     except InvalidBatchError as error:
         raise InvalidMessageError(error) from None
     except ApiError as error:
@@ -171,8 +252,9 @@ def main() -> None:
         with (
             Client(url, ingest_token=token, ca_path=os.environ.get("API_CERTIFICATE")) as client,
             closing(Consumer(settings | REQUIRED_SETTINGS)) as consumer,
+            closing(Consumer(settings | REQUIRED_SETTINGS | PROBE_SETTINGS)) as probe,
         ):
-            Feed(consumer, client, kinds, arguments.skip_invalid).consume_topics()
+            Feed(consumer, probe, client, kinds, arguments.skip_invalid).consume_topics()
     except (ClientError, KafkaException) as error:
         sys.exit(f"stopped; the next run continues after the last durable batch: {error}")
 

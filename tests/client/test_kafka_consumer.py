@@ -1,8 +1,10 @@
 """examples/kafka_consumer.py between librdkafka's mock broker and a real learner."""
 
+import ctypes
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -32,6 +34,28 @@ class Broker:
             value = json.dumps(value) if isinstance(value, dict) else value
             self._producer.produce(topic, value, partition=index % partition_count)
         assert self._producer.flush(30) == 0
+
+
+class RecreatingBroker(Broker):
+    """Only librdkafka's C interface can delete a topic of a mock broker."""
+
+    def __init__(self):
+        library = self._library = ctypes.CDLL(confluent_kafka.cimpl.__file__)
+        library.rd_kafka_new.restype = library.rd_kafka_mock_cluster_new.restype = ctypes.c_void_p
+        library.rd_kafka_mock_cluster_bootstraps.restype = ctypes.c_char_p
+        handle = ctypes.c_void_p(library.rd_kafka_new(0, None, None, 0))
+        self._cluster = ctypes.c_void_p(library.rd_kafka_mock_cluster_new(handle, 1))
+        self.address = library.rd_kafka_mock_cluster_bootstraps(self._cluster).decode()
+        for topic in (b"transactions", b"fraud-reports"):
+            assert library.rd_kafka_mock_topic_create(self._cluster, topic, 2, 1) == 0
+
+    def publish_values(self, *arguments):
+        self._producer = confluent_kafka.Producer({"bootstrap.servers": self.address})
+        super().publish_values(*arguments)
+
+    def recreate_topic(self):
+        assert self._library.rd_kafka_mock_topic_delete(self._cluster, b"transactions") == 0
+        assert self._library.rd_kafka_mock_topic_create(self._cluster, b"transactions", 2, 1) == 0
 
 
 def generate_transactions(row_count, seed):
@@ -139,3 +163,35 @@ def test_invalid_message_stops_the_consumer_unless_it_may_be_skipped(cluster):
     assert get_status(member)["transaction_count"] == 40
     with start_consumer(member, broker, "--skip-invalid"):
         wait_for_count(member, "transaction_count", 96)
+
+
+def test_running_consumer_reads_all_of_a_recreated_topic(cluster):
+    member, broker = cluster.members[0], RecreatingBroker()
+    broker.publish_values(generate_transactions(20, seed=1))
+    with start_consumer(member, broker) as consumer:
+        wait_for_count(member, "transaction_count", 20)
+        consumer.send_signal(signal.SIGSTOP)  # It must not see the topic while that is short.
+        broker.recreate_topic()
+        broker.publish_values(generate_transactions(100, seed=2))
+        consumer.send_signal(signal.SIGCONT)
+        wait_for_count(member, "transaction_count", 120)
+
+
+def test_idle_consumer_refills_a_restored_learner_from_a_recreated_topic(cluster, tmp_path):
+    member, old_broker, new_broker = cluster.members[0], Broker(), Broker()
+    old_broker.publish_values(generate_transactions(100, seed=1))
+    with start_consumer(member, old_broker):
+        wait_for_count(member, "transaction_count", 100)
+    cluster.kill([0])
+    image = shutil.copytree(member.data_directory, tmp_path / "image")
+    cluster.start([0])
+    cluster.wait_until_ready([0])
+    new_broker.publish_values(generate_transactions(300, seed=2))
+    with start_consumer(member, new_broker):
+        wait_for_count(member, "transaction_count", 400)
+        cluster.kill([0])
+        shutil.rmtree(member.data_directory)
+        shutil.copytree(image, member.data_directory)
+        cluster.start([0])
+        cluster.wait_until_ready([0])
+        wait_for_count(member, "transaction_count", 400)
