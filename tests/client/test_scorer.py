@@ -1,7 +1,9 @@
 """The in-process scorer and its snapshot file."""
 
+import errno
 import json
 import math
+import pathlib
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -78,7 +80,7 @@ def test_rows_columns_and_contributions_agree(path):
 
 
 @pytest.mark.parametrize(
-    ("batch", "field_count"), [([{"amount": 1}], 1), ([5], 1), ([ROW], 0), ([ROW] * 2_000, 3)]
+    ("batch", "field_count"), [([{"Amount": 1}], 1), ([5], 1), ([ROW], 0), ([ROW] * 2_000, 3)]
 )
 def test_invalid_request_is_refused(path, batch, field_count):
     write_snapshot(path, 1)
@@ -171,3 +173,16 @@ def test_local_model_is_exported_as_a_private_file_that_scores_like_the_learner(
         export_model(path, "snapshot")
         with pytest.raises(ConfigError, match="holds the shared snapshot"):
             export_model(path, "local")
+
+
+def test_replacement_is_loaded_after_a_failed_read(path, monkeypatch):
+    def raise_error(*_):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    write_snapshot(path, 1)
+    scorer = Scorer(path, reload_interval_s=0)
+    write_snapshot(path, 2)
+    with monkeypatch.context() as patch:
+        patch.setattr(pathlib.Path, "open", raise_error)
+        assert scorer.round == 1
+    assert scorer.round == 2

@@ -8,7 +8,8 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 import httpx
 
 from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S, Call
-from meshwell.client.endpoints import CONNECTION_LIMITS, CONNECTION_POOL_SIZE, Endpoints
+from meshwell.client.connections import AsyncConnectionPool
+from meshwell.client.endpoints import Endpoints
 from meshwell.client.producer import ProducerCalls
 
 P = ParamSpec("P")
@@ -22,13 +23,12 @@ def _create_method(
     async def run_method(
         self: "AsyncClient | AsyncProducer", /, *args: P.args, **kwargs: P.kwargs
     ) -> T:
-        async with self._lock:
-            return await _run_call(create_call(self, *args, **kwargs), self._transport)
+        return await self._execute_call(create_call(self, *args, **kwargs))
 
     return run_method
 
 
-async def _run_call(call: Call[T], transport: httpx.AsyncHTTPTransport) -> T:
+async def _run_call(call: Call[T], transport: AsyncConnectionPool) -> T:
     try:
         step = next(call)
         while True:
@@ -37,14 +37,15 @@ async def _run_call(call: Call[T], transport: httpx.AsyncHTTPTransport) -> T:
                 step = next(call)
                 continue
             try:
-                response = await transport.handle_async_request(step)
-                await response.aread()
+                response = await transport.send_request(step)
             except httpx.TransportError as error:
                 step = call.throw(error)
             else:
                 step = call.send(response)
     except StopIteration as stop:
         return cast(T, stop.value)
+    finally:
+        call.close()
 
 
 class AsyncClient(Endpoints):
@@ -62,14 +63,12 @@ class AsyncClient(Endpoints):
     get_metrics = _create_method(Endpoints._get_metrics)
     is_ready = _create_method(Endpoints._is_ready)
 
-    @functools.cached_property
-    def _lock(self) -> asyncio.Semaphore:
-        """Calls wait here, because the cost of waiting in httpx's pool is quadratic."""
-        return asyncio.Semaphore(CONNECTION_POOL_SIZE)
+    async def _execute_call(self, call: Call[T]) -> T:
+        return await _run_call(call, self._transport)
 
     @functools.cached_property
-    def _transport(self) -> httpx.AsyncHTTPTransport:
-        return httpx.AsyncHTTPTransport(self._tls_context, limits=CONNECTION_LIMITS)
+    def _transport(self) -> AsyncConnectionPool:
+        return AsyncConnectionPool(self._tls_context)
 
     async def create_producer(
         self, producer_id: str, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S
@@ -79,7 +78,7 @@ class AsyncClient(Endpoints):
         return producer
 
     async def close(self) -> None:
-        await self._transport.aclose()
+        await self._transport.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -100,3 +99,14 @@ class AsyncProducer(ProducerCalls):
         super().__init__(client, producer_id, retry_timeout_s)
         self._transport = client._transport
         self._lock = asyncio.Lock()
+
+    def _get_caller(self) -> object:
+        return asyncio.current_task()
+
+    async def _execute_call(self, call: Call[T]) -> T:
+        with self._record_failure(None):  # The cancelled call may have had rows.
+            await self._lock.acquire()
+        try:
+            return await _run_call(call, self._transport)
+        finally:
+            self._lock.release()

@@ -8,7 +8,8 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 import httpx
 
 from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S, Call
-from meshwell.client.endpoints import CONNECTION_LIMITS, Endpoints
+from meshwell.client.connections import ConnectionPool
+from meshwell.client.endpoints import Endpoints
 from meshwell.client.producer import ProducerCalls
 
 P = ParamSpec("P")
@@ -25,7 +26,7 @@ def _create_method(
     return run_method
 
 
-def _run_call(call: Call[T], transport: httpx.HTTPTransport) -> T:
+def _run_call(call: Call[T], transport: ConnectionPool) -> T:
     try:
         step = next(call)
         while True:
@@ -34,14 +35,15 @@ def _run_call(call: Call[T], transport: httpx.HTTPTransport) -> T:
                 step = next(call)
                 continue
             try:
-                response = transport.handle_request(step)
-                response.read()
+                response = transport.send_request(step)
             except httpx.TransportError as error:
                 step = call.throw(error)
             else:
                 step = call.send(response)
     except StopIteration as stop:
         return cast(T, stop.value)
+    finally:
+        call.close()
 
 
 class Client(Endpoints):
@@ -60,9 +62,8 @@ class Client(Endpoints):
     is_ready = _create_method(Endpoints._is_ready)
 
     @functools.cached_property
-    def _transport(self) -> httpx.HTTPTransport:
-        """Unlike `httpx.Client`, it never sends rows to a proxy named in the environment."""
-        return httpx.HTTPTransport(self._tls_context, limits=CONNECTION_LIMITS)
+    def _transport(self) -> ConnectionPool:
+        return ConnectionPool(self._tls_context)
 
     def create_producer(
         self, producer_id: str, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S

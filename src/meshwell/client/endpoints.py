@@ -12,7 +12,7 @@ import httpx
 import msgspec
 import numpy as np
 
-from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S, Call, retry_call, send_request
+from meshwell.client.calls import Call, retry_call, send_request
 from meshwell.client.errors import ApiError, ClientError, InvalidBatchError, TransportError
 from meshwell.client.messages import (
     Batch,
@@ -31,10 +31,7 @@ from meshwell.features import MAX_BODY_BYTES, FeatureSpec, RowKind
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 10.0
-CONNECTION_POOL_SIZE = 8
 PEM_FOOTER = "-----END CERTIFICATE-----"
-# The learner closes an idle connection after 120 s.
-CONNECTION_LIMITS = httpx.Limits(max_connections=CONNECTION_POOL_SIZE, keepalive_expiry=100.0)
 
 
 class Endpoints:
@@ -48,8 +45,9 @@ class Endpoints:
         timeout_s: float = DEFAULT_TIMEOUT_S,
         ca_path: str | os.PathLike[str] | None = None,
     ) -> None:
-        """Pass only the tokens of the scopes in use. `timeout_s` limits each socket operation.
+        """Pass only the tokens of the scopes in use.
 
+        `timeout_s` limits the wait for a free connection plus any one socket operation.
         `ca_path` is a PEM file with the learner's certificate or its issuer's. Without it, the
         system's certificate authorities are trusted.
         """
@@ -61,7 +59,7 @@ class Endpoints:
             for scope, token in tokens.items()
             if token
         }
-        self._timeouts = httpx.Timeout(timeout_s, pool=None).as_dict()
+        self._timeouts = httpx.Timeout(timeout_s).as_dict()
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls_context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         if ca_path is not None:
@@ -111,10 +109,10 @@ class Endpoints:
         body = yield from self._call_endpoint("PUT", path, "ingest", query, batch)
         return _decode_json(body, BatchReceipt)
 
-    def _check_reports(self, batch: Batch) -> Call[ReportCheck]:
+    def _check_reports(self, batch: Batch, retry_timeout_s: float = 0.0) -> Call[ReportCheck]:
         """Compare fraud reports with the learner's transactions, without ingesting them."""
         call = partial(self._call_endpoint, "POST", "/v1/check-reports", "ingest", {}, batch)
-        body, _ = yield from retry_call(call, DEFAULT_RETRY_TIMEOUT_S)
+        body, _ = yield from retry_call(call, retry_timeout_s)
         return _decode_json(body, ReportCheck)
 
     def _get_producer(self, producer_id: str) -> Call[ProducerStatus]:

@@ -11,18 +11,12 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.client.errors import InvalidBatchError
-from meshwell.features import (
-    EVENT_TIME_COLUMN,
-    ID_COLUMN,
-    REPORT_TIME_COLUMN,
-    InvalidInputError,
-    convert_column,
-)
+from meshwell.features import InvalidInputError, convert_column
+from meshwell.features.columns import has_rounded_integers
 
 ModelName = Literal["local", "snapshot"]
 Row = Mapping[str, Any]
 
-_EXACT_COLUMNS = (ID_COLUMN, EVENT_TIME_COLUMN, REPORT_TIME_COLUMN)
 _BYTES_TYPES = (bytes, bytearray, memoryview)
 
 
@@ -96,6 +90,8 @@ def _convert_value(value: object) -> object:
     if isinstance(value, np.datetime64):  # `tolist` would give nanoseconds.
         return str(value)
     if isinstance(value, np.ndarray | np.generic):
+        if has_rounded_integers(value):
+            raise ValueError(f"{value.dtype} has rounded a value; use integers, float64 or text")
         return value.tolist()
     if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
         return None
@@ -114,9 +110,9 @@ def encode_body(batch: Batch) -> Body:
     if isinstance(batch, Body):
         return batch
     try:
-        if isinstance(batch, Mapping):
+        if isinstance(batch, Mapping):  # Only the learner knows which columns are identifiers.
             batch = {
-                name: convert_column(name, values, name in _EXACT_COLUMNS)
+                name: convert_column(name, values, is_exact=True)
                 if hasattr(values, "__array__")
                 else values
                 for name, values in batch.items()

@@ -1,20 +1,25 @@
 """A producer numbers its batches, so that each is applied once however often it is retried."""
 
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from itertools import islice
 from typing import TypeVar
 
+from xxhash import xxh3_64_intdigest
+
 from meshwell.client.calls import Call, retry_call
 from meshwell.client.endpoints import Endpoints
-from meshwell.client.errors import ClientError
+from meshwell.client.errors import ApiError, ClientError, InvalidBatchError
 from meshwell.client.messages import Batch, BatchReceipt, Row, RowCounts, encode_body
 from meshwell.features import MAX_ROW_COUNT, RowKind
 
 T = TypeVar("T")
+BatchKey = tuple[int, str | None]  # the hash of the body, and the cursor
 
 DEFAULT_BATCH_ROW_COUNT = 2_000
+INVALID_BATCH_STATUSES = (400, 413, 415)
 
 logger = logging.getLogger("meshwell.client")
 
@@ -34,6 +39,8 @@ class ProducerCalls:
         self.is_fenced = True
         self.declaration_id: str | None = None
         self.retry_count = 0
+        # Unacknowledged batches in order, each with the caller that may skip it, if there is one.
+        self._failed_batches: dict[object, object] = {}
 
     def get_batch_row_count(self, max_row_count: int = DEFAULT_BATCH_ROW_COUNT) -> int:
         """Return `max_row_count`, reduced to the learner's limit. Any batch size is private."""
@@ -48,6 +55,7 @@ class ProducerCalls:
         )
         self.next_sequence, self.cursor = status.next_sequence, status.cursor
         self.is_fenced = status.is_fenced
+        self._failed_batches.clear()
 
     def _send(
         self,
@@ -58,13 +66,30 @@ class ProducerCalls:
     ) -> Call[BatchReceipt]:
         """Return once the batch is durable, retrying for up to `retry_timeout_s`.
 
-        After an error, either send the same batch again or call `resume`.
+        After an error, either send the same batch again or call `resume`. Until then, other batches
+        are refused, because their cursor would pass its rows. Only an invalid batch can be skipped
+        or replaced, by the caller that got its error.
         """
-        arguments = (self.producer_id, self.next_sequence, encode_body(batch), cursor)
+        with self._record_failure(None):
+            body = encode_body(batch)
+        key, caller = (xxh3_64_intdigest(body.data), cursor), self._get_caller()
+        self._failed_batches = {
+            other_key: owner
+            for other_key, owner in self._failed_batches.items()
+            if owner is not caller
+        }
+        arguments = (self.producer_id, self.next_sequence, body, cursor)
         put_batch = partial(
             self._endpoints._put_batch, *arguments, local_only, kind, self.declaration_id
         )
-        receipt = yield from self._retry_call(put_batch)
+        with self._record_failure(key):
+            if next(iter(self._failed_batches), key) != key:
+                raise ClientError(
+                    f"producer {self.producer_id!r}: the batch was not sent, because an earlier "
+                    "one failed; send that one again, or call resume() and continue from cursor"
+                )
+            receipt = yield from self._retry_call(put_batch)
+        self._failed_batches.pop(key, None)
         # Not receipt.next_sequence: if a second process with this id is ahead, jumping to its
         # sequence would ingest its rows again, where counting on finds duplicates or a conflict.
         self.next_sequence += 1
@@ -87,16 +112,38 @@ class ProducerCalls:
     ) -> Call[RowCounts]:
         """Send (row, cursor after that row) pairs in batches, and total their receipts."""
         iterator, totals = iter(records), RowCounts()
-        while chunk := list(islice(iterator, self.get_batch_row_count(batch_row_count))):
-            rows = [row for row, _ in chunk]
+        while True:
+            with self._record_failure(None, invalid_batch_error=Exception):
+                chunk = list(islice(iterator, self.get_batch_row_count(batch_row_count)))
+                rows = [row for row, _ in chunk]
+            if not rows:
+                return totals
             totals += yield from self._send(rows, chunk[-1][1], local_only, kind)
-        return totals
 
     def _remove_fence(self, is_history: bool = False) -> Call[None]:
         """Declare that no row sent from now on was ever submitted before."""
         remove_fence = partial(self._endpoints._remove_fence, self.producer_id, is_history)
         yield from self._retry_call(remove_fence)
         self.is_fenced = False
+
+    def _get_caller(self) -> object:
+        """Return what is equal for two calls only if the second follows the first one's result."""
+        return self
+
+    @contextmanager
+    def _record_failure(
+        self, key: BatchKey | None, invalid_batch_error: type[Exception] = InvalidBatchError
+    ) -> Iterator[None]:
+        """With `key` None, the batch is unknown, so no later `send` counts as its retry."""
+        try:
+            yield
+        except BaseException as error:  # Also a cancellation.
+            is_invalid = isinstance(error, invalid_batch_error) or (
+                isinstance(error, ApiError) and error.status in INVALID_BATCH_STATUSES
+            )
+            caller = self._get_caller() if is_invalid else None
+            self._failed_batches[object() if key is None else key] = caller
+            raise
 
     def _retry_call(self, create_call: Callable[[], Call[T]]) -> Call[T]:
         result, retry_count = yield from retry_call(create_call, self.retry_timeout_s)

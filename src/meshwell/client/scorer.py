@@ -18,6 +18,7 @@ from meshwell.client.messages import Row, Snapshot
 from meshwell.config import ConfigError
 from meshwell.config.files import (
     SECRET_MODE,
+    UnreadableFileError,
     lock_file,
     read_file,
     read_file_stamp,
@@ -160,13 +161,15 @@ class Scorer:
         file_stamp = read_file_stamp(self._path)
         if file_stamp == self._file_stamp:
             return
-        self._file_stamp = file_stamp
         try:
             model = self._load_model(self._model.encoder)
             _check_round(self._path, model.round, self._model.round)
             self._model = model
         except ConfigError as error:
             _logger.warning("keeping the snapshot of round %d: %s", self._model.round, error)
+            if isinstance(error, UnreadableFileError) and file_stamp is not None:
+                return  # The next check reads it again.
+        self._file_stamp = file_stamp
 
     def _load_model(self, encoder: RowEncoder | None) -> _Model:
         content = read_json_file(self._path, SnapshotFile, SNAPSHOT_FORMAT, LOCAL_MODEL_FORMAT)

@@ -14,6 +14,7 @@ from uuid import uuid4
 import pyarrow as pa
 
 from meshwell.client import BatchReceipt, Body, Client, Producer, SequenceError
+from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S
 from meshwell.features import (
     ID_COLUMN,
     EncodedBatch,
@@ -147,7 +148,8 @@ class FileIngest:
         """Refuse reports that do not describe their transactions as the feed did."""
         for start in range(0, rows.batch.row_count, BATCH_ROW_COUNT):
             columns = rows.slice_rows(start, start + BATCH_ROW_COUNT).columns
-            check = self.client.check_reports(Body(format_json_columns(columns)))
+            body = Body(format_json_columns(columns))
+            check = self.client.check_reports(body, DEFAULT_RETRY_TIMEOUT_S)
             if check.changed_rows or (check.differences and not self.join):
                 names = find_changed_columns(self.reader.spec, columns, check.changed_rows)
                 line_number = rows.line_numbers[start + min(check.changed_rows, default=0)]

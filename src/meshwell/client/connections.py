@@ -1,0 +1,91 @@
+"""The clients' connections. Unlike `httpx.Client`, they use no proxy named in the environment.
+
+Requests wait here and not in httpx's pool, where the cost of waiting is quadratic, each wait has a
+timeout of its own, and a cancelled request can keep its connection.
+"""
+
+import asyncio
+import ssl
+import threading
+import time
+
+import httpx
+
+CONNECTION_POOL_SIZE = 8
+# The learner closes an idle connection after 120 s.
+CONNECTION_LIMITS = httpx.Limits(max_connections=CONNECTION_POOL_SIZE, keepalive_expiry=100.0)
+
+
+def _reduce_timeouts(request: httpx.Request, start_s: float) -> None:
+    """Deduct the time since `start_s` from the timeout of each socket operation."""
+    if (timeout_s := request.extensions["timeout"]["pool"]) is None:
+        return
+    if (remaining_s := start_s + timeout_s - time.monotonic()) <= 0:
+        raise httpx.PoolTimeout("no free connection")
+    request.extensions["timeout"] = httpx.Timeout(remaining_s, pool=timeout_s).as_dict()
+
+
+class ConnectionPool:
+    def __init__(self, tls_context: ssl.SSLContext) -> None:
+        self._transport = httpx.HTTPTransport(tls_context, limits=CONNECTION_LIMITS)
+        self._semaphore = threading.Semaphore(CONNECTION_POOL_SIZE)
+
+    def send_request(self, request: httpx.Request) -> httpx.Response:
+        start_s = time.monotonic()
+        if not self._semaphore.acquire(timeout=request.extensions["timeout"]["pool"]):
+            raise httpx.PoolTimeout("no free connection")
+        try:
+            _reduce_timeouts(request, start_s)
+            response = self._transport.handle_request(request)
+            response.read()
+            return response
+        finally:
+            self._semaphore.release()
+
+    def close(self) -> None:
+        self._transport.close()
+
+
+class AsyncConnectionPool:
+    """Each transport has one request at a time, and is discarded unless that request completes."""
+
+    def __init__(self, tls_context: ssl.SSLContext) -> None:
+        self._tls_context = tls_context
+        self._idle_transports: list[httpx.AsyncHTTPTransport] = []
+        self._semaphore = asyncio.Semaphore(CONNECTION_POOL_SIZE)
+        self._is_closed = False
+
+    async def send_request(self, request: httpx.Request) -> httpx.Response:
+        start_s = time.monotonic()
+        try:
+            async with asyncio.timeout(request.extensions["timeout"]["pool"]):
+                await self._semaphore.acquire()
+        except TimeoutError:
+            raise httpx.PoolTimeout("no free connection") from None
+        try:
+            _reduce_timeouts(request, start_s)
+            return await self._exchange_messages(request)
+        finally:
+            self._semaphore.release()
+
+    async def close(self) -> None:
+        """Close the idle connections, and each other one when its request ends."""
+        self._is_closed = True
+        while self._idle_transports:
+            await self._idle_transports.pop().aclose()
+
+    async def _exchange_messages(self, request: httpx.Request) -> httpx.Response:
+        if self._idle_transports:
+            transport = self._idle_transports.pop()
+        else:
+            transport = httpx.AsyncHTTPTransport(self._tls_context, limits=CONNECTION_LIMITS)
+        try:
+            response = await transport.handle_async_request(request)
+            await response.aread()
+        except BaseException:
+            await transport.aclose()
+            raise
+        self._idle_transports.append(transport)
+        if self._is_closed:
+            await self.close()
+        return response
