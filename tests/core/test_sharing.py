@@ -45,7 +45,7 @@ def test_receipt_and_status_classify_every_row(network):
     )
     assert network.send_rows(rows) == (1, 1, 4, 1)
     assert network.send_rows(network.create_rows([6]), is_local_only=True) == (0, 0, 1, 0)
-    assert network.submit_batch(0, 0, rows).duplicate_row_count == 7
+    assert msgspec.structs.astuple(network.submit_batch(0, 0, rows))[3:7] == (1, 1, 4, 1)
     assert get_status(network).waiting_row_count == 1
     network.run_rounds(30)
     status = get_status(network)

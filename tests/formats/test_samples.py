@@ -36,7 +36,7 @@ from tests.formats.generate import (
 BATCHES = CHECKPOINT_BATCHES + LOG_BATCHES
 
 
-@pytest.fixture(params=["v1", "v2", "v3", "v3-striped"])
+@pytest.fixture(params=["v1", "v2", "v3", "v3-striped", "v4"])
 def sample_directory(request):
     return SAMPLE_DIRECTORY.with_name(request.param)
 
@@ -81,10 +81,10 @@ def test_learner_continues_from_the_data_directory(member, sample_directory, exp
         # Release 0.3.0 scored 0.029 for "chip": the 4 reports in the log tripled its score. Its
         # checkpoint, whose exact migration is tested in tests/local_model, was at the true rate.
         chip, online = probabilities
-        if sample_directory.name != "v3-striped":  # Its writer scored 0.0082, as checked below.
+        if sample_directory.name not in ("v3-striped", "v4"):  # Their writers' scores are below.
             assert chip == pytest.approx(FRAUD_RATES["chip"], abs=0.0015)
         assert online == pytest.approx(FRAUD_RATES["online"], rel=0.05)
-        if sample_directory.name.startswith("v3"):
+        if sample_directory.name.startswith(("v3", "v4")):
             assert probabilities == pytest.approx(expected["local_probabilities"], rel=0.1)
         chip_score, online_score = member.call_api("score", PROBE_ROWS, "snapshot").probabilities
         assert online_score > 2 * chip_score  # The prior gives equal scores.

@@ -11,10 +11,11 @@ from hashlib import sha256
 from typing import NamedTuple
 
 from msgspec import Struct
-from xxhash import xxh3_64_digest, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
 
 from meshwell.core import version_1
 from meshwell.core.logged_state import FRAUD_REPORT, BatchProgress, LoggedState
+from meshwell.core.producers import DIGEST_BYTES
 from meshwell.core.records import BatchRecord
 from meshwell.features import EncodedBatch, PackedBatch
 from meshwell.privacy import LedgerView, SharingCounts
@@ -76,14 +77,24 @@ class _PendingBatch(BatchProgress, kw_only=True):
     retries: tuple[tuple[ResultCallback, Outcome], ...] = ()
 
 
-def _compute_digest(rows: PackedBatch) -> bytes:
+def _hash_columns(*columns: bytes) -> bytes:
     """It detects a producer's mistake, not an attack, so it need not be cryptographic."""
-    seed = xxh3_64_intdigest(rows.labels, xxh3_64_intdigest(rows.indexes))
-    return xxh3_64_digest(rows.id_hashes, seed)
+    seed = 0
+    for column in columns:
+        seed = xxh3_64_intdigest(column, seed)
+    return seed.to_bytes(DIGEST_BYTES)
+
+
+def _compute_digest(rows: PackedBatch, is_local_only: bool) -> bytes:
+    """Return a hash of everything in a request that affects a model."""
+    times = rows.event_times, rows.transaction_times
+    return _hash_columns(rows.indexes, rows.labels, rows.id_hashes, *times, bytes([is_local_only]))
 
 
 def _has_old_digest(rows: PackedBatch, digest: bytes) -> bool:
-    """Return whether `digest` is the one that format version 1 or 2 stored for `rows`."""
+    """Return whether `digest` is the one that format version 1, 2 or 3 stored for `rows`."""
+    if _hash_columns(rows.indexes, rows.labels, rows.id_hashes) == digest:
+        return True
     if sha256(rows.indexes + rows.labels + rows.id_hashes).digest().startswith(digest):
         return True
     return version_1.compute_digest(rows.unpack_columns()).startswith(digest)
@@ -124,7 +135,9 @@ class Ingest:
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback, wall_s: float) -> None:
         if (outcome := self._queue_request(request, on_done, wall_s)) is not None:
-            self._report_outcome(on_done, outcome, request.producer_id, request.batch.row_count)
+            self._report_outcome(
+                on_done, outcome, request.producer_id, request.sequence, request.batch.row_count
+            )
 
     def take_records(self) -> tuple[list[BatchRecord], Callable[[], None] | None]:
         """Return the records of the next group commit, and the lookup of their ids."""
@@ -164,7 +177,7 @@ class Ingest:
         producer_id, sequence, rows = request.producer_id, request.sequence, request.batch
         if not isinstance(rows, PackedBatch):
             rows = rows.pack_columns()
-        digest = _compute_digest(rows)
+        digest = _compute_digest(rows, request.is_local_only)
         next_sequence = self._producers.get_producer(producer_id).next_sequence
         if sequence < next_sequence:
             if (stored_digest := self._producers.get_digest(producer_id, sequence)) is None:
@@ -227,10 +240,18 @@ class Ingest:
         # A callback may submit again, so none runs before the state is consistent.
         pending.on_accepted(self.create_result(ACCEPTED, producer_id, counts))
         for on_done, outcome in pending.retries:
-            self._report_outcome(on_done, outcome, producer_id, len(record.labels))
+            self._report_outcome(on_done, outcome, producer_id, record.sequence, len(record.labels))
 
     def _report_outcome(
-        self, on_done: ResultCallback, outcome: Outcome, producer_id: str, row_count: int
+        self,
+        on_done: ResultCallback,
+        outcome: Outcome,
+        producer_id: str,
+        sequence: int,
+        row_count: int,
     ) -> None:
-        counts = SharingCounts(duplicate=row_count if outcome is Outcome.DUPLICATE else 0)
+        counts = NO_ROWS
+        if outcome is Outcome.DUPLICATE:
+            stored_counts = self._producers.get_counts(producer_id, sequence)
+            counts = stored_counts or SharingCounts(duplicate=row_count)
         on_done(self.create_result(outcome, producer_id, counts))

@@ -132,7 +132,7 @@ class LoggedState:
             self.local_model.restate_rows(
                 concatenate_batches(batch.restated_parts), record.arrival_s
             )
-        self.producers.apply_batch(record)
+        self.producers.apply_batch(record, counts)
         report_count = labels.count(FRAUD_REPORT) + labels.count(RETRACTION)
         self.transaction_count += len(labels) - report_count
         self.fraud_report_count += report_count

@@ -91,6 +91,7 @@ class ProducerEntry(msgspec.Struct, array_like=True):
     next_sequence: int = 0
     cursor: str | None = None
     digests: bytearray = msgspec.field(default_factory=bytearray)  # of the newest batches, in order
+    counts: bytearray = msgspec.field(default_factory=bytearray)  # likewise, since version 4
 
 
 class Identity(msgspec.Struct, frozen=True, array_like=True):

@@ -9,6 +9,7 @@ from hashlib import sha256
 
 import msgspec
 import numpy as np
+from msgspec.structs import astuple
 
 from meshwell.core.records import BatchRecord, Checkpoint, Identity, ProducerEntry
 from meshwell.features import EncodedBatch
@@ -30,8 +31,14 @@ class _Fence(msgspec.Struct, array_like=True, tag=1):
     pass
 
 
+class _Producer(msgspec.Struct, array_like=True):
+    next_sequence: int
+    cursor: str | None
+    digests: bytearray
+
+
 class _Producers(msgspec.Struct, array_like=True):
-    entries: dict[str, ProducerEntry]
+    entries: dict[str, _Producer]
     transaction_count: int
 
 
@@ -46,7 +53,7 @@ def decode_checkpoint(payload: memoryview) -> Checkpoint:
     old = msgspec.msgpack.decode(payload, type=_Checkpoint)
     return Checkpoint(
         old.identity,
-        old.producers.entries,
+        {key: ProducerEntry(*astuple(entry)) for key, entry in old.producers.entries.items()},
         old.producers.transaction_count,
         local_model=old.local_model,
         snapshot=old.snapshot,

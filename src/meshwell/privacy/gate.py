@@ -190,7 +190,7 @@ class ReleaseGate:
         self._ledger.check_release(self._round_number)
 
     def _add_rows(self, row_arrays: Sequence[RowArray], weighting: RowWeighting) -> None:
-        for rows in row_arrays:
+        for rows in map(self._scheduler.remove_retracted, row_arrays):
             labels = rows["label"].copy()
             self._mechanism.add_rows(weighting, rows["indexes"].copy(), labels)
             self._scheduler.count_due_rows(rows, is_shared=True)

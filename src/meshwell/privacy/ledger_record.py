@@ -16,7 +16,7 @@ from meshwell.storage.records import (
     decode_record,
 )
 
-ALL_PRODUCERS = "*"
+ALL_PRODUCERS = ""  # No producer has this id.
 _ADVANCING_FIELDS = (
     *("reserved_round", "renewed_round", "last_release_round", "release_digest"),
     *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s"),
@@ -108,6 +108,9 @@ def _decode_version_1(payload: memoryview) -> LedgerRecord:
 
 def decode_ledger_record(data: bytes) -> LedgerRecord:
     record = decode_record(data, _DECODER, _decode_version_1)
+    if data[0] < 4 and "*" in record.unfenced_producers:  # ALL_PRODUCERS before version 4
+        ids = (ALL_PRODUCERS if item == "*" else item for item in record.unfenced_producers)
+        record = replace(record, unfenced_producers=tuple(ids))
     # Only the record of a restore onto an empty ledger has no settings.
     if record.noise_multiplier and not (
         record.noise_multiplier > 1e-6 and record.epsilon_cap > 1e-6 and 0 < record.delta < 1

@@ -10,8 +10,8 @@ import numpy as np
 from meshwell.errors import MeshwellError
 from meshwell.storage.errors import StorageError
 
-# Version 3 only appends fields to version 2, so one decoder reads both.
-RECORD_VERSION = 3
+# Versions 3 and 4 only append fields to version 2, so one decoder reads all three.
+RECORD_VERSION = 4
 
 Record = TypeVar("Record")
 # The bounds leave room for arithmetic, and exclude NaN and infinity.
