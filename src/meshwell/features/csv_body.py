@@ -136,7 +136,9 @@ class _RecordChecker:
         # Trailing delimiters count only if every row has them. In one row alone they can be the
         # last, empty cell after an unquoted delimiter has shifted the others.
         fits_header = len(record) >= len(header.cells) and len(cells) <= self._header_width
-        lines = re.split("[\r\n]", header.delimiter.join(cells))
+        lines = re.split(
+            "[\r\n]", header.delimiter.join(x.decode(errors="replace") for x in record)
+        )
         defect = describe_joined_rows(lines, header.delimiter, len(header.cells))
         if not fits_header or self.row_width not in (0, len(record)):
             expected_width = self.row_width if fits_header else len(header.cells)

@@ -56,7 +56,9 @@ def is_summary_row(cells: Sequence[str], header: Sequence[str]) -> bool:
     if re.match(SUMMARY_LABEL_PATTERN, first_cell):
         # "Total" is also a merchant.
         is_transaction = len(indexes) == len(header) and _NAME_COLUMN_PATTERN.search(header[0])
-        return not is_transaction and all(map(_is_summary_cell, other_cells))
+        # "TRL-17" and "row 17" are also ids.
+        has_id = 2 * len(indexes) > len(header) and re.search(r"\d", first_cell)
+        return not (is_transaction or has_id) and all(map(_is_summary_cell, other_cells))
     if all(map(_UNIT_PATTERN.fullmatch, [first_cell, *other_cells])):  # Or a rule of dashes.
         return True
     # A row that was written with another delimiter is also a single cell.
