@@ -39,6 +39,7 @@ from confluent_kafka import (
 
 from meshwell.client import (
     ApiError,
+    Body,
     Client,
     ClientError,
     InvalidBatchError,
@@ -73,9 +74,12 @@ class InvalidMessageError(Exception):
     """A message is not a row that the learner accepts."""
 
 
+def hash_value(value: object) -> str:
+    return hashlib.sha256(repr(value).encode()).hexdigest()[:16]
+
+
 def create_anchor(message: Message) -> str:
-    digest = hashlib.sha256(repr((message.timestamp(), message.value())).encode()).hexdigest()
-    return f"{message.offset()}:{digest[:16]}"
+    return f"{message.offset()}:{hash_value((message.timestamp(), message.value()))}"
 
 
 def check_anchors(
@@ -109,7 +113,9 @@ class Feed:
         self._anchors: dict[PartitionKey, str] = {}
         self._last_messages: dict[PartitionKey, Message] = {}
         self._get_producer = functools.cache(
-            lambda topic, partition: client.create_producer(f"kafka-{kinds[topic]}-{partition}")
+            lambda topic, partition: client.create_producer(
+                f"kafka-{hash_value(topic)}-{partition}"
+            )
         )
 
     def consume_topics(self) -> None:
@@ -211,11 +217,14 @@ def send_batch(
 ) -> RowCounts:
     try:
         # A message without a value is a tombstone of a compacted topic.
-        rows = [json.loads(value) for message in messages if (value := message.value())]
+        rows = [value.decode("utf-8-sig") for message in messages if (value := message.value())]
+        for row in rows:
+            json.loads(row)
     except (ValueError, RecursionError):
         raise InvalidMessageError("the message is not JSON") from None
     try:
-        return producer.send(rows, cursor, kind=kind) if rows else RowCounts()
+        body = Body(f"[{','.join(rows)}]".encode())  # Parsing would hide a rounded id's exponent.
+        return producer.send(body, cursor, kind=kind) if rows else RowCounts()
     except InvalidBatchError as error:
         raise InvalidMessageError(error) from None
     except ApiError as error:

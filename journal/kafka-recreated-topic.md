@@ -18,4 +18,4 @@ and neither Debian nor conda-forge has a real one. Nothing here ran against a re
 
 **Cost.** If compaction removes the message, the partition is read again.
 
-**Test.** The last two tests of `tests/client/test_kafka_consumer.py`.
+**Test.** The tests of recreated topics in `tests/client/test_kafka_consumer.py`.

@@ -4,6 +4,8 @@ import asyncio
 import json
 import random
 import socket
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -174,3 +176,20 @@ def test_rounded_float32_is_refused_in_any_layout():
         with pytest.raises(InvalidBatchError, match="float32"):
             encode_body(batch)
     assert encode_body({"x": np.array([12.5], np.float32)}).data == b'{"x":[12.5]}'
+
+
+FORKING_PROGRAM = """
+import os, sys
+from meshwell.client import Client
+client = Client(sys.argv[1], monitor_token="m")
+client.get_status()
+if os.fork():
+    os.wait()
+client.get_status()
+"""
+
+
+def test_forked_process_uses_its_own_connection(server):
+    server.script = [(200, {})] * 3
+    subprocess.run([sys.executable, "-c", FORKING_PROGRAM, server.url], check=True)
+    assert (len(server.requests), len(server.client_ports)) == (3, 2)

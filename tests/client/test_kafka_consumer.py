@@ -195,3 +195,24 @@ def test_idle_consumer_refills_a_restored_learner_from_a_recreated_topic(cluster
         cluster.start([0])
         cluster.wait_until_ready([0])
         wait_for_count(member, "transaction_count", 400)
+
+
+def test_consumers_of_two_topics_keep_separate_cursors(cluster):
+    member, broker = cluster.members[0], Broker()
+    for seed, topic in enumerate(["credit", "debit", "credit"], 1):
+        broker.publish_values(generate_transactions(100, seed), topic)
+        with start_consumer(member, broker, "--transactions-topic", topic) as consumer:
+            wait_for_count(member, "transaction_count", 100 * seed)
+            wait_until(lambda: get_log_path(member).read_text().count("9: BatchReceipt") >= 2)
+            consumer.terminate()
+            assert consumer.wait(60) == 0
+    assert get_status(member)["duplicate_row_count"] < 100
+
+
+def test_rounded_id_stops_the_consumer(cluster):
+    member, broker = cluster.members[0], Broker()
+    [row] = generate_transactions(1, seed=1)
+    broker.publish_values([json.dumps(row).replace('"t-1-0"', "1.23457E+14")])
+    with start_consumer(member, broker) as consumer:
+        assert consumer.wait(60) == 1
+    assert "rounded" in get_log_path(member).read_text()

@@ -62,8 +62,9 @@ def start_and_check_rows(member, expected):
     assert status["transaction_count"] == expected["transaction_count"] >= row_count
     producer = member.call_api("get_producer", "queue")
     assert (producer.next_sequence, producer.cursor) == (2, "offset-500")
-    for producer_id, sequence, row_count, *_ in BATCHES:
-        receipt = member.call_api("put_batch", producer_id, sequence, generate_rows(row_count))
+    for producer_id, sequence, row_count, *options in BATCHES:
+        rows = generate_rows(row_count)
+        receipt = member.call_api("put_batch", producer_id, sequence, rows, *options)
         assert receipt.is_duplicate
     if "waiting_row_count" in expected:  # Once the samples are a day old, the rows are overdue.
         stored_row_count = status["waiting_row_count"] + status["skipped_row_count"]

@@ -5,6 +5,7 @@ timeout of its own, and a cancelled request can keep its connection.
 """
 
 import asyncio
+import os
 import ssl
 import threading
 import time
@@ -27,10 +28,12 @@ def _reduce_timeouts(request: httpx.Request, start_s: float) -> None:
 
 class ConnectionPool:
     def __init__(self, tls_context: ssl.SSLContext) -> None:
-        self._transport = httpx.HTTPTransport(tls_context, limits=CONNECTION_LIMITS)
-        self._semaphore = threading.Semaphore(CONNECTION_POOL_SIZE)
+        self._tls_context = tls_context
+        self._reset_connections()
 
     def send_request(self, request: httpx.Request) -> httpx.Response:
+        if self._process_id != os.getpid():  # An inherited socket has other processes' responses.
+            self._reset_connections()
         start_s = time.monotonic()
         if not self._semaphore.acquire(timeout=request.extensions["timeout"]["pool"]):
             raise httpx.PoolTimeout("no free connection")
@@ -44,6 +47,11 @@ class ConnectionPool:
 
     def close(self) -> None:
         self._transport.close()
+
+    def _reset_connections(self) -> None:
+        self._transport = httpx.HTTPTransport(self._tls_context, limits=CONNECTION_LIMITS)
+        self._semaphore = threading.Semaphore(CONNECTION_POOL_SIZE)
+        self._process_id = os.getpid()
 
 
 class AsyncConnectionPool:

@@ -6,7 +6,7 @@ from meshwell.core.records import BatchRecord, ProducerEntry
 from meshwell.privacy import SharingCounts
 
 DIGEST_BYTES = 8
-COUNTS_FORMAT = struct.Struct("<5I")
+COUNTS_FORMAT = struct.Struct("<5H")  # A batch has at most MAX_ROW_COUNT rows.
 DIGEST_WINDOW = 4_096  # the newest batches of a producer whose retries can be verified
 MAX_PRODUCER_COUNT = 100_000  # Beyond this, the least recently used producer is forgotten.
 
