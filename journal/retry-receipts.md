@@ -13,7 +13,7 @@ were new and 100 others had reused ids and were dropped.
 receipt then counts as late in place of scheduled. The record cannot hold the counts, because they are
 known only after it is durable.
 
-**Cost.** 20 more bytes in the checkpoint for each of a producer's last 4,096 batches; record version 4.
+**Cost.** 10 more bytes in the checkpoint for each of a producer's last 4,096 batches; record version 4.
 A program that recognized a retry by `duplicate_row_count` must read `is_duplicate`.
 
 **Test.** `test_retry_gets_the_counts_of_the_first_receipt`. One assertion of `test_sharing.py` required

@@ -199,14 +199,24 @@ def test_idle_consumer_refills_a_restored_learner_from_a_recreated_topic(cluster
 
 def test_consumers_of_two_topics_keep_separate_cursors(cluster):
     member, broker = cluster.members[0], Broker()
-    for seed, topic in enumerate(["credit", "debit", "credit"], 1):
-        broker.publish_values(generate_transactions(100, seed), topic)
+    broker.publish_values(generate_transactions(300, seed=1), "credit", partition_count=1)
+    broker.publish_values(generate_transactions(100, seed=2), "debit", partition_count=1)
+
+    def consume_topic(topic, last_offset, expected_count):
         with start_consumer(member, broker, "--transactions-topic", topic) as consumer:
-            wait_for_count(member, "transaction_count", 100 * seed)
-            wait_until(lambda: get_log_path(member).read_text().count("9: BatchReceipt") >= 2)
+            wait_for_count(member, "transaction_count", expected_count)
+            wait_until(lambda: f"offset {last_offset}:" in get_log_path(member).read_text())
             consumer.terminate()
             assert consumer.wait(60) == 0
-    assert get_status(member)["duplicate_row_count"] < 100
+
+    for is_wiped in (False, True):
+        if is_wiped:
+            cluster.kill([0])
+            shutil.rmtree(member.data_directory)
+            cluster.start([0])
+            cluster.wait_until_ready([0])
+        consume_topic("credit", 299, 300)
+        consume_topic("debit", 99, 400)
 
 
 def test_rounded_id_stops_the_consumer(cluster):
