@@ -1,6 +1,6 @@
 # Snapshots below the floor in the first cycles
 
-`uneven` seed 2 was 0.064 gain share below the constant at the declared rate, where 0.02 is allowed. It is not fixed.
+`uneven` seed 2 was 0.064 gain share below the constant at the declared rate, where 0.02 is allowed. [Later fixes](intercept-evidence.md) reduced that.
 The patches are in `experiments/field-priors/`.
 
 ## Causes

@@ -1,7 +1,7 @@
 # Reports that continue after a value's transactions end
 
 Family seed 119, with 12 members and a label delay of 20 s, had mean scores of up to 18.6 times the fraud rate.
-This is not fixed. `experiments/paused-traffic/discount-reports.patch` has a partial fix and a test that still fails.
+`experiments/paused-traffic/discount-reports.patch` has the partial fix below. [A later one](reports-after-a-decline.md) is in the product.
 
 ## Cause
 

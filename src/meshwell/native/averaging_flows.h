@@ -119,9 +119,11 @@ static void admit_differences(float *own, float *factors, float *removed, const 
     for (int link = 0; link < link_count; link++) {
         float *sums = flows->difference_sums + 2 * flows->rows[link], size = sizes[link] + removed[link];
         /* In units of the difference that the limits on single values leave, so that a value far
-         * beyond its limit is reported even if its window rarely closes. */
+         * beyond its limit is reported even if its window rarely closes. In a cycle of few windows that
+         * difference can be 0, so the unit is at least the energy that any link may have. */
         int is_abnormal = size > min_reported_size;
-        float request = is_abnormal ? fminf(sqrtf(size / sizes[link]), MAX_REQUEST_RATIO) : 1;
+        float unit = fmaxf(sizes[link], fminf(size, flows->energy_limits[link]));
+        float request = is_abnormal ? fminf(sqrtf(size / unit), MAX_REQUEST_RATIO) : 1;
         sums[0] = flows->retention * sums[0] + (is_abnormal ? request - factors[link] : 0);
         sums[1] = flows->retention * sums[1] + request;
         for (int flow = 0; flow < FLOW_COUNT; flow++)

@@ -1,0 +1,21 @@
+# The scale of stale weights swung without a fault, and the backtest passed anyway
+
+Found in the project's own backtests, and by an independent tester who followed `docs/deciding.md`: `meshwell backtest` on
+300,000 sample rows reported 20 snapshots that went back, and exited with 0.
+
+## The swings
+
+The scale moved between 0 and 0.85, for two reasons. Early on, the weights absorbed [the intercept's noise](intercept-evidence.md).
+Later, `update_scale` multiplied one slope's error of about 0.04 by five. A fall is now averaged over one label delay. Averaging the
+rises too lost gain share.
+
+With production settings and slow drift, on five fresh seeds with exact sums, the largest fall went from 1.00 to 0.19. The tester's
+backtest has no violation now. The test is `test_one_low_slope_lowers_the_scale_by_at_most_a_third`.
+
+## The backtest
+
+A violation fails the command again, after the report has been written (`test_backtest_violations.py`).
+
+The tester also found that the verdict compared the local model with a constant that the report neither showed nor defined.
+The verdict now starts from the comparison with training alone, which the table has. Where the constant decides, it gives that
+constant, the difference and its interval (`test_verdict_requires_a_relevant_gain_over_alone_and_over_a_constant`).
