@@ -316,6 +316,8 @@ def test_unusable_input_is_explained(tmp_path, arguments, message):
         ((0.5, 0.501, 1.0), "do not differ measurably. Pooling without privacy beats"),
         ((1.0, 0.5, 1.0), "higher loss than training alone. Pooling without privacy is not"),
         ((-1.0, -0.5, 0.0), "not measurably better than a constant"),
+        ((-1.0, -0.5, 0.0), "0.5, the test period's fraud rate: its log loss differs by +0.28093"),
+        ((0.0, 0.0, 0.0), "and training alone do not differ measurably"),
     ],
 )
 def test_verdict_requires_a_relevant_gain_over_alone_and_over_a_constant(strengths, expected_text):

@@ -110,10 +110,15 @@ def describe_verdict(predictions: Predictions) -> str:
         return bool(-change > max(margin, min_gain))
 
     local, alone = logits["local model"], logits["alone"]
-    if not is_better(local, best_constant):
-        finding = "The local model is not measurably better than a constant score."
-    elif is_better(local, alone):
+    if is_better(local, alone) and is_better(local, best_constant):
         return "Joining helps on this file: the local model has a lower loss than training alone."
+    if is_better(local, alone):
+        change, margin = compare_losses(local, best_constant, labels)
+        finding = (
+            "The local model beats training alone, but is not measurably better than a constant "
+            f"score of {labels.mean():.4g}, the test period's fraud rate: its log loss differs by "
+            f"{change:+.5f} ±{margin:.5f}."
+        )
     elif is_better(alone, local):
         finding = "The local model has a higher loss than training alone."
     else:

@@ -188,6 +188,8 @@ def command(
         report_path, Report(title, inputs, plots, paragraphs, [results], summary.DEFINITIONS)
     )
     click.echo(f"Report: {report_path}", err=True)
+    if predictions.violations:
+        raise click.ClickException(f"a simulated learner failed: {predictions.violations[0]}")
 
 
 def _check_options(files: HistoryFiles, report_path: Path, scores_path: Path | None) -> None:
