@@ -139,6 +139,7 @@ class DiskFault(Fault):
     is_full: bool = False
     sync_failure_probability: float = 0.0
     sync_delay_s: float = 0.0
+    read_failure_probability: float = 0.0
 
 
 @dataclass(frozen=True, kw_only=True, eq=False)

@@ -314,6 +314,16 @@ def _damage_segments(window: FaultWindow, is_truncation: bool) -> list[Fault]:
     ]
 
 
+def _fail_reads(window: FaultWindow) -> list[Fault]:
+    """Rows are resent and the learner restarts, so that its ids and logs are read."""
+    members = window.draw_members(0.3)
+    return [
+        window.create_fault(DiskFault, members, read_failure_probability=0.5),
+        Resend(members=members, start_round=window.draw_round(), age_rounds=100),
+        replace(window, start_round=window.draw_round()).create_kill(members),
+    ]
+
+
 def _declare_extreme_rate(window: FaultWindow) -> list[Fault]:
     rate_factor = window.rng.choice([1e-3, 100.0, 1e4])
     members = window.draw_members(0)
@@ -447,6 +457,7 @@ SCENARIOS: dict[str, Scenario] = {
     **_TIMED_SCENARIOS,
     **{name: _extend_to_whole_run(scenario) for name, scenario in _LASTING_SCENARIOS.items()},
     **_DATA_SCENARIOS,
+    "read-failure": _fail_reads,
 }
 SCENARIO_ALIASES = {
     "partition": "partition-half",

@@ -240,26 +240,18 @@ def test_failed_write_leaves_no_file(tmp_path, monkeypatch):
         assert len(os.listdir("/proc/self/fd")) <= descriptor_count
 
 
-def damage_first_stripe(directory):
-    for path in sorted(directory.iterdir())[-2:]:
+def damage_first_stripe(directory, file_count=2):
+    for path in sorted(directory.iterdir())[-file_count:]:
         path.write_bytes(bytes(8) + path.read_bytes()[8:])
 
 
-@pytest.mark.parametrize("fault", ["flipped_bit", "read_error"])
-def test_lost_block_loses_only_its_key_range_until_it_expires(tmp_path, monkeypatch, fault):
-    def fail_first_block(descriptor, length, offset, read=os.pread):
-        if offset == 0:
-            raise OSError(errno.EIO, "I/O error")
-        return read(descriptor, length, offset)
-
+@pytest.mark.parametrize("file_count", [2, 5])
+def test_lost_block_loses_only_its_key_range_until_it_expires(tmp_path, file_count):
     memory, ids = store_ids(tmp_path)
-    if fault == "read_error":
-        monkeypatch.setattr(os, "pread", fail_first_block)
-    else:
-        damage_first_stripe(tmp_path)
+    damage_first_stripe(tmp_path, file_count)
     flags = add_ids(memory, ids)
     assert all(flags)
-    lost_count = key_segments.BLOCK_CAPACITY * (4 if fault == "read_error" else 1)
+    lost_count = key_segments.BLOCK_CAPACITY * (file_count - 1)
     assert sum(item & CLAIMS_LOST != 0 for item in flags) == lost_count
     assert not any(add_ids(memory, ids, 8 * DAY_S))
     memory.remove_expired_ids(8 * DAY_S)

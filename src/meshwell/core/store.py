@@ -41,6 +41,7 @@ from meshwell.storage import (
 from meshwell.storage.batch_log import read_checkpoint
 from meshwell.storage.records import decode_record, encode_record
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
+from meshwell.storage.stripes import scan_part
 
 COPY_ATTEMPT_COUNT = 10
 MAX_ARRIVAL_S = 1e12  # A later one is from false neighbors of release 0.4.0.
@@ -102,9 +103,13 @@ class LearnerStore:
     def has_discarded_torn_write(self) -> bool:
         return self._batch_log.has_discarded_torn_write
 
-    def recover_state(self, on_damage: Callable[[Path], object] = lambda path: None) -> StoredState:
-        """Any thread may call `on_damage`, once for each segment that it finds damaged."""
-        self._segments.on_damage = on_damage
+    def recover_state(
+        self,
+        on_damage: Callable[[Path], object] = lambda path: None,
+        on_read_error: Callable[[StorageError], object] = lambda error: None,
+    ) -> StoredState:
+        """Any thread may make these calls: once per damaged segment, and per failed read of one."""
+        self._segments.on_damage, self._segments.on_read_error = on_damage, on_read_error
         ledger_record = self._read_last_record()
         data, encoded_records = self._batch_log.recover_records()
         checkpoint = _decode_checkpoint(data)
@@ -224,6 +229,7 @@ def copy_rows(
     Return the paths of the damaged segments. Their intact blocks are copied.
     """
     source = SegmentDirectory(file_system, source_directory)
+    target = SegmentDirectory(file_system, target_directory)
     copied_shapes: set[SegmentShape] = set()
 
     def read_shapes(directory: Path) -> set[SegmentShape]:
@@ -231,7 +237,7 @@ def copy_rows(
 
     def copy_segments(shapes: set[SegmentShape]) -> None:
         for shape in shapes - copied_shapes:
-            source.copy_segment(shape, SegmentDirectory(file_system, target_directory))
+            target.copy_segment(shape, scan_part(source, shape, shapes))
             copied_shapes.add(shape)
 
     for _ in range(COPY_ATTEMPT_COUNT):

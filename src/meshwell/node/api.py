@@ -41,6 +41,7 @@ from meshwell.node.routing import CACHED_HEAD_COUNT
 from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from meshwell.node.status_warnings import list_warnings
+from meshwell.storage import StorageError
 
 NUMBERS_PER_STEP = 8192
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
@@ -145,6 +146,8 @@ class MemberApi:
             return create_error_response(415, "unsupported_media_type", str(error))
         if isinstance(error, InvalidInputError):
             return create_error_response(400, "invalid_input", str(error))
+        if isinstance(error, StorageError):
+            return create_error_response(503, "storage_failed", "a read of stored ids failed")
         self._log.write_exception("request_failed", error)
         return create_error_response(500, "internal_error", "see the learner's log")
 

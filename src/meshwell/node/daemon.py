@@ -77,7 +77,8 @@ def _recover_learner(
         reason = "the data directory is empty or older than when this member last ran"
         log.write_event("error", "rollback_detected", reason=reason)
     stored = store.recover_state(
-        lambda path: log.write_event("error", "segment_damaged", path=str(path))
+        lambda path: log.write_event("error", "segment_damaged", path=str(path)),
+        lambda error: log.write_event("error", "read_failed", cause=str(error)),
     )
     learner = create_learner(settings, watcher.alliance, stored, SystemRandomSource(), read_clock())
     store.repair_marker()

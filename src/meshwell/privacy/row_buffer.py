@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from meshwell.native._rows import are_rows_sorted
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.storage.records import Count, RecordError, UnixTime, get_column_sizes
-from meshwell.storage.segments import Block, SegmentDirectory, SegmentShape, SegmentTask
+from meshwell.storage.segments import ReadResult, SegmentDirectory, SegmentShape, SegmentTask
 
 RowArray = NDArray[np.void]
 
@@ -134,6 +134,7 @@ class RowBuffer:
         self._chunks: list[_Chunk] = []  # a heap
         self._cursors = [_Cursor(layout) for layout in state.segments]  # by their first time
         self._read_ranges: dict[_Cursor, range] = {}  # of the latest read task
+        self._failed_cursors: set[_Cursor] = set()  # read again after the next `take_rows`
         self.row_count = sum(layout.row_count for layout in state.segments)
         self.skipped_row_count = self._unstored_row_count = self._unsorted_row_count = 0
         self.add_rows(bytes(state.unpack_rows()))
@@ -154,6 +155,7 @@ class RowBuffer:
     def take_rows(self, after_s: float, until_s: float) -> bytes:
         """Remove the rows with a time up to `until_s`, and return those later than `after_s`."""
         self._load_until_s = until_s + self._read_ahead_s
+        self._failed_cursors.clear()
         if not self.row_count:
             return b""
         self._sort_new_rows()
@@ -179,6 +181,7 @@ class RowBuffer:
         ranges = self._read_ranges = {
             cursor: indexes
             for cursor in self._list_started_cursors(until_s)
+            if cursor not in self._failed_cursors
             if (indexes := range(cursor.block_index, cursor.count_started_blocks(until_s)))
         }
         return partial(self._read_blocks, ranges) if ranges else None
@@ -244,12 +247,15 @@ class RowBuffer:
         }
         return partial(self._add_blocks, blocks)
 
-    def _add_blocks(self, blocks_by_cursor: dict[_Cursor, list[Block]]) -> None:
+    def _add_blocks(self, blocks_by_cursor: dict[_Cursor, list[ReadResult]]) -> None:
         ranges, self._read_ranges = self._read_ranges, {}
         for cursor, blocks in blocks_by_cursor.items():
             for index, block in zip(ranges[cursor], blocks, strict=True):
                 if index < cursor.block_index:  # skipped during the read
                     continue
+                if isinstance(block, OSError):
+                    self._failed_cursors.add(cursor)
+                    break
                 if block is None:
                     self._advance_cursor(cursor, index + 1)
                 else:

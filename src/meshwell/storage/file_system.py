@@ -73,7 +73,10 @@ class _LocalFile:
         return os.fstat(self.descriptor).st_size
 
     def read(self, offset: int, length: int) -> bytes:
-        return os.pread(self.descriptor, length, offset)
+        data = part = os.pread(self.descriptor, length, offset)
+        while part and len(data) < length:  # An error after the first page shortens a read too.
+            data += (part := os.pread(self.descriptor, length - len(data), offset + len(data)))
+        return data
 
     def write(self, offset: int, data: bytes | bytearray) -> None:
         written_bytes = os.pwrite(self.descriptor, data, offset)

@@ -23,7 +23,7 @@ class UnionFilter(NamedTuple):
 
 
 def build_union_filter(segments: Sequence[KeySegment]) -> UnionFilter:
-    """Blocks. A key that this cannot read is in a lost range."""
+    """Blocks. A key of a damaged block is in a lost range."""
     key_count = sum(segment.layout.entry_count for segment in segments)
     union = allocate_filter_memory(count_bloom_bytes(key_count, UNION_BITS_PER_KEY))
     for segment in segments:

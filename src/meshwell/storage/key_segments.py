@@ -23,7 +23,7 @@ from meshwell.storage.key_filters import (
     select_filter_size,
 )
 from meshwell.storage.records import Count
-from meshwell.storage.segments import SCAN_BYTES, Block, SegmentDirectory, SegmentShape
+from meshwell.storage.segments import SCAN_BYTES, Block, ReadResult, SegmentDirectory, SegmentShape
 from meshwell.storage.stripes import list_part_shapes, scan_stripes, write_stripes
 
 KeyArray = NDArray[np.uint64]
@@ -163,9 +163,9 @@ class KeySegment:
     def find_block_index(self, key: int) -> int:
         return bisect_right(self._first_keys, key, 1, self._entry_block_count) - 1
 
-    def find_value(self, key: int, index: int, block: Block) -> int:
+    def find_value(self, key: int, index: int, block: ReadResult) -> int:
         """Return 0 if `key` is absent, or if its block, which has `index`, is lost."""
-        if block is None:
+        if not isinstance(block, bytes):
             ((block,),) = scan_stripes(self._directory, self.parts, index, index + 1)
         if block is None:
             is_last = index + 1 >= self._entry_block_count

@@ -3,8 +3,9 @@
 A segment has no header. The checkpoint that refers to it has its layout, and is written only after
 the segment is durable. The checksum also covers the segment's id and the block's index.
 
-A block that is missing, unreadable or fails its checksum is damaged, and is read as None. No file
-is mapped or stays open between reads, so damage raises no signal and segments cost no descriptors.
+A block that is missing or fails its checksum is damaged, and is read as None. One whose read fails
+may be intact, and is read as the OSError. No file is mapped or stays open between reads, so damage
+raises no signal and segments cost no descriptors.
 """
 
 import errno
@@ -12,7 +13,7 @@ from collections.abc import Callable, Collection, Generator, Iterable, Iterator,
 from contextlib import closing, suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, cast
 from zlib import crc32
 
 from meshwell.storage.errors import StorageError, convert_os_errors, create_storage_error
@@ -22,6 +23,7 @@ from meshwell.storage.file_system import File, FileSystem
 # that created the task calls. If it raises StorageError, no stored data has changed.
 SegmentTask = Callable[[], Callable[[], None]]
 Block = bytes | None
+ReadResult = Block | OSError
 
 SEGMENT_PATTERN = "*segment-*.bin"
 PART_SHIFT = 56  # The higher bits of an id number the files of a segment that has several.
@@ -48,16 +50,25 @@ def _compute_checksum(segment_id: int, block_index: int, block: bytes) -> bytes:
     return crc32(block, seed % 2**32).to_bytes(_CHECKSUM_BYTES, "little")
 
 
-def _read_range(file: File, shape: SegmentShape, indexes: range) -> list[Block]:
+def find_read_error(results: Iterable[ReadResult]) -> OSError | None:
+    return next((result for result in results if isinstance(result, OSError)), None)
+
+
+def _close_segment(file: File | OSError | None) -> None:
+    if file is not None and not isinstance(file, OSError):
+        file.close()
+
+
+def _read_range(file: File, shape: SegmentShape, indexes: range) -> list[ReadResult]:
     segment_id, block_bytes, _ = shape
     stride = block_bytes + _CHECKSUM_BYTES
     try:
         data = file.read(indexes.start * stride, len(indexes) * stride)
-    except OSError:
+    except OSError as error:
         if len(indexes) == 1:
-            return [None]
+            return [error]
         return [_read_range(file, shape, range(index, index + 1))[0] for index in indexes]
-    blocks: list[Block] = []
+    blocks: list[ReadResult] = []
     for index in indexes:
         end = (index - indexes.start + 1) * stride
         block, checksum = (
@@ -84,6 +95,7 @@ class SegmentDirectory:
         self._directory = directory
         self.damaged_paths: set[Path] = set()  # found by this object
         self.on_damage: Callable[[Path], object] = lambda path: None  # called once per path
+        self.on_read_error: Callable[[StorageError], object] = lambda error: None
 
     def write_segment(
         self, segment_id: int, block_bytes: int, chunks: Iterable[bytes]
@@ -101,22 +113,26 @@ class SegmentDirectory:
         )
         return self._write_blocks(segment_id, block_bytes, groups)
 
-    def read_blocks(self, shape: SegmentShape, indexes: range) -> list[Block]:
+    def read_blocks(self, shape: SegmentShape, indexes: range) -> list[ReadResult]:
         file = self._open_segment(shape)
         try:
             return self._read_checked(file, shape, indexes)
         finally:
-            if file is not None:
-                file.close()
+            _close_segment(file)
 
-    def read_scattered_blocks(self, requests: Sequence[tuple[SegmentShape, int]]) -> list[Block]:
+    def create_read_error(self, shape: SegmentShape, error: OSError) -> StorageError:
+        return create_storage_error("read", self.get_path(shape.segment_id), error)
+
+    def read_scattered_blocks(
+        self, requests: Sequence[tuple[SegmentShape, int]]
+    ) -> list[ReadResult]:
         """Return the block with each index. The device reads them concurrently."""
         indexes: dict[SegmentShape, list[int]] = {}
         for shape, index in requests:
             indexes.setdefault(shape, []).append(index)
-        shapes, blocks = list(indexes), dict[tuple[SegmentShape, int], Block]()
+        shapes, blocks = list(indexes), dict[tuple[SegmentShape, int], ReadResult]()
         for start in range(0, len(shapes), MAX_OPEN_FILE_COUNT):
-            files: dict[SegmentShape, File | None] = {}
+            files: dict[SegmentShape, File | OSError | None] = {}
             reads = []
             try:
                 for shape in shapes[start : start + MAX_OPEN_FILE_COUNT]:
@@ -124,7 +140,7 @@ class SegmentDirectory:
                     stride = shape.block_bytes + _CHECKSUM_BYTES
                     for span in _join_consecutive_indexes(indexes[shape]):
                         reads.append((file, shape, span))
-                        if file is not None and len(requests) > 1:
+                        if len(requests) > 1 and not (file is None or isinstance(file, OSError)):
                             file.prefetch(span.start * stride, len(span) * stride)
                 for file, shape, span in reads:
                     for index, block in enumerate(
@@ -132,20 +148,22 @@ class SegmentDirectory:
                     ):
                         blocks[shape, index] = block
             finally:  # With cold caches, an `ExitStack` costs as much as the read.
-                for file in filter(None, files.values()):
-                    file.close()
+                for file in files.values():
+                    _close_segment(file)
         return [blocks[request] for request in requests]
 
     def scan_blocks(self, shape: SegmentShape, start: int, end: int) -> Iterator[list[Block]]:
-        """Yield the blocks with indexes from `start` up to `end`, one read at a time."""
+        """Yield the blocks with indexes from `start` up to `end`. A failed read raises."""
         step = max(1, SCAN_BYTES // shape.block_bytes)
         for index in range(start, end, step):
-            yield self.read_blocks(shape, range(index, min(index + step, end)))
+            results = self.read_blocks(shape, range(index, min(index + step, end)))
+            if error := find_read_error(results):
+                raise self.create_read_error(shape, error)
+            yield cast(list[Block], results)
 
-    def copy_segment(self, shape: SegmentShape, target: "SegmentDirectory") -> None:
-        """Write a durable copy. A damaged block is damaged in the copy too."""
-        groups = self.scan_blocks(shape, 0, shape.block_count)
-        list(target._write_blocks(shape.segment_id, shape.block_bytes, groups))
+    def copy_segment(self, shape: SegmentShape, groups: Iterable[Sequence[Block]]) -> None:
+        """Write another directory's blocks durably. A damaged block is damaged in the copy too."""
+        list(self._write_blocks(shape.segment_id, shape.block_bytes, groups))
 
     def remove_segment(self, segment_id: int) -> None:
         """Ignore a failure: `retain_segments` removes the file at the next start."""
@@ -169,23 +187,29 @@ class SegmentDirectory:
     def get_path(self, segment_id: int) -> Path:
         return _get_segment_path(self._directory, segment_id)
 
-    def _open_segment(self, shape: SegmentShape) -> File | None:
-        """Return None if the file is lost. Other errors, such as EMFILE, are not damage."""
-        path = self.get_path(shape.segment_id)
+    def _open_segment(self, shape: SegmentShape) -> File | OSError | None:
+        """Return None if the file is lost. It is not if the whole volume is unavailable."""
         try:
-            return self._file_system.open_file(path, "read")
+            return self._file_system.open_file(self.get_path(shape.segment_id), "read")
         except OSError as error:
-            if error.errno in (errno.ENOENT, errno.EIO):
-                return None
-            raise create_storage_error("open", path, error) from error
+            with suppress(OSError):
+                if error.errno == errno.ENOENT and self._file_system.list_files(self._directory):
+                    return None
+            return error
 
-    def _read_checked(self, file: File | None, shape: SegmentShape, indexes: range) -> list[Block]:
-        blocks: list[Block] = [None] * len(indexes)
-        if file is not None:
-            blocks = _read_range(file, shape, indexes)
-        if None in blocks:
+    def _read_checked(
+        self, file: File | OSError | None, shape: SegmentShape, indexes: range
+    ) -> list[ReadResult]:
+        results: list[ReadResult]
+        if file is None or isinstance(file, OSError):
+            results = [file] * len(indexes)
+        else:
+            results = _read_range(file, shape, indexes)
+        if None in results:
             self._report_damage(self.get_path(shape.segment_id))
-        return blocks
+        if error := find_read_error(results):
+            self.on_read_error(self.create_read_error(shape, error))
+        return results
 
     def _report_damage(self, path: Path) -> None:
         if path not in self.damaged_paths:

@@ -17,8 +17,10 @@ from meshwell.storage.segments import (
     PART_SHIFT,
     SCAN_BYTES,
     Block,
+    ReadResult,
     SegmentDirectory,
     SegmentShape,
+    find_read_error,
 )
 
 
@@ -79,27 +81,57 @@ def locate_block(parts: Sequence[SegmentShape], index: int) -> tuple[SegmentShap
 def scan_stripes(
     directory: SegmentDirectory, parts: Sequence[SegmentShape], start: int, end: int
 ) -> Iterator[list[Block]]:
-    """Yield the blocks from `start` up to `end`. A stripe that is damaged in two files is None."""
+    """Yield the blocks from `start` up to `end`. A stripe that is damaged in two files is None.
+
+    Raises StorageError if a failed read is what keeps a stripe from being repaired.
+    """
     width = _get_width(parts)
     step = max(1, SCAN_BYTES // (width * parts[0].block_bytes))
     end_stripe = math.ceil(end / width)
     for first_stripe in range(start // width, end_stripe, step):
         indexes = range(first_stripe, min(first_stripe + step, end_stripe))
-        columns = [directory.read_blocks(part, indexes) for part in parts]
-        stripes = (_repair_stripe(stripe)[:width] for stripe in zip(*columns, strict=True))
+        stripes = (stripe[:width] for stripe in _read_stripes(directory, parts, indexes))
         offset = first_stripe * width
         yield list(chain.from_iterable(stripes))[max(0, start - offset) : end - offset]
+
+
+def scan_part(
+    directory: SegmentDirectory, part: SegmentShape, shapes: Iterable[SegmentShape]
+) -> Iterator[list[Block]]:
+    """Yield the blocks of one file. The segment's other files in `shapes` replace a failed read."""
+    parts = sorted(
+        item for item in shapes if not (item.segment_id - part.segment_id) % 2**PART_SHIFT
+    )
+    step = max(1, SCAN_BYTES // part.block_bytes)
+    for start in range(0, part.block_count, step):
+        results = directory.read_blocks(part, range(part.block_count)[start : start + step])
+        yield [
+            next(_read_stripes(directory, parts, range(index, index + 1)))[parts.index(part)]
+            if isinstance(result, OSError)
+            else result
+            for index, result in enumerate(results, start)
+        ]
+
+
+def _read_stripes(
+    directory: SegmentDirectory, parts: Sequence[SegmentShape], indexes: range
+) -> Iterator[Sequence[Block]]:
+    for results in zip(*(directory.read_blocks(part, indexes) for part in parts), strict=True):
+        stripe = _repair_stripe(results)
+        if None in stripe and (error := find_read_error(results)):
+            raise directory.create_read_error(parts[results.index(error)], error)
+        yield stripe
 
 
 def _get_width(parts: Sequence[SegmentShape]) -> int:
     return len(parts) - 1 or 1
 
 
-def _repair_stripe(stripe: Sequence[Block]) -> Sequence[Block]:
-    if None not in stripe:
-        return stripe
-    intact = [np.frombuffer(block, np.uint8) for block in stripe if block is not None]
+def _repair_stripe(stripe: Sequence[ReadResult]) -> Sequence[Block]:
+    intact = [block for block in stripe if isinstance(block, bytes)]
+    if len(intact) == len(stripe):
+        return intact
     if not intact or len(intact) < len(stripe) - 1:
         return [None] * len(stripe)
-    repaired = np.bitwise_xor.reduce(intact).tobytes()
-    return [block or repaired for block in stripe]
+    repaired = np.bitwise_xor.reduce([np.frombuffer(block, np.uint8) for block in intact]).tobytes()
+    return [block if isinstance(block, bytes) else repaired for block in stripe]

@@ -1,4 +1,4 @@
-"""An in-memory file system with a page cache, torn writes, failing syncs and a size limit."""
+"""An in-memory file system with a page cache, torn writes, failing I/O and a size limit."""
 
 import errno
 import os
@@ -82,6 +82,8 @@ class _SimulatedFile:
         """Do nothing: every simulated page is cached."""
 
     def read(self, offset: int, length: int) -> bytes:
+        if self._disk.draw_failure(self._disk.read_failure_probability):
+            raise _create_os_error(errno.EIO)
         data = bytes(self._inode.cache[offset : offset + length])
         if self._path.suffix == ".log":  # Other files are too many to count each.
             self._disk.read_bytes[self._path] += len(data)
@@ -98,7 +100,7 @@ class _SimulatedFile:
         self._disk.on_operation("sync")
         inode = self._inode
         dirty_pages, inode.dirty_pages = sorted(inode.dirty_pages), set()
-        has_failed = self._disk.draw_sync_failure()
+        has_failed = self._disk.draw_failure(self._disk.sync_failure_probability)
         for page_index in dirty_pages:
             if not has_failed or self._disk.rng.random() < 0.5:
                 del inode.device_pages[page_index]
@@ -122,7 +124,7 @@ class SimulatedDisk:
         self.rng = rng
         self.on_operation: Callable[[str], None] = lambda operation: None
         self.is_full = False
-        self.sync_failure_probability = 0.0
+        self.sync_failure_probability = self.read_failure_probability = 0.0
         self.open_handles: set[Closeable] = set()
         self.read_bytes: Counter[Path] = Counter()
         self.load_image(image or {})
@@ -150,7 +152,7 @@ class SimulatedDisk:
 
     def sync_directory(self, directory: Path) -> None:
         self.on_operation("sync")
-        if self.draw_sync_failure():
+        if self.draw_failure(self.sync_failure_probability):
             raise _create_os_error(errno.EIO)
         self._durable_entries = dict(self._entries)
         self.on_operation("synced")
@@ -161,8 +163,7 @@ class SimulatedDisk:
     def acquire_lock(self, directory: Path) -> Closeable:
         return _SimulatedFile(self, _Inode(), directory)
 
-    def draw_sync_failure(self) -> bool:
-        probability = self.sync_failure_probability
+    def draw_failure(self, probability: float) -> bool:
         return probability > 0 and self.rng.random() < probability
 
     def get_file_sizes(self) -> dict[Path, int]:

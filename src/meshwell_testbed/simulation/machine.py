@@ -347,6 +347,7 @@ class Machine:
         disk_faults = self._get_faults(faults.DiskFault)
         self.disk.is_full = any(fault.is_full for fault in disk_faults)
         self.disk.sync_failure_probability = sum(f.sync_failure_probability for f in disk_faults)
+        self.disk.read_failure_probability = sum(f.read_failure_probability for f in disk_faults)
 
     def _begin_fault(self, fault: Fault) -> None:
         match fault:
