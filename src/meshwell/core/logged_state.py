@@ -46,7 +46,7 @@ class BatchProgress(msgspec.Struct):
     applied_row_count: int = 0
     counts: SharingCounts | None = None
     trained_labels: bytes = b""
-    restated_parts: tuple[EncodedBatch, ...] = ()  # labels and reports whose ids were seen before
+    restated_parts: tuple[EncodedBatch, ...] = ()  # rows whose ids were seen before
 
 
 def _take_part(batch: BatchProgress, max_row_count: int) -> tuple[BatchRecord, PackedBatch]:
@@ -68,8 +68,7 @@ def _take_part(batch: BatchProgress, max_row_count: int) -> tuple[BatchRecord, P
 
 def _select_new_rows(batch: BatchProgress, rows: EncodedBatch, labels: ByteArray) -> PackedBatch:
     """Return the `rows` that the local model lacks, with their training `labels`."""
-    is_restated = (labels != rows.labels) & (rows.labels != LabelCode.TRANSACTION)
-    if is_restated.any():
+    if (is_restated := labels != rows.labels).any():
         batch.restated_parts += (rows.select_rows(is_restated),)
     rows.labels = labels
     return rows.select_rows(labels != NOT_TRAINED).pack_columns()

@@ -1,0 +1,99 @@
+"""A local model behind the learner's rules for ids, and a history with known probabilities."""
+
+from typing import NamedTuple
+
+import numpy as np
+from scipy.special import expit, logit
+
+from meshwell.features import EncodedBatch, LabelCode
+from meshwell.local_model import LocalModel
+from tests.local_model.irregular_feeds import ADDED_FLAGS, send_batch
+from tests.local_model.support import (
+    SIZES,
+    START_S,
+    TERMINAL,
+    change_code,
+    compute_expected_loss,
+    create_prior,
+    create_rows,
+    create_truth,
+)
+
+PRIOR = create_prior(0.003)
+TRUTH = np.float32(1.5) * create_truth(np.random.default_rng(0), -4.3)
+PROBES = create_rows(np.random.default_rng(1), TRUTH, 5_000).indexes.clip(max=int(TERMINAL) - 1)
+ROW_COUNT = 120_000
+NOW_S = START_S + ROW_COUNT + 1_000
+
+
+class Quality(NamedTuple):
+    level: float  # the mean score over the fraud rate
+    gain_share: float
+
+
+def create_history(row_count=ROW_COUNT, start_s=START_S, seed=2):
+    """Return labelled rows, one second apart. None is at `TERMINAL`."""
+    rows = create_rows(np.random.default_rng(seed), TRUTH, row_count, start_s)
+    rows.indexes.clip(max=int(TERMINAL) - 1, out=rows.indexes)
+    return rows
+
+
+def remove_labels(rows):
+    return change_code(rows, LabelCode.TRANSACTION)
+
+
+def remove_times(rows):
+    """A report keeps its `reported_at`."""
+    times = np.full(rows.row_count, np.nan)
+    event_times = np.where(rows.labels > LabelCode.TRANSACTION, rows.event_times, times)
+    return EncodedBatch(rows.indexes, rows.labels, rows.id_hashes, event_times, times)
+
+
+def measure_logits(logits):
+    true_logits = TRUTH[PROBES].sum(1, dtype=float)
+    rate = expit(true_logits).mean()
+    loss, constant_loss, true_loss = (
+        compute_expected_loss(item, true_logits) for item in (logits, logit(rate), true_logits)
+    )
+    return Quality(
+        expit(logits).mean() / rate, (constant_loss - loss) / (constant_loss - true_loss)
+    )
+
+
+class Member:
+    def __init__(self, snapshot=PRIOR):
+        self.snapshot, self.id_flags = snapshot, {}
+        self.load_state(None)
+
+    def load_state(self, state):
+        """Replace the model, and keep the known ids."""
+        self.model = LocalModel(self.snapshot, SIZES, 0.003, state)
+        self.model.refit_model(self.snapshot)
+        return self
+
+    def send_rows(self, *batches, arrival_s=NOW_S):
+        """Send the batches, and run the refits of the pause that follows."""
+        for batch in batches:
+            ids = batch.id_hashes.tolist()
+            flags = np.uint8([self.id_flags.get(item, 0) for item in ids])
+            self.id_flags.update(
+                zip(ids, (flags | ADDED_FLAGS[batch.labels]).tolist(), strict=True)
+            )
+            send_batch(self.model, batch.select_rows(slice(None)), flags, arrival_s)
+        for _ in range(4):
+            if task := self.model.create_refit_task(self.snapshot):
+                task()()
+            self.model.advance_rounds(200, self.snapshot)
+        return self
+
+    def compute_logits(self, indexes=PROBES):
+        return self.model.compute_current_logits(self.snapshot, indexes)
+
+    def measure_quality(self):
+        return measure_logits(self.compute_logits())
+
+    def measure_terminal_factor(self):
+        """Return the mean score at `TERMINAL` over that of the same rows at other terminals."""
+        indexes = PROBES.copy()
+        indexes[:, -1] = TERMINAL
+        return expit(self.compute_logits(indexes)).mean() / expit(self.compute_logits()).mean()

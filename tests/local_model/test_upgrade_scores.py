@@ -1,0 +1,117 @@
+"""After an upgrade, the scores are near those of a member that sent the same rows without one."""
+
+import numpy as np
+import pytest
+
+from tests.local_model.earlier_states import get_batches, load_states
+from tests.local_model.member import (
+    NOW_S,
+    Member,
+    create_history,
+    measure_logits,
+    remove_labels,
+    remove_times,
+)
+from tests.local_model.support import START_S, TERMINAL, create_reports
+
+
+def upgrade_member(release, names):
+    """Release 0.2.0 stored no ids."""
+    member = Member().send_rows(*get_batches("" if release == "0.2.0" else names))
+    member.load_state(load_states()[release][names][0])
+    return member.load_state(member.model.encode_state())
+
+
+def check_quality(quality, expected, gain_share_tolerance=0.1):
+    assert quality.level == pytest.approx(expected.level, rel=0.3)
+    assert quality.gain_share > expected.gain_share - gain_share_tolerance
+
+
+@pytest.mark.parametrize(
+    ("release", "names"),
+    [(release, names) for release, item in load_states().items() for names in item],
+)
+def test_upgrade_keeps_the_scores(release, names):
+    expected = measure_logits(np.frombuffer(load_states()[release][names][1], "<f2").astype(float))
+    check_quality(upgrade_member(release, names).measure_quality(), expected, 0.05)
+
+
+@pytest.mark.parametrize(
+    ("release", "names", "later_names"),
+    [
+        ("0.2.0", "", "labelled"),
+        ("0.2.0", "first-labelled", "labelled"),
+        ("0.2.0", "provisional", "labelled"),
+        ("0.3.0", "", "labelled"),
+        ("0.3.0", "first-labelled", "labelled"),
+        ("0.3.0", "provisional", "corrections labelled"),
+        ("0.3.0", "transactions", "reports"),
+        ("0.3.0", "transactions", "transactions reports transactions"),
+        ("0.3.0", "untimed-transactions", "untimed-reports"),
+        ("0.3.0", "transactions older-reports", "newer-reports"),
+        ("0.3.0", "transactions even-reports", "odd-reports"),
+        ("0.3.0", "transactions reports", "transactions reports"),
+        ("0.3.0", "reports false-reports", "retractions transactions reports"),
+        ("0.4.0", "transactions", "reports transactions"),
+        ("0.4.0", "untimed-transactions", "untimed-reports untimed-transactions"),
+        ("0.4.0", "transactions first-reports", "transactions reports"),
+        ("0.4.0", "transactions reports", "transactions reports"),
+        ("0.4.0", "provisional", "labelled"),
+    ],
+)
+def test_later_rows_act_as_without_the_upgrade(release, names, later_names):
+    member = upgrade_member(release, names)
+    for batch in get_batches(later_names):
+        member.send_rows(batch)
+    expected = Member().send_rows(*get_batches(f"{names} {later_names}"))
+    check_quality(member.measure_quality(), expected.measure_quality())
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+def test_corrected_labels_of_lost_rows_raise_the_level_to_the_fraud_rate(release):
+    member = upgrade_member(release, "provisional")
+    expected = member.measure_quality()._replace(level=1)
+    check_quality(member.send_rows(*get_batches("corrections")).measure_quality(), expected, 0)
+
+
+def test_transactions_that_are_resent_after_their_ids_expired_count_once():
+    member = upgrade_member("0.3.0", "transactions")
+    member.id_flags.clear()
+    quality = member.send_rows(*get_batches("transactions reports")).measure_quality()
+    check_quality(
+        quality, Member().send_rows(*get_batches("transactions reports")).measure_quality()
+    )
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_retractions_clear_a_terminal_that_was_reported_before_the_upgrade(release):
+    member = upgrade_member(release, "transactions reports false-reports")
+    assert member.measure_terminal_factor() > 20
+    assert member.send_rows(*get_batches("retractions")).measure_terminal_factor() < 2
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("is_new", [False, True], ids=["earlier-rows", "new-rows"])
+def test_frauds_raise_a_terminal_after_the_upgrade(release, is_new):
+    member, rows = upgrade_member(release, "labelled"), create_history(5_000, NOW_S, seed=3)
+    expected = member.measure_quality()
+    if is_new:
+        rows.indexes[::40, -1], rows.labels[::40] = TERMINAL, 1
+    member.send_rows(rows, *get_batches("" if is_new else "false-reports"), arrival_s=NOW_S + 5_000)
+    assert member.measure_terminal_factor() > 20
+    check_quality(member.measure_quality(), expected)
+
+
+@pytest.mark.parametrize("has_times", [True, False])
+def test_reports_of_lost_transactions_do_not_count_against_the_few_that_are_known(has_times):
+    rows = create_history(seed=3).select_rows(np.arange(0, NOW_S - START_S - 1_000, 10, int))
+    batches = [remove_labels(rows), create_reports(rows, 600), *get_batches("reports")]
+    member = upgrade_member("0.4.0", "transactions")
+    member.send_rows(*(batches if has_times else map(remove_times, batches)))
+    assert member.measure_quality().level == pytest.approx(1, abs=0.4)
+
+
+def test_resent_rows_keep_the_state_bounded():
+    member = upgrade_member("0.4.0", "labelled").send_rows(*get_batches("labelled"))
+    expected = Member().send_rows(*get_batches("labelled"))
+    assert len(member.model.encode_state()) < 1.2 * len(expected.model.encode_state())
