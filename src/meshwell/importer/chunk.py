@@ -100,3 +100,31 @@ class FileChunk:
     is_valid: NDArray[np.bool_]
     columns: dict[str, ConvertedColumn]
     batch: EncodedBatch
+
+    def select_valid_rows(self) -> "ValidRows":
+        source, is_valid = self.source, self.is_valid
+        cells, file_cells = (
+            x if is_valid.all() else x.filter(is_valid) for x in (source.cells, self.file_cells)
+        )
+        return ValidRows(source.line_numbers[is_valid], cells, file_cells, self.columns, self.batch)
+
+
+class ValidRows(NamedTuple):
+    """The same rows as text, as they are sent, and encoded."""
+
+    line_numbers: LineNumbers
+    cells: pa.RecordBatch
+    file_cells: pa.RecordBatch
+    columns: dict[str, ConvertedColumn]
+    batch: EncodedBatch
+
+    def slice_rows(self, start: int, stop: int | None) -> "ValidRows":
+        rows = slice(start, stop)
+        columns = {name: column.select_rows(rows) for name, column in self.columns.items()}
+        return ValidRows(
+            self.line_numbers[rows],
+            self.cells[rows],
+            self.file_cells[rows],
+            columns,
+            self.batch.select_rows(rows),
+        )

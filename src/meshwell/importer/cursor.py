@@ -6,17 +6,18 @@ comes from the first valid row, so that it survives renaming, appending and diff
 
 import hashlib
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
+from datetime import UTC, datetime
 from typing import NamedTuple
 
 import msgspec
 import pyarrow as pa
 
 from meshwell.errors import MeshwellError
-from meshwell.features import EncodedBatch
-from meshwell.features.spelling import normalize_text
-from meshwell.importer.history import WINDOW_ROW_COUNT
+from meshwell.features import EncodedBatch, concatenate_batches
+from meshwell.features.spelling import MISSING_WORDS, normalize_text
+from meshwell.importer.row_digests import SPAN_ROW_COUNT, WINDOW_ROW_COUNT
 
 # Covers the cursor and the producer id under which it is stored.
 CURSOR_VERSION = 2
@@ -65,37 +66,61 @@ def parse_cursor(text: str | None, producer_id: str) -> FileCursor:
     raise ResumeError(f"producer {producer_id!r} is used by another program; choose another id")
 
 
-class CursorTracker:
-    """Computes the cursor after each batch. It does not depend on the sizes of the batches."""
-
+class _EncodingHash:
     def __init__(self) -> None:
-        self.row_count = 0
-        self._record_hash = hashlib.sha256()
         self._index_hash, self._label_hash = hashlib.sha256(), hashlib.sha256()
 
-    def add_rows(self, cells: pa.RecordBatch, batch: EncodedBatch) -> None:
-        self.row_count += batch.row_count
-        records = zip(*(column.to_pylist() for column in cells.columns), strict=True)
-        self._record_hash.update(msgspec.json.Encoder().encode_lines(records))
+    def add_rows(self, batch: EncodedBatch) -> None:
         self._index_hash.update(batch.indexes.astype("<u2", copy=False).tobytes())
         self._label_hash.update(batch.labels.tobytes())
 
+    def compute_digest(self) -> str:
+        digests = self._index_hash.digest() + self._label_hash.digest()
+        return hashlib.sha256(digests).hexdigest()[:DIGEST_LENGTH]
+
+
+class CursorTracker:
+    """Computes the cursor after each batch. It does not depend on the sizes of the batches.
+
+    `last_rows` are those with which the next batch's first windows begin.
+    """
+
+    def __init__(self, empty_batch: EncodedBatch) -> None:
+        self.row_count, self.last_rows = 0, empty_batch
+        self._record_hash, self._encoding_hash = hashlib.sha256(), _EncodingHash()
+        self._other_hashes: dict[str, _EncodingHash] = {}
+
+    def add_rows(self, cells: pa.RecordBatch, batch: EncodedBatch) -> None:
+        self.row_count += batch.row_count
+        last_rows = slice(1 - SPAN_ROW_COUNT, None)
+        self.last_rows = concatenate_batches([self.last_rows, batch]).select_rows(last_rows)
+        records = zip(*(column.to_pylist() for column in cells.columns), strict=True)
+        self._record_hash.update(msgspec.json.Encoder().encode_lines(records))
+        self._encoding_hash.add_rows(batch)
+
+    def add_other_encodings(self, batches: Mapping[str, EncodedBatch]) -> None:
+        """Let `verify_cursor` accept these encodings too, if all rows are added under one name."""
+        for name, batch in batches.items():
+            self._other_hashes.setdefault(name, _EncodingHash()).add_rows(batch)
+
     def get_cursor(self) -> FileCursor:
-        encoding_hash = hashlib.sha256(self._index_hash.digest() + self._label_hash.digest())
         return FileCursor(
             CURSOR_VERSION,
             self.row_count,
             self._record_hash.hexdigest()[:DIGEST_LENGTH],
-            encoding_hash.hexdigest()[:DIGEST_LENGTH],
+            self._encoding_hash.compute_digest(),
         )
 
     def verify_cursor(self, stored: FileCursor, producer_id: str) -> None:
         """Raise ResumeError unless the rows so far are those that `stored` describes."""
         current = self.get_cursor()
+        encoding_digests = [
+            x.compute_digest() for x in (self._encoding_hash, *self._other_hashes.values())
+        ]
         # A version 1 producer id ignores dates and long ids, so a recurring payment can match it.
         is_encoding_conclusive = stored.version > 1 or stored.row_count >= WINDOW_ROW_COUNT
         if current.record_digest == stored.record_digest or (
-            current.encoding_digest == stored.encoding_digest and is_encoding_conclusive
+            stored.encoding_digest in encoding_digests and is_encoding_conclusive
         ):
             return
         difference = (
@@ -116,6 +141,18 @@ def derive_producer_id(first_row: Iterable[str], version: int) -> str:
     texts = (normalize_text(cell[:_MAX_CELL_LENGTH]) for cell in first_row)
     tokens = sorted(filter(None, (_reduce_cell(text, version) for text in texts)))
     return f"file-{hashlib.sha256(msgspec.json.encode(tokens)).hexdigest()[:DIGEST_LENGTH]}"
+
+
+def normalize_row(row: Iterable[str]) -> list[str]:
+    """Return the cells as a conversion to Parquet leaves them: instants in UTC, and nulls empty."""
+    return list(map(_normalize_cell, row))
+
+
+def _normalize_cell(cell: str) -> str:
+    with suppress(ValueError, OverflowError):
+        if (time := datetime.fromisoformat(cell)).tzinfo:
+            return time.astimezone(UTC).isoformat()
+    return "" if normalize_text(cell[:_MAX_CELL_LENGTH]) in MISSING_WORDS else cell
 
 
 def _reduce_cell(text: str, version: int) -> str:

@@ -1,8 +1,6 @@
-"""Detects that a file repeats rows that were ingested without ids, as a rolling export does.
+"""An SQLite file with digests of the batches that were sent without ids.
 
-Two transactions can encode alike, so the unit of comparison is a window of consecutive rows. A
-sample of the window digests, selected by content, is kept in an SQLite file. It only refuses
-input: the learner's cursor decides which rows are sent.
+It only refuses input, or finds a producer: the learner's cursor decides which rows are sent.
 """
 
 import os
@@ -13,43 +11,49 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 
 from meshwell.config.files import SECRET_MODE
 from meshwell.errors import MeshwellError
-from meshwell.features import EncodedBatch
+from meshwell.importer.row_digests import Digests
 from meshwell.paths import is_present
 
 HISTORY_FILE_NAME = "ingest-history.sqlite"
 # Covers the schema and the digests.
-HISTORY_VERSION = 1
-WINDOW_ROW_COUNT = 24
-# A window with fewer distinct rows could recur by chance under a small feature specification.
-MIN_DISTINCT_ROW_COUNT = 16
-# One window in 16 is kept, so an overlap of 100 rows is found with probability 0.993.
-SAMPLE_BIT_COUNT = 4
+HISTORY_VERSION = 2
 LOCK_TIMEOUT_S = 60.0
-_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-_SCHEMA = f"""
-BEGIN IMMEDIATE;
-CREATE TABLE IF NOT EXISTS files (id INTEGER PRIMARY KEY, producer_id TEXT UNIQUE, name TEXT);
-CREATE TABLE IF NOT EXISTS windows (digest INTEGER PRIMARY KEY, file_id INTEGER REFERENCES files);
-PRAGMA user_version = {HISTORY_VERSION};
-COMMIT;
-"""
-
-Windows = dict[int, int]  # The digest of each window by the index of its first row.
+_SCHEMA = (
+    "CREATE TABLE batches (id INTEGER PRIMARY KEY, producer_id TEXT, file_name TEXT, "
+    "stop_index INTEGER, first_digest BLOB, repeat_share REAL)",
+    "CREATE INDEX batches_by_producer ON batches (producer_id)",
+    "CREATE TABLE digests (digest INTEGER PRIMARY KEY, batch_id INTEGER REFERENCES batches)",
+    f"PRAGMA user_version = {HISTORY_VERSION}",
+)
+_UPGRADES_BY_VERSION = {
+    0: _SCHEMA,
+    1: (
+        *_SCHEMA,
+        "INSERT INTO batches SELECT id, producer_id, name, 1, NULL, 0 FROM files",
+        "INSERT INTO digests SELECT digest, file_id FROM windows",
+        "DROP TABLE windows",
+        "DROP TABLE files",
+    ),
+    HISTORY_VERSION: (),
+}
 
 
 class HistoryError(MeshwellError):
     """The history file is unusable."""
 
 
-class Overlap(NamedTuple):
-    """The window that starts at `row_index` of a batch was ingested from `file_name`."""
+class SentBatch(NamedTuple):
+    """`stop_index` counts the file's rows up to its end, and is None if others have replaced it."""
 
-    row_index: int
+    producer_id: str
     file_name: str
+    stop_index: int | None
+
+    def is_covered(self, cursor_row_count: int) -> bool:
+        return self.stop_index is not None and self.stop_index <= cursor_row_count
 
 
 class IngestHistory:
@@ -59,58 +63,67 @@ class IngestHistory:
         self._connection = connection
         self._file_name = file_name
 
-    def find_overlap(self, windows: Windows, producer_id: str) -> Overlap | None:
-        """Return the first of `windows` that another producer has sent."""
-        query = (
-            "SELECT digest, name FROM windows JOIN files ON id = file_id "
-            f"WHERE digest IN ({','.join(map(str, windows.values()))}) AND producer_id != ?"
-        )
-        file_names = dict(self._connection.execute(query, (producer_id,)))
-        for row_index, digest in windows.items():
-            if digest in file_names:
-                return Overlap(row_index, file_names[digest])
-        return None
+    def has_other_producers(self, producer_id: str) -> bool:
+        query = "SELECT 1 FROM batches WHERE producer_id != ? LIMIT 1"
+        return bool(self._connection.execute(query, (producer_id,)).fetchall())
 
-    def add_windows(self, windows: Windows, producer_id: str) -> None:
+    def has_first_digest(self, producer_id: str, first_digest: bytes | None) -> bool:
+        query = "SELECT 1 FROM batches WHERE producer_id = ? AND first_digest = ? AND stop_index"
+        return bool(self._connection.execute(query, (producer_id, first_digest)).fetchall())
+
+    def get_repeat_share(self, producer_id: str) -> float:
+        """Return the share of the producer's rows that equal an earlier one of its own."""
+        query = "SELECT avg(repeat_share) FROM batches WHERE producer_id = ?"
+        return float(self._connection.execute(query, (producer_id,)).fetchall()[0][0])
+
+    def find_batches(self, digests: Digests) -> dict[int, SentBatch]:
+        """Map the first index of each known one of `digests` to its latest batch, in order."""
+        keys = digests.view(np.int64).tolist()
+        query = (
+            "SELECT digest, producer_id, file_name, stop_index FROM digests "
+            f"JOIN batches ON id = batch_id WHERE digest IN ({','.join(map(str, keys))})"
+        )
+        batches = {key: SentBatch(*values) for key, *values in self._connection.execute(query)}
+        return {index: batches.pop(key) for index, key in enumerate(keys) if key in batches}
+
+    def add_batch(
+        self,
+        producer_id: str,
+        stop_index: int,
+        first_digest: bytes | None,
+        repeat_share: float,
+        digests: Digests,
+    ) -> int:
+        with self._connection:
+            batch_id = (
+                self._connection.execute(
+                    "INSERT INTO batches VALUES (NULL, ?, ?, ?, ?, ?)",
+                    (producer_id, self._file_name, stop_index, first_digest, repeat_share),
+                ).lastrowid
+                or 0
+            )
+            values = ",".join(f"({key},{batch_id})" for key in digests.view(np.int64).tolist())
+            self._connection.execute(f"INSERT OR REPLACE INTO digests VALUES {values}")
+        return batch_id
+
+    def mark_replaced_batches(self, producer_id: str, start_index: int, batch_id: int) -> None:
+        """Call if the learner had only `start_index` rows before it accepted batch `batch_id`."""
         with self._connection:
             self._connection.execute(
-                "INSERT OR IGNORE INTO files VALUES (NULL, ?, ?)", (producer_id, self._file_name)
+                "UPDATE batches SET stop_index = NULL "
+                "WHERE producer_id = ? AND stop_index > ? AND id < ?",
+                (producer_id, start_index, batch_id),
             )
-            if windows:
-                self._connection.execute(
-                    "INSERT OR IGNORE INTO windows SELECT column1, id "
-                    f"FROM (VALUES {','.join(['(?)'] * len(windows))}), files "
-                    "WHERE producer_id = ?",
-                    (*windows.values(), producer_id),
-                )
-
-
-def _hash_rows(matrix: np.ndarray) -> np.ndarray:
-    """Return an order-dependent uint64 hash of each row of an unsigned integer matrix."""
-    hashes = np.zeros(len(matrix), np.uint64)
-    for column in matrix.T:
-        hashes = (hashes ^ hashes >> np.uint64(32) ^ column) * _MULTIPLIER
-    return hashes
-
-
-def sample_windows(batch: EncodedBatch) -> Windows:
-    """Return the windows whose digest is in the sample. A digest does not cover the labels."""
-    if batch.row_count < WINDOW_ROW_COUNT:
-        return {}
-    windows = sliding_window_view(_hash_rows(batch.indexes), WINDOW_ROW_COUNT)
-    digests = _hash_rows(windows)
-    starts = np.flatnonzero(digests >> np.uint64(64 - SAMPLE_BIT_COUNT) == 0)
-    distinct_counts = 1 + np.count_nonzero(np.diff(np.sort(windows[starts])), axis=1)
-    starts = starts[distinct_counts >= MIN_DISTINCT_ROW_COUNT]
-    return dict(zip(starts.tolist(), digests[starts].tolist(), strict=True))
 
 
 def _prepare_database(connection: sqlite3.Connection, path: Path) -> None:
-    (version,) = connection.execute("PRAGMA user_version").fetchone()
-    if version == 0:
-        connection.executescript(_SCHEMA)
-    elif version != HISTORY_VERSION:
-        raise HistoryError(f"{path} has format version {version}, expected {HISTORY_VERSION}")
+    with connection:
+        connection.execute("BEGIN IMMEDIATE")
+        [(version,)] = connection.execute("PRAGMA user_version")
+        if version not in _UPGRADES_BY_VERSION:
+            raise HistoryError(f"{path} has format version {version}, expected {HISTORY_VERSION}")
+        for statement in _UPGRADES_BY_VERSION[version]:
+            connection.execute(statement)
 
 
 def _create_file(path: Path) -> None:

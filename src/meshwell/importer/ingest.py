@@ -5,19 +5,17 @@ ids are recognized here, by the file's cursor and by the history.
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cache
 from itertools import chain, pairwise
 from multiprocessing.pool import ThreadPool
-from typing import NamedTuple
 from uuid import uuid4
-
-import pyarrow as pa
 
 from meshwell.client import BatchReceipt, Body, Client, Producer, SequenceError
 from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S
 from meshwell.features import (
     ID_COLUMN,
-    EncodedBatch,
     FeatureSpecError,
     InvalidInputError,
     RowKind,
@@ -25,9 +23,8 @@ from meshwell.features import (
 )
 from meshwell.importer.changed_columns import find_changed_columns
 from meshwell.importer.chunk import (
-    ConvertedColumn,
     FileChunk,
-    LineNumbers,
+    ValidRows,
     format_json_columns,
     list_rows,
 )
@@ -37,11 +34,20 @@ from meshwell.importer.cursor import (
     CursorTracker,
     ResumeError,
     derive_producer_id,
+    normalize_row,
     parse_cursor,
 )
-from meshwell.importer.history import IngestHistory, sample_windows
+from meshwell.importer.earlier_readings import list_earlier_rows, list_encodings
+from meshwell.importer.history import IngestHistory
 from meshwell.importer.identity import read_anonymous_chunks
 from meshwell.importer.join import ReportJoin
+from meshwell.importer.overlap import (
+    Overlap,
+    compute_first_digest,
+    list_ordered_overlaps,
+    list_unordered_overlaps,
+    record_batch,
+)
 from meshwell.importer.reader import FileReader
 from meshwell.importer.rejects import RejectsWriter
 from meshwell.importer.summary import IngestSummary, describe_report_check
@@ -50,22 +56,7 @@ SHARED_PRODUCER_ID = "meshwell-ingest"  # Of all files with ids.
 BATCH_ROW_COUNT = 5_000
 # How many rows may be corrected, inserted or reordered before the row that named the producer.
 CANDIDATE_ROW_COUNT = 16
-
-
-class ValidRows(NamedTuple):
-    """The same rows as the file has them, as they are sent, and encoded."""
-
-    line_numbers: LineNumbers
-    cells: pa.RecordBatch
-    columns: dict[str, ConvertedColumn]
-    batch: EncodedBatch
-
-    def slice_rows(self, start: int, stop: int | None) -> "ValidRows":
-        rows = slice(start, stop)
-        columns = {name: column.select_rows(rows) for name, column in self.columns.items()}
-        return ValidRows(
-            self.line_numbers[rows], self.cells[rows], columns, self.batch.select_rows(rows)
-        )
+LOOKAHEAD_ROW_COUNT = 500
 
 
 @dataclass
@@ -91,7 +82,8 @@ class FileIngest:
         chunks = self._read_valid_rows(on_progress)
         if (first_rows := next(chunks, None)) is None:
             return self.summary
-        producer, tracker = self._find_producer(first_rows), CursorTracker()
+        no_rows = first_rows.slice_rows(0, 0)
+        producer, tracker = self._find_producer(first_rows), CursorTracker(no_rows.batch)
         if self.is_unfenced:
             # The producer's own id is used by later runs too, and may be a hash of a row.
             producer.declaration_id = f"ingest-{uuid4()}"
@@ -102,7 +94,7 @@ class FileIngest:
         with ThreadPool(1) as pool:
             pending_send = pool.apply_async(lambda: None)
             try:
-                for rows, next_rows in pairwise(chain(new_rows, [first_rows.slice_rows(0, 0)])):
+                for rows, next_rows in pairwise(chain(new_rows, [no_rows])):
                     pending_send.get()
                     arguments = (rows, next_rows, producer, tracker)
                     pending_send = pool.apply_async(self._send_chunk, arguments)
@@ -117,7 +109,6 @@ class FileIngest:
 
     def _read_valid_rows(self, on_progress: Callable[[IngestSummary], None]) -> Iterator[ValidRows]:
         for chunk in self._read_chunks():
-            source, is_valid = chunk.source, chunk.is_valid
             self.summary.rejected_row_count += len(chunk.rejections)
             if self.rejects is not None:
                 indexes = self.reader.column_indexes.values()
@@ -129,10 +120,9 @@ class FileIngest:
                     f"{self.reader.describe_rejection(chunk, min(chunk.rejections))}. "
                     "Correct the row or pass --rejects FILE"
                 )
-            cells = source.cells if is_valid.all() else source.cells.filter(is_valid)
             on_progress(self.summary)
             if chunk.batch.row_count:
-                rows = ValidRows(source.line_numbers[is_valid], cells, chunk.columns, chunk.batch)
+                rows = chunk.select_valid_rows()
                 if self.reader.kind is RowKind.FRAUD_REPORTS and not self.is_difference_allowed:
                     self._check_reports(rows)
                 yield rows
@@ -161,14 +151,28 @@ class FileIngest:
         """Return the producer of an earlier run over this file, or else a suitable one."""
         if self.producer_id is not None:
             return self.client.create_producer(self.producer_id)
-        [first_row] = list_rows(first_rows.cells[:1])
-        for row in [first_row, *list_rows(self.reader.head.cells[:CANDIDATE_ROW_COUNT])]:
-            for version in READABLE_VERSIONS:
-                producer = self.client.create_producer(derive_producer_id(row, version))
-                if producer.next_sequence > 0:
-                    return producer
-        file_producer_id = derive_producer_id(first_row, CURSOR_VERSION)
-        return self.client.create_producer(SHARED_PRODUCER_ID if self.has_ids else file_producer_id)
+        producer_ids = list(dict.fromkeys(self._list_producer_ids(first_rows)))
+        for producer in map(self.client.create_producer, producer_ids):
+            if producer.next_sequence > 0:
+                return producer
+        return self.client.create_producer(SHARED_PRODUCER_ID if self.has_ids else producer_ids[0])
+
+    def _list_producer_ids(self, first_rows: ValidRows) -> Iterator[str]:
+        """Yield the file's own producer id, and then those that an earlier run may have used."""
+        rows = list_rows(first_rows.file_cells[:1]) + list_rows(
+            self.reader.head.cells[:CANDIDATE_ROW_COUNT]
+        )
+        for row in rows:
+            yield derive_producer_id(normalize_row(row), CURSOR_VERSION)
+        for row in chain(list_earlier_rows(first_rows.file_cells, self.reader.options), rows):
+            yield from (derive_producer_id(row, version) for version in READABLE_VERSIONS)
+        if not (self.has_ids or self.is_overlap_allowed):
+            overlaps = list_unordered_overlaps(self.history, first_rows.batch)
+            for producer_id in sorted({overlap.sent_batch.producer_id for overlap in overlaps}):
+                if self.history.has_first_digest(
+                    producer_id, compute_first_digest(first_rows.batch)
+                ):
+                    yield producer_id
 
     def _skip_ingested_rows(
         self, chunks: Iterable[ValidRows], producer: Producer, tracker: CursorTracker
@@ -181,6 +185,7 @@ class FileIngest:
             if (remaining_count := stored.row_count - tracker.row_count) > 0:
                 skipped_rows = rows.slice_rows(0, remaining_count)
                 tracker.add_rows(skipped_rows.cells, skipped_rows.batch)
+                tracker.add_other_encodings(list_encodings(self.reader, skipped_rows))
                 self.summary.duplicate_row_count = tracker.row_count
                 if tracker.row_count == stored.row_count:
                     tracker.verify_cursor(stored, producer.producer_id)
@@ -196,28 +201,69 @@ class FileIngest:
         self._check_overlap(rows, next_rows, producer.producer_id)
         for start in range(0, rows.batch.row_count, BATCH_ROW_COUNT):
             batch_rows = rows.slice_rows(start, start + BATCH_ROW_COUNT)
-            if not self.has_ids:
-                tracker.add_rows(batch_rows.cells, batch_rows.batch)
-                # Recorded first, so that a crash cannot leave ingested rows out of the history.
-                self.history.add_windows(sample_windows(batch_rows.batch), producer.producer_id)
-            receipt = self._send_batch(batch_rows, producer, tracker.get_cursor().format_text())
+            if self.has_ids:
+                receipt = self._send_batch(batch_rows, producer, tracker.get_cursor().format_text())
+            else:
+                receipt = self._send_recorded_batch(batch_rows, producer, tracker)
             self.summary.add_receipt(receipt, batch_rows.batch)
 
     def _check_overlap(self, rows: ValidRows, next_rows: ValidRows, producer_id: str) -> None:
-        """`next_rows` are included, because the start of an overlap may have no sampled window."""
+        """Refuse rows that the learner has from another producer, or could share again."""
         is_exempt = self.is_local_only or self.reader.kind is RowKind.FRAUD_REPORTS
-        if is_exempt or self.is_overlap_allowed:
+        if (
+            is_exempt
+            or self.is_overlap_allowed
+            or not self.history.has_other_producers(producer_id)
+        ):
             return
-        windows = sample_windows(concatenate_batches([rows.batch, next_rows.batch]))
-        if overlap := self.history.find_overlap(windows, producer_id):
-            line_number = [*rows.line_numbers, *next_rows.line_numbers][overlap.row_index]
+        get_row_count = cache(self._get_cursor_row_count)
+        for row_index, sent in self._list_overlaps(rows, next_rows):
+            if sent.producer_id == producer_id:
+                continue
+            if sent.is_covered(get_row_count(sent.producer_id)):
+                effect, advice = "and would count twice", "remove the repeated rows and run again"
+            elif self.is_unfenced:
+                effect = "before a wipe or restore, and may have been shared"
+                advice = "run again without --unfence"
+            else:
+                continue
+            line_number = [*rows.line_numbers, *next_rows.line_numbers][row_index]
             raise ResumeError(
                 f"the rows around {self.reader.table.location_unit} {line_number} were already "
-                f"ingested from {overlap.file_name!r}, without ids, and would count twice. "
-                f"{self.summary.durable_row_count} rows of this file are ingested; remove the "
-                "repeated rows and run again, or pass --allow-overlap if they are different "
-                "transactions"
+                f"ingested from {sent.file_name!r}, without ids, {effect}. "
+                f"{self.summary.durable_row_count} rows of this file are ingested; {advice}, or "
+                "pass --allow-overlap if they are different transactions"
             )
+
+    def _list_overlaps(self, rows: ValidRows, next_rows: ValidRows) -> Iterator[Overlap]:
+        """An overlap that starts in `rows` may have its first recorded window in `next_rows`."""
+        next_rows = next_rows.slice_rows(0, LOOKAHEAD_ROW_COUNT)
+        next_batches = list_encodings(self.reader, next_rows)
+        for name, batch in list_encodings(self.reader, rows).items():
+            batches = [batch, next_batches.get(name, next_rows.batch)]
+            yield from list_ordered_overlaps(self.history, concatenate_batches(batches))
+            yield from list_unordered_overlaps(self.history, batch)
+
+    def _get_cursor_row_count(self, producer_id: str) -> int:
+        with suppress(ResumeError):  # The producer is unused, or another program's.
+            return parse_cursor(
+                self.client.create_producer(producer_id).cursor, producer_id
+            ).row_count
+        return 0
+
+    def _send_recorded_batch(
+        self, rows: ValidRows, producer: Producer, tracker: CursorTracker
+    ) -> BatchReceipt:
+        """The batch is recorded first, so that a crash cannot leave it out of the history."""
+        producer_id, start_index = producer.producer_id, tracker.row_count
+        batch_id = record_batch(
+            self.history, producer_id, start_index, tracker.last_rows, rows.batch
+        )
+        tracker.add_rows(rows.cells, rows.batch)
+        receipt = self._send_batch(rows, producer, tracker.get_cursor().format_text())
+        if not (receipt.is_duplicate or self.summary.new_row_count):
+            self.history.mark_replaced_batches(producer_id, start_index, batch_id)
+        return receipt
 
     def _send_batch(self, rows: ValidRows, producer: Producer, cursor: str) -> BatchReceipt:
         body = Body(format_json_columns(rows.columns))

@@ -1,7 +1,7 @@
 """The file reader behind `ingest`, `data check`, `data infer` and `backtest`."""
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import UTC
@@ -27,6 +27,7 @@ from meshwell.features import (
     create_column_rules,
     format_value,
 )
+from meshwell.features.rules import Codes
 from meshwell.features.schema import get_row_schema
 from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import ConvertedColumn, FileChunk, TableChunk, list_rows
@@ -70,7 +71,7 @@ class FileReader:
             self.rules, options.decimal_mark or table.decimal_mark, table.delimiter
         )
         self._is_time_ignored = False
-        self._blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
+        self.blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
         self._check_kind()
         self._locate_columns(self.head.header)
         joined_head = join_time_columns(self.head, options)
@@ -98,6 +99,12 @@ class FileReader:
                 f"Skipped {summary_row_count} lines of totals or footers, first line "
                 f"{first_line_numbers[0]}."
             )
+
+    def create_batch(self, codes_by_name: Mapping[str, Codes], row_count: int) -> EncodedBatch:
+        codes = np.empty((len(self.rules), row_count), np.uint64)
+        for index, (name, rule) in enumerate(self.rules.items()):
+            codes[index] = codes_by_name.get(name, rule.compute_code(None))
+        return self._schema.create_batch(codes, 0, row_count)
 
     def describe_rejection(self, chunk: FileChunk, line_number: int) -> str:
         return f"{self.table.location_unit} {line_number}, {chunk.rejections[line_number]}"
@@ -136,7 +143,7 @@ class FileReader:
             name
             for name, rule in self.rules.items()
             if rule.format == "hour"
-            and name not in (*indexes, *self._blank_names)
+            and name not in (*indexes, *self.blank_names)
             and EVENT_TIME_COLUMN in indexes
         ]
         for name in self._derived_hour_names:
@@ -146,7 +153,7 @@ class FileReader:
         absent_names = [
             name
             for name, rule in self.rules.items()
-            if rule.is_required and name not in (*indexes, *self._blank_names)
+            if rule.is_required and name not in (*indexes, *self.blank_names)
         ]
         if absent_names:
             file_columns = ", ".join(map(format_value, header[:MAX_LISTED_COLUMN_COUNT]))
@@ -209,7 +216,7 @@ class FileReader:
         for name in self.rules.keys() & {EVENT_TIME_COLUMN, REPORT_TIME_COLUMN}:
             check_time_aliases(name, original, source, self.options)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
-        cells |= {name: pa.repeat("", len(source.cells)) for name in self._blank_names}
+        cells |= {name: pa.repeat("", len(source.cells)) for name in self.blank_names}
         if source.header[0] == REJECT_COLUMNS[0]:
             cells = {name: unescape_cells(column) for name, column in cells.items()}
         self._detector.scan_chunk(cells, source.line_numbers)
@@ -241,10 +248,9 @@ class FileReader:
             )
             is_valid[-1] = False
         columns = {name: column.select_rows(is_valid) for name, column in converted.items()}
-        codes = np.empty((len(self.rules), is_valid.sum()), np.uint64)
-        for index, (name, rule) in enumerate(self.rules.items()):
-            codes[index] = columns[name].codes if name in columns else rule.compute_code(None)
-        batch = self._schema.create_batch(codes, 0, codes.shape[1])
+        batch = self.create_batch(
+            {name: x.codes for name, x in columns.items()}, int(is_valid.sum())
+        )
         rejections = dict(sorted(rejections.items()))
         return FileChunk(
             source, original.cells, rejections, invalid_cells, is_valid, columns, batch

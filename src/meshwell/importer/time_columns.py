@@ -139,8 +139,8 @@ def _join_column(chunk: TableChunk, index: int, options: ReadOptions) -> TableCh
         has_date[has_date] = np.any([x.utc >= MIN_PLAIN_TIME_S for x in readings], axis=0)
     check_day_numbers(chunk.header[date_index], dates.filter(~has_date), options)
     dates = _convert_local_midnights(expand_digit_times(dates, options), options)
-    clocks = _normalize_clocks(times, options)
-    joined_cells = _join_cells(dates, clocks)
+    clocks = normalize_clocks(times, options)
+    joined_cells = join_cells(dates, clocks)
     has_clock = np.array(pc.and_(joined_cells.is_null(), pc.match_substring_regex(dates, r"\d")))
     # A whole time in a column that the user or its name assigns to the transaction needs no other.
     is_preferred = is_named or (time_key in _TRANSACTION_KEYS and date_key not in _TRANSACTION_KEYS)
@@ -175,7 +175,7 @@ def _convert_local_midnights(dates: pa.Array, options: ReadOptions) -> pa.Array:
     return pc.replace_with_mask(dates, is_candidate, pc.if_else(seconds == 0, local_dates, cells))
 
 
-def _join_cells(dates: pa.Array, clocks: pa.Array) -> pa.Array:
+def join_cells(dates: pa.Array, clocks: pa.Array) -> pa.Array:
     """Complete each date alone with its time of day, even an invalid one. Other cells give null."""
     is_day_number = pc.match_substring_regex(dates, r"^\d{5}([.,]0*)?$")
     parts = pc.extract_regex(
@@ -188,7 +188,7 @@ def _join_cells(dates: pa.Array, clocks: pa.Array) -> pa.Array:
     return pc.if_else(is_missing, dates, joined)
 
 
-def _normalize_clocks(cells: pa.Array, options: ReadOptions) -> pa.Array:
+def normalize_clocks(cells: pa.Array, options: ReadOptions) -> pa.Array:
     """Write digits and fractions of a day with colons, and drop the date of a timestamp."""
     cells = pc.ascii_trim(cells, " \t=\"'")
     # A numeric column has lost its leading zeros, so 1500 is 15:00 or 00:15:00.

@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import pyarrow as pa
 
-from meshwell.features import ColumnRule, Role
+from meshwell.features import ID_COLUMN, ColumnRule, Role
 from meshwell.features.spelling import LABEL_WORDS, normalize_text
 from meshwell.importer.chunk import TableChunk, UnterminatedLine
 from meshwell.importer.options import ReadOptions
@@ -47,11 +47,14 @@ def _is_final(
         return line.number not in chunk.defects
     if index in list_time_indexes(chunk.header, options):
         return line.is_quoted or bool(_ZONED_TIME_PATTERN.search(chunk.cells[index][-1].as_py()))
+    indexes = options.find_column_indexes(chunk.header, list(rules))
+    if index not in indexes.values():  # Without ids, every cell of the first row names the file.
+        return ID_COLUMN in indexes or len(chunk.cells) > 1 or index >= len(chunk.header)
     # In free text, a quotation mark can be the first of a pair.
     return all(
         (line.is_quoted and rules[name].is_closed)
         or (rules[name].role is Role.LABEL and _ends_with_whole_label(chunk.cells[index]))
-        for name, column_index in options.find_column_indexes(chunk.header, list(rules)).items()
+        for name, column_index in indexes.items()
         if column_index == index
     )
 

@@ -1,0 +1,83 @@
+"""How an earlier run, with other options or of an earlier release, may have read the same rows.
+
+Cursors and the history store only digests, so they are compared with those of each such reading.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import permutations
+from typing import get_args
+from uuid import UUID
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from meshwell.features import ColumnRule, DecimalMark, EncodedBatch
+from meshwell.features.rules import Codes
+from meshwell.features.spelling import normalize_column_name
+from meshwell.importer.chunk import ValidRows, list_rows
+from meshwell.importer.options import DateOrder, ReadOptions
+from meshwell.importer.reader import FileReader
+from meshwell.importer.time_columns import join_cells, list_time_indexes, normalize_clocks
+from meshwell.importer.times import parse_written_times
+
+
+def list_earlier_rows(file_cells: pa.RecordBatch, options: ReadOptions) -> Iterator[list[str]]:
+    """Yield the forms of the first row from which releases up to 0.4.0 derived a producer id."""
+    cells = file_cells[:1]
+    [row] = list_rows(cells)
+    yield row
+    for index, cell in enumerate(row):
+        if len(data := cell.encode()) == 16:
+            yield [*row[:index], str(UUID(bytes=data)), *row[index + 1 :]]
+    for indexes in permutations(list_time_indexes(cells.schema.names, options), 2):
+        [joined] = join_cells(cells[indexes[0]], normalize_clocks(cells[indexes[1]], options))
+        for index in indexes if joined.is_valid else ():
+            yield [*row[:index], joined.as_py(), *row[index + 1 :]]
+
+
+def list_encodings(reader: FileReader, rows: ValidRows) -> dict[str, EncodedBatch]:
+    """Return `rows.batch`, and by name the batches with other hours and with no column blanked."""
+    codes = {name: column.codes for name, column in rows.columns.items()}
+    keys = list(map(normalize_column_name, rows.cells.schema.names))
+    blanked_codes = {
+        name: _encode_cells(reader.rules[name], rows.cells[keys.index(key)], reader.decimal_mark)
+        for name in reader.blank_names
+        if (key := normalize_column_name(name)) in keys
+    }
+    variants = {"": {}, **dict(_list_written_hours(reader, rows))}
+    if blanked_codes:
+        variants |= {f"{name} unblanked": x | blanked_codes for name, x in variants.items()}
+    return {
+        name: reader.create_batch(codes | x, rows.batch.row_count) if x else rows.batch
+        for name, x in variants.items()
+    }
+
+
+def _list_written_hours(
+    reader: FileReader, rows: ValidRows
+) -> Iterator[tuple[str, dict[str, Codes]]]:
+    """Yield the hour feature as each column with times of day writes it, whatever its zone."""
+    header, options = rows.cells.schema.names, reader.options
+    for rule in (rule for rule in reader.rules.values() if rule.format == "hour"):
+        indexes = list_time_indexes(header, options)
+        for index in indexes.union(options.find_column_indexes(header, [rule.name]).values()):
+            if not pc.match_substring(cells := rows.cells[index], ":").true_count:
+                continue
+            for order in [reader.date_order] if reader.date_order else get_args(DateOrder):
+                times, resolutions_s, errors = parse_written_times(cells, order)
+                if not errors:
+                    break
+            codes = (np.nan_to_num(times) // 3_600 % 24).astype(np.uint64)
+            codes[np.isnan(times) | (resolutions_s > 0)] = rule.compute_code(None)
+            yield f"{rule.name}={index}", {rule.name: codes}
+
+
+def _encode_cells(rule: ColumnRule, cells: pa.Array, decimal_mark: DecimalMark) -> Codes:
+    encoded_cells = cells.dictionary_encode()
+    codes = np.full(len(encoded_cells.dictionary), rule.compute_code(None), np.uint64)
+    for index, cell in enumerate(encoded_cells.dictionary.to_pylist()):
+        with suppress(ValueError):
+            codes[index] = rule.compute_code(rule.parse_value(cell, decimal_mark))
+    return np.asarray(codes.take(encoded_cells.indices.to_numpy()))

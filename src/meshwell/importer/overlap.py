@@ -1,0 +1,94 @@
+"""Detects that a file repeats rows that were ingested without ids, as a rolling export does."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from meshwell.features import EncodedBatch, concatenate_batches
+from meshwell.importer.history import IngestHistory, SentBatch
+from meshwell.importer.row_digests import (
+    compute_repeat_share,
+    compute_row_digests,
+    is_sampled,
+    select_windows,
+)
+
+# So many rows at each end of a batch are all recorded. Of the others, only the sampled ones are.
+EDGE_ROW_COUNT = 256
+MIN_EQUAL_ROW_COUNT = 8
+# Equal rows must be this much more frequent between two files than within either.
+MIN_REPEAT_RATIO = 4
+# Without exact times, a card's daily purchase recurs between files, but not within one.
+MIN_UNTIMED_SHARE = 0.5
+COARSE_TIME_S = 900  # Dates and whole hours are multiples of it in every zone.
+
+
+class Overlap(NamedTuple):
+    """The rows around `row_index` equal some of `sent_batch`."""
+
+    row_index: int
+    sent_batch: SentBatch
+
+
+def record_batch(
+    history: IngestHistory,
+    producer_id: str,
+    start_index: int,
+    previous_batch: EncodedBatch,
+    batch: EncodedBatch,
+) -> int:
+    """Return the record's id. `previous_batch` has the last rows before `start_index`."""
+    digests = compute_row_digests(batch)
+    sample = digests[is_sampled(digests)]
+    repeat_count = sum(
+        sent.producer_id == producer_id and sent.is_covered(start_index)
+        for sent in history.find_batches(sample).values()
+    )
+    repeat_share = max(compute_repeat_share(digests), repeat_count / max(1, len(sample)))
+    _, windows = select_windows(concatenate_batches([previous_batch, batch]))
+    kept_digests = np.concatenate(
+        [windows, sample, digests[:EDGE_ROW_COUNT], digests[-EDGE_ROW_COUNT:]]
+    )
+    first_digest = compute_first_digest(batch) if start_index == 0 else None
+    stop_index = start_index + batch.row_count
+    return history.add_batch(producer_id, stop_index, first_digest, repeat_share, kept_digests)
+
+
+def compute_first_digest(batch: EncodedBatch) -> bytes | None:
+    """Return what marks a copy of a file. Without exact times, recurring payments are alike."""
+    return (
+        compute_row_digests(batch)[:1].astype("<u8").tobytes() if _has_exact_times(batch) else None
+    )
+
+
+def list_ordered_overlaps(history: IngestHistory, batch: EncodedBatch) -> Iterator[Overlap]:
+    starts, digests = select_windows(batch, includes_sample=True)
+    for index, sent_batch in history.find_batches(digests).items():
+        yield Overlap(int(starts[index]), sent_batch)
+
+
+def list_unordered_overlaps(history: IngestHistory, batch: EncodedBatch) -> Iterator[Overlap]:
+    """Yield the rows that equal those of one earlier file more often than chance explains."""
+    digests = compute_row_digests(batch)
+    overlaps_by_producer = defaultdict(list)
+    for row_index, sent_batch in history.find_batches(digests).items():
+        overlaps_by_producer[sent_batch.producer_id].append(Overlap(row_index, sent_batch))
+    is_in_sample = is_sampled(digests)
+    for producer_id, overlaps in overlaps_by_producer.items():
+        if len(overlaps) < MIN_EQUAL_ROW_COUNT:
+            continue
+        share = len(overlaps) / batch.row_count
+        sampled_count = sum(is_in_sample[overlap.row_index] for overlap in overlaps)
+        if sampled_count >= MIN_EQUAL_ROW_COUNT:
+            share = max(share, sampled_count / is_in_sample.sum())
+        chance = max(compute_repeat_share(digests), history.get_repeat_share(producer_id))
+        if share > MIN_REPEAT_RATIO * chance and (
+            share > MIN_UNTIMED_SHARE or _has_exact_times(batch)
+        ):
+            yield from overlaps
+
+
+def _has_exact_times(batch: EncodedBatch) -> bool:
+    return bool(np.mean(batch.event_times % COARSE_TIME_S > 0) > 0.5)

@@ -1,0 +1,63 @@
+"""The digests that the ingest history keeps. None covers the labels.
+
+Two transactions can encode alike, so one equal row proves nothing. A window of rows does.
+"""
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from meshwell.features import EncodedBatch
+
+WINDOW_ROW_COUNT = 24
+# A window with fewer distinct rows could recur by chance under a small feature specification.
+MIN_DISTINCT_ROW_COUNT = 16
+SAMPLE_INTERVAL = 16
+# Any so many consecutive rows contain a selected window.
+SPAN_ROW_COUNT = WINDOW_ROW_COUNT + SAMPLE_INTERVAL - 1
+_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+Digests = NDArray[np.uint64]
+
+
+def select_windows(
+    batch: EncodedBatch, includes_sample: bool = False
+) -> tuple[NDArray[np.intp], Digests]:
+    """Return the start and digest of each window that is the least of SAMPLE_INTERVAL in a row.
+
+    Version 1 of the history has the sampled windows instead.
+    """
+    if batch.row_count < WINDOW_ROW_COUNT:
+        return np.empty(0, np.intp), np.empty(0, np.uint64)
+    windows = sliding_window_view(_hash_rows(batch.indexes), WINDOW_ROW_COUNT)
+    digests = _hash_rows(windows)
+    is_selected = is_sampled(digests) & includes_sample
+    if batch.row_count >= SPAN_ROW_COUNT:
+        offsets = sliding_window_view(digests, SAMPLE_INTERVAL).argmin(axis=1)
+        is_selected[offsets + np.arange(len(offsets))] = True
+    starts = np.flatnonzero(is_selected)
+    distinct_counts = 1 + np.count_nonzero(np.diff(np.sort(windows[starts])), axis=1)
+    starts = starts[distinct_counts >= MIN_DISTINCT_ROW_COUNT]
+    return starts, digests[starts]
+
+
+def compute_row_digests(batch: EncodedBatch) -> Digests:
+    """A digest covers the features and the minute, because a spreadsheet drops the seconds."""
+    minutes = (np.nan_to_num(batch.event_times) // 60).astype(np.uint64)
+    return _hash_rows(np.column_stack([minutes, _hash_rows(batch.indexes)]))
+
+
+def is_sampled(digests: Digests) -> NDArray[np.bool_]:
+    return digests < np.uint64(2**64 // SAMPLE_INTERVAL)
+
+
+def compute_repeat_share(digests: Digests) -> float:
+    return 1 - len(np.unique(digests)) / len(digests)
+
+
+def _hash_rows(matrix: np.ndarray) -> Digests:
+    """Return an order-dependent hash of each row of an unsigned integer matrix."""
+    hashes = np.zeros(len(matrix), np.uint64)
+    for column in matrix.T:
+        hashes = (hashes ^ hashes >> np.uint64(32) ^ column) * _MULTIPLIER
+    return hashes
