@@ -6,12 +6,14 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pyarrow
 import pytest
 
 from meshwell.client import Producer
-from meshwell.features import InvalidInputError
-from tests.features.samples import format_csv, format_json_lines, generate_rows
+from meshwell.features import InvalidInputError, RowKind
+from meshwell.importer import ReadOptions, read_file
+from tests.features.samples import SPEC, format_csv, format_json_lines, generate_rows
 from tests.importer.support import format_parquet, run_process
 from tests.waiting import wait_until
 
@@ -209,7 +211,8 @@ def test_report_time_may_have_the_name_of_the_transactions_time(driver, write_in
     driver.ingest_text(format_csv(rows), "--kind", "transactions")
     reports = [row | {"Date": row["Date"] + 60} for row in rows]
     options = ("--kind", "fraud_reports", "--column", "reported_at=Date")
-    with pytest.raises(InvalidInputError, match="'event_time' is missing"):
-        driver.ingest_text(format_csv(reports), *options)
+    read_options = ReadOptions(column_mapping={"reported_at": "Date"})
+    result = read_file(write_input(format_csv(reports)), SPEC, read_options, RowKind.FRAUD_REPORTS)
+    assert np.isnan(result.batch.transaction_times).all()
     options += ("--transactions", write_input(format_csv(rows)))
     assert driver.ingest_text(format_csv(reports), *options) == (5, 0, 0)

@@ -28,6 +28,7 @@ from meshwell.importer.digit_times import (
     check_unix_times,
     expand_digit_times,
 )
+from meshwell.importer.implied_decimals import imply_decimals
 from meshwell.importer.options import ReadOptions
 from meshwell.importer.times import (
     extract_hours,
@@ -65,7 +66,8 @@ class ColumnConverter:
         """The columns `derived_hour_names` have the cells of the event time."""
         converted: dict[str, ConvertedColumn] = {}
         time_names = [name for name in columns if self._rules[name].role is Role.TIME]
-        self._find_date_order([columns[name] for name in time_names or derived_hour_names])
+        hour_names = [name for name in columns if self._rules[name].format == "hour"]
+        self._find_date_order([columns[name] for name in time_names or hour_names])
         for name in time_names:
             check_day_numbers(name, columns[name], self._options)
         for name in {*(time_names or derived_hour_names)} - self._checked_time_names:
@@ -136,13 +138,15 @@ class ColumnConverter:
     ) -> ConvertedColumn:
         rule, encoded_cells = self._rules[name], cells.dictionary_encode()
         distinct_cells = encoded_cells.dictionary
-        if name in self._options.implied_decimals:
-            distinct_cells = imply_decimals(distinct_cells, self._options.implied_decimals[name])
-        if rule.format == "hour" and self._options.time_zone:
-            distinct_cells = localize_hours(distinct_cells, self._options.time_zone)
+        errors: dict[int, ValueError] = {}
+        if (digit_count := self._options.implied_decimals.get(name)) is not None:
+            distinct_cells, errors = imply_decimals(distinct_cells, digit_count, decimal_mark)
+        if rule.format == "hour" and (zone := self._options.time_zone):
+            distinct_cells, errors = localize_hours(distinct_cells, zone, self.date_order)
         if rule.role is not Role.NUMBER:
             _check_rounded_ids(name, distinct_cells)
-        values, errors = distinct_cells.to_numpy(zero_copy_only=False, writable=True), {}
+        values = distinct_cells.to_numpy(zero_copy_only=False, writable=True)
+        values[list(errors)] = ""
         # A plain cell is sent as it is. JSON has no decimal comma, so no number with one is plain.
         has_point = decimal_mark in (DecimalMark.POINT, DecimalMark.ASSUMED_POINT)
         codes = rule.convert_plain_values(values.tolist(), ord(".") if has_point else -1)
@@ -154,12 +158,6 @@ class ColumnConverter:
                 values[index], codes[index], errors[index] = None, missing_code, error
         indexes = encoded_cells.indices.to_numpy().astype(np.intp)
         return ConvertedColumn(indexes, encoded_cells.dictionary, values, codes, errors)
-
-
-def imply_decimals(cells: pa.Array, digit_count: int) -> pa.Array:
-    """Give each integer an exponent that makes its last `digit_count` digits the fraction."""
-    replacement = rf"\1\3\2e-{digit_count}"
-    return pc.replace_substring_regex(cells, r"^\s*([-+]?)0*(\d+)([-+]?)\s*$", replacement)
 
 
 @lru_cache(maxsize=2**16)

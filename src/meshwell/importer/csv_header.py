@@ -69,7 +69,14 @@ def find_layout(text: str, names: Sequence[str], options: ReadOptions) -> CsvLay
 def check_quoted_line_breaks(
     lines: Sequence[str], line_number: int, delimiter: str, column_count: int
 ) -> None:
-    if defect := describe_joined_rows(lines, delimiter, column_count):
+    defect = describe_joined_rows(lines, delimiter, column_count)
+    # A stray quotation mark can also be closed by one in a footer.
+    whole_lines = [line for line in lines if line.count(delimiter) + 1 >= column_count]
+    pattern = f'(?:^|[{delimiter}]) *"((?:[^"]|"")*+)" *([^{delimiter}\n]?)'
+    is_malformed = any("\n" in cell and rest for cell, rest in re.findall(pattern, "".join(lines)))
+    if not defect and whole_lines and (is_malformed or len(whole_lines) > 2):
+        defect = describe_joined_rows(whole_lines, delimiter, column_count)
+    if defect:
         raise InvalidInputError(f"line {line_number}: {defect}")
 
 

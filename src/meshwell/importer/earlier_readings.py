@@ -28,6 +28,9 @@ def list_earlier_rows(file_cells: pa.RecordBatch, options: ReadOptions) -> Itera
     cells = file_cells[:1]
     [row] = list_rows(cells)
     yield row
+    yield [
+        f"{cell}.000" if cell.isdigit() and len(cell) >= 16 else cell for cell in row
+    ]  # Decimals
     for index, cell in enumerate(row):
         if len(data := cell.encode()) == 16:
             yield [*row[:index], str(UUID(bytes=data)), *row[index + 1 :]]

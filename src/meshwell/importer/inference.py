@@ -40,9 +40,9 @@ from meshwell.features.errors import HeaderNotFoundError
 from meshwell.features.rules import ZERO_PADDED_PATTERN, NumberRule
 from meshwell.features.spec import LATEST_SPEC_VERSION, MAX_FIELD_COUNT, MAX_PARAMETER_COUNT
 from meshwell.features.transactions import IdRule
-from meshwell.importer.columns import imply_decimals
 from meshwell.importer.cursor import DATE_PATTERN
 from meshwell.importer.identity import describe_many_categories
+from meshwell.importer.implied_decimals import imply_decimals
 from meshwell.importer.inferred_fields import (
     create_categorical_field,
     find_edges,
@@ -284,7 +284,9 @@ def infer_feature_spec(
     for name in set(excluded_columns).difference(excluded):
         raise InvalidInputError(f"cannot exclude {name!r}: the file has no such column")
     for name, file_column in find_columns(options.implied_decimals).items():
-        cells = imply_decimals(pa.array(columns[file_column]), options.implied_decimals[name])
+        cells, _ = imply_decimals(
+            pa.array(columns[file_column]), options.implied_decimals[name], mark
+        )
         columns[file_column] = cells.to_pylist()
     label_cells = columns.get(labels.get(label_name, ""), [])
     if fraud_ids is not None:

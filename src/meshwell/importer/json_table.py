@@ -9,10 +9,13 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from meshwell.features import InputTooLargeError, InvalidInputError
+from meshwell.features import InputTooLargeError, InvalidInputError, format_value
 from meshwell.features.limits import MAX_COLUMN_COUNT
+from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import UNSUPPORTED_CELL, TableChunk, UnterminatedLine
+from meshwell.importer.options import ReadOptions
 
 MAX_CHUNK_CELL_COUNT = 2**23
 _CONSTANT_CELLS = {None: "", True: "true", False: "false"}
@@ -85,6 +88,20 @@ def read_json_chunks(blocks: Iterable[str], mark_character: str) -> Iterator[Tab
             raise InvalidInputError(f"line {min(rows.defects)}: {rows.defects[min(rows.defects)]}")
     if not indexes_by_name:
         raise InvalidInputError("the file has no columns")
+
+
+def check_alias_keys(chunk: TableChunk, names: list[str], options: ReadOptions) -> None:
+    """Refuse a row that would lose a value, because another row has a preferred key for it."""
+    for name, index in options.find_column_indexes(chunk.header, names).items():
+        alias_keys, is_empty = options.list_column_keys([name]), pc.equal(chunk.cells[index], "")
+        for key, cells in zip(chunk.header, chunk.cells.columns, strict=True):
+            if len(alias_keys) == 1 or normalize_column_name(key) not in alias_keys:
+                continue
+            for row_index in np.flatnonzero(pc.and_(is_empty, pc.not_equal(cells, "")))[:1]:
+                raise InvalidInputError(
+                    f"line {chunk.line_numbers[row_index]} has {format_value(key)}, but no "
+                    f"{format_value(chunk.header[index])}; choose one with --column {name}=KEY"
+                )
 
 
 def _decode_row(decoder: json.JSONDecoder, line: str) -> dict[str, Any]:

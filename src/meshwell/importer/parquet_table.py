@@ -89,11 +89,22 @@ def _format_column(column: pa.Array, mark_character: str, is_utc: bool) -> pa.Ar
     if pa.types.is_floating(column.type):
         return pc.replace_substring(_format_floats(column), ".", mark_character)
     if pa.types.is_decimal(column.type):
-        return pc.replace_substring(column.cast(pa.string()), ".", mark_character)
+        # With a fraction of zeros, a long identifier would pass for a rounded float.
+        text = pc.replace_substring_regex(column.cast(pa.string()), r"^(-?\d{16,})\.0+$", r"\1")
+        return pc.replace_substring(text, ".", mark_character)
     try:
         return column.cast(pa.string())
     except pa.ArrowException:
-        return pa.repeat(UNSUPPORTED_CELL, len(column))
+        if "binary" not in str(column.type) or column.type.num_fields:
+            return pa.repeat(UNSUPPORTED_CELL, len(column))
+        return pa.array([x and _decode_bytes(x) for x in column.to_pylist()], pa.string())
+
+
+def _decode_bytes(data: bytes) -> str:
+    try:
+        return data.decode()
+    except UnicodeDecodeError:
+        return UNSUPPORTED_CELL
 
 
 def _format_16_bytes(data: bytes, is_uuid: bool) -> str:

@@ -34,6 +34,7 @@ from meshwell.importer.chunk import ConvertedColumn, FileChunk, TableChunk, list
 from meshwell.importer.columns import ColumnConverter
 from meshwell.importer.csv_table import is_repeated_header
 from meshwell.importer.decimal_mark import DecimalMarkDetector
+from meshwell.importer.json_table import check_alias_keys
 from meshwell.importer.options import DateOrder, ReadOptions
 from meshwell.importer.qualifiers import check_meridiems, check_signs
 from meshwell.importer.rejects import REJECT_COLUMNS, add_recorded_options, unescape_cells
@@ -213,6 +214,8 @@ class FileReader:
     def _encode_chunk(self, original: TableChunk) -> FileChunk:
         self._locate_columns(original.header)
         source = join_time_columns(original, self.options)
+        if not self.table.has_header:
+            check_alias_keys(source, list(self.rules), self.options)
         for name in self.rules.keys() & {EVENT_TIME_COLUMN, REPORT_TIME_COLUMN}:
             check_time_aliases(name, original, source, self.options)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}

@@ -49,6 +49,7 @@ class FileTable:
         self.delimiter, self.encoding = ",", "utf-8"
         self.decimal_mark: DecimalMark | None = options.decimal_mark or DecimalMark.ASSUMED_POINT
         self.location_unit = "line"
+        self.has_header = True  # Otherwise each row names its own columns.
         self.chunks = self._open_chunks(names, options)
 
     def get_progress(self) -> float | None:
@@ -91,6 +92,7 @@ class FileTable:
         if is_rejects_text(first_block):
             file_format = "csv"
         if file_format == "jsonl" or (not file_format and first_characters[0] == "{"):
+            self.has_header = False
             return read_json_chunks(chain([first_block], blocks), mark_character)
         layout = find_layout(terminate_line(first_block), names, options)
         self.delimiter, self.decimal_mark = layout.delimiter, options.decimal_mark

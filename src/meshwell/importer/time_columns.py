@@ -197,9 +197,13 @@ def normalize_clocks(cells: pa.Array, options: ReadOptions) -> pa.Array:
         cells = pc.if_else(is_digits, pc.utf8_lpad(cells, len(options.time_digits), "0"), cells)
     if options.time_digits == "hhmm":
         cells = pc.replace_substring_regex(cells, r"^(\d\d)(\d\d)$", r"\1:\2")
+        cells = pc.replace_substring_regex(cells, r"^(\d\d?)[.,](\d)$", r"\1.\20")
+        cells = pc.replace_substring_regex(cells, r"^(\d\d?)[.,](\d\d)$", r"\1:\2")
     else:
         cells = pc.replace_substring_regex(cells, r"^(\d\d?)(\d\d)(\d\d)$", r"\1:\2:\3")
-    is_fraction = pc.match_substring_regex(cells, r"^0[.,]\d{3,}$")
+    if options.time_digits != "days":  # 0.25 is 06:00 or 00:25, so it is made invalid.
+        cells = pc.replace_substring_regex(cells, r"^0[.,]([1-5]\d?|0[1-9])$", r"\0?")
+    is_fraction = pc.match_substring_regex(cells, r"^0([.,]\d+)?$")
     fractions = pc.replace_substring(cells.filter(is_fraction), ",", ".").cast(pa.float64())
     seconds = np.round(DAY_S * np.asarray(fractions)).clip(0, DAY_S - 1).astype(np.int32)
     clocks = pa.array(seconds).cast(pa.time32("s")).cast(pa.string())

@@ -55,7 +55,10 @@ _TIME_PATTERN = (
     r"(?:[:.](?P<second>(?:[0-5]\d|60)(?:[.,]\d+)?))?"
     r" *(?P<suffix>[a-z][^\d]*(?:[-+][\d:]+)?|[-+]\d\d(?::?\d\d)?(?:\[.*\])?)?)?$"
 )
-_INSTANT_PATTERN = r"(?i)^\s*\d{4}-\d\d-\d\d[t ][\d:.,]+ ?(z|utc|[-+][\d:]+)\s*$"
+_INSTANT_PATTERN = (
+    r"(?i)^\W*\d{1,4}[-/.]\w{1,3}[-/.]\d{1,4}[t,\pZ]+\d+:[\d:.,]+\pZ*([ap]\.?m\.?)?\pZ*"
+    r"(z|utc|[-+][\d:]+)\W*$"
+)
 _ZONE_NAME_PATTERN = r"(:\d\d(?:[:.,]\d+)*(?: ?[ap]\.?m\b\.?)?) *[a-z]{1,4}t$"
 _ANY_ZONE_PATTERN = r"^([^:]*(?::\d\d)+(?:[.,]\d+)?(?: ?[ap]\.?m\b)?).*$"
 _SUFFIX_PATTERN = re.compile(r"(?:([ap])\.?m\.?)? *(.*?)(?:\[.*\])?", re.DOTALL)
@@ -183,14 +186,16 @@ def compute_local_times(times: Float64Array, zone: tzinfo) -> Float64Array:
     return np.asarray(times + (np.array(local_starts) - starts)[indexes])
 
 
-def localize_hours(cells: pa.Array, zone: tzinfo) -> pa.Array:
-    """Replace each timestamp that has a UTC offset by its hour in `zone`."""
+def localize_hours(
+    cells: pa.Array, zone: tzinfo, order: DateOrder | None
+) -> tuple[pa.Array, dict[int, ValueError]]:
+    """Replace each timestamp that has a UTC offset by its hour in `zone`, or report its error."""
     is_instant = pc.match_substring_regex(cells, _INSTANT_PATTERN)
-    hours = extract_hours(cells.filter(is_instant), zone, None).times
-    hour_cells = pa.array(hours, from_pandas=True).cast(pa.string())
-    return pc.replace_with_mask(
-        cells, is_instant, pc.coalesce(hour_cells, cells.filter(is_instant))
-    )
+    hours, _, errors = extract_hours(cells.filter(is_instant), zone, order)
+    hour_cells = pa.array(hours, from_pandas=True).cast(pa.string()).fill_null("")
+    indexes = np.flatnonzero(is_instant).tolist()
+    errors = {indexes[index]: error for index, error in errors.items()}
+    return pc.replace_with_mask(cells, is_instant, hour_cells), errors
 
 
 def normalize_time_cells(cells: pa.Array) -> pa.Array:
@@ -262,6 +267,10 @@ def _parse_date(text: str, order: DateOrder | None) -> datetime:
         raise ValueError("ambiguous digits; pass their layout, such as --time-digits YYMMDDhhmmss")
     if re.fullmatch(r".*\d[-/. ]\w+[-/. ]\d+ \d{1,4}|\d{6,8} \d{1,4}", text):
         raise ValueError("ambiguous time of day; pass --time-digits hhmm or hhmmss")
+    if re.search(r" 0[.,]\d\d?\?", text):
+        raise ValueError(
+            "ambiguous time of day; pass --time-digits days for a fraction of a day, or hhmm"
+        )
     readings = _list_date_readings(text)
     if order is None and re.match(_NAMED_MONTH_PATTERN, text):  # See `may_start_with_year`.
         order = "dmy"

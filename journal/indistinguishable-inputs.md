@@ -1,0 +1,18 @@
+# Wrong inputs that have the bytes of right ones
+
+These remain open. Each of the first four has two runs with equal input, of which one must be accepted
+and the other refused. `tests/importer/test_open_bugs.py` shows all five, as expected failures.
+
+| Accepted wrongly | The valid run with the same bytes | The only refusal that covers it |
+| --- | --- | --- |
+| Fraud reports without `reported_at`, sent as `kind=transactions` | Those transactions, sent for the first time or again | Every transaction |
+| An unjoined dispute file in miles, whose ids have expired | Frauds that are 1.6 times closer to home, in kilometers | Every unjoined report over 7 days after its transaction, which is most of them |
+| A few rows without ids that repeat another file's | Equal purchases, such as transit fares | Every file with a row like an earlier one |
+| Rows that an unquoted separator has shifted, from the first two on, with an empty last column | Rows that all end with a separator, as some banks' exports do | That documented layout |
+
+A shifted row passes only if each value is also valid in its new column, which a country or a list of
+codes usually prevents. Known ids, or `--transactions`, catch the other unit.
+
+The fifth: an export without ids that has emptied or changed a feature column is not recognized as an
+overlap. The history has only digests of whole rows, and those that are stored cannot be recomputed.
+Leaving the column in the file and passing `--column NAME=` is recognized.

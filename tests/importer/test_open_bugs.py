@@ -1,0 +1,60 @@
+"""Inputs that are still misread or counted twice; see journal/indistinguishable-inputs.md."""
+
+from contextlib import suppress
+
+import pytest
+
+from meshwell.client import ApiError
+from meshwell.features import InvalidInputError
+from meshwell.importer.cursor import ResumeError
+from tests.features.samples import assert_batch_matches, format_csv
+from tests.importer.support import read_batch
+from tests.importer.test_ingest_with_ids import create_rows
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@expect_failure("a fraud report without reported_at has the bytes of a transaction")
+def test_reports_without_a_report_time_are_not_taken_for_transactions(driver):
+    reports = [row | {"is_fraud": None} for row in create_rows(driver, 20)]
+    with driver.member.create_client() as client, suppress(ApiError):
+        client.create_producer("disputes").send(reports, kind="transactions")
+    assert driver.count_transactions() == 0
+
+
+@expect_failure("without known ids, a similar unit cannot be told from the nature of fraud")
+def test_unjoined_reports_in_a_similar_unit_are_refused(driver):
+    rows = [row | {"is_fraud": None} for row in create_rows(driver, 2_100, offset_s=-30 * 86_400)]
+    driver.ingest_text(format_csv(rows[100:]), "--kind", "transactions")
+    reports = [
+        row | {"amount": 1.6 * row["amount"], "reported_at": row["event_time"] + 60}
+        for row in rows[:100]
+    ]
+    with suppress(InvalidInputError):
+        assert driver.ingest_text(format_csv(reports), "--kind", "fraud_reports")[0] == 0
+
+
+@expect_failure("a few repeated rows without ids cannot be told from equal purchases")
+def test_overlap_of_three_rows_counts_once(driver):
+    driver.ingest_text(format_csv(driver.rows[:100]))
+    with suppress(ResumeError):
+        driver.ingest_text(format_csv(driver.rows[97:200]))
+    assert driver.count_transactions() <= 200
+
+
+@expect_failure("the history has only digests, which cover every feature")
+def test_overlap_counts_once_after_the_export_empties_a_feature(driver):
+    driver.ingest_text(format_csv(driver.rows[:300]))
+    with suppress(ResumeError):
+        driver.ingest_text(format_csv([row | {"mcc": ""} for row in driver.rows[100:400]]))
+    assert driver.count_transactions() <= 400
+
+
+@expect_failure("shifted rows with an empty last cell have the bytes of trailing delimiters")
+def test_rows_that_are_all_shifted_into_an_empty_last_column_are_not_misread(write_input):
+    path = write_input("is_fraud,amount,mcc,merchant_id,memo\n" + "0,2,50,5411,shop,\n" * 3)
+    expected = {"is_fraud": 0, "amount": 2.5, "mcc": 5411, "merchant_id": "shop"}
+    with suppress(InvalidInputError):
+        assert_batch_matches(read_batch(path), [expected] * 3)
