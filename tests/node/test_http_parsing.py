@@ -24,8 +24,9 @@ from meshwell.node.http_connection import (
     ConnectionHooks,
     HttpConnection,
 )
-from meshwell.node.http_exchange import MAX_CHUNK_COUNT, STALL_TIMEOUT_S, BodyBudget
+from meshwell.node.http_exchange import STALL_TIMEOUT_S, BodyBudget
 from meshwell.node.http_messages import HttpError, Response, Route, Target
+from meshwell.node.http_parsing import MAX_CHUNK_COUNT
 from meshwell.node.routing import Router
 
 BUDGET_BYTES = 1 << 20

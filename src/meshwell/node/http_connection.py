@@ -70,7 +70,12 @@ class HttpConnection(asyncio.Protocol):
         self._is_writing_paused = False
         self._is_closed = False
         self.is_authenticated = False
-        self.deadline_s = monotonic() + HEAD_TIMEOUT_S
+        self._read_deadline_s = monotonic() + HEAD_TIMEOUT_S
+        self._write_deadline_s = 0.0
+
+    @property
+    def deadline_s(self) -> float:
+        return self._write_deadline_s if self._is_writing_paused else self._read_deadline_s
 
     @property
     def is_busy(self) -> bool:
@@ -98,6 +103,7 @@ class HttpConnection(asyncio.Protocol):
         return last is not None and self._transport.can_write_eof()  # TLS cannot half-close.
 
     def pause_writing(self) -> None:
+        self._write_deadline_s = monotonic() + WRITE_TIMEOUT_S
         self._is_writing_paused = True
 
     def resume_writing(self) -> None:
@@ -161,7 +167,7 @@ class HttpConnection(asyncio.Protocol):
         self._incoming = exchange = Exchange(
             start_time_s, head, head.keeps_alive, request, refusal, body_bytes, budget
         )
-        self.deadline_s = start_time_s + BODY_TIMEOUT_S
+        self._read_deadline_s = start_time_s + BODY_TIMEOUT_S
         if refusal is not None and (
             head.transfer_encoding or head.expects_continue or body_bytes > MAX_DISCARDED_BODY_BYTES
         ):
@@ -182,7 +188,7 @@ class HttpConnection(asyncio.Protocol):
         self._partial_head = data
         if data.lstrip(b"\r\n"):
             self._incoming = Exchange(start_time_s, NO_HEAD)
-            self.deadline_s = start_time_s + HEAD_TIMEOUT_S
+            self._read_deadline_s = start_time_s + HEAD_TIMEOUT_S
 
     def _refuse_and_close(self, refusal: Response) -> None:
         exchange = self._incoming or Exchange(monotonic(), NO_HEAD)
@@ -225,16 +231,14 @@ class HttpConnection(asyncio.Protocol):
         if is_open and not exchange.keeps_alive:
             self._close_after_output()
         elif self._incoming is None:
-            self.deadline_s = now_s + IDLE_TIMEOUT_S
-        if self._is_writing_paused:
-            self.deadline_s = now_s + WRITE_TIMEOUT_S
+            self._read_deadline_s = now_s + IDLE_TIMEOUT_S
         if self._queue:
             asyncio.get_running_loop().call_soon(self._start_next_request)
 
     def _close_after_output(self) -> None:
         is_input_pending = bool(self._incoming or self._queue) or not self._is_parsing
         self._discard_requests()
-        self.deadline_s = monotonic() + LINGER_TIMEOUT_S
+        self._read_deadline_s = monotonic() + LINGER_TIMEOUT_S
         if is_input_pending:
             self._set_reading_paused(False)
             if self._transport.can_write_eof():

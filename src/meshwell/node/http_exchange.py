@@ -14,7 +14,6 @@ from meshwell.node.http_messages import (
     create_error_response,
 )
 
-MAX_CHUNK_COUNT = 65_536
 BUFFERED_BYTES_PER_SCOPE = 2 * MAX_BODY_BYTES
 # An upload is stalled if it has delivered less than PROGRESS_BYTES in STALL_TIMEOUT_S.
 PROGRESS_BYTES = 64 * 1024
@@ -53,7 +52,6 @@ class Exchange(Struct, eq=False):
     # A body of several chunks. Joining a list of 32 MiB would take 10 ms.
     buffer: BytesIO | None = None
     received_bytes: int = 0
-    chunk_count: int = 0
     progress_deadline_s: float = 0.0
 
     def append_chunk(self, chunk: bytes) -> None:
@@ -64,11 +62,8 @@ class Exchange(Struct, eq=False):
             return
         previous_bytes, now_s = self.received_bytes, monotonic()
         self.received_bytes += size
-        self.chunk_count += 1
         if self.received_bytes > MAX_BODY_BYTES:
             raise create_body_size_error()
-        if self.chunk_count > MAX_CHUNK_COUNT:
-            raise HttpError(413, "too_large", f"the body has over {MAX_CHUNK_COUNT} chunks")
         if budget is None or self.refusal is not None:
             return
         if not previous_bytes or previous_bytes % PROGRESS_BYTES + size >= PROGRESS_BYTES:

@@ -8,6 +8,7 @@ from msgspec import Struct
 from meshwell.node.http_messages import HttpError
 
 MAX_HEAD_BYTES = 16 * 1024
+MAX_CHUNK_COUNT = 65_536
 HEADER_DELIMITER_BYTES = len(b": \r\n")
 LAST_LINES = b"\n\r\n"  # Every chunked body ends in these bytes.
 
@@ -78,7 +79,7 @@ class ChunkDecoder:
     def __init__(self, transfer_encoding: bytes, append_chunk: Callable[[bytes], None]) -> None:
         self.is_complete = False
         self._append_chunk = append_chunk
-        self._header_bytes = self._unreported_bytes = 0
+        self._header_bytes = self._unreported_bytes = self._chunk_count = 0
         self._parser = httptools.HttpRequestParser(self)
         head = b"PUT / HTTP/1.1\r\nTransfer-Encoding: %b\r\n\r\n" % transfer_encoding
         feed_parser(self._parser, head)
@@ -101,7 +102,12 @@ class ChunkDecoder:
             offset = end
         return offset
 
+    def on_chunk_header(self) -> None:
+        self._chunk_count += 1
+
     def on_body(self, chunk: bytes) -> None:
+        if self._chunk_count > MAX_CHUNK_COUNT:
+            raise HttpError(413, "too_large", f"the body has over {MAX_CHUNK_COUNT} chunks")
         self._unreported_bytes = 0
         self._append_chunk(chunk)
 
