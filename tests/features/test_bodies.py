@@ -60,9 +60,7 @@ def test_only_slow_bodies_yield(body_format):
 def test_invalid_value_is_located_in_any_chunk(body_format, row_count, column, value):
     rows = generate_rows(row_count)
     rows[-1][column] = value
-    with pytest.raises(
-        InvalidInputError, match=f"row {row_count}, column '{column}', value '?{value}"
-    ):
+    with pytest.raises(InvalidInputError, match=f"row {row_count}, column '{column}': "):
         encode_body(*create_body(rows, body_format))
 
 
@@ -122,7 +120,7 @@ def test_large_integers_keep_every_digit():
         (ROW_TEXT, "column 'amount' must be an array"),
         (f"[{ROW_TEXT}", "malformed JSON"),
         (f"[{ROW_TEXT}] []", "data after the document"),
-        (f"[{ROW_TEXT.replace('12.5', '1e999')}]", "row 1, column 'amount', value inf"),
+        (f"[{ROW_TEXT.replace('12.5', '1e999')}]", "row 1, column 'amount': not a finite"),
         (f"[{ROW_TEXT}]".encode().replace(b"Shop", b"\xff"), "utf-8"),
     ],
     ids=lambda value: repr(value)[:30],
@@ -172,7 +170,7 @@ def test_body_without_a_declared_type_is_json_or_csv(body_format, content_type):
 @all_formats
 @pytest.mark.parametrize("value", [True, False])
 def test_boolean_is_not_a_number(body_format, value):
-    with pytest.raises(InvalidInputError, match=f"row 2, column 'amount', value '?{value}"):
+    with pytest.raises(InvalidInputError, match="row 2, column 'amount': expected a number"):
         encode_body(*create_body([ROW, {**ROW, "amount": value}], body_format))
 
 
@@ -251,7 +249,7 @@ def test_escaped_key_names_its_column(body_format):
 @pytest.mark.parametrize("body_format", ["rows", "columns"])
 def test_nested_value_is_refused_in_the_first_step(body_format):
     body = create_body([ROW] * 20_000, body_format)[0].replace(b"12.5", b"[" * 21 + b"]" * 21)
-    with pytest.raises(InvalidInputError, match="row 1, column 'amount', value <list>"):
+    with pytest.raises(InvalidInputError, match=r"row 1, column 'amount': .* got a list"):
         next(ENCODER.encode_body(body, "application/json"))
 
 

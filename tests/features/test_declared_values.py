@@ -99,7 +99,7 @@ def test_code_list_gives_each_entry_a_parameter(tmp_path):
     encoder = RowEncoder(load_feature_spec(path))
     batch = encoder.encode_columns({"mode": ["CHIP", 5, "None", "90", None, "?"]}, kind=None)
     assert batch.indexes[:, 1].tolist() == [1, 1, 2, 3, 4, 4]
-    with pytest.raises(InvalidValueError, match="'swipe': expected one of the codes"):
+    with pytest.raises(InvalidValueError, match="'mode': expected one of the codes"):
         encoder.encode_columns({"mode": ["swipe"]}, kind=None)
 
 

@@ -74,7 +74,7 @@ def test_kind_decides_label_code_and_times(body_format, kind, row, label, event_
         (RowKind.TRANSACTIONS, TRANSACTION | {"is_fraud": 1}, "have no label"),
         (RowKind.FRAUD_REPORTS, REPORT | {"is_fraud": 0}, "is a fraud"),
         (RowKind.FRAUD_REPORTS, FEATURES, "absent: 'transaction_id', 'reported_at'"),
-        (RowKind.FRAUD_REPORTS, REPORT | {"is_retracted": 2}, "'is_retracted', value '?2"),
+        (RowKind.FRAUD_REPORTS, REPORT | {"is_retracted": 2}, "'is_retracted': expected 0 or 1"),
     ],
 )
 def test_row_of_another_kind_is_refused(body_format, kind, row, message):

@@ -129,17 +129,17 @@ def test_label_spellings():
         ("merchant_id", "x" * 2_000, "longer than"),
     ],
 )
-def test_invalid_value_names_row_column_and_value(column, value, reason):
+def test_invalid_value_names_row_and_column(column, value, reason):
     with pytest.raises(InvalidValueError, match=reason) as caught:
         ENCODER.encode_rows([ROW, ROW, {**ROW, column: value}])
-    assert str(caught.value).startswith(f"row 3, column {column!r}, value ")
+    assert str(caught.value).startswith(f"row 3, column {column!r}: ")
     assert len(str(caught.value)) < 250
 
 
 def test_invalid_value_in_a_large_array_is_reported():
     columns = {name: np.ones(5_000) for name in (*SPEC.column_names, "is_fraud")}
     columns["amount"][4_321] = np.inf
-    with pytest.raises(InvalidValueError, match="row 4322, column 'amount', value inf"):
+    with pytest.raises(InvalidValueError, match="row 4322, column 'amount': not a finite"):
         ENCODER.encode_columns(columns)
 
 

@@ -116,7 +116,8 @@ def test_invalid_value_is_named_and_never_logged(unchanged_member):
     rows[1500]["amount"] = "4111-secret"
     reply = put_batch(unchanged_member, "unused/batches/0", json.dumps(rows).encode())
     check_error(reply, 400, "invalid_input")
-    assert all(part in reply.decode_json()["message"] for part in ("1501", "amount", "4111-secret"))
+    assert all(part in reply.decode_json()["message"] for part in ("1501", "amount"))
+    assert "secret" not in reply.decode_json()["message"]
     assert "4111-secret" not in unchanged_member.log_path.read_text()
 
 

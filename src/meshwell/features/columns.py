@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.features.errors import InvalidInputError, format_value
+from meshwell.features.errors import InvalidInputError
 
 ColumnValues = Sequence[Any] | NDArray[Any]
 Columns = Mapping[str, ColumnValues]
@@ -30,7 +30,7 @@ def convert_column(name: str, values: Any, is_exact: bool) -> ColumnValues:
         return list(values)
     if not hasattr(values, "__array__") or (array := np.asanyarray(values)).ndim != 1:
         raise InvalidInputError(
-            f"column {name!r} must be an array of values, got {format_value(values)}; "
+            f"column {name!r} must be an array of values, got a {type(values).__name__}; "
             "put a single row in an array"
         )
     kind = array.dtype.kind

@@ -152,7 +152,7 @@ class _RecordChecker:
 
 
 def _convert_to_utf8(body: bytes, charset: str) -> Generator[None, None, bytes]:
-    if charset == "utf-8":
+    if charset == "utf-8" or body.startswith(codecs.BOM_UTF8):
         return body.removeprefix(codecs.BOM_UTF8)
     blocks = (body[start : start + STEP_BYTES] for start in range(0, len(body), STEP_BYTES))
     converted_blocks = []

@@ -71,7 +71,9 @@ class RowEncoder:
                 return _encode_sources(schema, sources)
         for number, row in enumerate(rows, start=1):
             if not isinstance(row, dict | Mapping):
-                raise InvalidInputError(f"row {number} must be a mapping, got {format_value(row)}")
+                raise InvalidInputError(
+                    f"row {number} must be a mapping, got a {type(row).__name__}"
+                )
             schema.check_row_keys(number - 1, row)
         return _encode_sources(schema, [[row.get(name) for row in rows] for name in names])
 

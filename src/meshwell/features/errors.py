@@ -34,12 +34,14 @@ class InvalidInputError(MeshwellError):
 
 
 class InvalidValueError(InvalidInputError):
-    """One value cannot be encoded. `row_index` counts from 0; the message counts from 1."""
+    """One value cannot be encoded. `row_index` counts from 0; the message counts from 1.
 
-    def __init__(self, row_index: int, column: str, value: object, reason: str) -> None:
+    The message omits the value, which may be a cardholder's after a wrong mapping of columns.
+    """
+
+    def __init__(self, row_index: int, column: str, reason: str) -> None:
         self.row_index = row_index
-        self.description = f"column {column!r}, value {format_value(value)}: {reason}"
-        super().__init__(f"row {row_index + 1}, {self.description}")
+        super().__init__(f"row {row_index + 1}, column {column!r}: {reason}")
 
 
 class HeaderNotFoundError(InvalidInputError):

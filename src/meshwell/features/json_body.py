@@ -10,7 +10,6 @@ from meshwell.features.errors import (
     InputTooLargeError,
     InvalidInputError,
     InvalidValueError,
-    format_value,
 )
 from meshwell.features.rules import Role
 from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value
@@ -33,7 +32,7 @@ def _convert_deferred(schema: RowSchema, row_index: int, column_index: int, text
     value = _decode_value(text or b"null")
     if rule.role is Role.ID and isinstance(value, float) and b"e" in text.lower():
         reason = "a number with an exponent may be rounded; send the id as text"
-        raise InvalidValueError(row_index, rule.name, text.decode(), reason)
+        raise InvalidValueError(row_index, rule.name, reason)
     return convert_value(rule, row_index, value)
 
 
@@ -62,7 +61,7 @@ class JsonEncoder:
             if (match := START_PATTERN.match(body)) is None:
                 raise InvalidInputError(
                     "expected a JSON array of rows or a JSON object of columns, "
-                    f"got {format_value(body[:256].decode(errors='replace'))}"
+                    "but the body starts with neither '[' nor '{'"
                 )
             offset = match.end() - 1
         has_rows, position = body[offset] == LEFT_BRACKET, (offset, 0, 0, 0)

@@ -90,7 +90,7 @@ def convert_value(
     try:
         return rule.compute_code(rule.parse_value(value, decimal_mark))
     except ValueError as error:
-        raise InvalidValueError(row_index, rule.name, value, str(error)) from None
+        raise InvalidValueError(row_index, rule.name, str(error)) from None
 
 
 class RowSchema:

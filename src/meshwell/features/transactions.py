@@ -108,6 +108,8 @@ def _parse_time(text: str, decimal_mark: DecimalMark) -> float:
         return number
     text = re.sub(" (?=[-+z])", "", re.sub("(utc|gmt)$", "z", text))
     try:
+        if re.search(r"[.,][0-9]++[^-+z]", text):  # `fromisoformat` would skip "pm" here.
+            raise ValueError
         time = datetime.datetime.fromisoformat(text.upper())
     except ValueError:
         raise ValueError(
