@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
 from meshwell.config import PROBE_PROTOCOL, ConfigError, ConfigWatcher, PeerIdentityError
+from meshwell.config.application import install_alliance
 from meshwell.config.building import build_next_version
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation
 from meshwell.config.keys import (
@@ -152,7 +153,10 @@ def test_rotation_overlaps_and_then_retires_the_old_key(tmp_path, alliance):
 
 def test_invalid_roster_certificate_affects_that_member_only(tmp_path, alliance):
     damaged_entry = replace(alliance.members[CEDAR], certificates=("text",))
-    distribute_alliance(tmp_path, replace(alliance, members=(*alliance.members[:2], damaged_entry)))
+    install_alliance(
+        get_config_path(tmp_path, "alder"),
+        replace(alliance, members=(*alliance.members[:2], damaged_entry)),
+    )
     alder = load_tls(tmp_path, "alder")
     connect_members(alder, BIRCH, load_tls(tmp_path, "birch"))
     with pytest.raises(PeerIdentityError, match="cedar"):

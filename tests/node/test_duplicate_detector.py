@@ -6,16 +6,22 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from meshwell.config.claim_keys import ClaimKeys
 from meshwell.node.duplicate_detector import NONCE_LIFETIME_S, DuplicateDetector
 
 MEMBER_SLOT, NEIGHBOR_SLOT, LIAR_SLOT = range(3)
 
 
 class Process:
-    def __init__(self, slot, start_time_s=0.0, key=None):
+    def __init__(self, slot, start_time_s=0.0, key=None, keys=None):
         self.slot, self.verdicts = slot, set()
         key = key or b"key of slot %d" % slot
-        self.detector = DuplicateDetector(slot, key, start_time_s, self.verdicts.add)
+        self.detector = DuplicateDetector(
+            slot,
+            keys or ClaimKeys((key,)),
+            start_time_s,
+            lambda must_stop, _: self.verdicts.add(must_stop),
+        )
 
 
 def exchange_hellos(dialer, acceptor, time_s=0.0):

@@ -2,9 +2,13 @@ import contextlib
 
 from msgspec.structs import replace
 
-from meshwell.core import LedgerRecord, decode_ledger_record
+from meshwell.config import load_member_alliance, load_member_config
+from meshwell.core import LearnerSettings, LedgerRecord, decode_ledger_record
+from meshwell.core.records import Checkpoint
+from meshwell.core.recovery import get_identity
 from meshwell.privacy import calibrate_noise_multiplier
 from meshwell.storage import BatchLog, Ledger, LocalFileSystem, read_ledger
+from meshwell.storage.ledger_merge import unwrap_record
 from meshwell.storage.records import encode_record
 
 FILE_SYSTEM = LocalFileSystem()
@@ -36,7 +40,9 @@ def append_records(directory, records):
 
 
 def read_records(directory):
-    return [decode_ledger_record(data) for data in read_ledger(FILE_SYSTEM, directory)]
+    return [
+        decode_ledger_record(unwrap_record(data)) for data in read_ledger(FILE_SYSTEM, directory)
+    ]
 
 
 def append_batches(directory, batches):
@@ -46,6 +52,21 @@ def append_batches(directory, batches):
         if batches:
             batch_log.append(batches)
     return existing_batches + batches
+
+
+def store_identity(config_path):
+    """Write the checkpoint that a learner writes at its first start."""
+    config = load_member_config(config_path)
+    identity = get_identity(LearnerSettings.from_config(config), load_member_alliance(config))
+    with contextlib.closing(BatchLog(FILE_SYSTEM, config.data_directory)) as batch_log:
+        list(batch_log.recover_records()[1])
+        batch_log.write_checkpoint(encode_record(Checkpoint(identity)))
+
+
+def read_tree(directory):
+    """Return the mode and content of everything under `directory`."""
+    paths = directory.rglob("*")
+    return {path: (path.stat().st_mode, path.is_file() and path.read_bytes()) for path in paths}
 
 
 def flip_bit(path, offset):

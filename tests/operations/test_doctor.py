@@ -17,6 +17,7 @@ from meshwell.gossip import WIRE_VERSION
 from meshwell.operations import Severity, peer_checks, run_checks
 from meshwell.operations.learner_checks import check_running_learner
 from meshwell_testbed.cluster.ports import PortReservation
+from tests.cli.members import MemberGroup, wait_until
 from tests.config.support import create_card, distribute_alliance, get_config_path
 from tests.node.certificates import install_certificate_chain
 from tests.node.sample_status import create_recent_rows, create_status_document
@@ -113,6 +114,17 @@ def test_neighbor_on_another_release_is_diagnosed(tmp_path, watchers, version):
         message = find_message(tmp_path, Severity.WARNING, "neighbor birch")
     expected = "an older release" if version < WIRE_VERSION else "a newer release"
     assert f"{expected} (wire version {version}," in message and "two networks" in message
+
+
+def test_other_file_with_the_same_version_is_diagnosed(tmp_path):
+    with contextlib.closing(MemberGroup(tmp_path)) as group:
+        alder, birch = group.start_alliance("alder", "birch")
+        for member, new_id in (alder, "cedar"), (birch, "dogwood"):
+            card_path, path = group.create_member(new_id).card_path, tmp_path / f"{new_id}.json"
+            fingerprint = member.build_alliance(path, card_path, "--base", "alliance.json")
+            member.run("alliance", "apply", path, "--fingerprint", fingerprint)
+        wait_until(lambda: birch.get_status()["alliance_version"] == 2)
+        assert "another file" in find_message(tmp_path, Severity.FAILURE, "neighbor birch")
 
 
 def test_learner_that_was_not_restarted_after_the_upgrade_is_diagnosed(tmp_path, watchers):

@@ -13,7 +13,7 @@ from meshwell.operations import BackupError, audit_ledger, create_backup, restor
 from meshwell.privacy import calibrate_noise_multiplier
 from meshwell.storage import LocalFileSystem, StorageError, write_record_file
 from meshwell.storage.records import encode_record
-from tests.config.support import create_alliance, get_config_path
+from tests.config.support import get_config_path
 from tests.operations.ledgers import (
     NOISE_MULTIPLIER,
     append_batches,
@@ -32,32 +32,12 @@ def restore_backup(config_path, backup_directory, epsilon_cap=4.0):
     return restore.restore_backup(config_path, backup_directory, lambda: epsilon_cap)
 
 
-@pytest.fixture
-def config_path(tmp_path):
-    create_alliance(tmp_path, ["alder", "birch"])
-    return get_config_path(tmp_path, "alder")
-
-
-@pytest.fixture
-def data_directory(config_path):
-    return config_path.parent / "data"
-
-
-@pytest.fixture
-def backup_directory(tmp_path, config_path, data_directory):
-    append_records(data_directory, create_records(10))
-    append_batches(data_directory, [b"first"])
-    create_backup(config_path, tmp_path / "backup")
-    append_batches(data_directory, [b"second"])
-    return tmp_path / "backup"
-
-
-def check_restored(data_directory, min_mu_squared, min_reserved_round):
+def check_restored(data_directory, min_mu_squared, min_reserved_round, batches=(b"first",)):
     record = read_records(data_directory)[-1]
     assert record.rollback_id != 0
     assert record.mu_squared >= min_mu_squared
     assert record.reserved_round >= min_reserved_round
-    assert append_batches(data_directory, []) == [b"first"]
+    assert append_batches(data_directory, []) == list(batches)
     assert audit_ledger(data_directory).violations == []
 
 
@@ -127,7 +107,7 @@ def test_anchors_pass_when_the_service_restarted_on_an_empty_disk_before_the_res
     result = audit_ledger(data_directory, backup_anchor)
     assert (result.violations, result.anchor_note) == ([], "")
     result = audit_ledger(data_directory, interim_anchor)
-    assert result.violations == [] and "cannot be checked" in result.anchor_note
+    assert (result.violations, result.anchor_note) == ([], "")
     result = audit_ledger(replaced_directory, interim_anchor)
     assert (result.violations, result.anchor_note) == ([], "")
 
@@ -223,4 +203,4 @@ def test_damaged_source_leaves_no_backup(tmp_path, config_path, data_directory, 
     flip_bit(data_directory / "ledger.log", 500)
     with pytest.raises(StorageError, match=r"ledger\.log"):
         create_backup(config_path, tmp_path / "backups/second")
-    assert list((tmp_path / "backups").iterdir()) == []
+    assert not (tmp_path / "backups").exists()

@@ -3,8 +3,13 @@
 from collections.abc import Collection
 from pathlib import Path
 
-from meshwell.config.alliance import Alliance, load_alliance, save_alliance
+from meshwell.config.alliance import Alliance, load_alliance
 from meshwell.config.card_signing import verify_alliance
+from meshwell.config.checked_alliance import (
+    check_replacement,
+    load_checked_copy,
+    save_applied_alliance,
+)
 from meshwell.config.member import MemberConfig, load_member_config
 from meshwell.config.member_edits import update_member_file
 from meshwell.config.succession import check_key_continuity, check_succession
@@ -21,20 +26,31 @@ def load_verified_alliance(path: Path) -> Alliance:
     return alliance
 
 
-def load_installed_alliance(config: MemberConfig) -> Alliance | None:
-    return load_alliance(config.alliance_path) if is_present(config.alliance_path) else None
+def load_installed_alliance(config: MemberConfig, alliance_id: str) -> Alliance | None:
+    """Return the installed file, or the last checked copy if a learner would refuse that file."""
+    if (checked_copy := load_checked_copy(config, alliance_id)) is None:
+        return load_alliance(config.alliance_path) if is_present(config.alliance_path) else None
+    try:
+        check_replacement(checked_copy, installed := load_alliance(config.alliance_path))
+    except ConfigError:
+        return checked_copy
+    return installed
 
 
 def check_proposal(
-    config: MemberConfig, proposed: Alliance, new_key_member_ids: Collection[str] = ()
+    config: MemberConfig,
+    proposed: Alliance,
+    new_key_member_ids: Collection[str] = (),
+    may_change_slots: bool = False,
 ) -> None:
     """Raise unless the verified file `proposed` may replace the member's installed one."""
-    current = load_installed_alliance(config)
+    current = load_installed_alliance(config, proposed.alliance_id)
     if current is None:  # A member must be able to apply a later version, such as a revocation.
         check_cardholder_columns(proposed.features)
     else:
-        check_succession(current, proposed)
-        check_key_continuity(current, proposed, new_key_member_ids)
+        check_succession(current, proposed, may_change_slots)
+        # `get_own_entry` compares the member's own card with its own key.
+        check_key_continuity(current, proposed, (*new_key_member_ids, config.member_id))
     if proposed.version < config.minimum_alliance_version:
         raise ConfigError(
             f"version {proposed.version} is older than version {config.minimum_alliance_version}, "
@@ -45,5 +61,5 @@ def check_proposal(
 
 def install_alliance(config_path: Path, alliance: Alliance) -> None:
     """Replace the member's alliance file. A running learner reloads it."""
-    save_alliance(alliance, load_member_config(config_path).alliance_path)
+    save_applied_alliance(alliance, load_member_config(config_path).alliance_path)
     update_member_file(config_path, {"minimum_alliance_version": alliance.version})

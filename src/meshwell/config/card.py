@@ -1,5 +1,7 @@
 """The member card: a member's public values, signed by each of its keys."""
 
+import ssl
+
 import msgspec
 
 from meshwell.config.validation import (
@@ -13,6 +15,7 @@ WILDCARD_HOSTS = ("0.0.0.0", "::")
 NOISE_MULTIPLIER_RANGE = (1e-3, 1e6)
 MAX_DECLARED_RATE = 1e7
 MAX_CALENDAR_TIME_S = 253_370_764_800  # The start of the year 9999.
+SIGNATURE_BYTES = 64
 
 
 class MemberCard(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, gc=False):
@@ -35,3 +38,14 @@ class MemberCard(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         check_range("noise_multiplier", self.noise_multiplier, *NOISE_MULTIPLIER_RANGE)
         check_range("revision", self.revision, 1, 1e9)
         check_range("issue_time_s", self.issue_time_s, 0, MAX_CALENDAR_TIME_S)
+
+
+def identify_key(certificate_pem: str) -> bytes:
+    """Return the certificate without its signature, which is all that its key determines.
+
+    The holder of a key can make many valid signatures, so equal keys can have different texts.
+    """
+    try:
+        return ssl.PEM_cert_to_DER_cert(certificate_pem)[:-SIGNATURE_BYTES]
+    except ValueError:
+        return certificate_pem.encode()

@@ -1,6 +1,6 @@
 """Signs, verifies, loads and saves member cards."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -8,7 +8,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from meshwell.config.alliance import Alliance
-from meshwell.config.card import MemberCard
+from meshwell.config.card import MemberCard, identify_key
 from meshwell.config.files import read_json_file, write_json_file
 from meshwell.config.keys import create_certificate, parse_certificate
 from meshwell.config.validation import ConfigError, prefix_errors
@@ -41,15 +41,17 @@ def verify_card(card: MemberCard) -> None:
         raise ConfigError(f"card of {card.id}: {error}") from None
 
 
-def verify_alliance(alliance: Alliance) -> None:
-    """Verify every card's signatures, and that each key belongs to one slot."""
+def verify_alliance(alliance: Alliance, verified_cards: Iterable[MemberCard] = ()) -> None:
+    """Verify each card's signatures, except `verified_cards`, and that each key has one slot."""
+    known_cards = set(verified_cards)
     for entry in alliance.members:
-        verify_card(entry)
-    owner_ids: dict[str, str] = {}
+        if entry not in known_cards:
+            verify_card(entry)
+    owner_ids: dict[bytes, str] = {}
     for holder in alliance.get_slot_holders():
-        for certificate in holder.certificates:
-            if owner_ids.setdefault(certificate, holder.id) != holder.id:
-                raise ConfigError(f"{owner_ids[certificate]} and {holder.id} list the same key")
+        for key in map(identify_key, holder.certificates):
+            if owner_ids.setdefault(key, holder.id) != holder.id:
+                raise ConfigError(f"{owner_ids[key]} and {holder.id} list the same key")
 
 
 def load_card(path: Path) -> MemberCard:

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from meshwell.config.card import MemberCard
 from meshwell.config.card_signing import load_card, save_card, sign_card
+from meshwell.config.claim_keys import save_previous_claim_key
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.keys import (
     create_certificate,
@@ -24,6 +25,7 @@ from meshwell.config.member import (
 )
 from meshwell.config.member_edits import update_member_file
 from meshwell.config.validation import ConfigError
+from meshwell.paths import is_present
 
 
 def update_card(
@@ -71,6 +73,7 @@ def finish_key_rotation(config_path: Path) -> MemberCard:
         )
     new_key = _load_key(config_path, config, new_certificate)
     key_path, certificate_path = get_key_paths(config_path.parent, new_certificate)
+    save_previous_claim_key(config, alliance, key_path)
     update_member_file(
         config_path, {"key_path": key_path.name, "certificate_path": certificate_path.name}
     )
@@ -78,7 +81,12 @@ def finish_key_rotation(config_path: Path) -> MemberCard:
 
 
 def _load_own_card(config_path: Path, config: MemberConfig) -> MemberCard:
-    return load_card(get_card_path(config_path.parent, config.member_id))
+    """Return the newer of the card file, which may be from a backup, and the roster's card."""
+    card = load_card(get_card_path(config_path.parent, config.member_id))
+    for entry in load_member_alliance(config).members if is_present(config.alliance_path) else ():
+        if entry.revision >= card.revision and set(entry.certificates) & set(card.certificates):
+            return entry.get_card()
+    return card
 
 
 def _load_key(config_path: Path, config: MemberConfig, certificate: str) -> Ed25519PrivateKey:

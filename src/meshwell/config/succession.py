@@ -3,6 +3,7 @@
 from collections.abc import Collection
 
 from meshwell.config.alliance import Alliance, FormerMember, RosterEntry
+from meshwell.config.card import identify_key
 from meshwell.config.validation import ConfigError
 
 FIXED_SETTING_REASONS = {
@@ -16,8 +17,11 @@ FIXED_SETTING_REASONS = {
 }
 
 
-def check_succession(current: Alliance, proposed: Alliance) -> None:
-    """Raise unless a learner on `current` can switch to `proposed`. Verifies no signature."""
+def check_succession(current: Alliance, proposed: Alliance, may_change_slots: bool = False) -> None:
+    """Raise unless a learner on `current` can switch to `proposed`. Verifies no signature.
+
+    With `may_change_slots`, the switch needs a restart. No stored state refers to a slot.
+    """
     if proposed == current:
         return
     for name, reason in FIXED_SETTING_REASONS.items():
@@ -40,12 +44,23 @@ def check_succession(current: Alliance, proposed: Alliance) -> None:
             f"version {proposed.version} is already in use with other content; "
             "build the next version with `meshwell alliance build --base`"
         )
-    proposed_holders = {holder.slot: holder for holder in proposed.get_slot_holders()}
+    withdrawn_key_owners: dict[bytes, str] = {}
+    proposed_holders = {holder.id: holder for holder in proposed.get_slot_holders()}
     for holder in current.get_slot_holders():
-        successor = proposed_holders.get(holder.slot)
-        if successor is None or successor.id != holder.id:
-            raise ConfigError(f"slot {holder.slot} belongs to {holder.id} permanently")
+        if (successor := proposed_holders.get(holder.id)) is None:
+            raise ConfigError(f"slot {holder.slot} belongs to {holder.id}, which must stay listed")
+        if successor.slot != holder.slot and not may_change_slots:
+            raise ConfigError(
+                f"slot {holder.slot} belongs to {holder.id}; if this file joins two that had one "
+                "version number, apply it with --accept-new-slots, then restart the learner"
+            )
         _check_slot_succession(holder, successor)
+        for certificate in set(holder.certificates).difference(successor.certificates):
+            withdrawn_key_owners[identify_key(certificate)] = holder.id
+    for holder in proposed.get_slot_holders() if withdrawn_key_owners else ():
+        for key_id in map(identify_key, holder.certificates):
+            if (owner_id := withdrawn_key_owners.get(key_id, holder.id)) != holder.id:
+                raise ConfigError(f"{holder.id} lists a key that belongs to {owner_id}")
 
 
 def check_key_continuity(
@@ -57,13 +72,13 @@ def check_key_continuity(
         if holder.id not in known_certificates or holder.id in new_key_member_ids:
             continue
         certificates = set(holder.certificates)
-        if isinstance(holder, FormerMember):  # Unsigned, so it must not introduce a key.
-            is_continuous = certificates.issubset(known_certificates[holder.id])
+        if isinstance(holder, FormerMember):  # Unsigned, so it must not add or drop a key.
+            is_continuous = certificates == set(known_certificates[holder.id])
         else:
             is_continuous = not certificates.isdisjoint(known_certificates[holder.id])
         if not is_continuous:
             raise ConfigError(
-                f"the new key of {holder.id} is not signed by its key in version "
+                f"the change of the keys of {holder.id} is not signed by its key in version "
                 f"{current.version}; apply the versions between first, or confirm the key with "
                 f"that member and pass --accept-new-key {holder.id}"
             )
@@ -74,12 +89,18 @@ def _check_slot_succession(
 ) -> None:
     if _is_revoked(holder) and not _is_revoked(successor):
         raise ConfigError(f"{holder.id} is revoked permanently; it can join under a new id and key")
+    if _is_revoked(holder) and not set(holder.certificates).issubset(successor.certificates):
+        raise ConfigError(f"the keys of {holder.id} are revoked permanently, and must stay listed")
     if set(holder.certificates).isdisjoint(successor.certificates):
         return  # Revisions restart with a replaced key, which check_key_continuity reports.
     if successor.revision < holder.revision:
         raise ConfigError(
             f"card of {holder.id}: revision {successor.revision} is older than the current "
             f"revision {holder.revision}"
+        )
+    if successor.revision == holder.revision and successor.certificates != holder.certificates:
+        raise ConfigError(
+            f"card of {holder.id}: revision {holder.revision} is already in use with other keys"
         )
 
 

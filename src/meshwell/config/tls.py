@@ -7,18 +7,16 @@ learner therefore parses the certificates of its few neighbors, not those of the
 
 import contextlib
 import functools
-import hmac
 import ssl
-from pathlib import Path
 
 import msgspec
 
 from meshwell.config.alliance import Alliance, RosterEntry
+from meshwell.config.claim_keys import load_claim_keys
 from meshwell.config.files import read_file
 from meshwell.config.member import MemberConfig
 from meshwell.config.validation import ConfigError, parse_address
 from meshwell.errors import MeshwellError
-from meshwell.paths import is_present
 
 PROBE_PROTOCOL = "meshwell-probe/1"
 CONTEXT_CACHE_SIZE = 32
@@ -35,10 +33,15 @@ class ProbeReply(msgspec.Struct, frozen=True):
     alliance_version: int
     wall_time_s: float
     link_version: int = 1  # Release 0.2.0 omits it.
+    fingerprint: str = ""  # of the alliance file. Releases up to 0.4.0 omit it.
 
 
-def encode_probe_reply(alliance: Alliance, wall_time_s: float, link_version: int) -> bytes:
-    reply = ProbeReply(alliance.alliance_id, alliance.version, wall_time_s, link_version)
+def encode_probe_reply(
+    alliance: Alliance, wall_time_s: float, link_version: int, fingerprint: str = ""
+) -> bytes:
+    reply = ProbeReply(
+        alliance.alliance_id, alliance.version, wall_time_s, link_version, fingerprint
+    )
     return msgspec.json.encode(reply)
 
 
@@ -62,9 +65,8 @@ class PeerTls:
         self._get_context = functools.lru_cache(CONTEXT_CACHE_SIZE)(self._create_context)
         self.server_context = self._create_context(ssl.PROTOCOL_TLS_SERVER, None)
         self.server_context.sni_callback = self._select_server_context
-        # A member may use one key in two alliances, whose learners are not copies of each other.
-        key_pem = read_file(_find_oldest_key(config, own_entry))
-        self.claim_key = hmac.digest(key_pem, alliance.alliance_id.encode(), "sha256")
+        self.get_fingerprint = functools.cache(alliance.compute_fingerprint)
+        self.claim_keys = load_claim_keys(config, alliance)
 
     def get_client_context(self, slot: int) -> ssl.SSLContext:
         return self._get_context(ssl.PROTOCOL_TLS_CLIENT, slot)
@@ -134,13 +136,3 @@ def get_own_entry(config: MemberConfig, alliance: Alliance) -> RosterEntry:
             f"for {config.member_id}"
         )
     return entry
-
-
-def _find_oldest_key(config: MemberConfig, own_entry: RosterEntry) -> Path:
-    """Return the key that all copies of the member have, also during a key rotation."""
-    if len(own_entry.certificates) > 1:
-        for path in config.certificate_path.parent.glob("certificate-*.pem"):
-            key_path = path.with_name(path.name.replace("certificate", "key"))
-            if read_file(path) == own_entry.certificates[0].encode() and is_present(key_path):
-                return key_path
-    return config.key_path

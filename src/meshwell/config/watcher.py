@@ -1,10 +1,17 @@
 """Reloads a running learner's member file and alliance file."""
 
+import contextlib
 from pathlib import Path
 
 import msgspec
 
-from meshwell.config.alliance import Alliance
+from meshwell.config.alliance import Alliance, save_alliance
+from meshwell.config.checked_alliance import (
+    check_replacement,
+    get_accepted_copy_path,
+    get_applied_copy_path,
+    load_checked_copy,
+)
 from meshwell.config.files import FileStamp, UnreadableFileError, read_file_stamp
 from meshwell.config.member import MemberConfig, load_member_alliance, load_member_config
 from meshwell.config.succession import check_succession
@@ -36,13 +43,21 @@ class ConfigWatcher:
         self._errors: list[str] = []  # of the last reload
         self.is_current = True
         self.config = self._load_config()
-        self.alliance = load_member_alliance(self.config)
+        self._unsaved_alliance: Alliance | None = None
+        self.alliance = self._load_successor(self.config, None)
         self.tls = PeerTls(self.config, self.alliance)
 
     @property
     def error(self) -> str | None:
         """Why the files' present content is not fully applied."""
         return "; ".join(self._errors) or None
+
+    def save_accepted_copy(self) -> None:
+        """Remember a roster that was not installed by `apply`. After a failure, call again."""
+        if self._unsaved_alliance is not None:
+            with contextlib.suppress(ConfigError):
+                save_alliance(self._unsaved_alliance, get_accepted_copy_path(self.config))
+                self._unsaved_alliance = None
 
     def poll_files(self) -> list[str]:
         """Reload changed files, and return each failure once.
@@ -64,7 +79,7 @@ class ConfigWatcher:
         try:
             self.config = self._keep_restart_only_values(self._load_config())
             try:
-                alliance = self._load_successor(self.config)
+                alliance = self._load_successor(self.config, self.alliance)
             except UnreadableFileError:
                 raise
             except ConfigError as error:
@@ -84,17 +99,24 @@ class ConfigWatcher:
                 self._errors.append(f"{self._config_path}: {error}")
         return msgspec.structs.replace(config, **current_values)
 
-    def _load_successor(self, config: MemberConfig) -> Alliance:
+    def _load_successor(self, config: MemberConfig, current: Alliance | None) -> Alliance:
         alliance = load_member_alliance(config)
+        checked_copy = load_checked_copy(config, alliance.alliance_id)
+        known_alliances = filter(None, (checked_copy, current))
+        newest = max(known_alliances, key=lambda known: known.version, default=None)
         with prefix_errors(config.alliance_path):
-            check_succession(self.alliance, alliance)
+            if current is not None:
+                check_succession(current, alliance)
+            check_replacement(newest, alliance)
         get_own_entry(config, alliance)
+        self._unsaved_alliance = None if alliance == checked_copy else alliance
         return alliance
 
     def _load_config(self) -> MemberConfig:
         # Each stamp precedes the read of its file, so a concurrent change causes another reload.
         self._stamps = {str(self._config_path): read_file_stamp(str(self._config_path))}
         config = load_member_config(self._config_path)
-        for path in (config.alliance_path, config.key_path, config.certificate_path):
+        copy_path = get_applied_copy_path(config.alliance_path)
+        for path in (config.alliance_path, copy_path, config.key_path, config.certificate_path):
             self._stamps[str(path)] = read_file_stamp(str(path))
         return config

@@ -151,26 +151,15 @@ class LearnerStore:
                 raise
 
     def mark_restored(
-        self, settings: LearnerSettings, wall_s: float, other_records: Sequence[LedgerRecord] = ()
+        self,
+        settings: LearnerSettings,
+        wall_s: float,
+        other_records: Sequence[LedgerRecord] = (),
+        is_declared: bool = True,
     ) -> None:
-        """Charge the full limit, and fence all rows from before the next start.
-
-        The lost process may have run with `settings`, or with those of any known record.
-        `other_records` come from other ledgers of this member, which this one must not undercut.
-        """
-        settings_record = LedgerRecord(
-            epsilon_cap=settings.epsilon_cap,
-            delta=settings.delta,
-            noise_multiplier=settings.select_noise_multiplier(),
-        )
-        records = [self._read_last_record(), settings_record, *other_records]
-        merged = merge_records(records, secrets.randbits(63) + 1, wall_s)
-        record = msgspec.structs.replace(
-            merged,
-            epsilon_cap=settings.epsilon_cap,
-            delta=settings.delta,
-            is_exhausted=merged.mu_squared > settings_record.compute_mu_squared_cap(),
-        )
+        """`other_records` come from other ledgers of this member, or from its start marker."""
+        record = create_restore_record([self._read_last_record(), *other_records], settings, wall_s)
+        record = msgspec.structs.replace(record, is_loss_undeclared=not is_declared)
         self._ledger.append(encode_record(record, decode_ledger_record))
 
     def detect_disk_loss(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
@@ -187,7 +176,7 @@ class LearnerStore:
             self._marked_values = get_marked_values(marker)
             is_lost |= is_marker_ahead(marker, record)
         if is_lost:
-            self.mark_restored(settings, wall_s, markers)
+            self.mark_restored(settings, wall_s, markers, False)
         return is_lost
 
     def repair_marker(self) -> None:
@@ -219,6 +208,28 @@ class LearnerStore:
             return
         if write_start_marker(self._file_system, path, record):
             self._marked_values = values
+
+
+def create_restore_record(
+    records: Sequence[LedgerRecord], settings: LearnerSettings, wall_s: float
+) -> LedgerRecord:
+    """Charge the full limit, and fence all rows from before the next start.
+
+    The lost process may have run with `settings`, or with those of any of `records`. The result
+    undercuts none of their reservations.
+    """
+    settings_record = LedgerRecord(
+        epsilon_cap=settings.epsilon_cap,
+        delta=settings.delta,
+        noise_multiplier=settings.select_noise_multiplier(),
+    )
+    merged = merge_records([*records, settings_record], secrets.randbits(63) + 1, wall_s)
+    return msgspec.structs.replace(
+        merged,
+        epsilon_cap=settings.epsilon_cap,
+        delta=settings.delta,
+        is_exhausted=merged.mu_squared > settings_record.compute_mu_squared_cap(),
+    )
 
 
 def copy_rows(

@@ -11,8 +11,10 @@ import msgspec
 import numpy as np
 from msgspec.structs import astuple
 
+from meshwell.config import Alliance
 from meshwell.core.records import BatchRecord, Checkpoint, Identity, ProducerEntry
 from meshwell.features import EncodedBatch
+from meshwell.privacy import LedgerRecord
 
 _FIELD_HEADER = struct.Struct("<HB")
 
@@ -75,6 +77,20 @@ def decode_log_record(payload: memoryview) -> BatchRecord | None:
         id_hashes=bytes(8 * row_count),
         share_times=np.full(row_count, np.nan).tobytes(),
     )
+
+
+def add_round_offset(record: LedgerRecord, alliance: Alliance, min_offset: int = 0) -> LedgerRecord:
+    """Give a version 1 ledger record its lead over the schedule, if that exceeds `min_offset`.
+
+    Each restart of release 0.2.0 skipped the reserved rounds, and no field kept their sum. No
+    upgrade that starts from `record` takes a larger offset than this one.
+    """
+    later_fields = record.used_watermarks_s, record.agreed_time_s, record.is_state_lost
+    if any((*later_fields, record.round_offset, *record.share_delays_s)):
+        return record
+    age_s = max(0.0, record.wall_s - alliance.genesis_time_s)
+    offset = record.reserved_round - int(age_s / alliance.schedule.round_interval_s)
+    return msgspec.structs.replace(record, round_offset=offset) if offset > min_offset else record
 
 
 def compute_digest(rows: EncodedBatch) -> bytes:

@@ -17,6 +17,8 @@ import uvloop
 from meshwell.config import ConfigWatcher, get_start_marker_path
 from meshwell.config.certificate_expiry import read_expiry_time_s
 from meshwell.core import Learner, LearnerSettings, LearnerStore
+from meshwell.core.ownership import check_stored_identity
+from meshwell.core.recovery import get_identity
 from meshwell.node.api import MemberApi
 from meshwell.node.api_tls import create_api_tls_context
 from meshwell.node.counters import TransportCounters
@@ -32,6 +34,9 @@ from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.sockets import create_listener
 from meshwell.privacy import SystemRandomSource
 from meshwell.storage import LocalFileSystem
+from meshwell.storage.batch_log import verify_batch_log
+from meshwell.storage.file_system import check_unlocked
+from meshwell.storage.staging import RESTORE_PREFIX, remove_orphaned_directories
 
 MAINTENANCE_INTERVAL_S = 1.0
 MEMORY_RELEASE_INTERVAL_S = 60.0  # at most; a cycle needs its temporary arrays again
@@ -46,14 +51,22 @@ def run_learner(config_path: Path, create_learner: Callable[..., Learner] = Lear
     with contextlib.ExitStack() as resources:
         watcher = ConfigWatcher(config_path)
         config = watcher.config
-        store = LearnerStore(LocalFileSystem(), config.data_directory)
-        resources.callback(store.close)
+        file_system, data_directory = LocalFileSystem(), config.data_directory
+        # Opening the store writes to it, so every check precedes that.
+        check_unlocked(file_system, data_directory)
+        identity = get_identity(LearnerSettings.from_config(config), watcher.alliance)
+        check_stored_identity(file_system, data_directory, identity)
+        verify_batch_log(file_system, data_directory)
         api_listener = create_listener("api_listen_address", config.api_listen_address)
         resources.enter_context(api_listener)
         api_tls_context = create_api_tls_context(config, api_listener)
         certificate_path = config.api_certificate_path
         expiry_s = read_expiry_time_s(certificate_path) if certificate_path else None
+        create_listener("peer_listen_address", config.peer_listen_address).close()
+        store = LearnerStore(file_system, data_directory)
+        resources.callback(store.close)
         learner = _recover_learner(config_path, watcher, store, create_learner)
+        remove_orphaned_directories(data_directory, RESTORE_PREFIX)
         # Last, because a neighbor's dial that waited in the backlog would duplicate our own.
         with create_listener("peer_listen_address", config.peer_listen_address) as peer_listener:
 

@@ -7,6 +7,8 @@ its process's random nonce, and the nonce of the claim that the same neighbor la
 A valid claim with a foreign nonce that has seen ours was created after our nonce, and not by us:
 two processes were running at once. A predecessor's claim can never contain our nonce. The process
 with the later start stops.
+
+During a key rotation, two copies may have only one secret in common, so a claim has a tag for each.
 """
 
 import hmac
@@ -16,6 +18,8 @@ from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
+
+from meshwell.config.claim_keys import ClaimKeys
 
 CLAIM_FORMAT = b"meshwell-claim/1"
 NONCE_BYTES = 16
@@ -28,6 +32,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     start_time_s: float
     nonce: bytes
     seen_nonce: bytes
+    second_tag: bytes = b""  # of the other fields, under the second key
 
 
 class ClaimMessage(msgspec.Struct, frozen=True, array_like=True):
@@ -36,12 +41,16 @@ class ClaimMessage(msgspec.Struct, frozen=True, array_like=True):
 
 
 class DuplicateDetector:
-    """Calls `on_overlap` with whether this process is the one that must stop."""
+    """Calls `on_overlap` with whether this process must stop, and the other one's start time."""
 
     def __init__(
-        self, own_slot: int, key: bytes, start_time_s: float, on_overlap: Callable[[bool], None]
+        self,
+        own_slot: int,
+        keys: ClaimKeys,
+        start_time_s: float,
+        on_overlap: Callable[[bool, float], None],
     ) -> None:
-        self.key = key
+        self.keys = keys
         self._own_slot = own_slot
         self._start_time_s = start_time_s
         self._on_overlap = on_overlap
@@ -56,9 +65,14 @@ class DuplicateDetector:
             self._nonce = secrets.token_bytes(NONCE_BYTES)
             self._nonce_expiry_s = monotonic_s + NONCE_LIFETIME_S
         claim = Claim(self._start_time_s, self._nonce, self._seen_nonces.get(slot, b""))
+        first_key, *other_keys = self.keys.listed + self.keys.withdrawn
+        if other_keys:
+            claim = msgspec.structs.replace(
+                claim, second_tag=_compute_second_tag(other_keys[0], claim)
+            )
         body = msgspec.msgpack.encode(claim)
         echoes = self._peer_claims.get(slot, ())
-        return msgspec.msgpack.encode(ClaimMessage(self._compute_tag(body) + body, echoes))
+        return msgspec.msgpack.encode(ClaimMessage(_compute_tag(first_key, body) + body, echoes))
 
     def receive_message(self, slot: int, data: bytes) -> bool:
         """Return whether the message has a claim of another process, which may have ended."""
@@ -73,15 +87,28 @@ class DuplicateDetector:
 
     def _receive_own_claim(self, slot: int, data: bytes) -> bool:
         tag, body = data[:TAG_BYTES], data[TAG_BYTES:]
-        if not hmac.compare_digest(tag, self._compute_tag(body)):
+        try:
+            claim = msgspec.msgpack.decode(body, type=Claim)
+        except (msgspec.DecodeError, RecursionError):
             return False
-        claim = msgspec.msgpack.decode(body, type=Claim)
-        if claim.nonce == self._nonce:
+        valid_keys = {
+            key
+            for key in self.keys.listed + self.keys.withdrawn
+            if hmac.compare_digest(tag, _compute_tag(key, body))
+            or hmac.compare_digest(claim.second_tag, _compute_second_tag(key, claim))
+        }
+        if not valid_keys or claim.nonce == self._nonce:
             return False
         self._seen_nonces[slot] = claim.nonce
-        if claim.seen_nonce == self._nonce:
-            self._on_overlap((self._start_time_s, self._nonce) > (claim.start_time_s, claim.nonce))
+        if claim.seen_nonce == self._nonce and not valid_keys.isdisjoint(self.keys.listed):
+            must_stop = (self._start_time_s, self._nonce) > (claim.start_time_s, claim.nonce)
+            self._on_overlap(must_stop, claim.start_time_s)
         return True
 
-    def _compute_tag(self, body: bytes) -> bytes:
-        return hmac.digest(self.key, CLAIM_FORMAT + body, "sha256")
+
+def _compute_tag(key: bytes, body: bytes) -> bytes:
+    return hmac.digest(key, CLAIM_FORMAT + body, "sha256")
+
+
+def _compute_second_tag(key: bytes, claim: Claim) -> bytes:
+    return _compute_tag(key, msgspec.msgpack.encode(msgspec.structs.replace(claim, second_tag=b"")))

@@ -44,10 +44,10 @@ class Authenticator:
         tls: PeerTls,
         alliance: Alliance,
         counters: TransportCounters,
-        on_overlap: Callable[[bool], None] = lambda must_stop: None,
+        on_overlap: Callable[[bool, float], None] = lambda must_stop, start_time_s: None,
     ) -> None:
         self.tls, self.alliance = tls, alliance
-        self.detector = DuplicateDetector(tls.own_slot, tls.claim_key, time.time(), on_overlap)
+        self.detector = DuplicateDetector(tls.own_slot, tls.claim_keys, time.time(), on_overlap)
         self._counters = counters
         self._throttle = HandshakeThrottle()
 
@@ -68,7 +68,10 @@ class Authenticator:
         await stream.complete_handshake(self._throttle)
         self.tls.identify_peer(stream.tls)
         if stream.tls.selected_alpn_protocol() == PROBE_PROTOCOL:
-            stream.tls.write(encode_probe_reply(self.alliance, time.time(), WIRE_VERSION))
+            fingerprint = self.tls.get_fingerprint()
+            stream.tls.write(
+                encode_probe_reply(self.alliance, time.time(), WIRE_VERSION, fingerprint)
+            )
             stream.send_frames()
             return None
         return await self._receive_hello(stream)

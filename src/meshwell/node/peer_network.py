@@ -54,7 +54,6 @@ class PeerNetwork:
         self._learner = learner
         self._own_slot = alliance.get_member(member_id).slot
         self._round_interval_s = alliance.schedule.round_interval_s
-        self._start_time_s = time.time()
         self._authenticator = Authenticator(tls, alliance, counters, self._handle_overlap)
         self._counters = counters
         self._log = log
@@ -70,7 +69,7 @@ class PeerNetwork:
     def apply_roster(self, alliance: Alliance, tls: PeerTls) -> None:
         """Close the links of members that were removed or blocked, or whose key was revoked."""
         self._authenticator.alliance, self._authenticator.tls = alliance, tls
-        self._authenticator.detector.key = tls.claim_key
+        self._authenticator.detector.keys = tls.claim_keys
         for slot, connection in list(self._connections.items()):
             try:
                 tls.identify_peer(connection.stream.tls)
@@ -204,11 +203,11 @@ class PeerNetwork:
             )
         return "another_process" if connection.has_foreign_claim else "this_process"
 
-    def _handle_overlap(self, must_stop: bool) -> None:
+    def _handle_overlap(self, must_stop: bool, other_start_time_s: float) -> None:
         stopping_copy = "this" if must_stop else "other"
         self._log.write_event("error", "duplicate_detected", stopping_copy=stopping_copy)
         if must_stop and not self._learner.is_superseded:
-            self._learner.record_overlap(self._start_time_s)
+            self._learner.record_overlap(other_start_time_s)
             for slot in list(self._connections):
                 self._drop_link(slot, ConnectionError("another copy of this member is running"))
 

@@ -57,6 +57,7 @@ class SettingsReloader:
             self._loaded = loaded
             self._loop.call_soon_threadsafe(self._apply_settings, loaded)
         self._expiry_s = expiry_s
+        self._watcher.save_accepted_copy()
 
     def has_current_settings(self, now_s: float) -> bool:
         """Reads the expiry first, because the polling thread writes it last."""

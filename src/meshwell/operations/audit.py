@@ -3,23 +3,38 @@
 import hashlib
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 
 from meshwell.config.description import format_time
 from meshwell.core import LedgerRecord, decode_ledger_record
+from meshwell.core.start_marker import is_marker_ahead
 from meshwell.errors import MeshwellError
 from meshwell.features import RowKind
+from meshwell.operations.backup import find_backup_directory, verify_backup
+from meshwell.operations.data_checks import salvage_start_marker
 from meshwell.paths import is_present
 from meshwell.privacy import ALL_PRODUCERS, compute_epsilon, compute_mu_limit
 from meshwell.privacy.ledger_record import is_renewal
+from meshwell.privacy.report_spread import compute_max_spread_s
 from meshwell.storage import LEDGER_FORMAT, LocalFileSystem, read_ledger
+from meshwell.storage.ledger import get_ledger_record
+from meshwell.storage.ledger_merge import (
+    append_entry,
+    get_embedded_entry,
+    get_entry_index,
+    has_predecessor,
+    split_linked_runs,
+    unwrap_record,
+)
 
 RELATIVE_TOLERANCE = 1e-8  # Covers the margin that a reservation adds for rounding.
 MAX_LISTED_VIOLATION_COUNT = 20
-ANCHOR_PATTERN = re.compile(r"([1-9][0-9]{0,18}):[0-9a-f]{32}(:[0-9a-f]{8})?")
+ANCHOR_PATTERN = re.compile(
+    r"([1-9][0-9]{0,18}):[0-9a-f]{32}(?:(:[0-9a-f]{8})(?::([0-9]{1,19}))?)?"
+)
 
 
 class AuditError(MeshwellError):
@@ -34,8 +49,8 @@ class LedgerEvent(msgspec.Struct, frozen=True):
 
 class AuditResult(msgspec.Struct, kw_only=True):
     record_count: int = 0  # of permanent records
-    # "count:digest" of all records, then ":id" of the last restore, if any. A later audit can
-    # verify that these records are still there.
+    # "count:digest" of all records, then ":id:time" of the last restore, if any. A later audit
+    # can verify that these records are still there.
     anchor: str = ""
     anchor_note: str = ""  # Why an earlier anchor could not be checked.
     first_time_s: int = 0
@@ -65,23 +80,32 @@ class _AnchorCheck:
         if match is None:
             raise AuditError(f"anchor {text[:80]!r}: expected COUNT:DIGEST, as in an audit report")
         self._anchor, self._record_count, self._restore_id = match[0], int(match[1]), match[2] or ""
-        self._is_verified = self._has_other_history = False
+        self._min_restore_time_s = int(match[3] or 0)
+        self._is_verified = self._is_contradicted = False
         self._rollback_id = 0
         self._restore_time_s: int | None = None
 
-    def add_record(self, index: int, record: LedgerRecord, anchor: str) -> None:
-        self._is_verified |= anchor.startswith(self._anchor)  # 0.2.0's anchors have no restore id.
-        if index < self._record_count:
-            self._has_other_history = _format_restore_id(record) != self._restore_id
-        # A learner that finds its ledger deleted says so in record 0. That is not a declaration.
-        if index > 0 and record.rollback_id != self._rollback_id:
+    def add_anchor(self, anchor: str) -> None:
+        self._is_verified |= anchor.startswith(self._anchor)  # Older anchors have fewer parts.
+
+    def add_record(self, index: int, record: LedgerRecord) -> None:
+        """Find a restore that was declared after the anchor was issued."""
+        if _format_restore_id(record) == self._restore_id:
+            self._restore_time_s = None
+            self._is_contradicted |= index + 1 >= self._record_count
+        elif (
+            record.rollback_id != self._rollback_id
+            and index > 0  # Before version 4, only this showed that a start had found the loss.
+            and not record.is_loss_undeclared
+            and record.wall_s >= self._min_restore_time_s
+        ):
             self._restore_time_s = record.wall_s
         self._rollback_id = record.rollback_id
 
     def add_verdict(self, result: AuditResult) -> None:
         if self._is_verified:
             return
-        if self._has_other_history and self._restore_time_s is not None:
+        if not self._is_contradicted and self._restore_time_s is not None:
             result.anchor_note = (
                 f"Anchor {self._anchor} cannot be checked: its newest records were lost before "
                 f"the restore declared on {format_time(self._restore_time_s)}. Check an anchor "
@@ -95,48 +119,116 @@ def _format_restore_id(record: LedgerRecord) -> str:
     return f":{record.rollback_id % 2**32:08x}" if record.rollback_id else ""
 
 
-def audit_ledger(directory: Path, expected_anchor: str | None = None) -> AuditResult:
-    """Read-only, streaming, and safe beside a running learner."""
+class _ChainAudit:
+    """Checks a ledger, and each ledger whose entries a restore has embedded in it."""
+
+    def __init__(self, anchor_check: _AnchorCheck | None) -> None:
+        self.result, self.max_mu = AuditResult(), 0.0
+        self._anchor_check = anchor_check
+        self._checked_entries: set[bytes] = set()
+
+    def check_chain(self, chain: Sequence[bytes]) -> tuple[dict[int, LedgerRecord], str]:
+        """Return the records that are not embedded, by index, and the chain's anchor."""
+        digest, anchor, suffix = hashlib.sha256(), "", ""
+        history, indexes, embedded_entries = [LedgerRecord()], [], list[bytes]()
+        for index, entry in enumerate(chain):
+            data = get_ledger_record(entry)
+            digest.update(len(data).to_bytes(4) + data)
+            is_new = entry not in self._checked_entries
+            self._checked_entries.add(entry)
+            if (embedded_entry := get_embedded_entry(data)) is not None:
+                embedded_entries += [embedded_entry] * is_new
+                continue
+            for run in split_linked_runs(embedded_entries):
+                self._check_embedded_run(chain, run)
+            embedded_entries.clear()
+            previous, record = history[-1], decode_ledger_record(data)
+            history.append(record)
+            indexes.append(index)
+            if is_new:
+                self._add_events(index, history)
+                for description in _find_violations(previous, record, self.max_mu):
+                    self.result.add_violation(f"record {index}: {description}")
+            if record.rollback_id != previous.rollback_id:
+                suffix = f"{_format_restore_id(record)}:{max(0, record.wall_s)}"
+            anchor = f"{index + 1}:{digest.hexdigest()[:32]}{suffix}"
+            if self._anchor_check:
+                self._anchor_check.add_anchor(anchor)
+        return dict(zip(indexes, history[1:], strict=True)), anchor
+
+    def _check_embedded_run(self, chain: Sequence[bytes], run: list[bytes]) -> None:
+        first_index = get_entry_index(run[0])
+        if has_predecessor(chain, run[0]):
+            self.check_chain([*chain[:first_index], *run])
+            return
+        history: list[LedgerRecord] = []
+        for index, entry in enumerate(run, first_index):
+            record = decode_ledger_record(unwrap_record(get_ledger_record(entry)))
+            if not history:
+                description = "Records before this time were damaged, and a restore skipped them."
+                self.result.events.append(LedgerEvent(index, record.wall_s, description))
+                history.append(LedgerRecord(rollback_id=record.rollback_id))
+            history.append(record)
+            self._add_events(index, history)
+
+    def _add_events(self, index: int, history: Sequence[LedgerRecord]) -> None:
+        record = history[-1]
+        if record.noise_multiplier:
+            self.max_mu = max(self.max_mu, 1 / record.noise_multiplier)
+        for description in _find_events(history):
+            self.result.events.append(LedgerEvent(index, record.wall_s, description))
+
+
+def audit_ledger(
+    directory: Path, expected_anchor: str | None = None, marker_path: Path | None = None
+) -> AuditResult:
+    """Read-only, and safe beside a running learner.
+
+    A data directory is compared with the start marker in `marker_path`. If `directory` is in a
+    backup, the whole backup is verified.
+    """
     if not is_present(directory / LEDGER_FORMAT.file_name):
         raise AuditError(
             f"{directory} contains no {LEDGER_FORMAT.file_name}; expected the data directory of a "
             "learner that has run, or the `logs` directory of a backup"
         )
     anchor_check = None if expected_anchor is None else _AnchorCheck(expected_anchor)
-    result, previous = AuditResult(), LedgerRecord()
-    digest, max_mu, last_release_time_s = hashlib.sha256(), 0.0, 0
-    renewals: list[bytes] = []
+    markers = salvage_start_marker(marker_path) if marker_path else []  # It follows the ledger.
+    audit, chain, renewals = _ChainAudit(anchor_check), list[bytes](), list[bytes]()
+    result = audit.result
     try:
-        for index, data in enumerate(read_ledger(LocalFileSystem(), directory, renewals)):
-            record = decode_ledger_record(data)
-            max_mu = max(max_mu, 1 / record.noise_multiplier if record.noise_multiplier else 0.0)
-            for description in _find_violations(previous, record, max_mu):
-                result.add_violation(f"record {index}: {description}")
-            if record.release_digest:
-                last_release_time_s = record.wall_s
-            for description in _find_events(previous, record, last_release_time_s):
-                result.events.append(LedgerEvent(index, record.wall_s, description))
-            digest.update(len(data).to_bytes(4) + data)
-            result.record_count = index + 1
-            result.anchor = f"{index + 1}:{digest.hexdigest()[:32]}{_format_restore_id(record)}"
-            if anchor_check:
-                anchor_check.add_record(index, record, result.anchor)
-            result.first_time_s = result.first_time_s or record.wall_s
-            previous = record
-        for record in map(decode_ledger_record, renewals):
-            if not is_renewal(previous, record):
-                result.add_violation("a renewal after the last record changes more than times")
-            previous = record
+        for data in read_ledger(LocalFileSystem(), directory, renewals):
+            decode_ledger_record(unwrap_record(data))
+            append_entry(chain, data)
+        renewal_records = list(map(decode_ledger_record, renewals))
     except MeshwellError as error:
-        result.add_violation(f"reading stopped after {result.record_count} records: {error}")
+        renewal_records = []
+        result.add_violation(f"reading stopped after {len(chain)} records: {error}")
+    records, result.anchor = audit.check_chain(chain)
+    result.record_count, previous = len(chain), LedgerRecord()
+    for index, previous in records.items():
+        result.first_time_s = result.first_time_s or previous.wall_s
+        if anchor_check:
+            anchor_check.add_record(index, previous)
+    for record in renewal_records:
+        if not is_renewal(previous, record):
+            result.add_violation("a renewal after the last record changes more than times")
+        previous = record
     if anchor_check:
         anchor_check.add_verdict(result)
+    if markers and is_marker_ahead(markers[0], previous):
+        result.add_violation(f"the ledger ends before the record in {marker_path}")
+    if marker_path is None and (backup_directory := find_backup_directory(directory)):
+        try:
+            verify_backup(backup_directory)
+        except MeshwellError as error:
+            result.add_violation(f"the backup is not intact: {error}")
     result.last_time_s, result.last_release_round = previous.wall_s, previous.last_release_round
     result.epsilon_cap, result.delta = previous.epsilon_cap, previous.delta
     result.is_exhausted = previous.is_exhausted
     if previous.delta > 0:
         result.epsilon_spent = compute_epsilon(math.sqrt(previous.mu_squared), previous.delta)
-        result.epsilon_bound = compute_epsilon(max_mu, previous.delta)
+        result.epsilon_bound = compute_epsilon(audit.max_mu, previous.delta)
     return result
 
 
@@ -172,15 +264,17 @@ def _compute_mu_cap(record: LedgerRecord) -> float:
     return compute_mu_limit(record.epsilon_cap, record.delta) if record.epsilon_cap else 0.0
 
 
-def _find_events(
-    previous: LedgerRecord, record: LedgerRecord, last_release_time_s: int
-) -> Iterator[str]:
+def _find_events(history: Sequence[LedgerRecord]) -> Iterator[str]:
+    """Describe what the last record of `history` changes."""
+    previous, record = history[-2:]
     if (record.epsilon_cap, record.delta) != (previous.epsilon_cap, previous.delta):
         yield f"Cap set to epsilon {record.epsilon_cap:g} at delta {record.delta:g}."
     if record.noise_multiplier != previous.noise_multiplier:
         yield f"Noise multiplier set to {record.noise_multiplier:.4f}."
     if record.rollback_id != previous.rollback_id:
         yield "Disk restored or replaced: the full cost was charged, and earlier rows were fenced."
+        if record.is_loss_undeclared:
+            yield "No restore was declared: the learner found its ledger absent or shortened."
     if (
         record.share_delays_s != previous.share_delays_s
         and record.rollback_id == previous.rollback_id
@@ -192,26 +286,35 @@ def _find_events(
         subject = "every producer" if producer_id == ALL_PRODUCERS else f"producer {producer_id!r}"
         yield f"Unfenced {subject} until the next start: its rows were declared never submitted."
     if record.overlap_start_s and not previous.overlap_start_s:
-        yield from _describe_overlap(record, last_release_time_s)
+        yield from _describe_overlap(history)
     if record.is_exhausted and not previous.is_exhausted:
         yield "Cap reached: the learner stopped sending parameters."
     if previous.is_exhausted and not record.is_exhausted:
         yield "Cap raised: the learner may send parameters again."
 
 
-def _describe_overlap(record: LedgerRecord, last_release_time_s: int) -> Iterator[str]:
-    start_s = int(record.overlap_start_s)
+def _describe_overlap(history: Sequence[LedgerRecord]) -> Iterator[str]:
+    """A process that started after the other copy's is not in the history that both share."""
+    last = history[-1]
+    start_times_s = (record.process_start_s for record in history)
+    later_times_s = [time_s for time_s in start_times_s if time_s > last.overlap_start_s]
+    start_s = int(min(later_times_s, default=last.overlap_start_s))
     yield (
         "Another copy of this member was running. "
         f"This copy, started {format_time(start_s)}, stopped permanently."
     )
-    if last_release_time_s < start_s:
-        yield "This copy had released nothing, so no row was shared twice."
-        return
-    for kind, delay_s, end_s in zip(
-        RowKind, record.share_delays_s, record.watermarks_s, strict=True
-    ):
-        yield (
-            f"Rows of kind {kind} that both copies had, unfenced or with a time from "
-            f"{format_time(start_s - delay_s)} to {format_time(end_s)}, may have been shared twice."
-        )
+    records = [record for record in history if record.wall_s >= start_s]
+    if not any(record.release_digest for record in records):
+        yield "This copy had released nothing since that start, so it shared no row twice."
+    else:
+        for index, kind in enumerate(RowKind):
+            first_s = start_s - max(record.share_delays_s[index] for record in records)
+            if kind is RowKind.FRAUD_REPORTS:  # The delay at its arrival sets a report's spread.
+                max_delay_s = max(record.share_delays_s[index] for record in history)
+                first_s -= compute_max_spread_s(max_delay_s)
+            yield (
+                f"Rows of kind {kind} that both copies had, unfenced or with a time from "
+                f"{format_time(first_s)} to {format_time(last.watermarks_s[index])}, may have "
+                "been shared twice."
+            )
+    yield f"No ledger shows whether both also ran before {format_time(last.overlap_start_s)}."

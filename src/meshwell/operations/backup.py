@@ -6,7 +6,6 @@ without `meshwell restore`, which fences it.
 
 import hashlib
 import os
-import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -14,14 +13,17 @@ from pathlib import Path
 import msgspec
 
 from meshwell.config import (
+    ConfigWatcher,
     MemberConfig,
+    PeerTls,
     get_card_path,
     get_start_marker_name,
     get_start_marker_path,
     load_member_alliance,
     load_member_config,
 )
-from meshwell.config.card_signing import load_card
+from meshwell.config.card_signing import load_card, verify_alliance
+from meshwell.config.claim_keys import get_previous_claim_key_path
 from meshwell.config.files import (
     SECRET_MODE,
     read_file,
@@ -31,26 +33,34 @@ from meshwell.config.files import (
 )
 from meshwell.config.keys import get_key_paths
 from meshwell.core import copy_rows
+from meshwell.core.start_marker import write_start_marker
 from meshwell.errors import MeshwellError
+from meshwell.operations.data_checks import (
+    FILE_SYSTEM,
+    check_owner,
+    salvage_start_marker,
+    verify_ledger,
+)
 from meshwell.paths import is_present
 from meshwell.storage import (
     BATCH_LOG_FORMAT,
     LEDGER_FORMAT,
     RENEWALS_FORMAT,
-    LocalFileSystem,
     copy_ledger,
     read_ledger,
 )
-from meshwell.storage.batch_log import CHECKPOINT_FILE_NAME
+from meshwell.storage.batch_log import CHECKPOINT_FILE_NAME, verify_batch_log
 from meshwell.storage.segments import SEGMENT_PATTERN
+from meshwell.storage.staging import create_staging_directory
 
-BACKUP_FORMAT = "meshwell-backup/2"
-BACKUP_FORMAT_1 = "meshwell-backup/1"  # has no segments
+BACKUP_FORMAT = "meshwell-backup/3"
+# Both lack `member_hashes`, and the first has no segments.
+OLDER_BACKUP_FORMATS = ("meshwell-backup/1", "meshwell-backup/2")
+STAGING_PREFIX = "incomplete-meshwell-backup-"
 MANIFEST_FILE_NAME = "manifest.json"
 LOG_DIRECTORY_NAME = "logs"
 MEMBER_DIRECTORY_NAME = "member"
 LOG_FILE_NAMES = (LEDGER_FORMAT.file_name, BATCH_LOG_FORMAT.file_name)
-FILE_SYSTEM = LocalFileSystem()
 
 
 class BackupError(MeshwellError):
@@ -63,16 +73,17 @@ class BackupManifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     time_s: int
     ledger_record_count: int
     log_hashes: dict[str, str]  # SHA-256 by file name, checked before a restore changes anything.
+    member_hashes: dict[str, str] = {}
 
 
 def create_backup(
     config_path: Path,
     backup_directory: Path,
-    on_damage: Callable[[Path], object] = lambda path: None,
+    on_warning: Callable[[str], object] = lambda message: None,
 ) -> BackupManifest:
     """Create `backup_directory` atomically. The learner may be running.
 
-    `on_damage` gets each segment of which only the intact blocks could be copied.
+    `on_warning` gets a message for each damaged file that does not prevent a restore.
     """
     config = load_member_config(config_path)
     alliance = load_member_alliance(config)
@@ -80,48 +91,117 @@ def create_backup(
         raise BackupError(f"{backup_directory} already exists; each backup needs a new directory")
     if not any(is_present(config.data_directory / name) for name in LOG_FILE_NAMES):
         raise BackupError(f"{config.data_directory} contains no logs: the learner has never run")
+    check_owner(config, config.data_directory)
+    verify_batch_log(FILE_SYSTEM, config.data_directory)
+    verify_ledger(config.data_directory)
+    verify_alliance(ConfigWatcher(config_path).alliance)
+    contents = {path.name: read_file(path) for path in _list_member_files(config_path, config)}
+    marker_path = get_start_marker_path(config_path)
+    markers = salvage_start_marker(marker_path)
     parent = backup_directory.absolute().parent
     parent.mkdir(parents=True, exist_ok=True)
     if not os.access(parent, os.W_OK):
         raise BackupError(f"cannot create {backup_directory}: {parent} is not writable")
-    with tempfile.TemporaryDirectory(dir=parent, prefix=f".{backup_directory.name}.") as name:
-        staging_directory = Path(name) / "backup"
+    with create_staging_directory(parent, STAGING_PREFIX) as temporary_directory:
+        staging_directory = temporary_directory / "backup"
         log_directory = staging_directory / LOG_DIRECTORY_NAME
         member_directory = staging_directory / MEMBER_DIRECTORY_NAME
         for directory in (staging_directory, log_directory, member_directory):
             FILE_SYSTEM.create_directory(directory)
         # The ledger is last, so that it reserves every round that the batch log contains.
         for path in copy_rows(FILE_SYSTEM, config.data_directory, log_directory):
-            on_damage(path)
+            on_warning(f"{path} is damaged; its intact blocks are kept")
         copy_ledger(FILE_SYSTEM, config.data_directory, log_directory)
-        for path in _list_member_files(config_path, config):
-            write_file(member_directory / path.name, read_file(path), SECRET_MODE)
+        for name, content in contents.items():
+            write_file(member_directory / name, content, SECRET_MODE)
+        if markers is None:
+            on_warning(f"{marker_path} is damaged; the backup has a new one from the ledger")
         # A learner started from these files without a restore then knows that its logs are lost.
-        marker_path = get_start_marker_path(config_path)
-        marker = marker_path.read_bytes() if is_present(marker_path) else b""
-        write_file(member_directory / get_start_marker_name(config_path), marker, SECRET_MODE)
+        marker = markers[0] if markers else verify_ledger(log_directory)
+        write_start_marker(
+            FILE_SYSTEM, member_directory / get_start_marker_name(config_path), marker
+        )
         manifest = BackupManifest(
             member_id=config.member_id,
             alliance_id=alliance.alliance_id,
             time_s=int(time.time()),
             ledger_record_count=sum(1 for _ in read_ledger(FILE_SYSTEM, log_directory)),
             log_hashes={path.name: _hash_file(path) for path in list_data_files(log_directory)},
+            member_hashes={path.name: _hash_file(path) for path in member_directory.iterdir()},
         )
         write_json_file(staging_directory / MANIFEST_FILE_NAME, manifest, BACKUP_FORMAT)
+        verify_backup(staging_directory)
         os.rename(staging_directory, backup_directory)
     FILE_SYSTEM.sync_directory(parent)
     return manifest
 
 
-def verify_backup(backup_directory: Path) -> BackupManifest:
+def verify_backup(backup_directory: Path) -> None:
+    """Raise unless the backup can be restored on a new machine."""
+    verify_member_files(backup_directory, verify_logs(backup_directory))
+
+
+def verify_logs(backup_directory: Path) -> BackupManifest:
     manifest = read_json_file(
-        backup_directory / MANIFEST_FILE_NAME, BackupManifest, BACKUP_FORMAT, BACKUP_FORMAT_1
+        backup_directory / MANIFEST_FILE_NAME, BackupManifest, BACKUP_FORMAT, *OLDER_BACKUP_FORMATS
     )
-    for name in sorted({*LOG_FILE_NAMES, *manifest.log_hashes}):
-        path = backup_directory / LOG_DIRECTORY_NAME / name
-        if _hash_file(path) != manifest.log_hashes.get(name):
-            raise BackupError(f"{path} is damaged: its SHA-256 differs from the manifest")
+    log_directory = backup_directory / LOG_DIRECTORY_NAME
+    _verify_hashes(log_directory, dict.fromkeys(LOG_FILE_NAMES, "") | manifest.log_hashes)
+    verify_ledger(log_directory)
     return manifest
+
+
+def verify_member_files(backup_directory: Path, manifest: BackupManifest) -> None:
+    member_directory = backup_directory / MEMBER_DIRECTORY_NAME
+    _verify_hashes(member_directory, manifest.member_hashes)
+    if not (marker_paths := list_start_markers(backup_directory)):
+        raise BackupError(f"{member_directory} is incomplete: it has no start marker")
+    try:
+        config = load_member_config(member_directory / marker_paths[0].stem.removeprefix("."))
+        keys = "alliance_path", "key_path", "certificate_path"
+        paths = {key: member_directory / getattr(config, key).name for key in keys}
+        config = msgspec.structs.replace(config, **paths)
+        verify_alliance(alliance := load_member_alliance(config))
+        PeerTls(config, alliance)
+        check_owner(config, backup_directory / LOG_DIRECTORY_NAME)
+        check_manifest(manifest, config)
+    except MeshwellError as error:
+        raise BackupError(f"no learner can start from {member_directory}: {error}") from None
+
+
+def check_manifest(manifest: BackupManifest, config: MemberConfig) -> None:
+    alliance_id = load_member_alliance(config).alliance_id
+    if (manifest.member_id, manifest.alliance_id) != (config.member_id, alliance_id):
+        raise BackupError(
+            f"the backup is of member {manifest.member_id!r} in alliance {manifest.alliance_id!r}, "
+            f"but the member file is of {config.member_id!r} in {alliance_id!r}"
+        )
+
+
+def find_backup_directory(directory: Path) -> Path | None:
+    """Return the backup whose logs are in `directory`, even if its manifest is lost."""
+    for path in (directory.absolute(), directory.resolve()):
+        if path.name == LOG_DIRECTORY_NAME and (
+            is_present(path.parent / MANIFEST_FILE_NAME)
+            or not is_present(path / CHECKPOINT_FILE_NAME)  # which a data directory has
+        ):
+            return path.parent
+    return None
+
+
+def list_start_markers(backup_directory: Path) -> list[Path]:
+    """A backup has one, which is named after its member file."""
+    return sorted((backup_directory / MEMBER_DIRECTORY_NAME).glob(get_start_marker_name(Path("*"))))
+
+
+def _verify_hashes(directory: Path, expected_hashes: dict[str, str]) -> None:
+    for name, expected_hash in sorted(expected_hashes.items()):
+        path = directory / name
+        try:
+            if _hash_file(path) != expected_hash:
+                raise BackupError(f"{path} is damaged: its SHA-256 differs from the manifest")
+        except OSError as error:
+            raise BackupError(f"{path}: {error.strerror}") from None
 
 
 def list_data_files(directory: Path) -> list[Path]:
@@ -138,11 +218,15 @@ def _list_member_files(config_path: Path, config: MemberConfig) -> set[Path]:
         config.certificate_path,
         *filter(None, (config.api_key_path, config.api_certificate_path)),
     }
+    paths.update(filter(is_present, [get_previous_claim_key_path(config.key_path)]))
+    # During a key rotation, the card and the roster may each list a key that the other lacks.
+    certificates = load_member_alliance(config).get_member(config.member_id).certificates
     card_path = get_card_path(config_path.parent, config.member_id)
     if is_present(card_path):
         paths.add(card_path)
-        for certificate in load_card(card_path).certificates:  # Two during a key rotation.
-            paths.update(filter(is_present, get_key_paths(config_path.parent, certificate)))
+        certificates += load_card(card_path).certificates
+    for certificate in certificates:
+        paths.update(filter(is_present, get_key_paths(config_path.parent, certificate)))
     paths = {path.absolute() for path in paths}
     if len({path.name for path in paths}) < len(paths):
         raise BackupError(f"{config_path}: two of the files that it names have the same base name")

@@ -21,12 +21,16 @@ from meshwell.errors import MeshwellError
 from meshwell.features import check_cardholder_columns
 from meshwell.features.cardholders import is_velocity_column
 from meshwell.node.sockets import create_listener
+from meshwell.operations.data_checks import FILE_SYSTEM, check_owner, verify_ledger
 from meshwell.operations.disk_forecast import check_disk_forecast
 from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
 from meshwell.operations.learner_checks import check_running_learner
 from meshwell.operations.peer_checks import check_peers, select_neighbors
 from meshwell.paths import is_present
 from meshwell.privacy import calibrate_noise_multiplier
+from meshwell.storage import LEDGER_FORMAT, CorruptionError
+from meshwell.storage.batch_log import verify_batch_log
+from meshwell.storage.log_file import LogFile
 
 MIN_FREE_BYTES = 1 << 30
 MAX_SYNC_TIME_S = 0.05
@@ -51,6 +55,7 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
         yield _check_certificate(config.api_certificate_path)
     yield from _check_alliance(config_path, config, alliance)
     yield from _check_disk(config.data_directory)
+    yield from _check_logs(config)
     linked_ids = []
     try:
         with Client.from_config(config) as client:
@@ -151,6 +156,19 @@ def _check_disk(data_directory: Path) -> Iterator[Finding]:
         yield Finding(WARNING, "disk", f"{message}; each batch waits for one, so use a faster disk")
     else:
         yield Finding(OK, "disk", message)
+
+
+def _check_logs(config: MemberConfig) -> Iterator[Finding]:
+    directory = config.data_directory
+    try:
+        check_owner(config, directory)
+        if LogFile(FILE_SYSTEM, directory, LEDGER_FORMAT).was_created():
+            verify_ledger(directory)
+        verify_batch_log(FILE_SYSTEM, directory)
+    except CorruptionError as error:
+        yield Finding(FAILURE, "data", f"{error}; stop the learner and run `meshwell restore`")
+    except MeshwellError as error:
+        yield Finding(FAILURE, "data", str(error))
 
 
 def _measure_sync_time(directory: Path) -> float:

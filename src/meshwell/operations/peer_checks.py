@@ -76,6 +76,12 @@ def _check_peer(
             f"{lagging_party} should apply the newer one"
         )
         return Finding(WARNING, subject, message), offset_s
+    if reply.fingerprint not in ("", tls.get_fingerprint()):
+        message = (
+            f"runs another file of alliance version {alliance.version}; build the next version "
+            "on one of the two, with the changes of the other, and have all members apply it"
+        )
+        return Finding(FAILURE, subject, message), offset_s
     message = f"{host}:{port}: mutual TLS in {round_trip_s * 1e3:.0f} ms"
     return Finding(OK, subject, message), offset_s
 

@@ -13,6 +13,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from meshwell.config import (
     MemberConfig,
     get_start_marker_path,
@@ -21,37 +23,53 @@ from meshwell.config import (
 )
 from meshwell.config.member import check_privacy_settings
 from meshwell.config.member_edits import update_member_file
-from meshwell.core import (
-    LearnerSettings,
-    LearnerStore,
-    LedgerRecord,
-    copy_rows,
-    decode_ledger_record,
-    read_start_marker,
-)
+from meshwell.core import LearnerSettings, LedgerRecord, copy_rows, decode_ledger_record
+from meshwell.core.start_marker import is_marker_ahead, write_start_marker
+from meshwell.core.store import create_restore_record
+from meshwell.core.version_1 import add_round_offset
 from meshwell.operations.backup import (
-    FILE_SYSTEM,
     LOG_DIRECTORY_NAME,
     BackupError,
     BackupManifest,
+    check_manifest,
     list_data_files,
-    verify_backup,
+    list_start_markers,
+    verify_logs,
+    verify_member_files,
+)
+from meshwell.operations.data_checks import (
+    FILE_SYSTEM,
+    SALVAGE_FILE_SYSTEM,
+    check_owner,
+    salvage_start_marker,
 )
 from meshwell.paths import is_present
 from meshwell.storage import (
     BATCH_LOG_FORMAT,
     CorruptionError,
-    copy_ledger,
+    StorageError,
     lock_directory,
-    read_ledger,
     salvage_ledger,
 )
+from meshwell.storage.file_system import check_unlocked
+from meshwell.storage.ledger import get_ledger_record
+from meshwell.storage.ledger_merge import (
+    append_entry,
+    get_entry_index,
+    merge_entries,
+    salvage_entries,
+    unwrap_record,
+    write_entries,
+)
+from meshwell.storage.records import encode_record
+from meshwell.storage.staging import RESTORE_PREFIX, create_staging_directory
 
 
 class RestoreResult(NamedTuple):
     manifest: BackupManifest
     is_existing_ledger_kept: bool
     replaced_directory: Path | None  # Holds the logs that the data directory had before.
+    warnings: list[str]
 
 
 def restore_backup(
@@ -63,34 +81,70 @@ def restore_backup(
     because the member file may come from the backup too.
     """
     config = load_member_config(config_path)
-    manifest = verify_backup(backup_directory)
-    _check_target(config_path, config, manifest)
-    data_directory, log_directory = config.data_directory, backup_directory / LOG_DIRECTORY_NAME
-    with (
-        contextlib.closing(lock_directory(FILE_SYSTEM, data_directory)),
-        tempfile.TemporaryDirectory(dir=data_directory, prefix=".restore.") as name,
-    ):
-        staging_directory, epsilon_cap = Path(name), request_cap()
-        check_privacy_settings(epsilon_cap, config.delta, config.noise_multiplier)
-        # The short ledger of a learner that restarted on an empty disk must not end the history.
-        is_kept = _count_intact_records(data_directory) > manifest.ledger_record_count
-        records = _read_newest_records(data_directory)
-        if records and 0 < records[0].epsilon_cap < epsilon_cap:
+    manifest, warnings = verify_logs(backup_directory), []
+    try:
+        verify_member_files(backup_directory, manifest)
+    except BackupError as error:  # They are not installed, and the member may have intact ones.
+        warnings.append(str(error))
+    _check_target(config_path, config, manifest, backup_directory)
+    data_directory, marker_path = config.data_directory, get_start_marker_path(config_path)
+    epsilon_cap, markers = request_cap(), salvage_start_marker(marker_path)
+    check_privacy_settings(epsilon_cap, config.delta, config.noise_multiplier)
+    with contextlib.closing(lock_directory(FILE_SYSTEM, data_directory)):
+        _check_cap(data_directory, epsilon_cap)
+        entries, records, is_kept = _merge_ledgers(data_directory, backup_directory, markers or [])
+        alliance = load_member_alliance(config)
+        record = create_restore_record(
+            [add_round_offset(record, alliance) for record in records],
+            LearnerSettings.from_config(replace(config, epsilon_cap=epsilon_cap)),
+            time.time(),
+        )
+        append_entry(entries, encode_record(record, decode_ledger_record))
+        with create_staging_directory(data_directory, RESTORE_PREFIX) as staging_directory:
+            write_entries(FILE_SYSTEM, staging_directory, entries)
+            copy_rows(FILE_SYSTEM, backup_directory / LOG_DIRECTORY_NAME, staging_directory)
+            if epsilon_cap != config.epsilon_cap:
+                update_member_file(config_path, {"epsilon_cap": epsilon_cap})
+            replaced_directory = _preserve_files(data_directory)
+            _install_files(staging_directory, data_directory)
+        if markers is None:
+            warnings.append(f"{marker_path} was damaged, so the ledgers alone gave the spend")
+        with contextlib.suppress(StorageError):  # The learner writes it again.
+            write_start_marker(FILE_SYSTEM, marker_path, record)
+    return RestoreResult(manifest, is_kept, replaced_directory, warnings)
+
+
+def _merge_ledgers(
+    data_directory: Path, backup_directory: Path, markers: list[LedgerRecord]
+) -> tuple[list[bytes], list[LedgerRecord], bool]:
+    """Return the merged entries, the records from which a lost process may have continued, and
+    whether the data directory has entries that the backup lacks.
+    """
+    log_directory = backup_directory / LOG_DIRECTORY_NAME
+    backup_entries = list(salvage_entries(FILE_SYSTEM, log_directory))
+    existing_entries = list(salvage_entries(SALVAGE_FILE_SYSTEM, data_directory))
+    entries = merge_entries(backup_entries, existing_entries)
+    is_kept = len(entries) > len(backup_entries)
+    records = _read_newest_records(data_directory)
+    other_records = _read_newest_records(log_directory) + markers
+    for path in list_start_markers(backup_directory):
+        other_records += salvage_start_marker(path) or []
+    if is_kept and entries[-1] == existing_entries[-1]:
+        # The existing ledger continues the backup's, so it shows what earlier settings have cost.
+        other_records = [
+            record if is_marker_ahead(record, records[0]) else replace(record, noise_multiplier=0.0)
+            for record in other_records
+        ]
+    return entries, records + other_records, is_kept
+
+
+def _check_cap(data_directory: Path, epsilon_cap: float) -> None:
+    for record in _read_newest_records(data_directory):
+        if 0 < record.epsilon_cap < epsilon_cap:
             raise BackupError(
-                f"the ledger in {data_directory} has the cap {records[0].epsilon_cap:g}, and a "
+                f"the ledger in {data_directory} has the cap {record.epsilon_cap:g}, and a "
                 f"restore does not raise it to {epsilon_cap:g}; edit epsilon_cap afterwards"
             )
-        records += _read_newest_records(log_directory)
-        records += read_start_marker(FILE_SYSTEM, get_start_marker_path(config_path))
-        copy_ledger(FILE_SYSTEM, data_directory if is_kept else log_directory, staging_directory)
-        copy_rows(FILE_SYSTEM, log_directory, staging_directory)
-        if epsilon_cap != config.epsilon_cap:
-            config = update_member_file(config_path, {"epsilon_cap": epsilon_cap})
-        with contextlib.closing(LearnerStore(FILE_SYSTEM, staging_directory)) as store:
-            store.mark_restored(LearnerSettings.from_config(config), time.time(), records)
-        replaced_directory = _preserve_files(data_directory)
-        _install_files(staging_directory, data_directory)
-    return RestoreResult(manifest, is_kept, replaced_directory)
 
 
 def _install_files(staging_directory: Path, data_directory: Path) -> None:
@@ -101,33 +155,45 @@ def _install_files(staging_directory: Path, data_directory: Path) -> None:
         FILE_SYSTEM.sync_directory(data_directory)
 
 
-def _check_target(config_path: Path, config: MemberConfig, manifest: BackupManifest) -> None:
-    alliance_id = load_member_alliance(config).alliance_id
-    if (manifest.member_id, manifest.alliance_id) != (config.member_id, alliance_id):
-        raise BackupError(
-            f"the backup is of member {manifest.member_id!r} in alliance {manifest.alliance_id!r}, "
-            f"but {config_path} is of {config.member_id!r} in {alliance_id!r}"
-        )
+def _check_target(
+    config_path: Path, config: MemberConfig, manifest: BackupManifest, backup_directory: Path
+) -> None:
+    check_manifest(manifest, config)
     owned_path = config.data_directory if is_present(config.data_directory) else config_path
     if os.geteuid() == 0 and (owner_id := owned_path.stat().st_uid) != 0:
         raise BackupError(
             f"{owned_path} belongs to user {owner_id}, who could not read logs written by root; "
             "run the restore as that user"
         )
-
-
-def _count_intact_records(directory: Path) -> int:
-    """Return 0 for a damaged or absent ledger."""
+    check_unlocked(FILE_SYSTEM, config.data_directory)
+    log_directory = backup_directory / LOG_DIRECTORY_NAME
+    check_owner(config, log_directory)
     try:
-        return sum(1 for _ in read_ledger(FILE_SYSTEM, directory))
-    except CorruptionError:
-        return 0
+        check_owner(config, config.data_directory, SALVAGE_FILE_SYSTEM)
+    except CorruptionError as error:
+        if _has_other_origin(config.data_directory, log_directory):
+            raise BackupError(
+                f"{error}, and the ledger beside it does not continue the backup's; if it is not "
+                f"another member's, move {config.data_directory} away and restore again"
+            ) from None
+
+
+def _has_other_origin(data_directory: Path, log_directory: Path) -> bool:
+    """Return whether the two ledgers begin with different first starts, and not with a loss."""
+    first_entries = {
+        entry
+        for directory in (data_directory, log_directory)
+        if (entry := next(salvage_entries(SALVAGE_FILE_SYSTEM, directory), None))
+        and get_entry_index(entry) == 0
+        and not decode_ledger_record(unwrap_record(get_ledger_record(entry))).rollback_id
+    }
+    return len(first_entries) > 1
 
 
 def _read_newest_records(directory: Path) -> list[LedgerRecord]:
     """Return the newest readable record, if any, of a ledger that may be damaged or absent."""
-    newest_data = collections.deque(salvage_ledger(FILE_SYSTEM, directory), maxlen=1)
-    return [decode_ledger_record(data) for data in newest_data]
+    newest_data = collections.deque(salvage_ledger(SALVAGE_FILE_SYSTEM, directory), maxlen=1)
+    return [decode_ledger_record(unwrap_record(data)) for data in newest_data]
 
 
 def _preserve_files(data_directory: Path) -> Path | None:

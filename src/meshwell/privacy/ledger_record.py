@@ -59,6 +59,8 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     stop_round: RoundNumber | None = None
     renewed_round: RoundNumber = 0  # `reserved_round` of the previous record, if that was a renewal
     stop_times_s: tuple[UnixTime, UnixTime] | None = None  # with `stop_round`; see `WarmUp`
+    is_loss_undeclared: bool = False  # A start set `rollback_id`, and not `meshwell restore`.
+    process_start_s: UnixTime = 0.0  # of the process that wrote the record; 0 before version 4
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2

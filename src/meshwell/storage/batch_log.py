@@ -93,12 +93,24 @@ def copy_batch_log(file_system: FileSystem, source_directory: Path, target_direc
     """Write a durable copy in one file. Safe beside the writer."""
     if not _is_paged(file_system, source_directory):
         return LogFile(file_system, source_directory, BATCH_LOG_FORMAT).copy_to(target_directory)
-    payloads = None
+    payloads = _read_stable_payloads(file_system, source_directory)
+    return LogFile(file_system, target_directory, BATCH_LOG_FORMAT).create_copy(payloads)
+
+
+def verify_batch_log(file_system: FileSystem, directory: Path) -> None:
+    """Verify every checksum, if there is a log. Read-only, and safe beside the writer."""
+    if _is_paged(file_system, directory):
+        _read_stable_payloads(file_system, directory)
+    elif (log := LogFile(file_system, directory, BATCH_LOG_FORMAT)).was_created():
+        with log.open_reader() as reader:
+            list(reader.read_frames())
+
+
+def _read_stable_payloads(file_system: FileSystem, directory: Path) -> list[bytes]:
     for _ in range(READ_ATTEMPT_COUNT - 1):
         with suppress(StorageError):
-            payloads = payloads or _read_payloads(file_system, source_directory)
-    payloads = payloads or _read_payloads(file_system, source_directory)
-    return LogFile(file_system, target_directory, BATCH_LOG_FORMAT).create_copy(payloads)
+            return _read_payloads(file_system, directory)
+    return _read_payloads(file_system, directory)
 
 
 class BatchLog:

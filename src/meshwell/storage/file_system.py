@@ -148,10 +148,21 @@ def lock_directory(file_system: FileSystem, directory: Path) -> Closeable:
     """Create `directory` with mode 0700 and exclude other processes until the result is closed."""
     with convert_os_errors("lock data directory", directory):
         file_system.create_directory(directory)
-        try:
-            return file_system.acquire_lock(directory)
-        except BlockingIOError:
-            raise StorageError(
-                f"data directory {directory} is locked by another process; stop the learner "
-                "that is running on it"
-            ) from None
+        return _acquire_lock(file_system, directory)
+
+
+def check_unlocked(file_system: FileSystem, directory: Path) -> None:
+    """Raise if a learner is running on `directory`. Changes nothing."""
+    with convert_os_errors("lock data directory", directory):
+        if file_system.has_file(directory):
+            _acquire_lock(file_system, directory).close()
+
+
+def _acquire_lock(file_system: FileSystem, directory: Path) -> Closeable:
+    try:
+        return file_system.acquire_lock(directory)
+    except BlockingIOError:
+        raise StorageError(
+            f"data directory {directory} is locked by another process; stop the learner "
+            "that is running on it"
+        ) from None

@@ -14,9 +14,9 @@ from meshwell.config import (
     ShareDelays,
     Tokens,
     load_member_config,
-    save_alliance,
 )
 from meshwell.config.building import build_alliance
+from meshwell.config.checked_alliance import save_applied_alliance
 from meshwell.config.creation import create_member
 from meshwell.config.files import SECRET_MODE, read_json_file, write_json_file
 from meshwell.features import BENCHMARK_FEATURES, FeatureSpec
@@ -143,7 +143,7 @@ def create_manifest(
     alliance = build_alliance(
         cards, genesis_time_s=genesis_time_s, features=settings.features, schedule=settings.schedule
     )
-    save_alliance(alliance, directory / ALLIANCE_FILE_NAME)
+    save_applied_alliance(alliance, directory / ALLIANCE_FILE_NAME)
     manifest = ClusterManifest(str(directory), settings, genesis_time_s, members)
     write_json_file(directory / MANIFEST_FILE_NAME, manifest, MANIFEST_FORMAT, SECRET_MODE)
     return manifest

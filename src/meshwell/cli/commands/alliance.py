@@ -168,8 +168,19 @@ def print_diff(
     help="The fingerprint that the members agreed on. Without it, you are asked to confirm.",
 )
 @accept_new_key_option
+@click.option(
+    "--accept-new-slots",
+    "may_change_slots",
+    is_flag=True,
+    help="Accept that members change slots, to leave a version that the others never applied. "
+    "Restart the learner afterwards.",
+)
 def apply_file(
-    path: Path, config_path: Path, fingerprint: str | None, new_key_member_ids: tuple[str, ...]
+    path: Path,
+    config_path: Path,
+    fingerprint: str | None,
+    new_key_member_ids: tuple[str, ...],
+    may_change_slots: bool,
 ) -> None:
     """Check the alliance file PATH and install it.
 
@@ -182,8 +193,8 @@ def apply_file(
     if fingerprint is not None and re.sub(r"[\s-]", "", fingerprint.lower()) != actual_digits:
         raise ConfigError(f"{path}: the fingerprint is {actual_fingerprint}, not {fingerprint!r}")
     with prefix_errors(path):
-        check_proposal(config, proposed, new_key_member_ids)
-    print_changes(load_installed_alliance(config), proposed)
+        check_proposal(config, proposed, new_key_member_ids, may_change_slots)
+    print_changes(load_installed_alliance(config, proposed.alliance_id), proposed)
     if fingerprint is None:
         click.confirm("Do the other members have the same fingerprint?", abort=True)
     install_alliance(config_path, proposed)

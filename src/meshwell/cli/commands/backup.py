@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from meshwell.cli.options import DIRECTORY_PATH, config_option
+from meshwell.cli.signals import abort_on_termination
 from meshwell.operations import create_backup
 
 
@@ -17,13 +18,10 @@ def command(directory: Path, config_path: Path) -> None:
     Safe while the learner runs. The copy has every batch acknowledged before the command started.
     It contains your private key and encoded transactions: protect it like the original.
     """
-    manifest = create_backup(
-        config_path,
-        directory,
-        lambda path: click.echo(
-            f"Warning: {path} is damaged; its intact blocks are kept.", err=True
-        ),
-    )
+    with abort_on_termination():
+        manifest = create_backup(
+            config_path, directory, lambda message: click.echo(f"Warning: {message}.", err=True)
+        )
     click.echo(
         f"Backed up {manifest.member_id} to {directory} "
         f"({manifest.ledger_record_count} ledger records)."

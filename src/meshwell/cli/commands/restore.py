@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from meshwell.cli.options import DIRECTORY_PATH, config_option
+from meshwell.cli.signals import abort_on_termination
 from meshwell.config import load_member_config
 from meshwell.config.description import format_time
 from meshwell.operations import BackupError, restore_backup
@@ -18,12 +19,15 @@ def command(directory: Path, config_path: Path, epsilon: float | None) -> None:
     """Restore the backup in DIRECTORY while the learner is stopped.
 
     You state your cap, because the backup does not know whether you have lowered it since. The
-    recorded spend never decreases, a newer ledger is kept, and replaced files are moved aside.
+    recorded spend never decreases, ledgers are merged, and replaced files are moved aside.
     Producers can safely resend: rows with a time before the next start are fenced.
 
     On a new machine, first copy the files in DIRECTORY/member into the member directory.
     """
-    result = restore_backup(config_path, directory, lambda: _request_cap(epsilon))
+    with abort_on_termination():
+        result = restore_backup(config_path, directory, lambda: _request_cap(epsilon))
+    for message in result.warnings:
+        click.echo(f"Warning: {message}.", err=True)
     click.echo(f"Restored the backup of {format_time(result.manifest.time_s)}.")
     if result.is_existing_ledger_kept:
         click.echo("Kept the existing ledger, which has records that the backup lacks.")

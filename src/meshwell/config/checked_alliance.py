@@ -1,0 +1,55 @@
+"""Copies of the alliance files that passed all checks, against which any other file is checked.
+
+`meshwell alliance apply` keeps one beside the installed file. A learner that accepts a file which
+was installed in another way keeps one in its data directory, the only one that it may write.
+"""
+
+from pathlib import Path
+
+from meshwell.config.alliance import Alliance, load_alliance, save_alliance
+from meshwell.config.files import UnreadableFileError
+from meshwell.config.member import MemberConfig
+from meshwell.config.succession import check_key_continuity, check_succession
+from meshwell.config.validation import ConfigError
+from meshwell.paths import is_present
+
+
+def get_applied_copy_path(alliance_path: Path) -> Path:
+    return alliance_path.with_name(f".{alliance_path.name}.applied")
+
+
+def get_accepted_copy_path(config: MemberConfig) -> Path:
+    return config.data_directory / "accepted-alliance.json"
+
+
+def save_applied_alliance(alliance: Alliance, path: Path) -> None:
+    """Install a file that has passed all checks. A learner does not repeat them."""
+    save_alliance(alliance, path)
+    save_alliance(alliance, get_applied_copy_path(path))
+
+
+def load_checked_copy(config: MemberConfig, alliance_id: str) -> Alliance | None:
+    """Return the newest intact copy of that alliance."""
+    copies = []
+    for path in (get_applied_copy_path(config.alliance_path), get_accepted_copy_path(config)):
+        try:
+            copies += [load_alliance(path)] if is_present(path) else []
+        except UnreadableFileError:
+            raise
+        except ConfigError:
+            continue
+    copies = [copy for copy in copies if copy.alliance_id == alliance_id]
+    return max(copies, key=lambda copy: copy.version, default=None)
+
+
+def check_replacement(current: Alliance | None, proposed: Alliance) -> None:
+    """Run the checks of `meshwell alliance apply` that need no operator."""
+    if proposed == current:
+        return
+    # Imported here, because a learner whose file was applied never needs this library's memory.
+    from meshwell.config.card_signing import verify_alliance
+
+    if current is not None:
+        check_succession(current, proposed)
+        check_key_continuity(current, proposed)
+    verify_alliance(proposed, current.members if current else ())

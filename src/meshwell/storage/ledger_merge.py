@@ -1,0 +1,91 @@
+"""Joins two ledgers of one member into one hash chain that has every readable record of both.
+
+An *entry* is a record with its link. An entry that does not continue the chain, because the two
+ledgers diverged or its predecessor is damaged, is *embedded*: it is appended as the record
+`zero byte | entry`. Its original link then still shows which entry it followed.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from meshwell.storage.errors import CorruptionError
+from meshwell.storage.file_system import FileSystem
+from meshwell.storage.ledger import (
+    LEDGER_FORMAT,
+    RENEWALS_FORMAT,
+    _encode_next_link,
+    get_ledger_record,
+)
+from meshwell.storage.log_file import LogFile
+
+_EMBEDDED_TAG = b"\0"  # Any other record starts with its format version.
+
+
+def get_entry_index(entry: bytes) -> int:
+    return int.from_bytes(entry[:8], "little")
+
+
+def get_embedded_entry(record: bytes) -> bytes | None:
+    return record[1:] if record.startswith(_EMBEDDED_TAG) else None
+
+
+def unwrap_record(record: bytes) -> bytes:
+    """Return `record`, or the record that it embeds at any depth."""
+    while (entry := get_embedded_entry(record)) is not None:
+        record = get_ledger_record(entry)
+    return record
+
+
+def append_entry(chain: list[bytes], record: bytes) -> None:
+    chain.append(_encode_link(chain, len(chain)) + record)
+
+
+def has_predecessor(chain: Sequence[bytes], entry: bytes) -> bool:
+    """Return whether `entry` is a first entry, or follows an entry of `chain`."""
+    index = get_entry_index(entry)
+    return index <= len(chain) and entry.startswith(_encode_link(chain, index))
+
+
+def split_linked_runs(entries: Iterable[bytes]) -> list[list[bytes]]:
+    """Split `entries` before each one that does not follow the previous one."""
+    runs: list[list[bytes]] = []
+    for entry in entries:
+        if not (runs and entry.startswith(_encode_link(runs[-1], len(runs[-1])))):
+            runs.append([])
+        runs[-1].append(entry)
+    return runs
+
+
+def merge_entries(chain: Sequence[bytes], other_entries: Iterable[bytes]) -> list[bytes]:
+    """Return `chain`, followed by those of `other_entries` that it lacks."""
+    merged, known_entries, unlinked_entries = list(chain), set(chain), []
+    for entry in other_entries:
+        if entry.startswith(_encode_link(merged, len(merged))):
+            merged.append(entry)
+        elif entry not in known_entries:
+            unlinked_entries.append(entry)
+    for entry in unlinked_entries:
+        append_entry(merged, _EMBEDDED_TAG + entry)
+    return merged
+
+
+def salvage_entries(file_system: FileSystem, directory: Path) -> Iterator[bytes]:
+    """Yield each permanent entry whose checksums are valid. An unknown version raises."""
+    log = LogFile(file_system, directory, LEDGER_FORMAT)
+    with suppress(CorruptionError), log.open_reader():
+        pass
+    with suppress(CorruptionError), log.open_reader(is_header_checked=False) as reader:
+        yield from filter(None, reader.salvage_payloads())
+
+
+def write_entries(file_system: FileSystem, directory: Path, chain: Sequence[bytes]) -> None:
+    """Create a durable ledger without renewals."""
+    LogFile(file_system, directory, LEDGER_FORMAT).create_copy([b"", *chain])
+    LogFile(file_system, directory, RENEWALS_FORMAT).create_copy([b""])
+
+
+def _encode_link(entries: Sequence[bytes], entry_count: int) -> bytes:
+    """Return the link of the entry that follows the first `entry_count` of `entries`."""
+    previous = entries[entry_count - 1] if entry_count else b""
+    return _encode_next_link(Path(LEDGER_FORMAT.file_name), previous)
