@@ -102,7 +102,8 @@ class Mesh:
                 try:
                     peers.receive_frame(sender, data, now)
                 except PeerProtocolError:
-                    assert sender in self.frame_changes
+                    if sender not in self.frame_changes:
+                        raise
                     peers.overlay.close_link(sender, peers.tick)
                     self.peers[sender].overlay.close_link(slot, self.peers[sender].tick)
         inbox[:] = [item for item in inbox if item[0] > self.time_s]
