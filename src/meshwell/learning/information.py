@@ -21,8 +21,9 @@ RESIDUAL_INFORMATION = 2 * CLEAR_MARGIN  # which never decays, so no trained sta
 SIGNIFICANCE_DEVIATIONS = 4.0
 # Each cycle adds this at the shortest half-life, so that the newer of two idle states has more.
 RECENCY_GAIN = 0.01
-# Of a trained state that was stored without any. It is about an hour of a small alliance's gains.
-ASSUMED_INFORMATION = (10_000.0, 0.0, 0.0)
+# Of a trained state that was stored without any. More would decay from the day of each member's
+# upgrade, so a late member would outrank those that have learned since.
+ASSUMED_INFORMATION = (RESIDUAL_INFORMATION, 0.0, 0.0)
 _RECORD = struct.Struct("<7d")  # the cycle, the total and the gathered information
 RECORD_BYTES = _RECORD.size
 ROUNDING_TOLERANCE = 1e-5  # Votes have single precision.
