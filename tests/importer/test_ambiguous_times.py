@@ -136,3 +136,9 @@ def test_am_or_pm_in_its_own_column_is_not_ignored(source, read_times):
         read_times([format_columns(source | {"AM/PM": "%p"}, time) for time in TIMES])
     source = {name: text.replace("%I", "%H") for name, text in source.items()} | {"AM/PM": "%p"}
     assert read_times([format_columns(source, time) for time in TIMES]) == EXPECTED
+
+
+def test_mapped_date_is_joined_with_its_time_of_day_and_not_a_load_time(read_times):
+    source = {"Txn Date": "%F", "Time": "%T", "Timestamp": "%F 23:30:00"}
+    rows = [format_columns(source, time) for time in TIMES]
+    assert read_times(rows, column_mapping={"event_time": "Txn Date"}) == EXPECTED

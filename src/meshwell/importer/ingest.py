@@ -192,6 +192,11 @@ class FileIngest:
                 rows = rows.slice_rows(skipped_rows.batch.row_count, None)
             if rows.batch.row_count:
                 yield rows
+        warning = self.reader.table.unread_line_warning
+        if warning and tracker.row_count + 1 == stored.row_count:
+            raise ResumeError(
+                f"an earlier run ingested one more row, so nothing was sent. {warning}"
+            )
         if tracker.row_count < stored.row_count:
             tracker.verify_cursor(stored, producer.producer_id)
 

@@ -120,6 +120,9 @@ class ReportJoin:
             yield from (
                 read_anonymous_chunks(reader) if is_anonymity_required else reader.read_chunks()
             )
+        warning, notes = reader.table.unread_line_warning, self.reports.table.notes
+        if warning and (note := f"{path}: {warning}") not in notes:
+            notes.append(note)
 
     def _join_chunk(
         self, chunk: FileChunk, matches: _Matches, rejects_unmatched: bool

@@ -49,6 +49,7 @@ class FileTable:
         self.delimiter, self.encoding = ",", "utf-8"
         self.decimal_mark: DecimalMark | None = options.decimal_mark or DecimalMark.ASSUMED_POINT
         self.location_unit = "line"
+        self.unread_line_warning: str | None = None
         self.has_header = True  # Otherwise each row names its own columns.
         self.chunks = self._open_chunks(names, options)
 

@@ -27,9 +27,12 @@ _NAME_PAIRS = (("date", "time"), ("date", "timeofday"), ("dt", "tm"), ("dt", "ti
 _ALIAS_KEYS = list(
     map(normalize_column_name, (EVENT_TIME_COLUMN, *COLUMN_ALIASES[EVENT_TIME_COLUMN]))
 )
-_TIME_KEYS = [*(key for key in _ALIAS_KEYS if "time" in key), "timeofday", "localtime"]
 _TRANSACTION_KEYS = set(map(normalize_column_name, TRANSACTION_TIME_ALIASES))
 _TIMESTAMP_KEYS = [key for key in _ALIAS_KEYS if key.endswith(("stamp", "datetime", "at"))]
+_TIME_KEYS = sorted(
+    [*(key for key in _ALIAS_KEYS if "time" in key), "timeofday", "localtime"],
+    key=_TIMESTAMP_KEYS.__contains__,
+)
 _DATE_KEYS = [key for key in _ALIAS_KEYS if key.endswith("date")]
 # A date alone, or with the midnight that spreadsheets and databases append to one.
 _DATE_PATTERN = (

@@ -27,10 +27,11 @@ def read_complete_rows(
         if (line := chunk.unterminated_line) is None or _is_final(chunk, line, rules, options):
             yield chunk
             continue
-        table.notes.append(
+        table.unread_line_warning = (
             f"Warning: line {line.number} was not read, because it has no line break and may be "
             "truncated. If the file is finished, run again with --complete."
         )
+        table.notes.append(table.unread_line_warning)
         is_kept = chunk.line_numbers != line.number
         yield replace(
             chunk,
