@@ -45,3 +45,14 @@ With under 32 distinct values, `1801270915` (18 January 2027) was read as Unix t
 a year of the present. Now it is refused if the stamp's reading is within a year too. One case remains:
 if all values, as Unix time, are within two days of the present, they are read so. A live feed in Unix
 time writes the same bytes, and would be refused at random.
+
+## Three regressions of the new preference
+
+A second independent tester found them, each in a file with `timestamp` beside `transaction_time`.
+
+- Without `--time-zone`, the preferred local time was unreadable and dropped, so all rows were fenced.
+  Now a column of instants replaces it, if the two differ by a UTC offset. Otherwise the file is refused.
+- A timestamp of digits alone was taken for a date, which made every row invalid.
+- A timestamp at midnight UTC was taken for a date, and joined with the local time of day.
+
+Neither ten digits, nor a time in a column that is named as a timestamp, is a date now.

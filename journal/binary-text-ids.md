@@ -7,6 +7,8 @@ formatted as a UUID, including `TX00000000000017`.
 Now a value is text if it is printable UTF-8 and has no UUID version, unless the column's type is UUID.
 A standard UUID is never ASCII, so neither passes for the other. Each value decides only for itself.
 
-Such ids that an earlier release stored from Parquet are not recognized if they are sent again.
+A second tester noted that rows which an earlier release had sent would now get new ids, and be shared
+twice. So for such a column, `ingest` first asks the learner whether it knows the UUIDs, and refuses the
+file if so. That costs one request per 128 rows.
 
 The test is `tests/importer/test_binary_ids.py`.

@@ -142,3 +142,27 @@ def test_mapped_date_is_joined_with_its_time_of_day_and_not_a_load_time(read_tim
     source = {"Txn Date": "%F", "Time": "%T", "Timestamp": "%F 23:30:00"}
     rows = [format_columns(source, time) for time in TIMES]
     assert read_times(rows, column_mapping={"event_time": "Txn Date"}) == EXPECTED
+
+
+@pytest.mark.parametrize(
+    "format_time",
+    [
+        lambda x: x.astimezone(UTC),
+        lambda x: int(x.timestamp()),
+        lambda x: int(x.timestamp()) * 1_000,
+        "{:%Y%m%d%H%M%S}".format,
+    ],
+)
+def test_timestamp_beside_a_time_of_day_is_never_a_date(format_time, read_times):
+    times = [TIMES[0].replace(hour=hour, minute=0) for hour in range(24)]
+    for clock_format in ("%T", ""):
+        rows = [{"timestamp": format_time(x), "txn_time": x.strftime(clock_format)} for x in times]
+        assert read_times(rows) == [time.timestamp() for time in times]
+
+
+@pytest.mark.parametrize("source", [SOURCES[0], {"txn_datetime": "%F %T"}], ids="+".join)
+def test_instant_replaces_a_local_time_without_a_zone_only_if_they_agree(source, read_times):
+    rows = [format_columns(source, x) | {"timestamp": x.astimezone(UTC)} for x in TIMES]
+    assert read_times(rows, time_zone=None) == EXPECTED
+    with pytest.raises(InvalidInputError, match="'timestamp' disagree"):
+        read_times([row | {"timestamp": TIMES[-1]} for row in rows], time_zone=None)

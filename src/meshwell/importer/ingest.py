@@ -37,6 +37,7 @@ from meshwell.importer.cursor import (
     normalize_row,
     parse_cursor,
 )
+from meshwell.importer.earlier_ids import check_earlier_ids
 from meshwell.importer.earlier_readings import list_earlier_rows, list_encodings
 from meshwell.importer.history import IngestHistory
 from meshwell.importer.identity import read_anonymous_chunks
@@ -125,6 +126,8 @@ class FileIngest:
                 rows = chunk.select_valid_rows()
                 if self.reader.kind is RowKind.FRAUD_REPORTS and not self.is_difference_allowed:
                     self._check_reports(rows)
+                if self.has_ids:
+                    check_earlier_ids(self.client, self.reader, rows)
                 yield rows
 
     def _read_chunks(self) -> Iterator[FileChunk]:

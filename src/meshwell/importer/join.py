@@ -24,7 +24,7 @@ from meshwell.features import (
 from meshwell.importer.chunk import ConvertedColumn, FileChunk
 from meshwell.importer.identity import read_anonymous_chunks
 from meshwell.importer.options import ReadOptions
-from meshwell.importer.reader import FileReader, open_file_reader
+from meshwell.importer.reader import FEATURELESS_REPORT_DEFECT, FileReader, open_file_reader
 
 BLOCK_ROW_COUNT = 100_000
 MAX_BLOCK_BYTES = 64 * 2**20  # of the reports' cells
@@ -39,6 +39,7 @@ class _Matches:
         names = (*spec.column_names, EVENT_TIME_COLUMN)
         self.id_hashes = id_hashes
         self.is_found, self.is_ambiguous = np.zeros(count, bool), np.zeros(count, bool)
+        self.is_featureless = np.zeros(count, bool)
         self.indexes = np.zeros((count, len(spec.fields) + 1), np.uint16)
         self.times = np.full(count, np.nan)
         self.values = {name: np.full(count, None, object) for name in names}
@@ -47,14 +48,14 @@ class _Matches:
             for name in names
         }
 
-    def add_transactions(self, chunk: FileChunk) -> None:
+    def add_transactions(self, chunk: FileChunk, is_featureless: NDArray[np.bool_]) -> None:
         batch = chunk.batch
         rows = np.flatnonzero(np.isin(batch.id_hashes, self.id_hashes))
         slots = self.id_hashes.searchsorted(batch.id_hashes[rows])
         _, first = np.unique(slots, return_index=True)
         first = first[~self.is_found[slots[first]]]
         new_rows, new_slots = rows[first], slots[first]
-        self.is_found[new_slots] = True
+        self.is_found[new_slots], self.is_featureless[new_slots] = True, is_featureless[new_rows]
         self.indexes[new_slots] = batch.indexes[new_rows]
         self.times[new_slots] = batch.transaction_times[new_rows]
         for name in self.values.keys() & chunk.columns.keys():
@@ -84,7 +85,9 @@ class ReportJoin:
             for path in self._paths:
                 try:
                     for chunk in self._read_transactions(path, is_anonymity_required):
-                        matches.add_transactions(chunk)
+                        matches.add_transactions(
+                            chunk, self.reports.find_featureless_rows(chunk.columns)
+                        )
                 except InvalidInputError as error:
                     raise InvalidInputError(f"{path}: {error}") from None
             for chunk in block:
@@ -128,13 +131,17 @@ class ReportJoin:
         self, chunk: FileChunk, matches: _Matches, rejects_unmatched: bool
     ) -> FileChunk:
         slots = matches.id_hashes.searchsorted(chunk.batch.id_hashes)
-        is_joined = matches.is_found[slots] & ~matches.is_ambiguous[slots]
+        is_joined = (
+            matches.is_found[slots] & ~(matches.is_ambiguous | matches.is_featureless)[slots]
+        )
         line_numbers, ids = chunk.source.line_numbers[chunk.is_valid], chunk.columns[ID_COLUMN]
         unmatched = {}
         for row in np.flatnonzero(~is_joined).tolist():
             defect = "rows that differ" if matches.is_found[slots[row]] else "no valid row"
             id_text = format_value(ids.distinct_cells[ids.indexes[row]].as_py())
             reason = f"{ID_COLUMN} {id_text}: the transaction files have {defect} with it"
+            if matches.is_featureless[slots[row]]:
+                reason = f"{ID_COLUMN} {id_text}: {FEATURELESS_REPORT_DEFECT}"
             unmatched[int(line_numbers[row])] = reason
             if len(self._first_unmatched_reasons) < MAX_LISTED_ID_COUNT:
                 location = f"{self.reports.table.location_unit} {line_numbers[row]}"

@@ -18,6 +18,7 @@ CHUNK_ROW_COUNT = 15_000
 CHUNK_BYTES = 2**25
 READ_ROW_COUNT = 250
 BUFFER_BYTES = 2**20
+BINARY_16_METADATA = {b"type": b"binary(16)"}
 
 
 def read_parquet_chunks(stream: BinaryIO, mark_character: str) -> Iterator[TableChunk]:
@@ -32,13 +33,21 @@ def read_parquet_chunks(stream: BinaryIO, mark_character: str) -> Iterator[Table
         row_count = 0
         # INT96 has no zone in the schema. Spark and Hive write it in UTC.
         utc_names = {column.path for column in file.schema if column.physical_type == "INT96"}
+        schema = pa.schema(
+            pa.field(
+                x.name,
+                pa.string(),
+                metadata=BINARY_16_METADATA if x.type == pa.binary(16) else None,
+            )
+            for x in file.schema_arrow
+        )
         for batch in _read_batches(file):
             columns = [
                 _format_column(column, mark_character, name in utc_names).fill_null("")
                 for name, column in zip(batch.schema.names, batch, strict=True)
             ]
             row_numbers = np.arange(row_count, row_count + len(batch)) + 1
-            yield TableChunk(pa.record_batch(columns, batch.schema.names), row_numbers)
+            yield TableChunk(pa.record_batch(columns, schema=schema), row_numbers)
             row_count += len(batch)
         if row_count != file.metadata.num_rows:
             raise ValueError(f"{row_count} rows, expected {file.metadata.num_rows}")

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC
 from itertools import chain
 from pathlib import Path
@@ -11,6 +11,7 @@ from typing import get_args
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from meshwell.features import (
     EVENT_TIME_COLUMN,
@@ -42,12 +43,14 @@ from meshwell.importer.tables import FileTable, open_table
 from meshwell.importer.time_columns import (
     check_time_aliases,
     describe_unjoined_time,
+    find_instant_column,
     join_time_columns,
 )
 from meshwell.importer.times import UndeclaredTimeError, parse_times
 from meshwell.importer.unterminated_line import read_complete_rows
 
 MAX_LISTED_COLUMN_COUNT = 40
+FEATURELESS_REPORT_DEFECT = "every feature is missing, and a fraud report needs its transaction's"
 # Further from the present, a date such as 1970-01-01 or 9999-12-31 means "not reported".
 MAX_REPORT_AGE_S = 20 * 365 * 86_400
 
@@ -106,6 +109,12 @@ class FileReader:
         for index, (name, rule) in enumerate(self.rules.items()):
             codes[index] = codes_by_name.get(name, rule.compute_code(None))
         return self._schema.create_batch(codes, 0, row_count)
+
+    def find_featureless_rows(self, columns: Mapping[str, ConvertedColumn]) -> NDArray[np.bool_]:
+        is_featureless = np.ones(len(columns[ID_COLUMN].indexes), bool)
+        for name in columns.keys() & self.spec.column_names:
+            is_featureless &= columns[name].is_missing
+        return is_featureless
 
     def describe_rejection(self, chunk: FileChunk, line_number: int) -> str:
         return f"{self.table.location_unit} {line_number}, {chunk.rejections[line_number]}"
@@ -169,7 +178,7 @@ class FileReader:
             )
 
     def _drop_unreadable_time_alias(self, head: TableChunk) -> None:
-        """Ignore a column that only its name suggests to be the time, if it has no valid one."""
+        """Replace or ignore an alias of the event time that has no valid value."""
         index = self.column_indexes.get(EVENT_TIME_COLUMN)
         if index is None or EVENT_TIME_COLUMN in self.options.column_mapping:
             return
@@ -179,6 +188,11 @@ class FileReader:
             return
         times = self._converter.convert_times(EVENT_TIME_COLUMN, cells)
         if (errors := times.errors) and times.is_missing.all():
+            if other_name := find_instant_column(self.head, head, index, self.options):
+                mapping = {**self.options.column_mapping, EVENT_TIME_COLUMN: f"{other_name}+"}
+                self.options = replace(self.options, column_mapping=mapping)
+                self._locate_columns(head.header)
+                return
             self._is_time_ignored = True
             del self.column_indexes[EVENT_TIME_COLUMN]
             self.table.notes.append(
@@ -245,6 +259,15 @@ class FileReader:
         for number, row in zip(source.line_numbers[~is_valid].tolist(), invalid_rows, strict=True):
             if is_repeated_header(row, source.header, number):
                 del rejections[number]
+        # If no feature is read, a join adds them.
+        if self.kind is RowKind.FRAUD_REPORTS and len(self.blank_names) < len(
+            self.spec.column_names
+        ):
+            is_featureless = is_valid & self.find_featureless_rows(converted)
+            rejections |= dict.fromkeys(
+                source.line_numbers[is_featureless].tolist(), FEATURELESS_REPORT_DEFECT
+            )
+            is_valid &= ~is_featureless
         if ID_COLUMN not in cells and self._converter.ends_with_totals(converted):
             rejections[int(source.line_numbers[-1])] = (
                 "the sum of the rows above; remove the totals"

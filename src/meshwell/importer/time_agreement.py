@@ -50,11 +50,16 @@ def find_time_conflicts(
     is_comparable, is_equal = np.zeros((2, len(first)), bool)
     for a, b in zip(list_wall_times(first, options), list_wall_times(second, options), strict=True):
         is_same_day = np.equal(*np.floor(np.divide([a[:3], b[:3]], DAY_S))).any(axis=0)
+        differences_s = np.abs(a.utc - b.utc)
+        if is_any_zone_allowed and options.time_zone is None:
+            is_local = np.isnan(parse_times(first, None, options.date_order).times)
+            offsets_s = np.minimum(np.round(differences_s / 900) * 900, MAX_UTC_OFFSET_S)
+            differences_s = np.abs(differences_s - offsets_s * is_local)
         if is_any_zone_allowed:
             distances_s = np.abs(a.utc + a.is_date * DAY_S / 2 - b.utc - b.is_date * DAY_S / 2)
             is_same_day |= distances_s < DAY_S / 2 + MAX_UTC_OFFSET_S
         is_comparable |= np.isfinite(a.utc + b.utc)
-        is_equal |= np.where(a.is_date | b.is_date, is_same_day, abs(a.utc - b.utc) < TOLERANCE_S)
+        is_equal |= np.where(a.is_date | b.is_date, is_same_day, differences_s < TOLERANCE_S)
         if is_equal.all():
             break
     return np.asarray(is_comparable & ~is_equal)

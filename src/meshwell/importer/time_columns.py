@@ -19,7 +19,7 @@ from meshwell.importer.time_agreement import (
     find_time_conflicts,
     list_wall_times,
 )
-from meshwell.importer.times import normalize_time_cells
+from meshwell.importer.times import normalize_time_cells, parse_times
 
 PREVIEW_ROW_COUNT = 100
 
@@ -75,6 +75,22 @@ def check_time_aliases(
             other_cells = _join_column(source, other_index, options).cells[other_index]
             is_conflict = find_time_conflicts(joined.cells[index], other_cells, options)
             check_conflicts(name, source, [*used_indexes, other_index], is_conflict)
+
+
+def find_instant_column(
+    source: TableChunk, joined: TableChunk, index: int, options: ReadOptions
+) -> str | None:
+    """Return another alias of the event time that, unlike column `index`, needs no time zone."""
+    alias_keys = options.list_column_keys([EVENT_TIME_COLUMN])
+    for other_index, name in enumerate(source.header):
+        if other_index == index or normalize_column_name(name) not in alias_keys:
+            continue
+        cells = source.cells[other_index]
+        if np.isfinite(parse_times(cells, None, options.date_order or "dmy").times).any():
+            is_conflict = find_time_conflicts(joined.cells[index], cells, options, True)
+            check_conflicts(EVENT_TIME_COLUMN, source, (index, other_index), is_conflict)
+            return name
+    return None
 
 
 def list_time_indexes(header: list[str], options: ReadOptions) -> set[int]:
@@ -141,9 +157,12 @@ def _join_column(chunk: TableChunk, index: int, options: ReadOptions) -> TableCh
         readings = list_wall_times(times.filter(has_date), options)
         has_date[has_date] = np.any([x.utc >= MIN_PLAIN_TIME_S for x in readings], axis=0)
     check_day_numbers(chunk.header[date_index], dates.filter(~has_date), options)
-    dates = _convert_local_midnights(expand_digit_times(dates, options), options)
-    clocks = normalize_clocks(times, options)
-    joined_cells = join_cells(dates, clocks)
+    dates, clocks = expand_digit_times(dates, options), normalize_clocks(times, options)
+    joined_cells = join_cells(_convert_local_midnights(dates, options), clocks)
+    # Midnight is an ordinary time in a column that is named as a timestamp.
+    is_timestamp = date_key in _TIMESTAMP_KEYS and index == time_index
+    is_whole = pc.match_substring_regex(dates, r"\d{10}|:" if is_timestamp else r"\d{10}")
+    joined_cells = pc.if_else(pc.or_(is_whole, pc.equal(clocks, "")), None, joined_cells)
     has_clock = np.array(pc.and_(joined_cells.is_null(), pc.match_substring_regex(dates, r"\d")))
     # A whole time in a column that the user or its name assigns to the transaction needs no other.
     is_preferred = is_named or (time_key in _TRANSACTION_KEYS and date_key not in _TRANSACTION_KEYS)
