@@ -1,6 +1,6 @@
 # Rows without ids counted twice, or were refused after they were lost
 
-`tests/importer/test_repeated_rows.py` has the tests. Without the fixes 20 of its 26 cases fail. The
+`tests/importer/test_repeated_rows.py` has the tests. Without the fixes 21 of its 27 cases fail. The
 other six check that rows which are equal by chance are accepted.
 
 ## A file that grew in small steps had no history
@@ -42,8 +42,9 @@ An independent tester of upgrades ingested a file with 0.3.0, and an overlapping
 was refused, because 0.4.0 had changed both their text and their hour.
 
 Stored digests cannot be converted. So `earlier_readings.py` lists how an earlier run may have read the
-same rows: with blanked columns read, with each time column's hour as written, and with each earlier
-join in the first row. A match under any counts. This needs the column under its own name in the file.
+same rows: with blanked columns read, with each time column's hour in each zone, and with each earlier
+join in the first row. A first version listed only the hours as written; a second tester showed that it
+missed a load time that 0.4.0 had converted. A match under any reading counts. This needs the column under its own name in the file.
 
 ## The history outlived the learner's rows
 
@@ -55,5 +56,5 @@ they may have been shared. Version 1 entries have no position, and count if thei
 ## Cost
 
 The history has version 2, which earlier releases refuse, and takes 5.1 bytes per row instead of 1.1.
-Two files of 150,000 rows took 4.9, 5.7 and 6.4 s, against 3.4, 5.1 and 5.1 s, in alternated runs on two
+Two files of 150,000 rows took 8.4, 8.2 and 7.3 s, against 4.6, 4.8 and 5.1 s, in alternated runs on two
 cores of a loaded machine. The cursor's format is unchanged.

@@ -54,3 +54,11 @@ def test_second_header_in_another_spelling_and_order_is_refused(spell_name, writ
         else:
             with pytest.raises(InvalidInputError, match="line 6 is a second header"):
                 count_valid_rows(path, SPEC)
+
+
+@pytest.mark.parametrize(
+    ("name", "codes"), [("state", "CCCPCCC"), ("rating", "ACDDCDA"), ("channel_code", "DDCDDCD")]
+)
+def test_other_codes_are_no_signs(name, codes, write_input):
+    rows = [{"amount": 5, name: code, "is_fraud": 0} for code in codes]
+    assert count_valid_rows(write_input(format_csv(rows))) == len(rows)

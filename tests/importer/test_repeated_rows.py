@@ -137,12 +137,23 @@ def format_split_times(rows):
     )
 
 
+def format_load_times(rows):
+    return format_split_times([row | {"Timestamp": "2026-04-01T02:00:00Z"} for row in rows])
+
+
 def format_int96(rows):
     return format_parquet(rows, flavor="spark")
 
 
 # What a release stored for 100 rows: the producer id, the cursor and the last sampled window.
 EARLIER_RUNS = {
+    "0.4.0 with a load time": (
+        format_load_times,
+        2,
+        "file-d009e053f23143daabaad4d1119c577b",
+        '[2,100,"4ab3d55e5972b2a54ba676296a97bc41","ab2dd03051d59d67a456d5cc0818cfb9"]',
+        680464093781735842,
+    ),
     "0.3.0": (
         format_int96,
         0,

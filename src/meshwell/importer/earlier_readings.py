@@ -5,8 +5,8 @@ Cursors and the history store only digests, so they are compared with those of e
 
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import replace
 from itertools import permutations
-from typing import get_args
 from uuid import UUID
 
 import numpy as np
@@ -17,10 +17,10 @@ from meshwell.features import ColumnRule, DecimalMark, EncodedBatch
 from meshwell.features.rules import Codes
 from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import ValidRows, list_rows
-from meshwell.importer.options import DateOrder, ReadOptions
+from meshwell.importer.options import ReadOptions
 from meshwell.importer.reader import FileReader
+from meshwell.importer.time_agreement import list_wall_times
 from meshwell.importer.time_columns import join_cells, list_time_indexes, normalize_clocks
-from meshwell.importer.times import parse_written_times
 
 
 def list_earlier_rows(file_cells: pa.RecordBatch, options: ReadOptions) -> Iterator[list[str]]:
@@ -49,32 +49,46 @@ def list_encodings(reader: FileReader, rows: ValidRows) -> dict[str, EncodedBatc
         for name in reader.blank_names
         if (key := normalize_column_name(name)) in keys
     }
-    variants = {"": {}, **dict(_list_written_hours(reader, rows))}
+    variants = {"": {}, **dict(_list_hours(reader, rows))}
     if blanked_codes:
         variants |= {f"{name} unblanked": x | blanked_codes for name, x in variants.items()}
     return {
-        name: reader.create_batch(codes | x, rows.batch.row_count) if x else rows.batch
-        for name, x in variants.items()
+        name: rows.batch
+        if all(np.array_equal(codes.get(column, ()), x) for column, x in changes.items())
+        else reader.create_batch(codes | changes, rows.batch.row_count)
+        for name, changes in variants.items()
     }
 
 
-def _list_written_hours(
-    reader: FileReader, rows: ValidRows
-) -> Iterator[tuple[str, dict[str, Codes]]]:
-    """Yield the hour feature as each column with times of day writes it, whatever its zone."""
-    header, options = rows.cells.schema.names, reader.options
+def _list_hours(reader: FileReader, rows: ValidRows) -> Iterator[tuple[str, dict[str, Codes]]]:
+    """Yield the hour feature as missing, and from each column with times of day on each clock."""
+    header, options = rows.cells.schema.names, replace(reader.options, date_order=reader.date_order)
     for rule in (rule for rule in reader.rules.values() if rule.format == "hour"):
-        indexes = list_time_indexes(header, options)
+        missing_codes = np.full(rows.batch.row_count, rule.compute_code(None), np.uint64)
+        yield f"{rule.name}=", {rule.name: missing_codes}
+        indexes = list_time_indexes(header, options) | list_time_indexes(header, ReadOptions())
         for index in indexes.union(options.find_column_indexes(header, [rule.name]).values()):
-            if not pc.match_substring(cells := rows.cells[index], ":").true_count:
-                continue
-            for order in [reader.date_order] if reader.date_order else get_args(DateOrder):
-                times, resolutions_s, errors = parse_written_times(cells, order)
-                if not errors:
-                    break
-            codes = (np.nan_to_num(times) // 3_600 % 24).astype(np.uint64)
-            codes[np.isnan(times) | (resolutions_s > 0)] = rule.compute_code(None)
-            yield f"{rule.name}={index}", {rule.name: codes}
+            file_cells, joined_cells = rows.file_cells[index], rows.cells[index]
+            hours = _read_hours(file_cells, options, missing_codes)
+            hours += (
+                hours
+                if joined_cells.equals(file_cells)
+                else _read_hours(joined_cells, options, missing_codes)
+            )
+            for clock_index, codes in enumerate(hours):
+                yield f"{rule.name}={index}.{clock_index}", {rule.name: codes}
+
+
+def _read_hours(cells: pa.Array, options: ReadOptions, missing_codes: Codes) -> list[Codes]:
+    """Return the codes on each clock of `WallTimes`."""
+    codes = np.tile(missing_codes, (3, 1))
+    if pc.match_substring_regex(cells, r"[^:]{6}:|\d{9}|\d{5}[.,]").true_count:
+        for times in list_wall_times(cells, options):
+            has_hour = np.isfinite(times.written) & ~times.is_date
+            codes[:, has_hour] = np.array(times[:3])[:, has_hour] // 3_600 % 24
+            if has_hour.all():
+                break
+    return list(codes)
 
 
 def _encode_cells(rule: ColumnRule, cells: pa.Array, decimal_mark: DecimalMark) -> Codes:

@@ -248,6 +248,8 @@ class FileIngest:
         next_rows = next_rows.slice_rows(0, LOOKAHEAD_ROW_COUNT)
         next_batches = list_encodings(self.reader, next_rows)
         for name, batch in list_encodings(self.reader, rows).items():
+            if name and batch is rows.batch:
+                continue
             batches = [batch, next_batches.get(name, next_rows.batch)]
             yield from list_ordered_overlaps(self.history, concatenate_batches(batches))
             yield from list_unordered_overlaps(self.history, batch)

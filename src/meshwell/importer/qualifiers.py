@@ -18,7 +18,11 @@ _MERIDIEM_PATTERN = r"(?i)^\s*([ap]\.?m\.?)?\s*$"
 _HOURS_BY_MERIDIEM = {r"(?i)^\s*a\.?m\b": "12", r"(?i)^\s*p\.?m\b": "(0?[1-9]|1[01])"}
 _DIRECTION_PATTERN = r"(?i)^\s*(d|dr|db|dbit|debit|c|cr|crdt|credit|[-+])?\s*$"
 _CREDIT_PATTERN = r"(?i)^\s*(c|cr|crdt|credit)\s*$"
-_CARD_TYPE_PATTERN = re.compile(r"(?i)card|product|funding|account|acct|payment|method|tender")
+_DEBIT_PATTERN = r"(?i)^\s*(d|dr|db|dbit|debit|\+)?\s*$"
+_DIRECTION_NAME_PATTERN = re.compile(r"(?i)type|debit|credit|sign|direction|ind|dr?\W?c|cr?\W?d")
+_OTHER_NAME_PATTERN = re.compile(
+    r"(?i)card|product|funding|account|acct|payment|method|tender|status|grade|channel"
+)
 
 
 def check_meridiems(name: str, cells: pa.Array, unread_columns: Mapping[str, pa.Array]) -> None:
@@ -49,7 +53,11 @@ def check_signs(name: str, column: ConvertedColumn, unread_columns: Mapping[str,
         is_credit = pc.match_substring_regex(directions, _CREDIT_PATTERN)
         if pc.equal(directions, "+").true_count:  # Otherwise "-" is a missing value.
             is_credit = pc.equal(directions, "-")
-        if not _CARD_TYPE_PATTERN.search(other_name) and is_credit.filter(amounts > 0).true_count:
+        debit_count = pc.match_substring_regex(directions, _DEBIT_PATTERN).true_count
+        is_direction = not _OTHER_NAME_PATTERN.search(other_name) and (
+            _DIRECTION_NAME_PATTERN.search(other_name) or 2 * debit_count > len(directions)
+        )
+        if is_direction and is_credit.filter(amounts > 0).true_count:
             raise InvalidInputError(
                 f"column {format_value(other_name)} marks a positive {name!r} as a credit; {advice}"
             )
