@@ -272,10 +272,10 @@ def run_dense_workload(*scripted_faults):
 def test_snapshots_that_fade_to_the_prior(monkeypatch, factor, message):
     publish_snapshot = SnapshotPublisher.publish_snapshot
 
-    def fade_weights(publisher, round_number, parameters, update_count, *arguments):
+    def fade_weights(publisher, round_number, parameters, summary, _):
         parameters = parameters.copy()
         parameters[1:] *= factor ** max(0, round_number - 250)
-        publish_snapshot(publisher, round_number, parameters, round_number, *arguments)
+        publish_snapshot(publisher, round_number, parameters, summary, round_number)
 
     monkeypatch.setattr(SnapshotPublisher, "publish_snapshot", fade_weights)
     messages = run_dense_workload()

@@ -15,7 +15,7 @@ from meshwell.learning.windows import CycleWindows
 
 CLEAR_RATIO, CLEAR_MARGIN = 1.2, 1.0  # of a lead that chance does not explain
 MIN_HALF_LIFE_CYCLES, MAX_HALF_LIFE_TIME_SCALES = 8, 2
-MAX_HALF_LIFE_COUNTS = (2, 4, 8)  # of one gap, so that a wrong date cannot erase the information
+MAX_HALF_LIFE_COUNT = 64  # of one gap. Nothing remains by then, but a retention is never 0.
 MAX_ANSWER_AGE_CYCLES = 6  # No join takes longer, so a larger difference is a wrong date.
 RESIDUAL_INFORMATION = 2 * CLEAR_MARGIN  # which never decays, so no trained state counts as empty
 SIGNIFICANCE_DEVIATIONS = 4.0
@@ -141,8 +141,10 @@ class Information:
     def _compute_retentions(self, cycle: int) -> Float64Array:
         # Values with a future date have an unknown age, and must not pass for recent ones.
         ages = (max(0.0, cycle - self._cycle), *[abs(cycle - self._cycle)] * 2)
-        terms = zip(ages, self._half_lives, MAX_HALF_LIFE_COUNTS, strict=True)
-        return np.array([0.5 ** min(age / half_life, count) for age, half_life, count in terms])
+        terms = zip(ages, self._half_lives, strict=True)
+        return np.array(
+            [0.5 ** min(age / half_life, MAX_HALF_LIFE_COUNT) for age, half_life in terms]
+        )
 
     def _commit_values(self) -> None:
         self._cycle, self._values = self._present_cycle, self._present.copy()
