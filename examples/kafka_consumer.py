@@ -109,6 +109,7 @@ class Feed:
         skips_invalid: bool,
     ) -> None:
         self._consumer, self._kinds, self._skips_invalid = consumer, kinds, skips_invalid
+        self._client = client
         self._probe = probe  # reads anchors, outside the group
         self._anchors: dict[PartitionKey, str] = {}
         self._last_messages: dict[PartitionKey, Message] = {}
@@ -174,7 +175,9 @@ class Feed:
         for key in keys:
             producer = self._get_producer(*key)
             producer.resume()
-            offset, _, anchor = (producer.cursor or "").partition(" ")
+            old_id = f"kafka-{self._kinds[key[0]]}-{key[1]}"  # until Meshwell 0.4.0
+            cursor = producer.cursor or self._client.create_producer(old_id).cursor or ""
+            offset, _, anchor = cursor.partition(" ")
             offsets[key] = int(offset or OFFSET_BEGINNING)
             if anchor:
                 self._anchors[key] = anchor

@@ -5,8 +5,9 @@
 ## Ids that resemble a total
 
 Of 100 rows of numbers, the 50 with ids such as `TRL-000017` were skipped as trailers, by the API and the importer.
-`is_summary_row` allowed any digits after a label. A row whose label has a digit, and in which most cells are
-filled, is now data.
+`is_summary_row` allowed any digits after a label. A row whose label has the form of an id, and in which most
+cells are filled, is now data. A first version took any label with a digit for an id, and another tester had
+`Total (20)` ingested as a fraud.
 
 ## Stray quotation marks
 

@@ -8,6 +8,7 @@
 
 **Fix.** It has a hash of the topic, whose name can be longer than an id.
 
-**Cost.** The new ids have no cursor, so the first run reads each topic from its beginning.
+A new id without a cursor starts at the old id's. Without that, an independent tester saw the first run count every
+message without an id again.
 
-**Test.** `test_consumers_of_two_topics_keep_separate_cursors`.
+**Test.** `test_consumers_of_two_topics_keep_separate_cursors` and `test_cursor_of_0_4_0_is_continued`.

@@ -9,6 +9,7 @@ resumed from the cursor, and 100 of 300 rows were lost.
 
 **Fix.** It keeps its unacknowledged batches in order, also cancelled and refused ones, and sends only the first
 of them until `resume()`. That is the contract that the manual already stated. One exception keeps programs
-working that correct or bisect an invalid batch: the task that got the refusal may go on.
+working that correct or bisect an invalid batch: the task that got the refusal may go on. An independent tester
+found that `asyncio.wait_for` runs each call in a task of its own, so a batch with the same cursor, or none, may too.
 
 **Test.** `tests/client/test_failures.py`, for four statuses and for cancellations.

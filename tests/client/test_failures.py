@@ -193,3 +193,14 @@ def test_forked_process_uses_its_own_connection(server):
     server.script = [(200, {})] * 3
     subprocess.run([sys.executable, "-c", FORKING_PROGRAM, server.url], check=True)
     assert (len(server.requests), len(server.client_ports)) == (3, 2)
+
+
+@pytest.mark.parametrize("cursor", [None, "7"])
+def test_any_task_may_correct_an_invalid_batch_under_its_cursor(client, server, get_result, cursor):
+    server.script = [NEW_PRODUCER, (400, {}), create_receipt(1)]
+    producer = get_result(client.create_producer("p"))
+    for value, error_type in [(object(), InvalidBatchError), (0, ApiError)]:
+        with pytest.raises(error_type):
+            get_result(producer.send([{"x": value}], cursor))
+    get_result(producer.send([{"x": 1}], cursor))
+    assert list_sent_indexes(server) == [0, 1]

@@ -226,3 +226,19 @@ def test_rounded_id_stops_the_consumer(cluster):
     with start_consumer(member, broker) as consumer:
         assert consumer.wait(60) == 1
     assert "rounded" in get_log_path(member).read_text()
+
+
+def test_cursor_of_0_4_0_is_continued(cluster):
+    member, broker = cluster.members[0], Broker()
+    broker.publish_values(generate_transactions(100, seed=1), partition_count=1)
+    with start_consumer(cluster.members[1], broker) as consumer:  # commits the group's offset
+        wait_until(lambda: "offset 99:" in get_log_path(cluster.members[1]).read_text(), 90)
+        broker.publish_values(generate_transactions(1, seed=2), partition_count=1)
+        wait_for_count(cluster.members[1], "transaction_count", 101)
+        consumer.terminate()
+        assert consumer.wait(60) == 0
+    with member.create_client() as client:
+        client.put_batch("kafka-transactions-0", 0, generate_rows(1), "90")
+    with start_consumer(member, broker):
+        wait_until(lambda: "offset 100:" in get_log_path(member).read_text(), 90)
+    assert get_status(member)["transaction_count"] == 12

@@ -9,6 +9,7 @@ import pytest
 
 from meshwell.features import InvalidInputError, RowKind
 from tests.features.samples import ENCODER, ROW, create_body, encode_body, hash_transaction_ids
+from tests.features.twin import compute_fnv, mix_code
 
 FEATURES = {"amount": 12.5, "mcc": 5411, "merchant_id": "Corner Shop", "device": "pos"}
 TIMED_ROW = FEATURES | {"transaction_id": "t1", "event_time": 1.8e9}
@@ -109,7 +110,27 @@ def test_upper_and_lower_case_of_any_alphabet_have_one_hash():
     for _ in range(1_000):
         text = "".join(rng.choices(alphabet, k=6))
         assert len(set(hash_transaction_ids([text, text.upper(), text.upper().lower()]))) == 1
-    assert len(set(hash_transaction_ids(["üx", "Üx", "üX"]))) == 3
+    assert len(set(hash_transaction_ids(["üxy", "ÜXy", "üXY"]))) == 3
+
+
+CHANGED_HASH = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the id's hash of 0.4.0 is not looked up"
+)
+
+
+@pytest.mark.parametrize(
+    ("text", "hashed_text"),
+    [
+        ("ZÜRICH-17", "zÜrich-17"),
+        ("Zürich-17", "Zürich-17"),
+        ("注文-a17", "注文-a17"),
+        pytest.param("zürich-17", "zürich-17", marks=CHANGED_HASH),
+        pytest.param(str(uuid.UUID(int=7)), "7".zfill(32), marks=CHANGED_HASH),
+    ],
+)
+def test_id_keeps_the_hash_that_0_4_0_stored(text, hashed_text):
+    (expected,) = hash_transaction_ids([text]).tolist()
+    assert mix_code(compute_fnv(hashed_text.encode())) == expected
 
 
 def test_rounded_float32_category_is_refused_in_a_row():

@@ -21,7 +21,11 @@ def compute_id_hash(canonical_id):
     if text.isdigit() and int(text) < 2**63:
         code = int(text)
     else:
-        code = compute_fnv(text.lower() if text.isascii() and text.isupper() else text)
+        code = compute_fnv(text.lower() if text.isupper() else text)
+    return mix_code(code)
+
+
+def mix_code(code):
     code = code + MULTIPLIER & MASK
     code = (code ^ code >> 30) * 0xBF58476D1CE4E5B9 & MASK
     code = (code ^ code >> 27) * 0x94D049BB133111EB & MASK

@@ -16,7 +16,7 @@ from meshwell.client.messages import Batch, BatchReceipt, Row, RowCounts, encode
 from meshwell.features import MAX_ROW_COUNT, RowKind
 
 T = TypeVar("T")
-BatchKey = tuple[int, str | None]  # the hash of the body, and the cursor
+BatchKey = tuple[object, str | None]  # the hash of the body, and the cursor
 
 DEFAULT_BATCH_ROW_COUNT = 2_000
 INVALID_BATCH_STATUSES = (400, 413, 415)
@@ -40,7 +40,7 @@ class ProducerCalls:
         self.declaration_id: str | None = None
         self.retry_count = 0
         # Unacknowledged batches in order, each with the caller that may skip it, if there is one.
-        self._failed_batches: dict[object, object] = {}
+        self._failed_batches: dict[BatchKey, object] = {}
 
     def get_batch_row_count(self, max_row_count: int = DEFAULT_BATCH_ROW_COUNT) -> int:
         """Return `max_row_count`, reduced to the learner's limit. Any batch size is private."""
@@ -67,23 +67,25 @@ class ProducerCalls:
         """Return once the batch is durable, retrying for up to `retry_timeout_s`.
 
         After an error, either send the same batch again or call `resume`. Until then, other batches
-        are refused, because their cursor would pass its rows. Only an invalid batch can be skipped
-        or replaced, by the caller that got its error.
+        are refused, because their cursor would pass its rows. Only an invalid batch can be replaced
+        under the same cursor, or skipped by the caller that got its error.
         """
-        with self._record_failure(None):
+        with self._record_failure((None, cursor)):
             body = encode_body(batch)
         key, caller = (xxh3_64_intdigest(body.data), cursor), self._get_caller()
         self._failed_batches = {
             other_key: owner
             for other_key, owner in self._failed_batches.items()
-            if owner is not caller
+            if owner is not caller and not (owner and cursor and cursor == other_key[1])
         }
         arguments = (self.producer_id, self.next_sequence, body, cursor)
         put_batch = partial(
             self._endpoints._put_batch, *arguments, local_only, kind, self.declaration_id
         )
         with self._record_failure(key):
-            if next(iter(self._failed_batches), key) != key:
+            # A batch without a cursor does not pass an invalid one.
+            earlier_keys = (x for x, owner in self._failed_batches.items() if cursor or not owner)
+            if next(earlier_keys, key) != key:
                 raise ClientError(
                     f"producer {self.producer_id!r}: the batch was not sent, because an earlier "
                     "one failed; send that one again, or call resume() and continue from cursor"
@@ -142,7 +144,7 @@ class ProducerCalls:
                 isinstance(error, ApiError) and error.status in INVALID_BATCH_STATUSES
             )
             caller = self._get_caller() if is_invalid else None
-            self._failed_batches[object() if key is None else key] = caller
+            self._failed_batches[key or (object(), None)] = caller
             raise
 
     def _retry_call(self, create_call: Callable[[], Call[T]]) -> Call[T]:

@@ -15,6 +15,7 @@ SUMMARY_LABEL_PATTERN = (
     r"( (count|records|rows|transactions|amount))?([^\w][^a-z]*)?$"
 )
 _NUMBER_PATTERN = re.compile(r"(?i)[\W\d]*+(e[-+]?\d+|usd|eur|gbp|cad|cr|dr)?[\W\d]*")
+_ID_PATTERN = re.compile(r"(?i)(\w+[-/#.]|(record|row|transaction)\W+)\d\S*")
 _NAME_COLUMN_PATTERN = re.compile(r"(?i)merch|name|shop|store|payee|vendor|seller|brand|descr")
 # Text with a space or colon, or a comment. A truncated id or date is none.
 _FOOTER_PATTERN = re.compile(r"#.*|(?=.*[^\W\d_]{3}).*[ :].*", re.DOTALL)
@@ -57,7 +58,7 @@ def is_summary_row(cells: Sequence[str], header: Sequence[str]) -> bool:
         # "Total" is also a merchant.
         is_transaction = len(indexes) == len(header) and _NAME_COLUMN_PATTERN.search(header[0])
         # "TRL-17" and "row 17" are also ids.
-        has_id = 2 * len(indexes) > len(header) and re.search(r"\d", first_cell)
+        has_id = 2 * len(indexes) > len(header) and _ID_PATTERN.fullmatch(first_cell)
         return not (is_transaction or has_id) and all(map(_is_summary_cell, other_cells))
     if all(map(_UNIT_PATTERN.fullmatch, [first_cell, *other_cells])):  # Or a rule of dashes.
         return True

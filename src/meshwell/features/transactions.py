@@ -56,8 +56,8 @@ class IdRule(ColumnRule):
             text = text[1:-1]
         if _DECIMAL_UUID_PATTERN.fullmatch(text):  # It equals its digits, which are an integer.
             text = text.replace("-", "")
-        if not text.isascii() and (text.isupper() or text.islower()):  # The hash folds ASCII ids.
-            text = unicodedata.normalize("NFKC", text.upper().lower())
+        if not text.isascii() and text.islower():  # The hash folds ASCII ids.
+            text = unicodedata.normalize("NFKC", text.upper())
         if match := _INTEGER_ID_PATTERN.fullmatch(text):
             number = int(match[1] + re.sub("[^0-9]", "", match[2]))
             if match.end(2) < len(text) and is_rounded_float(number):

@@ -32,16 +32,16 @@ static uint64_t hash_text(const char *text, Py_ssize_t length) {
 INLINE uint64_t hash_integer_id(uint64_t id) { return mix_bits(id + GOLDEN_RATIO) ?: 1; }
 
 /* An id in upper case equals its lower case, and a UUID equals its 32 digits. An id in mixed case
- * keeps its case, because base-62 ids can differ in nothing else. IdRule has already folded the
- * case of an id that is not ASCII. */
+ * keeps its case, because base-62 ids can differ in nothing else. Only ASCII letters are folded
+ * here, so IdRule converts an id with others to upper case. */
 static uint64_t hash_text_id(const char *text, Py_ssize_t length) {
     int is_uuid = length == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-';
-    int is_case_kept = 0;
-    for (Py_ssize_t i = 0; i < length; i++) is_case_kept |= ('a' <= text[i] && text[i] <= 'z') || (uint8_t)text[i] > 127;
+    int has_lower_case = 0;
+    for (Py_ssize_t i = 0; i < length; i++) has_lower_case |= 'a' <= text[i] && text[i] <= 'z';
     uint64_t hash = FNV_OFFSET;
     for (Py_ssize_t i = 0; i < length; i++)
         if (!is_uuid || text[i] != '-')
-            hash = (hash ^ (is_case_kept ? (uint8_t)text[i] : Py_TOLOWER(text[i]))) * FNV_PRIME;
+            hash = (hash ^ (has_lower_case ? (uint8_t)text[i] : Py_TOLOWER(text[i]))) * FNV_PRIME;
     return hash_integer_id(hash);
 }
 
