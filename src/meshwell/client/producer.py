@@ -73,10 +73,10 @@ class ProducerCalls:
         with self._record_failure((None, cursor)):
             body = encode_body(batch)
         key, caller = (xxh3_64_intdigest(body.data), cursor), self._get_caller()
-        self._failed_batches = {
-            other_key: owner
+        self._failed_batches = {  # A corrected batch takes the position of the invalid one.
+            key if owner and cursor and cursor == other_key[1] else other_key: owner
             for other_key, owner in self._failed_batches.items()
-            if owner is not caller and not (owner and cursor and cursor == other_key[1])
+            if owner is not caller
         }
         arguments = (self.producer_id, self.next_sequence, body, cursor)
         put_batch = partial(
