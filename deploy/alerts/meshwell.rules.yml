@@ -62,8 +62,8 @@ groups:
           summary: Over 5% of rounds are late or skipped. The learner lacks CPU time.
 
       - alert: MeshwellRoundsStopped
-        expr: rate(meshwell_rounds_total[5m]) == 0
-        for: 2m
+        expr: meshwell_rounds_total == meshwell_rounds_total offset 2m
+          unless changes(meshwell_rounds_total[2m]) > 0
         labels: {severity: critical}
         annotations:
           summary: No round runs, because a read of the settings is blocked. Check their file system.
@@ -103,8 +103,8 @@ groups:
         annotations:
           summary: >-
             Most recent {{ $labels.kind }} rows train only the local model.
-            {{ if eq $labels.cause "late" }}They are late by meshwell_max_lateness_seconds: raise
-            share_delay_s.{{ $labels.kind }} in the member file, or send them sooner.
+            {{ if eq $labels.cause "late" }}They were late. If meshwell_max_lateness_seconds is above 0,
+            raise share_delay_s.{{ $labels.kind }} in the member file by more than that, or send them sooner.
             {{ else if eq $labels.cause "no_id" }}They have no id: send transaction_id.
             {{ else if eq $labels.cause "no_time" }}They have no time: send event_time.
             {{ else if eq $labels.cause "before_fence" }}They are older than the first start or the

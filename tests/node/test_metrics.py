@@ -4,6 +4,8 @@ import json
 import re
 import subprocess
 from collections import Counter
+from contextlib import closing
+from http.client import HTTPConnection
 from itertools import accumulate
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from meshwell.node.counters import TransportCounters
 from meshwell.node.metrics import MAX_PENDING_COUNT, Metrics
 from meshwell.privacy import FENCED_OUTCOMES
 from tests.node.sample_status import NEIGHBOR, STATUS
+from tests.node.support import run_cluster
 from tests.programs import find_program
 
 RULES_PATH = Path(__file__).parents[2] / "deploy/alerts/meshwell.rules.yml"
@@ -184,6 +187,38 @@ def test_alert_follows_a_feed_that_loses_its_ids_and_recovers(tmp_path):
     series = record_series({"rows": {"no_id": 10**6}, "minutes": 60})
     check_alerts(tmp_path, series, ["MeshwellRowsNotShared"], ONSET_MINUTE + 12, period="1m")
     check_alerts(tmp_path, series, [], ONSET_MINUTE + 60 + 16, period="1m")
+
+
+def test_stopped_rounds_fire_after_two_minutes(tmp_path):
+    series, last_round_minute = record_series({"rounds": 0, "on_time_rounds": 0}), ONSET_MINUTE - 1
+    check_alerts(tmp_path, series, [], last_round_minute + 1)
+    check_alerts(tmp_path, series, ["MeshwellRoundsStopped"], last_round_minute + 2)
+
+
+def test_batch_that_is_refused_by_its_head_counts_under_its_route(tmp_path):
+    with run_cluster(tmp_path, 2) as cluster:
+        member = cluster.members[0]
+
+        def send_request(method, path, token, headers):
+            with closing(HTTPConnection(member.api_url.removeprefix("http://"))) as connection:
+                connection.request(
+                    method, path, None, {"Authorization": f"Bearer {token}", **headers}
+                )
+                response = connection.getresponse()
+                return response.status, response.read()
+
+        path, tokens = "/v1/producers/feed/batches/0", member.tokens
+        for status, *request in [
+            (401, "PUT", path, "expired", {}),
+            (403, "PUT", path, tokens.score, {}),
+            (405, "POST", path, tokens.ingest, {}),
+            (400, "PUT", f"{path}?unknown=1", tokens.ingest, {}),
+            (415, "PUT", path, tokens.ingest, {"Content-Encoding": "gzip"}),
+        ]:
+            assert send_request(*request)[0] == status
+            samples = parse_samples(send_request("GET", "/metrics", tokens.monitor, {})[1])
+            key = "meshwell_requests_total", ("route", "put_batch"), ("status", str(status))
+            assert samples.get(key) == 1
 
 
 @pytest.mark.parametrize("name", HARMLESS_SCENARIOS)

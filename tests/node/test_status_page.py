@@ -17,7 +17,7 @@ from meshwell.client import Client
 from meshwell.core import PauseReason
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from meshwell.operations import Severity, run_checks
-from meshwell.privacy.row_counts import RECENT_PERIOD_S
+from meshwell.privacy.row_counts import RECENT_PERIOD_S, RecentRows
 from meshwell_testbed.cluster import Cluster, ClusterSettings
 from tests.node.certificates import install_certificate_chain
 from tests.node.sample_status import NEIGHBOR, STATUS, create_recent_rows, create_status_document
@@ -227,6 +227,13 @@ def test_healthy_status_is_green_and_has_no_placeholder(browser, show_status):
         ({"is_rollback_unresolved": True}, "restored or wiped"),
         ({"is_batch_log_failing": True}, "stops ingest"),
         (create_recent_rows(late=9, scheduled=8), "share_delay_s.labelled"),
+        (create_recent_rows(no_id=45, scheduled=55), "For 45, they have no id"),
+        (create_recent_rows(no_id=45, late=55), "For 45, they have no id"),
+        (create_recent_rows(ahead=9, scheduled=9), "after their arrival"),
+        (
+            {"recent_rows": {"labelled": RecentRows({"late": 9}, pause_s=90)}},
+            "is now enough; sharing resumes in 90 s",
+        ),
         (create_recent_rows(no_id=9, late=1), "send transaction_id"),
         (create_recent_rows(scheduled=9, shared=4, skipped=5), "was paused"),
         (
@@ -267,3 +274,14 @@ def test_verdict_compares_with_training_alone_and_the_base_rate(
     losses = {"local_loss": local_loss, "alone_loss": alone_loss, "base_rate_loss": 1.0}
     show_status(**losses, loss_fraud_count=fraud_count)
     assert expected_text in get_text(browser, "verdict")
+
+
+def test_losses_of_a_stopped_feed_are_dated_and_their_chart_stands_still(browser, show_status):
+    def count_points(element_id):
+        return len(browser.find_element(By.ID, element_id).get_dom_attribute("points").split())
+
+    show_status(loss_age_s=240)
+    wait_until(lambda: count_points("ingest-line") >= 2)
+    assert count_points("local-line") == 1
+    assert get_text(browser, "verdict").startswith("As of the last rows, 4 min ago: Sharing helps")
+    assert "until 4 min ago" in get_text(browser, "loss-detail")

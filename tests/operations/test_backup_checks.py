@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 import signal
+from contextlib import ExitStack, closing
 
 import pytest
 from click.testing import CliRunner
@@ -12,8 +13,9 @@ from meshwell.cli import root_command
 from meshwell.config import ConfigWatcher
 from meshwell.errors import MeshwellError
 from meshwell.operations import audit_ledger, create_backup
-from tests.operations.ledgers import NOISE_MULTIPLIER
-from tests.operations.test_ledger_merge import start_store
+from meshwell.storage import BatchLog, lock_directory
+from tests.operations.ledgers import FILE_SYSTEM, NOISE_MULTIPLIER, append_batches, flip_bit
+from tests.operations.test_ledger_merge import append_unfence, list_unfenced_ids, start_store
 from tests.operations.test_restore import check_restored, restore_backup
 
 ALL_BATCHES = b"first", b"second"
@@ -103,3 +105,40 @@ def test_command_that_is_killed_at_any_sync_can_be_repeated_and_leaves_no_copy(
     if command == "backup":
         restore_backup(config_path, parent / "new")
     check_restored(data_directory, NOISE_MULTIPLIER**-2, 140, batches)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize("damaged_offset", [5, 60, 500])
+def test_backup_and_restore_repair_a_damaged_ledger_and_lose_no_batch(
+    tmp_path, config_path, data_directory, backup_directory, damaged_offset, is_wiped
+):
+    append_unfence(data_directory, "a")
+    flip_bit(data_directory / "ledger.log", damaged_offset)
+    warnings = []
+    create_backup(config_path, tmp_path / "second", warnings.append)
+    assert "ledger.log is corrupt" in warnings[0]
+    if is_wiped:
+        shutil.rmtree(data_directory)
+    for _ in range(2):
+        restore_backup(config_path, tmp_path / "second")
+        check_restored(data_directory, NOISE_MULTIPLIER**-2, 140, ALL_BATCHES)
+        assert list_unfenced_ids(data_directory) == ["a"]
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_batch_whose_sync_has_not_returned_is_copied_only_from_a_stopped_learner(
+    tmp_path, config_path, data_directory, backup_directory, is_running
+):
+    """After a power loss, an acknowledged batch looks the same."""
+    with ExitStack() as stack, (data_directory / "batches.log").open("r+b", 0) as file:
+        log = stack.enter_context(closing(BatchLog(FILE_SYSTEM, data_directory)))
+        list(log.recover_records()[1])
+        log.append([b"third"])
+        first_page = file.read(4_096)
+        log.append([b"unconfirmed"])
+        os.pwrite(file.fileno(), first_page, 0)
+        if is_running:
+            stack.enter_context(closing(lock_directory(FILE_SYSTEM, data_directory)))
+        create_backup(config_path, tmp_path / "second")
+    restore_backup(config_path, tmp_path / "second")
+    assert append_batches(data_directory, [])[-1] == (b"third" if is_running else b"unconfirmed")

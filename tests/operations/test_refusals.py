@@ -83,7 +83,7 @@ def apply_fault(config_path, fault, resources):
         ("running", "run", "locked"),
         ("running", RESTORE, "locked"),
         ("ledger.log", "run", "corrupt"),
-        ("ledger.log", BACKUP, "corrupt"),
+        ("batches.log", BACKUP, "corrupt"),
         ("ledger.log", "doctor", "failed checks: data"),
         ("batches.log", "doctor", "failed checks: data"),
         ("checkpoint.log", "doctor", "failed checks: data"),

@@ -200,7 +200,7 @@ def test_truncated_or_foreign_backup_changes_nothing(
 
 
 def test_damaged_source_leaves_no_backup(tmp_path, config_path, data_directory, backup_directory):
-    flip_bit(data_directory / "ledger.log", 500)
-    with pytest.raises(StorageError, match=r"ledger\.log"):
+    flip_bit(data_directory / "batches.log", 500)
+    with pytest.raises(StorageError, match=r"batches\.log"):
         create_backup(config_path, tmp_path / "backups/second")
     assert not (tmp_path / "backups").exists()

@@ -25,6 +25,7 @@ RESTART_ONLY_KEYS = (
     "api_listen_address",
     "api_certificate_path",
     "api_key_path",
+    "noise_multiplier",
     "is_test_member",
     "has_late_reports",
 )

@@ -114,7 +114,7 @@ class LoggedState:
         record, rows = batch.record, batch.rows
         if batch.counts is not None or max_row_count < rows.row_count:
             record, rows = _take_part(batch, max_row_count)
-        counts, labels = self.scheduler.add_batch(record)
+        counts, labels = self.scheduler.add_batch(record, rows.event_times)
         if labels != rows.labels:
             rows = _select_new_rows(batch, rows.unpack_columns(), np.frombuffer(labels, np.uint8))
         self.local_model.learn_rows(rows, record.arrival_s)

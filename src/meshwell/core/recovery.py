@@ -9,7 +9,8 @@ from meshwell.core.logged_state import LoggedState
 from meshwell.core.records import Checkpoint, Identity
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.store import StoredState
-from meshwell.learning import SharedModel
+from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
+from meshwell.learning.legacy_state import estimate_summary
 from meshwell.local_model import LocalModel
 from meshwell.privacy import LedgerRecord, SchedulerView
 
@@ -42,7 +43,15 @@ def recover_models(
         model = create_shared_model(
             logged.snapshot.copy(), checkpoint.shared_model, logged.snapshot_summary
         )
-    if stored.ledger_record.is_state_lost:
+    record = stored.ledger_record
+    is_legacy = (
+        checkpoint.shared_model and not logged.snapshot_summary and logged.snapshot[1:].any()
+    )
+    if is_legacy and not record.is_state_lost:  # After a restore, the ledger is not the state's.
+        last_round = max(0, (record.last_release_round or 0) - record.round_offset)
+        summary = estimate_summary(model.rule, last_round // CYCLE_ROUND_COUNT)
+        model = create_shared_model(logged.snapshot.copy(), checkpoint.shared_model, summary)
+    if record.is_state_lost:
         model.mark_state_lost()
     model.load_windows(checkpoint.windows.decode_indexes(), checkpoint.window_plan)
     return logged, model

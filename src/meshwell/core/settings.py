@@ -1,12 +1,13 @@
 """The member's own settings that the state machine needs."""
 
+import math
 from dataclasses import dataclass
 from typing import Self
 
 from meshwell.config import MemberConfig, ShareDelays
 from meshwell.config.member import DEFAULT_SHARE_DELAYS
 from meshwell.features import RowKind
-from meshwell.privacy import calibrate_noise_multiplier
+from meshwell.privacy import LedgerRecord, calibrate_noise_multiplier, compute_mu_limit
 
 
 @dataclass(frozen=True)
@@ -38,3 +39,18 @@ class LearnerSettings:
 
     def select_noise_multiplier(self) -> float:
         return self.noise_multiplier or calibrate_noise_multiplier(self.epsilon_cap, self.delta)
+
+    def select_start_multiplier(self, stored: LedgerRecord) -> float:
+        """Return the noise multiplier of a process that starts on the ledger record `stored`.
+
+        A cap below the spend pauses sharing, and only a cap that covers the spend ends the pause.
+        So that lower cap does not set the noise.
+        """
+        multiplier = self.select_noise_multiplier()
+        is_paused = stored.mu_squared > compute_mu_limit(self.epsilon_cap, self.delta) ** 2
+        if self.noise_multiplier or not is_paused:
+            return multiplier
+        multiplier = stored.mu_squared**-0.5
+        while multiplier**-2 > stored.mu_squared:  # by rounding
+            multiplier = math.nextafter(multiplier, math.inf)
+        return float(multiplier)

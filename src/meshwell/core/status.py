@@ -76,6 +76,7 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     alone_loss: float | None = None
     base_rate_loss: float | None = None
     loss_fraud_count: float = 0.0  # among those rows
+    loss_age_s: float | None = None  # since the newest of them arrived, if that is known
     fraud_report_count: int = 0  # reports and retractions in the local model
     # Totals of `row_counts` over the kinds.
     scheduled_row_count: int = 0

@@ -27,9 +27,12 @@ def create_status(
     counts = {kind: copy(counter.totals) for kind, counter in counters.items()}
     share_delays_s = dict(zip(counters, draft.share_delays_s, strict=True))
     recent_rows = {
-        kind: counter.get_recent_rows(ledger.wall_s, share_delays_s[kind])
-        for kind, counter in counters.items()
+        kind: counter.get_recent_rows(ledger.wall_s, share_delays_s[kind], watermark_s)
+        for (kind, counter), watermark_s in zip(
+            counters.items(), ledger.used_watermarks_s, strict=True
+        )
     }
+    arrival_s = logged.local_model.get_last_arrival_s()
     return LearnerStatus(
         member_id=logged.identity.member_id,
         state=state,
@@ -59,6 +62,7 @@ def create_status(
         alone_loss=losses.alone if losses else None,
         base_rate_loss=losses.base_rate if losses else None,
         loss_fraud_count=losses.fraud_count if losses else 0.0,
+        loss_age_s=arrival_s and max(0.0, ledger.wall_s - arrival_s),
         fraud_report_count=logged.fraud_report_count,
         scheduled_row_count=sum(item.scheduled for item in counts.values()),
         late_row_count=sum(item.late for item in counts.values()),

@@ -56,6 +56,11 @@ def is_newer(first: Float64Array, second: Float64Array) -> bool:
     return first.item(-1) > (1 + ROUNDING_TOLERANCE) * second.item(-1)
 
 
+def encode_long_term_record(cycle: int, information: float) -> bytes:
+    """Return the record of a state that has `information` at the longest half-life only."""
+    return _RECORD.pack(cycle, *(information, 0.0, 0.0) * 2)
+
+
 class Information:
     def __init__(self, record: bytes = b"", is_trained: bool = False) -> None:
         """`record` is empty or from `encode_record`. Raises ValueError if it is malformed."""

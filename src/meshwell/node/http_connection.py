@@ -226,7 +226,7 @@ class HttpConnection(asyncio.Protocol):
                 RESPONSE_FORMAT % (response.head_lines, len(response.body), connection, body)
             )
         now_s = monotonic()
-        name = "unknown" if exchange.request is None else exchange.request.target.route.name
+        name = exchange.head.route_name
         self._hooks.observe_request(name, response.status, now_s - exchange.start_time_s)
         if is_open and not exchange.keeps_alive:
             self._close_after_output()

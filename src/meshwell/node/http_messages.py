@@ -96,6 +96,7 @@ class RequestHead(msgspec.Struct, frozen=True):
     expects_continue: bool = False
     transfer_encoding: bytes = b""
     body_bytes: int = 0  # to add to the length from `split_head`
+    route_name: str = "unknown"  # also of a refused request
 
 
 HeadRouter = Callable[[bytes], RequestHead]  # Takes a template. Raises HttpError for invalid HTTP.

@@ -49,6 +49,8 @@ class Router:
             target = self.route_request(head.method, head.url, head.headers)
         except HttpError as error:
             refusal = error.response
+        path = head.url.decode(errors="replace").partition("?")[0]
+        route = target.route if target else self._match_path(path)[0]
         return RequestHead(
             target,
             refusal,
@@ -57,6 +59,7 @@ class Router:
             head.headers.get(b"expect", b"").lower() == b"100-continue",
             head.transfer_encoding,
             int(head.headers.get(b"content-length", b"").lstrip(b"0").strip() or 0),
+            route.name if route else "unknown",
         )
 
     def route_request(self, method: bytes, url: bytes, headers: dict[bytes, bytes]) -> Target:
@@ -64,10 +67,7 @@ class Router:
             raise HttpError(503, "stopping", "the learner is stopping")
         try:
             path, _, query = url.decode().partition("?")
-            segments = path.split("/")
-            parameters = segments[_PARAMETER_SEGMENTS]
-            del segments[_PARAMETER_SEGMENTS]
-            route = self._routes.get(("/".join(segments), len(parameters)))
+            route, parameters = self._match_path(path)
             if route is None or "" in parameters:
                 raise HttpError(404, "not_found", "no endpoint has this path")
             if method != route.method and (method, route.method) != (b"HEAD", b"GET"):
@@ -92,6 +92,12 @@ class Router:
         except UnicodeError:
             message = "the URL and Content-Type must be UTF-8"
             raise HttpError(400, "invalid_request", message) from None
+
+    def _match_path(self, path: str) -> tuple[Route | None, list[str]]:
+        segments = path.split("/")
+        parameters = segments[_PARAMETER_SEGMENTS]
+        del segments[_PARAMETER_SEGMENTS]
+        return self._routes.get(("/".join(segments), len(parameters))), parameters
 
     def _check_token(self, scope: str, authorization: bytes) -> None:
         """Accept any spelling of the scheme and of the spaces around the token."""

@@ -9,6 +9,7 @@ const CLOCK_ERROR_LIMIT_S = 2;
 const MAX_NAMED_NEIGHBOR_COUNT = 8;
 const MIN_REACHABLE_SHARE = 0.9;
 const MIN_VERDICT_FRAUD_COUNT = 30;
+const MAX_CURRENT_LOSS_AGE_S = 30;
 const MODEL_NAMES = {
   local: "Local, with sharing",
   snapshot: "Shared snapshot",
@@ -17,6 +18,7 @@ const MODEL_NAMES = {
 };
 const OUTCOME_NAMES = {
   scheduled: "Scheduled",
+  ahead: "Of those, time ahead",
   late: "Late",
   no_id: "No id",
   no_time: "No time",
@@ -36,6 +38,7 @@ const STATE_WARNINGS = {
   superseded: "Another copy of this member ran, so this one stopped sharing. Run meshwell audit.",
 };
 const samples = [];
+const lossSamples = []; // those with new rows
 
 const getElement = (id) => document.getElementById(id);
 const formatInteger = (value) => Math.round(value).toLocaleString("en-US");
@@ -87,11 +90,14 @@ function addSample(status) {
   sample.receivedRate = computeRate((item) => item.transport.received_bytes);
   samples.push(sample);
   if (samples.length > SAMPLE_LIMIT) samples.shift();
+  const isChanged = (name) => status[name] !== lossSamples.at(-1)?.status[name];
+  if (["transaction_count", "fraud_report_count", "loss_fraud_count"].some(isChanged)) lossSamples.push(sample);
+  if (lossSamples.length > SAMPLE_LIMIT) lossSamples.shift();
   return sample;
 }
 
 /** Draw one line per entry of getters on one scale that includes baseline, and describe the axes. */
-function drawLines(getters, baseline, rangeId, formatValue) {
+function drawLines(samples, getters, baseline, rangeId, formatValue) {
   const values = Object.values(getters).flatMap((getValue) => samples.map((sample) => getValue(sample) ?? baseline));
   const [minimum, maximum] = [Math.min(baseline, ...values), Math.max(baseline, ...values)];
   const durationS = samples.at(-1).timeS - samples[0].timeS;
@@ -104,7 +110,10 @@ function drawLines(getters, baseline, rangeId, formatValue) {
       ]);
     getElement(id).setAttribute("points", points.join(" "));
   }
-  setText(rangeId, `Last ${formatInteger(durationS)} s, from ${formatValue(minimum)} to ${formatValue(maximum)}`);
+  const ageS = performance.now() / 1000 - samples.at(-1).timeS;
+  const period = `${formatInteger(durationS)} s`;
+  const label = ageS > MAX_CURRENT_LOSS_AGE_S ? `${period} until ${formatDuration(ageS)} ago` : `Last ${period}`;
+  setText(rangeId, `${label}, from ${formatValue(minimum)} to ${formatValue(maximum)}`);
 }
 
 /** Return the relative change of the loss from the reference model's, or null without both. */
@@ -136,8 +145,10 @@ function showLosses(status) {
   const [text, className] = getVerdict(status);
   const formatChange = (change) => (change === null ? "–" : formatPercent(change, "exceptZero"));
   const getters = {};
-  setText("verdict", text);
-  getElement("verdict").className = `value ${className}`;
+  const ageS = status.loss_age_s;
+  const end = ageS > MAX_CURRENT_LOSS_AGE_S ? `${formatDuration(ageS)} ago` : null;
+  setText("verdict", end ? `As of the last rows, ${end}: ${text}` : text);
+  getElement("verdict").className = `value ${end && className === "good" ? "" : className}`;
   getElement("losses").replaceChildren(...Object.entries(MODEL_NAMES).map(([model, name]) => {
     getters[`${model}-line`] = (sample) => compareLosses(sample.status, model, "base_rate");
     const change = formatChange(compareLosses(status, model, "base_rate"));
@@ -145,9 +156,9 @@ function showLosses(status) {
     row.className = model;
     return row;
   }));
-  drawLines(getters, 0, "loss-range", formatChange);
-  setText("loss-detail", "Lower is better. Measured on this member's recent rows before training on them, " +
-    `with about ${formatInteger(status.loss_fraud_count)} frauds.`);
+  drawLines(lossSamples, getters, 0, "loss-range", formatChange);
+  setText("loss-detail", `Lower is better. Measured on this member's ${end ? `rows until ${end},` : "last rows"} ` +
+    `before training on them, with about ${formatInteger(status.loss_fraud_count)} frauds.`);
 }
 
 /** One table per kind, so that a narrow screen stacks them. */
@@ -213,7 +224,7 @@ function showStatus(status) {
   getElement("reachable-bar").value = status.reachable_member_count / status.member_count;
   setText("ingest-rate", `${formatNumber(ingestRate)} transactions/s`);
   setText("transactions", `${formatInteger(status.transaction_count)} acknowledged in total`);
-  drawLines({ "ingest-line": (sample) => sample.ingestRate }, 0, "ingest-range", formatNumber);
+  drawLines(samples, { "ingest-line": (sample) => sample.ingestRate }, 0, "ingest-range", formatNumber);
   getElement("neighbors").replaceChildren(...status.neighbors.map((neighbor) =>
     createRow([neighbor.id, neighbor.is_limited ? "limited" : neighbor.is_mixed ? "mixed" : "no release"])),
     ...status.down_neighbor_ids.map((id) => Object.assign(createRow([id, "down, or sharing nothing"]), { className: "bad" })));

@@ -10,11 +10,14 @@ from meshwell.config.member import DAY_S, FEED_SHARE_DELAYS_S
 from meshwell.core import LearnerStatus, PauseReason
 from meshwell.privacy import RecentRows, RowOutcome
 from meshwell.privacy.id_retention import LONG_RETENTION_S
+from meshwell.privacy.row_counts import MAX_CLOCK_LEAD_S
 from meshwell.privacy.unfenced_times import MAX_FUTURE_S
 
 MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office hours.
 MAX_DUPLICATE_SHARE = 0.9  # A daily export of the last week has 86%.
 MAX_CHANGED_SHARE = 0.1  # Some amounts change between authorization and posting.
+MAX_MALFORMED_SHARE = 0.1  # Unlike old rows, these are in no correct export.
+MALFORMED_OUTCOMES = RowOutcome.NO_ID, RowOutcome.NO_TIME, RowOutcome.FUTURE_TIME
 PAUSE_CAUSES = {
     None: "the learner was stopped, starting or without a neighbor then; see its log",
     PauseReason.NOT_ACTIVE: "the learner is not active; see its state",
@@ -91,13 +94,19 @@ def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[
 
     unshared_count = sum(map(get_count, UNSHARED_CAUSES))
     new_count = unshared_count + get_count(RowOutcome.SCHEDULED)
-    if 2 * unshared_count > new_count:
-        cause = UNSHARED_CAUSES[max(UNSHARED_CAUSES, key=get_count)].format(
-            kind=kind,
-            lateness=_format_duration(rows.max_lateness_s),
-            age_s=math.ceil(status.share_delay_s[kind] + rows.max_lateness_s),
+    malformed_count = sum(map(get_count, MALFORMED_OUTCOMES))
+    if 2 * unshared_count > new_count or malformed_count > MAX_MALFORMED_SHARE * new_count:
+        causes = ". ".join(
+            f"For {get_count(outcome):,}, {_describe_cause(outcome, kind, status)}"
+            for outcome in sorted(filter(get_count, UNSHARED_CAUSES), key=get_count, reverse=True)
         )
-        yield f"{format_share(unshared_count, new_count)} are not shared: {cause}"
+        yield f"{format_share(unshared_count, new_count)} are not shared. {causes}"
+    if get_count("ahead") > MAX_MALFORMED_SHARE * new_count:
+        yield (
+            f"{format_share(get_count('ahead'), new_count)} have a time over "
+            f"{_format_duration(MAX_CLOCK_LEAD_S)} after their arrival, and are shared that much "
+            "later; check their time zone and the producer's clock"
+        )
     duplicate_count = get_count(RowOutcome.DUPLICATE)
     row_count = duplicate_count + new_count
     changed_count = get_count("changed") - get_count(RowOutcome.LOCAL_ONLY)
@@ -116,6 +125,18 @@ def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[
             f"{format_share(skipped_count, skipped_count + get_count('shared'))} fell due while "
             f"sharing was paused: {PAUSE_CAUSES[status.pause_reason]}"
         )
+
+
+def _describe_cause(outcome: RowOutcome, kind: str, status: LearnerStatus) -> str:
+    rows = status.recent_rows[kind]
+    if outcome is RowOutcome.LATE and not rows.max_lateness_s:
+        pause = f"; sharing resumes in {_format_duration(rows.pause_s)}" if rows.pause_s else ""
+        return f"they were late, but share_delay_s.{kind} is now enough{pause}"
+    return UNSHARED_CAUSES[outcome].format(
+        kind=kind,
+        lateness=_format_duration(rows.max_lateness_s),
+        age_s=math.ceil(status.share_delay_s[kind] + rows.max_lateness_s),
+    )
 
 
 def _have_reports_stopped(status: LearnerStatus) -> bool:

@@ -32,12 +32,14 @@ from meshwell.config.files import (
     write_json_file,
 )
 from meshwell.config.keys import get_key_paths
-from meshwell.core import copy_rows
-from meshwell.core.start_marker import write_start_marker
+from meshwell.core import LedgerRecord, copy_rows
+from meshwell.core.start_marker import is_marker_ahead, write_start_marker
 from meshwell.errors import MeshwellError
 from meshwell.operations.data_checks import (
     FILE_SYSTEM,
+    SALVAGE_FILE_SYSTEM,
     check_owner,
+    read_newest_records,
     salvage_start_marker,
     verify_ledger,
 )
@@ -46,10 +48,11 @@ from meshwell.storage import (
     BATCH_LOG_FORMAT,
     LEDGER_FORMAT,
     RENEWALS_FORMAT,
+    CorruptionError,
     copy_ledger,
-    read_ledger,
 )
 from meshwell.storage.batch_log import CHECKPOINT_FILE_NAME, verify_batch_log
+from meshwell.storage.ledger_merge import salvage_entries, write_entries
 from meshwell.storage.segments import SEGMENT_PATTERN
 from meshwell.storage.staging import create_staging_directory
 
@@ -93,7 +96,8 @@ def create_backup(
         raise BackupError(f"{config.data_directory} contains no logs: the learner has never run")
     check_owner(config, config.data_directory)
     verify_batch_log(FILE_SYSTEM, config.data_directory)
-    verify_ledger(config.data_directory)
+    if not (newest_records := read_newest_records(config.data_directory)):
+        verify_ledger(config.data_directory)
     verify_alliance(ConfigWatcher(config_path).alliance)
     contents = {path.name: read_file(path) for path in _list_member_files(config_path, config)}
     marker_path = get_start_marker_path(config_path)
@@ -111,13 +115,22 @@ def create_backup(
         # The ledger is last, so that it reserves every round that the batch log contains.
         for path in copy_rows(FILE_SYSTEM, config.data_directory, log_directory):
             on_warning(f"{path} is damaged; its intact blocks are kept")
-        copy_ledger(FILE_SYSTEM, config.data_directory, log_directory)
+        try:
+            verify_ledger(config.data_directory)
+        except CorruptionError as error:
+            on_warning(f"{error}; its readable records are kept, and a restore repairs it")
+            entries = list(salvage_entries(SALVAGE_FILE_SYSTEM, config.data_directory))
+            write_entries(FILE_SYSTEM, log_directory, entries)
+            if markers and not is_marker_ahead(markers[0], newest_records[0]):
+                markers = []  # The newest record may be a renewal, which only a marker can keep.
+        else:
+            copy_ledger(FILE_SYSTEM, config.data_directory, log_directory)
         for name, content in contents.items():
             write_file(member_directory / name, content, SECRET_MODE)
         if markers is None:
             on_warning(f"{marker_path} is damaged; the backup has a new one from the ledger")
         # A learner started from these files without a restore then knows that its logs are lost.
-        marker = markers[0] if markers else verify_ledger(log_directory)
+        marker = (markers or newest_records or [LedgerRecord()])[0]
         write_start_marker(
             FILE_SYSTEM, member_directory / get_start_marker_name(config_path), marker
         )
@@ -125,7 +138,7 @@ def create_backup(
             member_id=config.member_id,
             alliance_id=alliance.alliance_id,
             time_s=int(time.time()),
-            ledger_record_count=sum(1 for _ in read_ledger(FILE_SYSTEM, log_directory)),
+            ledger_record_count=sum(1 for _ in salvage_entries(FILE_SYSTEM, log_directory)),
             log_hashes={path.name: _hash_file(path) for path in list_data_files(log_directory)},
             member_hashes={path.name: _hash_file(path) for path in member_directory.iterdir()},
         )
@@ -147,7 +160,6 @@ def verify_logs(backup_directory: Path) -> BackupManifest:
     )
     log_directory = backup_directory / LOG_DIRECTORY_NAME
     _verify_hashes(log_directory, dict.fromkeys(LOG_FILE_NAMES, "") | manifest.log_hashes)
-    verify_ledger(log_directory)
     return manifest
 
 

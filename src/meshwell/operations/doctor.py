@@ -9,6 +9,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from meshwell.client import ApiError, Client, ClientError, TransportError
 from meshwell.config import Alliance, ConfigWatcher, MemberConfig, get_card_path
@@ -71,6 +72,7 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
         linked_ids = [neighbor["id"] for neighbor in status["neighbors"]]
         yield from check_running_learner(config, alliance, status)
         if "row_counts" in status:  # absent in release 0.2.0
+            yield from _check_running_noise(config, status)
             yield check_disk_forecast(config, alliance, status)
     entries = select_neighbors(config, alliance, linked_ids, include_all_members)
     yield from check_peers(watcher.tls, alliance, entries)
@@ -140,6 +142,17 @@ def _check_alliance(
         yield Finding(WARNING, "privacy", message)
 
 
+def _check_running_noise(config: MemberConfig, status: dict[str, Any]) -> Iterator[Finding]:
+    multiplier = select_noise_multiplier(config.epsilon_cap, config.delta, config.noise_multiplier)
+    is_spend_within_cap = status["epsilon_spent"] <= config.epsilon_cap
+    if is_spend_within_cap and abs(multiplier / status["noise_multiplier"] - 1) > 1e-6:
+        message = (
+            f"it runs with the noise multiplier {status['noise_multiplier']:.4g}, but your "
+            f"settings give {multiplier:.4g}; restart it"
+        )
+        yield Finding(WARNING, "learner", message)
+
+
 def _check_disk(data_directory: Path) -> Iterator[Finding]:
     directory = next(path for path in (data_directory, *data_directory.parents) if is_present(path))
     try:
@@ -166,7 +179,8 @@ def _check_logs(config: MemberConfig) -> Iterator[Finding]:
             verify_ledger(directory)
         verify_batch_log(FILE_SYSTEM, directory)
     except CorruptionError as error:
-        yield Finding(FAILURE, "data", f"{error}; stop the learner and run `meshwell restore`")
+        advice = "stop the learner, try `meshwell backup`, and restore the newest backup"
+        yield Finding(FAILURE, "data", f"{error}; {advice}")
     except MeshwellError as error:
         yield Finding(FAILURE, "data", str(error))
 

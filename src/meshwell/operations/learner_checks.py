@@ -48,6 +48,12 @@ def check_running_learner(
     if status["is_rollback_unresolved"]:
         message = "it lost its model, and scores nothing until a neighbor has sent it one"
         yield Finding(WARNING, "learner", message)
+    if down_ids := status.get("down_neighbor_ids"):
+        message = (
+            f"{', '.join(down_ids)}: unreachable, or sharing nothing; if a neighbor check below "
+            "passes, ask that member to run `meshwell doctor`"
+        )
+        yield Finding(WARNING, "neighbors", message)
     for warning in status["warnings"]:
         yield Finding(WARNING, warning["subject"], warning["message"])
     yield from _check_recent_rows(status)

@@ -4,7 +4,6 @@ The confirmed cap and the marked ledger are installed before the older batch log
 leaves a learner that takes the backup's state for its newest.
 """
 
-import collections
 import contextlib
 import os
 import tempfile
@@ -41,7 +40,9 @@ from meshwell.operations.data_checks import (
     FILE_SYSTEM,
     SALVAGE_FILE_SYSTEM,
     check_owner,
+    read_newest_records,
     salvage_start_marker,
+    verify_ledger,
 )
 from meshwell.paths import is_present
 from meshwell.storage import (
@@ -49,7 +50,6 @@ from meshwell.storage import (
     CorruptionError,
     StorageError,
     lock_directory,
-    salvage_ledger,
 )
 from meshwell.storage.file_system import check_unlocked
 from meshwell.storage.ledger import get_ledger_record
@@ -83,8 +83,9 @@ def restore_backup(
     config = load_member_config(config_path)
     manifest, warnings = verify_logs(backup_directory), []
     try:
-        verify_member_files(backup_directory, manifest)
-    except BackupError as error:  # They are not installed, and the member may have intact ones.
+        verify_member_files(backup_directory, manifest)  # The member may have intact ones.
+        verify_ledger(backup_directory / LOG_DIRECTORY_NAME)  # Its readable records are used.
+    except (BackupError, CorruptionError) as error:
         warnings.append(str(error))
     _check_target(config_path, config, manifest, backup_directory)
     data_directory, marker_path = config.data_directory, get_start_marker_path(config_path)
@@ -124,12 +125,12 @@ def _merge_ledgers(
     backup_entries = list(salvage_entries(FILE_SYSTEM, log_directory))
     existing_entries = list(salvage_entries(SALVAGE_FILE_SYSTEM, data_directory))
     entries = merge_entries(backup_entries, existing_entries)
-    is_kept = len(entries) > len(backup_entries)
-    records = _read_newest_records(data_directory)
-    other_records = _read_newest_records(log_directory) + markers
+    is_kept = not set(existing_entries) <= set(backup_entries)
+    records = read_newest_records(data_directory)
+    other_records = read_newest_records(log_directory) + markers
     for path in list_start_markers(backup_directory):
         other_records += salvage_start_marker(path) or []
-    if is_kept and entries[-1] == existing_entries[-1]:
+    if is_kept and entries[-1] == existing_entries[-1]:  # so none is embedded
         # The existing ledger continues the backup's, so it shows what earlier settings have cost.
         other_records = [
             record if is_marker_ahead(record, records[0]) else replace(record, noise_multiplier=0.0)
@@ -139,7 +140,7 @@ def _merge_ledgers(
 
 
 def _check_cap(data_directory: Path, epsilon_cap: float) -> None:
-    for record in _read_newest_records(data_directory):
+    for record in read_newest_records(data_directory):
         if 0 < record.epsilon_cap < epsilon_cap:
             raise BackupError(
                 f"the ledger in {data_directory} has the cap {record.epsilon_cap:g}, and a "
@@ -188,12 +189,6 @@ def _has_other_origin(data_directory: Path, log_directory: Path) -> bool:
         and not decode_ledger_record(unwrap_record(get_ledger_record(entry))).rollback_id
     }
     return len(first_entries) > 1
-
-
-def _read_newest_records(directory: Path) -> list[LedgerRecord]:
-    """Return the newest readable record, if any, of a ledger that may be damaged or absent."""
-    newest_data = collections.deque(salvage_ledger(SALVAGE_FILE_SYSTEM, directory), maxlen=1)
-    return [decode_ledger_record(unwrap_record(data)) for data in newest_data]
 
 
 def _preserve_files(data_directory: Path) -> Path | None:

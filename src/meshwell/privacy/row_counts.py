@@ -15,6 +15,7 @@ from meshwell.privacy.id_rules import RowGroup
 # by its last load. The period is longer if it has fewer than MIN_RECENT_ROW_COUNT rows.
 RECENT_PERIOD_S, BUCKET_PERIOD_S, MIN_RECENT_ROW_COUNT = 30, 5, 100
 MAX_RECENT_AGE_S = 26 * 3_600  # or the share delay, if that is longer
+MAX_CLOCK_LEAD_S = 600  # of a producer. Time zones differ by at least 15 minutes.
 
 
 class RowOutcome(StrEnum):
@@ -35,7 +36,7 @@ class RowOutcome(StrEnum):
 SCHEDULED_GROUP = RowGroup.SCHEDULED.value
 ROW_OUTCOMES = tuple(RowOutcome)
 FENCED_OUTCOMES = ROW_OUTCOMES[: ROW_OUTCOMES.index(RowOutcome.SCHEDULED)]
-COUNT_NAMES = (*map(str, ROW_OUTCOMES), "changed", "shared", "skipped")
+COUNT_NAMES = (*map(str, ROW_OUTCOMES), "changed", "ahead", "shared", "skipped")
 
 
 def encode_fenced_time(outcome: RowOutcome) -> float:
@@ -62,15 +63,16 @@ class SharingCounts(msgspec.Struct):
 
 
 class RecentRows(msgspec.Struct, frozen=True):
-    counts: dict[str, int] = {}  # by `RowOutcome`, and of the changed, shared and skipped rows
-    max_lateness_s: float = 0.0  # behind the watermark
+    counts: dict[str, int] = {}  # by COUNT_NAMES
+    max_lateness_s: float = 0.0  # by which a late row's age exceeded the present share delay
     age_s: float = 0.0  # of the newest arrival
+    pause_s: float = 0.0  # until rows fall due again, after a raised share delay
 
 
 class _Bucket(msgspec.Struct):
     start_s: float
     counts: dict[str, int]  # by each of COUNT_NAMES
-    max_lateness_s: float = 0.0
+    max_late_age_s: float = 0.0  # on arrival
 
 
 class _RecentBuckets:
@@ -109,9 +111,9 @@ class RowCounter:
         self._arrivals, self._due_rows = _RecentBuckets(), _RecentBuckets()
 
     def count_batch(
-        self, groups: bytes, share_times: bytes, due_s: float, time_s: float
+        self, groups: bytes, share_times: bytes, arrival_s: float, time_s: float
     ) -> SharingCounts:
-        """Return the batch's counts. Lateness is the time from a row's share time to `due_s`."""
+        """Return the batch's counts."""
         totals, scheduled_count = self.totals, groups.count(SCHEDULED_GROUP)
         totals.scheduled += scheduled_count
         if scheduled_count == len(groups):
@@ -126,7 +128,7 @@ class RowCounter:
         totals.duplicate += duplicate_count
         bucket = self._arrivals.get_bucket(time_s)
         if late_count:
-            bucket.max_lateness_s = max(bucket.max_lateness_s, due_s - earliest_late_s)
+            bucket.max_late_age_s = max(bucket.max_late_age_s, arrival_s - earliest_late_s)
         for outcome, row_count in zip(ROW_OUTCOMES, outcome_counts, strict=True):
             if row_count:
                 bucket.counts[outcome] += row_count
@@ -138,6 +140,10 @@ class RowCounter:
         self.totals.changed += row_count
         self._arrivals.get_bucket(time_s).counts["changed"] += row_count
 
+    def count_ahead(self, row_count: int, time_s: float) -> None:
+        """Count scheduled rows whose own time is clearly after their arrival."""
+        self._arrivals.get_bucket(time_s).counts["ahead"] += row_count
+
     def count_shared(self, row_count: int, time_s: float) -> None:
         self.totals.shared += row_count
         self._due_rows.get_bucket(time_s).counts["shared"] += row_count
@@ -146,7 +152,9 @@ class RowCounter:
         self.totals.skipped += row_count
         self._due_rows.get_bucket(time_s).counts["skipped"] += row_count
 
-    def get_recent_rows(self, time_s: float, share_delay_s: float) -> RecentRows:
+    def get_recent_rows(
+        self, time_s: float, share_delay_s: float, watermark_s: float = 0.0
+    ) -> RecentRows:
         max_age_s = max(MAX_RECENT_AGE_S, share_delay_s)
         arrivals = self._arrivals.list_buckets(time_s, max_age_s)
         counts: Counter[str] = Counter()
@@ -154,6 +162,7 @@ class RowCounter:
             counts.update(bucket.counts)
         return RecentRows(
             dict(+counts),
-            max((bucket.max_lateness_s for bucket in arrivals), default=0.0),
+            max([0.0, *(bucket.max_late_age_s - share_delay_s for bucket in arrivals)]),
             max(0.0, time_s - arrivals[-1].start_s) if arrivals else 0.0,
+            max(0.0, watermark_s + share_delay_s - time_s) if arrivals else 0.0,
         )

@@ -13,7 +13,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from meshwell.storage.errors import CorruptionError, StorageError, convert_os_errors
-from meshwell.storage.file_system import FileSystem
+from meshwell.storage.file_system import FileSystem, check_unlocked
 from meshwell.storage.frames import CONFIRMED_FIELD_OFFSET, PAGE_BYTES, encode_file_header
 from meshwell.storage.log_file import LogFile, LogFormat
 from meshwell.storage.paged_log import PagedLog
@@ -75,7 +75,14 @@ def _read_payloads(file_system: FileSystem, directory: Path) -> list[bytes]:
     content = _read_log_bytes(file_system, directory)
     if _read_head(file_system, directory)[0] != base_position:
         raise StorageError(f"cannot copy {path}: a checkpoint replaced it during each attempt")
-    return [head, *decode_pages(path, content, BATCH_LOG_FORMAT.magic, base_position).payloads]
+    found = decode_pages(path, content, BATCH_LOG_FORMAT.magic, base_position)
+    if not found.is_confirmed:
+        # A running writer may still refuse that frame. After a power loss it may be acknowledged.
+        try:
+            check_unlocked(file_system, directory)
+        except StorageError:
+            return [head, *found.payloads[:-1]]
+    return [head, *found.payloads]
 
 
 def count_used_bytes(file_system: FileSystem, directory: Path) -> int:

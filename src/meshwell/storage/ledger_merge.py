@@ -57,16 +57,18 @@ def split_linked_runs(entries: Iterable[bytes]) -> list[list[bytes]]:
     return runs
 
 
-def merge_entries(chain: Sequence[bytes], other_entries: Iterable[bytes]) -> list[bytes]:
-    """Return `chain`, followed by those of `other_entries` that it lacks."""
-    merged, known_entries, unlinked_entries = list(chain), set(chain), []
-    for entry in other_entries:
+def merge_entries(first_entries: Sequence[bytes], second_entries: Sequence[bytes]) -> list[bytes]:
+    """Return the chain that follows `first_entries` wherever they have an entry, then the rest."""
+    merged: list[bytes] = []
+    for entry in sorted([*first_entries, *second_entries], key=get_entry_index):
         if entry.startswith(_encode_link(merged, len(merged))):
             merged.append(entry)
-        elif entry not in known_entries:
-            unlinked_entries.append(entry)
-    for entry in unlinked_entries:
-        append_entry(merged, _EMBEDDED_TAG + entry)
+    linked = set(merged)
+    embedded = {get_embedded_entry(get_ledger_record(entry)) for entry in merged}
+    new_entries = (entry for entry in first_entries if entry not in embedded)
+    for entry in dict.fromkeys([*new_entries, *second_entries]):
+        if entry not in linked:
+            append_entry(merged, _EMBEDDED_TAG + entry)
     return merged
 
 

@@ -44,6 +44,7 @@ class PagedContents(NamedTuple):
     end_page: int
     prepared_page_count: int
     has_torn_frame: bool
+    is_confirmed: bool  # Otherwise the sync of the last frame may not have returned.
 
 
 def encode_counters(confirmed_position: int, prepared_page_count: int) -> bytes:
@@ -104,4 +105,11 @@ def decode_pages(path: Path, content: bytes, magic: bytes, base_position: int) -
     new_stamps = decode_stamps(stamps[stamps % 2**COUNTER_BITS >= position]) - {None}
     if position < confirmed_position or not is_incomplete or new_stamps - {position}:
         raise CorruptionError(path, f"checksum mismatch in the frame at offset {page * PAGE_BYTES}")
-    return PagedContents(payloads, last_page, page, max(prepared_count, page + 1), bool(new_stamps))
+    return PagedContents(
+        payloads,
+        last_page,
+        page,
+        max(prepared_count, page + 1),
+        bool(new_stamps),
+        position == confirmed_position,
+    )

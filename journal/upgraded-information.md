@@ -1,0 +1,33 @@
+# The information of a state from 0.3.0
+
+Found by an independent tester of upgrades, after [new-user-check.md](new-user-check.md) had seen a mild form.
+
+**Symptom.** A member that upgraded 3,000 rounds after the others kept its frozen model, at a gain share of -0.014
+beside 0.776. Three such members pulled two earlier ones from 0.67 to 0.32. A restored 0.3.0 backup behaved alike.
+
+**Cause.** A state without stored information got 10,000, which decayed only from each member's own upgrade.
+
+**Fix.** The constant is now the residual, just above an empty state. By itself that errs the other way: two small
+members that upgrade first outrank a model that the majority has trained since. So a state of 0.3.0 also gets a low
+estimate from its exposure and age, dated at its last release. A restored one does not, because its ledger may be newer.
+
+Its factor comes from three lockstep members with 17 or 3 fields, after 30, 200 and 1,000 cycles. Their
+information per unit of exposure and retained cycle was 0.29 to 0.82 at 300 and 3,000 rows per cycle. At 30 rows it
+was 0.14 or more from cycle 200. With 3 rows or none it was mostly 0, but the exposure is then at most 0.04. The factor is 1/8.
+It is no strict bound: 30 cycles into an alliance whose true rate was 7 times the declared one, it gave 26 for a true 25.
+
+The tester's three runs then gave 0.833 for all four members, a minimum of 0.636 after 0.631, and 0.682 beside 0.682.
+
+**Test.** `tests/core/test_upgraded_states.py`.
+
+## Open, each with a test that is expected to fail
+
+- **The first member to upgrade skips its due rows.** It has no agreed time until a second follows. No fix was tried.
+- **A diverged 0.2.0 snapshot survives.** A check of the weights was considered. A snapshot that 0.2.0 had driven to a
+  mean score of 0.36 had an intercept of -5.5 and weights from -0.45 to 2.1, as a trained one has. Only rows tell the two
+  apart, and the snapshot must not depend on un-noised rows.
+- **A row that 0.2.0 shared before its own time can be shared again**, if it is resent after the upgrade (the same
+  tester). 0.2.0 stored neither ids nor times. Fencing the first 26 hours would cover date-only exports, at the cost of
+  every row of that period. That was not built.
+- **A restored copy that is superseded never scores** (a tester of the core). It leaves the network before it adopts a
+  model, and knows that its own is old. No fix was tried.

@@ -1,0 +1,109 @@
+"""Releases before 0.4.0 stored the shared model without its information."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from meshwell.core import LearnerStore, Write, WriteQueue
+from meshwell.storage import LocalFileSystem
+from meshwell.storage.records import encode_record
+from tests.core.test_information import INDEXES, check_model_spreads, train_until_idle
+from tests.core.test_rollback import compute_logits, train_model
+
+
+def feed_base_rate(network, round_count):
+    for _ in range(round_count // 10):
+        for slot in network.learners:
+            rows = network.create_rows(10**6 * round(network.time_s) + np.arange(300))
+            rows.labels[0] = 1
+            network.send_rows(rows, slot=slot)
+        network.run_rounds(10)
+
+
+def stop_as_earlier_release(network, slot, is_restored=False, **changes):
+    network.learners[slot].stop_sharing()
+    network.execute_writes(slot)
+    network.kill_learner(slot)
+    with closing(LearnerStore(LocalFileSystem(), network.directory / f"{slot}/data")) as store:
+        checkpoint = replace(store.recover_state().checkpoint, snapshot_summary=b"", **changes)
+        store.execute_write(Write(WriteQueue.BATCH_LOG, [], lambda: encode_record(checkpoint)))
+        if is_restored:
+            store.mark_restored(network.create_settings(slot), network.now.wall_s)
+
+
+@pytest.mark.parametrize(("early_count", "is_restored"), [(4, False), (2, False), (4, True)])
+def test_later_upgrades_adopt_what_the_earlier_ones_have_learned(network, early_count, is_restored):
+    feed_base_rate(network, 150)
+    for slot in range(5):
+        assert network.learners[slot].get_snapshot().parameters[1:].any()
+        stop_as_earlier_release(network, slot, is_restored and slot >= early_count)
+    for slot in range(early_count):
+        network.start_learner(slot)
+    feed_base_rate(network, 2_500)
+    served_logits, progress = train_until_idle(network)
+    for slot in range(early_count, 5):
+        network.start_learner(slot)
+    check_model_spreads(network, served_logits, progress, range(early_count + is_restored))
+
+
+def test_trained_member_keeps_its_model_beside_an_upgraded_pair_with_few_rows(network):
+    for slot in 3, 4:
+        stop_as_earlier_release(network, slot)
+    served_logits, progress = train_model(network)
+    for slot in range(3):
+        stop_as_earlier_release(network, slot)
+    for slot in 3, 4:
+        network.start_learner(slot)
+    feed_base_rate(network, 400)
+    for slot in range(3):
+        network.start_learner(slot)
+    # The pair distrusts another fraud rate for 24 cycles. Agreement is due after 500 rounds.
+    for _ in range(350):
+        network.run_rounds(1)
+        if network.learners[0].get_snapshot():
+            assert np.abs(compute_logits(network) - served_logits).mean() < 0.2 * progress
+    check_model_spreads(network, served_logits, progress, range(3))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a start that hears no neighbor skips due rows"
+)
+def test_first_member_to_upgrade_shares_the_rows_that_fell_due_meanwhile(network):
+    for slot in range(5):
+        stop_as_earlier_release(network, slot)
+    network.start_learner(0)
+    network.run_rounds(30)
+    network.send_rows(network.create_rows(range(1, 101)))
+    network.run_rounds(200)
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    network.run_rounds(200)
+    assert len(network.shared_rows) == 100
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only rows show that a snapshot has diverged"
+)
+def test_diverged_snapshot_of_0_2_0_is_not_served(network):
+    snapshot = network.learners[0].get_snapshot().parameters + np.float32(0.5)
+    for slot in range(5):
+        stop_as_earlier_release(network, slot, snapshot=snapshot.tobytes(), shared_model=b"")
+    for slot in range(5):
+        network.start_learner(slot)
+    network.run_rounds(60)
+    assert network.learners[0].score_rows(INDEXES, use_snapshot=True).mean() < 0.1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it leaves the network before it has adopted a model"
+)
+def test_restored_copy_that_is_superseded_scores(network):
+    stop_as_earlier_release(network, 0, is_restored=True)
+    learner = network.start_learner(0)
+    learner.record_overlap(network.now.wall_s)
+    for slot in range(1, 5):  # A superseded process closes its links.
+        network.kill_learner(slot)
+    network.run_rounds(300)
+    assert learner.scoring_round is not None

@@ -1,0 +1,101 @@
+"""What the status says is true, and following its advice ends the problem."""
+
+import re
+
+import pytest
+
+from meshwell.core import LearnerState
+from meshwell.features import LabelCode
+from meshwell.node.status_warnings import list_warnings
+from tests.core.network import Network
+
+
+@pytest.fixture
+def network(tmp_path):
+    network = Network(tmp_path, 3)
+    network.run_rounds(250)
+    return network
+
+
+def get_warning_text(network):
+    return " ".join(item.message for item in list_warnings(network.learners[0].get_status()))
+
+
+def apply_settings(network, slot=0, **settings):
+    network.learners[slot].apply_settings(
+        network.create_settings(slot, **settings), network.alliance
+    )
+
+
+def test_advised_share_delay_ends_the_lateness_after_the_named_pause(network):
+    def send_old_rows(duration_s):
+        for _ in range(duration_s):
+            first_id = 1_000 * round(network.time_s)
+            network.send_rows(network.create_rows(range(first_id, first_id + 20), -29.5))
+            network.run_rounds(5)
+
+    send_old_rows(2)
+    apply_settings(network, delay_s=int(re.search(r"above (\d+)", get_warning_text(network))[1]))
+    send_old_rows(2)
+    text = get_warning_text(network)
+    assert "is now enough" in text and "above" not in text
+    pause_s = int(re.search(r"resumes in (\d+) s", text)[1])
+    send_old_rows(pause_s - 2)
+    assert network.shared_rows == []
+    send_old_rows(6)
+    assert network.shared_rows
+    send_old_rows(30)
+    assert get_warning_text(network) == ""
+
+
+@pytest.mark.parametrize(
+    ("offset_s", "expected_texts"),
+    [
+        (0, ["45 of 100 recent rows", "For 45, they have no id"]),
+        (-20, ["100 of 100 recent rows", "For 55, they are late", "For 45, they have no id"]),
+        (7_200, ["For 45, they have no id", "55 of 100 recent rows of kind labelled have a time"]),
+    ],
+)
+def test_each_cause_is_named_with_its_count(network, offset_s, expected_texts):
+    network.send_rows(network.create_rows([0] * 45 + list(range(1, 56)), offset_s))
+    for text in expected_texts:
+        assert text in get_warning_text(network)
+
+
+def test_postponed_reports_and_history_are_not_called_ahead(network):
+    apply_settings(network, delay_s=432_000)
+    network.learners[0].remove_fence("producer", lambda _: None, is_history=True)
+    network.run_rounds(2)
+    assert network.send_rows(network.create_rows(range(1, 99), 0, LabelCode.FRAUD_REPORT))[0] == 98
+    assert network.send_rows(network.create_rows(range(101, 199), -86_400))[0] == 98
+    assert "have a time" not in get_warning_text(network)
+
+
+def test_exhausted_neighbor_is_down_in_every_round_until_it_shares_again(network):
+    for epsilon_cap, expected_ids in (1.0, ["member-2"]), (4.0, []):
+        apply_settings(network, 2, epsilon_cap=epsilon_cap)
+        network.run_rounds(10)
+        for _ in range(40):
+            network.run_rounds(1)
+            assert network.learners[0].get_status().down_neighbor_ids == expected_ids
+
+
+def test_restart_under_a_lowered_cap_does_not_change_the_noise_after_the_pause(network):
+    expected = network.learners[0].get_status()
+    for _ in range(2):
+        learner = network.restart_learner(0, epsilon_cap=0.01)
+        network.run_rounds(40)
+        assert learner.get_status().release_count == 0
+    apply_settings(network)
+    network.run_rounds(40)
+    status = learner.get_status()
+    assert status.state is LearnerState.ACTIVE and status.epsilon_spent == expected.epsilon_spent
+    assert status.noise_multiplier == pytest.approx(expected.noise_multiplier)
+
+
+def test_age_of_the_losses_survives_a_restart(network):
+    network.send_rows(network.create_rows(range(1, 9)))
+    network.run_rounds(50)
+    learner = network.restart_learner(0)
+    network.run_rounds(50)
+    assert learner.get_status().loss_age_s == pytest.approx(20, abs=2)
