@@ -20,12 +20,16 @@ GENESIS_TIME_S = 1.8e9
 
 class RecordingModel:
     max_payload_bytes = max_state_bytes = 100
+    is_paused = False
 
     def __init__(self):
         self.needs_state, self.state = False, b"state"
         self.payloads, self.states, self.answered_slots = [], [], set()
 
     def set_roster(self, *_):
+        pass
+
+    def update_quorum(self, *_):
         pass
 
     def receive_payload(self, slot, payload, schedule_round):

@@ -26,6 +26,7 @@ class PauseReason(StrEnum):
     LEDGER_BEHIND = "ledger_behind"  # ledger writes are too slow to reserve the present time
     CLOCK_DISAGREES = "clock_disagrees"  # the difference is being waited out
     CLOCK_BEHIND_LEDGER = "clock_behind_ledger"  # after a restart or a raised delay
+    NO_QUORUM = "no_quorum"  # Most members have become unreachable. Due rows wait.
 
 
 class LogEvent(NamedTuple):

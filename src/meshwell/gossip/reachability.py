@@ -1,11 +1,13 @@
 """Counts the members that release into this learner's part of the network.
 
-The count is in the status, and a rise starts a recovery in `learning.state_exchange`.
+The count is in the status, and a rise starts a recovery in `learning.state_exchange`. A fall can
+pause training in `learning.quorum`.
+
 The roster is split into pages of a fixed size. In each epoch, the learners flood a bitmap of one
 page, so a larger roster refreshes the count less often and costs no more per round.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from meshwell.gossip.link import Link
 from meshwell.gossip.wire import REACHABILITY_BYTES
@@ -17,12 +19,13 @@ EPOCH_ROUND_COUNT = 24  # about four times the overlay's diameter at 1,000 membe
 class Reachability:
     def __init__(self, own_slot: int) -> None:
         self._own_page, bit_index = divmod(own_slot, PAGE_SLOT_COUNT)
-        self._own_bit = 1 << bit_index
+        self._own_bit, self._own_bitmap = 1 << bit_index, 1 << own_slot
         self._peer_bitmaps: list[int] = []  # by page, the other members of the roster
         self._completed_bitmaps: dict[int, int] = {}  # by page, from its last epoch
         self._epoch = self._page = self._bitmap = 0
         self._encoded = bytes(REACHABILITY_BYTES)
         self._has_released = False  # in this epoch
+        self._failure_epochs: dict[int, int] = {}  # by slot
 
     def set_roster(self, slots: list[int]) -> None:
         self._peer_bitmaps = [0] * (max(slots) // PAGE_SLOT_COUNT + 1)
@@ -55,10 +58,28 @@ class Reachability:
 
     def count_members(self) -> int:
         """Return the number of reachable members, including this one."""
+        return self._join_pages().bit_count()
+
+    def find_members(self, neighbor_slots: Sequence[int], failed_slots: Iterable[int]) -> int:
+        """Return the bitmap of the reachable members, by slot, including this one.
+
+        A member whose link has failed counts only by an epoch that began after the failure. If most
+        links have failed, so do all but the neighbors. A small side thus notices a split at once.
+        """
+        epochs = {slot: self._failure_epochs.get(slot, self._epoch) for slot in failed_slots}
+        self._failure_epochs, bitmap = epochs, self._join_pages()
+        present_bitmap = self._bitmap << self._page * PAGE_SLOT_COUNT
+        for min_epoch, later_bitmap in ((self._epoch - 1, present_bitmap), (self._epoch, 0)):
+            failed_bitmap = sum(1 << slot for slot, epoch in epochs.items() if epoch >= min_epoch)
+            is_split = failed_bitmap.bit_count() > len(neighbor_slots)
+            bitmap &= later_bitmap if is_split else later_bitmap | ~failed_bitmap
+        return bitmap | self._own_bitmap | sum(1 << slot for slot in neighbor_slots)
+
+    def _join_pages(self) -> int:
         bitmaps = dict(self._completed_bitmaps)
         bitmaps[self._page] = bitmaps.get(self._page, 0) | self._bitmap
-        return 1 + sum(
-            (bitmaps.get(page, 0) & peer_bitmap).bit_count()
+        return self._own_bitmap + sum(
+            (bitmaps.get(page, 0) & peer_bitmap) << page * PAGE_SLOT_COUNT
             for page, peer_bitmap in enumerate(self._peer_bitmaps)
         )
 

@@ -30,6 +30,10 @@ PAUSE_CAUSES = {
         "the learner started or resumed with a clock that differed from its neighbors', and waits "
         "out the difference; if a clock is still ahead, correct it to end the wait"
     ),
+    PauseReason.NO_QUORUM: (
+        "half or more of the members have become unreachable; rows wait until they return or "
+        "leave the alliance file, for at most 256 cycles"
+    ),
     PauseReason.CLOCK_BEHIND_LEDGER: (
         "the ledger has reserved the present time, as after a restart or a raised share_delay_s; "
         "check the clock, or wait"

@@ -1,5 +1,6 @@
 """The only path from rows to anything that a learner sends. The proof is in docs/privacy.md."""
 
+from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT
 from meshwell.privacy.gate import ReleaseGate
 from meshwell.privacy.gaussian import (
     DEFAULT_DELTA,
@@ -38,6 +39,7 @@ __all__ = [
     "DEFAULT_DELTA",
     "FENCED_OUTCOMES",
     "GROUP_COUNT",
+    "MAX_DEFERRED_CYCLE_COUNT",
     "NOT_TRAINED",
     "NO_GROUP",
     "KeyArray",

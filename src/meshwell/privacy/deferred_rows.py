@@ -13,6 +13,7 @@ MAX_DEFERRED_CYCLE_COUNT = 256  # 6 minutes, or 22 MB at 1,500 rows per second
 # The part of the waiting cycles that enters in each cycle, rounded up. A constant rate would end
 # abruptly, and leave the exposures too high.
 CATCH_UP_SHARE = 1 / 20
+MIN_BACKLOG_CYCLE_COUNT = 4  # more than a join takes
 
 
 class DeferredRows:
@@ -20,12 +21,19 @@ class DeferredRows:
         self._cycles: deque[list[RowArray]] = deque()  # oldest first
         self._cycle: int | None = None
 
+    @property
+    def has_backlog(self) -> bool:
+        return len(self._cycles) >= MIN_BACKLOG_CYCLE_COUNT
+
+    @property
+    def catch_up_cycle_count(self) -> int:
+        return math.ceil(CATCH_UP_SHARE * len(self._cycles))
+
     def exchange_rows(self, rows: list[RowArray], cycle: int, is_deferred: bool) -> list[RowArray]:
         """Take the `rows` that fell due in `cycle`, and return those that enter the sums now."""
         is_new_cycle, self._cycle = cycle != self._cycle, cycle
         if not is_deferred:
-            count = math.ceil(CATCH_UP_SHARE * len(self._cycles))
-            return rows + self._take_cycles(count * is_new_cycle)
+            return rows + self._take_cycles(self.catch_up_cycle_count * is_new_cycle)
         if is_new_cycle or not self._cycles:
             self._cycles.append([])
         self._cycles[-1] += rows

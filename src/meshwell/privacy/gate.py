@@ -69,6 +69,11 @@ class ReleaseGate:
         """Whether `admit_rows` should follow in every round, to catch up after the start."""
         return self._warm_up.is_lagging
 
+    @property
+    def catch_up_cycle_count(self) -> int:
+        """How many deferred cycles enter per cycle. It depends on no row."""
+        return self._deferred.catch_up_cycle_count
+
     def apply_settings(
         self, epsilon_cap: float, delta: float, share_delays_s: Sequence[float]
     ) -> None:
@@ -190,6 +195,7 @@ class ReleaseGate:
         self._ledger.check_release(self._round_number)
 
     def _add_rows(self, row_arrays: Sequence[RowArray], weighting: RowWeighting) -> None:
+        self._scheduler.has_backlog = self._deferred.has_backlog
         for rows in map(self._scheduler.remove_retracted, row_arrays):
             labels = rows["label"].copy()
             self._mechanism.add_rows(weighting, rows["indexes"].copy(), labels)

@@ -143,6 +143,10 @@ class RowBuffer:
     def is_full(self) -> bool:
         return self._unstored_row_count >= MAX_UNSTORED_ROW_COUNT
 
+    def count_skipped_from(self, time_s: float) -> None:
+        """Record that the earlier process may have dropped the rows after `time_s`."""
+        self._start_s = min(self._start_s, time_s)
+
     def add_rows(self, records: bytes) -> None:
         if row_count := len(records) // self._row_bytes:
             self._new_rows.append(records)

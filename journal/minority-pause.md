@@ -1,0 +1,56 @@
+# A minority spent its rows on updates that the heal removed
+
+Found in the project's own [heal runs](learning-after-heals.md) and [random fault runs](served-model.md). 500 rounds after a heal, eight
+islands of four members were up to 0.07 gain share behind, against a bound of 0.02. Merges also removed weights that a minority had
+published (random seeds 106228, 304692 and 308229).
+
+## Cause
+
+A side that stayed connected released its rows. After the heal its updates look like a minority's lie, so a robust merge must remove
+them, and no row can be released twice. A merge by precision, without trimming, still left islands 0.046 behind.
+
+## Fix
+
+Only a side with a quorum trains (`learning/quorum.py`). The first prototype added failures of agreement and liveness to the random runs,
+so the product differs from it:
+
+| Prototype | Product |
+| --- | --- |
+| A paused member voted, and resumed with its own state. | It does not vote, and joins again. |
+| It noticed a split after 24 to 48 rounds. | Failed links count at once. |
+| Exact halves both trained. | The half with the lowest slot trains. |
+| A crash dropped the waiting rows without a count. | Checkpoints record the backlog, and the next process counts it as skipped. |
+
+**Adoptions repeated without end.** An adoption drops the sums that are being averaged. During a catch-up each update is a clear lead,
+so the member was behind again one cycle later, adopted again, and discarded more rows. Its snapshot lagged or retained weights, and
+disagreement was up to 0.26 after 100 rounds. Any fast rise of the volume could cause that. A member that has just adopted now merges
+the leading votes, which contain the missed update. In 72 partitions of six members, the highest disagreement fell to 0.01.
+
+The tests are `tests/simulation/test_minorities.py`, `test_quorum.py` and `test_adoptions.py` in `tests/learning`, and
+`tests/core/test_deferred_rows.py`.
+
+## The catch-up
+
+32 members, split from round 100 to 1,000: four runs with islands, four with 24 members alone, and two with halves, on seeds 10 to 14.
+Each figure is the mean loss against the run without the partition. Variants move one run by about 0.013 by chance.
+
+| Variant | After 400 rounds | After 500 |
+| --- | --- | --- |
+| The pause | 0.015 | 0.022 |
+| A catch-up that starts slowly | 0.020 | 0.027 |
+| Short windows for campaigns throughout | 0.020 | 0.026 |
+| A young alliance's windows from the first cycle, at three times the least coupling | 0.006 | 0.021 |
+| Couplings divided by the state's age share | 0.016 | 0.028 |
+| The drift too | 0.002 | 0.018 |
+| That, with short windows for campaigns | 0.003 | 0.014 |
+| **The drift multiplied by the cycles whose rows enter at once** | 0.006 | 0.016 |
+
+The age share also falls with daily traffic and with history, so its variants would change runs without any fault.
+
+## Cost
+
+- A paused side serves an unchanged snapshot. At the end of these splits, the paused half had a gain share of 0.19 to 0.25, against 0.76 to 0.83 without the split.
+- If half of the members or more stop within eight cycles, the others can wait for 6 minutes. The simulator's liveness check allows that.
+- A crash during a pause drops up to 256 cycles of rows. After a crash during the catch-up, the skipped count also includes rows that were
+  shared since the last checkpoint. A backlog of under four cycles may go uncounted.
+- The checkpoint has two more fields, within version 4.
