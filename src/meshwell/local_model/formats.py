@@ -49,10 +49,11 @@ class State(msgspec.Struct, frozen=True):
     row_counts: bytes  # uint32
     row_count: int  # in `sample`, before sampling
     inherited: InheritedModel | None
-    arrival_period_s: tuple[float, float] = NO_ARRIVALS  # of the first and the last batch
+    arrival_period_s: tuple[float, float] = NO_ARRIVALS  # of the first and the newest transaction
     is_packed: bool = False  # whether `sample` and `new_rows` are results of `pack_table`
     # The reports of the inherited rows that release 0.3.0 trained on, and did not store.
     missing_report_count: float = 0.0
+    newest_time_s: float = -math.inf  # of any transaction
     has_lost_rows: bool = False  # An earlier release acknowledged rows that it did not store.
 
 
