@@ -8,6 +8,7 @@ from meshwell.features import LabelCode
 from meshwell.local_model import model
 from tests.local_model.member import (
     NOW_S,
+    PRIOR,
     PROBES,
     ROW_COUNT,
     TRUTH,
@@ -16,7 +17,13 @@ from tests.local_model.member import (
     remove_labels,
     remove_times,
 )
-from tests.local_model.support import START_S, TERMINAL, change_code, create_reports, create_rows
+from tests.local_model.support import (
+    START_S,
+    TERMINAL,
+    change_code,
+    create_reports,
+    create_rows,
+)
 
 DAY_S = 86_400
 ROWS = create_history()
@@ -44,6 +51,10 @@ def scale_times(rows, convert_age):
     return rows
 
 
+def round_times(rows):
+    return scale_times(rows, lambda ages: np.ceil(ages / 20_000) * 20_000)
+
+
 def create_current_export():
     rows = select_period(ROWS, 0, 1)
     delays = np.random.default_rng(0).exponential(0.2 * ROW_COUNT, ROW_COUNT)
@@ -53,7 +64,12 @@ def create_current_export():
 
 FEEDS = {
     "burst": lambda: [ROWS, create_burst(300)],
-    "flood": lambda: [ROWS, create_burst(3_000, TERMINAL)],
+    "flood": lambda: [
+        select_period(TRANSACTIONS, 0.5, 1),
+        REPORTS,
+        remove_labels(flood := create_burst(3_000, TERMINAL, 1.004)),
+        create_reports(flood, 600),
+    ],
     "flood-beyond-the-sample": lambda: [ROWS, create_burst(60_000, TERMINAL)],
     "reports-in-a-gap": lambda: [
         select_period(TRANSACTIONS, 0, 0.75),
@@ -61,10 +77,10 @@ FEEDS = {
         select_period(TRANSACTIONS, 0.99, 1),
     ],
     "late-postings": lambda: [
-        TRANSACTIONS,
+        select_period(TRANSACTIONS, 0.6, 1),
         REPORTS,
-        create_reports(earlier := create_history(900_000, START_S - 900_000, seed=6), 600),
-        remove_labels(earlier).select_rows(np.arange(0, 900_000, 9_000)),
+        create_reports(earlier := create_history(2_000_000, START_S - 2_000_000, seed=6), 5),
+        remove_labels(earlier).select_rows(np.arange(0, 2_000_000, 20_000)),
     ],
     "reports-ahead": lambda: [
         scale_times(rows, lambda ages: ages / 1_000)
@@ -74,6 +90,9 @@ FEEDS = {
     "labels-for-frauds": lambda: [TRANSACTIONS, FRAUDS],
     "untimed-reports": lambda: [TRANSACTIONS, remove_times(REPORTS)],
     "no-times": lambda: [remove_times(TRANSACTIONS), remove_times(REPORTS)],
+    "untimed-transactions": lambda: [remove_times(TRANSACTIONS), REPORTS],
+    "rounded-reports": lambda: [TRANSACTIONS, round_times(REPORTS)],
+    "rounded-transactions": lambda: [round_times(TRANSACTIONS), REPORTS],
     "current-export": lambda: [create_current_export()],
     "one-report-file": lambda: [
         TRANSACTIONS,
@@ -93,11 +112,22 @@ def test_feed_gives_the_fraud_rate_and_most_of_the_gain(name):
     assert gain_share > 0.65
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the burst evicts older frauds")
+def test_burst_at_many_terminals_beyond_the_sample_keeps_the_gain():
+    assert Member().send_rows(ROWS, create_burst(60_000)).measure_quality().gain_share > 0.65
+
+
 def test_labels_count_after_their_ids_have_expired():
     member = Member().send_rows(TRANSACTIONS)
     member.id_flags.clear()
     quality = member.send_rows(ROWS, arrival_s=NOW_S + 8 * DAY_S).measure_quality()
     assert quality == pytest.approx(Member().send_rows(ROWS).measure_quality(), rel=0.15)
+
+
+@pytest.mark.parametrize("step", [4, 20, 2_400])
+def test_all_reports_with_a_part_of_the_transactions_give_the_fraud_rate(step):
+    member = Member().send_rows(REPORTS, TRANSACTIONS.select_rows(np.arange(0, ROW_COUNT, step)))
+    assert 0.5 < member.measure_quality().level < 2
 
 
 def test_untimed_reports_of_transactions_that_were_never_sent_do_not_count():
@@ -147,6 +177,15 @@ def test_one_late_posting_changes_no_score():
     expected = expit(member.compute_logits(indexes))
     member.send_rows(create_history(1, seed=7), arrival_s=NOW_S + DAY_S)
     np.testing.assert_allclose(expit(member.compute_logits(indexes)), expected, rtol=0.1)
+
+
+@pytest.mark.parametrize("snapshot", [PRIOR, TRUTH - np.float32(0.25) * (TRUTH != 0)])
+def test_snapshot_that_learns_what_the_rows_show_is_not_counted_twice(snapshot):
+    member = Member(snapshot).send_rows(ROWS)
+    expected, member.snapshot = member.measure_quality(), TRUTH
+    member.model.advance_rounds(7, TRUTH)
+    assert member.measure_quality().level == pytest.approx(expected.level, rel=0.35)
+    assert member.measure_quality().gain_share > expected.gain_share - 0.03
 
 
 def test_idle_model_scores_as_after_a_restart():

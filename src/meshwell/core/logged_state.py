@@ -108,6 +108,7 @@ class LoggedState:
     def apply_snapshot(self, record: SnapshotRecord) -> None:
         self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")
         self.snapshot_summary = record.summary
+        self.local_model.follow_snapshot(self.snapshot)
 
     def apply_rows(self, batch: BatchProgress, max_row_count: int) -> SharingCounts | None:
         """Schedule and learn up to `max_row_count` more rows. Return the counts once all are."""
