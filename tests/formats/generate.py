@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 import click
+import pytest
 
 from meshwell.client import ClientError
 from meshwell.client.scorer import save_snapshot
@@ -49,6 +50,7 @@ PROBE_ROWS = [{"amount": 50, "channel": channel} for channel in FRAUD_RATES]
 CHECKPOINT_BATCHES = [("queue", 0, 300, "offset-300", False), ("history", 0, 2_000, None, True)]
 LOG_BATCHES = [("queue", 1, 200, "offset-500", False)]
 FILE_ROW_COUNT = 200
+REFIT_TIMEOUT_S = 65
 # Rows with ids, which wait for their time. The first batch moves to segments, the second stays in
 # the checkpoint, and the third in the log. Each is (kind, ids).
 TIMED_BATCHES = [
@@ -135,6 +137,14 @@ def populate_member(member, neighbor, directory):
     wait_until(lambda: member.call_api("is_ready") and member.get_status()["release_count"] > 10)
 
 
+def wait_for_final_refit(member):
+    """A restart refits, so the writer's scores must be from a refit to nearly its last snapshot."""
+    previous, scores = [], member.call_api("score", PROBE_ROWS, "snapshot").probabilities
+    while scores != pytest.approx(previous, rel=0.03):
+        time.sleep(REFIT_TIMEOUT_S)
+        previous, scores = scores, member.call_api("score", PROBE_ROWS, "snapshot").probabilities
+
+
 def export_snapshot(member, path):
     """Return the learner's own scores at the round of the exported snapshot."""
     while True:
@@ -157,6 +167,7 @@ def generate_samples(group, directory):
     neighbor.start()
     wait_for_full_mesh(member, neighbor)
     populate_member(member, neighbor, directory)
+    wait_for_final_refit(member)
     scores = export_snapshot(member, directory / "snapshot.json")
     member.run("backup", directory / "backup")
     status = member.get_status()

@@ -15,13 +15,20 @@ import msgspec
 import numpy as np
 
 from meshwell.features import LabelCode
-from tests.local_model.member import PRIOR, PROBES, create_history, remove_labels, remove_times
+from tests.local_model.member import (
+    NOW_S,
+    PRIOR,
+    PROBES,
+    create_history,
+    remove_labels,
+    remove_times,
+)
 from tests.local_model.support import SIZES, TERMINAL, change_code, create_reports
 
 PATH = Path(__file__).with_suffix(".msgpack.xz")
 SCRIPT = """
 import pickle, sys
-prior, sizes, probes, batches, state = pickle.load(sys.stdin.buffer)
+prior, sizes, probes, now_s, batches, state = pickle.load(sys.stdin.buffer)
 {}
 result = model.encode_state(), model.compute_logits(prior, probes).astype("<f2").tobytes()
 pickle.dump(result, sys.stdout.buffer)
@@ -29,12 +36,14 @@ pickle.dump(result, sys.stdout.buffer)
 TRAINING_SCRIPTS = {
     "0.2.0": """from meshwell.local_model import LocalModel
 model = LocalModel(len(prior))
-for indexes, labels, times in batches: model.learn_rows(prior, indexes, labels)""",
+for indexes, labels, *_ in batches: model.learn_rows(prior, indexes, labels)""",
     "0.3.0": """from meshwell.learning.local_model import LocalModel
 model = LocalModel(prior, sizes, 0.003)
-for batch in batches: model.learn_rows(prior, *batch)""",
-    "0.4.0": """from meshwell.local_model import LocalModel
-model = LocalModel(prior, sizes, 0.003, state)""",
+for indexes, labels, *_, times in batches: model.learn_rows(prior, indexes, labels, times)""",
+    "0.4.0": """from meshwell.features import EncodedBatch
+from meshwell.local_model import LocalModel
+model = LocalModel(prior, sizes, 0.003, state)
+for batch in batches: model.learn_rows(EncodedBatch(*batch), now_s), model.refit_model(prior)""",
 }
 
 
@@ -56,6 +65,8 @@ def create_files():
         "untimed-transactions": remove_times(remove_labels(rows)),
         "reports": reports,
         "untimed-reports": remove_times(reports),
+        "older-untimed-reports": remove_times(reports).select_rows(slice(-10)),
+        "newer-untimed-reports": remove_times(reports).select_rows(slice(-10, None)),
         "first-reports": reports.select_rows(slice(10)),
         "older-reports": reports.select_rows(slice(reports.row_count // 2)),
         "newer-reports": reports.select_rows(slice(reports.row_count // 2, None)),
@@ -78,9 +89,12 @@ def load_states():
 
 def write_states(interpreters):
     def run_release(release, names, state=None):
-        batches = [(b.indexes, b.labels, b.transaction_times) for b in get_batches(names)]
+        batches = [
+            (b.indexes, b.labels, b.id_hashes, b.event_times, b.transaction_times)
+            for b in get_batches(names)
+        ]
         command = interpreters[release], "-IBc", SCRIPT.format(TRAINING_SCRIPTS[release])
-        data = pickle.dumps((PRIOR, SIZES, PROBES, batches, state))
+        data = pickle.dumps((PRIOR, SIZES, PROBES, NOW_S, batches, state))
         return pickle.loads(subprocess.check_output(command, input=data))
 
     labelled = ["", "first-labelled", "labelled", "provisional"]
@@ -94,6 +108,8 @@ def write_states(interpreters):
     states["0.4.0"] = {  # as it migrated those of 0.3.0
         names: run_release("0.4.0", "", state) for names, (state, _) in states["0.3.0"].items()
     }
+    names = "transactions older-untimed-reports"
+    states["0.4.0"][names] = run_release("0.4.0", names)
     PATH.write_bytes(lzma.compress(msgspec.msgpack.encode(states), preset=9))
 
 

@@ -117,6 +117,36 @@ def test_burst_at_many_terminals_beyond_the_sample_keeps_the_gain():
     assert Member().send_rows(ROWS, create_burst(60_000)).measure_quality().gain_share > 0.65
 
 
+@pytest.mark.parametrize("pattern", ["nights", "new-portfolio"])
+def test_period_whose_rate_a_feature_explains_counts_in_full(pattern):
+    rng, rows, truth = np.random.default_rng(0), create_history(400_000), TRUTH.copy()
+    numbers = np.arange(rows.row_count)
+    is_special = numbers % 100_000 >= 98_000 if pattern == "nights" else numbers > 300_000
+    is_special &= (rng.random(rows.row_count) < 0.9) | (pattern == "nights")
+    rows.indexes[:, 1], truth[1:3] = 1 + is_special, (0.5, 3.5 if pattern == "nights" else -1.5)
+    probabilities = expit(truth[rows.indexes].sum(1))
+    rows.labels[:] = rng.random(rows.row_count) < probabilities
+    member = Member().send_rows(
+        remove_labels(rows), create_reports(rows, 600), arrival_s=START_S + 500_000
+    )
+    scores = expit(member.compute_logits(rows.indexes[is_special]))
+    assert scores.mean() == pytest.approx(probabilities[is_special].mean(), rel=0.4)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_campaign_at_a_rare_value_of_a_small_field_changes_no_other_score(seed):
+    rng, rows, value = np.random.default_rng(seed), create_history(400_000, seed=seed), 11
+    rows.indexes[:, 2] = rows.indexes[:, 2].clip(value + 1)
+    campaign = ~rng.choice(7_000, 1_500, replace=False)
+    rows.indexes[::200, 2] = rows.indexes[campaign, 2] = value
+    rows.labels[campaign] = rng.random(len(campaign)) < 0.3
+    member = Member().send_rows(rows, arrival_s=START_S + 400_000)
+    assert expit(member.compute_logits(rows.indexes[campaign])).mean() > 0.1
+    others = PROBES[PROBES[:, 2] != value]
+    expected = expit(TRUTH[others].sum(1)).mean()
+    assert expit(member.compute_logits(others)).mean() == pytest.approx(expected, rel=0.25)
+
+
 def test_labels_count_after_their_ids_have_expired():
     member = Member().send_rows(TRANSACTIONS)
     member.id_flags.clear()
@@ -130,9 +160,14 @@ def test_all_reports_with_a_part_of_the_transactions_give_the_fraud_rate(step):
     assert 0.5 < member.measure_quality().level < 2
 
 
-def test_untimed_reports_of_transactions_that_were_never_sent_do_not_count():
-    others = create_reports(create_history(500_000, seed=6), 0)
-    member = Member().send_rows(TRANSACTIONS, remove_times(REPORTS), remove_times(others))
+@pytest.mark.parametrize("start_s", [START_S, START_S - 500_000])
+def test_untimed_reports_of_transactions_that_were_never_sent_do_not_count(start_s):
+    others = create_reports(create_history(500_000, start_s, seed=6), 0)
+    anonymous = remove_labels(create_history(100, seed=7))
+    anonymous.id_hashes[:] = 0
+    member = Member().send_rows(
+        TRANSACTIONS, remove_times(REPORTS), remove_times(others), anonymous
+    )
     assert member.measure_quality().level == pytest.approx(1, abs=0.4)
 
 

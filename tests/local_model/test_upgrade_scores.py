@@ -1,5 +1,6 @@
 """After an upgrade, the scores are near those of a member that sent the same rows without one."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -12,7 +13,7 @@ from tests.local_model.member import (
     remove_labels,
     remove_times,
 )
-from tests.local_model.support import START_S, TERMINAL, create_reports
+from tests.local_model.support import START_S, TERMINAL, create_prior, create_reports
 
 
 def upgrade_member(release, names):
@@ -29,7 +30,12 @@ def check_quality(quality, expected, gain_share_tolerance=0.1):
 
 @pytest.mark.parametrize(
     ("release", "names"),
-    [(release, names) for release, item in load_states().items() for names in item],
+    [
+        (release, names)
+        for release, item in load_states().items()
+        for names in item
+        if "untimed-reports" not in names
+    ],
 )
 def test_upgrade_keeps_the_scores(release, names):
     expected = measure_logits(np.frombuffer(load_states()[release][names][1], "<f2").astype(float))
@@ -56,6 +62,7 @@ def test_upgrade_keeps_the_scores(release, names):
         ("0.4.0", "untimed-transactions", "untimed-reports untimed-transactions"),
         ("0.4.0", "transactions first-reports", "transactions reports"),
         ("0.4.0", "transactions reports", "transactions reports"),
+        ("0.4.0", "transactions older-untimed-reports", "newer-untimed-reports"),
         ("0.4.0", "provisional", "labelled"),
     ],
 )
@@ -108,6 +115,14 @@ def test_reports_of_lost_transactions_do_not_count_against_the_few_that_are_know
     batches = [remove_labels(rows), create_reports(rows, 600), *get_batches("reports")]
     member = upgrade_member("0.4.0", "transactions")
     member.send_rows(*(batches if has_times else map(remove_times, batches)))
+    assert member.measure_quality().level == pytest.approx(1, abs=0.4)
+
+
+def test_new_rows_replace_an_inherited_model_that_is_saturated():
+    state = msgspec.msgpack.decode(load_states()["0.4.0"]["labelled"][0])
+    state["inherited"]["weights"] = create_prior(0.9).tobytes()
+    member = Member().load_state(msgspec.msgpack.encode(state))
+    member.send_rows(create_history(20_000, seed=3))
     assert member.measure_quality().level == pytest.approx(1, abs=0.4)
 
 

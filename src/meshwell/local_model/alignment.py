@@ -24,9 +24,9 @@ from meshwell.local_model.sample import (
 MAX_REPORT_LEAD_S = 60.0
 FILE_S = 60.0  # Reports that are this close in time came together.
 MIN_UNSAMPLED_COUNT = 0.01  # per control, for reports whose transactions were never sent
-MIN_TIED_ROW_COUNT = 4
+MIN_TIED_ROW_COUNT, MIN_ID_SHARE = 4, 0.8
 # Over this range of the share of nearby reports that have a transaction, the others begin to count.
-NEARBY_REPORT_COUNT, JOINED_SHARE_RANGE = 12, (0.3, 0.6)
+NEARBY_REPORT_COUNT, JOINED_SHARE_RANGE = 10, (0.3, 0.6)
 # If no report meets a transaction, up to this many per transaction may just have other ids.
 MAX_UNJOINED_RATE = 0.3
 # A merchant stands out with this share of those reports, plus this multiple of its share of rows.
@@ -37,6 +37,12 @@ def align_reports(sample: Rows, field_sizes: Sequence[int], lost_until_s: float 
     """An upgrade has lost transactions from before `lost_until_s`, unless that is None."""
     sample = _spread_rounded_times(_drop_frauds_without_controls(sample, lost_until_s))
     return _impute_times(_drop_unjoined_reports(sample, field_sizes), field_sizes)
+
+
+def _has_ids(sample: Rows) -> bool:
+    """Return whether nearly all controls can be joined with their reports."""
+    has_id = sample["key"][find_controls(sample["code"])] & 1
+    return bool(has_id.sum() >= MIN_ID_SHARE * len(has_id))
 
 
 def _sort_sample(sample: Rows) -> Rows:
@@ -76,7 +82,7 @@ def _drop_unjoined_reports(sample: Rows, field_sizes: Sequence[int]) -> Rows:
     is_report = (sample["code"] == LabelCode.FRAUD_REPORT.value) & (sample["key"] & 1 > 0)
     is_report &= flags & (UNTIMED | TIME_COPIED | LABELLED_FRAUD) == 0
     rates, indexes = sample["rate"][is_control], np.flatnonzero(is_report)
-    if not (len(rates) and len(indexes) and (sample["key"][is_control] & 1).all()):
+    if not (len(rates) and len(indexes) and _has_ids(sample)):
         return sample
     reports, has_untimed_controls = sample.take(indexes), (flags[is_control] & UNTIMED).any()
     limits = (
@@ -93,16 +99,18 @@ def _drop_unjoined_reports(sample: Rows, field_sizes: Sequence[int]) -> Rows:
     )
     excesses -= ROW_SHARE_FACTOR * np.bincount(merchants, is_control, sum(field_sizes)) / len(rates)
     is_ordinary = excesses[merchants[indexes]] <= MAX_UNJOINED_MERCHANT_SHARE
-    window = np.ones(2 * NEARBY_REPORT_COUNT + 1)
-    joined, decided = (
-        np.convolve(item & is_ordinary, window)[NEARBY_REPORT_COUNT:-NEARBY_REPORT_COUNT]
-        for item in (is_joined, is_decided)
+    is_decided &= is_ordinary
+    sums, positions = np.append(0, is_joined[is_decided].cumsum()), is_decided.cumsum()
+    ends = np.add.outer([-NEARBY_REPORT_COUNT, NEARBY_REPORT_COUNT], positions).clip(
+        0, len(sums) - 1
     )
+    joined, decided = abs(sums[ends] - sums[positions]), abs(ends - positions)
+    # A report that may have a transaction is dropped only if both earlier and later ones lack them.
+    shares = (joined + 1) / (decided + 1)
+    shares = np.where(is_decided, shares.min(0), shares.max(0))
     uniforms = (reports["key"] >> 32 & 255) / 256
-    is_dropped = is_ordinary & (
-        uniforms >= np.interp((joined + 2) / (decided + 2), JOINED_SHARE_RANGE, (0, 1))
-    )
-    is_dropped &= np.where(is_decided, is_unjoined, uniforms * decided >= joined)
+    is_dropped = is_ordinary & (uniforms >= np.interp(shares, JOINED_SHARE_RANGE, (0, 1)))
+    is_dropped &= np.where(is_decided, is_unjoined, uniforms * decided.sum(0) >= joined.sum(0))
     return np.delete(sample, indexes[is_dropped]) if is_dropped.any() else sample
 
 
@@ -114,18 +122,20 @@ def _drop_frauds_without_controls(sample: Rows, lost_until_s: float | None) -> R
     """
     codes, flags, times = sample["code"], sample["flags"], sample["time_s"]
     is_control, is_dropped = find_controls(codes), np.zeros(len(sample), bool)
-    is_uncertain = flags & (UNMATCHED | TIME_COPIED) > 0
+    first_s = times[is_control].min(initial=np.inf) - MAX_REPORT_LEAD_S
+    if is_control.any() and not flags[is_control.argmax()] & UNTIMED:
+        is_dropped = (flags & UNMATCHED > 0) & (codes > LabelCode.TRANSACTION.value)
+        is_dropped &= times + sample["delay_s"] < first_s
+    is_uncertain = (flags & (UNMATCHED | TIME_COPIED) > 0) & ~is_dropped
     if lost_until_s is not None:
-        first_s = times[is_control].min(initial=np.inf) - MAX_REPORT_LEAD_S
-        is_dropped = find_frauds(codes) & (times < first_s)
-        is_dropped &= ~is_uncertain | ~is_control.any()
+        is_dropped |= find_frauds(codes) & (times < first_s) & ~(is_uncertain & is_control.any())
         is_uncertain |= ~is_dropped & (times < lost_until_s)
         # In a labelled file that is resent, a corrected label is its own transaction.
         is_labelled = is_uncertain & (codes == LabelCode.LEGITIMATE.value)
         if 2 * (flags[codes == LabelCode.LEGITIMATE.value] & RESTATED).sum() > is_labelled.sum():
             is_uncertain &= flags & LABELLED_FRAUD == 0
     is_uncertain &= (codes == LabelCode.FRAUD_REPORT.value) & (sample["key"] & 1 > 0)
-    if is_uncertain.any() and (sample["key"][is_control] & 1).all():  # A join needs ids.
+    if is_uncertain.any() and _has_ids(sample):
         is_joined = flags & JOINED > 0
         is_decided = compute_uniforms(sample) < sample["rate"][is_control].min(initial=1)
         outcomes = is_joined[is_uncertain & is_decided]

@@ -25,6 +25,7 @@ from meshwell.local_model.sample import (
     UNTIMED,
     Rows,
     compute_flood_factors,
+    compute_spreads,
     create_row_dtype,
     find_controls,
     get_merchants,
@@ -37,6 +38,7 @@ NO_ARRIVALS = math.inf, -math.inf
 VERSION_1_VARIANCE = 0.3  # of a parameter of the filter that trains alone, before any row
 VERSION_2_JUMP_FACTORS = (13.0, 4_000.0)
 JUMP_SWEEP_COUNT = 3
+MAX_ROUNDING_S = 86_400  # by which a `reported_at` can precede its real `event_time`
 VERSION_3_MIN_FRAUD_COUNT = 300.0  # It stored this for an inherited model with fewer frauds.
 # An inherited weight changed by over this if a row had its value, and if a fraud had.
 MIN_ROW_CHANGE, MIN_FRAUD_CHANGE = 1e-5, 0.005
@@ -184,6 +186,15 @@ def _convert_version_3(state: State, field_sizes: Sequence[int]) -> State:
         np.frombuffer(data, create_row_dtype(len(field_sizes))).copy()
         for data in (state.sample, state.new_rows)
     )
+    for rows in (sample, new_rows):
+        # The rows of one batch without times have the same arrival, before their spread.
+        spreads = compute_spreads(rows)
+        order = (arrival_times := rows["time_s"] + spreads).argsort()
+        is_equal = np.diff(arrival_times[order]) < 1e-6
+        is_untimed = (rows["delay_s"] < -MAX_ROUNDING_S) | (abs(rows["delay_s"] - spreads) < 1e-3)
+        is_untimed[order[1:][is_equal]] = is_untimed[order[:-1][is_equal]] = True
+        is_statement = (rows["code"] > LabelCode.TRANSACTION.value) | (rows["flags"] & RESTATED > 0)
+        rows["flags"] = rows["flags"] | is_untimed * (UNTIMED | is_statement * UNMATCHED)
     sample["flags"] &= ~np.uint8(RESTATED)
     sample["flags"][~find_controls(sample["code"])] |= JOINED
     if inherited := state.inherited:

@@ -24,7 +24,9 @@ from meshwell.local_model.sample import (
     find_controls,
     find_frauds,
 )
+from meshwell.local_model.training_set import TrainingSet
 
+MIN_REFUTING_COUNT, REFUTED_FACTOR = 10, 8.0
 MAX_INHERITED_FRAUD_COUNT = 1_000.0  # The filters of those releases forgot older frauds.
 INHERITED_SQUARED_CHANGE = 8.0
 # The weights give a value's earlier frauds only roughly, so a retraction cancels this many.
@@ -104,6 +106,15 @@ class InheritedModel(msgspec.Struct, frozen=True):
         change -= retracted[0] - (is_large * retracted).max()
         weights[0] += math.log(max(1 / RETRACTION_WEIGHT, 1 + change / (self.fraud_count + 1)))
         return np.asarray(weights, np.float32)
+
+
+def is_refuted(weights: Float32Array, fitted: Float32Array, rows: TrainingSet) -> bool:
+    """Return whether inherited `weights` score far too high, as release 0.3.0's could."""
+    level, fitted_level = (
+        rows.weights @ compute_probabilities(item[rows.columns].sum(0, float))
+        for item in (weights, fitted)
+    )
+    return bool(rows.evidence.sum() >= MIN_REFUTING_COUNT and level > REFUTED_FACTOR * fitted_level)
 
 
 class InheritedRowIndex:
