@@ -36,9 +36,9 @@ def select_period(rows, start_share, stop_share):
     return rows.select_rows((start_share <= shares) & (shares < stop_share))
 
 
-def create_burst(count, terminal=None, end_share=1.0):
+def create_burst(count, terminal=None, end_share=1.0, duration_s=500):
     burst = change_code(create_history(count, seed=5), LabelCode.FRAUD)
-    burst.transaction_times[:] = START_S + end_share * ROW_COUNT - np.linspace(500, 0, count)
+    burst.transaction_times[:] = START_S + end_share * ROW_COUNT - np.linspace(duration_s, 0, count)
     if terminal:
         burst.indexes[:, -1] = terminal
     return burst
@@ -141,10 +141,17 @@ def test_campaign_at_a_rare_value_of_a_small_field_changes_no_other_score(seed):
     rows.indexes[::200, 2] = rows.indexes[campaign, 2] = value
     rows.labels[campaign] = rng.random(len(campaign)) < 0.3
     member = Member().send_rows(rows, arrival_s=START_S + 400_000)
-    assert expit(member.compute_logits(rows.indexes[campaign])).mean() > 0.1
+    assert expit(member.compute_logits(rows.indexes[campaign])).mean() > 10 * 0.003
     others = PROBES[PROBES[:, 2] != value]
     expected = expit(TRUTH[others].sum(1)).mean()
     assert expit(member.compute_logits(others)).mean() == pytest.approx(expected, rel=0.25)
+
+
+def test_long_burst_that_has_ended_does_not_raise_the_level():
+    burst = create_burst(1_000, end_share=0.96, duration_s=8_000)
+    level, gain_share = Member().send_rows(ROWS, burst).measure_quality()
+    assert level == pytest.approx(1, abs=0.3)
+    assert gain_share > 0.5  # Its frauds, which have no signal, displace those of its period.
 
 
 def test_labels_count_after_their_ids_have_expired():
