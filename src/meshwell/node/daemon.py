@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import importlib
 import signal
 import socket
 import ssl
@@ -42,6 +43,13 @@ MAINTENANCE_INTERVAL_S = 1.0
 MEMORY_RELEASE_INTERVAL_S = 60.0  # at most; a cycle needs its temporary arrays again
 SHUTDOWN_POLL_INTERVAL_S = 0.005
 GIL_SWITCH_INTERVAL_S = 0.001  # Bounds the event loop's wait for the reload thread.
+
+# Libraries import these at their first use, where a failed read would end a running learner.
+for module_name in (
+    *("numpy.ma", "numpy.random"),
+    *("encodings.utf_16", "encodings.cp1252", "encodings.latin_1"),
+):
+    importlib.import_module(module_name)
 
 
 def run_learner(config_path: Path, create_learner: Callable[..., Learner] = Learner) -> None:
