@@ -56,7 +56,7 @@ class TestWrongClock:
     def test_neighbors_schedules_are_not_votes(self, error_s):
         now, schedule_round = Instant(0, GENESIS_S), int(min(error_s, YEAR_S) / 0.2)
         clock = RoundClock(GENESIS_S, 0.2, now)
-        neighbor = PeerClock(GENESIS_S, schedule_round, [(0, schedule_round)])
+        neighbor = PeerClock(GENESIS_S, schedule_round, [(0, schedule_round, 0)])
         clock.advance_round(now, [neighbor] * 6, True)
         assert (clock.schedule_round, clock.next_start_s) == (0, 0.2)
 

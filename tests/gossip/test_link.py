@@ -6,6 +6,7 @@ from meshwell.gossip import Frame, Link, PeerProtocolError
 from meshwell.gossip.clock import MAX_SAMPLE_COUNT
 from meshwell.gossip.link import (
     MAX_STATE_BURST_COUNT,
+    MAX_TRANSFER_FRAMES,
     MAX_UNACKNOWLEDGED_FRAMES,
     SEND_WINDOW_FRAMES,
     STATE_INTERVAL_FRAMES,
@@ -113,3 +114,23 @@ def test_clock_samples_of_a_link_that_is_no_neighbor_are_bounded():
         send_release(link)
         link.accept_frame(Frame(sequence, sequence, 0, 0.0), sequence, 0)
     assert len(link.clock.round_samples) == MAX_SAMPLE_COUNT
+
+
+def test_reconnecting_does_not_renew_the_burst_of_states():
+    mesh = Mesh([0, 0])
+    mesh.models[0].needs_state = True
+    for _ in range(10):
+        mesh.run_rounds(10)
+        mesh.restart_member(0)
+    assert 0 < len(mesh.models[0].states) <= MAX_STATE_BURST_COUNT + 100 // STATE_INTERVAL_FRAMES
+
+
+@pytest.mark.parametrize("needs_state", [False, True])
+def test_frame_that_never_ends_times_out(needs_state):
+    link = Link(0)
+    link.is_neighbor = True
+    max_count = MAX_TRANSFER_FRAMES if needs_state else MAX_UNACKNOWLEDGED_FRAMES
+    for tick in range(1, max_count + 5):
+        link.create_frame(Frame(0, 0, 0, 0.0, needs_state=needs_state))
+        link.record_partial_frame(tick)
+        assert link.has_timed_out(tick) == (tick > max_count)

@@ -58,9 +58,9 @@ class PeerClock(msgspec.Struct, gc=False):
 
     wall_offset_s: float = 0.0  # its wall clock minus our monotonic clock
     schedule_round: int = 0  # of its newest frame
-    # Per frame since our last vote: our monotonic clock in the round that read it, and an estimate
-    # of its schedule round during that round.
-    round_samples: deque[tuple[float, float]] = msgspec.field(
+    # Per frame since our last vote: our monotonic clock in the round that read it, an estimate of
+    # its schedule round during that round, and that estimate's largest error if it was queued.
+    round_samples: deque[tuple[float, float, float]] = msgspec.field(
         default_factory=partial(deque, maxlen=MAX_SAMPLE_COUNT)
     )
     # Their moving average, minus our monotonic clock in rounds.
@@ -88,6 +88,7 @@ class RoundClock:
         self._is_shifting = False  # Otherwise the phase is checked only with each vote.
         # The wall clock before a held forward step, and before the last backward step.
         self._trusted_offset = self._previous_trusted_offset = self._offset
+        self._last_own_offset = self._offset  # at the last vote
         self._trusted_time_s, self._is_holding = now.monotonic_s, False
         # If so, forward steps are repairs, until the clock has reached the confirmed time.
         self._is_wall_behind = (
@@ -97,6 +98,7 @@ class RoundClock:
         self._confirmed_offset = self._convert_offset(last_agreed_s - now.monotonic_s)
         self._step_monotonic_s = math.inf  # at which an unconfirmed step was first read
         self._neighbors: Sequence[PeerClock] = ()
+        self.unreachable_slots: Iterable[int] = ()  # A tally that has them may be false.
         self._tallies = TallySet(own_slot, self._tolerance_rounds)
         self._tick = self._dissent_round_count = self._ballot_round_count = 0
         self.ballot = NO_BALLOT
@@ -185,21 +187,23 @@ class RoundClock:
         offsets, own_offset, interval_s = [], self._offset, self._round_interval_s
         for neighbor in self._neighbors:
             offset = neighbor.schedule_offset_rounds
-            for monotonic_s, round_sample in neighbor.round_samples:
+            for monotonic_s, round_sample, error_rounds in neighbor.round_samples:
                 own_round = (monotonic_s / interval_s + own_offset + ROUND_START_MARGIN) // 1
                 sample = round_sample - own_round + own_offset
+                if abs(sample - offset) < error_rounds:
+                    continue
                 is_step = abs(sample - offset) > self._tolerance_rounds
                 offset = sample if is_step else offset + SAMPLE_SMOOTHING * (sample - offset)
             neighbor.round_samples.clear()
             neighbor.schedule_offset_rounds = offset
-            if offset == math.inf:  # The link's round trip is not yet known.
+            if offset == math.inf:  # There is no sample yet.
                 offset = neighbor.schedule_round + 0.5 - self.schedule_round + own_offset
             offsets.append(offset)
         return offsets
 
     def _run_vote(self, now: Instant, schedules: list[float], is_joining: bool) -> None:
         own_offset = self._convert_offset(now.wall_s - now.monotonic_s)
-        self._follow_own_clock(own_offset, now.monotonic_s, schedules if is_joining else [])
+        self._follow_own_clock(own_offset, now.monotonic_s, schedules, is_joining)
         votes = [self._offset if self._is_holding else own_offset]
         for neighbor, schedule in zip(self._neighbors, schedules, strict=True):
             is_holding = neighbor.ballot.is_holding
@@ -226,9 +230,11 @@ class RoundClock:
             self.ballot = self.ballot._replace(tallies=())  # They refer to the previous round.
 
     def _follow_own_clock(
-        self, own_offset: float, monotonic_s: float, schedules: list[float]
+        self, own_offset: float, monotonic_s: float, schedules: list[float], is_joining: bool
     ) -> None:
-        """A forward step onto all of `schedules` is not held."""
+        """A forward step onto the time that all of `schedules` already had is not held."""
+        is_new_step = not self._is_near(own_offset, self._last_own_offset)
+        self._last_own_offset, schedules = own_offset, schedules * (is_new_step or is_joining)
         # The phase correction returns the schedule to a clock that is near it, and to no other.
         is_on_schedule = self._is_near(own_offset, self._offset)
         self._phase_rounds = self._offset - own_offset if is_on_schedule else 0.0
@@ -290,7 +296,8 @@ class RoundClock:
             user_count = self._count_near(offset, candidates)
             is_unanimous = vote_count == len(votes) and offset < self._offset
             is_local = is_unanimous or 2 * user_count > len(votes)
-            has_won = (members & ~own_members).bit_count() > own_members.bit_count()
+            excluded_members = own_members | sum(1 << slot for slot in self.unreachable_slots)
+            has_won = (members & ~excluded_members).bit_count() > own_members.bit_count()
             if is_local or (has_won and max(vote_count, user_count) >= 2):
                 rivals.append((members.bit_count(), is_local, offset))
         if not rivals:

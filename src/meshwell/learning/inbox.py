@@ -18,7 +18,13 @@ class CycleInbox:
         self.columns: dict[int, bytes] = {}  # int64, as from `averaging.list_columns`
         self.state_parts: dict[int, Vote] = {}
         self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
+        self.neighbor_slots: set[int] = set()  # at any time of the cycle; others are subscribers
         self.is_merged: bool | None = None  # None until the merge has been tried
+
+    def has_most_votes(self) -> bool:
+        """Return whether most of the neighbors that began the cycle have voted."""
+        slots = self.neighbor_slots
+        return 2 * len(self.state_parts.keys() & slots) > len(self.columns.keys() & slots)
 
     def add_payload(self, slot: int, data: bytes, step: int) -> None:
         """Raises ValueError if `data` is malformed."""

@@ -121,13 +121,14 @@ static PyObject *read_frames(PyObject *self, PyObject *args) {
     if (!frames_by_key || !errors) return NULL;
     while (PyDict_Next(streams, &position, &key, &stream)) {
         REQUIRE(is_stream(stream));
-        Py_ssize_t count = RECORD_BYTES;
+        Py_ssize_t count = RECORD_BYTES, start_bytes = received_bytes;
         for (Py_ssize_t i = 0; count == RECORD_BYTES && i < 2 + max_bytes / RECORD_BYTES; i++) {
             count = receive_record(stream);
             received_bytes += Py_MAX(count, 0);
         }
         int is_readable = count >= 0 && decrypt_records(stream, incomplete_type) == 0;
         OWNED(frames) = is_readable ? split_frames(stream, max_bytes, max_count, oversize_type) : NULL;
+        if (frames && !PyList_GET_SIZE(frames) && received_bytes == start_bytes) continue;
         if ((frames ? PyDict_SetItem(frames_by_key, key, frames) : record_error(errors, key, oversize_type)) < 0) return NULL;
     }
     return Py_BuildValue("OOn", frames_by_key, errors, received_bytes);

@@ -20,6 +20,7 @@ def read_frames(
 ) -> tuple[dict[int, list[bytes]], dict[int, Exception], int]:
     """Return each stream's frames or else its error, and the number of bytes received.
 
+    A stream without input is left out, so an empty list means that part of a frame has arrived.
     An error is an OSError, or an `oversize_type` for a length over `max_frame_bytes`. The TLS
     object raises `incomplete_type` for an incomplete record.
     """

@@ -102,7 +102,7 @@ class FrameStream:
         frames, errors = read_streams({0: self.state}, max_frame_bytes, self._counters, max_count)
         if errors:
             raise errors.pop(0)
-        return frames[0]
+        return frames.get(0, [])
 
     def send_frames(self, *frames: bytes) -> None:
         """Send earlier output and `frames`, as far as the socket accepts them."""

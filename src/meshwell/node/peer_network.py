@@ -11,6 +11,7 @@ from meshwell.config import Alliance, PeerIdentityError, PeerTls
 from meshwell.core import Instant, Learner
 from meshwell.errors import MeshwellError
 from meshwell.gossip import PeerProtocolError
+from meshwell.gossip.link import MAX_TRANSFER_FRAMES
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 from meshwell.node.frame_stream import StreamState, read_streams, write_streams
@@ -32,7 +33,8 @@ VIOLATION_BAN_S = 10.0
 # causes no burst of handshakes. The delay leaves a dial two rounds of the overlay's grace period.
 DIAL_DELAY_LINK_COUNT, MAX_DIAL_DELAY_ROUNDS = 3, 3
 RESOLVER_THREAD_COUNT = 16
-# The dialer replaces a connection, and with it the keys, after half to all of this time.
+# The dialer replaces a connection, and with it the keys, after half to nearly all of this time.
+# Otherwise the acceptor closes it.
 MAX_KEY_AGE_S = 3_600.0
 # An honest peer sends one frame per round. A stalled connection delivers its backlog at once.
 MAX_FRAMES_PER_ROUND, FRAME_BURST_COUNT = 3, 48
@@ -59,7 +61,8 @@ class PeerNetwork:
         self._log = log
         self._connections: dict[int, PeerConnection] = {}
         self._streams: dict[int, StreamState] = {}  # of `_connections`
-        self._frame_buckets: dict[int, TokenBucket] = {}
+        self._frame_buckets: dict[int, TokenBucket] = {}  # which outlive their connections
+        self._delayed_frame_counts: dict[int, int] = {}  # one per round that a large frame took
         self._rekey_timers: dict[int, asyncio.TimerHandle] = {}
         self._dials: dict[int, asyncio.Task[None]] = {}
         self._inbound_handshakes: dict[asyncio.Task[None], socket.socket] = {}  # Oldest first.
@@ -81,9 +84,13 @@ class PeerNetwork:
         frames, errors = read_streams(self._streams, learner.max_frame_bytes, self._counters)
         for slot, link_frames in frames.items():
             try:
+                if not link_frames:
+                    count = self._delayed_frame_counts[slot] + 1
+                    self._delayed_frame_counts[slot] = min(count, MAX_TRANSFER_FRAMES)
+                    learner.record_partial_frame(slot)
                 for index, frame in enumerate(link_frames):
-                    if index and not self._frame_buckets[slot].take_token():
-                        raise PeerProtocolError(f"over {MAX_FRAMES_PER_ROUND} frames per round")
+                    if index:
+                        self._count_extra_frame(slot)
                     learner.receive_frame(slot, frame, now)
             except PeerProtocolError as error:
                 self._drop_link(slot, error)
@@ -203,6 +210,12 @@ class PeerNetwork:
             )
         return "another_process" if connection.has_foreign_claim else "this_process"
 
+    def _count_extra_frame(self, slot: int) -> None:
+        if self._delayed_frame_counts[slot]:
+            self._delayed_frame_counts[slot] -= 1
+        elif not self._frame_buckets[slot].take_token():
+            raise PeerProtocolError(f"over {MAX_FRAMES_PER_ROUND} frames per round")
+
     def _handle_overlap(self, must_stop: bool, other_start_time_s: float) -> None:
         stopping_copy = "this" if must_stop else "other"
         self._log.write_event("error", "duplicate_detected", stopping_copy=stopping_copy)
@@ -224,11 +237,15 @@ class PeerNetwork:
         self._connections[slot], self._streams[slot] = connection, connection.stream.state
         # The first frame of a round needs no token.
         frames_per_s = (MAX_FRAMES_PER_ROUND - 1) / self._round_interval_s
-        self._frame_buckets[slot] = TokenBucket(frames_per_s, FRAME_BURST_COUNT)
-        if not connection.stream.tls.server_side:
-            self._rekey_timers[slot] = asyncio.get_running_loop().call_later(
-                random.uniform(0.5, 1) * MAX_KEY_AGE_S, self.start_dial, slot
-            )
+        self._frame_buckets.setdefault(slot, TokenBucket(frames_per_s, FRAME_BURST_COUNT))
+        self._delayed_frame_counts[slot] = 0
+        loop = asyncio.get_running_loop()
+        if connection.stream.tls.server_side:
+            error = TimeoutError(f"the dialer did not replace the keys within {MAX_KEY_AGE_S:g} s")
+            self._rekey_timers[slot] = loop.call_later(MAX_KEY_AGE_S, self._drop_link, slot, error)
+        else:
+            delay_s = random.uniform(0.5, 0.95) * MAX_KEY_AGE_S
+            self._rekey_timers[slot] = loop.call_later(delay_s, self.start_dial, slot)
         self._log.write_event("info", "link_opened", peer=connection.peer.id)
         return True
 
@@ -253,7 +270,7 @@ class PeerNetwork:
     def _close_connection(self, slot: int) -> PeerConnection:
         connection = self._connections.pop(slot)
         connection.stream.socket.close()
-        del self._streams[slot], self._frame_buckets[slot]
+        del self._streams[slot], self._delayed_frame_counts[slot]
         if timer := self._rekey_timers.pop(slot, None):
             timer.cancel()
         return connection

@@ -26,6 +26,7 @@ class MessageKind(enum.IntEnum):
     ACCEPT = enum.auto()
     FRAME = enum.auto()
     RESET = enum.auto()
+    PARTIAL_FRAME = enum.auto()  # in each round of a frame's transmission
 
 
 class Message(msgspec.Struct, array_like=True, order=True, gc=False):
@@ -45,6 +46,7 @@ class _Connection:
     id: tuple[int, int]
     start_tick: int
     received_frames: list[bytes] = field(default_factory=list)
+    has_partial_frame: bool = False
     # Of the newest messages that a fault delayed.
     arrival_ticks: deque[float] = field(default_factory=lambda: deque(maxlen=BUFFERED_FRAME_COUNT))
 
@@ -89,6 +91,8 @@ class NetworkInterface:
                 if message.kind is MessageKind.RESET:
                     del self._links[slot]
                     learner.close_link(slot)
+                elif message.kind is MessageKind.PARTIAL_FRAME:
+                    link.has_partial_frame = True
                 else:
                     link.received_frames[BUFFERED_FRAME_COUNT - 1 :] = [message.frame]
             elif dial is not None and dial.id == message.connection_id:
@@ -108,6 +112,9 @@ class NetworkInterface:
     def run_round(self, learner: Learner, now: Instant) -> RoundOutput:
         """Deliver the buffered frames, run the learner's round, and send what it returns."""
         for slot, link in list(self._links.items()):
+            if link.has_partial_frame and not link.received_frames:
+                learner.record_partial_frame(slot)
+            link.has_partial_frame = False
             try:
                 while link.received_frames:
                     learner.receive_frame(slot, link.received_frames.pop(0), now)
@@ -212,9 +219,19 @@ class NetworkInterface:
             if (delayed_tick := self._delay_message(connection, len(frame), faults)) is None:
                 return
             arrival_tick = math.floor(delayed_tick)
+            start_tick = math.ceil(
+                delayed_tick - self._count_transmission_ticks(len(frame), faults)
+            )
+            fields = self._slot, self._sequence, target, MessageKind.PARTIAL_FRAME, connection.id
+            for tick in range(start_tick, arrival_tick, self._ticks_per_round):
+                self._outbox.append(Message(tick, *fields, b""))
         self._outbox.append(
             Message(arrival_tick, self._slot, self._sequence, target, kind, connection.id, frame)
         )
+
+    def _count_transmission_ticks(self, frame_bytes: int, faults: list[LinkFault]) -> float:
+        rates = (fault.bits_per_s for fault in faults if fault.bits_per_s is not None)
+        return sum(8 * frame_bytes / bits_per_s / self._tick_interval_s for bits_per_s in rates)
 
     def _delay_message(
         self, connection: _Connection, frame_bytes: int, faults: list[LinkFault]
@@ -225,9 +242,8 @@ class NetworkInterface:
         if frame_bytes and len(ticks) == BUFFERED_FRAME_COUNT and ticks[0] > arrival_tick:
             return None
         arrival_tick = max([arrival_tick, *ticks])
+        arrival_tick += self._count_transmission_ticks(frame_bytes, faults)
         for fault in faults:
-            if fault.bits_per_s is not None:
-                arrival_tick += 8 * frame_bytes / fault.bits_per_s / self._tick_interval_s
             if fault.is_blocked:  # Retransmissions deliver frames after the end.
                 if fault.end_round is None or not frame_bytes:
                     return None

@@ -1,0 +1,52 @@
+"""Latency and queues delay a member's rows, and lose none."""
+
+import numpy as np
+
+from meshwell.core import LearnerState
+from meshwell_testbed.faults import LinkFault
+from tests.core.network import Network
+from tests.simulation.support import start_simulation
+
+
+class FrameQueue:
+    """Holds the newest `length` frames to member 0."""
+
+    def __init__(self):
+        self.length, self._frames = 0, []
+
+    def rewrite_frames(self, frames):
+        self._frames += [item for item in frames if item[0] == 0]
+        count = max(0, len(self._frames) - self.length)
+        sent, self._frames = self._frames[:count], self._frames[count:]
+        return sent + [item for item in frames if item[0] != 0]
+
+
+def test_queue_that_fills_and_drains_skips_no_row_and_moves_no_schedule(tmp_path):
+    network = Network(tmp_path, 3)
+    network.run_rounds(60)
+    network.send_rows(network.create_rows(range(1, 301), np.linspace(0, 30, 300)))
+    queues = [FrameQueue(), FrameQueue()]
+    network._interfaces[1].attacker, network._interfaces[2].attacker = queues
+    for index in range(220):
+        for queue in queues:
+            queue.length = min(20, index // 2) * (index < 100)
+        network.run_rounds(1)
+        for learner in network.learners.values():
+            assert abs(learner.schedule_round - (61 + index)) <= 2
+    network.run_rounds(200)
+    status = network.learners[0].get_status()
+    assert (status.shared_row_count, status.skipped_row_count) == (300, 0)
+
+
+def test_rows_wait_while_latency_keeps_a_member_from_mixing():
+    timing = {"start_round": 50, "duration_rounds": 150, "delay_s": 0.35}
+    faults = [LinkFault(members=[0], **timing), LinkFault(members=range(4), targets=[0], **timing)]
+    with start_simulation(4, faults) as simulation:
+        statuses = []
+        for round_count in (100, 100, 100):
+            simulation.run_rounds(round_count)
+            statuses.append(simulation.get_statuses()[0])
+    first, second, third = statuses
+    assert second.state is LearnerState.ISOLATED
+    assert first.shared_row_count == second.shared_row_count < third.shared_row_count
+    assert third.skipped_row_count == first.skipped_row_count
