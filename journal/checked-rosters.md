@@ -9,6 +9,7 @@ The first was found by an independent tester of the operator's tools. The others
 | A file copied into place skipped the signatures, and at a start also the revocations | Nothing remembered the last valid file | `apply` keeps a copy. Any other file is checked against it, and the learner then keeps its own copy. |
 | Two files with one version went unnoticed, and could not be joined if they gave one slot to two members | Probes had only the version, and slots could never change | Probes carry the fingerprint. `apply --accept-new-slots` accepts a next version that keeps every id, key and revocation. |
 | After a restore, `card update` listed a withdrawn key again (a second tester) | It started from the backup's card, and an equal revision could have other keys | It starts from the newer of that card and the roster's, and such a revision is refused. |
+| A removed member could not apply the version that readmitted it, after another's rotation (the same tester) | It needed the versions between, and those were refused because it was not in them | `apply` checks and remembers such a version if it changes a key, without installing it. |
 
 Verifying every file at each start was rejected, for the cost in the entry above.
 

@@ -17,6 +17,7 @@ from meshwell.config.building import build_next_version
 from meshwell.config.card_signing import load_card, sign_card, verify_alliance
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation, update_card
 from meshwell.config.keys import load_private_key
+from tests.cli.members import run_meshwell
 from tests.config.support import create_alliance, create_card, distribute_alliance, get_config_path
 
 
@@ -142,3 +143,21 @@ def test_card_from_a_backup_does_not_reinstate_a_withdrawn_key(config_path, alli
         build_next_version(alliance, [sign_card(replace(load_card(card_path), revision=3), keys)])
     card = update_card(config_path, address="127.0.0.1:1")
     assert (card.revision, card.certificates) == (4, alliance.get_member("alder").certificates)
+
+
+def test_removed_member_returns_after_another_has_rotated_its_key(tmp_path, config_path, alliance):
+    def apply_version(card):
+        nonlocal alliance
+        alliance = build_next_version(alliance, [card])
+        save_alliance(alliance, path := tmp_path / "birch/alliance.json")
+        fingerprint = alliance.compute_fingerprint()
+        run_meshwell(
+            "alliance", "apply", path, "--fingerprint", fingerprint, cwd=config_path.parent
+        )
+        return ConfigWatcher(config_path).alliance.version
+
+    own_card = alliance.get_member("alder").get_card()
+    alliance = build_next_version(alliance, removed_ids=["alder"])
+    for rotate_key in begin_key_rotation, finish_key_rotation:
+        assert apply_version(rotate_key(get_config_path(tmp_path, "birch"))) == 1
+    assert apply_version(own_card) == 5

@@ -1,5 +1,7 @@
 """Release 0.2.0's round numbers led the schedule, and its ledger has no field for that lead."""
 
+import shutil
+
 import msgspec
 import pytest
 
@@ -57,3 +59,15 @@ def test_row_that_0_2_0_may_have_shared_before_its_time_is_fenced(tmp_path):
     network.replace_disk(0, tmp_path / "image")
     network.run_rounds(100)
     assert network.send_rows(rows)[0] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restored file has the later lead")
+def test_restarts_of_0_2_0_after_the_backup_repeat_no_round(tmp_path, config_path, data_directory):
+    genesis_time_s = load_member_alliance(load_member_config(config_path)).genesis_time_s
+    append_version_1_record(data_directory, 1_050, genesis_time_s + 200)
+    append_batches(data_directory, [])
+    create_backup(config_path, tmp_path / "backup")
+    append_version_1_record(data_directory, 1_100 + 750, genesis_time_s + 220)
+    shutil.rmtree(data_directory)
+    restore_backup(config_path, tmp_path / "backup")
+    assert read_records(data_directory)[-1].round_offset >= 750

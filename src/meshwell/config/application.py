@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from pathlib import Path
 
-from meshwell.config.alliance import Alliance, load_alliance
+from meshwell.config.alliance import Alliance, load_alliance, save_alliance
 from meshwell.config.card_signing import verify_alliance
 from meshwell.config.checked_alliance import (
     check_replacement,
@@ -28,7 +28,8 @@ def load_verified_alliance(path: Path) -> Alliance:
 
 def load_installed_alliance(config: MemberConfig, alliance_id: str) -> Alliance | None:
     """Return the installed file, or the last checked copy if a learner would refuse that file."""
-    if (checked_copy := load_checked_copy(config, alliance_id)) is None:
+    checked_copy = load_checked_copy(config, alliance_id, _get_uninstalled_copy_path(config))
+    if checked_copy is None:
         return load_alliance(config.alliance_path) if is_present(config.alliance_path) else None
     try:
         check_replacement(checked_copy, installed := load_alliance(config.alliance_path))
@@ -56,7 +57,28 @@ def check_proposal(
             f"version {proposed.version} is older than version {config.minimum_alliance_version}, "
             "which this member has applied"
         )
-    get_own_entry(config, proposed)
+    if not (current and is_member_removed(config, proposed) and _has_key_change(current, proposed)):
+        get_own_entry(config, proposed)
+
+
+def _has_key_change(current: Alliance, proposed: Alliance) -> bool:
+    certificates = {holder.id: holder.certificates for holder in proposed.get_slot_holders()}
+    return any(certificates[item.id] != item.certificates for item in current.get_slot_holders())
+
+
+def is_member_removed(config: MemberConfig, alliance: Alliance) -> bool:
+    return any(
+        item.id == config.member_id and not item.is_revoked for item in alliance.former_members
+    )
+
+
+def save_uninstalled_alliance(config: MemberConfig, alliance: Alliance) -> None:
+    """Keep a version without this member, to check the one with which it returns against it."""
+    save_alliance(alliance, _get_uninstalled_copy_path(config))
+
+
+def _get_uninstalled_copy_path(config: MemberConfig) -> Path:
+    return config.alliance_path.with_name(f".{config.alliance_path.name}.checked")
 
 
 def install_alliance(config_path: Path, alliance: Alliance) -> None:

@@ -28,10 +28,13 @@ def save_applied_alliance(alliance: Alliance, path: Path) -> None:
     save_alliance(alliance, get_applied_copy_path(path))
 
 
-def load_checked_copy(config: MemberConfig, alliance_id: str) -> Alliance | None:
+def load_checked_copy(
+    config: MemberConfig, alliance_id: str, *other_paths: Path
+) -> Alliance | None:
     """Return the newest intact copy of that alliance."""
     copies = []
-    for path in (get_applied_copy_path(config.alliance_path), get_accepted_copy_path(config)):
+    paths = get_applied_copy_path(config.alliance_path), get_accepted_copy_path(config)
+    for path in (*paths, *other_paths):
         try:
             copies += [load_alliance(path)] if is_present(path) else []
         except UnreadableFileError:

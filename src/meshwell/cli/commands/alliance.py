@@ -14,8 +14,10 @@ from meshwell.config.alliance import DEFAULT_RING_COUNT
 from meshwell.config.application import (
     check_proposal,
     install_alliance,
+    is_member_removed,
     load_installed_alliance,
     load_verified_alliance,
+    save_uninstalled_alliance,
 )
 from meshwell.config.building import build_alliance, build_next_version
 from meshwell.config.card_signing import load_card
@@ -197,6 +199,10 @@ def apply_file(
     print_changes(load_installed_alliance(config, proposed.alliance_id), proposed)
     if fingerprint is None:
         click.confirm("Do the other members have the same fingerprint?", abort=True)
+    if is_member_removed(config, proposed):
+        save_uninstalled_alliance(config, proposed)
+        click.echo(f"Checked version {proposed.version}. It is not installed, because you left.")
+        return
     install_alliance(config_path, proposed)
     click.echo(f"Installed version {proposed.version} as {config.alliance_path}")
 
