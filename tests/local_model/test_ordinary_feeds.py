@@ -154,6 +154,20 @@ def test_long_burst_that_has_ended_does_not_raise_the_level():
     assert gain_share > 0.5  # Its frauds, which have no signal, displace those of its period.
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are dated by their arrival")
+def test_frauds_without_times_may_precede_the_legitimate_rows_by_an_hour():
+    member = Member().send_rows(remove_times(FRAUDS))
+    member.send_rows(remove_times(ROWS.select_rows(ROWS.labels == 0)), arrival_s=NOW_S + 3_000)
+    assert member.measure_quality().level == pytest.approx(1, abs=0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reports are taken to be incomplete")
+def test_complete_reports_overrule_a_trained_snapshot_that_is_too_high():
+    snapshot = TRUTH.copy()
+    snapshot[0] += np.log(3)
+    assert Member(snapshot).send_rows(TRANSACTIONS, REPORTS).measure_quality().level < 2
+
+
 def test_labels_count_after_their_ids_have_expired():
     member = Member().send_rows(TRANSACTIONS)
     member.id_flags.clear()

@@ -13,7 +13,7 @@ from tests.local_model.member import (
     remove_labels,
     remove_times,
 )
-from tests.local_model.support import START_S, TERMINAL, create_prior, create_reports
+from tests.local_model.support import START_S, TERMINAL, change_code, create_prior, create_reports
 
 
 def upgrade_member(release, names):
@@ -124,6 +124,14 @@ def test_new_rows_replace_an_inherited_model_that_is_saturated():
     member = Member().load_state(msgspec.msgpack.encode(state))
     member.send_rows(create_history(20_000, seed=3))
     assert member.measure_quality().level == pytest.approx(1, abs=0.4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no row's last label")
+def test_labels_of_0_clear_a_terminal_that_had_frauds_before_the_upgrade():
+    (false_reports,) = get_batches("false-reports")
+    member = Member().send_rows(change_code(false_reports, 1))
+    member.load_state(load_states()["0.3.0"]["transactions reports false-reports"][0])
+    assert member.send_rows(change_code(false_reports, 0)).measure_terminal_factor() < 2
 
 
 def test_resent_rows_keep_the_state_bounded():
