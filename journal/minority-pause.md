@@ -47,6 +47,23 @@ Each figure is the mean loss against the run without the partition. Variants mov
 
 The age share also falls with daily traffic and with history, so its variants would change runs without any fault.
 
+The product's loss after 500 rounds, on fresh seeds:
+
+| Seed | 20 | 21 | 22 | 23 | 24 |
+| --- | --- | --- | --- | --- | --- |
+| 8 islands of 4 | 0.014 | -0.032 | 0.007 | -0.004 | 0.015 |
+| 24 alone | 0.007 | -0.014 | -0.066 | -0.006 | 0.014 |
+| Halves | **0.036** | 0.011 | -0.075 | -0.009 | 0.006 |
+
+Disagreement was at most 0.03.
+
+## What remains
+
+- One of those 15 runs misses the bound, as do three of the ten tuning runs. After 400 rounds the halves were 0.026 behind on average.
+  Their deferred rows are older than the model that they enter, so a lower weight for them is the next thing to try.
+- A process that starts during a partition does not pause. Nor does any side after 256 cycles. `test_known_issues.py` has both.
+- In a large alliance, a member that keeps half of its links notices a split only after 24 to 48 rounds.
+
 ## Cost
 
 - A paused side serves an unchanged snapshot. At the end of these splits, the paused half had a gain share of 0.19 to 0.25, against 0.76 to 0.83 without the split.

@@ -1,9 +1,15 @@
-"""One adoption ends a lag, even while each update is a clear lead."""
+"""One adoption ends a lag."""
 
+import numpy as np
 import pytest
 
 from meshwell.learning import CYCLE_ROUND_COUNT, shared_model
+from meshwell.learning.information import Information
+from meshwell.learning.plausibility import Plausibility
+from meshwell.learning.state import SharedState
+from meshwell.learning.state_exchange import StateExchange, encode_vote
 from tests.learning.lockstep import LockstepAlliance
+from tests.learning.test_state_exchange import PARAMETER_COUNT
 
 
 @pytest.mark.parametrize("lagging_count", [1, 2])
@@ -21,3 +27,19 @@ def test_adoptions_do_not_repeat_while_the_gain_rises(monkeypatch, lagging_count
         behind_counts.append(sum(model.is_outdated for model in alliance.models))
     assert max(behind_counts) == lagging_count
     assert not any(behind_counts[3 * CYCLE_ROUND_COUNT :])
+
+
+@pytest.mark.parametrize("empty_information", [0.01, 0.4])
+@pytest.mark.parametrize("empty_count", [1, 2, 5])
+def test_empty_learner_adopts_the_only_trained_state(empty_count, empty_information):
+    state, slots = SharedState(PARAMETER_COUNT), range(1 + empty_count)
+    exchange = StateExchange(state, Information(), False, lambda _: Plausibility.PLAUSIBLE)
+    exchange.start_cycle(5, len(slots))
+    for slot in slots:
+        other = SharedState(PARAMETER_COUNT)
+        other.weights[:], information = (0, empty_information) if slot else (1, 50)
+        vote = encode_vote(np.full(3, information), other.encode_part())
+        exchange.receive_state(slot, vote, 0, is_sender_joining=False)
+    while exchange.needs_state:
+        exchange.advance_rounds(1, slots)
+    assert state.weights == pytest.approx(1)

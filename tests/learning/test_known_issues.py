@@ -1,8 +1,19 @@
 """Open defects of the shared model. Each test names the journal file of its attempted fixes."""
 
+import numpy as np
 import pytest
 
+from meshwell.learning import ScheduleSettings, quorum
+from meshwell.learning.rule import InformationFilter
+from meshwell.learning.windows import DUE_THRESHOLD
+from meshwell_testbed.faults import Crash, ProducerStall, create_partition
+from meshwell_testbed.simulation import Simulation, SimulationSettings
+from tests.gossip.test_clock import get_error_rounds
+from tests.learning import test_staleness, test_step_holds
+from tests.learning.test_late_labels import CYCLE_S, run_reports
+from tests.learning.test_rule import BASE_RATE, FIELD_SIZE, ROW_SHARES, PoissonStream
 from tests.learning.test_state_exchange import OWN_WEIGHT, Member
+from tests.simulation.test_false_states import SITUATIONS, trace_gain_shares
 
 
 def mark_open(journal_name):
@@ -16,3 +27,100 @@ def test_only_holder_of_a_weight_is_not_outvoted():
     member = Member()
     member.run_cycle([(0, 1)] * 6)
     assert member.weight > OWN_WEIGHT / 4
+
+
+@mark_open("agreed-closings")
+def test_members_with_nearly_equal_plans_close_the_same_windows():
+    due_indexes = []
+    for factor in (0.999, 1.001):
+        rule = InformationFilter(ScheduleSettings(), (1, 40))
+        rule.planner.couplings[:] = factor * DUE_THRESHOLD / 4
+        rule.windows.end_cycle()
+        windows = rule.windows.close_windows(0)
+        due_indexes.append(windows.indexes[windows.is_due].tolist())
+    assert due_indexes[0] == due_indexes[1]
+
+
+@mark_open("restarted-steps")
+def test_members_with_equal_states_publish_a_large_step_together():
+    step, weights = 0.5, []
+    for dissent_count in (1, 2):
+        votes = {i: test_step_holds.create_vote(step * (i >= dissent_count)) for i in range(6)}
+        holds = test_step_holds.create_holds(step)
+        weights.append(test_step_holds.publish_weights(holds, step, votes))
+    assert weights[0] == pytest.approx(weights[1], abs=0.15)
+
+
+def run_dense_alliance(faults, round_count):
+    with Simulation(
+        SimulationSettings(8, workload_name="small-dense"), faults=faults
+    ) as simulation:
+        simulation.run_rounds(round_count)
+        return simulation.get_reports()
+
+
+@mark_open("minority-pause")
+def test_learner_that_starts_in_a_minority_keeps_its_rows():
+    faults = create_partition([range(2), range(2, 8)], 30)
+    faults.append(Crash(members=[0], start_round=60, duration_rounds=3))
+    assert run_dense_alliance(faults, 180)[0].status.shared_row_count == 0
+
+
+@mark_open("minority-pause")
+def test_partition_that_outlasts_the_pause_costs_little_gain_share(monkeypatch):
+    monkeypatch.setattr(quorum, "PAUSE_TIMEOUT_CYCLES", 1)
+    partition = create_partition([[0, 1], [2, 3], [4, 5], [6, 7]], 20, 180)
+    stall = ProducerStall(members=range(8), start_round=200)
+    expected, actual = (
+        min(report.model_trace[-1].gain_share for report in run_dense_alliance(faults, 700))
+        for faults in ([stall], [stall, *partition])
+    )
+    assert actual > expected - 0.02
+
+
+@mark_open("intercept-evidence")
+@pytest.mark.parametrize(("declared_ratio", "first_cycle"), [(1, 0), (0.2, 100)])
+def test_small_alliance_stays_within_a_fifth_of_its_fraud_rate(declared_ratio, first_cycle):
+    for seed in range(20):
+        stream = PoissonStream(seed, declared_base_rate=declared_ratio * BASE_RATE)
+        stream.true_rates, stream.row_counts = np.full(FIELD_SIZE, BASE_RATE), 100 * ROW_SHARES
+        stream.rule.set_declared_snr(100 / CYCLE_S)
+        stream.run_cycles(first_cycle)
+        for _ in range(first_cycle, 200):
+            stream.run_cycles(1)
+            rate = np.average(stream.get_rates(), weights=ROW_SHARES)
+            assert rate == pytest.approx(BASE_RATE, rel=0.2)
+
+
+@mark_open("rate-before-reports")
+def test_scores_follow_a_fraud_rate_that_changes_before_it_is_reported():
+    delay_cycles, rate_ratios = 300, np.repeat([1, 3], [900, 200])
+    reported_counts = 10_000 * np.append(np.zeros(delay_cycles), rate_ratios[:-delay_cycles])
+    schedule = ScheduleSettings(0.2, 3_000, BASE_RATE, delay_cycles * CYCLE_S)
+    _, ratios = run_reports(schedule, np.full(len(rate_ratios), 10_000), reported_counts)
+    assert ratios[-1] == pytest.approx(rate_ratios[-1], rel=0.2)
+
+
+@mark_open("plausible-lies")
+def test_one_liar_does_not_replace_the_model_of_a_wiped_majority(monkeypatch):
+    traces = trace_gain_shares(monkeypatch, "inverted", SITUATIONS["most are wiped"])
+    assert min(trace.min() for trace in traces) > -0.02
+
+
+@mark_open("restored-tests")
+@pytest.mark.parametrize(("own_error_s", "neighbor_errors_s"), [(-3_600, [0, 0]), (0, [0])])
+def test_schedule_that_is_behind_is_corrected_within_ten_rounds(own_error_s, neighbor_errors_s):
+    assert get_error_rounds(-3_600, own_error_s, neighbor_errors_s, 10) in (-1, 0)
+
+
+@mark_open("scale-swings")
+def test_falling_scale_does_not_take_the_snapshot_back():
+    """All weights share one scale, so the others' drift also withdraws a lasting weight."""
+    rule = InformationFilter(test_staleness.SCHEDULE, test_staleness.FIELD_SIZES)
+    rule.state.log_variances[-1] -= 1
+    rng, published_weights = np.random.default_rng(0), []
+    for epoch in range(30, 42):
+        rule.state.weights[1:-1] = 3, *rng.normal(size=test_staleness.VALUE_COUNT - 1)
+        rule.staleness.update_scale(epoch * test_staleness.DELAY_CYCLES // 3 + 1)
+        published_weights.append(rule.compute_snapshot()[1])
+    assert published_weights[-1] > max(published_weights) / 4

@@ -11,7 +11,7 @@ from tests.learning.test_rule import BASE_RATE, FIELD_SIZE, ROW_SHARES, end_cycl
 CYCLE_S = 0.2 * CYCLE_ROUND_COUNT
 
 
-def run_reports(schedule, row_counts, reported_row_counts):
+def run_reports(schedule, row_counts, reported_row_counts, row_snr=0.0):
     """Return the rule, and each cycle's mean score over the fraud rate."""
     rule, rng = InformationFilter(schedule, (1, FIELD_SIZE)), np.random.default_rng(0)
     rule.set_declared_snr(row_counts[-1] / CYCLE_S)
@@ -21,7 +21,7 @@ def run_reports(schedule, row_counts, reported_row_counts):
         predicted = counts[0] * ROW_SHARES * rates
         frauds = np.array([predicted, rng.poisson(counts[1] * ROW_SHARES * BASE_RATE)])
         sums[:, 1:] += np.column_stack([frauds, frauds.sum(1)])
-        end_cycle(rule, cycle, sums, rng)
+        end_cycle(rule, cycle, sums, rng, row_snr)
         snapshot = rule.compute_snapshot()
         ratios.append(np.average(np.exp(snapshot[0] + snapshot[1:]), weights=ROW_SHARES))
     return rule, np.array(ratios) / BASE_RATE

@@ -21,7 +21,7 @@ ROW_SHARES = 1 / np.arange(5, FIELD_SIZE + 5) / np.log(FIELD_SIZE / 4.5)
 BASE_RATE, ROWS_PER_CYCLE = 0.003, 100_000
 
 
-def end_cycle(rule, cycle, open_sums, rng):
+def end_cycle(rule, cycle, open_sums, rng, row_snr=0.0):
     """Apply the due windows of predicted and observed frauds, and return their indexes."""
     rule.windows.end_cycle()
     windows = rule.windows.close_windows(cycle)
@@ -30,7 +30,7 @@ def end_cycle(rule, cycle, open_sums, rng):
     scores = predicted - observed + rng.normal(size=len(predicted))
     sums = np.float32([scores, predicted, 1 + predicted]) * windows.is_due
     sums[2] = np.maximum(sums[2], 1)
-    if not rule.end_cycle(windows, AllianceSums(*sums, 1.0)):
+    if not rule.end_cycle(windows, AllianceSums(*sums, 1.0, row_snr)):
         open_sums.fill(0)
         rule.windows.reset_windows(slice(None))
     rule.plan_cycle(cycle)

@@ -39,14 +39,14 @@ def get_product_bytes():
 
 
 def run_period(simulation):
-    """Return the mean memory. One sample would depend on the phases of cycles and merges."""
+    """Return the peak memory."""
     sizes = []
     for _ in range(SAMPLES_PER_PERIOD):
         simulation.run_rounds(PERIOD_ROUNDS // SAMPLES_PER_PERIOD)
         # The traces retain round numbers.
         simulation.call_machines(lambda machine: machine._observer.model_trace.clear())
         sizes.append(get_product_bytes())
-    return np.mean(sizes, axis=0)
+    return np.max(sizes, axis=0)
 
 
 def sum_log_bytes(bytes_by_path):
@@ -55,8 +55,7 @@ def sum_log_bytes(bytes_by_path):
 
 def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     """The limits are scaled down, so that one period reaches each of them."""
-    # Whole cycles. With 50, some intervals have 56 batches and 8 snapshots, each in its own page.
-    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_TICKS", 49)
+    monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_TICKS", 50)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
     for name in ("CONTROL_BYTES", "MIN_CONTROL_COUNT", "FRAUD_COUNT"):

@@ -122,8 +122,8 @@ def test_no_model_sees_a_label_before_it_is_known(burst_row_count, delay_s):
         assert figures.auc < 0.7, name
 
 
-def run_merchant_backtest(epsilon, are_labels_shuffled, delay_s):
-    rng = np.random.default_rng(0)
+def run_merchant_backtest(epsilon, are_labels_shuffled, delay_s, seed=0):
+    rng = np.random.default_rng(seed)
     merchants = rng.integers(200, size=100_000)
     labels = rng.random(100_000) < np.where(merchants < 60, 0.05, 0.003)
     history = create_history(
@@ -134,6 +134,13 @@ def run_merchant_backtest(epsilon, are_labels_shuffled, delay_s):
 
 def test_joining_helps_at_epsilon_8():
     assert describe_verdict(run_merchant_backtest(8, False, 0)).startswith("Joining helps")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/restored-tests.md")
+def test_joining_with_late_labels_helps_at_epsilon_8():
+    for seed in range(5):
+        verdict = describe_verdict(run_merchant_backtest(8, False, 1_000, seed))
+        assert verdict.startswith("Joining helps")
 
 
 def test_joining_with_late_labels_at_epsilon_8_beats_training_alone_and_release_0_3():

@@ -21,16 +21,14 @@ def test_default_schedule_learns_and_is_never_worse_than_the_base_rate(case, min
     assert final_share > min_final_share
 
 
-def test_first_steps_of_a_small_alliance_cost_nothing_on_average():
-    """The first steps rest on a few frauds, so whether one run gains by them is chance."""
+def test_first_steps_of_a_small_alliance_cost_nothing():
     rounds, shares = [10, 30, 100, 200], []
     for seed in range(3, 15):
         workload = StandardWorkload(8, seed)
         with StudySettings(8, rounds[-1], seed, 1).start_simulation(workload) as simulation:
             snapshots = collect_snapshots(simulation, rounds)
         shares.append(compute_true_shares(workload, rounds, snapshots).min(1))
-    assert np.mean(shares, 0).min() > -MAX_LOSS_SHARE
-    assert np.min(shares) > -0.01
+    assert np.min(shares) > -MAX_LOSS_SHARE
     assert np.min(shares, 0)[-1] > 0
 
 
@@ -56,7 +54,7 @@ def test_noise_costs_almost_nothing_with_nothing_to_learn(epsilon, fraud_rate, r
         return np.mean([compute_true_shares(workload, rounds, item) for item in models], 0).min()
 
     assert compute_worst_share(1) > -MAX_LOSS_SHARE > compute_worst_share(100)
-    assert compute_true_shares(workload, rounds, snapshots).min() > -5 * MAX_LOSS_SHARE
+    assert compute_true_shares(workload, rounds, snapshots).min() > -MAX_LOSS_SHARE
 
 
 def test_local_model_keeps_up_with_the_snapshot_and_with_training_alone():

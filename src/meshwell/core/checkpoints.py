@@ -31,7 +31,9 @@ class CheckpointScheduler:
         self._writes.advance_rounds(tick - self._previous_tick)
         self._previous_tick = tick
         if tick >= self._checkpoint_tick:
-            self._checkpoint_tick += CHECKPOINT_INTERVAL_TICKS
+            # This runs once per cycle, so any other interval would be exceeded.
+            cycle_count = CHECKPOINT_INTERVAL_TICKS // CYCLE_ROUND_COUNT
+            self._checkpoint_tick += cycle_count * CYCLE_ROUND_COUNT
             self.request_checkpoint()
         elif self._has_backlog != self._gate.scheduler.has_backlog:
             self.request_checkpoint()  # so that the rows that a crash drops are counted

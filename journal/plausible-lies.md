@@ -1,0 +1,24 @@
+# Two lies that look like honest data
+
+**Both are open.** The project's own attack runs found them.
+
+## One liar replaces the model of a wiped majority
+
+With four of six members wiped, one member offers negated weights with a false lead. The lowest honest gain share is -1.2.
+
+To a wiped learner, two runs look the same. In one, a neighbor holds the best model and another an older one. In the other, the first
+neighbor lies, and the second holds the best model. The learner may not test either on its rows, because what it publishes must depend on
+rows only through noised values. Following neither would roll back the model of an honest sole survivor.
+
+That argument covers the adoption, but not the time after it. The next cycles' noised sums do refute a false state, so a learner could
+answer 503 until they have confirmed a state from a single source. This was not built. The test is
+`test_one_liar_does_not_replace_the_model_of_a_wiped_majority`.
+
+## One member moves a rare weight
+
+Among 12 members, `false-campaign` moved five targets by 0.00, 0.39, 0.78, 0.80 and 0.80. The old test used only the second.
+
+In the traces, the limits leave the attacker an excess of about 0.6 at a large false curvature. That is what an honest member sends if it
+alone has a merchant's rows, and the merchant has twice the usual fraud rate. The curvature raises the exposure, so the windows shorten, and
+a dozen small steps add up. A bound of 0.5 for this attacker would also keep the alliance from learning that merchant. No fix was tried.
+The test is `test_one_member_barely_moves_any_rare_weight`. The cost of a false declaration was not measured again.
