@@ -11,6 +11,13 @@ The first was found by an independent tester of the operator's tools. The others
 | After a restore, `card update` listed a withdrawn key again (a second tester) | It started from the backup's card, and an equal revision could have other keys | It starts from the newer of that card and the roster's, and such a revision is refused. |
 | A removed member could not apply the version that readmitted it, after another's rotation (the same tester) | It needed the versions between, and those were refused because it was not in them | `apply` checks and remembers such a version if it changes a key, without installing it. |
 
+A third tester found three faults in these fixes:
+
+- A flipped bit in the copy refused the true file. Copies now have a checksum, and a damaged one is ignored.
+- The learner's copy never advanced past applied versions, so on a surviving data volume it refused a restored roster.
+  `apply` now updates it, and a backup has a copy too.
+- After a restore from before `rotate-key`, the roster's card needed the lost new key. A lost new key now ends the rotation.
+
 Verifying every file at each start was rejected, for the cost in the entry above.
 
 **Cost.** Each load parses two files. A learner that gets a copied file, or has no copy yet, imports the signing

@@ -1,6 +1,8 @@
 """A roster is checked alike whether it is applied or copied, to a running or a stopped learner."""
 
+import shutil
 import ssl
+from functools import partial
 
 import pytest
 from msgspec.structs import asdict, replace
@@ -17,8 +19,10 @@ from meshwell.config.building import build_next_version
 from meshwell.config.card_signing import load_card, sign_card, verify_alliance
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation, update_card
 from meshwell.config.keys import load_private_key
+from meshwell.operations import create_backup
 from tests.cli.members import run_meshwell
 from tests.config.support import create_alliance, create_card, distribute_alliance, get_config_path
+from tests.operations.ledgers import append_batches, append_records, create_records, flip_bit
 
 
 @pytest.fixture
@@ -161,3 +165,46 @@ def test_removed_member_returns_after_another_has_rotated_its_key(tmp_path, conf
     for rotate_key in begin_key_rotation, finish_key_rotation:
         assert apply_version(rotate_key(get_config_path(tmp_path, "birch"))) == 1
     assert apply_version(own_card) == 5
+
+
+def test_damaged_copy_never_refuses_the_true_file(config_path, alliance):
+    path = config_path.with_name(".alliance.json.applied")
+    for offset in range(0, path.stat().st_size, 37):
+        flip_bit(path, offset)
+        assert ConfigWatcher(config_path).alliance == alliance
+        flip_bit(path, offset)
+
+
+@pytest.mark.parametrize("is_data_older", [False, True])
+def test_member_files_of_a_backup_start_on_the_surviving_data(
+    tmp_path, config_path, alliance, is_data_older
+):
+    applied_path, data_directory = (
+        config_path.with_name(name) for name in (".alliance.json.applied", "data")
+    )
+    applied_path.unlink()  # Release 0.4.0 kept no copy.
+    ConfigWatcher(config_path).save_accepted_copy()
+    append_records(data_directory, create_records(1))
+    append_batches(data_directory, [])
+    shutil.copytree(data_directory, tmp_path / "image")
+    for rotate_key in begin_key_rotation, finish_key_rotation:
+        alliance = build_next_version(alliance, [rotate_key(get_config_path(tmp_path, "birch"))])
+        for member_id in "alder", "birch":
+            apply_alliance(get_config_path(tmp_path, member_id), alliance)
+    create_backup(config_path, tmp_path / "backup")
+    applied_path.unlink()
+    if is_data_older:
+        shutil.copytree(tmp_path / "image", data_directory, dirs_exist_ok=True)
+        shutil.copytree(tmp_path / "backup/member", config_path.parent, dirs_exist_ok=True)
+    assert ConfigWatcher(config_path).alliance == alliance
+
+
+@pytest.mark.parametrize("issue_card", [begin_key_rotation, partial(update_card, declared_rate=1)])
+def test_member_that_lost_its_new_key_can_issue_a_card_without_it(
+    tmp_path, config_path, alliance, issue_card
+):
+    restored_path = shutil.copytree(config_path.parent, tmp_path / "restored") / config_path.name
+    rotating = build_next_version(alliance, [card := begin_key_rotation(config_path)])
+    apply_alliance(restored_path, rotating)
+    entry = build_next_version(rotating, [issue_card(restored_path)]).get_member("alder")
+    assert set(entry.certificates) & set(card.certificates) == {card.certificates[0]}

@@ -1,14 +1,17 @@
 """Checks a proposed alliance file on behalf of one member, and installs it."""
 
+import contextlib
 from collections.abc import Collection
 from pathlib import Path
 
-from meshwell.config.alliance import Alliance, load_alliance, save_alliance
+from meshwell.config.alliance import Alliance, load_alliance
 from meshwell.config.card_signing import verify_alliance
 from meshwell.config.checked_alliance import (
     check_replacement,
+    get_accepted_copy_path,
     load_checked_copy,
     save_applied_alliance,
+    save_checked_copy,
 )
 from meshwell.config.member import MemberConfig, load_member_config
 from meshwell.config.member_edits import update_member_file
@@ -74,7 +77,7 @@ def is_member_removed(config: MemberConfig, alliance: Alliance) -> bool:
 
 def save_uninstalled_alliance(config: MemberConfig, alliance: Alliance) -> None:
     """Keep a version without this member, to check the one with which it returns against it."""
-    save_alliance(alliance, _get_uninstalled_copy_path(config))
+    save_checked_copy(alliance, _get_uninstalled_copy_path(config))
 
 
 def _get_uninstalled_copy_path(config: MemberConfig) -> Path:
@@ -83,5 +86,9 @@ def _get_uninstalled_copy_path(config: MemberConfig) -> Path:
 
 def install_alliance(config_path: Path, alliance: Alliance) -> None:
     """Replace the member's alliance file. A running learner reloads it."""
-    save_applied_alliance(alliance, load_member_config(config_path).alliance_path)
+    config = load_member_config(config_path)
+    save_applied_alliance(alliance, config.alliance_path)
+    if is_present(accepted_path := get_accepted_copy_path(config)):  # It may outlive the other.
+        with contextlib.suppress(ConfigError):  # A full data disk must not fail a revocation.
+            save_checked_copy(alliance, accepted_path)
     update_member_file(config_path, {"minimum_alliance_version": alliance.version})

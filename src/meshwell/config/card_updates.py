@@ -11,6 +11,7 @@ from meshwell.config.card import MemberCard
 from meshwell.config.card_signing import load_card, save_card, sign_card
 from meshwell.config.claim_keys import save_previous_claim_key
 from meshwell.config.creation import select_noise_multiplier
+from meshwell.config.files import read_file
 from meshwell.config.keys import (
     create_certificate,
     generate_key_files,
@@ -85,7 +86,12 @@ def _load_own_card(config_path: Path, config: MemberConfig) -> MemberCard:
     card = load_card(get_card_path(config_path.parent, config.member_id))
     for entry in load_member_alliance(config).members if is_present(config.alliance_path) else ():
         if entry.revision >= card.revision and set(entry.certificates) & set(card.certificates):
-            return entry.get_card()
+            card = entry.get_card()
+    for certificate in card.certificates[1:]:
+        is_in_use = read_file(config.certificate_path) == certificate.encode()
+        if not (is_in_use or is_present(get_key_paths(config_path.parent, certificate)[0])):
+            # The new key is lost, which ends its rotation.
+            return msgspec.structs.replace(card, certificates=card.certificates[:1])
     return card
 
 

@@ -4,14 +4,18 @@
 was installed in another way keeps one in its data directory, the only one that it may write.
 """
 
+import hashlib
 from pathlib import Path
 
-from meshwell.config.alliance import Alliance, load_alliance, save_alliance
-from meshwell.config.files import UnreadableFileError
+import msgspec
+
+from meshwell.config.alliance import Alliance, save_alliance
+from meshwell.config.files import PUBLIC_MODE, read_file, write_file
 from meshwell.config.member import MemberConfig
 from meshwell.config.succession import check_key_continuity, check_succession
-from meshwell.config.validation import ConfigError
 from meshwell.paths import is_present
+
+COPY_FORMAT = "meshwell-checked-alliance/1"
 
 
 def get_applied_copy_path(alliance_path: Path) -> Path:
@@ -25,7 +29,16 @@ def get_accepted_copy_path(config: MemberConfig) -> Path:
 def save_applied_alliance(alliance: Alliance, path: Path) -> None:
     """Install a file that has passed all checks. A learner does not repeat them."""
     save_alliance(alliance, path)
-    save_alliance(alliance, get_applied_copy_path(path))
+    save_checked_copy(alliance, get_applied_copy_path(path))
+
+
+def save_checked_copy(alliance: Alliance, path: Path) -> None:
+    body = msgspec.json.encode(alliance)
+    write_file(path, _encode_header(body) + b"\n" + body, PUBLIC_MODE)
+
+
+def _encode_header(body: bytes) -> bytes:
+    return f"{COPY_FORMAT} {hashlib.sha256(body).hexdigest()}".encode()
 
 
 def load_checked_copy(
@@ -34,13 +47,10 @@ def load_checked_copy(
     """Return the newest intact copy of that alliance."""
     copies = []
     paths = get_applied_copy_path(config.alliance_path), get_accepted_copy_path(config)
-    for path in (*paths, *other_paths):
-        try:
-            copies += [load_alliance(path)] if is_present(path) else []
-        except UnreadableFileError:
-            raise
-        except ConfigError:
-            continue
+    for path in filter(is_present, (*paths, *other_paths)):
+        header, _, body = read_file(path).partition(b"\n")
+        if header == _encode_header(body):
+            copies.append(msgspec.json.decode(body, type=Alliance))
     copies = [copy for copy in copies if copy.alliance_id == alliance_id]
     return max(copies, key=lambda copy: copy.version, default=None)
 

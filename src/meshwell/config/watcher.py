@@ -5,12 +5,13 @@ from pathlib import Path
 
 import msgspec
 
-from meshwell.config.alliance import Alliance, save_alliance
+from meshwell.config.alliance import Alliance
 from meshwell.config.checked_alliance import (
     check_replacement,
     get_accepted_copy_path,
     get_applied_copy_path,
     load_checked_copy,
+    save_checked_copy,
 )
 from meshwell.config.files import FileStamp, UnreadableFileError, read_file_stamp
 from meshwell.config.member import MemberConfig, load_member_alliance, load_member_config
@@ -57,7 +58,7 @@ class ConfigWatcher:
         """Remember a roster that was not installed by `apply`. After a failure, call again."""
         if self._unsaved_alliance is not None:
             with contextlib.suppress(ConfigError):
-                save_alliance(self._unsaved_alliance, get_accepted_copy_path(self.config))
+                save_checked_copy(self._unsaved_alliance, get_accepted_copy_path(self.config))
                 self._unsaved_alliance = None
 
     def poll_files(self) -> list[str]:

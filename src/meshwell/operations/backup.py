@@ -23,6 +23,7 @@ from meshwell.config import (
     load_member_config,
 )
 from meshwell.config.card_signing import load_card, verify_alliance
+from meshwell.config.checked_alliance import get_applied_copy_path, save_checked_copy
 from meshwell.config.claim_keys import get_previous_claim_key_path
 from meshwell.config.files import (
     SECRET_MODE,
@@ -98,7 +99,7 @@ def create_backup(
     verify_batch_log(FILE_SYSTEM, config.data_directory)
     if not (newest_records := read_newest_records(config.data_directory)):
         verify_ledger(config.data_directory)
-    verify_alliance(ConfigWatcher(config_path).alliance)
+    verify_alliance(alliance := ConfigWatcher(config_path).alliance)
     contents = {path.name: read_file(path) for path in _list_member_files(config_path, config)}
     marker_path = get_start_marker_path(config_path)
     markers = salvage_start_marker(marker_path)
@@ -127,6 +128,9 @@ def create_backup(
             copy_ledger(FILE_SYSTEM, config.data_directory, log_directory)
         for name, content in contents.items():
             write_file(member_directory / name, content, SECRET_MODE)
+        save_checked_copy(
+            alliance, member_directory / get_applied_copy_path(config.alliance_path).name
+        )
         if markers is None:
             on_warning(f"{marker_path} is damaged; the backup has a new one from the ledger")
         # A learner started from these files without a restore then knows that its logs are lost.
