@@ -16,6 +16,10 @@ are back, where one used to stop it. So if the remaining neighbors show a time t
 all were linked, the learner neither releases nor drops rows. It waits for the others, or for the step's own length (15 s to 256
 cycles), after which the remaining neighbors are the whole electorate.
 
+An independent tester of this fix broke its first version: if most neighbors had a wrong clock and were then stopped, their median
+outlived them, and the correct members skipped every row. A last median that differs from the own clock now ends at once if the remaining
+neighbors agree with that clock, and otherwise after the same wait. Four further cases, which failed before, cover this.
+
 ## Tests and cost
 
 `tests/core/test_absent_clocks.py` sets three errors before the partition, while one link remains, and during the isolation. All

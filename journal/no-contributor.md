@@ -16,3 +16,5 @@ that day, and an image from the day's start was then restored. Disk, clocks and 
 first run, and goes back in the second: in its round if it keeps the stored one, and otherwise in its content. The learner scores with its
 local model meanwhile. For the same reason, the status and scores carry the disk's round until the first snapshot, and a round can recur
 if a lost disk comes with a clock that is behind: that start equals an earlier, correct one in everything that the learner can read.
+
+`tests/core/test_open_limits.py` has these limits as expected failures.

@@ -57,3 +57,15 @@ def test_step_that_lasts_counts_without_the_absent_neighbors():
     clock.read_time(Instant(0, 1_000), 5_000, [1_000] * 6)
     times = [clock.read_time(Instant(t, 1_000 + t), 5_000 + 5 * t, [1_060]) for t in range(1, 99)]
     assert [index for index, time in enumerate(times) if time.is_resumed] == [60]
+
+
+@pytest.mark.parametrize("wrong_offset_s", [-2_600, 4_600])
+@pytest.mark.parametrize(("own_error_s", "duration_s"), [(0, 2), (30, 400)])
+def test_wrong_median_ends_after_its_clocks_have_left(wrong_offset_s, own_error_s, duration_s):
+    def read_time(time_s, votes_s):
+        return clock.read_time(Instant(time_s, 1_000 + own_error_s + time_s), 10**6, votes_s)
+
+    clock = AgreedClock(0, 0.2, 990, Instant(0, 1_000 + own_error_s))
+    read_time(0, [1_000, wrong_offset_s, wrong_offset_s])
+    *_, time = (read_time(time_s, [1_000]) for time_s in range(1, duration_s + 1))
+    assert time.start_s <= time.time_s == pytest.approx(1_000 + duration_s)

@@ -91,14 +91,18 @@ class AgreedClock:
         absent_count = len(self._full_votes_s) - len(votes_s)
         self.is_step_pending = False
         if absent_count > 0:
-            _, median_s = self._read_offsets_s(now, votes_s)
-            is_changed = all(abs(median_s - old) > self.tolerance_s for old in self._full_votes_s)
+            own_offset_s, median_s = self._read_offsets_s(now, votes_s)
+            # The last median may be that of wrong clocks that have left, unless the own one agrees.
+            is_unconfirmed = abs(self._neighbor_offsets_s[0] - own_offset_s) > self.tolerance_s
+            is_refuted = is_unconfirmed and abs(median_s - own_offset_s) <= self.tolerance_s
+            known_votes_s = self._neighbor_offsets_s if is_unconfirmed else self._full_votes_s
+            is_changed = all(abs(median_s - old) > self.tolerance_s for old in known_votes_s)
             self._outvoted_duration_s += now.monotonic_s - self._last_monotonic_s
             self._outvoted_duration_s *= is_changed
             # As in `RoundClock`, a step is held for its own length, here while rows can wait.
             max_hold_s = MAX_DEFERRED_CYCLE_COUNT * CYCLE_ROUND_COUNT * self.round_interval_s
             hold_s = min(abs(median_s - self._neighbor_offsets_s[0]), max_hold_s)
-            if self._outvoted_duration_s <= max(hold_s, STEP_CONFIRMATION_S):
+            if not is_refuted and self._outvoted_duration_s <= max(hold_s, STEP_CONFIRMATION_S):
                 self.is_step_pending = is_changed and self.has_jumped(now, votes_s)
                 return [*votes_s, *self._neighbor_offsets_s * absent_count]
         self._full_votes_s, self._outvoted_duration_s = votes_s, 0.0
