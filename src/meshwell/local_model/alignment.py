@@ -1,4 +1,8 @@
-"""Places each report among the transactions that it came from, or drops it if they are unknown."""
+"""Places each report among the transactions that it came from, or drops it if they are unknown.
+
+Each random choice uses its own bits of a row's key: 0 to 15 order the reports of one file, 16 to 23
+thin them, 24 to 31 spread equal times, 32 to 39 break ties, and the others sample.
+"""
 
 from collections.abc import Sequence
 
@@ -90,7 +94,10 @@ def _drop_unjoined_reports(sample: Rows, field_sizes: Sequence[int]) -> Rows:
     )
     is_decided = compute_uniforms(reports) < limits
     is_joined = is_decided & (reports["flags"] & JOINED > 0)
-    if not is_joined.any() and len(reports) <= MAX_UNJOINED_RATE * (1 / rates).sum():
+    # Most reports may lie in a gap, so this counts the transactions beside their middle half.
+    middle = slice(indexes[len(indexes) // 4], indexes[3 * len(indexes) // 4])
+    exposure = 2 * (is_control[middle] / sample["rate"][middle]).sum()
+    if not is_joined.any() and len(reports) - 1 <= MAX_UNJOINED_RATE * exposure:
         return sample
     # Such reports at one merchant still raise its score.
     merchants, is_unjoined = get_merchants(sample, field_sizes), is_decided & ~is_joined
@@ -108,7 +115,7 @@ def _drop_unjoined_reports(sample: Rows, field_sizes: Sequence[int]) -> Rows:
     # A report that may have a transaction is dropped only if both earlier and later ones lack them.
     shares = (joined + 1) / (decided + 1)
     shares = np.where(is_decided, shares.min(0), shares.max(0))
-    uniforms = (reports["key"] >> 32 & 255) / 256
+    uniforms = (reports["key"] >> 16 & 255) / 256
     is_dropped = is_ordinary & (uniforms >= np.interp(shares, JOINED_SHARE_RANGE, (0, 1)))
     is_dropped &= np.where(is_decided, is_unjoined, uniforms * decided.sum(0) >= joined.sum(0))
     return np.delete(sample, indexes[is_dropped]) if is_dropped.any() else sample
@@ -140,7 +147,7 @@ def _drop_frauds_without_controls(sample: Rows, lost_until_s: float | None) -> R
         is_decided = compute_uniforms(sample) < sample["rate"][is_control].min(initial=1)
         outcomes = is_joined[is_uncertain & is_decided]
         if lost_until_s is not None or outcomes.any():
-            is_thinned = (sample["key"] >> 32 & 255) >= 256 * (outcomes.sum() + 1) / (
+            is_thinned = (sample["key"] >> 16 & 255) >= 256 * (outcomes.sum() + 1) / (
                 len(outcomes) + 1
             )
             is_thinned &= flags & TIME_COPIED == 0
@@ -168,7 +175,7 @@ def _impute_times(sample: Rows, field_sizes: Sequence[int]) -> Rows:
         return sample
     controls, rows = sample[is_control], np.flatnonzero(is_unmatched)
     report_times = sample["time_s"][rows] + sample["delay_s"][rows]
-    low_bits = sample["key"][rows] & np.uint64(2**40 - 1)
+    low_bits = sample["key"][rows].astype(np.uint16)
     order = np.lexsort((low_bits, np.round(report_times / FILE_S)))
     rows, report_times = rows[order], report_times[order]
     is_fraud, rates = find_frauds(sample["code"]), sample["rate"]

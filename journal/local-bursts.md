@@ -1,0 +1,80 @@
+# Bursts, floods and gaps saturated the local score
+
+Found by independent testers of the local model, with no fault and default settings. The fraud rate was 0.003.
+
+| Bug | How it showed | Cause |
+| --- | --- | --- |
+| A burst | 150 frauds in one hour: ordinary rows scored 0.65. | The blend was validated on the newest fifth of the frauds, and nothing bounded its level. |
+| A flood at one merchant | Other merchants scored 84 times too high. | The same. |
+| Reports in a gap of the feed | A history and the first nightly file: a mean score of 0.94. | The period ran from the first to the last transaction, so reports lacked controls. |
+| Late postings | 100 old transactions raised all scores eightfold. | The same. |
+| Reports ahead of transactions | The transaction feed paused for a minute: 0.9955. | 60 s of reports were admitted without controls. |
+| A large flood | 30,000 frauds at one merchant: the gain share elsewhere fell from 0.93 to 0.33. | The flood evicted older frauds from the sample. |
+
+## Fix
+
+`exposure.py` divides the sample into 64 blocks of equal exposure, and limits each block's frauds to three times what
+its neighbors suggest, unless one merchant explains them. Validation has a minimum share of the exposure, and
+`_bound_level` keeps the mean score near a counted rate. A full sample thins a flood before other frauds.
+
+`tests/local_model/irregular_feeds.py` generates valid but irregular feeds. One fails if its mean score is off by over
+two times, or its loss exceeds the constant's. Release 0.4.0 fails 618 of 2,000, and a prototype with the above 54.
+In the prototype, these many of 600 failed with one change removed, against 14: the limit per block 93, `_bound_level`
+33, thinning floods first 19. With only `_bound_level`, 158 failed: a bound on the level is no fix.
+
+Tracing the prototype's 36 failures among seeds 0 to 1999 gave four more causes. Their fixes together left 5.
+
+- **One merchant decided the blend.** At a small member, a flood's 20 frauds gave an intercept of 3 or a ratio's
+  coefficient of 7. Now a second fit gives such a merchant little weight, and only its own mean score comes from the first.
+  Matching its mean *logit* instead cost two recorded members 9 to 35% of loss, since a flood's rows differ from the
+  merchant's others. Matching its expected frauds costs them 4 to 12%.
+- **A merchant that was exempt in one block escaped the limit in all.** The exemption is now by block.
+- Two causes concern missing reports: see [local-missing-labels.md](local-missing-labels.md).
+
+## Bugs in the fix
+
+A second tester found the first two, and later seeds and our own probes the others.
+
+- **Nights with 13 times the day's rate were trimmed as bursts** (0.40 to 0.57 times their rate), and **a new portfolio
+  with a tenth of the rate was taken for missing reports** (2.3 to 3.2 times). A block's exposure now includes the
+  relative risk of its small fields. The cases give 0.92 and 1.23.
+- **A campaign from one country** lowered domestic scores to 0.61 times their rate (0.65 in 0.4.0), and with the relative
+  risks raised them fourfold in a probe. Any rare value can now explain a burst, like a merchant. The case gives 0.79.
+- **A burst over five blocks counted as a real rise after it had ended:** 39 times the rate on seed 6638. A recent rise
+  now counts only while the last block has it.
+- **A flood's rows made 31 other values look like sources** of a burst in the same block (seed 100533).
+- A limit without the exemption for merchants passed every earlier test, but scored a merchant with 25 new frauds at 0.006.
+
+## Result
+
+Five sets of 2,000 new seeds were run as the fixes went on, and four of them showed further bugs:
+
+| First seed | Failing | Off by over five times | Bug that it showed |
+| --- | --- | --- | --- |
+| 5000 | 11 | 1 | The long burst |
+| 100000 | 5 | 1 | The flood's other values |
+| 200000 | 5 | 0 | The same bits of a key ordered untimed reports and broke ties. |
+| 300000 | 5 | 1 | 200 reports in a gap, of which none had a transaction, were taken to have other ids (62 times the rate). |
+| 400000, with the final code | 2 | 0 | |
+
+In the last set, levels were 0.31 to 2.0, and the median gain share was 0.878, against 0.749 for 0.4.0 on other seeds. One of
+its failures has a single known fraud. The other has 1.35 times the rate in its newer half by chance, and scores 1.6 times.
+The feed of the second set that is off by 5.1 times lacks nine tenths of the reports for nine tenths of its sampled rows, which
+looks like less fraud. Not every failure of the earlier sets was fixed: bursts within a block's limit at a small member,
+and late labels without times beside a flood, still give 2 to 2.8 times the rate. So more rare failures are likely.
+The six figures of `benchmarks.local_cards` are unchanged.
+
+## Costs
+
+- A real change of the rate is followed later. docs/local-model.md has the table, from the median of three seeds. In the
+  same order, 0.4.0 gave 0.36, 0.89, 0.94, 1.01, 0.98 for ten times the rate; the same values for three times; and 9.9,
+  8.5, 7.3, 3.5, 1.5 for a tenth with reports.
+- A refit runs twice while one source dominates. [local-late-reports.md](local-late-reports.md) has the CPU time.
+- The large flood's case ends at a gain share of 0.86, not 0.93.
+- Open: 60,000 frauds at *many* merchants within minutes still evict older frauds (gain share 0.23; with 8,000, 0.70).
+  Thinning by block was not built, because reports that precede their transactions would be thinned for good.
+
+## Tests
+
+`tests/local_model/test_ordinary_feeds.py` has a feed for each bug, and a real rise and fall. `test_irregular_feeds.py`
+runs the generator. The small feed with late postings passes in 0.4.0; the generator's feeds with gaps show that cause.

@@ -1,0 +1,47 @@
+# The upgrade dropped rows from the local model
+
+Found by an independent tester of the operator's tools, who upgraded from 0.3.0.
+
+| Bug | Before | Now |
+| --- | --- | --- |
+| Transactions that awaited reports were dropped, and a resend was a duplicate. | Gain share 0.01 | 0.86 |
+| The trained model got worse, from 0.74. | 0.41 | 0.70 |
+| Corrected labels inflated all scores. | 23 times the rate | 1.3 |
+| Retractions had no effect on a merchant that scored 884 times the others. | No change | 1.0 times |
+
+The tests had compared row counts, which the upgrade kept.
+
+## Causes and fixes
+
+- **The migration ignored 0.3.0's sample of transactions.** Those rows now enter the sample with their weights. They have
+  no ids, so a resent row or a report replaces one by its time and features. The reports that 0.3.0 had trained on are
+  not stored, so their count is spread over the periods with the fewest new reports, whose exposure falls accordingly.
+- **It added up the effects of a row's jumps, although a row had at most one.** A few sweeps over the sampled rows now fit
+  the terms to the exact effect. In one replay the gain share was 0.49 in 0.3.0, -0.17 after the old migration and 0.39 now.
+- **Frauds of lost rows were fitted against the few known controls.** They are left out of the fit, and change the
+  inherited weights instead (`inherited.py`): corrected labels the level, retractions and concentrated frauds a merchant.
+- **An untrained model was inherited as if it had 300 frauds, or 1,000 from 0.2.0,** and diluted the first real ones. The
+  count is now the stored one, or estimated from 0.2.0's variances or from the weights that 0.4.0 kept.
+- **A resent transaction never reached the model.** Now it does. Below the sample's rate at its time, its first copy must
+  be in the sample unless it was lost, so a resend restores exactly the lost rows. Their counts are estimated from the sample.
+
+A second tester found two more. Untimed reports that 0.4.0 had stored lacked the new flags, so the next reports dropped
+scores to 2% of the rate; the migration now recognizes them by their common arrival. And a saturated model of 0.3.0
+outlived 300,000 new rows; a fit to 10 frauds now discards one that scores eight times as high.
+
+## What failed
+
+Restoring rows at the sample's lowest rate halved the controls. Counting each rare value from the sample revealed
+which values had a control, and the ratios learned that. After a resend of 1.5 million rows, the gain share was 0.22
+with both mistakes, 0.47 with the first, and is 0.94.
+
+## Limits
+
+Labelled rows of 0.2.0 and 0.3.0 exist only as weights. Two members whose row had the label 0 and the label 1 both
+send a label 0 for it, and nothing stored says for which that is a change. So such a correction needs a resend of the
+history. Corrections to 1 restore the level but not the gain (0.81, against 0.90 without an upgrade).
+
+## Test
+
+`tests/local_model/test_upgrade_scores.py` loads states that the three releases wrote, and compares scores with those of a
+member that never upgraded.
