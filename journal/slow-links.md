@@ -28,6 +28,7 @@ the state would be as old on arrival.
 13 of the 15 cases of `tests/simulation/test_slow_members.py` failed before the fix: a restart, a partition, a wipe and a rollback
 on links of 45 and 15 kB/s. `tests/core/test_slow_links.py`, `tests/learning/test_missing_answers.py` and
 `tests/node/test_link_limits.py` cover the rest. On real processes, the first case's disagreement fell from 1.24 to 0.001.
+It was 0.001 at 25 kB/s too. At 14 kB/s, it was 0.27 before any restart, 15 s after the limit began; that was one run, and was not traced.
 
 The protocol is unchanged. Where there is no quorum, a neighbor that trickles bytes can delay a join by 300 rounds. A majority of
 such neighbors can keep a learner that lacks its state at 503.
