@@ -64,6 +64,16 @@ Disagreement was at most 0.03.
 - A process that starts during a partition does not pause. Nor does any side after 256 cycles. `test_known_issues.py` has both.
 - In a large alliance, a member that keeps half of its links notices a split only after 24 to 48 rounds.
 
+450 fresh random fault seeds had no violation on two builds with the pause. On a later build, 3 of the 700 seeds from 9400000 had one:
+
+| Seed | Violation | Trace |
+| --- | --- | --- |
+| 9400320 | A member is `joining` 150 rounds after the last fault | Two of four members remain. One has restarted and trains, and the other is paused and keeps following it. So the pause is the probable cause. A paused learner whose neighbors vote should resume. |
+| 9400036 | A wiped member serves a gain share of 0.07 after 0.32 | Four of five were wiped in a partition, and two trained from nothing. They outvote the only holder, which looks like [a liar](plausible-lies.md). |
+| 9400577 | Gain share falls from 0.16 to 0 | Late labels, after all clocks were far ahead. The weights are intact, and the published intercept is wrong. |
+
+That rate is not lower than the 13 to 20 in 10,000 of release 0.4.0.
+
 ## Cost
 
 - A paused side serves an unchanged snapshot. At the end of these splits, the paused half had a gain share of 0.19 to 0.25, against 0.76 to 0.83 without the split.

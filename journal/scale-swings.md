@@ -12,8 +12,9 @@ rises too lost gain share.
 With production settings and slow drift, on five fresh seeds with exact sums, the largest fall went from 1.00 to 0.19. The tester's
 backtest has no violation now. The test is `test_one_low_slope_lowers_the_scale_by_at_most_a_third`.
 
-**It is reduced, not gone.** On the terminals file with the default nightly feed, one of four noise seeds still has a return, of 0.12 over
-4,600 rounds. It was not traced. Whenever weights turn out to be stale, the scale takes the snapshot back toward the constant, and keeping
+**It is reduced, not gone.** On the terminals file, one of four noise seeds still has a return with the nightly feed, and two with the live one,
+of 0.12 to 0.16. The snapshot's average precision is 0.009 to 0.013 in all eight runs, and was 0.008 in one run of 0.4.0. Neither was traced.
+Whenever weights turn out to be stale, the scale takes the snapshot back toward the constant, and keeping
 them would be worse than the declared rate. `test_falling_scale_does_not_take_the_snapshot_back` is the expected failure.
 
 ## The backtest

@@ -124,3 +124,11 @@ def test_falling_scale_does_not_take_the_snapshot_back():
         rule.staleness.update_scale(epoch * test_staleness.DELAY_CYCLES // 3 + 1)
         published_weights.append(rule.compute_snapshot()[1])
     assert published_weights[-1] > max(published_weights) / 4
+
+
+@mark_open("idle-start")
+def test_intercept_is_measured_soon_after_idle_cycles():
+    rule = InformationFilter(ScheduleSettings(), (1, FIELD_SIZE))
+    rule.state.log_exposures[[0, -1]] = np.log(0.1)  # lowered by cycles without rows
+    rule.plan_cycle(16)
+    assert rule.planner.couplings[-1] > DUE_THRESHOLD / 2  # a window of at most two cycles
