@@ -12,7 +12,7 @@ batch check had also caught misspelled keys, which would now have become missing
 is refused if an unused key equals an absent required one up to case and spacing, or if it has unused keys
 and no feature. A key with an unrelated name cannot be told from an unused one.
 
-**Cost.** A row that lacks a required key is decoded a second time, in Python.
+**Cost.** A row that lacks a required key and has an unused one is decoded a second time, in Python.
 
 **Test.** `tests/features/test_row_independence.py`. Two existing tests expected the refusal of a row with an
 absent feature, and now use a misspelled key.

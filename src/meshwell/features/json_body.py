@@ -51,7 +51,9 @@ class JsonEncoder:
         self._convert_deferred = partial(_convert_deferred, schema)
         self._find_column = partial(_find_column, schema.column_names)
         self._check_row = partial(_check_row, schema)
-        self._required_flags = bytes(rule.is_required for rule in schema.rules)
+        self._required_flags = bytes(
+            rule.is_required << (rule.name in schema.feature_keys) for rule in schema.rules
+        )
         self._absent_counts = b"\xff" * (8 * len(schema.rules))  # int64 -1 for each column
 
     def encode_body(self, body: bytes) -> Generator[None, None, PackedBatch]:

@@ -103,7 +103,7 @@ class RowSchema:
         self.kind = kind
         feature_names = spec.column_names
         self.rules = [_create_feature_rule(spec, name) for name in feature_names]
-        self._feature_keys = {name: normalize_column_name(name) for name in feature_names}
+        self.feature_keys = {name: normalize_column_name(name) for name in feature_names}
         self._missing_codes = np.array([[x.compute_code(None)] for x in self.rules], np.uint64)
         for rule in _create_kind_rules(spec.label_column, RowKind(kind)) if kind else ():
             if rule.name in feature_names:  # Version 1 did not reserve these names.
@@ -134,12 +134,11 @@ class RowSchema:
         """An absent feature is missing, unless an unused key may hold it or all the features."""
         absent_rules = [rule for rule in self.rules if rule.name not in keys]
         unused_keys = {normalize_column_name(str(x)) for x in keys if x not in self.column_names}
-        if not unused_keys or any(name in keys for name in self._feature_keys):
+        if not unused_keys or any(name in keys for name in self.feature_keys):
             absent_rules = [
                 rule
                 for rule in absent_rules
-                if rule.name not in self._feature_keys
-                or self._feature_keys[rule.name] in unused_keys
+                if rule.name not in self.feature_keys or self.feature_keys[rule.name] in unused_keys
             ]
         if any(rule.is_required for rule in absent_rules):
             self.check_absent_columns(absent_rules, f"row {row_index + 1}: ")

@@ -58,7 +58,8 @@ def scan_json(
     A deferred value is JSON text, or empty if a row lacks its key. `find_column` returns the index
     of a key that has an escape, or -1. `value_counts` is int64, initially -1: it receives each
     column's number of rows up to its last value. Malformed JSON raises ValueError. `check_row` gets
-    the index and text of each row that lacks the key of a column with a nonzero `required_flags`.
+    the index and text of each row that lacks the key of a column with 1 in `required_flags`, or
+    with 2 if the row has an unused key.
     """
 
 def read_csv_record(body: bytes, offset: int, delimiter: str, /) -> tuple[list[bytes], int]:

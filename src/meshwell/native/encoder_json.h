@@ -3,6 +3,7 @@
  * stops every loop. A function returns the position after what it read, or NULL with an exception. */
 #include "encoder_numbers.h"
 
+enum { REQUIRED_VALUE = 1, REQUIRED_FEATURE = 2 };
 enum { UNUSED_COLUMN = -1, BETWEEN_COLUMNS = -2 };
 
 typedef struct {
@@ -138,6 +139,7 @@ static const char *read_row(JsonScan *scan, const char *start, Py_ssize_t *key_i
         return NULL;
     }
     const char *cursor = *skip_space(start + 1) == '}' ? skip_space(start + 1) : start;
+    int checked_flags = REQUIRED_VALUE;
     for (int key_count = 0; cursor == start || *cursor == ','; cursor = skip_space(cursor)) {
         if (key_count == MAX_COLUMN_COUNT) return raise_limit_error("more than %d columns", MAX_COLUMN_COUNT);
         if (key_count == scan->key_count) key_indexes[scan->key_count++] = UNUSED_COLUMN;
@@ -149,13 +151,15 @@ static const char *read_row(JsonScan *scan, const char *start, Py_ssize_t *key_i
                 return NULL;
             }
             scan->value_counts[index] = row + 1;
+        } else {
+            checked_flags |= REQUIRED_FEATURE; /* This key may be its misspelling. */
         }
         if (!(cursor = check_length(start, read_value(scan, row, index, cursor)))) return NULL;
     }
     if (*cursor != '}') return raise_syntax_error(scan, cursor, "expected ',' or '}'");
     int lacks_required_key = 0;
     for (Py_ssize_t i = 0; i < conversion->column_count; i++)
-        lacks_required_key |= scan->required_flags[i] && scan->value_counts[i] <= row;
+        lacks_required_key |= (scan->required_flags[i] & checked_flags) && scan->value_counts[i] <= row;
     if (lacks_required_key) {
         PyObject *result = PyObject_CallFunction(scan->check_row, "ny#", row, start, cursor + 1 - start);
         if (!result) return NULL;
