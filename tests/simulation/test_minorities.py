@@ -49,3 +49,14 @@ def test_survivors_resume_and_share_every_row_that_waited():
     assert paused.transaction_count > 10 * first.transaction_count
     assert (last.pause_reason, last.skipped_row_count) == (None, first.skipped_row_count)
     assert last.waiting_row_count <= first.waiting_row_count
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="survivors cannot tell a loss from a partition"
+)
+def test_survivors_share_again_within_500_rounds():
+    with start_simulation(5, [Shutdown(members=range(2, 5), start_round=50)]) as simulation:
+        simulation.run_rounds(150)
+        shared_row_count = simulation.get_statuses()[0].shared_row_count
+        simulation.run_rounds(400)
+        assert simulation.get_statuses()[0].shared_row_count > shared_row_count
