@@ -17,12 +17,12 @@ def test_new_alliance_lacks_only_the_transaction_count(tmp_path):
 
 
 @pytest.mark.parametrize("options", [{}, {"features": BENCHMARK_FEATURES}])
-def test_doctor_warns_only_if_the_alliance_has_the_count(tmp_path, options):
+def test_doctor_names_the_count_only_if_the_alliance_has_it(tmp_path, options):
     distribute_alliance(tmp_path, build_alliance([create_card(tmp_path, "alder")], **options))
     findings = run_checks(get_config_path(tmp_path, "alder"))
     offline_findings = takewhile(lambda finding: finding.subject != "disk", findings)
-    warnings = [item.message for item in offline_findings if item.severity is Severity.WARNING]
-    assert any("--column txn_count_1h=" in message for message in warnings) == bool(options)
+    messages = [item.message for item in offline_findings if item.severity is Severity.OK]
+    assert any("txn_count_1h trains only" in message for message in messages) == bool(options)
 
 
 @pytest.mark.parametrize(

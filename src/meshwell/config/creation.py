@@ -89,6 +89,7 @@ def create_member(
     api_hosts: Sequence[str] = (),
     is_test_member: bool = False,
     has_late_reports: bool = True,
+    has_synthetic_rows: bool = False,
 ) -> MemberCard:
     """Write a member's files into `directory` and return its card. Never replaces a member.
 
@@ -126,6 +127,8 @@ def create_member(
     optional_values: dict[str, object] = {"is_test_member": True} if is_test_member else {}
     if not has_late_reports:
         optional_values["has_late_reports"] = False
+    if has_synthetic_rows:
+        optional_values["has_synthetic_rows"] = True
     if api_hosts or not is_loopback_host(parse_address(api_listen_address)[0]):
         hosts = (*api_hosts, parse_address(advertised_address)[0])
         optional_values |= generate_api_certificate(directory, api_listen_address, hosts)

@@ -81,6 +81,9 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     has_late_reports: bool = True
     # For synthetic data only: shares rows without a time, again each time that they are submitted.
     is_test_member: bool = False
+    # For the benchmark only: shares velocity fields, which exceeds the cap unless each row's value
+    # is drawn independently. See journal/velocity-field-exceeds-cap.md.
+    has_synthetic_rows: bool = False
     peer_listen_address: str = DEFAULT_PEER_LISTEN_ADDRESS
     api_listen_address: str = DEFAULT_API_LISTEN_ADDRESS
     api_certificate_path: Path | None = None  # None: the API uses plain HTTP.

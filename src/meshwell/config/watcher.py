@@ -28,6 +28,7 @@ RESTART_ONLY_KEYS = (
     "api_key_path",
     "noise_multiplier",
     "is_test_member",
+    "has_synthetic_rows",
     "has_late_reports",
 )
 

@@ -20,6 +20,7 @@ class LearnerSettings:
     share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS
     is_test_member: bool = False  # is unfenced at each start, unless its disk was ever lost
     has_late_reports: bool = True
+    is_velocity_withheld: bool = False  # True for every member file, except for synthetic data
 
     @classmethod
     def from_config(cls, config: MemberConfig) -> Self:
@@ -32,6 +33,7 @@ class LearnerSettings:
             config.share_delay_s,
             config.is_test_member,
             config.has_late_reports,
+            not (config.is_test_member or config.has_synthetic_rows),
         )
 
     def list_share_delays(self) -> tuple[float, ...]:

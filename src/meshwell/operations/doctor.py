@@ -111,13 +111,14 @@ def _check_alliance(
         check_cardholder_columns(alliance.features)
     except MeshwellError as error:
         yield Finding(FAILURE, "alliance", f"{error}; found a new alliance without that column")
-    column_names = () if config.is_test_member else alliance.features.column_names
+    is_synthetic = config.is_test_member or config.has_synthetic_rows
+    column_names = () if is_synthetic else alliance.features.column_names
     for name in filter(is_velocity_column, column_names):
         message = (
-            f"if you compute {name} from other transactions, one of them changes several rows and "
-            f"can exceed your cap; send it empty (`meshwell ingest --column {name}=`)"
+            f"{name} trains only your local model, because one transaction can change it in "
+            "several rows"
         )
-        yield Finding(WARNING, "privacy", message)
+        yield Finding(OK, "privacy", message)
     member_ids = {entry.id for entry in alliance.members}
     for member_id in sorted({*config.blocked_members, *config.peer_address_overrides} - member_ids):
         message = f"{config_path} names {member_id}, which is not a member; correct or remove it"

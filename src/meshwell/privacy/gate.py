@@ -18,6 +18,7 @@ from meshwell.privacy.scheduler import RowScheduler, SchedulerState
 from meshwell.privacy.views import LedgerView, SchedulerView
 from meshwell.privacy.warm_up import WarmUp
 from meshwell.privacy.watermark import RoundTime
+from meshwell.privacy.withheld_fields import WithheldFields, randomize_fields
 from meshwell.storage.key_segments import KeyArray
 from meshwell.storage.segments import SegmentDirectory
 
@@ -38,6 +39,7 @@ class ReleaseGate:
         admission_interval_s: float,
         tolerance_s: float,
         compute_time_scale_s: Callable[[RowKind], float],
+        withheld_fields: WithheldFields = (),
         create_mechanism: Callable[..., WindowMechanism] = WindowMechanism,
         on_rows_shared: Callable[[KeyArray, ByteArray], object] | None = None,
     ) -> None:
@@ -52,9 +54,11 @@ class ReleaseGate:
             admission_interval_s,
             random_source,
             compute_time_scale_s,
+            genesis_time_s,
         )
         self._mechanism = create_mechanism(field_sizes, noise_multiplier, random_source)
         self._mechanism.load_windows(windows)
+        self._withheld_fields, self._random_source = withheld_fields, random_source
         self.ledger: LedgerView = self._ledger
         self.scheduler: SchedulerView = self._scheduler
         self.noise_multiplier, self._on_rows_shared = noise_multiplier, on_rows_shared
@@ -197,8 +201,9 @@ class ReleaseGate:
     def _add_rows(self, row_arrays: Sequence[RowArray], weighting: RowWeighting) -> None:
         self._scheduler.has_backlog = self._deferred.has_backlog
         for rows in map(self._scheduler.remove_retracted, row_arrays):
-            labels = rows["label"].copy()
-            self._mechanism.add_rows(weighting, rows["indexes"].copy(), labels)
+            indexes, labels = rows["indexes"].copy(), rows["label"].copy()
+            randomize_fields(indexes, self._withheld_fields, self._random_source)
+            self._mechanism.add_rows(weighting, indexes, labels)
             self._scheduler.count_due_rows(rows, is_shared=True)
             if self._on_rows_shared is not None:
                 self._on_rows_shared(rows["id"].copy(), labels)

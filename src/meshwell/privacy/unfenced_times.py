@@ -29,10 +29,12 @@ class UnfencedTimes:
         random_source: RandomSource,
         tolerance_s: float,
         compute_time_scale_s: Callable[[RowKind], float],
+        genesis_time_s: float,
     ) -> None:
         """`compute_time_scale_s` must read only the clock, the settings and noised values."""
         self._random_source, self._tolerance_s = random_source, tolerance_s
         self._compute_time_scale_s = compute_time_scale_s
+        self._first_admission_s = genesis_time_s + tolerance_s  # Rows due earlier are skipped.
         self._is_history: dict[str, bool] = {ALL_PRODUCERS: False}
         # No id that was shared under a declaration expires before its end.
         self._end_times_s: dict[str, float] = {}
@@ -72,7 +74,8 @@ class UnfencedTimes:
         history_spread_s = min(self._compute_time_scale_s(kind), MAX_HISTORY_SPREAD_S)
         spreads_s = np.where(is_history, history_spread_s, watermark.delay_s)
         # The start is late enough for the rows to become durable.
-        start_s = max(watermark.position_s, wall_s - watermark.delay_s) + self._tolerance_s
+        due_s = max(wall_s, self._first_admission_s) - watermark.delay_s
+        start_s = max(watermark.position_s, due_s) + self._tolerance_s
         random_times = start_s + spreads_s * random_bytes.view(np.uint32) / 2**32
         # No row is shared before its own time, at which a later process could share it again.
         is_ahead = (watermark.position_s < own_times) & (rows.id_hashes != 0)

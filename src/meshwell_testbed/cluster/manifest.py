@@ -189,6 +189,7 @@ def _create_member(
         data_directory=data_directory,
         share_delay_s=ShareDelays(*[settings.share_delay_s] * 3),
         is_test_member=settings.has_test_members,
+        has_synthetic_rows=not settings.has_test_members,  # A test member implies it.
         has_late_reports=settings.has_late_reports,
     )
     config = load_member_config(member_directory / MEMBER_FILE_NAME)

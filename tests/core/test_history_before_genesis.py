@@ -1,0 +1,23 @@
+"""Unfenced rows that are loaded before genesis wait for it."""
+
+import math
+
+import pytest
+
+from tests.core.network import Network
+from tests.core.test_sharing import DAY_S, remove_fence
+
+
+@pytest.mark.parametrize("offset_s", [-DAY_S, math.nan])
+def test_no_unfenced_row_is_skipped_before_genesis(tmp_path, offset_s):
+    network = Network(tmp_path, 3)
+    network.time_s = -60.0
+    for slot in range(3):
+        network.replace_disk(slot)
+    network.run_rounds(30)
+    remove_fence(network, "producer")
+    assert network.send_rows(network.create_rows(range(1, 6_001), offset_s)) == (6_000, 0, 0, 0)
+    network.run_rounds(400)
+    status = network.learners[0].get_status()
+    assert status.skipped_row_count == 0
+    assert 0 < len(network.shared_rows) == 6_000 - status.waiting_row_count
