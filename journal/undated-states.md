@@ -17,4 +17,6 @@ for all four members, at least 0.692 after 0.674, and 0.704 like the neighbors (
 **Cost.** Members that upgrade late give up what their network learned since the first upgrade. New members that
 train from nothing before any old member has upgraded would outrank the old model, so old members upgrade first.
 
+That cost proved too high, and [an estimate](upgraded-information.md) now raises the residual.
+
 **Test.** `tests/core/test_undated_states.py`.

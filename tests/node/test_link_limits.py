@@ -41,15 +41,16 @@ def test_reconnecting_does_not_renew_the_burst_of_frames(tmp_path):
         wait_for_event(target, "link_dropped", peer, "frames per round")
 
 
-def test_frames_that_waited_behind_a_slow_frame_are_no_violation(tmp_path):
+@pytest.mark.parametrize("write_count", [1, 6])
+def test_frames_that_waited_behind_a_slow_frame_are_no_violation(tmp_path, write_count):
     with run_cluster(tmp_path, 2, [0], learner_hook=stop_refills) as cluster:
         target, peer = cluster.members
-        data = b"".join(map(create_frame, range(1, FRAME_BURST_COUNT + 3)))
+        data = b"".join(map(create_frame, range(1, FRAME_BURST_COUNT + 4)))
         with open_link(target, peer) as connection:
             for index in range(6):
-                connection.sendall(data[index : index + 1])
+                connection.sendall(data[:write_count][index : index + 1])
                 assert connection.recv(65_536)  # at least one round
-            connection.sendall(data[6:])
+            connection.sendall(data[write_count:])
             read_until_closed(connection)
         wait_for_event(target, "link_closed", peer, "timed out")
         assert not read_events(target, "link_dropped")

@@ -199,6 +199,18 @@ def test_truncated_or_foreign_backup_changes_nothing(
         create_backup(config_path, backup_directory)
 
 
+def test_failure_while_copying_leaves_no_backup(
+    tmp_path, config_path, backup_directory, monkeypatch
+):
+    def fail_copy(*_):
+        raise StorageError("the disk is full")
+
+    monkeypatch.setattr("meshwell.operations.backup.copy_rows", fail_copy)
+    with pytest.raises(StorageError, match="full"):
+        create_backup(config_path, tmp_path / "backups/second")
+    assert list(tmp_path.glob("backups/*")) == []
+
+
 def test_damaged_source_leaves_no_backup(tmp_path, config_path, data_directory, backup_directory):
     flip_bit(data_directory / "batches.log", 500)
     with pytest.raises(StorageError, match=r"batches\.log"):

@@ -63,6 +63,7 @@ class PeerNetwork:
         self._streams: dict[int, StreamState] = {}  # of `_connections`
         self._frame_buckets: dict[int, TokenBucket] = {}  # which outlive their connections
         self._delayed_frame_counts: dict[int, int] = {}  # one per round that a large frame took
+        self._partial_frame_slots: set[int] = set()
         self._rekey_timers: dict[int, asyncio.TimerHandle] = {}
         self._dials: dict[int, asyncio.Task[None]] = {}
         self._inbound_handshakes: dict[asyncio.Task[None], socket.socket] = {}  # Oldest first.
@@ -82,11 +83,14 @@ class PeerNetwork:
     def deliver_frames(self, now: Instant) -> None:
         learner = self._learner
         frames, errors = read_streams(self._streams, learner.max_frame_bytes, self._counters)
+        for slot in self._partial_frame_slots:
+            count = self._delayed_frame_counts[slot] + 1
+            self._delayed_frame_counts[slot] = min(count, MAX_TRANSFER_FRAMES)
+        self._partial_frame_slots.difference_update(frames)
         for slot, link_frames in frames.items():
             try:
                 if not link_frames:
-                    count = self._delayed_frame_counts[slot] + 1
-                    self._delayed_frame_counts[slot] = min(count, MAX_TRANSFER_FRAMES)
+                    self._partial_frame_slots.add(slot)
                     learner.record_partial_frame(slot)
                 for index, frame in enumerate(link_frames):
                     if index:
@@ -271,6 +275,7 @@ class PeerNetwork:
         connection = self._connections.pop(slot)
         connection.stream.socket.close()
         del self._streams[slot], self._delayed_frame_counts[slot]
+        self._partial_frame_slots.discard(slot)
         if timer := self._rekey_timers.pop(slot, None):
             timer.cancel()
         return connection

@@ -9,7 +9,7 @@ its time.
 import heapq
 from bisect import bisect_right, insort
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
@@ -95,6 +95,7 @@ class _Cursor:
 
     layout: RowSegmentLayout
     block_index: int = 0
+    loaded_indexes: set[int] = field(default_factory=set)  # behind a block whose read has failed
 
     def get_first_time_s(self) -> float:
         return self.layout.times_s[0]
@@ -105,6 +106,11 @@ class _Cursor:
                 start_index * BLOCK_ROW_COUNT : end_index * BLOCK_ROW_COUNT
             ]
         )
+
+    def count_unloaded_rows(self, start_index: int, end_index: int) -> int:
+        indexes = (index for index in self.loaded_indexes if start_index <= index < end_index)
+        loaded_count = sum(self.count_rows(index, index + 1) for index in indexes)
+        return self.count_rows(start_index, end_index) - loaded_count
 
     def count_started_blocks(self, time_s: float) -> int:
         times_s = self.layout.times_s
@@ -238,11 +244,12 @@ class RowBuffer:
                 self._advance_cursor(cursor, end_index)
 
     def _advance_cursor(self, cursor: _Cursor, end_index: int) -> None:
-        """Skip the blocks before `end_index`."""
+        """Pass the blocks before `end_index`, and skip the rows of those that were not loaded."""
         new_index = cursor.count_started_blocks(self._start_s)
-        self.skipped_row_count += cursor.count_rows(new_index, end_index)
-        self.row_count -= cursor.count_rows(cursor.block_index, end_index)
+        self.skipped_row_count += cursor.count_unloaded_rows(new_index, end_index)
+        self.row_count -= cursor.count_unloaded_rows(cursor.block_index, end_index)
         cursor.block_index = end_index
+        cursor.loaded_indexes = {index for index in cursor.loaded_indexes if index >= end_index}
 
     def _read_blocks(self, ranges: dict[_Cursor, range]) -> Callable[[], None]:
         blocks = {
@@ -259,14 +266,14 @@ class RowBuffer:
                     continue
                 if isinstance(block, OSError):
                     self._failed_cursors.add(cursor)
-                    break
-                if block is None:
-                    self._advance_cursor(cursor, index + 1)
-                else:
+                    continue
+                if block is not None and index not in cursor.loaded_indexes:
                     data = unpack_table(block) if cursor.layout.is_packed else block
                     rows = np.frombuffer(data, self._dtype, cursor.count_rows(index, index + 1))
                     self._push_chunk(_Chunk(rows, is_stored=True))
-                    cursor.block_index = index + 1
+                    cursor.loaded_indexes.add(index)
+                if index == cursor.block_index:
+                    self._advance_cursor(cursor, index + 1)
 
     def _write_segment(
         self, segment_id: int, rows_by_chunk: dict[_Chunk, RowArray]
