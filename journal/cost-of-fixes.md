@@ -15,3 +15,6 @@ slow links.
 | Violations | 0 | 0 |
 
 The higher peak of disagreement is not traced. Over the scored rounds, disagreement was at most 0.026 in both.
+
+One run of the full `meshwell bench` at 2cc45f8, on a machine with other load, had a gain share of 0.945, a peak
+disagreement of 0.100, all rows shared and no violation.
