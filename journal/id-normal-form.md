@@ -11,12 +11,16 @@ hyphenated form kept its zeros. C folded only ASCII letters.
 **Fix.** `IdRule.parse_value` decides both: a decimal UUID becomes its integer, and a non-ASCII id in lower
 case becomes its upper case (so `straße` equals `STRASSE`). The native path defers both.
 
-**Cost.** One spelling of each pair needs a new hash, and ids are stored only as hashes. A hyphenated decimal
-UUID with a leading zero, and a lower-case id with a non-ASCII letter, are not recognized if they
-were first sent before the upgrade. A resend of one that still waits is then shared twice. Other ids keep their
-hashes. The first version changed the more common upper-case ids instead, on which an independent tester showed this.
-Looking up both hashes for 60 days would close the gap, and is not built: `test_id_keeps_the_hash_that_0_4_0_stored`
-has the expected failures.
+**A regression.** One spelling of each pair needs a new hash, and ids are stored only as hashes. An independent tester of
+upgrades showed that such an id, if 0.4.0 had stored it, was shared and counted again, and that its retry got 409. Changing the
+rarer spelling instead only moved the bug.
 
-**Test.** `test_spellings_of_any_uuid_have_one_hash` and
-`test_upper_and_lower_case_of_any_alphabet_have_one_hash`.
+The encoder now also returns the other hash that 0.4.0 gave to such an id. Before the batch is logged, the learner looks up both, and
+keeps the one with more claims. So the id memory, the waiting rows, the retractions and the local model go on with the stored hash for as
+long as it is remembered. A retry is compared with the digest of the spellings as sent.
+
+**Cost.** Two more lookups for a non-ASCII id in one case, or a decimal UUID with a leading zero. No format changes. An id with
+several lower cases (`straße` and `strasse`) is recognized across the upgrade only in the one that was sent.
+
+**Tests.** `test_spellings_of_any_uuid_have_one_hash`, `test_upper_and_lower_case_of_any_alphabet_have_one_hash` and
+`tests/core/test_earlier_id_hashes.py`.

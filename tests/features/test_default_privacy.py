@@ -21,8 +21,12 @@ def test_doctor_names_the_count_only_if_the_alliance_has_it(tmp_path, options):
     distribute_alliance(tmp_path, build_alliance([create_card(tmp_path, "alder")], **options))
     findings = run_checks(get_config_path(tmp_path, "alder"))
     offline_findings = takewhile(lambda finding: finding.subject != "disk", findings)
-    messages = [item.message for item in offline_findings if item.severity is Severity.OK]
-    assert any("txn_count_1h trains only" in message for message in messages) == bool(options)
+    results = [
+        (item.severity, "txn_count_1h trains only" in item.message)
+        for item in offline_findings
+        if "txn_count_1h" in item.message or "trains only" in item.message
+    ]
+    assert results == ([(Severity.OK, True)] if options else [])
 
 
 @pytest.mark.parametrize(

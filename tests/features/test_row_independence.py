@@ -113,19 +113,12 @@ def test_upper_and_lower_case_of_any_alphabet_have_one_hash():
     assert len(set(hash_transaction_ids(["üxy", "ÜXy", "üXY"]))) == 3
 
 
-CHANGED_HASH = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the id's hash of 0.4.0 is not looked up"
-)
-
-
 @pytest.mark.parametrize(
     ("text", "hashed_text"),
     [
         ("ZÜRICH-17", "zÜrich-17"),
         ("Zürich-17", "Zürich-17"),
         ("注文-a17", "注文-a17"),
-        pytest.param("zürich-17", "zürich-17", marks=CHANGED_HASH),
-        pytest.param(str(uuid.UUID(int=7)), "7".zfill(32), marks=CHANGED_HASH),
     ],
 )
 def test_id_keeps_the_hash_that_0_4_0_stored(text, hashed_text):

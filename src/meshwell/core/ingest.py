@@ -3,6 +3,7 @@
 Nothing is applied or answered as accepted before its record is durable.
 """
 
+from array import array
 from collections import deque
 from collections.abc import Callable
 from enum import Enum
@@ -11,6 +12,7 @@ from hashlib import sha256
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from meshwell.core import version_1
@@ -93,15 +95,29 @@ def _compute_digest(rows: PackedBatch, is_local_only: bool) -> bytes:
 
 def _has_old_digest(rows: PackedBatch, digest: bytes) -> bool:
     """Return whether `digest` is the one that format version 1, 2 or 3 stored for `rows`."""
-    if _hash_columns(rows.indexes, rows.labels, rows.id_hashes) == digest:
+    id_hashes = array("Q", rows.id_hashes)
+    for index, earlier_hash in (rows.earlier_id_hashes or {}).items():
+        if earlier_hash.is_row_spelling:
+            id_hashes[index] = earlier_hash.value
+    if _hash_columns(rows.indexes, rows.labels, id_hashes.tobytes()) == digest:
         return True
-    if sha256(rows.indexes + rows.labels + rows.id_hashes).digest().startswith(digest):
+    if sha256(rows.indexes + rows.labels + id_hashes.tobytes()).digest().startswith(digest):
         return True
     return version_1.compute_digest(rows.unpack_columns()).startswith(digest)
 
 
-def _look_up_ids(read_values: Callable[[bytes], bytes], records: list[BatchRecord]) -> None:
-    for record in records:
+def _look_up_ids(
+    read_values: Callable[[bytes], bytes],
+    select_hashes: Callable[[bytes, dict[int, int], float], bytes] | None,
+    batches: list[_PendingBatch],
+) -> None:
+    """An id that an earlier release stored under another hash is logged with that hash."""
+    for batch in batches:
+        record = batch.record
+        if select_hashes and batch.rows.earlier_id_hashes:
+            hashes = {index: item.value for index, item in batch.rows.earlier_id_hashes.items()}
+            record.id_hashes = select_hashes(record.id_hashes, hashes, record.expiry_limit_s)
+            batch.rows = replace(batch.rows, id_hashes=record.id_hashes)
         record.stored_id_values = read_values(record.id_hashes)
 
 
@@ -143,9 +159,13 @@ class Ingest:
         """Return the records of the next group commit, and the lookup of their ids."""
         if not self._unwritten:
             return [], None
-        self._in_flight, self._unwritten = deque(self._unwritten), []
-        records = [pending.record for pending in self._in_flight]
-        return records, partial(_look_up_ids, self._state.scheduler.create_id_reader(), records)
+        batches, scheduler = self._unwritten, self._state.scheduler
+        self._in_flight, self._unwritten = deque(batches), []
+        read_values, select_hashes = scheduler.create_id_reader(), None
+        if any(batch.rows.earlier_id_hashes for batch in batches):
+            select_hashes = scheduler.ids.create_hash_selector()
+        records = [batch.record for batch in batches]
+        return records, partial(_look_up_ids, read_values, select_hashes, batches)
 
     def apply_durable_records(self, max_row_count: int) -> bool:
         """Apply and answer the records in flight. Return False if `max_row_count` ran out first."""

@@ -2,7 +2,7 @@
 
 import enum
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -89,6 +89,13 @@ class EncodedBatch:
         )
 
 
+class EarlierIdHash(NamedTuple):
+    """Another hash that releases up to 0.4.0 gave to one spelling of a row's id."""
+
+    value: int
+    is_row_spelling: bool
+
+
 class PackedBatch(msgspec.Struct, frozen=True, gc=False):
     """The arrays of an `EncodedBatch` as bytes, so that a request needs no NumPy call."""
 
@@ -99,6 +106,7 @@ class PackedBatch(msgspec.Struct, frozen=True, gc=False):
     id_hashes: bytes
     event_times: bytes
     transaction_times: bytes
+    earlier_id_hashes: dict[int, EarlierIdHash] | None = None  # by row index, in a request
 
     def view_indexes(self) -> IndexArray:
         return np.ndarray((self.row_count, self.field_count), np.uint16, self.indexes)

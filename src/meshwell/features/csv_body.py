@@ -7,7 +7,7 @@ from array import array
 from collections.abc import Generator
 from typing import NamedTuple
 
-from meshwell.features.batch import PackedBatch
+from meshwell.features.batch import EarlierIdHash, PackedBatch
 from meshwell.features.csv_layout import (
     DELIMITERS,
     MAX_TITLE_LINE_COUNT,
@@ -190,9 +190,11 @@ def _encode_records(
     decimal_mark = declared_mark or (
         DecimalMark.UNKNOWN if header.delimiter == ";" else DecimalMark.ASSUMED_POINT
     )
+    earlier_id_hashes: dict[int, EarlierIdHash] = {}
 
     def convert_deferred(row_index: int, column_index: int, cell: bytes) -> int:
-        return convert_value(schema.rules[column_index], row_index, cell.decode(), decimal_mark)
+        rule = schema.rules[column_index]
+        return convert_value(rule, row_index, cell.decode(), decimal_mark, earlier_id_hashes)
 
     codes, row_count = schema.allocate_codes(body), 0
     while True:
@@ -213,6 +215,6 @@ def _encode_records(
             row_count,
         )
         if offset == len(body):
-            return (yield from schema.pack_codes(codes, row_count))
+            return (yield from schema.pack_codes(codes, row_count, earlier_id_hashes))
         codes = schema.extend_codes(codes, row_count)
         yield

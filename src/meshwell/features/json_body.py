@@ -5,7 +5,7 @@ import re
 from collections.abc import Generator
 from functools import partial
 
-from meshwell.features.batch import PackedBatch
+from meshwell.features.batch import EarlierIdHash, PackedBatch
 from meshwell.features.errors import (
     InputTooLargeError,
     InvalidInputError,
@@ -27,13 +27,19 @@ def _decode_value(text: bytes) -> object:
     return json.loads(text.decode())
 
 
-def _convert_deferred(schema: RowSchema, row_index: int, column_index: int, text: bytes) -> int:
+def _convert_deferred(
+    schema: RowSchema,
+    earlier_id_hashes: dict[int, EarlierIdHash],
+    row_index: int,
+    column_index: int,
+    text: bytes,
+) -> int:
     rule = schema.rules[column_index]
     value = _decode_value(text or b"null")
     if rule.role is Role.ID and isinstance(value, float) and b"e" in text.lower():
         reason = "a number with an exponent may be rounded; send the id as text"
         raise InvalidValueError(row_index, rule.name, reason)
-    return convert_value(rule, row_index, value)
+    return convert_value(rule, row_index, value, earlier_id_hashes=earlier_id_hashes)
 
 
 def _check_row(schema: RowSchema, row_index: int, text: bytes) -> None:
@@ -48,7 +54,6 @@ def _find_column(names: tuple[str, ...], key: bytes) -> int:
 class JsonEncoder:
     def __init__(self, schema: RowSchema) -> None:
         self._schema = schema
-        self._convert_deferred = partial(_convert_deferred, schema)
         self._find_column = partial(_find_column, schema.column_names)
         self._check_row = partial(_check_row, schema)
         self._required_flags = bytes(
@@ -68,12 +73,14 @@ class JsonEncoder:
             offset = match.end() - 1
         has_rows, position = body[offset] == LEFT_BRACKET, (offset, 0, 0, 0)
         codes, value_counts = schema.allocate_codes(body), bytearray(self._absent_counts)
+        earlier_id_hashes: dict[int, EarlierIdHash] = {}
+        convert_deferred = partial(_convert_deferred, schema, earlier_id_hashes)
         while True:
             try:
                 position, row_count = _encoder.scan_json(
                     schema.native_columns,
                     codes,
-                    self._convert_deferred,
+                    convert_deferred,
                     STEP_BYTES,
                     body,
                     has_rows,
@@ -100,4 +107,4 @@ class JsonEncoder:
                 if count < 0:
                     code = schema.rules[index].compute_code(None)
                     schema.view_codes(codes)[index, :row_count] = code
-        return (yield from schema.pack_codes(codes, row_count))
+        return (yield from schema.pack_codes(codes, row_count, earlier_id_hashes))

@@ -13,6 +13,7 @@ from meshwell.features.batch import (
     ID_COLUMN,
     REPORT_TIME_COLUMN,
     RETRACTION_COLUMN,
+    EarlierIdHash,
     EncodedBatch,
     PackedBatch,
     RowKind,
@@ -22,7 +23,7 @@ from meshwell.features.limits import MAX_ROW_COUNT, check_row_count
 from meshwell.features.rules import Codes, ColumnRule, LabelRule, NumberRule
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import DecimalMark, normalize_column_name
-from meshwell.features.transactions import IdRule, TimeRule
+from meshwell.features.transactions import IdRule, TimeRule, compute_earlier_id_hash
 from meshwell.native import _encoder
 
 # Each is under a millisecond of work.
@@ -85,12 +86,20 @@ def convert_value(
     row_index: int,
     value: object,
     decimal_mark: DecimalMark = DecimalMark.ASSUMED_POINT,
+    earlier_id_hashes: dict[int, EarlierIdHash] | None = None,
 ) -> int:
-    """Return the code of a value, or raise InvalidValueError."""
+    """Return the code of a value, or raise InvalidValueError. Add to `earlier_id_hashes`."""
     try:
-        return rule.compute_code(rule.parse_value(value, decimal_mark))
+        code = rule.compute_code(rule.parse_value(value, decimal_mark))
     except ValueError as error:
         raise InvalidValueError(row_index, rule.name, str(error)) from None
+    is_id = isinstance(rule, IdRule) and code != 0
+    if earlier_id_hashes is not None and is_id and (id_hash := compute_earlier_id_hash(value)):
+        earlier_id_hashes[row_index] = id_hash
+    return code
+
+
+_PackedColumns = tuple[bytes, bytes, bytes, bytes, bytes]
 
 
 class RowSchema:
@@ -189,10 +198,12 @@ class RowSchema:
     def create_batch(self, codes: Codes, start: int, stop: int) -> EncodedBatch:
         """Return the rows from `start` to `stop`. The batch shares no memory with `codes`."""
         columns = _encoder.pack_codes(self._layout, codes, len(codes), start, stop)
-        writable_columns = cast(tuple[bytes, ...], map(bytearray, columns))
+        writable_columns = cast(_PackedColumns, map(bytearray, columns))
         return PackedBatch(stop - start, self._field_count, *writable_columns).unpack_columns()
 
-    def pack_codes(self, codes: bytearray, row_count: int) -> Generator[None, None, PackedBatch]:
+    def pack_codes(
+        self, codes: bytearray, row_count: int, earlier_id_hashes: dict[int, EarlierIdHash]
+    ) -> Generator[None, None, PackedBatch]:
         """Return the first `row_count` rows, in steps."""
         if self.kind == RowKind.FRAUD_REPORTS:
             self.check_report_features(self.view_codes(codes)[:, :row_count], 0)
@@ -207,7 +218,9 @@ class RowSchema:
                 stop = min(row_count, start + STEP_ROW_COUNT)
                 parts.append(_encoder.pack_codes(layout, codes, column_count, start, stop))
             columns = tuple(map(b"".join, zip(*parts, strict=True)))
-        return PackedBatch(row_count, self._field_count, *columns)
+        return PackedBatch(
+            row_count, self._field_count, *cast(_PackedColumns, columns), earlier_id_hashes
+        )
 
     def check_report_features(self, codes: Codes, first_row_index: int) -> None:
         """Refuse a report without features, which would add a fraud to every missing value."""

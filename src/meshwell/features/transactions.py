@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from meshwell.arrays import Float64Array
 from meshwell.features import spelling
+from meshwell.features.batch import EarlierIdHash
 from meshwell.features.rules import ColumnRule, Role
 from meshwell.features.spelling import DecimalMark
 from meshwell.native import _encoder
@@ -24,6 +25,7 @@ _INTEGER_ID_PATTERN = re.compile(
     r"([-+]?)([0-9]{1,3}(?:[,' ][0-9]{3})+|[0-9]{1,3}(?:\.[0-9]{3}){2,}|[0-9]+)(?:[.,]0+)?"
 )
 _DECIMAL_UUID_PATTERN = re.compile(r"[0-9]{8}(?:-[0-9]{4}){3}-[0-9]{12}")
+_PADDED_UUID_PATTERN = re.compile(r"(0[0-9]{7})-?([0-9]{4})-?([0-9]{4})-?([0-9]{4})-?([0-9]{12})")
 _ROUNDED_ID_REASON = "a float may have rounded this id; send it as text or an integer"
 _DAMAGED_PATTERN = re.compile(r"[0-9](?:[.,][0-9]+e\+?|e\+)[0-9]+|#{3,}|\W*\*{4,}\W*")
 
@@ -50,10 +52,7 @@ class IdRule(ColumnRule):
             raise ValueError("a spreadsheet has rounded or masked this id; export it as text")
         if scalar in spelling.SUMMARY_WORDS:
             raise ValueError("a row of totals is not a transaction; remove it")
-        text = unicodedata.normalize("NFKC", str(value)).translate(spelling.CHARACTER_MAP).strip()
-        text = spelling.unwrap_text_cell(text).lstrip("'").strip()
-        if text.startswith("{") and text.endswith("}"):  # A GUID.
-            text = text[1:-1]
+        text = _unwrap_id(value)
         if _DECIMAL_UUID_PATTERN.fullmatch(text):  # It equals its digits, which are an integer.
             text = text.replace("-", "")
         if not text.isascii() and text.islower():  # The hash folds ASCII ids.
@@ -67,6 +66,24 @@ class IdRule(ColumnRule):
 
     def compute_code(self, value: str | None) -> int:
         return 0 if value is None else _encoder.compute_id_hash(value)
+
+
+def _unwrap_id(value: object) -> str:
+    text = unicodedata.normalize("NFKC", str(value)).translate(spelling.CHARACTER_MAP).strip()
+    text = spelling.unwrap_text_cell(text).lstrip("'").strip()
+    return text[1:-1] if text.startswith("{") and text.endswith("}") else text  # A GUID.
+
+
+def compute_earlier_id_hash(value: object) -> EarlierIdHash | None:
+    """Releases up to 0.4.0 kept a hyphenated UUID's leading zeros, and non-ASCII letters' case."""
+    text = _unwrap_id(value)
+    if match := _PADDED_UUID_PATTERN.fullmatch(text):
+        earlier_text = "-".join(match.groups())
+    elif not text.isascii() and (text.islower() or text.isupper()):
+        earlier_text = unicodedata.normalize("NFKC", text.lower())
+    else:
+        return None
+    return EarlierIdHash(_encoder.compute_id_hash(earlier_text), earlier_text == text)
 
 
 def is_rounded_float(number: int) -> bool:

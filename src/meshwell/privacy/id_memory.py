@@ -12,7 +12,12 @@ import msgspec
 import numpy as np
 
 from meshwell.native._hash_table import create_values, find_values, list_entries, merge_values
-from meshwell.privacy.id_rules import LOST_FLAGS
+from meshwell.privacy.id_rules import (
+    FLAG_SET_COUNT,
+    LOST_FLAGS,
+    REPORT_CLAIMED,
+    TRANSACTION_CLAIMED,
+)
 from meshwell.storage import key_segments_version_2 as version_2
 from meshwell.storage.key_lookup import KEY_MULTIPLIER
 from meshwell.storage.key_segments import PAYLOAD_BITS, Entries, KeySegmentLayout, LostRange
@@ -58,6 +63,24 @@ def compute_fingerprints(contents: bytes, row_count: int) -> bytes:
     """Return one nonzero byte for each row of `contents`."""
     values = create_values(bytes(row_count), contents, bytes(8 * row_count), 0, 0)
     return values[FINGERPRINT_OFFSET::4]
+
+
+def _select_hashes(
+    read_values: Callable[[bytes], bytes],
+    id_hashes: bytes,
+    earlier_hashes: dict[int, int],
+    expiry_limit_s: float,
+) -> bytes:
+    """Use a row's hash in `earlier_hashes`, which is by row index, if that has more flags."""
+    selected_hashes, indexes = np.frombuffer(id_hashes, np.uint64).copy(), list(earlier_hashes)
+    candidates = np.array([selected_hashes[indexes], list(earlier_hashes.values())], np.uint64)
+    if not (stored_values := read_values(candidates.tobytes())):
+        return id_hashes
+    values = np.frombuffer(stored_values, np.uint32, candidates.size).reshape(candidates.shape)
+    flags = values % FLAG_SET_COUNT * (values >> PAYLOAD_BITS > _get_day(expiry_limit_s))
+    ranks = (flags & (TRANSACTION_CLAIMED | REPORT_CLAIMED)) * FLAG_SET_COUNT + flags
+    selected_hashes[indexes] = ranks.argmax(axis=0).choose(candidates)
+    return selected_hashes.tobytes()
 
 
 class _Table:
@@ -124,6 +147,12 @@ class IdMemory:
             self._frozen.append(self._table)
             self._table = _Table(b"", b"", FREEZE_ENTRY_COUNT)
         return partial(self._read_values, self.store.create_reader(), self._frozen.copy())
+
+    def create_hash_selector(self) -> Callable[[bytes, dict[int, int], float], bytes]:
+        """Return a blocking `_select_hashes`, for any thread, until the next `add_flags`."""
+        tables = [*self._frozen, self._table]
+        read_values = partial(self._read_values, self.store.create_reader(), tables)
+        return partial(_select_hashes, read_values)
 
     def add_flags(
         self,
