@@ -17,7 +17,7 @@ from meshwell.features.csv_layout import (
     is_summary_row,
 )
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
-from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_ROW_COUNT
+from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_ROW_COUNT, check_name_lengths
 from meshwell.features.rules import NATIVE_DECIMAL_MARKS
 from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value
 from meshwell.features.spelling import DecimalMark, normalize_column_name
@@ -62,14 +62,15 @@ def _split_line(line: bytes, delimiter: str) -> list[str]:
 def _parse_header(line: bytes, names: tuple[str, ...]) -> _Header:
     """Split `line` by the delimiter that reveals the most `names`, in any case and spacing."""
     keys = {name: normalize_column_name(name) for name in names}
-    headers = []
+    headers, get_key = [], functools.cache(normalize_column_name)
     for delimiter in DELIMITERS:
         cells = _split_line(line, delimiter)
-        indexes = {normalize_column_name(cell): index for index, cell in enumerate(cells)}
+        check_name_lengths(cells)
+        indexes = {get_key(cell): index for index, cell in enumerate(cells)}
         positions = {name: indexes[key] for name, key in keys.items() if key in indexes}
         headers.append(_Header(delimiter, cells, positions))
     header = max(headers, key=lambda header: len(header.positions))
-    cell_keys = list(map(normalize_column_name, header.cells))
+    cell_keys = list(map(get_key, header.cells))
     for name in header.positions:
         if cell_keys.count(keys[name]) > 1:
             raise InvalidInputError(f"column {name!r} appears twice")

@@ -19,7 +19,7 @@ from meshwell.features.batch import (
     RowKind,
 )
 from meshwell.features.errors import InvalidInputError, InvalidValueError
-from meshwell.features.limits import MAX_ROW_COUNT, check_row_count
+from meshwell.features.limits import MAX_ROW_COUNT, check_name_lengths, check_row_count
 from meshwell.features.rules import Codes, ColumnRule, LabelRule, NumberRule
 from meshwell.features.spec import FeatureSpec
 from meshwell.features.spelling import DecimalMark, normalize_column_name
@@ -142,7 +142,9 @@ class RowSchema:
     def check_row_keys(self, row_index: int, keys: Collection[str]) -> None:
         """An absent feature is missing, unless an unused key may hold it or all the features."""
         absent_rules = [rule for rule in self.rules if rule.name not in keys]
-        unused_keys = {normalize_column_name(str(x)) for x in keys if x not in self.column_names}
+        unused_names = [str(key) for key in keys if key not in self.column_names]
+        check_name_lengths(unused_names)
+        unused_keys = set(map(normalize_column_name, unused_names))
         if not unused_keys or any(name in keys for name in self.feature_keys):
             absent_rules = [
                 rule

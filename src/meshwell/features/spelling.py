@@ -102,6 +102,8 @@ def unwrap_text_cell(text: str) -> str:
 
 def normalize_column_name(name: str) -> str:
     """Return the key under which "Merchant ID", "merchant-id" and "merchant_id" are equal."""
+    if len(name) > MAX_TEXT_LENGTH:  # NFKC takes quadratic time in a run of combining marks.
+        return name
     return re.sub(r"[ _-]", "", normalize_text(name))
 
 
