@@ -1,7 +1,7 @@
 # Wrong inputs that have the bytes of right ones
 
-These remain open. Each of the first four has two runs with equal input, of which one must be accepted
-and the other refused. `tests/importer/test_open_bugs.py` shows all five, as expected failures.
+These remain open. Each has two runs with equal input, of which one must be accepted
+and the other refused. `tests/importer/test_open_bugs.py` shows all four, as expected failures.
 
 | Accepted wrongly | The valid run with the same bytes | The only refusal that covers it |
 | --- | --- | --- |
@@ -12,7 +12,3 @@ and the other refused. `tests/importer/test_open_bugs.py` shows all five, as exp
 
 A shifted row passes only if each value is also valid in its new column, which a country or a list of
 codes usually prevents. Known ids, or `--transactions`, catch the other unit.
-
-The fifth: an export without ids that has emptied or changed a feature column is not recognized as an
-overlap. The history has only digests of whole rows, and those that are stored cannot be recomputed.
-Leaving the column in the file and passing `--column NAME=` is recognized.

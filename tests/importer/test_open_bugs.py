@@ -44,14 +44,6 @@ def test_overlap_of_three_rows_counts_once(driver):
     assert driver.count_transactions() <= 200
 
 
-@expect_failure("the history has only digests, which cover every feature")
-def test_overlap_counts_once_after_the_export_empties_a_feature(driver):
-    driver.ingest_text(format_csv(driver.rows[:300]))
-    with suppress(ResumeError):
-        driver.ingest_text(format_csv([row | {"mcc": ""} for row in driver.rows[100:400]]))
-    assert driver.count_transactions() <= 400
-
-
 @expect_failure("shifted rows with an empty last cell have the bytes of trailing delimiters")
 def test_rows_that_are_all_shifted_into_an_empty_last_column_are_not_misread(write_input):
     path = write_input("is_fraud,amount,mcc,merchant_id,memo\n" + "0,2,50,5411,shop,\n" * 3)

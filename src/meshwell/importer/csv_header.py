@@ -53,15 +53,13 @@ def find_layout(text: str, names: Sequence[str], options: ReadOptions) -> CsvLay
             header.pop()
         check_quoted_line_breaks(lines[index:line_count], index + 1, delimiter, len(header))
         check_title_rows([split_line(line, delimiter) for line in lines[:index]], header)
-        widths = set(islice(_list_row_widths(reader, header, header_width), 2))
+        widths = _find_deciding_widths(_list_row_widths(reader, header, header_width), header_width)
     except csv.Error as error:
         raise InvalidInputError(f"malformed CSV ({error}); check the quotation marks") from None
-    # Trailing delimiters count only if every row has them. In one row alone they can be the last,
-    # empty cell after an unquoted delimiter has shifted the others.
     if len(widths) > 1:
         raise InvalidInputError(
-            f"the first two rows have {min(widths)} and {max(widths)} cells; "
-            "give all rows the same trailing delimiters"
+            f"the first rows have {min(widths)} and {max(widths)} cells; quote the cells that "
+            "contain a delimiter, and give all rows the same trailing delimiters"
         )
     return CsvLayout(delimiter, header, header_width, max(widths, default=header_width), line_count)
 
@@ -109,6 +107,18 @@ def _find_header_line(
             "first line is not a JSON object"
         )
     return max(ratings, key=ratings.__getitem__)
+
+
+def _find_deciding_widths(widths: Iterator[int], header_width: int) -> set[int]:
+    """Return the first two of `widths`, and if they exceed the header's, any narrower one.
+
+    Trailing delimiters count only if every row has them. In some rows alone they can be the last,
+    empty cell after an unquoted delimiter has shifted the others.
+    """
+    first_widths = set(islice(widths, 2))
+    if min(first_widths, default=header_width) <= header_width:
+        return first_widths
+    return first_widths | {width for width in widths if width < min(first_widths)}
 
 
 def _list_row_widths(

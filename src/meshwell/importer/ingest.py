@@ -250,8 +250,8 @@ class FileIngest:
         for name, batch in list_encodings(self.reader, rows).items():
             if name and batch is rows.batch:
                 continue
-            batches = [batch, next_batches.get(name, next_rows.batch)]
-            yield from list_ordered_overlaps(self.history, concatenate_batches(batches))
+            joined_batch = concatenate_batches([batch, next_batches.get(name, next_rows.batch)])
+            yield from list_ordered_overlaps(self.history, self.reader.spec, joined_batch)
             yield from list_unordered_overlaps(self.history, batch)
 
     def _get_cursor_row_count(self, producer_id: str) -> int:
@@ -267,7 +267,7 @@ class FileIngest:
         """The batch is recorded first, so that a crash cannot leave it out of the history."""
         producer_id, start_index = producer.producer_id, tracker.row_count
         batch_id = record_batch(
-            self.history, producer_id, start_index, tracker.last_rows, rows.batch
+            self.history, self.reader.spec, producer_id, start_index, tracker.last_rows, rows.batch
         )
         tracker.add_rows(rows.cells, rows.batch)
         receipt = self._send_batch(rows, producer, tracker.get_cursor().format_text())

@@ -6,13 +6,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.features import EncodedBatch, concatenate_batches
+from meshwell.features import EncodedBatch, FeatureSpec, concatenate_batches
 from meshwell.importer.history import IngestHistory, SentBatch
 from meshwell.importer.row_digests import (
     compute_repeat_share,
     compute_row_digests,
     is_sampled,
-    select_windows,
+    list_windows,
 )
 
 # So many rows at each end of a batch are all recorded. Of the others, only the sampled ones are.
@@ -34,6 +34,7 @@ class Overlap(NamedTuple):
 
 def record_batch(
     history: IngestHistory,
+    spec: FeatureSpec,
     producer_id: str,
     start_index: int,
     previous_batch: EncodedBatch,
@@ -47,9 +48,9 @@ def record_batch(
         for sent in history.find_batches(sample).values()
     )
     repeat_share = max(compute_repeat_share(digests), repeat_count / max(1, len(sample)))
-    _, windows = select_windows(concatenate_batches([previous_batch, batch]))
+    windows = [x for _, x in list_windows(spec, concatenate_batches([previous_batch, batch]))]
     kept_digests = np.concatenate(
-        [windows, sample, digests[:EDGE_ROW_COUNT], digests[-EDGE_ROW_COUNT:]]
+        [*windows, sample, digests[:EDGE_ROW_COUNT], digests[-EDGE_ROW_COUNT:]]
     )
     first_digest = compute_first_digest(batch) if start_index == 0 else None
     stop_index = start_index + batch.row_count
@@ -63,10 +64,12 @@ def compute_first_digest(batch: EncodedBatch) -> bytes | None:
     )
 
 
-def list_ordered_overlaps(history: IngestHistory, batch: EncodedBatch) -> Iterator[Overlap]:
-    starts, digests = select_windows(batch, includes_sample=True)
-    for index, sent_batch in history.find_batches(digests).items():
-        yield Overlap(int(starts[index]), sent_batch)
+def list_ordered_overlaps(
+    history: IngestHistory, spec: FeatureSpec, batch: EncodedBatch
+) -> Iterator[Overlap]:
+    for starts, digests in list_windows(spec, batch, includes_sample=True):
+        for index, sent_batch in history.find_batches(digests).items():
+            yield Overlap(int(starts[index]), sent_batch)
 
 
 def list_unordered_overlaps(history: IngestHistory, batch: EncodedBatch) -> Iterator[Overlap]:

@@ -3,11 +3,13 @@
 Two transactions can encode alike, so one equal row proves nothing. A window of rows does.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from meshwell.features import EncodedBatch
+from meshwell.features import EncodedBatch, FeatureSpec
 
 WINDOW_ROW_COUNT = 24
 # A window with fewer distinct rows could recur by chance under a small feature specification.
@@ -15,24 +17,41 @@ MIN_DISTINCT_ROW_COUNT = 16
 SAMPLE_INTERVAL = 16
 # Any so many consecutive rows contain a selected window.
 SPAN_ROW_COUNT = WINDOW_ROW_COUNT + SAMPLE_INTERVAL - 1
+# A partial window omits one of so many groups of the feature columns.
+COLUMN_GROUP_COUNT = 3
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 Digests = NDArray[np.uint64]
+Windows = tuple[NDArray[np.intp], Digests]
 
 
-def select_windows(
-    batch: EncodedBatch, includes_sample: bool = False
-) -> tuple[NDArray[np.intp], Digests]:
+def list_windows(
+    spec: FeatureSpec, batch: EncodedBatch, includes_sample: bool = False
+) -> Iterator[Windows]:
+    """Yield the windows of whole rows, and partial ones, of which some survive a changed column.
+
+    Those also cover their first minute, because recurring payments differ in one column too.
+    """
+    yield _select_windows(batch.indexes, includes_sample)
+    for group_index in range(COLUMN_GROUP_COUNT):
+        omitted_names = set(spec.column_names[group_index::COLUMN_GROUP_COUNT])
+        is_included = [omitted_names.isdisjoint(field.columns) for field in spec.fields]
+        indexes = batch.indexes[:, [True, *is_included]]  # Field 0 is the bias.
+        starts, digests = _select_windows(indexes, includes_sample=False)
+        yield starts, digests + _compute_minutes(batch)[starts]
+
+
+def _select_windows(indexes: np.ndarray, includes_sample: bool) -> Windows:
     """Return the start and digest of each window that is the least of SAMPLE_INTERVAL in a row.
 
     Version 1 of the history has the sampled windows instead.
     """
-    if batch.row_count < WINDOW_ROW_COUNT:
+    if len(indexes) < WINDOW_ROW_COUNT:
         return np.empty(0, np.intp), np.empty(0, np.uint64)
-    windows = sliding_window_view(_hash_rows(batch.indexes), WINDOW_ROW_COUNT)
+    windows = sliding_window_view(_hash_rows(indexes), WINDOW_ROW_COUNT)
     digests = _hash_rows(windows)
     is_selected = is_sampled(digests) & includes_sample
-    if batch.row_count >= SPAN_ROW_COUNT:
+    if len(indexes) >= SPAN_ROW_COUNT:
         offsets = sliding_window_view(digests, SAMPLE_INTERVAL).argmin(axis=1)
         is_selected[offsets + np.arange(len(offsets))] = True
     starts = np.flatnonzero(is_selected)
@@ -43,8 +62,11 @@ def select_windows(
 
 def compute_row_digests(batch: EncodedBatch) -> Digests:
     """A digest covers the features and the minute, because a spreadsheet drops the seconds."""
-    minutes = (np.nan_to_num(batch.event_times) // 60).astype(np.uint64)
-    return _hash_rows(np.column_stack([minutes, _hash_rows(batch.indexes)]))
+    return _hash_rows(np.column_stack([_compute_minutes(batch), _hash_rows(batch.indexes)]))
+
+
+def _compute_minutes(batch: EncodedBatch) -> NDArray[np.uint64]:
+    return (np.nan_to_num(batch.event_times) // 60).astype(np.uint64)
 
 
 def is_sampled(digests: Digests) -> NDArray[np.bool_]:

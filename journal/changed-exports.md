@@ -1,0 +1,21 @@
+# An overlap without ids counted twice after the export changed a column
+
+**Found by** an independent tester of upgrades. It remained after the [first fix](repeated-rows.md), which needed the
+old values in the new file.
+
+**Symptom.** A rolling export emptied `mcc` between two nights. Its 200 repeated rows were ingested again.
+
+**Cause.** Each digest of the history covered every feature.
+
+**Fix.** The feature columns form three groups, and the history also keeps the windows that omit one group, with
+its crosses. A change of any one column leaves one kind intact. These windows also cover their first minute, so that
+next month's recurring payments with other amounts are new.
+
+**Not used.** Windows of times alone miss files without times, and match any two feeds with a regular
+interval. One kind of window per column would multiply the history by the number of columns.
+
+**Cost.** The history has four windows where it had one. Without times and ids, a file is now refused until
+`--allow-overlap` is passed if 24 or more rows repeat another's in order, apart from one group. Rows that an earlier
+release recorded have no such windows, and its digests cannot be converted.
+
+**Test.** `tests/importer/test_changed_exports.py`; 8 of its 9 cases fail without the fix.
