@@ -38,8 +38,8 @@ from meshwell.core.start_marker import is_marker_ahead, write_start_marker
 from meshwell.errors import MeshwellError
 from meshwell.operations.data_checks import (
     FILE_SYSTEM,
-    SALVAGE_FILE_SYSTEM,
     check_owner,
+    check_read_errors,
     read_newest_records,
     salvage_start_marker,
     verify_ledger,
@@ -54,6 +54,7 @@ from meshwell.storage import (
 )
 from meshwell.storage.batch_log import CHECKPOINT_FILE_NAME, verify_batch_log
 from meshwell.storage.ledger_merge import salvage_entries, write_entries
+from meshwell.storage.salvage_file_system import SalvageFileSystem
 from meshwell.storage.segments import SEGMENT_PATTERN
 from meshwell.storage.staging import create_staging_directory
 
@@ -97,12 +98,13 @@ def create_backup(
         raise BackupError(f"{config.data_directory} contains no logs: the learner has never run")
     check_owner(config, config.data_directory)
     verify_batch_log(FILE_SYSTEM, config.data_directory)
-    if not (newest_records := read_newest_records(config.data_directory)):
+    file_system, marker_path = SalvageFileSystem(), get_start_marker_path(config_path)
+    check_read_errors(file_system, config.data_directory, marker_path)
+    if not (newest_records := read_newest_records(config.data_directory, file_system)):
         verify_ledger(config.data_directory)
     verify_alliance(alliance := ConfigWatcher(config_path).alliance)
     contents = {path.name: read_file(path) for path in _list_member_files(config_path, config)}
-    marker_path = get_start_marker_path(config_path)
-    markers = salvage_start_marker(marker_path)
+    markers = salvage_start_marker(marker_path, file_system)
     parent = backup_directory.absolute().parent
     parent.mkdir(parents=True, exist_ok=True)
     if not os.access(parent, os.W_OK):
@@ -117,15 +119,16 @@ def create_backup(
         for path in copy_rows(FILE_SYSTEM, config.data_directory, log_directory):
             on_warning(f"{path} is damaged; its intact blocks are kept")
         try:
-            verify_ledger(config.data_directory)
+            verify_ledger(config.data_directory, file_system)
         except CorruptionError as error:
             on_warning(f"{error}; its readable records are kept, and a restore repairs it")
-            entries = list(salvage_entries(SALVAGE_FILE_SYSTEM, config.data_directory))
+            entries = list(salvage_entries(file_system, config.data_directory))
             write_entries(FILE_SYSTEM, log_directory, entries)
             if markers and not is_marker_ahead(markers[0], newest_records[0]):
                 markers = []  # The newest record may be a renewal, which only a marker can keep.
         else:
-            copy_ledger(FILE_SYSTEM, config.data_directory, log_directory)
+            copy_ledger(file_system, config.data_directory, log_directory)
+        check_read_errors(file_system, config.data_directory, marker_path)  # also of later reads
         for name, content in contents.items():
             write_file(member_directory / name, content, SECRET_MODE)
         save_checked_copy(

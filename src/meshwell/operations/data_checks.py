@@ -1,6 +1,7 @@
 """Read-only checks of the logs in a data directory or a backup."""
 
 import collections
+from contextlib import suppress
 from pathlib import Path
 
 from meshwell.config import MemberConfig, load_member_alliance
@@ -8,16 +9,18 @@ from meshwell.core import LearnerSettings, LedgerRecord, decode_ledger_record, r
 from meshwell.core.ownership import check_stored_identity
 from meshwell.core.recovery import get_identity
 from meshwell.storage import (
+    LEDGER_FORMAT,
     CorruptionError,
     FileSystem,
     LocalFileSystem,
+    StorageError,
     read_ledger,
     salvage_ledger,
 )
 from meshwell.storage.ledger_merge import unwrap_record
 from meshwell.storage.salvage_file_system import SalvageFileSystem
 
-FILE_SYSTEM, SALVAGE_FILE_SYSTEM = LocalFileSystem(), SalvageFileSystem()
+FILE_SYSTEM = LocalFileSystem()
 
 
 def check_owner(
@@ -27,22 +30,42 @@ def check_owner(
     check_stored_identity(file_system, directory, identity)
 
 
-def verify_ledger(directory: Path) -> None:
-    """Verify the hash chain, and decode every record. An unreadable sector is corruption."""
+def verify_ledger(directory: Path, file_system: FileSystem = FILE_SYSTEM) -> None:
+    """Verify the hash chain, and decode every record."""
     renewals: list[bytes] = []
-    for data in [*read_ledger(SALVAGE_FILE_SYSTEM, directory, renewals), *renewals]:
+    for data in [*read_ledger(file_system, directory, renewals), *renewals]:
         decode_ledger_record(unwrap_record(data))
 
 
-def read_newest_records(directory: Path) -> list[LedgerRecord]:
+def read_newest_records(
+    directory: Path, file_system: FileSystem = FILE_SYSTEM
+) -> list[LedgerRecord]:
     """Return the newest readable record, if any, of a ledger that may be damaged or absent."""
-    newest_data = collections.deque(salvage_ledger(SALVAGE_FILE_SYSTEM, directory), maxlen=1)
+    newest_data = collections.deque(salvage_ledger(file_system, directory), maxlen=1)
     return [decode_ledger_record(unwrap_record(data)) for data in newest_data]
 
 
-def salvage_start_marker(marker_path: Path) -> list[LedgerRecord] | None:
+def salvage_start_marker(
+    marker_path: Path, file_system: FileSystem = FILE_SYSTEM
+) -> list[LedgerRecord] | None:
     """Return the marker's record, if it has one, or None if every copy of it is damaged."""
     try:
-        return read_start_marker(SALVAGE_FILE_SYSTEM, marker_path)
+        return read_start_marker(file_system, marker_path)
     except CorruptionError:
         return None
+
+
+def check_read_errors(file_system: SalvageFileSystem, directory: Path, marker_path: Path) -> None:
+    """Raise if failed reads indicate an outage and not a bad sector, or may hide the spend."""
+    has_spend = bool(salvage_start_marker(marker_path, file_system))
+    if read_newest_records(directory, file_system) and not has_spend:
+        with suppress(CorruptionError):
+            verify_ledger(directory, file_system)
+            has_spend = True
+    contents, ledger_path = file_system.partial_contents, directory / LEDGER_FORMAT.file_name
+    is_outage = len(contents) > 1 or (ledger_path in contents and not any(contents[ledger_path]))
+    if is_outage or (contents.keys() & {ledger_path, marker_path} and not has_spend):
+        raise StorageError(
+            f"cannot read {', '.join(map(str, contents))}: I/O error; try again, and if the error "
+            "is permanent, move each of these files away, which gives up its records"
+        )

@@ -32,6 +32,7 @@ from meshwell.privacy import calibrate_noise_multiplier
 from meshwell.storage import LEDGER_FORMAT, CorruptionError
 from meshwell.storage.batch_log import verify_batch_log
 from meshwell.storage.log_file import LogFile
+from meshwell.storage.salvage_file_system import is_medium_error
 
 MIN_FREE_BYTES = 1 << 30
 MAX_SYNC_TIME_S = 0.05
@@ -174,16 +175,19 @@ def _check_disk(data_directory: Path) -> Iterator[Finding]:
 
 def _check_logs(config: MemberConfig) -> Iterator[Finding]:
     directory = config.data_directory
+    advice = "stop the learner, try `meshwell backup`, and restore the newest backup"
     try:
         check_owner(config, directory)
         if LogFile(FILE_SYSTEM, directory, LEDGER_FORMAT).was_created():
             verify_ledger(directory)
         verify_batch_log(FILE_SYSTEM, directory)
     except CorruptionError as error:
-        advice = "stop the learner, try `meshwell backup`, and restore the newest backup"
         yield Finding(FAILURE, "data", f"{error}; {advice}")
     except MeshwellError as error:
-        yield Finding(FAILURE, "data", str(error))
+        suffix = (
+            f"; if the error is permanent, {advice}" if is_medium_error(error.__cause__) else ""
+        )
+        yield Finding(FAILURE, "data", f"{error}{suffix}")
 
 
 def _measure_sync_time(directory: Path) -> float:

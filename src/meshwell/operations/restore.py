@@ -38,8 +38,8 @@ from meshwell.operations.backup import (
 )
 from meshwell.operations.data_checks import (
     FILE_SYSTEM,
-    SALVAGE_FILE_SYSTEM,
     check_owner,
+    check_read_errors,
     read_newest_records,
     salvage_start_marker,
     verify_ledger,
@@ -62,6 +62,7 @@ from meshwell.storage.ledger_merge import (
     write_entries,
 )
 from meshwell.storage.records import encode_record
+from meshwell.storage.salvage_file_system import SalvageFileSystem
 from meshwell.storage.staging import RESTORE_PREFIX, create_staging_directory
 
 
@@ -87,13 +88,17 @@ def restore_backup(
         verify_ledger(backup_directory / LOG_DIRECTORY_NAME)  # Its readable records are used.
     except (BackupError, CorruptionError) as error:
         warnings.append(str(error))
-    _check_target(config_path, config, manifest, backup_directory)
+    file_system = SalvageFileSystem()
+    _check_target(file_system, config_path, config, manifest, backup_directory)
     data_directory, marker_path = config.data_directory, get_start_marker_path(config_path)
-    epsilon_cap, markers = request_cap(), salvage_start_marker(marker_path)
+    epsilon_cap, markers = request_cap(), salvage_start_marker(marker_path, file_system)
     check_privacy_settings(epsilon_cap, config.delta, config.noise_multiplier)
     with contextlib.closing(lock_directory(FILE_SYSTEM, data_directory)):
-        _check_cap(data_directory, epsilon_cap)
-        entries, records, is_kept = _merge_ledgers(data_directory, backup_directory, markers or [])
+        _check_cap(file_system, data_directory, epsilon_cap)
+        entries, records, is_kept = _merge_ledgers(
+            file_system, data_directory, backup_directory, markers or []
+        )
+        check_read_errors(file_system, data_directory, marker_path)  # also of the reads since
         alliance = load_member_alliance(config)
         record = create_restore_record(
             [add_round_offset(record, alliance) for record in records],
@@ -112,21 +117,26 @@ def restore_backup(
             warnings.append(f"{marker_path} was damaged, so the ledgers alone gave the spend")
         with contextlib.suppress(StorageError):  # The learner writes it again.
             write_start_marker(FILE_SYSTEM, marker_path, record)
+    for path in file_system.partial_contents:
+        warnings.append(f"{path} had unreadable sectors, whose records were not used")
     return RestoreResult(manifest, is_kept, replaced_directory, warnings)
 
 
 def _merge_ledgers(
-    data_directory: Path, backup_directory: Path, markers: list[LedgerRecord]
+    file_system: SalvageFileSystem,
+    data_directory: Path,
+    backup_directory: Path,
+    markers: list[LedgerRecord],
 ) -> tuple[list[bytes], list[LedgerRecord], bool]:
     """Return the merged entries, the records from which a lost process may have continued, and
     whether the data directory has entries that the backup lacks.
     """
     log_directory = backup_directory / LOG_DIRECTORY_NAME
     backup_entries = list(salvage_entries(FILE_SYSTEM, log_directory))
-    existing_entries = list(salvage_entries(SALVAGE_FILE_SYSTEM, data_directory))
+    existing_entries = list(salvage_entries(file_system, data_directory))
     entries = merge_entries(backup_entries, existing_entries)
     is_kept = not set(existing_entries) <= set(backup_entries)
-    records = read_newest_records(data_directory)
+    records = read_newest_records(data_directory, file_system)
     other_records = read_newest_records(log_directory) + markers
     for path in list_start_markers(backup_directory):
         other_records += salvage_start_marker(path) or []
@@ -139,8 +149,8 @@ def _merge_ledgers(
     return entries, records + other_records, is_kept
 
 
-def _check_cap(data_directory: Path, epsilon_cap: float) -> None:
-    for record in read_newest_records(data_directory):
+def _check_cap(file_system: SalvageFileSystem, data_directory: Path, epsilon_cap: float) -> None:
+    for record in read_newest_records(data_directory, file_system):
         if 0 < record.epsilon_cap < epsilon_cap:
             raise BackupError(
                 f"the ledger in {data_directory} has the cap {record.epsilon_cap:g}, and a "
@@ -157,7 +167,11 @@ def _install_files(staging_directory: Path, data_directory: Path) -> None:
 
 
 def _check_target(
-    config_path: Path, config: MemberConfig, manifest: BackupManifest, backup_directory: Path
+    file_system: SalvageFileSystem,
+    config_path: Path,
+    config: MemberConfig,
+    manifest: BackupManifest,
+    backup_directory: Path,
 ) -> None:
     check_manifest(manifest, config)
     owned_path = config.data_directory if is_present(config.data_directory) else config_path
@@ -170,21 +184,24 @@ def _check_target(
     log_directory = backup_directory / LOG_DIRECTORY_NAME
     check_owner(config, log_directory)
     try:
-        check_owner(config, config.data_directory, SALVAGE_FILE_SYSTEM)
+        check_owner(config, config.data_directory, file_system)
     except CorruptionError as error:
-        if _has_other_origin(config.data_directory, log_directory):
+        if _has_other_origin(file_system, config.data_directory, log_directory):
             raise BackupError(
                 f"{error}, and the ledger beside it does not continue the backup's; if it is not "
                 f"another member's, move {config.data_directory} away and restore again"
             ) from None
+    check_read_errors(file_system, config.data_directory, get_start_marker_path(config_path))
 
 
-def _has_other_origin(data_directory: Path, log_directory: Path) -> bool:
+def _has_other_origin(
+    file_system: SalvageFileSystem, data_directory: Path, log_directory: Path
+) -> bool:
     """Return whether the two ledgers begin with different first starts, and not with a loss."""
     first_entries = {
         entry
         for directory in (data_directory, log_directory)
-        if (entry := next(salvage_entries(SALVAGE_FILE_SYSTEM, directory), None))
+        if (entry := next(salvage_entries(file_system, directory), None))
         and get_entry_index(entry) == 0
         and not decode_ledger_record(unwrap_record(get_ledger_record(entry))).rollback_id
     }
