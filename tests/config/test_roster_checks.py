@@ -1,8 +1,10 @@
 """A roster is checked alike whether it is applied or copied, to a running or a stopped learner."""
 
+import errno
 import shutil
 import ssl
 from functools import partial
+from pathlib import Path
 
 import pytest
 from msgspec.structs import asdict, replace
@@ -39,7 +41,7 @@ def alliance(tmp_path, config_path):
 
 def apply_alliance(config_path, alliance, *options):
     verify_alliance(alliance)
-    check_proposal(load_member_config(config_path), alliance, *options)
+    check_proposal(config_path, alliance, *options)
     install_alliance(config_path, alliance)
 
 
@@ -208,3 +210,17 @@ def test_member_that_lost_its_new_key_can_issue_a_card_without_it(
     apply_alliance(restored_path, rotating)
     entry = build_next_version(rotating, [issue_card(restored_path)]).get_member("alder")
     assert set(entry.certificates) & set(card.certificates) == {card.certificates[0]}
+
+
+def test_apply_does_not_replace_an_unreadable_file(tmp_path, config_path, alliance, monkeypatch):
+    """That file may have a revocation that no checked copy has yet."""
+    open_path = Path.open
+
+    def open_or_fail(path, *arguments):
+        if path == config_path.with_name("alliance.json"):
+            raise OSError(errno.EIO, "Input/output error")
+        return open_path(path, *arguments)
+
+    monkeypatch.setattr(Path, "open", open_or_fail)
+    with pytest.raises(ConfigError, match="Input/output error"):
+        apply_alliance(config_path, alliance)

@@ -8,11 +8,12 @@ from meshwell.config.alliance import Alliance, load_alliance
 from meshwell.config.card_signing import verify_alliance
 from meshwell.config.checked_alliance import (
     check_replacement,
-    get_accepted_copy_path,
+    list_accepted_copy_paths,
     load_checked_copy,
     save_applied_alliance,
     save_checked_copy,
 )
+from meshwell.config.files import UnreadableFileError
 from meshwell.config.member import MemberConfig, load_member_config
 from meshwell.config.member_edits import update_member_file
 from meshwell.config.succession import check_key_continuity, check_succession
@@ -29,26 +30,32 @@ def load_verified_alliance(path: Path) -> Alliance:
     return alliance
 
 
-def load_installed_alliance(config: MemberConfig, alliance_id: str) -> Alliance | None:
+def load_installed_alliance(config_path: Path, alliance_id: str) -> Alliance | None:
     """Return the installed file, or the last checked copy if a learner would refuse that file."""
-    checked_copy = load_checked_copy(config, alliance_id, _get_uninstalled_copy_path(config))
+    config = load_member_config(config_path)
+    checked_copy = load_checked_copy(
+        config_path, config, alliance_id, _get_uninstalled_copy_path(config)
+    )
     if checked_copy is None:
         return load_alliance(config.alliance_path) if is_present(config.alliance_path) else None
     try:
         check_replacement(checked_copy, installed := load_alliance(config.alliance_path))
-    except ConfigError:
+    except ConfigError as error:
+        if isinstance(error, UnreadableFileError) and is_present(config.alliance_path):
+            raise  # It may be newer than `checked_copy`.
         return checked_copy
     return installed
 
 
 def check_proposal(
-    config: MemberConfig,
+    config_path: Path,
     proposed: Alliance,
     new_key_member_ids: Collection[str] = (),
     may_change_slots: bool = False,
 ) -> None:
     """Raise unless the verified file `proposed` may replace the member's installed one."""
-    current = load_installed_alliance(config, proposed.alliance_id)
+    config = load_member_config(config_path)
+    current = load_installed_alliance(config_path, proposed.alliance_id)
     if current is None:  # A member must be able to apply a later version, such as a revocation.
         check_cardholder_columns(proposed.features)
     else:
@@ -88,7 +95,8 @@ def install_alliance(config_path: Path, alliance: Alliance) -> None:
     """Replace the member's alliance file. A running learner reloads it."""
     config = load_member_config(config_path)
     save_applied_alliance(alliance, config.alliance_path)
-    if is_present(accepted_path := get_accepted_copy_path(config)):  # It may outlive the other.
+    # These may outlive the applied copy.
+    for accepted_path in filter(is_present, list_accepted_copy_paths(config_path, config)):
         with contextlib.suppress(ConfigError):  # A full data disk must not fail a revocation.
             save_checked_copy(alliance, accepted_path)
     update_member_file(config_path, {"minimum_alliance_version": alliance.version})

@@ -1,7 +1,7 @@
 """Copies of the alliance files that passed all checks, against which any other file is checked.
 
 `meshwell alliance apply` keeps one beside the installed file. A learner that accepts a file which
-was installed in another way keeps one in its data directory, the only one that it may write.
+was installed in another way keeps one in each directory that it may write, as either can be lost.
 """
 
 import hashlib
@@ -11,7 +11,7 @@ import msgspec
 
 from meshwell.config.alliance import Alliance, save_alliance
 from meshwell.config.files import PUBLIC_MODE, read_file, write_file
-from meshwell.config.member import MemberConfig
+from meshwell.config.member import MemberConfig, get_start_marker_path
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.paths import is_present
 
@@ -22,8 +22,12 @@ def get_applied_copy_path(alliance_path: Path) -> Path:
     return alliance_path.with_name(f".{alliance_path.name}.applied")
 
 
-def get_accepted_copy_path(config: MemberConfig) -> Path:
-    return config.data_directory / "accepted-alliance.json"
+def list_accepted_copy_paths(config_path: Path, config: MemberConfig) -> list[Path]:
+    marker_path = get_start_marker_path(config_path)
+    return [
+        marker_path.with_name(f"{marker_path.name}.alliance"),
+        config.data_directory / "accepted-alliance.json",
+    ]
 
 
 def save_applied_alliance(alliance: Alliance, path: Path) -> None:
@@ -42,11 +46,14 @@ def _encode_header(body: bytes) -> bytes:
 
 
 def load_checked_copy(
-    config: MemberConfig, alliance_id: str, *other_paths: Path
+    config_path: Path, config: MemberConfig, alliance_id: str, *other_paths: Path
 ) -> Alliance | None:
     """Return the newest intact copy of that alliance."""
     copies = []
-    paths = get_applied_copy_path(config.alliance_path), get_accepted_copy_path(config)
+    paths = (
+        get_applied_copy_path(config.alliance_path),
+        *list_accepted_copy_paths(config_path, config),
+    )
     for path in filter(is_present, (*paths, *other_paths)):
         header, _, body = read_file(path).partition(b"\n")
         if header == _encode_header(body):

@@ -8,8 +8,8 @@ import msgspec
 from meshwell.config.alliance import Alliance
 from meshwell.config.checked_alliance import (
     check_replacement,
-    get_accepted_copy_path,
     get_applied_copy_path,
+    list_accepted_copy_paths,
     load_checked_copy,
     save_checked_copy,
 )
@@ -46,7 +46,7 @@ class ConfigWatcher:
         self._errors: list[str] = []  # of the last reload
         self.is_current = True
         self.config = self._load_config()
-        self._unsaved_alliance: Alliance | None = None
+        self._unsaved_copies: dict[Path, Alliance] = {}
         self.alliance = self._load_successor(self.config, None)
         self.tls = PeerTls(self.config, self.alliance)
 
@@ -57,10 +57,10 @@ class ConfigWatcher:
 
     def save_accepted_copy(self) -> None:
         """Remember a roster that was not installed by `apply`. After a failure, call again."""
-        if self._unsaved_alliance is not None:
+        for path, alliance in list(self._unsaved_copies.items()):
             with contextlib.suppress(ConfigError):
-                save_checked_copy(self._unsaved_alliance, get_accepted_copy_path(self.config))
-                self._unsaved_alliance = None
+                save_checked_copy(alliance, path)
+                del self._unsaved_copies[path]
 
     def poll_files(self) -> list[str]:
         """Reload changed files, and return each failure once.
@@ -104,7 +104,7 @@ class ConfigWatcher:
 
     def _load_successor(self, config: MemberConfig, current: Alliance | None) -> Alliance:
         alliance = load_member_alliance(config)
-        checked_copy = load_checked_copy(config, alliance.alliance_id)
+        checked_copy = load_checked_copy(self._config_path, config, alliance.alliance_id)
         known_alliances = filter(None, (checked_copy, current))
         newest = max(known_alliances, key=lambda known: known.version, default=None)
         with prefix_errors(config.alliance_path):
@@ -112,7 +112,8 @@ class ConfigWatcher:
                 check_succession(current, alliance)
             check_replacement(newest, alliance)
         get_own_entry(config, alliance)
-        self._unsaved_alliance = None if alliance == checked_copy else alliance
+        paths = list_accepted_copy_paths(self._config_path, config)
+        self._unsaved_copies = {} if alliance == checked_copy else dict.fromkeys(paths, alliance)
         return alliance
 
     def _load_config(self) -> MemberConfig:

@@ -195,8 +195,8 @@ def apply_file(
     if fingerprint is not None and re.sub(r"[\s-]", "", fingerprint.lower()) != actual_digits:
         raise ConfigError(f"{path}: the fingerprint is {actual_fingerprint}, not {fingerprint!r}")
     with prefix_errors(path):
-        check_proposal(config, proposed, new_key_member_ids, may_change_slots)
-    print_changes(load_installed_alliance(config, proposed.alliance_id), proposed)
+        check_proposal(config_path, proposed, new_key_member_ids, may_change_slots)
+    print_changes(load_installed_alliance(config_path, proposed.alliance_id), proposed)
     if fingerprint is None:
         click.confirm("Do the other members have the same fingerprint?", abort=True)
     if is_member_removed(config, proposed):
