@@ -16,7 +16,7 @@ its keys as lost, rewrote the segment from what it could read, and deleted the o
 
 A failed read is a third result, the `OSError`, and the type checker makes each consumer handle it:
 
-- Parity stands in for one unreadable file of ids, in a lookup, a merge, a start and a backup. The file is not rewritten.
+- Parity stands in for one unreadable file of ids, in a lookup, a merge, a start and a backup. The segment is [then rewritten](unreadable-id-file.md).
 - If that is not enough, the operation raises `StorageError`. A request gets 503, and a merge is abandoned.
 - Waiting rows are read again in each cycle. Raising was rejected: one bad sector would starve the reads of all other segments.
 - A file is missing only if its directory can be listed and is not empty. A short read is continued.

@@ -10,6 +10,7 @@ import pytest
 
 from meshwell.core import copy_rows
 from meshwell.features import LabelCode
+from meshwell.privacy import row_buffer
 from meshwell.storage import LocalFileSystem, StorageError
 from tests.core.test_storage_faults import (
     send_batches,
@@ -112,3 +113,21 @@ def test_unreadable_file_of_waiting_rows_delays_no_other_rows(network):
     network.send_rows(network.create_rows(range(1, 501), 20, LabelCode.TRANSACTION))
     with fail_reads("read", paths.__contains__):
         check_rows_are_kept(network, 500)
+
+
+@pytest.mark.parametrize("trigger", ["lookup", "start"])
+def test_unreadable_id_file_is_replaced_before_a_second_file_is_lost(network, monkeypatch, trigger):
+    monkeypatch.setattr(row_buffer, "FLUSH_ROW_COUNT", 10**6)
+    send_batches(network, range(6))
+    write_checkpoint(network)
+    directory = network.directory / "0" / "data"
+    parity_paths = list(directory.glob("part-1-*"))
+    with fail_reads("read", set(map(str, directory.glob("segment-*"))).__contains__):
+        if trigger == "start":
+            network.restart_learner(0)
+        else:
+            network.send_rows(network.create_rows(range(1, 3_001)))
+        network.run_rounds(10)
+        for path in parity_paths:
+            path.unlink(missing_ok=True)
+        check_rows_are_kept(network, 3_000)

@@ -39,6 +39,7 @@ from meshwell.storage import (
     lock_directory,
 )
 from meshwell.storage.batch_log import read_checkpoint
+from meshwell.storage.errors import is_disk_full
 from meshwell.storage.records import decode_record, encode_record
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 from meshwell.storage.stripes import scan_part
@@ -139,9 +140,7 @@ class LearnerStore:
             self._append_record(cast(LedgerRecord, write.records[0]))
             self._update_marker()
         elif write.checkpoint is not None:
-            self._batch_log.write_checkpoint(write.checkpoint())
-            for segment_id in write.obsolete_segment_ids:
-                self._segments.remove_segment(segment_id)
+            self._write_checkpoint(write.checkpoint(), write.obsolete_segment_ids)
         elif write.records:
             records = map(encode_log_record, write.records)
             try:
@@ -187,6 +186,20 @@ class LearnerStore:
 
     def close(self) -> None:
         self._resources.close()
+
+    def _write_checkpoint(self, data: bytes, obsolete_segment_ids: Sequence[int]) -> None:
+        """On a full disk, the obsolete files that no recovery needs are removed first."""
+        try:
+            self._batch_log.write_checkpoint(data)
+        except StorageError as error:
+            redundant_ids = self._segments.redundant_segment_ids.intersection(obsolete_segment_ids)
+            if not (redundant_ids and is_disk_full(error)):
+                raise
+            for segment_id in redundant_ids:
+                self._segments.remove_segment(segment_id)
+            self._batch_log.write_checkpoint(data)
+        for segment_id in obsolete_segment_ids:
+            self._segments.remove_segment(segment_id)
 
     def _read_last_record(self) -> LedgerRecord:
         data = self._ledger.last_record

@@ -34,6 +34,11 @@ def is_write_protected(error: StorageError) -> bool:
     return isinstance(cause, OSError) and cause.errno in (errno.EACCES, errno.EPERM, errno.EROFS)
 
 
+def is_disk_full(error: StorageError) -> bool:
+    cause = error.__cause__
+    return isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
 def create_storage_error(operation: str, path: Path, error: OSError) -> StorageError:
     return StorageError(f"cannot {operation} {path}: {error.strerror or error}")
 

@@ -157,8 +157,8 @@ class KeySegment:
 
     def needs_rewrite(self) -> bool:
         """Return whether damage to one more file could lose entries."""
-        is_damaged = any(self._directory.is_damaged(part.segment_id) for part in self.parts)
-        return is_damaged or not self.layout.data_file_count
+        is_faulty = any(self._directory.is_faulty(part.segment_id) for part in self.parts)
+        return is_faulty or not self.layout.data_file_count
 
     def find_block_index(self, key: int) -> int:
         return bisect_right(self._first_keys, key, 1, self._entry_block_count) - 1

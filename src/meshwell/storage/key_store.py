@@ -2,7 +2,7 @@
 
 A value is its expiry day above a 16-bit payload, and a key has the largest of its stored values.
 Each segment holds one expiry day, so expiry is a deletion and no merge exceeds a day's entries.
-A segment with a damaged file is written again, by a merge of that segment alone.
+A segment with a damaged or unreadable file is written again, by a merge of that segment alone.
 """
 
 import math
@@ -131,7 +131,7 @@ class KeyStore:
             entry_count = count_entries(segment.layout for segment in self._merge_sources)
             self._max_merge_entry_count, self._merge_sources = entry_count // 2, []
             self._flushes_until_retry = MERGE_RETRY_FLUSH_COUNT
-        if (state := (day, len(self._directory.damaged_paths))) == self._idle_state:
+        if (state := (day, self._directory.count_faulty_files())) == self._idle_state:
             return None
         if not (layouts := self._select_sources(day)):
             if (task := self._create_union_task(day)) is None:
@@ -151,6 +151,8 @@ class KeyStore:
         sources = self._merge_sources + self._union_sources  # A task may be reading them.
         if expired := [item for item in expired if item not in sources]:
             self._replace_segments(expired, [])
+            parts = (part for segment in expired for part in segment.parts)
+            self._directory.redundant_segment_ids.update(part.segment_id for part in parts)
 
     def _select_sources(self, day: int) -> list[KeySegmentLayout]:
         max_count = self._max_merge_entry_count
@@ -209,6 +211,8 @@ class KeyStore:
         def apply_result() -> None:
             if is_complete:
                 self._replace_segments(self._merge_sources, [merged])
+                parity_parts = (x.parts[-1] for x in self._merge_sources if not x.needs_rewrite())
+                self._directory.redundant_segment_ids.update(x.segment_id for x in parity_parts)
                 self._merge_sources = []
             else:
                 self._merge_task = partial(self._run_merge_steps, steps, merged)

@@ -94,6 +94,10 @@ class SegmentDirectory:
         self._file_system = file_system
         self._directory = directory
         self.damaged_paths: set[Path] = set()  # found by this object
+        # Files whose read failed while the other files of their segment were readable.
+        self.unreadable_paths: set[Path] = set()
+        # Obsolete files without which the stored checkpoint still has every unexpired entry.
+        self.redundant_segment_ids: set[int] = set()
         self.on_damage: Callable[[Path], object] = lambda path: None  # called once per path
         self.on_read_error: Callable[[StorageError], object] = lambda error: None
 
@@ -167,6 +171,7 @@ class SegmentDirectory:
 
     def remove_segment(self, segment_id: int) -> None:
         """Ignore a failure: `retain_segments` removes the file at the next start."""
+        self.redundant_segment_ids.discard(segment_id)
         with suppress(OSError):
             self._file_system.remove_file(self.get_path(segment_id))
 
@@ -181,8 +186,14 @@ class SegmentDirectory:
                 if path.match(SEGMENT_PATTERN):
                     self._file_system.remove_file(path)
 
-    def is_damaged(self, segment_id: int) -> bool:
-        return bool(self.damaged_paths) and self.get_path(segment_id) in self.damaged_paths
+    def count_faulty_files(self) -> int:
+        return len(self.damaged_paths) + len(self.unreadable_paths)
+
+    def is_faulty(self, segment_id: int) -> bool:
+        if not self.count_faulty_files():
+            return False
+        path = self.get_path(segment_id)
+        return path in self.damaged_paths or path in self.unreadable_paths
 
     def get_path(self, segment_id: int) -> Path:
         return _get_segment_path(self._directory, segment_id)

@@ -118,8 +118,11 @@ def _read_stripes(
 ) -> Iterator[Sequence[Block]]:
     for results in zip(*(directory.read_blocks(part, indexes) for part in parts), strict=True):
         stripe = _repair_stripe(results)
-        if None in stripe and (error := find_read_error(results)):
-            raise directory.create_read_error(parts[results.index(error)], error)
+        if error := find_read_error(results):
+            part = parts[results.index(error)]
+            if None in stripe:
+                raise directory.create_read_error(part, error)
+            directory.unreadable_paths.add(directory.get_path(part.segment_id))
         yield stripe
 
 
