@@ -46,6 +46,7 @@ def create_weighting(rng, sizes=SIZES, extreme_share=0.0):
     return RowWeighting(
         *np.float32(np.where(is_extreme, rng.choice(EXTREME_VALUES, values.shape), values)),
         rng.random(count) < rng.choice([0, 0.5, 1]),
+        np.zeros(count, np.float32),
     )
 
 

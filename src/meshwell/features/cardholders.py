@@ -43,10 +43,17 @@ _MERCHANT_NAME_PATTERN = re.compile(
     r"|mid|tid)\b"
 )
 _PUBLIC_CODE_NAME_PATTERN = re.compile(r"\b(?:mcc|sic|bin|category|country|region|currency)\b")
+_COUNT = r"(?:count|cnt|nb|num|number|n)"
+_EVENTS = r"(?:tx|txn|trx|trans|transaction|purchase|auth|decline|attempt|swipe)"
+_TIME_UNIT = r"(?:[smhdw]|(?:sec|second|min|minute|hr|hour|day|wk|week|mo|month)s?)"
+# A statistic, a reference to earlier rows, or a count of rows.
 _VELOCITY_PATTERN = re.compile(
-    r"\bvelocity\b|\bsince (last|prev\w*) (tx|txn|transaction|purchase)\b"
-    r"|\b(count|cnt|nb|num)\b.*\b(m|h|d|mins?|hours?|days?|window)$"
+    r"\b(?:velocity|freq|frequency|recency|avg|average|mean|median|std|stddev|z ?score|ratio"
+    r"|distinct|rolling|moving|running|cum|cumulative|window|lag|today|[wmy]td"
+    r"|last|prev|previous|prior|past|recent|repeat|(?:new|first time) (?:merchant|country|device)"
+    rf"|{_COUNT} (?:of )?{_EVENTS}s?|{_EVENTS}s? (?:count|cnt|per)|{_COUNT}\b.*\b{_TIME_UNIT})\b"
 )
+_DURATION_PATTERN = re.compile(rf"(?i)(?<!\d)(?!3ds|3d.?secure)\d+[ _]?{_TIME_UNIT}(?-i:(?![a-z]))")
 _VALUE_PATTERNS = {
     "Social Security numbers": re.compile(r"\d{3}[- ]\d\d[- ]\d{4}"),
     "masked card numbers": re.compile(r"(?i)[-\d ]{0,10}(?:[*x][- ]?){4,}\d{4}"),
@@ -79,7 +86,7 @@ def is_cardholder_key(name: str) -> bool:
 
 def is_velocity_column(name: str) -> bool:
     """Return whether `name` is that of a value computed from the card's earlier transactions."""
-    return _VELOCITY_PATTERN.search(split_words(name)) is not None
+    return bool(_VELOCITY_PATTERN.search(split_words(name)) or _DURATION_PATTERN.search(name))
 
 
 def has_card_number(text: str) -> bool:

@@ -202,7 +202,7 @@ class ReleaseGate:
         self._scheduler.has_backlog = self._deferred.has_backlog
         for rows in map(self._scheduler.remove_retracted, row_arrays):
             indexes, labels = rows["indexes"].copy(), rows["label"].copy()
-            randomize_fields(indexes, self._withheld_fields, self._random_source)
+            randomize_fields(indexes, self._withheld_fields, weighting, self._random_source)
             self._mechanism.add_rows(weighting, indexes, labels)
             self._scheduler.count_due_rows(rows, is_shared=True)
             if self._on_rows_shared is not None:

@@ -35,6 +35,7 @@ class RowWeighting(NamedTuple):
     allocations: Float32Array  # a row's squared norm is split in proportion to their squares
     curvature_gains: Float32Array
     is_grouped: BoolArray  # whether a row also adds its gradient to the group, if there is one
+    log_exposures: Float32Array  # of the expected frauds; only for the values of withheld fields
 
 
 class NoisedSums(NamedTuple):
@@ -100,7 +101,10 @@ class WindowMechanism:
         _mechanism.add_rows(
             self._sums,
             self._group_sums,
-            *weighting,
+            weighting.weights,
+            weighting.allocations,
+            weighting.curvature_gains,
+            weighting.is_grouped,
             indexes,
             labels,
             self._field_offsets,

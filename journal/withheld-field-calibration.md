@@ -1,0 +1,15 @@
+# Withholding a trained field deflated the snapshot
+
+**Found by** an independent tester of upgrades. [Withholding velocity fields](velocity-field-exceeds-cap.md) caused it.
+
+**Symptom.** In an alliance in which high values of `txn_count_1h` were rare and risky, the snapshot's mean score fell
+far below the fraud rate after the upgrade.
+
+**Cause.** The replacement values were uniform. Most rows thus got a rare value's high weight, and the intercept
+fell to compensate. Scoring uses the true values.
+
+**Fix.** The replacements have the frequencies that the shared state expects: each value's exposure over its odds. Both
+are noised values, so the proof is unchanged. The mean prediction is then the same in training and in scoring.
+
+**Test.** `test_snapshot_stays_calibrated_once_a_trained_field_is_withheld`. Over 300 cycles and three seeds, the mean score
+is 0.93 to 1.13 times the rate. With uniform values it falls to 0.12.
