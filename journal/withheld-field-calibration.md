@@ -3,13 +3,20 @@
 **Found by** an independent tester of upgrades. [Withholding velocity fields](velocity-field-exceeds-cap.md) caused it.
 
 **Symptom.** In an alliance in which high values of `txn_count_1h` were rare and risky, the snapshot's mean score fell
-far below the fraud rate after the upgrade.
+to 0.37 times the fraud rate after the upgrade.
 
 **Cause.** The replacement values were uniform. Most rows thus got a rare value's high weight, and the intercept
 fell to compensate. Scoring uses the true values.
 
 **Fix.** The replacements have the frequencies that the shared state expects: each value's exposure over its odds. Both
 are noised values, so the proof is unchanged. The mean prediction is then the same in training and in scoring.
+
+**Still open.** The tester's young alliance overestimates two rare values fourfold. In three runs its mean score was 0.67 to
+0.72 times the rate over 100 s, and 0.59 at the lowest, until the old weights were unlearned. The true frequencies are private.
+
+**Failed.** Publishing the field's mean weight for all its values should have made the frequencies irrelevant. It gave 1.6 to
+1.7 times the rate in the test below, with and without the same change in the steps that `ServedModel` records. It
+would also have needed exceptions in the holds and in the check of a neighbor's state.
 
 **Test.** `test_snapshot_stays_calibrated_once_a_trained_field_is_withheld`. Over 300 cycles and three seeds, the mean score
 is 0.93 to 1.13 times the rate. With uniform values it falls to 0.12.

@@ -79,12 +79,20 @@ class VelocityAlliance(lockstep.LockstepAlliance):
         return levels
 
 
+WRONG_FREQUENCIES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a young alliance overestimates rare values' rows"
+)
+
+
 @pytest.mark.parametrize("seed", range(3))
-def test_snapshot_stays_calibrated_once_a_trained_field_is_withheld(monkeypatch, seed):
+@pytest.mark.parametrize("error", [1, pytest.param(4, marks=WRONG_FREQUENCIES)])
+def test_snapshot_stays_calibrated_once_a_trained_field_is_withheld(monkeypatch, seed, error):
     monkeypatch.setattr(lockstep, "FIELD_SIZES", (1, 14))
     alliance = VelocityAlliance(4, seed)
     assert alliance.measure_levels(100)[-1] == pytest.approx(1, abs=0.2)
     alliance.withheld_fields = [(1, slice(1, 15))]
+    for model in alliance.models:
+        model.rule.state.log_exposures[5:15] += np.log(error)
     levels = alliance.measure_levels(300)
     assert levels == pytest.approx([1] * 300, abs=0.2)
 

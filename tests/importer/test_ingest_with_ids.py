@@ -227,3 +227,20 @@ def test_report_without_features_is_rejected_alone(driver, is_joined, write_inpu
     reports = [row | {"reported_at": row["event_time"]} for row in rows]
     assert driver.ingest_text(format_csv(reports), *options) == (2, 0, 1)
     assert "every feature is missing" in driver.rejects_path.read_text()
+
+
+@pytest.mark.parametrize("export", ["re-sorted", "other names", "json lines", "parquet"])
+def test_rows_that_were_sent_with_ids_are_refused_when_their_ids_are_ignored(driver, export):
+    rows = create_rows(driver, 300)
+    driver.ingest_text(format_csv(rows[200:203]))
+    with pytest.raises(InvalidInputError, match="were ingested with their ids"):
+        driver.ingest_text(EXPORTS[export](rows), "--column", "transaction_id=")
+    assert driver.count_transactions() == 3
+
+
+def test_reused_and_missing_ids_can_be_ignored(driver):
+    rows = create_rows(driver, 600)
+    driver.ingest_text(format_csv(rows[:300]))
+    ids = ["", "1.23457E+14"] + [row["transaction_id"] for row in rows[2:300]]
+    text = format_csv([row | {"transaction_id": x} for row, x in zip(rows[300:], ids, strict=True)])
+    assert driver.ingest_text(text, "--column", "transaction_id=") == (300, 0, 0)

@@ -167,9 +167,7 @@ def _convert_cell(rule: ColumnRule, cell: str, decimal_mark: DecimalMark) -> tup
         raise ValueError(_PLACEHOLDER_REASONS[cell])
     value = rule.parse_value(cell, decimal_mark)
     if value is None and rule.role is Role.ID:
-        raise ValueError(
-            f"the id is missing; to read the file without ids, pass --column {rule.name}="
-        )
+        raise ValueError(f"the id is missing; if no row has one, pass --column {rule.name}=")
     # Case folding can turn a category into a reserved word, as "NAN" into "nan".
     return cell if isinstance(value, str) else value, rule.compute_code(value)
 

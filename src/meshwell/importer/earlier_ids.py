@@ -1,15 +1,18 @@
-"""Refuses rows whose 16-byte text ids a release up to 0.4.0 has sent as UUIDs."""
+"""Refuses rows that an earlier run has sent under ids that this run does not send."""
 
 import time
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from uuid import UUID
 
 import msgspec
-import numpy as np
 
-from meshwell.client import Body, Client
+from meshwell.client import Body, Client, ReportCheck
 from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S
-from meshwell.features import ID_COLUMN, REPORT_TIME_COLUMN, InvalidInputError
+from meshwell.features import ID_COLUMN, REPORT_TIME_COLUMN, DecimalMark, InvalidInputError
+from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import ValidRows
+from meshwell.importer.options import ReadOptions
 from meshwell.importer.parquet_table import BINARY_16_METADATA
 from meshwell.importer.reader import FileReader
 
@@ -17,12 +20,45 @@ LOOKUP_ROW_COUNT = 128  # Of more rows, `check_reports` looks up only a sample.
 
 
 def check_earlier_ids(client: Client, reader: FileReader, rows: ValidRows) -> None:
+    """Releases up to 0.4.0 sent 16-byte text ids as UUIDs."""
     index = reader.column_indexes[ID_COLUMN]
     if rows.file_cells.field(index).metadata != BINARY_16_METADATA:
         return
-    ids = [cell.encode().ljust(16, b"\0") for cell in rows.file_cells[index].to_pylist()]
-    is_text = np.array([len(data) == 16 for data in ids])
-    row_indexes = np.flatnonzero(is_text & ~reader.find_featureless_rows(rows.columns))
+    cells = [cell.encode().ljust(16, b"\0") for cell in rows.file_cells[index].to_pylist()]
+    ids = {i: str(UUID(bytes=data)) for i, data in enumerate(cells) if len(data) == 16}
+    for location, check in _look_up_ids(client, reader, rows, ids):
+        if check.known_row_count:
+            raise InvalidInputError(
+                f"an earlier release ingested some of {location} with their ids as UUIDs, so they "
+                "would count twice; remove the rows that were ingested before the upgrade"
+            )
+
+
+def check_ignored_ids(client: Client, reader: FileReader, rows: ValidRows) -> None:
+    """Call if the file is read without ids, although it may have some."""
+    keys, ids = ReadOptions().list_column_keys([ID_COLUMN]), {}
+    for name, cells in zip(rows.file_cells.schema.names, rows.file_cells.columns, strict=True):
+        for index, cell in enumerate(
+            cells.to_pylist() if normalize_column_name(name) in keys else ()
+        ):
+            with suppress(ValueError):
+                if reader.rules[ID_COLUMN].parse_value(cell, DecimalMark.UNKNOWN) is not None:
+                    ids[index] = cell
+    for location, check in _look_up_ids(client, reader, rows, ids):
+        if check.known_row_count > 2 * len(check.changed_rows):  # Reused ids have other features.
+            raise InvalidInputError(
+                f"some of {location} were ingested with their ids, so they would count twice; "
+                f"omit --column {ID_COLUMN}= and pass --rejects FILE, or pass --allow-overlap if "
+                "they are different transactions"
+            )
+
+
+def _look_up_ids(
+    client: Client, reader: FileReader, rows: ValidRows, ids: Mapping[int, str]
+) -> Iterator[tuple[str, ReportCheck]]:
+    """Yield the location and the result of each part of `ids`, whose keys are row indexes."""
+    is_featureless = reader.find_featureless_rows(rows.columns)
+    row_indexes = [index for index in sorted(ids) if not is_featureless[index]]
     names = rows.columns.keys() & reader.spec.column_names
     for start in range(0, len(row_indexes), LOOKUP_ROW_COUNT):
         part = row_indexes[start : start + LOOKUP_ROW_COUNT]
@@ -31,12 +67,8 @@ def check_earlier_ids(client: Client, reader: FileReader, rows: ValidRows) -> No
             for name, column in rows.columns.items()
             if name in names
         }
-        columns[ID_COLUMN] = [UUID(bytes=ids[i]) for i in part]
+        columns[ID_COLUMN] = [ids[index] for index in part]
         columns[REPORT_TIME_COLUMN] = [time.time()] * len(part)
-        body = Body(msgspec.json.encode(columns))
-        if client.check_reports(body, DEFAULT_RETRY_TIMEOUT_S).known_row_count:
-            raise InvalidInputError(
-                f"an earlier release ingested some of rows {rows.line_numbers[part[0]]} to "
-                f"{rows.line_numbers[part[-1]]} with their ids as UUIDs, so they would count "
-                "twice; remove the rows that were ingested before the upgrade"
-            )
+        check = client.check_reports(Body(msgspec.json.encode(columns)), DEFAULT_RETRY_TIMEOUT_S)
+        first, last = rows.line_numbers[[part[0], part[-1]]]
+        yield f"{reader.table.location_unit}s {first} to {last}", check

@@ -37,7 +37,7 @@ from meshwell.importer.cursor import (
     normalize_row,
     parse_cursor,
 )
-from meshwell.importer.earlier_ids import check_earlier_ids
+from meshwell.importer.earlier_ids import check_earlier_ids, check_ignored_ids
 from meshwell.importer.earlier_readings import list_earlier_rows, list_encodings
 from meshwell.importer.history import IngestHistory
 from meshwell.importer.identity import read_anonymous_chunks
@@ -128,6 +128,8 @@ class FileIngest:
                     self._check_reports(rows)
                 if self.has_ids:
                     check_earlier_ids(self.client, self.reader, rows)
+                elif not self.is_overlap_allowed:
+                    check_ignored_ids(self.client, self.reader, rows)
                 yield rows
 
     def _read_chunks(self) -> Iterator[FileChunk]:

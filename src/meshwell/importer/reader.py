@@ -111,7 +111,7 @@ class FileReader:
         return self._schema.create_batch(codes, 0, row_count)
 
     def find_featureless_rows(self, columns: Mapping[str, ConvertedColumn]) -> NDArray[np.bool_]:
-        is_featureless = np.ones(len(columns[ID_COLUMN].indexes), bool)
+        is_featureless = np.ones(len(next(iter(columns.values())).indexes), bool)
         for name in columns.keys() & self.spec.column_names:
             is_featureless &= columns[name].is_missing
         return is_featureless

@@ -1,0 +1,18 @@
+# Following an error's advice shared rows twice
+
+**Found by** an independent tester of the importer.
+
+**Symptom.** A file had one empty id beyond its first chunk. `ingest --unfence` sent 38,256 rows, stopped, and advised
+`--column transaction_id=`. With that option all rows were sent again, and scheduled twice.
+
+**Cause.** Rows with ids are recognized by the learner, and rows without by the history. Nothing connected a run with ids to a
+later one without.
+
+**Fix.** If a file is read without ids but has an id column, the learner is asked for those ids before each chunk is sent.
+Known ids with the same features refuse it. Reused row numbers have other features, and pass. The message now gives the
+advice only for a file in which no row has an id.
+
+**Not used.** Recording all rows with ids in the history would also cover a file whose id column was deleted or has an
+unknown name. It would grow without limit for every member, and need a writable directory.
+
+**Test.** `test_rows_that_were_sent_with_ids_are_refused_when_their_ids_are_ignored`.
