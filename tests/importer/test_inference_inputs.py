@@ -53,7 +53,7 @@ def test_dispute_file_gives_the_same_fields_as_a_label_column(tmp_path, frame):
         ("segment", ["Single", "Married", "Divorced"], False),
         ("account_age_days", range(900), True),
         ("trace_type", ["a", "b"], True),
-        ("average_spend", range(900), True),
+        ("postage_spend", range(900), True),
         ("cvv_result", ["M", "N", "U"], True),
         ("card_tier", ["black", "gold"], True),
     ],

@@ -12,6 +12,8 @@ import pyarrow.compute as pc
 from meshwell.arrays import Float64Array
 from meshwell.features import (
     ID_COLUMN,
+    REPORT_TIME_COLUMN,
+    RETRACTION_COLUMN,
     ColumnRule,
     DecimalMark,
     InvalidInputError,
@@ -43,6 +45,7 @@ MIN_ROUNDED_ID_COUNT = 6
 MAX_TESTED_ID_COUNT = 64
 MIN_ROUNDING_ODDS = 1e9  # An integer is a float64 by chance once in the spacing of floats near it.
 MIN_SUMMED_ROW_COUNT = 8  # Fewer amounts can add up to the next one by chance.
+_MINUTE_PATTERN = r"^[^:]*:\d\d($|[^:\d])"
 _PLACEHOLDER_REASONS = {
     UNSUPPORTED_CELL: "expected a number, text or null",
     REDACTED_CELL: "copy the value from the original file",
@@ -73,14 +76,16 @@ class ColumnConverter:
         for name in {*(time_names or derived_hour_names)} - self._checked_time_names:
             if check_unix_times(name, columns[name], self._options):
                 self._checked_time_names.add(name)
-        for name, cells in columns.items():  # The id precedes the times.
-            if self._rules[name].role is Role.TIME:
-                converted[name] = self.convert_times(name, cells, converted.get(ID_COLUMN))
-            elif name in derived_hour_names:
+        for name, cells in columns.items():
+            if name in derived_hour_names:
                 converted[name] = self._derive_hours(name, cells)
-            else:
+            elif name not in time_names:
                 converted[name] = self._convert_values(name, cells, decimal_mark)
-        return converted
+        for name in time_names:
+            flags = converted.get(RETRACTION_COLUMN) if name == REPORT_TIME_COLUMN else None
+            ids = converted.get(ID_COLUMN)
+            converted[name] = self.convert_times(name, columns[name], ids, flags)
+        return {name: converted[name] for name in columns}
 
     def ends_with_totals(self, converted: Mapping[str, ConvertedColumn]) -> bool:
         """Return whether the last row sums those of all chunks so far, without a known label."""
@@ -98,9 +103,16 @@ class ColumnConverter:
         return False
 
     def convert_times(
-        self, name: str, cells: pa.Array, ids: ConvertedColumn | None = None
+        self,
+        name: str,
+        cells: pa.Array,
+        ids: ConvertedColumn | None = None,
+        retraction_flags: ConvertedColumn | None = None,
     ) -> ConvertedColumn:
-        """Return Unix seconds. A coarse time is spread over its interval by the row's id."""
+        """Return Unix seconds. A coarse time is spread over its interval by the row's id.
+
+        That of a retraction is the interval's end, which follows its report at any resolution.
+        """
         rule, errors = self._rules[name], {}
         expanded_cells = expand_digit_times(cells, self._options)
         times = rule.convert_plain_values(expanded_cells.to_pylist()).view(np.float64)
@@ -111,9 +123,13 @@ class ColumnConverter:
             times[rows], lengths_s, row_errors = parse_times(expanded_cells.take(rows), zone, order)
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
-        if ids is not None:
-            times = spread_times(times, ids.codes, resolutions_s)
-        return _convert_floats(rule, cells, times, errors)
+        instants = times if ids is None else spread_times(times, ids.codes, resolutions_s)
+        if retraction_flags is not None:
+            lacks_seconds = np.asarray(pc.match_substring_regex(expanded_cells, _MINUTE_PATTERN))
+            lengths_s = np.maximum(resolutions_s, 60 * lacks_seconds)
+            ends = np.nextafter(times + lengths_s, times)
+            instants = np.where(retraction_flags.codes == 1, ends, instants)
+        return _convert_floats(rule, cells, instants, errors)
 
     def _derive_hours(self, name: str, cells: pa.Array) -> ConvertedColumn:
         zone, order = self._options.time_zone, self.date_order

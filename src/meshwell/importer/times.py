@@ -61,7 +61,7 @@ _INSTANT_PATTERN = (
 )
 _ZONE_NAME_PATTERN = r"(:\d\d(?:[:.,]\d+)*(?: ?[ap]\.?m\b\.?)?) *[a-z]{1,4}t$"
 _ANY_ZONE_PATTERN = r"^([^:]*(?::\d\d)+(?:[.,]\d+)?(?: ?[ap]\.?m\b)?).*$"
-_SUFFIX_PATTERN = re.compile(r"(?:([ap])\.?m\.?)? *(.*?)(?:\[.*\])?", re.DOTALL)
+_SUFFIX_PATTERN = re.compile(r"(?:([ap])\.?m(?!erica/)\.?)? *(.*?)(?:\[.*\])?", re.DOTALL)
 _OFFSET_PATTERN = re.compile(r"(?i)(?:utc|gmt)? ?([-+])(\d{1,2})(?::?([0-5]\d))?")
 _MONTH_NAMES = ("%b", "%B")
 _DATE_FORMATS = (

@@ -1,0 +1,13 @@
+# Retractions that a spreadsheet had saved had no effect
+
+**Found by** an independent tester of the importer.
+
+**Symptom.** An analyst marked disputes as withdrawn, and the spreadsheet dropped the seconds. `ingest` succeeded, and the
+cleared merchant still scored 163 times the fraud rate.
+
+**Cause.** The later `reported_at` wins, and each retraction was now up to 59 s older than its report. With dates alone,
+which are spread over their day, about half were older.
+
+**Fix.** The importer dates a retraction at the end of its minute or day. Only the row's own cells decide that.
+
+**Test.** `tests/importer/test_coarse_retractions.py`.

@@ -1,0 +1,38 @@
+"""A dispute file that is saved with coarser times still withdraws the reports that it marks."""
+
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+
+from meshwell.features import concatenate_batches
+from meshwell.importer import ReadOptions
+from meshwell.importer.report_statements import find_fraud_ids, read_statements
+from tests.features.samples import format_csv
+
+
+def read_disputes(write_input, time_format, retracted_ids=(), delay_days=0):
+    start = datetime(2026, 3, 1, tzinfo=UTC) + timedelta(delay_days)
+    rows = [
+        {
+            "transaction_id": index,
+            "reported_at": (start + timedelta(seconds=4_567 * index)).strftime(time_format),
+            "withdrawn": "yes" if index in retracted_ids else "",
+        }
+        for index in range(1, 101)
+    ]
+    options = ReadOptions(time_zone=UTC, date_order="mdy")
+    return read_statements(write_input(format_csv(rows)), options)
+
+
+@pytest.mark.parametrize(
+    "time_format", ["%FT%TZ", "%FT%R+00:00", "%m/%d/%Y %I:%M %p", "%F %R", "%F"]
+)
+def test_retraction_follows_its_report_and_precedes_a_later_one(write_input, time_format):
+    reports = read_disputes(write_input, "%FT%TZ")
+    edited = read_disputes(write_input, time_format, retracted_ids=range(1, 51))
+    reopened = read_disputes(write_input, "%FT%TZ", delay_days=1)
+    ids = reports.id_hashes.tolist()
+    assert find_fraud_ids(concatenate_batches([reports, edited])) == set(ids[50:])
+    assert find_fraud_ids(concatenate_batches([reports, edited, reopened])) == set(ids)
+    assert np.abs(edited.event_times - reports.event_times).max() < 86_400
