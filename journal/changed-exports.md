@@ -19,3 +19,9 @@ interval. One kind of window per column would multiply the history by the number
 release recorded have no such windows, and its digests cannot be converted.
 
 **Test.** `tests/importer/test_changed_exports.py`; 8 of its 9 cases fail without the fix.
+
+## A column that is no longer blanked
+
+Another tester of upgrades dropped `--column txn_count_1h=` after the upgrade, as the changelog allows, and 2,000 repeated
+rows counted twice. The history of 0.4.0 has no partial windows, and the earlier readings included only the opposite change.
+They now include blank velocity columns. `test_overlap_is_refused_once_a_velocity_column_is_no_longer_blanked` shows it.

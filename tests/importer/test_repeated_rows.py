@@ -127,6 +127,14 @@ def test_rows_that_a_wiped_learner_lost_are_accepted_from_another_file(driver, c
     assert_refused(driver, rows[:300])
 
 
+def test_overlap_is_refused_once_a_velocity_column_is_no_longer_blanked(driver, monkeypatch):
+    rows = generate_rows(200, driver.seed)
+    with monkeypatch.context() as patch:  # 0.4.0 recorded no partial windows.
+        patch.setattr("meshwell.importer.row_digests.COLUMN_GROUP_COUNT", 0)
+        driver.ingest_text(format_csv(rows[:100]), "--column", "txn_count_1h=")
+    assert_refused(driver, rows[20:])
+
+
 def format_split_times(rows):
     return format_csv(
         [

@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshwell.features import ColumnRule, DecimalMark, EncodedBatch
+from meshwell.features.cardholders import is_velocity_column
 from meshwell.features.rules import Codes
 from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import ValidRows, list_rows
@@ -41,7 +42,7 @@ def list_earlier_rows(file_cells: pa.RecordBatch, options: ReadOptions) -> Itera
 
 
 def list_encodings(reader: FileReader, rows: ValidRows) -> dict[str, EncodedBatch]:
-    """Return `rows.batch`, and by name the batches with other hours and with no column blanked."""
+    """Return `rows.batch`, and by name the batches with other hours or other blanked columns."""
     codes = {name: column.codes for name, column in rows.columns.items()}
     keys = list(map(normalize_column_name, rows.cells.schema.names))
     blanked_codes = {
@@ -49,9 +50,15 @@ def list_encodings(reader: FileReader, rows: ValidRows) -> dict[str, EncodedBatc
         for name in reader.blank_names
         if (key := normalize_column_name(name)) in keys
     }
+    velocity_codes = {  # The manual of 0.4.0 required these to be blank.
+        name: np.full(rows.batch.row_count, reader.rules[name].compute_code(None), np.uint64)
+        for name in filter(is_velocity_column, reader.spec.column_names)
+        if name not in reader.blank_names
+    }
     variants = {"": {}, **dict(_list_hours(reader, rows))}
-    if blanked_codes:
-        variants |= {f"{name} unblanked": x | blanked_codes for name, x in variants.items()}
+    for suffix, changes in {"unblanked": blanked_codes, "blanked": velocity_codes}.items():
+        if changes:
+            variants |= {f"{name} {suffix}": x | changes for name, x in variants.items()}
     return {
         name: rows.batch
         if all(np.array_equal(codes.get(column, ()), x) for column, x in changes.items())
