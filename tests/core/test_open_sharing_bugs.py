@@ -1,35 +1,15 @@
 """Known issues in the sharing of rows. Each test asserts the correct behavior."""
 
-import math
-
 import numpy as np
 import pytest
 
 from meshwell.core import WriteQueue
 from meshwell.features import BENCHMARK_FEATURES, LabelCode
-from meshwell.privacy import LedgerRecord, RoundTime
-from meshwell.privacy.ledger import SpendLedger
-from tests.core.network import GENESIS_TIME_S, Network
 from tests.core.test_outages import stop_learner
-from tests.core.test_sharing import DAY_S, skip_time
 
 
 def mark_open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@mark_open_bug("an id without a time is remembered from a clock and a ledger that are far behind")
-def test_id_without_a_time_survives_a_clock_repair(network):
-    network.kill_learner(0)
-    skip_time(network, 100 * DAY_S)
-    network.wall_errors_s[0] = -100 * DAY_S
-    network.start_learner(0)
-    rows = network.create_rows([1], math.nan)
-    network.send_rows(rows)
-    network.wall_errors_s.clear()
-    network.restart_learner(0)
-    network.run_rounds(100)
-    assert network.send_rows(rows) == (0, 0, 0, 1)
 
 
 @mark_open_bug("a lost disk takes the claims of the ids with it")
@@ -51,29 +31,6 @@ def test_recorded_spend_survives_an_image(network):
     restored_ledger = network.replace_disk(0, image)._gate.ledger
     network.run_rounds(60)
     assert restored_ledger.durable.mu_squared >= ledger.durable.mu_squared
-
-
-@mark_open_bug("the fence is stored only once a neighbor has confirmed the clock")
-def test_restart_before_the_first_neighbor_keeps_the_fence(tmp_path):
-    network = Network(tmp_path, 2)
-    network.kill_learner(1)
-    network.replace_disk(0, delay_s=DAY_S)
-    network.run_rounds(50)
-    rows = network.create_rows([1])
-    network.run_rounds(50)
-    stop_learner(network)
-    network.start_learner(0, delay_s=DAY_S)
-    network.start_learner(1)
-    network.run_rounds(100)
-    assert network.send_rows(rows) == (1, 0, 0, 0)
-
-
-@mark_open_bug("release 0.2.0 shared rows before their own time, and stored no ids")
-def test_upgrade_from_version_1_fences_rows_with_future_times():
-    record = LedgerRecord(reserved_round=100, mu_squared=0.4, last_release_round=90)
-    ledger, time_s = SpendLedger(record, 1.5, 0.2), GENESIS_TIME_S + 100
-    ledger.advance_time(RoundTime(time_s, time_s, is_agreed=True), time_s, time_s, 0.0, 1)
-    assert ledger.fence_s >= time_s + 40
 
 
 @mark_open_bug("the clocks' tolerance shortens the period in which a start continues a clean stop")

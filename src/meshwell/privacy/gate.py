@@ -82,7 +82,7 @@ class ReleaseGate:
         self, epsilon_cap: float, delta: float, share_delays_s: Sequence[float]
     ) -> None:
         self._ledger.set_cap(epsilon_cap, delta)
-        self._ledger.update_draft(share_delays_s=share_delays_s)
+        self._ledger.set_delays(share_delays_s)
         self._scheduler.set_delays(share_delays_s)
         self._warm_up.set_share_delay(min(share_delays_s), self._tolerance_s)
 
@@ -108,6 +108,9 @@ class ReleaseGate:
 
     def record_state_recovery(self) -> None:
         self._ledger.update_draft(is_state_lost=False)
+
+    def record_start(self, wall_s: float, monotonic_s: float) -> None:
+        self._ledger.record_start(wall_s, monotonic_s)
 
     def record_stop(self, last_used_round: int) -> None:
         self._ledger.record_stop(last_used_round, self._warm_up.stop_times_s)

@@ -15,19 +15,6 @@ from meshwell.storage.records import UnixTime
 
 SHORT_RETENTION_S, LONG_RETENTION_S = 7 * DAY_S, 60 * DAY_S
 LABELLED, TRANSACTIONS = RowKind.LABELLED, RowKind.TRANSACTIONS
-FUTURE_TIME_STEP_S = 365 * DAY_S  # Each expiry day needs its own segments, so these days are few.
-
-
-def compute_id_times(event_times: bytes, share_times: bytes, max_time_s: float) -> bytes:
-    """Return the times from which to remember ids while the own clock may be far behind.
-
-    A row after `max_time_s` is fenced, but its id must not expire when the clock is repaired.
-    """
-    times_s = np.frombuffer(event_times)
-    if not (is_future := times_s > max_time_s).any():
-        return b""
-    rounded_times_s = np.ceil(times_s / FUTURE_TIME_STEP_S) * FUTURE_TIME_STEP_S
-    return np.where(is_future, rounded_times_s, np.frombuffer(share_times)).tobytes()
 
 
 class IdRetention(msgspec.Struct, array_like=True):

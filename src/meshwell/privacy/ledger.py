@@ -5,7 +5,8 @@ transaction costs `mu^2 = 1 / z^2` in all, so that is reserved once, before the 
 """
 
 import hashlib
-from collections.abc import Callable
+import operator
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -43,6 +44,9 @@ class SpendLedger:
             stop_times_s=None,
         )
         self.fence_s = stored.fence_s
+        self._first_start_age_s = self._agreed_start_s = 0.0
+        # None once this process's clock is confirmed.
+        self._stored_delays_s = stored.share_delays_s if stored.fence_s else None
         self.wall_s = 0.0  # at the latest round, corrected by the neighbors' clocks
         self.is_clock_confirmed = False  # whether both clocks have passed this process's start
         self.last_release_round = stored.last_release_round
@@ -76,6 +80,11 @@ class SpendLedger:
         """No window that is held beyond this time closes before a further record is durable."""
         return self.durable.agreed_time_s + 1 + self.reservation_s
 
+    @property
+    def min_arrival_s(self) -> float:
+        """A time that has passed. An earlier arrival, by a slow clock, would expire ids early."""
+        return max(self._agreed_start_s, float(self.draft.agreed_time_s))
+
     def update_draft(self, **fields: object) -> None:
         draft = replace(self.draft, **fields)
         self._is_write_due |= draft != self.draft
@@ -89,7 +98,7 @@ class SpendLedger:
     def advance_time(
         self, now: RoundTime, wall_s: float, own_wall_s: float, uptime_s: float, round_count: int
     ) -> None:
-        """Retry a failed write. Fix the fence at this process's start, if the ledger has none.
+        """Retry a failed write. Fix the fence at the first start, if the ledger has none.
 
         The neighbors can set `wall_s`, even for some rounds after their clocks agree again.
         """
@@ -97,13 +106,43 @@ class SpendLedger:
         self._in_flight_round_count += round_count * (self._in_flight is not None)
         self._is_write_due |= self.has_failed and self._in_flight is None
         self.is_clock_confirmed = now.is_agreed and now.start_s <= now.time_s
+        if self.is_clock_confirmed:
+            self._stored_delays_s = None
+        if not self.is_clock_confirmed or self.draft.expiry_hold.unconfirmed_arrival_s is not None:
+            self._update_expiry_hold(now)
         if self.draft.fence_s:
             return
+        start_s = max(own_wall_s, wall_s) - uptime_s
         if self.is_clock_confirmed:
-            self.fence_s = max(1.0, now.start_s - now.tolerance_s)  # by the later clock
-            self.update_draft(fence_s=self.fence_s)
-        else:
-            self.fence_s = max(1.0, max(own_wall_s, wall_s) - uptime_s)
+            start_s = now.start_s - now.tolerance_s  # by the later clock
+        self.fence_s = max(1.0, self.draft.min_fence_s, start_s - self._first_start_age_s)
+        if self.is_clock_confirmed:
+            self.update_draft(fence_s=self.fence_s, first_start_times_s=None)
+
+    def record_start(self, wall_s: float, monotonic_s: float) -> None:
+        """Date the fence back to the first start, by the time that has surely passed since.
+
+        The wall clock may have been repaired, and the monotonic one may be another machine's.
+        """
+        if not self.draft.fence_s:
+            times_s = self.draft.first_start_times_s or (wall_s, monotonic_s)
+            self._first_start_age_s = max(0.0, min(wall_s - times_s[0], monotonic_s - times_s[1]))
+            self.draft = replace(self.draft, first_start_times_s=times_s)
+
+    def set_delays(self, delays_s: Sequence[float]) -> None:
+        """A process that this disk does not show may have used the stored ones until the start."""
+        earlier_delays_s = self.draft.earlier_delays_s or self._stored_delays_s
+        if earlier_delays_s and any(map(operator.gt, delays_s, earlier_delays_s)):
+            self.update_draft(earlier_delays_s=earlier_delays_s)
+        self.update_draft(share_delays_s=delays_s)
+
+    def _update_expiry_hold(self, now: RoundTime) -> None:
+        hold = self.draft.expiry_hold
+        if now.is_agreed:
+            self._agreed_start_s = min(now.start_s, now.time_s)
+            hold = hold.record_agreed_time(self._agreed_start_s, self.draft.watermarks_s)
+        arrival_s = max(self.wall_s, self.min_arrival_s)
+        self.update_draft(expiry_hold=hold.record_arrival_time(arrival_s, self.is_clock_confirmed))
 
     def reserve_ahead(
         self, schedule_round: int, round_offset: int, now: RoundTime, has_neighbor: bool

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
+from meshwell.privacy.expiry_hold import ExpiryHold
 from meshwell.privacy.gaussian import compute_mu_limit
 from meshwell.storage.records import (
     Count,
@@ -17,6 +18,9 @@ from meshwell.storage.records import (
 )
 
 ALL_PRODUCERS = ""  # No producer has this id.
+MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
+# Release 0.2.0 shared rows on arrival and stored no ids. It ran for under a minute after a record.
+VERSION_1_FENCE_LEAD_S = MAX_FUTURE_S + 60.0
 _ADVANCING_FIELDS = (
     *("reserved_round", "renewed_round", "last_release_round", "release_digest"),
     *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s"),
@@ -61,6 +65,12 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     stop_times_s: tuple[UnixTime, UnixTime] | None = None  # with `stop_round`; see `WarmUp`
     is_loss_undeclared: bool = False  # A start set `rollback_id`, and not `meshwell restore`.
     process_start_s: UnixTime = 0.0  # of the process that wrote the record; 0 before version 4
+    expiry_hold: ExpiryHold = ExpiryHold()
+    min_fence_s: UnixTime = 0.0  # Release 0.2.0 may have shared rows with times up to this one.
+    # Until `fence_s` is set, the wall and monotonic times of the first start with this ledger.
+    first_start_times_s: tuple[UnixTime, UnixTime] | None = None
+    # If a start raised a delay, the earlier ones, until the watermarks have passed their rows.
+    earlier_delays_s: tuple[Magnitude, Magnitude, Magnitude] | None = None
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2
@@ -105,6 +115,8 @@ _VERSION_1_DECODER = msgspec.msgpack.Decoder(_Version1Record)
 def _decode_version_1(payload: memoryview) -> LedgerRecord:
     fields = msgspec.structs.asdict(_VERSION_1_DECODER.decode(payload))
     del fields["epoch"]
+    if fields["mu_squared"]:
+        fields["min_fence_s"] = fields["wall_s"] + VERSION_1_FENCE_LEAD_S
     return LedgerRecord(is_exhausted=fields.pop("exhausted_mu_squared") > 0, **fields)
 
 
@@ -130,6 +142,9 @@ def merge_records(records: Sequence[LedgerRecord], rollback_id: int, wall_s: flo
     """
     base = max(records, key=LedgerRecord.compute_max_mu_squared)
     release_rounds = [record.last_release_round for record in records]
+    min_fence_s = max(record.min_fence_s for record in records)
+    if min_fence_s and not any(record.fence_s or record.process_start_s for record in records):
+        min_fence_s = max(min_fence_s, wall_s + VERSION_1_FENCE_LEAD_S)  # 0.2.0 may have run on.
     merged = LedgerRecord(
         reserved_round=max(record.reserved_round for record in records),
         mu_squared=base.compute_max_mu_squared(),
@@ -144,6 +159,8 @@ def merge_records(records: Sequence[LedgerRecord], rollback_id: int, wall_s: flo
         agreed_time_s=max(record.agreed_time_s for record in records),
         round_offset=max(record.round_offset for record in records),
         is_state_lost=True,
+        min_fence_s=min_fence_s,
+        expiry_hold=max((record.expiry_hold for record in records), key=lambda hold: hold.end_s),
     )
     watermarks_by_kind = zip(*(record.watermarks_s for record in records), strict=True)
     return replace(merged, watermarks_s=tuple(map(max, watermarks_by_kind)))

@@ -13,12 +13,11 @@ from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, RowKind
 from meshwell.privacy.id_memory import DAY_S
 from meshwell.privacy.id_retention import SHORT_RETENTION_S
-from meshwell.privacy.ledger_record import ALL_PRODUCERS
+from meshwell.privacy.ledger_record import ALL_PRODUCERS, MAX_FUTURE_S
 from meshwell.privacy.random_source import RandomSource
 from meshwell.privacy.row_counts import RowOutcome, encode_fenced_time
 from meshwell.privacy.watermark import Watermark
 
-MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead.
 MAX_HISTORY_SPREAD_S = 30 * DAY_S
 FUTURE_TIME = encode_fenced_time(RowOutcome.FUTURE_TIME)
 
