@@ -38,7 +38,7 @@ def test_id_that_arrives_under_a_slow_clock_lasts_its_period(
     for _ in range(restart_count):
         network.restart_learner(0)
         network.run_rounds(30)
-    network.run_rounds(60)
+    network.run_rounds(150)
     skip_time(network, (retention_days - 0.01) * DAY_S)
     assert network.send_rows(network.create_rows([1], math.nan, label)) == DUPLICATE
     skip_time(network, 1.02 * DAY_S)

@@ -1,11 +1,9 @@
 """Known issues in the sharing of rows. Each test asserts the correct behavior."""
 
-import numpy as np
 import pytest
 
 from meshwell.core import WriteQueue
 from meshwell.features import BENCHMARK_FEATURES, LabelCode
-from tests.core.test_outages import stop_learner
 
 
 def mark_open_bug(reason):
@@ -31,18 +29,6 @@ def test_recorded_spend_survives_an_image(network):
     restored_ledger = network.replace_disk(0, image)._gate.ledger
     network.run_rounds(60)
     assert restored_ledger.durable.mu_squared >= ledger.durable.mu_squared
-
-
-@mark_open_bug("the clocks' tolerance shortens the period in which a start continues a clean stop")
-def test_start_14_s_after_a_clean_stop_skips_no_row(network):
-    network.learners[0].apply_settings(network.create_settings(0, delay_s=20), network.alliance)
-    network.send_rows(network.create_rows(range(1, 601), np.linspace(0, 60, 600)))
-    network.run_rounds(150)
-    stop_learner(network)
-    network.run_rounds(70)
-    network.start_learner(0, delay_s=20)
-    network.run_rounds(150)
-    assert network.learners[0].get_status().skipped_row_count == 0
 
 
 @mark_open_bug("the age of the last ledger record is taken for downtime")

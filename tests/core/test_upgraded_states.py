@@ -67,9 +67,6 @@ def test_trained_member_keeps_its_model_beside_an_upgraded_pair_with_few_rows(ne
     check_model_spreads(network, served_logits, progress, range(3))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a start that hears no neighbor skips due rows"
-)
 def test_first_member_to_upgrade_shares_the_rows_that_fell_due_meanwhile(network):
     for slot in range(5):
         stop_as_earlier_release(network, slot)

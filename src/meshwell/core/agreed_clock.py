@@ -85,7 +85,8 @@ class AgreedClock:
         )
         time_s = self._genesis_time_s + round_count * self.round_interval_s
         start_s = self._start_s + self.tolerance_s
-        return RoundTime(time_s, start_s, True, is_resumed, self.tolerance_s)
+        early_start_s = self.start_monotonic_s + earlier_offset_s
+        return RoundTime(time_s, start_s, True, is_resumed, self.tolerance_s, early_start_s)
 
     def _add_absent_votes(self, now: Instant, votes_s: Sequence[float]) -> Sequence[float]:
         absent_count = len(self._full_votes_s) - len(votes_s)

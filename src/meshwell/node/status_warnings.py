@@ -10,8 +10,8 @@ from meshwell.config.member import DAY_S, FEED_SHARE_DELAYS_S
 from meshwell.core import LearnerStatus, PauseReason
 from meshwell.privacy import RecentRows, RowOutcome
 from meshwell.privacy.id_retention import LONG_RETENTION_S
-from meshwell.privacy.row_counts import MAX_CLOCK_LEAD_S
 from meshwell.privacy.ledger_record import MAX_FUTURE_S
+from meshwell.privacy.row_counts import MAX_CLOCK_LEAD_S
 
 MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office hours.
 MAX_DUPLICATE_SHARE = 0.9  # A daily export of the last week has 86%.

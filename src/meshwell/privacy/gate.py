@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 
 from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IntArray
 from meshwell.features import RowKind
-from meshwell.privacy.deferred_rows import DeferredRows
+from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT, DeferredRows
 from meshwell.privacy.ledger import ReservationError, SpendLedger
 from meshwell.privacy.ledger_record import LedgerRecord
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
@@ -16,11 +16,13 @@ from meshwell.privacy.random_source import RandomSource
 from meshwell.privacy.row_buffer import RowArray
 from meshwell.privacy.scheduler import RowScheduler, SchedulerState
 from meshwell.privacy.views import LedgerView, SchedulerView
-from meshwell.privacy.warm_up import WarmUp
+from meshwell.privacy.warm_up import MAX_WARM_UP_S, WarmUp
 from meshwell.privacy.watermark import RoundTime
 from meshwell.privacy.withheld_fields import WithheldFields, randomize_fields
 from meshwell.storage.key_segments import KeyArray
 from meshwell.storage.segments import SegmentDirectory
+
+MAX_UNDEFERRED_LAG_S = 3 * MAX_WARM_UP_S  # Older rows enter as slowly as those of an isolation.
 
 
 class ReleaseGate:
@@ -63,7 +65,17 @@ class ReleaseGate:
         self.scheduler: SchedulerView = self._scheduler
         self.noise_multiplier, self._on_rows_shared = noise_multiplier, on_rows_shared
         first_stop_s = genesis_time_s + 2 * tolerance_s  # after the `start_s` of the founders
-        self._warm_up = WarmUp(record.stop_times_s, self._ledger.reserved_time_s, first_stop_s)
+        self._warm_up = WarmUp(
+            record.stop_times_s,
+            self._ledger.reserved_time_s,
+            first_stop_s,
+            record.idle_start_s,
+            MAX_DEFERRED_CYCLE_COUNT * admission_interval_s,
+        )
+        if record.stop_times_s is not None:  # Another process may have had the earlier delays.
+            delays_s = record.earlier_delays_s or record.share_delays_s
+            self._warm_up.set_share_delay(min(delays_s), tolerance_s)
+        self._admission_interval_s, self._timed_release_count = admission_interval_s, 0
         self._deferred = DeferredRows()
         self._start_s, self._tolerance_s = 0.0, tolerance_s
         self._round_number: int | None = None
@@ -113,12 +125,15 @@ class ReleaseGate:
         self._ledger.record_start(wall_s, monotonic_s)
 
     def record_stop(self, last_used_round: int) -> None:
-        self._ledger.record_stop(last_used_round, self._warm_up.stop_times_s)
+        idle_round_count = max(0, self._ledger.release_count - self._timed_release_count)
+        self._ledger.record_stop(last_used_round, self._warm_up.stop_times_s, idle_round_count)
 
     def reserve_ahead(
         self, schedule_round: int, round_offset: int, now: RoundTime, has_neighbor: bool
     ) -> None:
-        self._ledger.reserve_ahead(schedule_round, round_offset, now, has_neighbor)
+        self._ledger.reserve_ahead(
+            schedule_round, round_offset, now, has_neighbor, self._warm_up.max_reserved_s
+        )
 
     def is_behind_watermarks(self, now: RoundTime) -> bool:
         return self._scheduler.is_behind_watermarks(now)
@@ -130,7 +145,12 @@ class ReleaseGate:
         self._ledger.advance_time(now, wall_s, own_wall_s, uptime_s, round_count)
         if not now.is_agreed:
             return None
-        discarded_indexes, (time_s, start_s) = None, self._warm_up.advance_time(now)
+        ledger, discarded_indexes = self._ledger, None
+        time_s, start_s = self._warm_up.advance_time(now, ledger.compute_reserved_row_time_s())
+        stop_times_s, idle_start_s = self._warm_up.logged_times_s
+        if stop_times_s or ledger.draft.stop_times_s:
+            ledger.update_draft(stop_times_s=stop_times_s, idle_start_s=idle_start_s)
+        self._timed_release_count = ledger.release_count + 1  # including this round's
         if now.is_resumed:
             for rows in self._deferred.take_all():
                 self._scheduler.count_due_rows(rows, is_shared=False)
@@ -155,7 +175,10 @@ class ReleaseGate:
         With `is_deferred`, `weighting` may be outdated, so they enter in a later `cycle`.
         """
         is_admitting = is_enabled and now.is_agreed and self._ledger.is_open
-        due_rows = self._scheduler.take_due_rows(self._warm_up.compute_row_time(now), is_admitting)
+        row_time = self._warm_up.compute_row_time(now)
+        due_rows = self._scheduler.take_due_rows(row_time, is_admitting)
+        if now.time_s - row_time.time_s > MAX_UNDEFERRED_LAG_S:
+            cycle, is_deferred = int(row_time.time_s / self._admission_interval_s), True
         if is_admitting:
             due_rows = self._deferred.exchange_rows(due_rows, cycle, is_deferred)
         self._add_rows(due_rows, weighting)

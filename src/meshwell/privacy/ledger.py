@@ -41,8 +41,8 @@ class SpendLedger:
             noise_multiplier=noise_multiplier,
             unfenced_producers=(),
             stop_round=None,
-            stop_times_s=None,
         )
+        self._may_have_stop_times = stored.stop_times_s is not None  # in the last record on disk
         self.fence_s = stored.fence_s
         self._first_start_age_s = self._agreed_start_s = 0.0
         # None once this process's clock is confirmed.
@@ -79,6 +79,12 @@ class SpendLedger:
     def reserved_time_s(self) -> float:
         """No window that is held beyond this time closes before a further record is durable."""
         return self.durable.agreed_time_s + 1 + self.reservation_s
+
+    def compute_reserved_row_time_s(self) -> float | None:
+        """Return None while a start could continue from the last record; see `WarmUp`."""
+        if self._may_have_stop_times:
+            return None
+        return float(min(map(operator.add, self.durable.watermarks_s, self.draft.share_delays_s)))
 
     @property
     def min_arrival_s(self) -> float:
@@ -145,7 +151,12 @@ class SpendLedger:
         self.update_draft(expiry_hold=hold.record_arrival_time(arrival_s, self.is_clock_confirmed))
 
     def reserve_ahead(
-        self, schedule_round: int, round_offset: int, now: RoundTime, has_neighbor: bool
+        self,
+        schedule_round: int,
+        round_offset: int,
+        now: RoundTime,
+        has_neighbor: bool,
+        max_row_time_s: float,
     ) -> None:
         """Renew the reservation if it is due."""
         draft, interval_s = self.draft, self._round_interval_s
@@ -154,7 +165,7 @@ class SpendLedger:
         reserved_round = schedule_round + round_offset + RESERVED_ROUND_COUNT
         is_due = reserved_round - draft.reserved_round >= RENEWAL_INTERVAL_ROUNDS
         if now.is_agreed:
-            end_s = now.time_s + self.reservation_s
+            end_s = min(now.time_s + self.reservation_s, max_row_time_s)
             pairs = list(zip(draft.watermarks_s, draft.share_delays_s, strict=True))
             # The factor leaves a regular renewal to the rounds, although agreed times fluctuate.
             is_due |= end_s - min(map(sum, pairs)) >= 1.5 * RENEWAL_INTERVAL_ROUNDS * interval_s
@@ -202,10 +213,21 @@ class SpendLedger:
         self._unfenced_producers.add(ALL_PRODUCERS)
         self.update_draft(unfenced_producers=(ALL_PRODUCERS,))
 
-    def record_stop(self, last_used_round: int, stop_times_s: tuple[float, float] | None) -> None:
-        """Release nothing more, and hand the rest of the reservation to the next process."""
+    def record_stop(
+        self,
+        last_used_round: int,
+        stop_times_s: tuple[float, float] | None,
+        idle_round_count: int = 0,
+    ) -> None:
+        """Release nothing more, and hand the rest of the reservation to the next process.
+
+        `idle_round_count` rounds have passed since `stop_times_s`.
+        """
         stop_round = min(last_used_round, self.draft.reserved_round)
-        self.update_draft(stop_round=stop_round, stop_times_s=stop_times_s)
+        self.update_draft(stop_round=stop_round)
+        if stop_times_s is not None:
+            idle_start_s = stop_times_s[0] + idle_round_count * self._round_interval_s
+            self.update_draft(stop_times_s=stop_times_s, idle_start_s=idle_start_s)
 
     def request_write(self) -> None:
         self._is_write_due |= self._has_uncommitted_release
@@ -225,6 +247,7 @@ class SpendLedger:
             + tuple(producer_id for producer_id, _ in requests),
         )
         self._is_write_due = self._has_uncommitted_release = False
+        self._may_have_stop_times |= self.draft.stop_times_s is not None
         return self._in_flight
 
     def complete_record(self, is_durable: bool) -> None:
@@ -234,6 +257,7 @@ class SpendLedger:
         self.has_failed = not is_durable
         if is_durable:
             self.durable, self.draft = record, replace(self.draft, unfenced_producers=())
+            self._may_have_stop_times = record.stop_times_s is not None
             self._unfenced_producers.update(record.unfenced_producers)
         elif record.release_digest:  # The next record commits to these releases.
             self._has_uncommitted_release = True

@@ -62,7 +62,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     # the rest of the reservation, once it has made a record of its own.
     stop_round: RoundNumber | None = None
     renewed_round: RoundNumber = 0  # `reserved_round` of the previous record, if that was a renewal
-    stop_times_s: tuple[UnixTime, UnixTime] | None = None  # with `stop_round`; see `WarmUp`
+    stop_times_s: tuple[UnixTime, UnixTime] | None = None  # for `WarmUp`, like `idle_start_s`
     is_loss_undeclared: bool = False  # A start set `rollback_id`, and not `meshwell restore`.
     process_start_s: UnixTime = 0.0  # of the process that wrote the record; 0 before version 4
     expiry_hold: ExpiryHold = ExpiryHold()
@@ -71,6 +71,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     first_start_times_s: tuple[UnixTime, UnixTime] | None = None
     # If a start raised a delay, the earlier ones, until the watermarks have passed their rows.
     earlier_delays_s: tuple[Magnitude, Magnitude, Magnitude] | None = None
+    idle_start_s: UnixTime | None = None
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2

@@ -1,8 +1,9 @@
-"""Lets a quick restart after a clean stop continue exactly where the stopped process ended.
+"""Lets a quick restart continue exactly where the earlier process ended.
 
 A start cannot see what a process with another disk did during the downtime, so it normally gives up
 the rows and the windows of that time. But no process uses a row or a stored window during its
-warm-up. If a start follows a clean stop by less than a warm-up, nothing can have happened since.
+warm-up. If a start follows a clean stop, or another start, by less than a warm-up, nothing can have
+happened since.
 """
 
 import math
@@ -11,7 +12,6 @@ from typing import NamedTuple
 from meshwell.privacy.watermark import RoundTime
 
 MAX_WARM_UP_S = 15.0
-MAX_LAG_FACTOR = 3  # Quick restarts in a row can add up to more than two warm-ups of waiting rows.
 
 
 class WindowTime(NamedTuple):
@@ -21,19 +21,30 @@ class WindowTime(NamedTuple):
 
 class WarmUp:
     def __init__(
-        self, stop_times_s: tuple[float, float] | None, earlier_end_s: float, first_stop_s: float
+        self,
+        stop_times_s: tuple[float, float] | None,
+        earlier_end_s: float,
+        first_stop_s: float,
+        idle_start_s: float | None = None,
+        max_lag_s: float = math.inf,
     ) -> None:
-        """The first two are from the ledger. No process that it shows got beyond `earlier_end_s`.
+        """No process that the ledger shows got beyond `earlier_end_s`.
 
-        A stop before `first_stop_s` is not continued, so a start before it needs no warm-up.
+        Within a warm-up of `idle_start_s`, none at all gets beyond `stop_times_s`. A stop before
+        `first_stop_s` is not continued, so a start before it needs no warm-up.
         """
-        if stop_times_s is None or stop_times_s[0] < first_stop_s:
-            stop_times_s = -math.inf, -math.inf
-        self._stop_s, self._stop_row_s = stop_times_s
+        # The two fields of the ledger, until the warm-up is about to end.
+        self.logged_times_s = stop_times_s, idle_start_s
+        self._stop_s, self._stop_row_s = stop_times_s or (-math.inf, -math.inf)
+        self._idle_start_s = self._stop_s if idle_start_s is None else idle_start_s
+        if self._idle_start_s < first_stop_s:
+            self._idle_start_s = -math.inf
         self._earlier_end_s, self._first_stop_s = earlier_end_s, first_stop_s
         self._duration_s = self._latest_s = self._row_s = 0.0
-        self._is_over = False
+        self._min_duration_s, self._max_lag_s = MAX_WARM_UP_S, max_lag_s
+        self._is_over = self._is_start_logged = False
         self.is_lagging = True  # until the watermarks have caught up, by one step in each round
+        self.max_reserved_s = math.inf  # A crash would skip the rows that are reserved.
         # For a clean stop: the latest time, and the time up to which rows were taken. None while a
         # process before this one may have got further.
         self.stop_times_s: tuple[float, float] | None = None
@@ -41,33 +52,45 @@ class WarmUp:
     def set_share_delay(self, min_share_delay_s: float, tolerance_s: float) -> None:
         """The warm-up ends before any row from after the start is due."""
         self._duration_s = min(MAX_WARM_UP_S, max(0.0, min_share_delay_s - tolerance_s))
+        self._min_duration_s = min(self._min_duration_s, self._duration_s)
 
-    def advance_time(self, now: RoundTime) -> WindowTime:
-        """Call with each agreed time, before `compute_row_time`."""
-        duration_s = self._duration_s * (now.start_s >= self._first_stop_s)
-        self._is_over |= now.time_s >= now.start_s + duration_s
+    def advance_time(self, now: RoundTime, reserved_s: float | None = math.inf) -> WindowTime:
+        """Call with each agreed time, before `compute_row_time`.
+
+        `reserved_s` is that of the rows, or None while the ledger may have `logged_times_s`.
+        """
+        # The second term measures the warm-up on the monotonic clock.
+        end_s = max(now.start_s, now.early_start_s + now.tolerance_s) + self._duration_s
+        if now.start_s < self._first_stop_s:
+            end_s = now.start_s
         row_s = row_start_s = self._select_row_start_s(now)
-        if self._is_over:
-            min_row_s = now.time_s - MAX_LAG_FACTOR * duration_s * self.is_lagging
-            row_s = max(row_start_s, self._row_s + now.tolerance_s, min_row_s)
+        if reserved_s is not None and (self._is_over or now.time_s >= end_s):
+            self._is_over = True
+            row_s = max(self._row_s, min(self._row_s + now.tolerance_s, reserved_s))
+            row_s = max(row_s, row_start_s, now.time_s - self._max_lag_s)
             self.is_lagging &= row_s < now.time_s
-        self._row_s, self._latest_s = min(row_s, now.time_s), max(self._latest_s, now.time_s)
+        self._latest_s = max(self._latest_s, now.time_s)
+        self._row_s = min(row_s, self._latest_s) if self.is_lagging else self._latest_s
         start_s = self._stop_s if self._is_quick(now) else max(now.start_s, self._earlier_end_s)
         is_past_bounds = self._row_s >= row_start_s and self._latest_s >= start_s
         self.stop_times_s = (self._latest_s, self._row_s) if is_past_bounds else None
+        self.max_reserved_s = row_start_s
+        if self._is_over or now.time_s >= end_s - now.tolerance_s:
+            self.logged_times_s, self.max_reserved_s = (None, None), math.inf
+        elif is_past_bounds and not self._is_start_logged:
+            self._is_start_logged = True
+            self.logged_times_s = (start_s, row_start_s), now.early_start_s
         return WindowTime(now.time_s if self._is_over else min(now.time_s, start_s), start_s)
 
     def compute_row_time(self, now: RoundTime) -> RoundTime:
         """Return the time for the watermarks. It stands still in the warm-up, then catches up."""
         start_s = self._select_row_start_s(now)
-        if now.is_agreed:
-            max_time_s = self._row_s
-        else:  # This time only skips rows.
-            max_time_s = start_s if now.time_s < now.start_s + self._duration_s else math.inf
+        # A time that is not agreed only skips rows.
+        max_time_s = self._row_s if now.is_agreed else max(start_s, now.time_s - self._max_lag_s)
         return now._replace(time_s=min(now.time_s, max_time_s), start_s=start_s)
 
     def _is_quick(self, now: RoundTime) -> bool:
-        return now.start_s < self._stop_s + self._duration_s
+        return now.start_s - now.tolerance_s < self._idle_start_s + self._min_duration_s
 
     def _select_row_start_s(self, now: RoundTime) -> float:
         return self._stop_row_s if self._is_quick(now) else now.start_s

@@ -16,6 +16,7 @@ class RoundTime(NamedTuple):
     is_agreed: bool  # False until the process has read its neighbors' clocks
     is_resumed: bool = False  # in the first agreed round, and after a forward jump of the clocks
     tolerance_s: float = 0.0  # included in `start_s`
+    early_start_s: float = 0.0  # if `is_agreed`, not after the true start
 
 
 class Watermark:

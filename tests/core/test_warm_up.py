@@ -1,0 +1,122 @@
+"""Restarts within a warm-up, and a start without neighbors, skip no row and repeat none."""
+
+import random
+import shutil
+
+import numpy as np
+import pytest
+
+from meshwell.core import WriteQueue
+from meshwell.privacy.ledger import RESERVED_ROUND_COUNT
+from meshwell.privacy.warm_up import WarmUp
+from meshwell.privacy.watermark import RoundTime
+from tests.core.network import ROUND_INTERVAL_S, Network
+from tests.core.test_outages import stop_learner
+from tests.core.test_sharing import get_status, list_shared_ids
+
+DELAY_S, ROWS_PER_S = 20, 10
+
+
+def start_network(tmp_path, duration_s, round_count=150):
+    network = Network(tmp_path, 2)
+    network.learners[0].apply_settings(
+        network.create_settings(0, delay_s=DELAY_S), network.alliance
+    )
+    network.run_rounds(30)
+    ids = np.arange(1, 1 + duration_s * ROWS_PER_S)
+    network.send_rows(network.create_rows(ids, ids / ROWS_PER_S))
+    network.run_rounds(round_count)
+    return network, ids.tolist()
+
+
+def restart_learner(network, is_clean, downtime_round_count, uptime_round_count):
+    stop_learner(network) if is_clean else network.kill_learner(0)
+    network.run_rounds(downtime_round_count)
+    network.start_learner(0, delay_s=DELAY_S)
+    network.run_rounds(uptime_round_count)
+
+
+@pytest.mark.parametrize("step", range(7))
+def test_start_just_under_15_s_after_a_clean_stop_skips_no_row(tmp_path, step):
+    network, ids = start_network(tmp_path, 30, 150 + step)
+    restart_learner(network, True, 72, 130)
+    assert list_shared_ids(network) == ids
+
+
+@pytest.mark.parametrize(
+    "restarts",
+    [
+        [(True, 3, 50)] * 7,
+        [(True, 10, 0), (True, 10, 1), (True, 10, 0)],
+        [(True, 50, 40), (False, 10, 0)],
+        [(True, 10, 1), (False, 5, 60), (False, 5, 60), (False, 5, 0)],
+    ],
+    ids=["repeated", "before_the_join", "crash", "crash_loop"],
+)
+def test_restarts_during_the_warm_up_skip_at_most_one_reservation(tmp_path, restarts):
+    network, ids = start_network(tmp_path, 60)
+    for restart in restarts:
+        restart_learner(network, *restart)
+    network.run_rounds(350)
+    has_crash = not all(is_clean for is_clean, *_ in restarts)
+    reserved_row_count = RESERVED_ROUND_COUNT * ROUND_INTERVAL_S * ROWS_PER_S
+    assert 0 <= len(ids) - len(network.shared_rows) <= has_crash * reserved_row_count
+
+
+@pytest.mark.parametrize(("round_count", "max_skipped_count"), [(500, 0), (1_900, 300)])
+def test_rows_wait_for_the_first_neighbor(tmp_path, round_count, max_skipped_count):
+    network, ids = start_network(tmp_path, 60)
+    network.kill_learner(1)
+    restart_learner(network, True, 0, round_count)
+    network.start_learner(1)
+    network.run_rounds(350)
+    skipped_count = get_status(network).skipped_row_count
+    assert len(ids) - len(network.shared_rows) == skipped_count <= max_skipped_count
+
+
+def test_warm_up_lasts_while_a_start_could_continue_from_the_ledger(tmp_path):
+    network, _ = start_network(tmp_path, 30)
+    restart_learner(network, True, 0, 73)
+    network.stalled_queues.add((0, WriteQueue.LEDGER))
+    gate = network.learners[0]._gate
+    network.run_rounds(30)
+    assert gate._mechanism.time_s <= gate.ledger.durable.stop_times_s[0]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_image_of_a_running_process_repeats_a_row(tmp_path, seed):
+    (network, _), rng, images = start_network(tmp_path, 300), random.Random(seed), []
+    for index in range(12):
+        images.append(shutil.copytree(tmp_path / "0", tmp_path / f"image-{index}"))
+        network.run_rounds(rng.choice([1, 20, 50]))
+        network.replace_disk(0, rng.choice(images[-2:]), delay_s=DELAY_S)
+        network.run_rounds(rng.choice([1, 40, 70]))
+    assert len(set(list_shared_ids(network))) == len(network.shared_rows) > 100
+
+
+def test_no_instant_is_used_twice_with_clocks_at_the_tolerance():
+    """Each reading is off by up to 1 s. Each process starts from any recent record."""
+    rng, records, true_s = random.Random(0), [(None, None)], 1_000.0
+    row_end_s = window_end_s = continued_count = 0
+    for _ in range(5_000):
+        stop_times_s, idle_start_s = rng.choice(records[-4:])
+        warm_up, true_start_s, start_s = WarmUp(stop_times_s, 0, 0, idle_start_s), true_s, np.inf
+        warm_up.set_share_delay(6, 2.0)
+        used_row_s, used_window_s = row_end_s, window_end_s
+        for _ in range(rng.choice([1, 4, 9, 11, 13, 30])):
+            true_s, error_s = true_s + 0.5, rng.choice([-1, 1])
+            start_s = min(start_s, true_start_s + error_s + 2)
+            now = RoundTime(true_s + error_s, start_s, True, False, 2.0, true_start_s + error_s)
+            windows, rows = warm_up.advance_time(now), warm_up.compute_row_time(now)
+            if rows.time_s > rows.start_s:
+                assert rows.start_s >= row_end_s
+                used_row_s = max(used_row_s, rows.time_s)
+                continued_count += rows.start_s < start_s
+            if windows.time_s > windows.start_s:
+                assert windows.start_s >= window_end_s
+                used_window_s = max(used_window_s, windows.time_s)
+            if warm_up.logged_times_s not in records[-4:]:
+                records.append(warm_up.logged_times_s)
+        row_end_s, window_end_s = used_row_s, used_window_s
+        records.append((warm_up.stop_times_s, None))
+    assert continued_count > 500
