@@ -70,7 +70,8 @@ def test_repairing_the_clocks_one_by_one_repairs_every_schedule(tmp_path, error_
 def test_start_time_does_not_depend_on_how_late_a_round_runs(lateness_s):
     clock = AgreedClock(0, 0.2, 990, Instant(0, 1_000))
     time = clock.read_time(Instant(3 + lateness_s, 1_003 + lateness_s), 5_015, [1_000])
-    assert time == pytest.approx((1_003, 1_000 + clock.tolerance_s, True, True, clock.tolerance_s))
+    start_s = 1_000 + clock.tolerance_s
+    assert time == pytest.approx((1_003, start_s, True, True, clock.tolerance_s, 1_000))
 
 
 @pytest.mark.parametrize("own_error_s", [-1.6, 1.6])
