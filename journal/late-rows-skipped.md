@@ -1,12 +1,17 @@
-# After a crash with a backlog, late rows count as skipped (open)
+# Wrong counts of skipped rows
 
-An independent tester sent 1,000 late rows to an isolated learner, and killed it. The next process reported a `skipped_row_count` of
-1,000, although no row had been scheduled. Only the count is wrong.
+Independent testers of the core found the first two on real processes, and read the third from the code.
 
-A replay compares rows with the ledger's last watermark, so deferred rows that a crash dropped come out as late.
-`RowScheduler.reset_counts` counts them as skipped if the checkpoint had a backlog, and cannot tell them from rows that arrived late.
+| Symptom | Cause |
+| --- | --- |
+| An isolated learner got 1,000 late rows and was killed. The next process reported them as skipped. | A replay calls every row behind the ledger's watermark late. With a backlog in the checkpoint, all of those counted as dropped. |
+| After a heal, all 3,000 waiting rows were shared. After a crash, over 2,000 of them were reported as skipped. | The checkpoint's count of deferred rows stood for the whole catch-up. |
+| Up to 511 skipped rows per segment were in no count. | The block that contains the earlier process's watermark was skipped unread, and none of its rows counted. |
 
-No fix was attempted. An exact count needs each batch's watermark in the batch log, which changes its format. The checkpoint's
-watermark is no substitute, because the watermark advances between checkpoints.
+**Fix.** The count is no longer inferred. While any cycle is deferred, each ledger record is accompanied by a record in the batch log
+with the number of deferred rows. The ledger itself would be simpler, but it goes to auditors and has no exact count. The
+checkpoints at the start and end of a backlog are gone. A partly shared block is read once, only to count its other rows.
 
-Test: `test_crash_with_a_backlog_does_not_count_late_rows_as_skipped` in `tests/core/test_pauses.py`, an expected failure.
+**Cost.** One small synced write every 14 rounds during a backlog, and a new kind of record in the unreleased version 4.
+
+**Tests.** `tests/core/test_deferred_rows.py`, and `test_crash_with_a_backlog_does_not_count_late_rows_as_skipped`.

@@ -1,21 +1,35 @@
 # What a learner cannot know after its disk goes back
 
-Reviewers of the proof found these limits. Each has two runs that look the same to the learner and need
-different answers. `tests/core/test_open_sharing_bugs.py` shows the first and the last.
+Reviewers of the proof found that a lost disk with a second fault shares a row twice, or lowers the recorded spend.
 
-| Limit | Run A | Run B | The only answer that is safe in both |
-| --- | --- | --- | --- |
-| A lost id returns with a new time or kind | The lost disk shared the id. | It shared another id. | Never share again. |
-| A delay is raised with the loss | The lost process had a short delay, and shared the row. | It had the present delay, and did not. | Skip one delay of rows at every start. |
-| Two copies that never meet | A copy shares the row beyond a partition. | There is no copy. | Share only with a majority that accepts one copy. |
-| An image takes back the ledger and the marker | After the image, a process spent more or lowered the cap. | The machine was off. | None: the recorded spend and cap must differ. |
+## Fixed: a delay that is raised with the loss
 
-Neighbors cannot store the ids, because whatever they receive must be almost independent of any one row.
-A first start also looks like a loss of everything, so the first safe answer means that nobody ever shares.
+A start skipped the rows that were due under its own delay. With a longer one, rows that a lost process had shared were not yet due.
+A known loss was safe, because of its fence, but an undetected image was not.
 
-Neighbors could store a signed spend and cap, which would help while one of them is honest. That was not
-built. In the threat model they collude, and can replay the older record.
+The image still has the earlier delays. A start now skips what was due under those, and the ledger keeps them until the watermarks
+are reserved beyond that. The cost: raising a delay after an outage no longer recovers the rows that fell due in it. Test:
+`test_delay_that_is_raised_with_an_old_image_repeats_no_row`.
 
-The second and third limits are trade-offs, not impossibilities. An image looks like an ordinary
-restart, so the second answer would drop days of waiting reports at each start. The third stops sharing
-in every minority partition, and colluding neighbors could still accept both copies.
+## Open
+
+In each pair of runs, the learner has the same disk, settings, clocks and input. It also receives the same frames, because in the
+threat model the other members choose them, and can replay those of the other run.
+
+| Limit | Run A | Run B | What A needs | Why B cannot accept that |
+| --- | --- | --- | --- | --- |
+| A lost id returns with a new time | The lost disk shared the id. | It shared another id, or this is a first start. | Share no row of an unknown id. | Every new row is one, so nobody would ever share. |
+| Two copies that never meet | A copy shares the row with the same neighbors, who conceal it. | There is no copy. | Share no row. | The same. |
+| An image takes back the ledger and the marker | After the image, a process ran under a higher cap, or the cap was lowered. | The machine was off. | Record a spend above every cap, or obey a cap below every spend. | Each restart would exhaust the member for good. |
+
+No answer serves both runs. Refusing serves A, but B is every ordinary start. Honest neighbors cannot store the ids either, because
+whatever they receive must be almost independent of any one row. They could store a signed spend and cap, which would help only while one of them
+is honest and reachable. That was not built. `tests/core/test_open_sharing_bugs.py` shows the first and the last.
+
+Two more need an undetected image, and do have an answer that is safe in both runs. Neither is built, because run B is again an
+ordinary crash, in which the answer would break the limits on skipped and fenced rows.
+
+| Limit | The safe answer |
+| --- | --- |
+| A lost process had a shorter delay than both the image and the present settings, or a resent report is spread over a longer delay. | At every start, skip one delay of rows, which is days of reports. |
+| A lost labelled row returns as a transaction or report, or the reverse. | After every downtime, fence all later rows and reports about the transactions that fell due in it. |

@@ -44,9 +44,6 @@ def test_exhausted_members_cause_no_pause(tmp_path, member_count, exhausted_coun
     assert len(network.shared_rows) == 100
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the log does not record which rows arrived late"
-)
 @pytest.mark.parametrize("age_s", [DELAY_S + 3, DELAY_S + 20])
 def test_crash_with_a_backlog_does_not_count_late_rows_as_skipped(tmp_path, age_s):
     network = Network(tmp_path, 3)

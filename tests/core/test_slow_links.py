@@ -1,7 +1,6 @@
 """Latency and queues delay a member's rows, and lose none."""
 
 import numpy as np
-import pytest
 
 from meshwell.core import LearnerState
 from meshwell_testbed.faults import LinkFault
@@ -39,7 +38,6 @@ def test_queue_that_fills_and_drains_skips_no_row_and_moves_no_schedule(tmp_path
     assert (status.shared_row_count, status.skipped_row_count) == (300, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows wait only without neighbors")
 def test_rows_wait_while_latency_keeps_a_member_from_mixing():
     timing = {"start_round": 50, "duration_rounds": 150, "delay_s": 0.35}
     faults = [LinkFault(members=[0], **timing), LinkFault(members=range(4), targets=[0], **timing)]

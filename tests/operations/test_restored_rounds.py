@@ -50,7 +50,6 @@ def test_image_from_before_the_upgrade_repeats_no_round(tmp_path):
     assert last_rounds[1] - learner.get_status().release_count >= last_rounds[0] > 5_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 stored no ids and no times")
 def test_row_that_0_2_0_may_have_shared_before_its_time_is_fenced(tmp_path):
     network = Network(tmp_path, 3)
     network.run_rounds(30)

@@ -419,6 +419,7 @@ def test_snapshots_that_stay_apart_after_a_heal(monkeypatch, defect, workload_na
         monkeypatch.setattr(Learner, "get_snapshot", shift_one_member)
     else:
         monkeypatch.setattr(SharedModel, "receive_payload", lambda *_: None)
+        monkeypatch.setattr(SharedModel, "is_mixing", True)  # Otherwise no member learns.
     settings = SimulationSettings(
         4, 30, 0, workload_name, faults="partition-half", fault_round_count=10
     )

@@ -38,6 +38,7 @@ class AgreedClock:
         # Whether that change is a forward step. It may show that this is a resumed memory image,
         # so nothing may be released. It may be a wrong clock, so no row may be dropped.
         self.is_step_pending = False
+        self.is_quorum_lost = False  # Rows wait anyway then, so a forward step stays pending.
         self._later_offset_s = -math.inf
         self.start_monotonic_s = self._last_monotonic_s = now.monotonic_s
         self._start_s = math.inf
@@ -103,6 +104,9 @@ class AgreedClock:
             # As in `RoundClock`, a step is held for its own length, here while rows can wait.
             max_hold_s = MAX_DEFERRED_CYCLE_COUNT * CYCLE_ROUND_COUNT * self.round_interval_s
             hold_s = min(abs(median_s - self._neighbor_offsets_s[0]), max_hold_s)
+            if self.is_quorum_lost and self.has_jumped(now, votes_s):
+                max_duration_s = max(0.0, hold_s - STEP_CONFIRMATION_S)
+                self._outvoted_duration_s = min(self._outvoted_duration_s, max_duration_s)
             if not is_refuted and self._outvoted_duration_s <= max(hold_s, STEP_CONFIRMATION_S):
                 self.is_step_pending = is_changed and self.has_jumped(now, votes_s)
                 return [*votes_s, *self._neighbor_offsets_s * absent_count]

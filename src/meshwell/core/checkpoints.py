@@ -25,7 +25,7 @@ class CheckpointScheduler:
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
         # Refits, checkpoints and segment writes start in a step that differs between learners.
         self.background_step = self._checkpoint_tick % CYCLE_ROUND_COUNT
-        self._previous_tick, self._has_backlog = 0, False
+        self._previous_tick = 0
 
     def schedule_background_work(self, tick: int) -> None:
         self._writes.advance_rounds(tick - self._previous_tick)
@@ -35,12 +35,10 @@ class CheckpointScheduler:
             cycle_count = CHECKPOINT_INTERVAL_TICKS // CYCLE_ROUND_COUNT
             self._checkpoint_tick += cycle_count * CYCLE_ROUND_COUNT
             self.request_checkpoint()
-        elif self._has_backlog != self._gate.scheduler.has_backlog:
-            self.request_checkpoint()  # so that the rows that a crash drops are counted
 
     def request_checkpoint(self, is_stopping: bool = False) -> None:
         """Only a stop holds windows that close before the next checkpoint."""
-        shared, self._has_backlog = self._shared, self._gate.scheduler.has_backlog
+        shared = self._shared
         round_counts = shared.count_hold_rounds(0 if is_stopping else CHECKPOINT_INTERVAL_TICKS)
         windows = self._gate.store_windows(round_counts * self._round_interval_s - self._margin_s)
         window_plan = shared.encode_windows(windows.decode_indexes())

@@ -10,6 +10,7 @@ import numpy as np
 from meshwell.arrays import ByteArray, Float32Array
 from meshwell.core.producers import ProducerTable
 from meshwell.core.records import (
+    BacklogRecord,
     BatchRecord,
     Checkpoint,
     Identity,
@@ -88,7 +89,7 @@ class LoggedState:
         self.fraud_report_count = checkpoint.fraud_report_count
         self.snapshot, self.snapshot_summary = snapshot.copy(), checkpoint.snapshot_summary
         self.feed = FeedProfile(len(snapshot), checkpoint.feed_profile)
-        self.scheduler = scheduler
+        self.scheduler, self._deferred_counts = scheduler, checkpoint.scheduler.deferred_counts
         self.local_model = local_model
 
     def replay_records(self, records: Iterable[LogRecord], field_count: int) -> None:
@@ -97,13 +98,15 @@ class LoggedState:
             for record in records:
                 if isinstance(record, SnapshotRecord):
                     self.apply_snapshot(record)
+                elif isinstance(record, BacklogRecord):
+                    self._deferred_counts = record.deferred_counts
                 else:
                     rows = record.decode_rows(field_count).pack_columns()
                     self.apply_rows(BatchProgress(record, rows), rows.row_count)
             self.local_model.refit_model(self.snapshot)
         except (ValueError, IndexError) as error:
             raise RecordError(f"a stored record does not fit the features: {error}") from error
-        self.scheduler.reset_counts()
+        self.scheduler.reset_counts(self._deferred_counts)
 
     def apply_snapshot(self, record: SnapshotRecord) -> None:
         self.snapshot[np.frombuffer(record.indexes, "<u2")] = np.frombuffer(record.values, "<f4")

@@ -7,11 +7,11 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from meshwell.features import EncodedBatch
+from meshwell.features import EncodedBatch, RowKind
 from meshwell.local_model.formats import State, pack_state
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.privacy import SchedulerState, StoredWindows
-from meshwell.storage.records import RecordError, UnixTime, encode_record
+from meshwell.storage.records import Count, RecordError, UnixTime, encode_record
 
 
 class BatchRecord(msgspec.Struct, array_like=True, tag=0):
@@ -49,6 +49,12 @@ class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
     indexes: bytes  # uint16
     values: bytes  # float32
     summary: bytes = b""  # `SharedModel.summary`
+
+
+class BacklogRecord(msgspec.Struct, frozen=True, array_like=True, tag=3):
+    """The due rows that were only in memory at a ledger record, which may have no exact count."""
+
+    deferred_counts: dict[RowKind, Count]
 
 
 class PackedBatchRecord(BatchRecord, tag=2):
@@ -138,7 +144,7 @@ def encode_checkpoint(
     )
 
 
-LogRecord = BatchRecord | SnapshotRecord
+LogRecord = BatchRecord | SnapshotRecord | BacklogRecord
 LOG_DECODER: msgspec.msgpack.Decoder[LogRecord | None] = msgspec.msgpack.Decoder(
     LogRecord | PackedBatchRecord
 )

@@ -7,7 +7,7 @@ from msgspec import Struct
 from meshwell.core.ingest import Ingest
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.publisher import SnapshotPublisher
-from meshwell.core.records import SharingCheckpoint
+from meshwell.core.records import BacklogRecord, SharingCheckpoint
 from meshwell.core.store import BATCH_LOG, LEDGER, Write, WriteQueue
 from meshwell.privacy import LedgerView, StoredWindows
 
@@ -25,6 +25,8 @@ class WriteScheduler:
         self._is_checkpoint_due = False
         self._sharing = SharingCheckpoint(b"", StoredWindows(), b"")
         self._obsolete_segment_ids: list[int] = []
+        self._backlog_record: BacklogRecord | None = None  # not yet in a write
+        self._has_stored_backlog = False
         # For each operation whose last attempt failed, the rounds since.
         self.failure_ages: dict[str, int] = {}
 
@@ -54,10 +56,14 @@ class WriteScheduler:
                 # A snapshot never waits for a batch: its round would show that one arrived.
                 if self._publisher.pending is not None:
                     records = [*self._publisher.take_records(), *records]
+                if self._backlog_record is not None:
+                    records, self._backlog_record = [self._backlog_record, *records], None
                 write = Write(queue, records, None, (), task) if records else None
         elif queue is LEDGER:
             record = self._ledger.take_record(wall_s)
             write = None if record is None else Write(queue, [record])
+            if record is not None:
+                self._record_backlog()
         elif queue is WriteQueue.REFITS:
             refit = self._state.local_model.create_refit_task(self._state.snapshot)
             write = None if refit is None else Write(queue, [], task=refit)
@@ -93,12 +99,21 @@ class WriteScheduler:
         self._busy_queues.remove(write.queue)
         return True
 
+    def _record_backlog(self) -> None:
+        """A crash drops the deferred rows, and the next process counts them as skipped."""
+        scheduler = self._state.scheduler
+        if scheduler.has_backlog or self._has_stored_backlog:
+            self._backlog_record = BacklogRecord(scheduler.get_deferred_counts())
+            self._has_stored_backlog = scheduler.has_backlog
+
     def _is_attempt_allowed(self, operation: str) -> bool:
         return self.failure_ages.get(operation, RETRY_INTERVAL_ROUNDS) >= RETRY_INTERVAL_ROUNDS
 
     def _take_checkpoint(self) -> Write:
         encode, obsolete_ids = self._state.create_checkpoint(self._sharing)
         obsolete_ids += self._obsolete_segment_ids
+        self._backlog_record = None  # The checkpoint has newer counts.
+        self._has_stored_backlog |= self._state.scheduler.has_backlog
         self._is_checkpoint_due, self._log_bytes, self._obsolete_segment_ids = False, 0, []
         return Write(BATCH_LOG, [], encode, obsolete_ids)
 

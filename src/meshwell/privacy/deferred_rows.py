@@ -13,7 +13,6 @@ MAX_DEFERRED_CYCLE_COUNT = 256  # 6 minutes, or 22 MB at 1,500 rows per second
 # The part of the waiting cycles that enters in each cycle, rounded up. A constant rate would end
 # abruptly, and leave the exposures too high.
 CATCH_UP_SHARE = 1 / 20
-MIN_BACKLOG_CYCLE_COUNT = 4  # more than a join takes
 
 
 class DeferredRows:
@@ -23,7 +22,7 @@ class DeferredRows:
 
     @property
     def has_backlog(self) -> bool:
-        return len(self._cycles) >= MIN_BACKLOG_CYCLE_COUNT
+        return bool(self._cycles)
 
     @property
     def catch_up_cycle_count(self) -> int:

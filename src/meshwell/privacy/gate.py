@@ -169,10 +169,12 @@ class ReleaseGate:
         is_enabled: bool,
         cycle: int = 0,
         is_deferred: bool = False,
+        is_mixing: bool = True,
     ) -> None:
         """Advance the watermarks. The rows that they pass enter the mechanism, or are skipped.
 
         With `is_deferred`, `weighting` may be outdated, so they enter in a later `cycle`.
+        Without `is_mixing`, no sum reaches the model, so they wait too, and then are skipped.
         """
         is_admitting = is_enabled and now.is_agreed and self._ledger.is_open
         row_time = self._warm_up.compute_row_time(now)
@@ -180,7 +182,9 @@ class ReleaseGate:
         if now.time_s - row_time.time_s > MAX_UNDEFERRED_LAG_S:
             cycle, is_deferred = int(row_time.time_s / self._admission_interval_s), True
         if is_admitting:
-            due_rows = self._deferred.exchange_rows(due_rows, cycle, is_deferred)
+            due_rows = self._deferred.exchange_rows(due_rows, cycle, is_deferred or not is_mixing)
+        while due_rows and not is_mixing:
+            self._scheduler.count_due_rows(due_rows.pop(), is_shared=False)
         self._add_rows(due_rows, weighting)
 
     def admit_deferred_rows(self, weighting: RowWeighting) -> None:

@@ -96,6 +96,8 @@ class _Cursor:
     layout: RowSegmentLayout
     block_index: int = 0
     loaded_indexes: set[int] = field(default_factory=set)  # behind a block whose read has failed
+    # A skipped block that earlier processes had begun. It is read only to count its other rows.
+    uncounted_index: int | None = None
 
     def get_first_time_s(self) -> float:
         return self.layout.times_s[0]
@@ -149,10 +151,6 @@ class RowBuffer:
     def is_full(self) -> bool:
         return self._unstored_row_count >= MAX_UNSTORED_ROW_COUNT
 
-    def count_skipped_from(self, time_s: float) -> None:
-        """Record that the earlier process may have dropped the rows after `time_s`."""
-        self._start_s = min(self._start_s, time_s)
-
     def add_rows(self, records: bytes) -> None:
         if row_count := len(records) // self._row_bytes:
             self._new_rows.append(records)
@@ -194,7 +192,12 @@ class RowBuffer:
             if cursor not in self._failed_cursors
             if (indexes := range(cursor.block_index, cursor.count_started_blocks(until_s)))
         }
-        return partial(self._read_blocks, ranges) if ranges else None
+        if ranges:
+            return partial(self._read_blocks, ranges)
+        for cursor in self._list_started_cursors(self._start_s):
+            if cursor.uncounted_index is not None:
+                return partial(self._count_skipped_block, cursor, cursor.uncounted_index)
+        return None
 
     def create_write_task(self) -> SegmentTask | None:
         if self._unstored_row_count < FLUSH_ROW_COUNT:
@@ -207,7 +210,7 @@ class RowBuffer:
         """Forget the segments with no row after `until_s`, and return their ids."""
         self._skip_blocks(until_s)
         ended = [cursor for cursor in self._cursors if cursor.layout.times_s[-1] <= until_s]
-        ended = [cursor for cursor in ended if cursor not in self._read_ranges]
+        ended = [x for x in ended if x not in self._read_ranges and x.uncounted_index is None]
         self._cursors = [cursor for cursor in self._cursors if cursor not in ended]
         return [cursor.layout.segment_id for cursor in ended]
 
@@ -247,6 +250,12 @@ class RowBuffer:
         """Pass the blocks before `end_index`, and skip the rows of those that were not loaded."""
         new_index = cursor.count_started_blocks(self._start_s)
         self.skipped_row_count += cursor.count_unloaded_rows(new_index, end_index)
+        if (
+            cursor.block_index < new_index <= end_index
+            and cursor.layout.times_s[new_index] > self._start_s
+            and new_index - 1 not in cursor.loaded_indexes
+        ):
+            cursor.uncounted_index = new_index - 1
         self.row_count -= cursor.count_unloaded_rows(cursor.block_index, end_index)
         cursor.block_index = end_index
         cursor.loaded_indexes = {index for index in cursor.loaded_indexes if index >= end_index}
@@ -258,6 +267,23 @@ class RowBuffer:
         }
         return partial(self._add_blocks, blocks)
 
+    def _decode_block(self, cursor: _Cursor, index: int, block: bytes) -> RowArray:
+        data = unpack_table(block) if cursor.layout.is_packed else block
+        return np.frombuffer(data, self._dtype, cursor.count_rows(index, index + 1))
+
+    def _count_skipped_block(self, cursor: _Cursor, index: int) -> Callable[[], None]:
+        (block,) = self._directory.read_blocks(cursor.layout.get_shape(), range(index, index + 1))
+        row_count = cursor.count_rows(index, index + 1)
+        if block is not None and not isinstance(block, OSError):
+            times = self._decode_block(cursor, index, block)["time"]
+            row_count -= bisect_right(times, self._start_s)
+
+        def add_count() -> None:
+            self.skipped_row_count += row_count
+            cursor.uncounted_index = None
+
+        return add_count
+
     def _add_blocks(self, blocks_by_cursor: dict[_Cursor, list[ReadResult]]) -> None:
         ranges, self._read_ranges = self._read_ranges, {}
         for cursor, blocks in blocks_by_cursor.items():
@@ -268,8 +294,7 @@ class RowBuffer:
                     self._failed_cursors.add(cursor)
                     continue
                 if block is not None and index not in cursor.loaded_indexes:
-                    data = unpack_table(block) if cursor.layout.is_packed else block
-                    rows = np.frombuffer(data, self._dtype, cursor.count_rows(index, index + 1))
+                    rows = self._decode_block(cursor, index, block)
                     self._push_chunk(_Chunk(rows, is_stored=True))
                     cursor.loaded_indexes.add(index)
                 if index == cursor.block_index:

@@ -13,9 +13,12 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import NamedTuple, Self
 
+import msgspec
+
 from meshwell.config import Alliance, ConfigWatcher
 from meshwell.errors import MeshwellError
-from meshwell.gossip import Frame, decode_frame, encode_frame
+from meshwell.gossip import Frame, decode_frame, decode_release, encode_frame, encode_release
+from meshwell.learning.payload import decode_payload, encode_payload
 from meshwell.node.counters import TransportCounters
 from meshwell.node.frame_stream import FrameStream
 from meshwell.node.handshake import Authenticator
@@ -129,10 +132,18 @@ def _read_arrival_time_s(connection: socket.socket) -> float:
     return float(seconds + nanoseconds / 1e9)
 
 
+def _echo_release(data: bytes) -> bytes:
+    """A learner admits rows only while a neighbor mixes. Its own sums change no average."""
+    if not data or not (release := decode_release(data)).payload:
+        return b""
+    message = msgspec.structs.replace(decode_payload(release.payload), state=b"")
+    return encode_release((release.round, release.schedule_round, encode_payload(message)))
+
+
 async def _answer_frames(
     stream: FrameStream, alliance: Alliance, record: Callable[[Observation], None]
 ) -> None:
-    """Acknowledge each frame. Send no release, so that the learner's state is its own steps."""
+    """Acknowledge each frame, and echo its release."""
     sequences = itertools.count(1)
     stream.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     while True:
@@ -150,6 +161,7 @@ async def _answer_frames(
                 wall_s=arrival_s,
                 is_contributor=True,
                 is_selected=True,
+                release=_echo_release(frame.release),
                 state=b"" if frame.needs_state else None,
             )
             stream.send_frames(encode_frame(reply))

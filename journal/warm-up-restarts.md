@@ -1,0 +1,21 @@
+# Rows skipped around a warm-up
+
+Independent testers of the core and of upgrades found these on real processes. Tests: `tests/core/test_warm_up.py`.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A start 13 to 15 s after a clean stop skipped 17 s of rows. | The start had to precede the 15 s by the clocks' tolerance, and the stop's time was up to a cycle old. | The warm-up is also measured on the monotonic clock, so the tolerance is needed once, not twice. The stop states its last round. |
+| Five quick restarts skipped rows. | The watermarks could lag by only three warm-ups. | They may lag by 256 cycles, as long as an isolated learner's rows wait. |
+| A crash in the warm-up skipped 21 s. | The process had erased the stop's times, and reserved rows that it could not yet use. | It logs its own start like a stop, and reserves no row until 2 s before the warm-up ends. |
+| The first member to upgrade skipped its due rows until a second followed. | A process that had heard no neighbor skipped rows as they fell due. | They wait for 256 cycles, and then enter as slowly as after an isolation. |
+
+Lengthening the warm-up by the tolerance was the first idea. With a short share delay, it would hold back rows from after the start.
+
+A new property test, with clock readings at both ends of the tolerance, showed that a stop could log a position before one that it
+had used. The position no longer goes back.
+
+**What cannot be fixed.** A process crashes in its warm-up, and the next starts over 15 s after the first did. In another run, the first
+process finished its warm-up and shared the waiting rows, and an image from the warm-up was then restored. Both starts see the same disk
+and clocks. Skipping the rows is safe in both, and they are counted.
+
+**Cost.** Two more permanent ledger records per start. A warm-up does not end while ledger writes fail.
