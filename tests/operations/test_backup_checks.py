@@ -13,8 +13,15 @@ from meshwell.cli import root_command
 from meshwell.config import ConfigWatcher
 from meshwell.errors import MeshwellError
 from meshwell.operations import audit_ledger, create_backup
-from meshwell.storage import BatchLog, lock_directory
-from tests.operations.ledgers import FILE_SYSTEM, NOISE_MULTIPLIER, append_batches, flip_bit
+from meshwell.storage import BatchLog, Ledger, lock_directory
+from meshwell.storage.records import encode_record
+from tests.operations.ledgers import (
+    FILE_SYSTEM,
+    NOISE_MULTIPLIER,
+    append_batches,
+    create_records,
+    flip_bit,
+)
 from tests.operations.test_ledger_merge import append_unfence, list_unfenced_ids, start_store
 from tests.operations.test_restore import check_restored, restore_backup
 
@@ -142,3 +149,28 @@ def test_batch_whose_sync_has_not_returned_is_copied_only_from_a_stopped_learner
         create_backup(config_path, tmp_path / "second")
     restore_backup(config_path, tmp_path / "second")
     assert append_batches(data_directory, [])[-1] == (b"third" if is_running else b"unconfirmed")
+
+
+@pytest.mark.parametrize("has_previous_backup", [False, True])
+@pytest.mark.parametrize("damage", ["deleted", "emptied", "truncated", "zeroed_tail"])
+def test_lost_end_of_the_ledger_stays_visible_in_backup_and_restore(
+    tmp_path, config_path, data_directory, backup_directory, damage, has_previous_backup
+):
+    anchor, path = append_unfence(data_directory, "a"), data_directory / "ledger.log"
+    create_backup(config_path, tmp_path / "previous")
+    with closing(Ledger(FILE_SYSTEM, data_directory)) as ledger:
+        ledger.append(encode_record(*create_records(1, first_index=9)), is_renewal=True)
+    content = path.read_bytes()
+    contents = {"truncated": content[:600], "zeroed_tail": content[:600].ljust(len(content), b"\0")}
+    path.write_bytes(contents.get(damage, b""))
+    if damage == "deleted":
+        path.unlink()
+    create_backup(config_path, tmp_path / "newest")
+    assert audit_ledger(tmp_path / "newest/logs").violations
+    for name in ["previous"] * has_previous_backup + ["newest"]:
+        restore_backup(config_path, tmp_path / name)
+    check_restored(data_directory, NOISE_MULTIPLIER**-2, 140, ALL_BATCHES)
+    result = audit_ledger(data_directory, anchor)
+    assert result.violations == [] and bool(result.anchor_note) != has_previous_backup
+    assert any("damaged" in event.description for event in result.events)
+    assert list_unfenced_ids(data_directory) == ["a"] * has_previous_backup

@@ -53,7 +53,8 @@ from meshwell.storage import (
     copy_ledger,
 )
 from meshwell.storage.batch_log import CHECKPOINT_FILE_NAME, verify_batch_log
-from meshwell.storage.ledger_merge import salvage_entries, write_entries
+from meshwell.storage.ledger_merge import salvage_chain, salvage_entries, write_entries
+from meshwell.storage.records import encode_record
 from meshwell.storage.salvage_file_system import SalvageFileSystem
 from meshwell.storage.segments import SEGMENT_PATTERN
 from meshwell.storage.staging import create_staging_directory
@@ -121,8 +122,12 @@ def create_backup(
         try:
             verify_ledger(config.data_directory, file_system)
         except CorruptionError as error:
-            on_warning(f"{error}; its readable records are kept, and a restore repairs it")
-            entries = list(salvage_entries(file_system, config.data_directory))
+            on_warning(
+                f"{error}; only its readable records are kept. To repair it, restore the previous "
+                "backup, which may have the others, and then this one"
+            )
+            record = msgspec.structs.replace(newest_records[0], unfenced_producers=())
+            entries = salvage_chain(file_system, config.data_directory, encode_record(record))
             write_entries(FILE_SYSTEM, log_directory, entries)
             if markers and not is_marker_ahead(markers[0], newest_records[0]):
                 markers = []  # The newest record may be a renewal, which only a marker can keep.

@@ -175,7 +175,7 @@ def _check_disk(data_directory: Path) -> Iterator[Finding]:
 
 def _check_logs(config: MemberConfig) -> Iterator[Finding]:
     directory = config.data_directory
-    advice = "stop the learner, try `meshwell backup`, and restore the newest backup"
+    advice = "stop the learner, try `meshwell backup`, and restore the last two backups in order"
     try:
         check_owner(config, directory)
         if LogFile(FILE_SYSTEM, directory, LEDGER_FORMAT).was_created():

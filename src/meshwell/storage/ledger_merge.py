@@ -12,6 +12,7 @@ from pathlib import Path
 from meshwell.storage.errors import CorruptionError
 from meshwell.storage.file_system import FileSystem
 from meshwell.storage.ledger import (
+    _LINK,
     LEDGER_FORMAT,
     RENEWALS_FORMAT,
     _encode_next_link,
@@ -79,6 +80,23 @@ def salvage_entries(file_system: FileSystem, directory: Path) -> Iterator[bytes]
         pass
     with suppress(CorruptionError), log.open_reader(is_header_checked=False) as reader:
         yield from filter(None, reader.salvage_payloads())
+
+
+def salvage_chain(file_system: FileSystem, directory: Path, newest_record: bytes) -> list[bytes]:
+    """Return `salvage_entries`. If only the last ones are lost, the rest would verify as a whole
+    ledger, so `newest_record` follows in an entry that has no predecessor.
+    """
+    entries = list(salvage_entries(file_system, directory))
+    log, is_header_intact = LogFile(file_system, directory, LEDGER_FORMAT), False
+    with suppress(CorruptionError), log.open_reader():
+        is_header_intact = True
+    try:
+        with log.open_reader(is_header_checked=is_header_intact) as reader:
+            list(reader.read_frames())
+    except CorruptionError:
+        if all(has_predecessor(entries, entry) for entry in entries):
+            entries.append(_LINK.pack(len(entries) + 1, b"") + newest_record)
+    return entries
 
 
 def write_entries(file_system: FileSystem, directory: Path, chain: Sequence[bytes]) -> None:
