@@ -13,6 +13,8 @@ from meshwell.native._storage import pack_table, unpack_table
 from meshwell.privacy import SchedulerState, StoredWindows
 from meshwell.storage.records import Count, RecordError, UnixTime, encode_record
 
+MAP_32_CODE = b"\xdf"  # MessagePack: a map, whose big-endian entry count follows
+
 
 class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     producer_id: str
@@ -135,13 +137,21 @@ def encode_checkpoint(
     """Pack the large tables. This takes milliseconds, so it runs on the writing thread."""
     scheduler = checkpoint.scheduler
     buffers = {kind: state.pack_rows(field_count) for kind, state in scheduler.buffers.items()}
-    return encode_record(
+    data = encode_record(
         replace(
             checkpoint,
+            producers={},
             local_model=pack_state(read_local_model(), field_count),
             scheduler=replace(scheduler, buffers=buffers),
         )
     )
+    # A call of `encode` holds the GIL, and all producers can take longer than a round. A join of
+    # `bytes` objects releases it.
+    encode = msgspec.msgpack.encode
+    head, identity, tail = data.partition(encode(checkpoint.identity))
+    parts = [head, identity, MAP_32_CODE + len(checkpoint.producers).to_bytes(4)]
+    parts += [encode(key) + encode(entry) for key, entry in checkpoint.producers.items()]
+    return b"".join([*parts, tail.removeprefix(encode({}))])
 
 
 LogRecord = BatchRecord | SnapshotRecord | BacklogRecord
