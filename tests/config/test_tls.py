@@ -161,3 +161,12 @@ def test_invalid_roster_certificate_affects_that_member_only(tmp_path, alliance)
     connect_members(alder, BIRCH, load_tls(tmp_path, "birch"))
     with pytest.raises(PeerIdentityError, match="cedar"):
         alder.get_client_context(CEDAR)
+
+
+def test_handshake_reads_no_file(tmp_path, alliance):
+    """It runs on the event loop, which a stalled disk must not block."""
+    alder, birch = load_tls(tmp_path, "alder"), load_tls(tmp_path, "birch")
+    for path in tmp_path.rglob("*.pem"):
+        path.unlink()
+    client, server = connect_members(alder, BIRCH, birch)
+    assert (alder.identify_peer(client).id, birch.identify_peer(server).id) == ("birch", "alder")

@@ -1,4 +1,5 @@
 import json
+import linecache
 import os
 import socket
 
@@ -28,3 +29,15 @@ def test_rate_limit_is_per_event_and_text_stays_on_one_line(tmp_path):
     assert LINE_BURST_COUNT <= events.count("frequent") < 2 * LINE_BURST_COUNT
     assert set(events) == {"frequent", "rare"}
     assert "41111111111" not in text  # Fewer digits can occur in a timestamp.
+
+
+def test_logging_an_exception_reads_no_source_file(monkeypatch):
+    reader, writer = socket.socketpair()
+    with reader, writer, monkeypatch.context() as patch:
+        patch.setattr(linecache, "cache", source_lines := {})
+        try:
+            json.loads("")
+        except ValueError as error:
+            EventLog("member", writer.fileno()).write_exception("failed", error)
+        assert "decoder.py:" in json.loads(reader.recv(4096))["stack"][-1]
+    assert not source_lines

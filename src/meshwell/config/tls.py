@@ -7,7 +7,9 @@ learner therefore parses the certificates of its few neighbors, not those of the
 
 import contextlib
 import functools
+import os
 import ssl
+from collections.abc import Iterator
 
 import msgspec
 
@@ -45,6 +47,16 @@ def encode_probe_reply(
     return msgspec.json.encode(reply)
 
 
+@contextlib.contextmanager
+def _open_pipe(content: bytes) -> Iterator[str]:
+    """Yield a path from which `content` can be read once. `ssl` loads keys only from paths."""
+    read_descriptor, write_descriptor = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+    with open(read_descriptor, "rb"):
+        with open(write_descriptor, "wb") as file:
+            file.write(content)
+        yield f"/proc/self/fd/{read_descriptor}"
+
+
 class PeerTls:
     """The TLS contexts and peer identities for one member file and one alliance version."""
 
@@ -62,6 +74,9 @@ class PeerTls:
             for slot, entry in self._peers.items()
             for certificate in entry.certificates
         }
+        # The event loop creates the contexts, so it must not need the disk for them.
+        with self._convert_key_errors():
+            self._own_pems = config.certificate_path.read_bytes(), config.key_path.read_bytes()
         self._get_context = functools.lru_cache(CONTEXT_CACHE_SIZE)(self._create_context)
         self.server_context = self._create_context(ssl.PROTOCOL_TLS_SERVER, None)
         self.server_context.sni_callback = self._select_server_context
@@ -111,20 +126,26 @@ class PeerTls:
         if protocol == ssl.PROTOCOL_TLS_SERVER:
             context.num_tickets = 0  # A resumed session would skip certificate verification.
             context.set_alpn_protocols([PROBE_PROTOCOL])
-        try:
+        with self._convert_key_errors(), contextlib.ExitStack() as stack:
+            certificate_path, key_path = map(stack.enter_context, map(_open_pipe, self._own_pems))
             # The empty password makes an encrypted key fail, where OpenSSL would prompt for one.
-            context.load_cert_chain(self._config.certificate_path, self._config.key_path, "")
-        except OSError as error:
-            raise ConfigError(
-                f"{self._config.key_path}: not a readable private key for "
-                f"{self._config.certificate_path}: {error.strerror}"
-            ) from None
+            context.load_cert_chain(certificate_path, key_path, "")
         if peer is not None:
             try:
                 context.load_verify_locations(cadata="".join(peer.certificates))
             except (ssl.SSLError, ValueError, TypeError):
                 raise PeerIdentityError(f"the certificate of {peer.id} is invalid") from None
         return context
+
+    @contextlib.contextmanager
+    def _convert_key_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise ConfigError(
+                f"{self._config.key_path}: not a readable private key for "
+                f"{self._config.certificate_path}: {error.strerror}"
+            ) from None
 
 
 def get_own_entry(config: MemberConfig, alliance: Alliance) -> RosterEntry:

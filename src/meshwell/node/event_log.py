@@ -49,6 +49,6 @@ class EventLog:
 
     def write_exception(self, event: str, error: BaseException) -> None:
         """Log the type and stack of an unexpected exception. Its message may quote a row."""
-        frames = traceback.extract_tb(error.__traceback__, limit=-10)
-        stack = [f"{frame.filename}:{frame.lineno}" for frame in frames]
+        frames = list(traceback.walk_tb(error.__traceback__))  # `extract_tb` reads source files.
+        stack = [f"{frame.f_code.co_filename}:{line_number}" for frame, line_number in frames[-10:]]
         self.write_event("error", event, type=type(error).__name__, stack=stack)
