@@ -11,6 +11,7 @@ Independent testers of the operator's tools and of the page found these.
 | An exhausted neighbor was not reported | Only failed links counted as down | A linked member that the search skips counts too, and `doctor` names it |
 | `MeshwellRoundsStopped` took 7 minutes | A 5-minute rate, and then 2 minutes | It compares the counter with that of 2 minutes before |
 | After a pause by a low cap, a restart and a raise, rows were shared with a noise multiplier of 458 | The start calibrated the noise to a cap under which nothing can be shared | Such a start keeps the noise of the recorded spend. `doctor` reports other changes of the noise that await a restart. |
+| After an installation without a restart, `doctor` called a velocity column local while the running 0.4.0 shared it (a later tester) | It recognized an older release only by a status field that 0.4.0 has | It warns if any field of the present status is absent. The test is in `test_doctor.py`. |
 
 **Cost.** Two array comparisons per batch, which were not timed.
 

@@ -231,3 +231,11 @@ def test_silent_address_is_diagnosed(tmp_path, watchers, monkeypatch):
     monkeypatch.setattr(peer_checks, "PROBE_TIMEOUT_S", 0.2)
     with socket.create_server(parse_address(watchers["birch"].config.peer_listen_address)):
         assert "firewalls" in find_message(tmp_path, Severity.FAILURE, "neighbor birch")
+
+
+@pytest.mark.parametrize("absent_field", [None, "warnings", "loss_age_s"])
+def test_running_learner_of_each_older_release_is_diagnosed(watchers, absent_field):
+    status = create_status_document()
+    status.pop(absent_field, None)
+    findings = check_running_learner(watchers["alder"].config, watchers["alder"].alliance, status)
+    assert any("older release" in finding.message for finding in findings) == bool(absent_field)

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from meshwell.config import Alliance, MemberConfig
+from meshwell.core import LearnerStatus
 from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
 
 STATE_FINDINGS = {
@@ -21,8 +22,10 @@ STATE_FINDINGS = {
 def check_running_learner(
     config: MemberConfig, alliance: Alliance, status: dict[str, Any]
 ) -> Iterator[Finding]:
+    if not status.keys() >= {"warnings", *LearnerStatus.__struct_fields__}:
+        message = "it still runs an older release, which the other checks do not cover"
+        yield Finding(WARNING, "learner", f"{message}; restart it to upgrade")
     if "warnings" not in status:
-        yield Finding(WARNING, "learner", "it still runs an older release; restart it to upgrade")
         return
     summary = (
         f"{status['state']}, reaches {status['reachable_member_count']} of "
