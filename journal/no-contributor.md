@@ -7,14 +7,27 @@ members closed unused. A learner that finds no contributor now selects up to fou
 states and clocks as they give them to a contributor. All six cases of `tests/simulation/test_no_contributor.py` failed before. The
 cost is a header per round on those links.
 
-**If the others are gone,** no fix exists. In one run they have left for good. In another they are behind a partition, and hold the
-model and the rounds that this member served. The learner sees the same failed dials in both. Any snapshot that it can build from its
-disk goes back in the second run, so 503 is the only answer that is safe in both.
+## Limits without a fix
 
-**A start without a neighbor after a long outage** is the same case. In one run the learner was down for a day. In the other it ran for
-that day, and an image from the day's start was then restored. Disk, clocks and network are equal. The stored snapshot is right in the
-first run, and goes back in the second: in its round if it keeps the stored one, and otherwise in its content. The learner scores with its
-local model meanwhile. For the same reason, the status and scores carry the disk's round until the first snapshot, and a round can recur
-if a lost disk comes with a clock that is behind: that start equals an earlier, correct one in everything that the learner can read.
+In each case, the learner reads the same disk, clocks and network in runs A and B. An image of a block device also keeps inode numbers
+and file times, and can be made after a clean stop, so neither tells the runs apart. `tests/core/test_open_limits.py` has each case as
+an expected failure.
 
-`tests/core/test_open_limits.py` has these limits as expected failures.
+**A member that lost its disk answers 503 until it reaches another.** In A, the others have left for good. In B, they are behind a
+partition, and hold the model that this member served. Any model that it can build from its disk goes back in B, and scores use that
+model too. Refusing is the only answer that is safe in both, and B can outlast any timeout.
+
+**A start without a neighbor, after an outage of over 50 s, delays its snapshot.** In A, the learner was down for a day. In B, it ran
+for that day, and an image from the day's start was then restored. The stored snapshot is right in A. In B, its stored round falls, and
+the clock's round would make an export replace a newer model with an older one. In a third run, the learner was down for a second and its
+clock is a day ahead, so the clock's round uses up a day of numbers. Refusing is again the safe answer. Local scores continue.
+
+**After an old image is restored, the status and scores carry its round until the first snapshot.** Let the disk have round `r`, and the
+clock show `r + n`. In A, the learner crashed at `r` and its clock is `n` rounds ahead, so its next snapshot has about `r`. In B, the
+clock is right, and the learner served `r + n` before the image was restored. A number above `r` falls in A, and one below `r + n` falls
+in B. Only reporting no number serves both. That was rejected: the status must answer during a start, its `round` is an integer on which
+clients rely, and every restart must score at once. `r` is also the true label of the model in use.
+
+**If the disk and the clock both go back, rounds recur until a neighbor is reached.** A is a start at some earlier time. B is the same
+start, repeated later from an image with that time. Any round that the learner ever serves in A, it serves again in B. Refusing both would
+deny a snapshot to every isolated restart, which the promises require.

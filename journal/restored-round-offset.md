@@ -14,9 +14,15 @@ own time. A restore uses it for every version 1 record. A start uses it too, bec
 before the upgrade had the same fault.
 
 **What remains.** Restarts of 0.2.0 after the backup add a lead of which no restored file knows. Rounds repeat
-if the start marker is lost too, and that lead exceeds the downtime. A restore cannot tell that history from
-one without the restarts. Adding the largest possible lead would serve both, but every newer backup lacks such
-an offset, so restoring one of those later would repeat far more rounds. Make the backup after the last start
-of 0.2.0, and another after the upgrade.
+if the ledger is lost too, and that lead exceeds the downtime. Two runs give the restore the same files and clock:
+
+- In A, 0.2.0 restarted many times after the backup. The restore needs an offset of at least their lead, which
+  only the backup's age bounds.
+- In B, it never restarted. The new machine is later lost too, and the member continues from a backup that it
+  made after the upgrade, or from none. That start has no added offset, so any that exceeds its downtime makes
+  the rounds fall. With the offset that A needs, they would stay behind for longer than the backup's age.
+
+No offset serves both. Waiting out the largest lead, or refusing the backup, would serve both, but members must be
+able to restore it. Make the backup after the last start of 0.2.0, and another after the upgrade.
 
 **Test.** `tests/operations/test_restored_rounds.py`.
