@@ -222,7 +222,7 @@ def load_feature_spec(path: Path) -> FeatureSpec:
     try:
         document = msgspec.toml.decode(path.read_text("utf-8-sig"))
         return msgspec.convert({"version": 2} | document, FeatureSpec)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise FeatureSpecError(f"{path}: {error}") from error
 
 

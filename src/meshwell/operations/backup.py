@@ -9,6 +9,7 @@ import os
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
@@ -68,6 +69,8 @@ LOG_DIRECTORY_NAME = "logs"
 MEMBER_DIRECTORY_NAME = "member"
 LOG_FILE_NAMES = (LEDGER_FORMAT.file_name, BATCH_LOG_FORMAT.file_name)
 
+FileName = Annotated[str, msgspec.Meta(pattern=r"^[^/\0]+$")]
+
 
 class BackupError(MeshwellError):
     """A backup cannot be created or restored."""
@@ -78,8 +81,8 @@ class BackupManifest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     alliance_id: str
     time_s: int
     ledger_record_count: int
-    log_hashes: dict[str, str]  # SHA-256 by file name, checked before a restore changes anything.
-    member_hashes: dict[str, str] = {}
+    log_hashes: dict[FileName, str]  # SHA-256, checked before a restore changes anything.
+    member_hashes: dict[FileName, str] = {}
 
 
 def create_backup(
