@@ -7,7 +7,7 @@ Only members that release count as reachable, so the [quorum](minority-pause.md)
 partition. A linked subscriber that releases nothing trains on no side, and `Quorum` now omits it from the expected members.
 No format or protocol changed.
 
-**Still open in larger alliances.** A learner knows only the state of its own links. When 18 of 24 members are exhausted at once, the
-first of the others still pauses. A full fix would flood the listeners too, which changes the peer protocol, and was not attempted.
+That left larger alliances open: when 18 of 24 members were exhausted at once, one of the others still paused. A paused learner now
+[dials the missing members](stopped-members.md).
 
-Test: `test_exhausted_members_cause_no_pause` in `tests/core/test_pauses.py`. Its case with 24 members is an expected failure.
+Test: `test_exhausted_members_cause_no_pause` in `tests/core/test_pauses.py`.

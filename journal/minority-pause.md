@@ -59,6 +59,8 @@ Disagreement was at most 0.03.
 
 ## What remains
 
+Restarts and stopped members were [fixed later](stopped-members.md).
+
 - One of those 15 runs misses the bound, as do three of the ten tuning runs. After 400 rounds the halves were 0.026 behind on average.
   Their deferred rows are older than the model that they enter, so a lower weight for them is the next thing to try.
 - A process that starts during a partition does not pause. Nor does any side after 256 cycles. `test_known_issues.py` has both.

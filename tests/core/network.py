@@ -65,7 +65,7 @@ class Network:
         self.releases = {slot: [] for slot in range(member_count)}
         self.shared_rows = []  # the id and label of each row that entered any mechanism
         self.wall_errors_s = {}  # by slot
-        self._start_count = 0
+        self._start_count, self._is_machine_on = 0, [True] * member_count
         for slot in range(member_count):
             self.start_learner(slot)
 
@@ -114,10 +114,11 @@ class Network:
         store.repair_marker()
         return self.learners[slot]
 
-    def kill_learner(self, slot):
+    def kill_learner(self, slot, is_machine_on=True):
+        self._is_machine_on[slot] = is_machine_on
         self.stores.pop(slot).close()
         del self.learners[slot]
-        self._interfaces[slot].drop_connections(is_machine_on=True)
+        self._interfaces[slot].drop_connections(is_machine_on)
         self._deliver_messages()
 
     def restart_learner(self, slot, **settings):
@@ -183,4 +184,4 @@ class Network:
                 if slot in self.learners:
                     interface.handle_messages(self.learners[slot])
                 else:
-                    interface.discard_messages(is_machine_on=True)
+                    interface.discard_messages(self._is_machine_on[slot])

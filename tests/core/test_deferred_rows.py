@@ -14,7 +14,7 @@ def test_crash_counts_the_deferred_rows_as_skipped(tmp_path, survivor_count, has
     network = Network(tmp_path, 5)
     network.run_rounds(40)
     for slot in range(survivor_count, 5):
-        network.kill_learner(slot)
+        network.kill_learner(slot, is_machine_on=False)
     network.run_rounds(30)
     network.send_rows(network.create_rows(range(1, 101)))
     network.run_rounds(60)
@@ -69,7 +69,7 @@ def test_remaining_neighbor_with_a_fast_clock_drops_no_deferred_row(tmp_path, st
     network = Network(tmp_path, 5)
     network.run_rounds(60)
     for slot in (2, 3, 4):
-        network.kill_learner(slot)
+        network.kill_learner(slot, is_machine_on=False)
     network.run_rounds(50)
     network.send_rows(network.create_rows(range(1, 101), np.arange(100) * 0.2))
     network.run_rounds(50)

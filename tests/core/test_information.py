@@ -6,8 +6,7 @@ import numpy as np
 import pytest
 
 from meshwell.core import LearnerState
-from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
-from meshwell.learning.quorum import PAUSE_TIMEOUT_CYCLES
+from meshwell.learning import SharedModel
 from meshwell.learning.served_model import ServedModel
 from tests.core.network import Network, create_batch
 from tests.core.test_rollback import compute_logits, train_model
@@ -41,7 +40,7 @@ def test_absent_majority_adopts_the_model_of_two_members(tmp_path, has_started):
     network.run_rounds(30 * has_started)
     for slot in range(2, 10):
         network.kill_learner(slot)
-    network.run_rounds(30 + has_started * PAUSE_TIMEOUT_CYCLES * CYCLE_ROUND_COUNT)
+    network.run_rounds(30)
     served_logits, progress = train_until_idle(network)
     for slot in range(2, 10):
         network.start_learner(slot)

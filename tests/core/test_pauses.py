@@ -3,6 +3,8 @@
 import pytest
 
 from meshwell.core.status import LearnerState, PauseReason
+from meshwell.gossip.link import SILENCE_TIMEOUT_TICKS
+from meshwell.gossip.wire import REACHABILITY_BYTES
 from tests.core.network import DELAY_S, Network
 
 
@@ -10,8 +12,8 @@ def test_paused_learner_with_a_neighbor_is_active(tmp_path):
     network = Network(tmp_path, 4)
     network.run_rounds(60)
     for slot in (0, 1):
-        network.kill_learner(slot)
-    network.run_rounds(14)
+        network.kill_learner(slot, is_machine_on=False)
+    network.run_rounds(SILENCE_TIMEOUT_TICKS + 14)
     for _ in range(100):
         network.run_rounds(1)
         for learner in network.learners.values():
@@ -20,15 +22,19 @@ def test_paused_learner_with_a_neighbor_is_active(tmp_path):
             assert status.state is LearnerState.ACTIVE
 
 
-UNLINKED_LISTENERS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an unlinked exhausted member counts as unreachable"
-)
+@pytest.mark.parametrize(("member_count", "stopped_count"), [(4, 2), (60, 42)])
+def test_survivors_of_stopped_members_resume_within_150_rounds(
+    tmp_path, member_count, stopped_count
+):
+    network = Network(tmp_path, member_count)
+    network.run_rounds(50)
+    for slot in range(stopped_count):
+        network.kill_learner(slot)
+    network.run_rounds(150)
+    assert {learner.get_status().pause_reason for learner in network.learners.values()} == {None}
 
 
-@pytest.mark.parametrize(
-    ("member_count", "exhausted_count"),
-    [(4, 2), (5, 3), pytest.param(24, 18, marks=UNLINKED_LISTENERS)],
-)
+@pytest.mark.parametrize(("member_count", "exhausted_count"), [(4, 2), (5, 3), (24, 18)])
 def test_exhausted_members_cause_no_pause(tmp_path, member_count, exhausted_count):
     network = Network(tmp_path, member_count)
     network.run_rounds(60)
@@ -42,6 +48,22 @@ def test_exhausted_members_cause_no_pause(tmp_path, member_count, exhausted_coun
     network.send_rows(network.create_rows(range(1, 101)), slot=member_count - 1)
     network.run_rounds(40)
     assert len(network.shared_rows) == 100
+
+
+@pytest.mark.parametrize(("member_count", "running_count"), [(9, 4), (40, 12)])
+def test_one_member_that_claims_absent_members_causes_no_pause(
+    tmp_path, monkeypatch, member_count, running_count
+):
+    network = Network(tmp_path, member_count)
+    for slot in range(running_count, member_count):
+        network.kill_learner(slot, is_machine_on=False)
+    network.run_rounds(100)
+    with monkeypatch.context() as patch:
+        claim = b"\0" + b"\xff" * (REACHABILITY_BYTES - 1)
+        patch.setattr(network.learners[0]._peers.reachability, "advance_round", lambda *_: claim)
+        network.run_rounds(15)
+    network.run_rounds(130)
+    assert {learner.get_status().pause_reason for learner in network.learners.values()} == {None}
 
 
 @pytest.mark.parametrize("age_s", [DELAY_S + 3, DELAY_S + 20])

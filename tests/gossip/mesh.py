@@ -30,7 +30,7 @@ class RecordingModel:
         pass
 
     def update_quorum(self, *_):
-        pass
+        return 0
 
     def receive_payload(self, slot, payload, schedule_round):
         self.payloads.append((slot, payload, schedule_round))

@@ -6,7 +6,7 @@ import pytest
 from meshwell.learning import ScheduleSettings, quorum
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.windows import DUE_THRESHOLD
-from meshwell_testbed.faults import Crash, ProducerStall, create_partition
+from meshwell_testbed.faults import ProducerStall, create_partition
 from meshwell_testbed.simulation import Simulation, SimulationSettings
 from tests.gossip.test_clock import get_error_rounds
 from tests.learning import test_staleness, test_step_holds
@@ -57,13 +57,6 @@ def run_dense_alliance(faults, round_count):
     ) as simulation:
         simulation.run_rounds(round_count)
         return simulation.get_reports()
-
-
-@mark_open("minority-pause")
-def test_learner_that_starts_in_a_minority_keeps_its_rows():
-    faults = create_partition([range(2), range(2, 8)], 30)
-    faults.append(Crash(members=[0], start_round=60, duration_rounds=3))
-    assert run_dense_alliance(faults, 180)[0].status.shared_row_count == 0
 
 
 @mark_open("minority-pause")

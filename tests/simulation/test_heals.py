@@ -8,21 +8,12 @@ from meshwell_testbed.simulation import SimulationSettings, run_simulation
 
 SLOTS = list(range(12))
 HEAL_ROUND = 200
+HALVES, UNEVEN_SIDES = [SLOTS[:6], SLOTS[6:]], [SLOTS[:2], SLOTS[2:]]
+SINGLES = [SLOTS[:3], *([slot] for slot in SLOTS[3:])]
 
 
-@pytest.mark.parametrize(
-    ("sides", "idle_slots"),
-    [
-        ([SLOTS[:6], SLOTS[6:]], []),
-        ([SLOTS[:2], SLOTS[2:]], SLOTS[2:]),
-        ([SLOTS[:3], *([slot] for slot in SLOTS[3:])], []),
-    ],
-    ids=["halves", "busy-minority", "singles"],
-)
-@pytest.mark.parametrize("has_pause_ended", [False, True])
-def test_sides_agree_after_a_heal_with_idle_feeds(monkeypatch, sides, idle_slots, has_pause_ended):
-    if has_pause_ended:  # Every side trains, as in a long partition.
-        monkeypatch.setattr(quorum, "PAUSE_TIMEOUT_CYCLES", 0)
+def run_heal(sides, idle_slots):
+    """Return the disagreement at the heal, and 150 rounds later."""
     faults = [
         *create_partition(sides, 20, HEAL_ROUND - 20),
         ProducerStall(members=idle_slots, start_round=20),
@@ -31,7 +22,30 @@ def test_sides_agree_after_a_heal_with_idle_feeds(monkeypatch, sides, idle_slots
     settings = SimulationSettings(12, 1, workload_name="small-dense", max_recovery_rounds=150)
     result = run_simulation(settings, faults=faults)
     first, last = result.recovery_samples[0], result.recovery_samples[-1]
-    assert first.disagreement_max > 0.1 or not has_pause_ended
     assert last.round_count == 150
-    assert last.disagreement_max < min(0.1, max(0.1, first.disagreement_max) / 2)
     assert [item for item in result.violations if item.promise == "P5"] == []
+    return first.disagreement_max, last.disagreement_max
+
+
+@pytest.mark.parametrize(
+    ("sides", "idle_slots", "has_pause_ended"),
+    [
+        pytest.param(HALVES, [], True, id="halves"),
+        pytest.param(UNEVEN_SIDES, SLOTS[2:], True, id="busy-minority"),
+        pytest.param(SINGLES, [], True, id="singles"),
+        pytest.param(HALVES, [], False, id="paused-half"),
+        pytest.param(UNEVEN_SIDES, SLOTS[2:], False, id="paused-busy-minority"),
+        pytest.param(UNEVEN_SIDES, [], False, id="paused-minority"),
+        pytest.param([SLOTS[:7], *SINGLES[5:]], [], False, id="paused-singles"),
+    ],
+)
+def test_sides_agree_after_a_heal_with_idle_feeds(monkeypatch, sides, idle_slots, has_pause_ended):
+    if has_pause_ended:  # Every side trains, as in a long partition.
+        monkeypatch.setattr(quorum, "PAUSE_TIMEOUT_CYCLES", 0)
+    first, last = run_heal(sides, idle_slots)
+    assert first > 0.1
+    assert last < min(0.1, first / 2)
+
+
+def test_sides_of_which_none_has_a_quorum_still_agree_after_they_catch_up():
+    assert max(run_heal(SINGLES, [])) < 0.01

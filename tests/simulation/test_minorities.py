@@ -4,12 +4,14 @@ import numpy as np
 import pytest
 
 from meshwell.core.status import PauseReason
-from meshwell_testbed.faults import Shutdown, create_partition
+from meshwell_testbed.faults import Crash, DiskWipe, Shutdown, create_partition
 from meshwell_testbed.simulation import Simulation, SimulationSettings
 from tests.simulation.support import get_violations, start_simulation
 
 
-@pytest.mark.parametrize("start_round", [50, 58, 66])
+@pytest.mark.parametrize(
+    ("start_round", "is_reset"), [(50, False), (58, False), (66, False), (54, True)]
+)
 @pytest.mark.parametrize(
     ("sides", "training_slots"),
     [
@@ -18,11 +20,11 @@ from tests.simulation.support import get_violations, start_simulation
         ([[0, 1], [2, 3], [4, 5]], []),
     ],
 )
-def test_only_a_majority_trains_during_a_partition(sides, training_slots, start_round):
+def test_only_a_majority_trains_during_a_partition(sides, training_slots, start_round, is_reset):
     def get_weights(machine):
         return machine.get_learner()._shared.rule.state.weights.copy()
 
-    faults = create_partition(sides, start_round, 100)
+    faults = create_partition(sides, start_round, 100, is_reset=is_reset)
     with Simulation(
         SimulationSettings(6, workload_name="small-dense"), faults=faults
     ) as simulation:
@@ -36,8 +38,27 @@ def test_only_a_majority_trains_during_a_partition(sides, training_slots, start_
     assert reasons == [None if i in training_slots else PauseReason.NO_QUORUM for i in range(6)]
 
 
-def test_survivors_resume_and_share_every_row_that_waited():
-    with start_simulation(5, [Shutdown(members=range(2, 5), start_round=50)]) as simulation:
+@pytest.mark.parametrize("fault_type", [Crash, DiskWipe])
+@pytest.mark.parametrize("restarted_count", [1, 2, 3])
+def test_learners_that_start_in_a_minority_keep_their_rows(fault_type, restarted_count):
+    faults = create_partition([range(3), range(3, 7)], 30)
+    faults.append(fault_type(members=range(restarted_count), start_round=60, duration_rounds=3))
+    with start_simulation(7, faults) as simulation:
+        simulation.run_rounds(200)
+        statuses = simulation.get_statuses()
+    assert [item.shared_row_count for item in statuses[:restarted_count]] == [0] * restarted_count
+    assert [item.pause_reason for item in statuses] == [PauseReason.NO_QUORUM] * 3 + [None] * 4
+
+
+def test_learner_that_restarts_beside_training_neighbors_needs_no_majority_of_the_roster():
+    faults = [Crash(members=range(3, 9)), Crash(members=[0], start_round=60, duration_rounds=3)]
+    with start_simulation(9, faults) as simulation:
+        simulation.run_rounds(180)
+        assert simulation.get_statuses()[0].shared_row_count > 0
+
+
+def test_survivors_of_a_power_loss_resume_and_share_every_row_that_waited():
+    with start_simulation(5, [Crash(members=range(2, 5), start_round=50)]) as simulation:
         simulation.run_rounds(100)
         first = simulation.get_statuses()[0]
         simulation.run_rounds(1_700)
@@ -51,11 +72,14 @@ def test_survivors_resume_and_share_every_row_that_waited():
     assert last.waiting_row_count <= first.waiting_row_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="survivors cannot tell a loss from a partition"
+SILENT_HOSTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hosts that do not answer look like a partition"
 )
-def test_survivors_share_again_within_500_rounds():
-    with start_simulation(5, [Shutdown(members=range(2, 5), start_round=50)]) as simulation:
+
+
+@pytest.mark.parametrize("fault_type", [Shutdown, pytest.param(Crash, marks=SILENT_HOSTS)])
+def test_survivors_share_again_within_500_rounds(fault_type):
+    with start_simulation(5, [fault_type(members=range(2, 5), start_round=50)]) as simulation:
         simulation.run_rounds(150)
         shared_row_count = simulation.get_statuses()[0].shared_row_count
         simulation.run_rounds(400)

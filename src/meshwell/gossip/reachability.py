@@ -14,6 +14,17 @@ from meshwell.gossip.wire import REACHABILITY_BYTES
 
 PAGE_SLOT_COUNT = 8 * (REACHABILITY_BYTES - 1)  # The first byte is the page index.
 EPOCH_ROUND_COUNT = 24  # about four times the overlay's diameter at 1,000 members
+MAX_CONTRADICTION_COUNT = 1  # A single link may fail between two reachable members.
+
+
+def find_confirmed_members(
+    reachable_bitmap: int, neighbor_slots: Iterable[int], failed_slots: Iterable[int]
+) -> int:
+    """Any member can add bits to the flood, so the learner's own failed dials can refute it."""
+    contradicted_bitmap = reachable_bitmap & sum(1 << slot for slot in failed_slots)
+    if contradicted_bitmap.bit_count() > MAX_CONTRADICTION_COUNT:
+        return sum(1 << slot for slot in neighbor_slots)
+    return reachable_bitmap & ~contradicted_bitmap
 
 
 class Reachability:

@@ -162,7 +162,7 @@ class PeerNetwork:
                 self._log.write_event("warning", "connection_rejected", host=host, reason=reason)
 
     async def _dial_peer(self, slot: int, replaced: PeerConnection | None) -> None:
-        authenticator = self._authenticator
+        authenticator, is_refused = self._authenticator, False
         with contextlib.ExitStack() as cleanup:
             try:
                 if len(self._connections) >= DIAL_DELAY_LINK_COUNT:
@@ -180,12 +180,13 @@ class PeerNetwork:
                 if self._open_link(connection):
                     cleanup.pop_all()
             except (OSError, UnicodeError, MeshwellError) as error:
+                is_refused = isinstance(error, ConnectionRefusedError)
                 if slot not in self._connections:
                     self._log.write_event("info", "dial_failed", slot=slot, reason=str(error))
             finally:
                 del self._dials[slot]
                 if slot not in self._connections:
-                    self._learner.close_link(slot)
+                    self._learner.close_link(slot, is_refused)
                 elif self._connections[slot] is replaced:
                     self._drop_link(slot, TimeoutError("the keys expired and the redial failed"))
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from meshwell.core import LearnerState, LearnerStatus
 from meshwell.core.status import PauseReason
 from meshwell_testbed.checker import Violation
-from meshwell_testbed.faults import ClockFault, Fault, SettingsChange, get_heal_round, select_faults
+from meshwell_testbed.faults import ClockFault, Fault, SettingsChange, select_faults
 from meshwell_testbed.simulation.machine import MachineReport
 from meshwell_testbed.simulation.settings import SimulationSettings
 from meshwell_testbed.simulation.timeline import FaultTimeline
@@ -13,7 +13,6 @@ from meshwell_testbed.simulation.timeline import FaultTimeline
 MAX_AGE_ROUNDS = 5  # of the newest snapshot, and of the oldest batch without an acknowledgement
 MAX_SHARING_AGE_ROUNDS = 100
 MAX_SCHEDULE_ERROR_S = 3.0
-MAX_QUORUM_WAIT_ROUNDS = 1_900  # if half of the members or more have stopped for good
 
 
 def check_liveness(
@@ -40,10 +39,6 @@ def check_liveness(
         ),
         default=0.0,
     )
-    may_lack_quorum = (
-        2 * len(contributors) <= settings.member_count
-        and round_index < get_heal_round(faults) + MAX_QUORUM_WAIT_ROUNDS
-    )
 
     def find_problems(slot: int, report: MachineReport) -> Iterator[str]:
         if (status := report.status) is None:
@@ -68,8 +63,6 @@ def check_liveness(
             confirmed_round = timeline.find_confirmed_round(slot)
             if confirmed_round and round_index < confirmed_round + MAX_SHARING_AGE_ROUNDS:
                 return
-        if status.pause_reason is PauseReason.NO_QUORUM and may_lack_quorum:
-            return
         if status.lost_id_share and report.event_counts["ids_lost"]:
             return  # Any id may be among the lost ones, and could return with another time.
         delay_s = max(status.share_delay_s.values())

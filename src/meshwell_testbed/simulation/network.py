@@ -27,6 +27,7 @@ class MessageKind(enum.IntEnum):
     FRAME = enum.auto()
     RESET = enum.auto()
     PARTIAL_FRAME = enum.auto()  # in each round of a frame's transmission
+    REFUSAL = enum.auto()  # of a dial, by a machine on which no learner listens
 
 
 class Message(msgspec.Struct, array_like=True, order=True, gc=False):
@@ -96,18 +97,19 @@ class NetworkInterface:
                 else:
                     link.received_frames[BUFFERED_FRAME_COUNT - 1 :] = [message.frame]
             elif dial is not None and dial.id == message.connection_id:
-                self._finish_dial(learner, slot, message.kind is MessageKind.ACCEPT)
+                self._finish_dial(learner, slot, message.kind)
             else:
                 self._refuse_message(message)
         for slot, dial in list(self._dials.items()):
             if self._has_timed_out(dial):
-                self._finish_dial(learner, slot, False)
+                self._finish_dial(learner, slot, MessageKind.RESET)
 
     def discard_messages(self, is_machine_on: bool) -> None:
         """Handle input while no learner runs: a live kernel answers with resets."""
         for message in self._take_arrived_messages():
             if is_machine_on:
-                self._refuse_message(message)
+                is_dial = message.kind is MessageKind.DIAL
+                self._refuse_message(message, MessageKind.REFUSAL if is_dial else MessageKind.RESET)
 
     def run_round(self, learner: Learner, now: Instant) -> RoundOutput:
         """Deliver the buffered frames, run the learner's round, and send what it returns."""
@@ -170,10 +172,10 @@ class NetworkInterface:
             messages.append(heapq.heappop(self._inbox))
         return messages
 
-    def _refuse_message(self, message: Message) -> None:
-        if message.kind is not MessageKind.RESET:
+    def _refuse_message(self, message: Message, kind: MessageKind = MessageKind.RESET) -> None:
+        if message.kind not in (MessageKind.RESET, MessageKind.REFUSAL):
             connection = _Connection(message.connection_id, self._tick)
-            self._send_message(message.source, MessageKind.RESET, connection)
+            self._send_message(message.source, kind, connection)
 
     def _accept_dial(self, learner: Learner, slot: int, connection: _Connection) -> None:
         if any(fault.is_blocked for fault in self._get_faults(slot)):
@@ -181,12 +183,12 @@ class NetworkInterface:
         is_open = self._open_link(learner, slot, connection)
         self._send_message(slot, MessageKind.ACCEPT if is_open else MessageKind.RESET, connection)
 
-    def _finish_dial(self, learner: Learner, slot: int, is_accepted: bool) -> None:
+    def _finish_dial(self, learner: Learner, slot: int, answer: MessageKind) -> None:
         connection = self._dials.pop(slot)
-        if not (is_accepted and self._open_link(learner, slot, connection)):
+        if not (answer is MessageKind.ACCEPT and self._open_link(learner, slot, connection)):
             self._send_message(slot, MessageKind.RESET, connection)
             if slot not in self._links:
-                learner.close_link(slot)
+                learner.close_link(slot, is_refused=answer is MessageKind.REFUSAL)
 
     def _open_link(self, learner: Learner, slot: int, connection: _Connection) -> bool:
         if (current := self._links.get(slot)) is not None:
