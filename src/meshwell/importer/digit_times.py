@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from meshwell.arrays import Float64Array
 from meshwell.config.member import DAY_S
 from meshwell.features import InvalidInputError
 from meshwell.importer.options import DIGIT_LAYOUTS, ReadOptions
@@ -84,6 +85,11 @@ def check_unix_times(name: str, cells: pa.Array, options: ReadOptions) -> bool:
             f"column {name!r}: ambiguous digits, either Unix time or {' or '.join(layouts)}; "
             f"pass --time-digits {choices}{advice}"
         )
+    if _parse_unix_times(digits).min() > time.time() + RECENT_PERIOD_S:
+        raise InvalidInputError(
+            f"column {name!r}: as Unix times, the digits are all over a year ahead, so they may "
+            "have a layout such as YYYYDDDhhmmss; export ISO 8601, or pass --time-digits unix"
+        )
     return True
 
 
@@ -115,7 +121,7 @@ def _list_fitting_layouts(digits: pa.Array) -> list[str]:
 
 def _is_only_unix_time_plausible(digits: pa.Array, layouts: list[str]) -> bool:
     """A few Unix times can fit `layouts` by chance, as in a small file of a live feed."""
-    times = np.asarray(pc.utf8_slice_codeunits(digits, 0, 10).cast(pa.int64()))
+    times = _parse_unix_times(digits)
     if (distance_s := np.abs(times - time.time()).max()) < LIVE_PERIOD_S:
         return True
     for layout in set(layouts) - {_YEARLESS_LAYOUT}:
@@ -123,6 +129,10 @@ def _is_only_unix_time_plausible(digits: pa.Array, layouts: list[str]) -> bool:
         if (np.abs(times - time.time()) < RECENT_PERIOD_S).any():
             return False
     return bool(distance_s < RECENT_PERIOD_S)
+
+
+def _parse_unix_times(digits: pa.Array) -> Float64Array:
+    return np.asarray(pc.utf8_slice_codeunits(digits, 0, 10).cast(pa.float64()))
 
 
 def _trim_digits(cells: pa.Array) -> pa.Array:

@@ -12,16 +12,25 @@ from meshwell.importer.chunk import ConvertedColumn
 
 PREVIEW_ROW_COUNT = 100
 MIN_NEGATIVE_COUNT = 3  # A small file of an ordinary feed can have fewer refunds and nothing else.
+MIN_MIDNIGHT_COUNT = 3  # of distinct times. A night's batch of payments can share one.
 
 _MERIDIEM_PATTERN = r"(?i)^\s*([ap]\.?m\.?)?\s*$"
 # The hours, without a zone or a suffix, that each half of the day would change.
 _HOURS_BY_MERIDIEM = {r"(?i)^\s*a\.?m\b": "12", r"(?i)^\s*p\.?m\b": "(0?[1-9]|1[01])"}
-_DIRECTION_PATTERN = r"(?i)^\s*(d|dr|db|dbit|debit|c|cr|crdt|credit|[-+])?\s*$"
-_CREDIT_PATTERN = r"(?i)^\s*(c|cr|crdt|credit)\s*$"
-_DEBIT_PATTERN = r"(?i)^\s*(d|dr|db|dbit|debit|\+)?\s*$"
+_MIDNIGHT_PATTERN = (
+    r"(?i)\d[ t](0?0:00(:00(\.0+)?)?|12:00(:00(\.0+)?)? ?am) ?(z|utc|[-+][\d:]+)?\s*$"
+)
+_DEBIT_WORDS, _CREDIT_WORDS = (
+    "d|dr|db|dbit|debit|purchase|sale|charge",
+    "c|cr|crdt|credit|refund|return",
+)
+_DIRECTION_PATTERN = rf"(?i)^\s*({_DEBIT_WORDS}|{_CREDIT_WORDS}|[-+])?[.\s]*$"
+_CREDIT_PATTERN = rf"(?i)^\s*({_CREDIT_WORDS})[.\s]*$"
+_DEBIT_PATTERN = rf"(?i)^\s*({_DEBIT_WORDS}|\+)?[.\s]*$"
 _DIRECTION_NAME_PATTERN = re.compile(r"(?i)type|debit|credit|sign|direction|ind|dr?\W?c|cr?\W?d")
 _OTHER_NAME_PATTERN = re.compile(
-    r"(?i)card|product|funding|account|acct|payment|method|tender|status|grade|channel"
+    r"(?i)^(?!.*(dr[\W_]?cr|cr[\W_]?dr))"
+    r".*(card|product|funding|account|acct|payment|method|tender|status|grade|channel)"
 )
 
 
@@ -35,6 +44,19 @@ def check_meridiems(name: str, cells: pa.Array, unread_columns: Mapping[str, pa.
                     f"column {format_value(column_name)} has the AM or PM of {name!r}; write it in "
                     "the same cell or export 24-hour times, or remove the column if it is unrelated"
                 )
+
+
+def check_midnights(name: str, cells: pa.Array) -> None:
+    """Refuse to derive the hour `name` from timestamps that may be dates."""
+    times = cells.filter(pc.not_equal(cells, "")).unique()
+    if (
+        len(times) >= MIN_MIDNIGHT_COUNT
+        and pc.all(pc.match_substring_regex(times, _MIDNIGHT_PATTERN)).as_py()
+    ):
+        raise InvalidInputError(
+            f"every time is midnight, so it may be a date, which does not tell {name!r}; export "
+            f"the time of day, or pass --column {name}= --time-resolution day"
+        )
 
 
 def check_signs(name: str, column: ConvertedColumn, unread_columns: Mapping[str, pa.Array]) -> None:

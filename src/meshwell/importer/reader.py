@@ -37,7 +37,7 @@ from meshwell.importer.csv_table import is_repeated_header
 from meshwell.importer.decimal_mark import DecimalMarkDetector
 from meshwell.importer.json_table import check_alias_keys
 from meshwell.importer.options import DateOrder, ReadOptions
-from meshwell.importer.qualifiers import check_meridiems, check_signs
+from meshwell.importer.qualifiers import check_meridiems, check_midnights, check_signs
 from meshwell.importer.rejects import REJECT_COLUMNS, add_recorded_options, unescape_cells
 from meshwell.importer.tables import FileTable, open_table
 from meshwell.importer.time_columns import (
@@ -220,6 +220,8 @@ class FileReader:
         is_sign_known = self.options.has_signed_amounts or self.kind is RowKind.FRAUD_REPORTS
         for name, index in self.column_indexes.items():
             rule = self.rules[name]
+            if name in self._derived_hour_names:
+                check_midnights(name, source.cells[index])
             if rule.role is Role.TIME or rule.format == "hour":
                 check_meridiems(name, source.cells[index], unread_columns)
             elif rule.format == "amount" and not is_sign_known:
