@@ -1,18 +1,32 @@
 """Rows that passed the watermark while the learner had no current model to sum them at.
 
-They wait in memory only. When a row enters depends on the cycle in which it fell due, and never on
+They wait in memory. When a row enters depends on the cycle in which it fell due, and never on
 the number of other rows.
 """
 
 import math
 from collections import deque
 
+import msgspec
+import numpy as np
+
 from meshwell.privacy.row_buffer import RowArray
+from meshwell.storage.records import UnixTime
 
 MAX_DEFERRED_CYCLE_COUNT = 256  # 6 minutes, or 22 MB at 1,500 rows per second
 # The part of the waiting cycles that enters in each cycle, rounded up. A constant rate would end
 # abruptly, and leave the exposures too high.
 CATCH_UP_SHARE = 1 / 20
+
+
+class StoredBacklog(msgspec.Struct, frozen=True, array_like=True):
+    """Deferred rows in a checkpoint. Only a process that continues from `stop_s` may use them."""
+
+    stop_s: UnixTime
+    cycles: list[list[bytes]]
+
+    def decode_cycles(self, dtype: np.dtype[np.void]) -> list[list[RowArray]]:
+        return [[np.frombuffer(data, dtype) for data in cycle] for cycle in self.cycles]
 
 
 class DeferredRows:
@@ -37,6 +51,13 @@ class DeferredRows:
             self._cycles.append([])
         self._cycles[-1] += rows
         return self._take_cycles(len(self._cycles) - MAX_DEFERRED_CYCLE_COUNT)
+
+    def restore_cycles(self, cycles: list[list[RowArray]]) -> None:
+        self._cycles.extendleft(reversed(cycles))
+
+    def take_encoded_cycles(self) -> list[list[bytes]]:
+        cycles, self._cycles = self._cycles, deque()
+        return [[rows.tobytes() for rows in cycle] for cycle in cycles]
 
     def take_all(self) -> list[RowArray]:
         return self._take_cycles(len(self._cycles))

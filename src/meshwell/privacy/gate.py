@@ -5,10 +5,11 @@ caller does, no row enters and no sum leaves beyond the last durable reservation
 """
 
 from collections.abc import Callable, Sequence
+from itertools import chain
 
 from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IntArray
 from meshwell.features import RowKind
-from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT, DeferredRows
+from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT, DeferredRows, StoredBacklog
 from meshwell.privacy.ledger import ReservationError, SpendLedger
 from meshwell.privacy.ledger_record import LedgerRecord
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
@@ -160,6 +161,12 @@ class ReleaseGate:
             discarded_indexes = self._mechanism.discard_missed_holds(start_s)
         self._start_s = now.start_s
         self._mechanism.time_s = min(time_s, self._ledger.reserved_time_s)
+        if backlog := self._scheduler.stored_backlog:
+            if start_s != backlog.stop_s:  # Another process may have shared it.
+                for rows in chain.from_iterable(self._scheduler.take_stored_backlog()):
+                    self._scheduler.count_due_rows(rows, is_shared=False)
+            elif self._mechanism.time_s > start_s:
+                self._deferred.restore_cycles(self._scheduler.take_stored_backlog())
         return discarded_indexes
 
     def admit_rows(
@@ -188,7 +195,16 @@ class ReleaseGate:
         self._add_rows(due_rows, weighting)
 
     def admit_deferred_rows(self, weighting: RowWeighting) -> None:
-        """Call before the last `store_windows`, which stores sums only."""
+        """Call before the last checkpoint. A long backlog is stored in it instead of summed.
+
+        The gradients of all its cycles at one model would correct the same error many times.
+        """
+        scheduler, stop_times_s = self._scheduler, self._warm_up.stop_times_s
+        if stop_times_s and (backlog := scheduler.stored_backlog):  # during the warm-up
+            scheduler.stored_backlog = StoredBacklog(stop_times_s[0], backlog.cycles)
+        elif stop_times_s and self._deferred.catch_up_cycle_count > 1:
+            cycles = self._deferred.take_encoded_cycles()
+            scheduler.stored_backlog = StoredBacklog(stop_times_s[0], cycles)
         self._add_rows(self._deferred.take_all(), weighting)
 
     def start_release(self, round_number: int) -> None:
@@ -229,7 +245,8 @@ class ReleaseGate:
         self._ledger.check_release(self._round_number)
 
     def _add_rows(self, row_arrays: Sequence[RowArray], weighting: RowWeighting) -> None:
-        self._scheduler.has_backlog = self._deferred.has_backlog
+        is_stored = self._scheduler.stored_backlog is not None
+        self._scheduler.has_backlog = self._deferred.has_backlog or is_stored
         for rows in map(self._scheduler.remove_retracted, row_arrays):
             indexes, labels = rows["indexes"].copy(), rows["label"].copy()
             randomize_fields(indexes, self._withheld_fields, weighting, self._random_source)

@@ -1,0 +1,74 @@
+"""A long backlog survives a quick clean restart, enters gradually, and never enters twice."""
+
+import numpy as np
+import pytest
+
+from tests.core.network import Network
+from tests.core.test_outages import stop_learner
+from tests.core.test_sharing import get_status, list_shared_ids
+
+DELAY_S, IDS = 10, list(range(1, 101))
+
+
+@pytest.fixture
+def network(tmp_path):
+    """Both learners are down. The first stopped cleanly with 100 deferred rows."""
+    network = Network(tmp_path, 2)
+    network.restart_learner(0, delay_s=DELAY_S)
+    network.run_rounds(40)
+    network.kill_learner(1)
+    network.send_rows(network.create_rows(IDS, np.arange(100) * 0.3))
+    network.run_rounds(210)
+    stop_learner(network)
+    assert not network.shared_rows
+    return network
+
+
+@pytest.mark.parametrize("second_restart", [None, "clean", "crash"])
+@pytest.mark.parametrize("isolated_round_count", [0, 100])
+def test_backlog_enters_gradually_after_a_quick_start(
+    network, second_restart, isolated_round_count
+):
+    network.start_learner(0, delay_s=DELAY_S)
+    if not isolated_round_count:
+        network.start_learner(1)
+    if second_restart:
+        network.run_rounds(25)
+        stop_learner(network) if second_restart == "clean" else network.kill_learner(0)
+        network.start_learner(0, delay_s=DELAY_S)
+    assert get_status(network).waiting_row_count == len(IDS)
+    if isolated_round_count:
+        network.run_rounds(isolated_round_count)
+        network.start_learner(1)
+    for _ in range(55):
+        shared_count = len(network.shared_rows)
+        network.run_rounds(7)
+        assert len(network.shared_rows) - shared_count <= 20
+    assert list_shared_ids(network) == IDS
+    assert (get_status(network).waiting_row_count, get_status(network).skipped_row_count) == (0, 0)
+
+
+def test_late_start_skips_the_backlog(network):
+    network.run_rounds(50)
+    network.start_learner(0, delay_s=DELAY_S)
+    network.start_learner(1)
+    network.run_rounds(150)
+    assert (network.shared_rows, get_status(network).skipped_row_count) == ([], len(IDS))
+
+
+@pytest.mark.parametrize("fault", ["image", "clocks"])
+def test_neither_an_image_nor_slow_clocks_repeat_the_backlog(network, fault):
+    image = network.copy_disk(0)
+    network.start_learner(0, delay_s=DELAY_S)
+    network.start_learner(1)
+    start_s = network.time_s
+    while not network.shared_rows and network.time_s < start_s + 60:
+        network.run_rounds(1)
+    if fault == "image":
+        network.replace_disk(0, image, delay_s=DELAY_S)
+    else:
+        network.wall_errors_s = dict.fromkeys(range(2), start_s - network.time_s)
+        network.restart_learner(0, delay_s=DELAY_S)
+        network.restart_learner(1)
+    network.run_rounds(300)
+    assert len(set(network.shared_rows)) == len(network.shared_rows) > 0
