@@ -13,6 +13,8 @@ are reserved beyond that. The cost: raising a delay after an outage no longer re
 
 ## Open
 
+`tests/core/test_open_sharing_bugs.py` shows each of these but the two copies.
+
 In each pair of runs, the learner has the same disk, settings, clocks and input. It also receives the same frames, because in the
 threat model the other members choose them, and can replay those of the other run.
 
@@ -24,7 +26,7 @@ threat model the other members choose them, and can replay those of the other ru
 
 No answer serves both runs. Refusing serves A, but B is every ordinary start. Honest neighbors cannot store the ids either, because
 whatever they receive must be almost independent of any one row. They could store a signed spend and cap, which would help only while one of them
-is honest and reachable. That was not built. `tests/core/test_open_sharing_bugs.py` shows the first and the last.
+is honest and reachable. That was not built.
 
 Two more need an undetected image, and do have an answer that is safe in both runs. Neither is built, because run B is again an
 ordinary crash, in which the answer would break the limits on skipped and fenced rows.

@@ -11,7 +11,7 @@ claim. The retraction then found no claim, and the report was shared. A test con
 id. A row that reverses that statement is receipted as fenced, because it trains only the local model. Asking the local model
 instead was not built: it learns queued rows after the receipt is sent.
 
-**Cost.** One entry in memory and in the checkpoint per retracted id, for 62 days. A retraction that 0.4.0 stored has no entry, so
-the first report that reverses it is still receipted as a duplicate.
+**Cost.** One entry in memory and in the checkpoint per retracted id, for 62 days. A retraction that 0.4.0 stored has no time, so
+the next report about its id is receipted as fenced, even if it is a resend.
 
 **Test.** `tests/core/test_restated_receipts.py`.

@@ -21,6 +21,58 @@ def test_id_with_a_new_time_is_shared_once_across_a_wipe(network):
     assert len(network.shared_rows) <= 1
 
 
+@mark_open_bug("an old image looks like a crash, after which reports must be shared")
+def test_report_of_a_lost_labelled_row_is_not_shared(network):
+    image, rows = network.copy_disk(0), network.create_rows([1], 10)
+    network.send_rows(rows)
+    network.run_rounds(100)
+    network.replace_disk(0, image)
+    report = network.create_rows([1], 5, LabelCode.FRAUD_REPORT)
+    report.transaction_times = rows.event_times
+    network.send_rows(report)
+    network.run_rounds(60)
+    assert len(network.shared_rows) <= 1
+
+
+@mark_open_bug("an old image does not show that a lost process had a shorter delay")
+def test_row_is_shared_once_if_an_image_takes_back_a_lowered_delay(network):
+    network.restart_learner(0, delay_s=30)
+    network.run_rounds(100)
+    network.send_rows(network.create_rows([1]))
+    image = network.copy_disk(0)
+    network.learners[0].apply_settings(network.create_settings(0), network.alliance)
+    network.run_rounds(30)
+    network.replace_disk(0, image, delay_s=30)
+    network.run_rounds(150)
+    assert len(network.shared_rows) <= 1
+
+
+@mark_open_bug("a late start after a crash in the warm-up looks like an image from that warm-up")
+def test_late_start_after_a_crash_in_the_warm_up_keeps_the_waiting_rows(network):
+    network.learners[0].apply_settings(network.create_settings(0, delay_s=20), network.alliance)
+    network.send_rows(network.create_rows([1], 14))
+    network.run_rounds(125)
+    network.restart_learner(0, delay_s=20)
+    network.run_rounds(60)
+    network.kill_learner(0)
+    network.run_rounds(25)
+    network.start_learner(0, delay_s=20)
+    network.run_rounds(120)
+    assert network.shared_rows
+
+
+@mark_open_bug("a lasting step of the only neighbor's clock looks like a resumed memory image")
+def test_wrong_clock_that_outlasts_a_pause_drops_no_waiting_row(network):
+    network.run_rounds(30)
+    for slot in (2, 3, 4):
+        network.kill_learner(slot)
+    network.run_rounds(1_500)
+    network.wall_errors_s[1] = 5
+    network.send_rows(network.create_rows([1]))
+    network.run_rounds(600)
+    assert network.learners[0].get_status().skipped_row_count == 0
+
+
 @mark_open_bug("an image takes back both the ledger and the start marker")
 def test_recorded_spend_survives_an_image(network):
     image = network.copy_disk(0)

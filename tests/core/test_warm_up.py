@@ -120,3 +120,19 @@ def test_no_instant_is_used_twice_with_clocks_at_the_tolerance():
         row_end_s, window_end_s = used_row_s, used_window_s
         records.append((warm_up.stop_times_s, None))
     assert continued_count > 500
+
+
+def test_overloaded_cold_start_skips_no_row(tmp_path):
+    """The first handshake takes 20 s, and two rounds of three are missed for 40 s."""
+    network, ids = Network(tmp_path, 2), list(range(1, 101))
+    network.kill_learner(1)
+    network.time_s += 10
+    network.replace_disk(0, delay_s=3)
+    for row_id in ids:
+        network.time_s += 2 * ROUND_INTERVAL_S * (row_id < 66)
+        network.run_rounds(1)
+        assert network.send_rows(network.create_rows([row_id])) == (1, 0, 0, 0)
+        if row_id == 33:
+            network.start_learner(1)
+    network.run_rounds(300)
+    assert list_shared_ids(network) == ids

@@ -22,9 +22,13 @@ class Retractions:
         self.end_times_s = dict(end_times_s)  # by id hash, an upper bound of the report's time
         self.statements = dict(statements)  # These affect only receipts.
 
-    def add_statement(self, id_hash: int, statement: Statement, max_report_time_s: float) -> bool:
+    def add_statement(
+        self, id_hash: int, statement: Statement, max_report_time_s: float, was_retracted: bool
+    ) -> bool:
         """Return whether `statement` reverses an earlier one about a retracted id."""
         previous = self.statements.get(id_hash)
+        if previous is None and was_retracted:  # Releases up to 0.4.0 stored no statement.
+            previous = Statement(0.0, LabelCode.RETRACTION, statement.end_s)
         if statement.label == LabelCode.RETRACTION and id_hash:
             end_s = self.end_times_s.get(id_hash, max_report_time_s)
             self.end_times_s[id_hash] = max(end_s, max_report_time_s)
