@@ -71,8 +71,7 @@ The six figures of `benchmarks.local_cards` are unchanged.
   8.5, 7.3, 3.5, 1.5 for a tenth with reports.
 - A refit runs twice while one source dominates. [local-late-reports.md](local-late-reports.md) has the CPU time.
 - The large flood's case ends at a gain share of 0.86, not 0.93.
-- Open: 60,000 frauds at *many* merchants within minutes still evict older frauds (gain share 0.23; with 8,000, 0.70).
-  Thinning by block was not built, because reports that precede their transactions would be thinned for good.
+- [local-sample-eviction.md](local-sample-eviction.md) has bursts at many merchants.
 
 ## Tests
 

@@ -21,6 +21,15 @@ Of the causes, the age of the fit explains 3 of 17 members. The floor under a tr
 third of the alliance's fraud and one that reports a third of its fraud send the same rows, and need different scores.
 `test_complete_reports_overrule_a_trained_snapshot_that_is_too_high` shows that cause, and is expected to fail.
 
+## A second attempt
+
+The largest gaps are at busy members whose snapshot still expects campaigns that have ended. The snapshot has seen the validation
+rows, so the blend cannot notice. `experiments/local-late-reports/fade-merchants.patch` fades its large fields with the member's own
+frauds. On new recordings of seeds 0 to 9, with reports, the members over 2% behind went from 20 to 18 of 107, and the mean from
+1.2126 to 1.2101. But the worst went from 24% to 33% behind. At the best level, that member's loss fell from 1.292 to 1.229, below
+training alone. Its snapshot's level is 3.65 times the fraud rate, and the floor then raises all other rows to reach it. So the patch
+was rejected: the ranking cannot improve while the floor is defined by the snapshot's mean score.
+
 ## Cost
 
 Thread CPU time of these replays, from one run each on a loaded machine, rose from 13.7 to 18.5 s with prompt labels, and

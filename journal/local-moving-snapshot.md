@@ -11,4 +11,8 @@ mean loss by -0.02% with prompt labels and +0.06% with late reports. It costs a 
 A small member's scores can still differ from a refit's by a quarter while a young snapshot swings. So the writer of
 the samples now waits for the periodic refit.
 
+The same tester once saw a fall from 0.63 to 0.42 in a run's first 30 s. In 150 in-process imitations of that load, with a fixed
+snapshot and no fault, 3 had a fall of over 0.1 within 1.2 s, and the largest was 0.15. Each followed 11 to 19 new frauds on top of 22
+to 86, and two had no refit. So sampling noise gives falls of nearly that size. A fall of 0.2 was not reproduced.
+
 Test: `test_snapshot_that_learns_what_the_rows_show_is_not_counted_twice` in `tests/local_model/test_ordinary_feeds.py`.

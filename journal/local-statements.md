@@ -39,6 +39,7 @@ against 10 in 0.4.0. These are the counts for seeds 0 to 599:
 | The changes to the fit in [local-bursts.md](local-bursts.md) | 9 |
 | Ranks count only transactions; an untimed report is dated from `reported_at`; a flood's lowest rate does not depend on how many transactions have come. | 1 |
 
-None of the 600 feeds from seed 100000 differs. Open: seed 330, a flood that is thinned, differs by 10.7%. And labelled
+None of the 600 feeds from seed 100000 differs. Fixed later ([local-sample-eviction.md](local-sample-eviction.md),
+[local-mixed-feeds.md](local-mixed-feeds.md)): seed 330, a flood that is thinned, differs by 10.7%. And labelled
 rows without times are dated by their arrival, so a file of only frauds that comes 50 minutes before the legitimate rows
 looks like a burst that has ended. It gives 0.08 times the rate, where 0.4.0 gave 0.55 (and 238 in the other order, now 0.65).

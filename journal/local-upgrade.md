@@ -37,9 +37,14 @@ with both mistakes, 0.47 with the first, and is 0.94.
 
 ## Limits
 
-Labelled rows of 0.2.0 and 0.3.0 exist only as weights. Two members whose row had the label 0 and the label 1 both
-send a label 0 for it, and nothing stored says for which that is a change. So such a correction needs a resend of the
-history. Corrections to 1 restore the level but not the gain (0.81, against 0.90 without an upgrade).
+A label 0 for a row that 0.2.0 or 0.3.0 stored cannot be applied without a resend of the history. Take two rows with equal
+features and times. In one run, id `a` had the label 1, and id `b` the label 0 and a report. The other run swaps the ids.
+Release 0.3.0 stored the same weights in both runs, and the same flags for both ids; 0.2.0 stored no ids. Now a label 0 for `a`
+arrives. In the first run it is a correction, which must remove a fraud. In the second it is a resent row, which must leave
+the report standing. No answer serves both, and a refusal would break resending. A retraction is unambiguous, and works.
+(A member of 0.3.0 that never sent a report could be served from the ids' flags. That special case was not built.)
+
+Corrections to 1 restore the level but not the gain (0.81, against 0.90 without an upgrade).
 
 ## Test
 

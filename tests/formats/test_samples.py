@@ -84,8 +84,7 @@ def test_learner_continues_from_the_data_directory(member, sample_directory, exp
         chip, online = probabilities
         if sample_directory.name not in ("v3-striped", "v4"):  # Their writers' scores are below.
             assert chip == pytest.approx(FRAUD_RATES["chip"], abs=0.0015)
-        if sample_directory.name != "v4":  # Nothing is migrated, so its writer's scores decide.
-            assert online == pytest.approx(FRAUD_RATES["online"], rel=0.05)
+        assert online == pytest.approx(FRAUD_RATES["online"], rel=0.05)
         if sample_directory.name.startswith(("v3", "v4")):
             assert probabilities == pytest.approx(expected["local_probabilities"], rel=0.1)
         chip_score, online_score = member.call_api("score", PROBE_ROWS, "snapshot").probabilities

@@ -112,11 +112,6 @@ def test_feed_gives_the_fraud_rate_and_most_of_the_gain(name):
     assert gain_share > 0.65
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the burst evicts older frauds")
-def test_burst_at_many_terminals_beyond_the_sample_keeps_the_gain():
-    assert Member().send_rows(ROWS, create_burst(60_000)).measure_quality().gain_share > 0.65
-
-
 @pytest.mark.parametrize("pattern", ["nights", "new-portfolio"])
 def test_period_whose_rate_a_feature_explains_counts_in_full(pattern):
     rng, rows, truth = np.random.default_rng(0), create_history(400_000), TRUTH.copy()
@@ -152,13 +147,6 @@ def test_long_burst_that_has_ended_does_not_raise_the_level():
     level, gain_share = Member().send_rows(ROWS, burst).measure_quality()
     assert level == pytest.approx(1, abs=0.3)
     assert gain_share > 0.5  # Its frauds, which have no signal, displace those of its period.
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are dated by their arrival")
-def test_frauds_without_times_may_precede_the_legitimate_rows_by_an_hour():
-    member = Member().send_rows(remove_times(FRAUDS))
-    member.send_rows(remove_times(ROWS.select_rows(ROWS.labels == 0)), arrival_s=NOW_S + 3_000)
-    assert member.measure_quality().level == pytest.approx(1, abs=0.5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="reports are taken to be incomplete")

@@ -8,16 +8,20 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from meshwell.arrays import BoolArray, Float64Array, IndexArray, IntArray
 from meshwell.features import LabelCode
 from meshwell.local_model.sample import (
     JOINED,
     LABELLED_FRAUD,
+    MIN_LARGE_FIELD_SIZE,
     RESTATED,
     TIME_COPIED,
+    TIME_FLAGS,
     UNMATCHED,
     UNTIMED,
     Rows,
     compute_flood_factors,
+    compute_spreads,
     compute_uniforms,
     count_sampled_frauds,
     find_controls,
@@ -28,19 +32,33 @@ from meshwell.local_model.sample import (
 MAX_REPORT_LEAD_S = 60.0
 FILE_S = 60.0  # Reports that are this close in time came together.
 MIN_UNSAMPLED_COUNT = 0.01  # per control, for reports whose transactions were never sent
+# The period of the timed controls excludes this share of them. Statements from outside it belong to
+# untimed controls if they are over this share of all statements.
+LATE_POSTING_SHARE, MIN_OUTSIDE_SHARE = 0.01, 0.05
+# A value is new if, at its later share, this many earlier controls would have had it, and if
+# its field's new values have this share of the later controls.
+MIN_MISSING_CONTROL_COUNT, MIN_NEW_VALUE_SHARE = 30, 0.2
 MIN_TIED_ROW_COUNT, MIN_ID_SHARE = 4, 0.8
 # Over this range of the share of nearby reports that have a transaction, the others begin to count.
 NEARBY_REPORT_COUNT, JOINED_SHARE_RANGE = 10, (0.3, 0.6)
-# If no report meets a transaction, up to this many per transaction may just have other ids.
-MAX_UNJOINED_RATE = 0.3
+# If no report meets a transaction, up to this multiple of the declared rate may have other ids.
+MAX_UNJOINED_RATE_FACTOR = 3.0
+# A block of controls spans a gap if it has this multiple of the median's duration and reports.
+GAP_BLOCK_COUNT, MIN_GAP_FACTOR = 64, 10
 # A merchant stands out with this share of those reports, plus this multiple of its share of rows.
 MAX_UNJOINED_MERCHANT_SHARE, ROW_SHARE_FACTOR = 0.1, 3.0
 
 
-def align_reports(sample: Rows, field_sizes: Sequence[int], lost_until_s: float | None) -> Rows:
+def align_reports(
+    sample: Rows, field_sizes: Sequence[int], base_rate: float, lost_until_s: float | None
+) -> Rows:
     """An upgrade has lost transactions from before `lost_until_s`, unless that is None."""
-    sample = _spread_rounded_times(_drop_frauds_without_controls(sample, lost_until_s))
-    return _impute_times(_drop_unjoined_reports(sample, field_sizes), field_sizes)
+    max_unjoined_rate = MAX_UNJOINED_RATE_FACTOR * base_rate
+    sample = _date_separate_frauds(sample)
+    sample = _drop_frauds_without_controls(sample, max_unjoined_rate, lost_until_s)
+    sample = _drop_unjoined_reports(_spread_rounded_times(sample), field_sizes, max_unjoined_rate)
+    sample = _replace_later_values(sample, field_sizes)
+    return _impute_times(sample, field_sizes, max_unjoined_rate)
 
 
 def _has_ids(sample: Rows) -> bool:
@@ -49,8 +67,46 @@ def _has_ids(sample: Rows) -> bool:
     return bool(has_id.sum() >= MIN_ID_SHARE * len(has_id))
 
 
+def _is_rate_plausible(
+    sample: Rows, is_report: BoolArray, is_control: BoolArray, max_rate: float
+) -> bool:
+    counts = 1 / sample["rate"]
+    return bool(counts @ is_report - 1 <= max_rate * (counts @ is_control))
+
+
 def _sort_sample(sample: Rows) -> Rows:
     return sample.take(np.lexsort((sample["key"] & np.uint64(2**40 - 1), sample["time_s"])))
+
+
+def _date_separate_frauds(sample: Rows) -> Rows:
+    """Date a labelled fraud that came without a time and without controls as if it came with some.
+
+    The nearest arrival of a control is a fraud's anchor, and each control has the nearest anchor.
+    """
+    is_control, is_fraud = find_controls(sample["code"]), find_frauds(sample["code"])
+    is_separate = sample["flags"][is_fraud] & TIME_FLAGS == UNTIMED
+    if not (is_separate.any() and is_control.any()):
+        return sample
+    spreads, is_untimed = compute_spreads(sample), sample["flags"] & UNTIMED > 0
+    arrivals = (sample["time_s"] + spreads * is_untimed).round(3)
+    controls = np.flatnonzero(is_control)[arrivals[is_control].argsort(kind="stable")]
+    anchors = _find_nearest_values(arrivals[controls], arrivals[is_fraud])
+    if not (is_separate := is_separate & (anchors != arrivals[is_fraud])).any():
+        return sample
+    control_anchors = _find_nearest_values(np.sort(anchors), arrivals[controls])
+    sums = np.append(0, np.cumsum(1 / sample["rate"][controls], dtype=float))
+    starts = sums[control_anchors.searchsorted(anchors[is_separate])]
+    stops = sums[control_anchors.searchsorted(anchors[is_separate], "right")]
+    sample, rows = sample.copy(), np.flatnonzero(is_fraud)[is_separate]
+    positions = stops - (stops - starts) * sample["key"][rows].astype(np.uint16) / 2**16
+    peers = controls[sums[1:].searchsorted(positions)]
+    sample["time_s"][rows] = arrivals[peers] - spreads[rows] * is_untimed[peers]
+    return _sort_sample(sample)
+
+
+def _find_nearest_values(sorted_values: Float64Array, queries: Float64Array) -> Float64Array:
+    middles = (sorted_values[1:] + sorted_values[:-1]) / 2
+    return np.asarray(sorted_values[middles.searchsorted(queries)])
 
 
 def _spread_rounded_times(sample: Rows) -> Rows:
@@ -77,7 +133,9 @@ def _spread_rounded_times(sample: Rows) -> Rows:
     return _sort_sample(sample)
 
 
-def _drop_unjoined_reports(sample: Rows, field_sizes: Sequence[int]) -> Rows:
+def _drop_unjoined_reports(
+    sample: Rows, field_sizes: Sequence[int], max_unjoined_rate: float
+) -> Rows:
     """Thin the reports of a period in which most have no transaction to the share that has one.
 
     Below the rate of the controls, a report has met its transaction if that was sent.
@@ -87,7 +145,7 @@ def _drop_unjoined_reports(sample: Rows, field_sizes: Sequence[int]) -> Rows:
     is_report &= flags & (UNTIMED | TIME_COPIED | LABELLED_FRAUD) == 0
     rates, indexes = sample["rate"][is_control], np.flatnonzero(is_report)
     if not (len(rates) and len(indexes) and _has_ids(sample)):
-        return sample
+        return _drop_reports_in_gaps(sample)
     reports, has_untimed_controls = sample.take(indexes), (flags[is_control] & UNTIMED).any()
     limits = (
         rates.min() if has_untimed_controls else rates[(is_control.cumsum()[indexes] - 1).clip(0)]
@@ -97,8 +155,9 @@ def _drop_unjoined_reports(sample: Rows, field_sizes: Sequence[int]) -> Rows:
     # Most reports may lie in a gap, so this counts the transactions beside their middle half.
     middle = slice(indexes[len(indexes) // 4], indexes[3 * len(indexes) // 4])
     exposure = 2 * (is_control[middle] / sample["rate"][middle]).sum()
-    if not is_joined.any() and len(reports) - 1 <= MAX_UNJOINED_RATE * exposure:
-        return sample
+    exposure += (1 / rates[flags[is_control] & UNTIMED > 0]).sum()
+    if not is_joined.any() and len(reports) - 1 <= max_unjoined_rate * exposure:
+        return _drop_reports_in_gaps(sample)
     # Such reports at one merchant still raise its score.
     merchants, is_unjoined = get_merchants(sample, field_sizes), is_decided & ~is_joined
     excesses = np.bincount(merchants[indexes], is_unjoined, sum(field_sizes)) / (
@@ -118,10 +177,50 @@ def _drop_unjoined_reports(sample: Rows, field_sizes: Sequence[int]) -> Rows:
     uniforms = (reports["key"] >> 16 & 255) / 256
     is_dropped = is_ordinary & (uniforms >= np.interp(shares, JOINED_SHARE_RANGE, (0, 1)))
     is_dropped &= np.where(is_decided, is_unjoined, uniforms * decided.sum(0) >= joined.sum(0))
+    if is_unjoined.any():
+        is_sent = is_control.copy()
+        is_sent[indexes[is_joined]] = True
+        is_open = is_ordinary & ~is_joined
+        for values in sample["indexes"].T:
+            is_dropped[is_open] |= _find_unsent_runs(
+                values, is_sent, indexes[is_open], is_unjoined[is_open]
+            )
     return np.delete(sample, indexes[is_dropped]) if is_dropped.any() else sample
 
 
-def _drop_frauds_without_controls(sample: Rows, lost_until_s: float | None) -> Rows:
+def _find_unsent_runs(
+    values: IndexArray, is_sent: BoolArray, indexes: IntArray, is_unjoined: BoolArray
+) -> BoolArray:
+    """Return which reports at `indexes` are from a period without transactions of their value.
+
+    That is a long run between two sampled transactions, with a report that is known to have none.
+    """
+    order, runs = values.argsort(kind="stable"), values.astype(np.int64)
+    runs[order] += is_sent[order].cumsum()
+    runs = runs[indexes]
+    is_unsent = (np.bincount(runs) >= NEARBY_REPORT_COUNT) & (np.bincount(runs, is_unjoined) > 0)
+    return np.asarray(is_unsent[runs])
+
+
+def _drop_reports_in_gaps(sample: Rows) -> Rows:
+    """Where ids cannot tell, drop the reports of periods with hardly any transactions."""
+    is_timed = sample["flags"] & UNTIMED == 0
+    times = sample["time_s"][is_control := find_controls(sample["code"]) & is_timed]
+    is_report = (sample["code"] == LabelCode.FRAUD_REPORT.value) & (sample["flags"] & JOINED == 0)
+    if len(times) <= GAP_BLOCK_COUNT or not is_report.any():
+        return sample
+    is_report &= is_timed
+    bounds = np.linspace(0, len(times) - 1, GAP_BLOCK_COUNT + 1).astype(np.int64)
+    blocks = bounds[1:-1].searchsorted(is_control.cumsum())
+    fraud_counts = np.bincount(blocks, find_frauds(sample["code"]) & is_timed)
+    for sizes in (np.diff(times[bounds]), fraud_counts + 1):
+        is_report &= sizes[blocks] > MIN_GAP_FACTOR * np.sort(sizes)[len(sizes) // 2]
+    return sample.compress(~is_report)
+
+
+def _drop_frauds_without_controls(
+    sample: Rows, max_unjoined_rate: float, lost_until_s: float | None
+) -> Rows:
     """Drop the frauds of transactions that were never sent, or that an upgrade has lost.
 
     Below the lowest rate of the controls, such a report is one that has not met its transaction.
@@ -146,7 +245,8 @@ def _drop_frauds_without_controls(sample: Rows, lost_until_s: float | None) -> R
         is_joined = flags & JOINED > 0
         is_decided = compute_uniforms(sample) < sample["rate"][is_control].min(initial=1)
         outcomes = is_joined[is_uncertain & is_decided]
-        if lost_until_s is not None or outcomes.any():
+        has_excess = not _is_rate_plausible(sample, is_uncertain, is_control, max_unjoined_rate)
+        if lost_until_s is not None or outcomes.any() or has_excess:
             is_thinned = (sample["key"] >> 16 & 255) >= 256 * (outcomes.sum() + 1) / (
                 len(outcomes) + 1
             )
@@ -155,25 +255,65 @@ def _drop_frauds_without_controls(sample: Rows, lost_until_s: float | None) -> R
     return sample[~is_dropped] if is_dropped.any() else sample
 
 
-def _impute_times(sample: Rows, field_sizes: Sequence[int]) -> Rows:
-    """Give statements without a time those of the transactions that are not in the sample.
+def _replace_later_values(sample: Rows, field_sizes: Sequence[int]) -> Rows:
+    """Give a report a control's value in place of one that no transaction had at its time.
+
+    If a member starts to fill a column, reports have it for transactions that were sent without it.
+    """
+    is_timed = sample["flags"] & UNTIMED == 0
+    controls = np.flatnonzero(find_controls(sample["code"]) & is_timed)
+    reports = np.flatnonzero((sample["code"] == LabelCode.FRAUD_REPORT.value) & is_timed)
+    if not (len(controls) and len(reports)):
+        return sample
+    sample, positions = sample.copy(), controls.searchsorted(reports)
+    for field in np.flatnonzero(np.array(field_sizes) < MIN_LARGE_FIELD_SIZE):
+        column = sample["indexes"][:, field]
+        values, starts, counts = np.unique(column[controls], return_index=True, return_counts=True)
+        is_new = starts * (counts - 1) > MIN_MISSING_CONTROL_COUNT * (len(controls) - starts)
+        # A value that only frauds have also looks new, since its older rows have been reported.
+        is_new &= counts @ is_new > MIN_NEW_VALUE_SHARE * (len(controls) - starts)
+        for value, start in zip(values[is_new], starts[is_new], strict=True):
+            is_early = (column[reports] == value) & (positions < start)
+            column[reports[is_early]] = column[controls[positions[is_early]]]
+    return sample
+
+
+def _impute_times(sample: Rows, field_sizes: Sequence[int], max_unjoined_rate: float) -> Rows:
+    """Place the statements that have no time, and those whose transactions have none."""
+    codes, flags, times = sample["code"], sample["flags"], sample["time_s"]
+    if (is_timed := flags & UNTIMED == 0).all():
+        return sample
+    sample, is_open = sample.copy(), codes == LabelCode.TRANSACTION.value
+    is_unmatched = flags & UNMATCHED > 0
+    has_reports = is_open.any() and not (flags[is_unmatched] & LABELLED_FRAUD).all()
+    _spread_statements(
+        sample, is_unmatched, is_open if has_reports else find_controls(codes), field_sizes
+    )
+
+    is_control = is_open if (is_open & ~is_timed).any() else find_controls(codes)
+    is_outside = is_statement = is_timed & (codes > LabelCode.TRANSACTION.value)
+    if len(control_times := times[is_control & is_timed]):
+        start_s = control_times[int(LATE_POSTING_SHARE * len(control_times))]
+        is_outside = is_statement & ((times < start_s) | (times > control_times[-1]))
+        is_common = is_outside.sum() > MIN_OUTSIDE_SHARE * is_statement.sum()
+        max_rate = 1 if (flags[is_outside] & JOINED).any() else max_unjoined_rate
+        is_outside &= is_common and _is_rate_plausible(
+            sample, is_outside, is_control & ~is_timed, max_rate
+        )
+    _spread_statements(sample, is_outside, is_control & ~is_timed, field_sizes)
+    return _sort_sample(sample)
+
+
+def _spread_statements(
+    sample: Rows, is_moved: BoolArray, is_control: BoolArray, field_sizes: Sequence[int]
+) -> None:
+    """Give statements the times of the unsampled transactions that `is_control` stands for.
 
     They are spread at a constant rate and in order of `reported_at`, which is also the latest time.
     """
-    is_unmatched = sample["flags"] & UNMATCHED > 0
-    is_control, is_timed = (
-        sample["code"] == LabelCode.TRANSACTION.value,
-        sample["flags"] & UNTIMED == 0,
-    )
-    if is_control.any() and not (is_control & is_timed).any():  # A report's time cannot place it.
-        is_unmatched |= is_timed & (sample["code"] > LabelCode.TRANSACTION.value)
-    if not is_unmatched.any():
-        return sample
-    if not is_control.any() or (sample["flags"][is_unmatched] & LABELLED_FRAUD).all():
-        is_control |= sample["code"] == LabelCode.LEGITIMATE.value
-    if not is_control.any():
-        return sample
-    controls, rows = sample[is_control], np.flatnonzero(is_unmatched)
+    if not (is_moved.any() and is_control.any()):
+        return
+    controls, rows = sample[is_control], np.flatnonzero(is_moved)
     report_times = sample["time_s"][rows] + sample["delay_s"][rows]
     low_bits = sample["key"][rows].astype(np.uint16)
     order = np.lexsort((low_bits, np.round(report_times / FILE_S)))
@@ -190,8 +330,6 @@ def _impute_times(sample: Rows, field_sizes: Sequence[int]) -> Rows:
     # A report that must be earlier moves all that precede it, so they do not pile up at its time.
     scales = np.minimum.accumulate((limits / quantiles)[::-1])[::-1].clip(max=sums[-1])
     times = controls["time_s"][sums.searchsorted(quantiles * scales)]
-    sample = sample.copy()
     sample["time_s"][rows] = times
     is_label = sample["code"][rows] == LabelCode.FRAUD.value
     sample["delay_s"][rows] = np.where(is_label, 0, report_times - times)
-    return _sort_sample(sample)

@@ -1,0 +1,23 @@
+# New rows evicted the rows that the local model needed
+
+| Bug | Found by | How it showed | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| A live feed after a history | An independent tester of local scores | 600,000 rows of history, then 4 hours at 1,500 transactions/s: the gain share fell from 0.71 to -6.1. | Transactions without reports thinned the only mature controls to a few dozen, against 1,800 frauds. | Frauds keep up to 4,000 controls from their periods (0.66). A period with too few controls weighs only as much as they do. |
+| A burst at many merchants | Our own probe | 60,000 frauds in minutes: 0.86 to 0.23 | Each counted toward the ranks of older frauds. | A period counts at most ten times the median period's frauds (0.86). |
+| Two deliveries of a flood | The generator's seed 330 | A score differed by 11%. | The merchant's rate, 0.38 or 0.51, depended on the controls that had come. | Its rate is at least that of its plain rank, which later rows can only lower. |
+| Over 6,144 reports without times | The test of duplicates, after the previous fix | 20,000 reports counted as 23,507, and after a merge as 16,723. Each merge raised the level. | Only a report with a low hash gets its transaction's time, so its rank depended on its hash. | Such reports are ranked by `reported_at` (20,190). |
+
+With an unbounded sample the burst gave 0.85, which showed that eviction was its whole cause. Periods are intervals of time, not
+blocks of equal exposure, because reports may precede their transactions.
+
+## Costs and limits
+
+The sample can have twice as many frauds during a flood, and 4,000 more controls while most rows await their reports.
+A history that is loaded *after* 50 times as many live transactions is sampled at the live feed's rate, so it gains less
+than in the other order.
+
+Open: 8,000 frauds at 50 merchants within minutes are 50 floods of 20 frauds each. At a member with 400 other frauds, they raise
+other merchants' scores 10 to 20 times while they are the newest rows.
+
+Tests: `tests/local_model/test_mixed_feeds.py`, `test_two_deliveries_of_a_large_flood_give_the_same_scores` and
+`test_duplicates_change_no_score`.

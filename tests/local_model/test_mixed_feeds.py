@@ -1,0 +1,184 @@
+"""Feeds whose parts differ in their volume, their times or their coverage."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from meshwell.features import LabelCode
+from tests.local_model.member import (
+    NOW_S,
+    PRIOR,
+    PROBES,
+    ROW_COUNT,
+    Member,
+    create_history,
+    remove_labels,
+    remove_times,
+)
+from tests.local_model.support import START_S, change_code, create_reports
+from tests.local_model.test_ordinary_feeds import (
+    DAY_S,
+    FRAUDS,
+    REPORTS,
+    ROWS,
+    TRANSACTIONS,
+    create_burst,
+    select_period,
+)
+
+
+def check_quality(member, min_gain_share=0.65):
+    level, gain_share = member.measure_quality()
+    assert level == pytest.approx(1, abs=0.3)
+    assert gain_share > min_gain_share
+
+
+def create_late_reports(rows, median_delay_s):
+    delays = median_delay_s * np.random.default_rng(0).lognormal(0, 0.8, rows.labels.sum())
+    reports = create_reports(rows, delays)
+    return reports.select_rows(reports.event_times < rows.transaction_times[-1])
+
+
+def send_live_transactions(member):
+    """Send 50 times the history's rows, which have no reports yet."""
+    rows = remove_labels(create_history(seed=3))
+    for index in range(1, 51):
+        rows.id_hashes += np.uint64(1)
+        rows.transaction_times += ROW_COUNT
+        member.model.learn_rows(rows, NOW_S + index * ROW_COUNT)
+        if index % 10 == 0:
+            member.model.refit_model(PRIOR)
+    return member
+
+
+@pytest.mark.parametrize("has_reports", [False, True])
+@pytest.mark.parametrize(("end_share", "duration_s"), [(1, 500), (0.6, 500), (0.97, 5_000)])
+def test_burst_at_many_terminals_beyond_the_sample_keeps_the_gain(
+    end_share, duration_s, has_reports
+):
+    member, batches = Member(), [ROWS, burst := create_burst(60_000, None, end_share, duration_s)]
+    if has_reports:
+        batches = [create_reports(burst, 600), REPORTS, TRANSACTIONS, remove_labels(burst)]
+    for batch in batches:
+        member.send_rows(batch)
+    check_quality(member, 0.75)
+
+
+@pytest.mark.parametrize("lead_s", [3_000, DAY_S, -DAY_S])
+@pytest.mark.parametrize("file_counts", [(1, 1), (1, 5), (5, 1), (5, 5)])
+def test_frauds_without_times_may_come_apart_from_the_legitimate_rows(file_counts, lead_s):
+    files, member = {}, Member()
+    for label, count in enumerate(file_counts):
+        for index, numbers in enumerate(
+            np.array_split(np.flatnonzero(ROWS.labels == label), count)
+        ):
+            files[NOW_S + 7 * DAY_S * index - label * lead_s] = ROWS.select_rows(numbers)
+    for arrival_s in sorted(files):
+        member.send_rows(remove_times(files[arrival_s]), arrival_s=arrival_s)
+    check_quality(member)
+
+
+@pytest.mark.parametrize("history", [[ROWS], [TRANSACTIONS, REPORTS]], ids=["labels", "reports"])
+def test_unreported_transactions_do_not_evict_the_controls_of_the_history(history):
+    check_quality(send_live_transactions(Member().send_rows(*history)))
+
+
+@pytest.mark.parametrize("history", [[ROWS], [TRANSACTIONS, REPORTS]], ids=["labels", "reports"])
+def test_history_with_fewer_sampled_controls_than_frauds_is_not_overfitted(history):
+    member = send_live_transactions(Member())
+    check_quality(member.send_rows(*history, arrival_s=NOW_S + 50 * ROW_COUNT), 0.3)
+
+
+@pytest.mark.parametrize("late_posting_count", [0, 5])
+def test_first_transactions_with_times_keep_the_reports_of_those_without(late_posting_count):
+    is_timed = np.arange(ROW_COUNT) > 0.98 * ROW_COUNT
+    is_timed[:late_posting_count] = True
+    member = Member().send_rows(remove_times(TRANSACTIONS.select_rows(~is_timed)), REPORTS)
+    check_quality(member.send_rows(TRANSACTIONS.select_rows(is_timed)))
+
+
+@pytest.mark.parametrize(
+    "rows", [ROWS, change_code(ROWS, LabelCode.LEGITIMATE)], ids=["final", "default"]
+)
+def test_reports_with_times_count_for_labelled_rows_without(rows):
+    check_quality(Member().send_rows(remove_times(rows)).send_rows(REPORTS))
+
+
+def test_reports_that_repeat_final_labels_keep_the_level():
+    check_quality(Member().send_rows(ROWS).send_rows(create_late_reports(ROWS, 12_000)))
+
+
+@pytest.mark.parametrize("start_share", [0.5, 0.99, 1])
+def test_reports_of_a_product_count_only_from_the_start_of_its_transactions(start_share):
+    is_sent = (ROWS.indexes[:, 1] > 3) | (np.arange(ROW_COUNT) >= start_share * ROW_COUNT)
+    level = Member().send_rows(TRANSACTIONS.select_rows(is_sent), REPORTS).measure_quality().level
+    assert level == pytest.approx(1, abs=0.3)
+
+
+@pytest.mark.parametrize("step", [50, 500])
+def test_late_postings_without_ids_do_not_activate_old_reports(step):
+    numbers = np.arange(ROW_COUNT)
+    rows = TRANSACTIONS.select_rows((numbers > 0.95 * ROW_COUNT) | (numbers % step == 0))
+    rows.id_hashes[:] = 0
+    member = Member().send_rows(rows, create_late_reports(ROWS, 10_000))
+    assert 0.5 < member.measure_quality().level < 2
+
+
+def test_untimed_reports_from_before_the_only_transactions_do_not_count():
+    reports = change_code(old := select_period(FRAUDS, 0, 0.97), 3, NOW_S - old.transaction_times)
+    member = Member().send_rows(select_period(TRANSACTIONS, 0.97, 1), remove_times(reports))
+    assert 0.5 < member.measure_quality().level < 2
+
+
+@pytest.mark.parametrize("have_ids_expired", [False, True])
+def test_labels_of_reviewed_transactions_count_alike_in_any_order(have_ids_expired):
+    outcomes = ROWS.select_rows((ROWS.labels == 1) | (np.arange(ROW_COUNT) % 30 == 0))
+    expected = expit(Member().send_rows(TRANSACTIONS, outcomes).compute_logits())
+    first, second = (TRANSACTIONS, outcomes) if have_ids_expired else (outcomes, TRANSACTIONS)
+    member = Member().send_rows(first)
+    if have_ids_expired:
+        member.id_flags.clear()
+    np.testing.assert_allclose(expit(member.send_rows(second).compute_logits()), expected, rtol=0.1)
+
+
+@pytest.mark.parametrize("outage", [(0.33, 0.99), (0.33, 0.8), (0.5, 0.97)])
+def test_reports_that_resume_without_a_backfill_keep_the_level(outage):
+    reports = create_late_reports(rows := create_history(3 * ROW_COUNT), 10_000)
+    shares = (reports.event_times - START_S) / rows.row_count
+    reports = reports.select_rows((shares < outage[0]) | (shares > outage[1]))
+    check_quality(Member().send_rows(remove_labels(rows), reports, arrival_s=NOW_S + 2 * ROW_COUNT))
+
+
+@pytest.mark.parametrize("delay_factor", [1, 2])
+def test_feed_that_is_younger_than_its_delays_keeps_the_declared_rate(delay_factor):
+    rows, arrival_s = create_history(1_000_000), START_S + 1_000_000
+    member = Member().send_rows(remove_labels(rows), arrival_s=arrival_s)
+    expected = member.measure_quality().level
+    member.send_rows(create_late_reports(rows, delay_factor * rows.row_count), arrival_s=arrival_s)
+    assert member.measure_quality().level == pytest.approx(expected, rel=0.2)
+
+
+def test_first_reports_do_not_count_against_late_postings():
+    numbers = np.arange(ROW_COUNT)
+    is_sent = (numbers > 0.95 * ROW_COUNT) | ((numbers % 400 == 0) & (ROWS.labels == 0))
+    reports = select_period(REPORTS.select_rows(np.arange(0, REPORTS.row_count, 12)), 0, 0.95)
+    reports = change_code(reports, LabelCode.FRAUD_REPORT, NOW_S - reports.transaction_times)
+    member = Member().send_rows(TRANSACTIONS.select_rows(is_sent), reports)
+    assert 0.5 < member.measure_quality().level < 2
+
+
+@pytest.mark.parametrize("start_share", [0.9, 0.97])
+def test_column_that_both_feeds_begin_to_fill_keeps_the_level(start_share):
+    batches = select_period(TRANSACTIONS, 0, 1), create_late_reports(ROWS, 20_000)
+    for rows in batches:
+        is_blank = rows.event_times < START_S + start_share * ROW_COUNT
+        rows.indexes[:, 1] = np.where(is_blank, 1, rows.indexes[:, 1].clip(2))
+    assert 0.5 < Member().send_rows(*batches).measure_quality().level < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each flood counts as 20 frauds")
+def test_simultaneous_floods_at_50_terminals_keep_the_level_of_the_others():
+    burst = create_burst(8_000)
+    terminals = np.setdiff1d(ROWS.indexes[:, -1], PROBES[:, -1])[:50]
+    burst.indexes[:, -1] = np.resize(terminals, burst.row_count)
+    assert Member().send_rows(ROWS, burst).measure_quality().level < 2
