@@ -1,21 +1,33 @@
-# After an idle start, late labels are noticed later than in 0.4.0
+# After an idle start, the snapshot was far worse than a wrong `base_rate`
 
-**Open, and caused by [the longer intercept windows](intercept-evidence.md).** An independent tester of the models found it with four real
-members, late reports and a `base_rate` five times too high. In two repeats, the gain share at 80 s was -0.36 and -1.13, against 0.15 and 0.25
-in 0.4.0. At 40 s it was higher than in 0.4.0, and at 120 s it was 0.53 and -0.06, against 0.58 and 0.46.
+An independent tester of the models found it with four real members, late reports and a `base_rate` five times too high: the gain share
+at 80 s was -0.36 and -1.13, against 0.15 and 0.25 in 0.4.0. [The longer intercept windows](intercept-evidence.md) caused it. It also
+occurred with prompt labels, and with too low a rate.
 
-## Cause
+## Causes and fixes
 
-Cycles without rows lower the exposure, so the intercepts' windows last for about half the alliance's age. When the feeds start, the weights'
-windows close first and absorb the intercept's error. On exact sums with 16 idle cycles, labels count as late 14 cycles later than before, and the
-weights' mean logit falls to -1.3 instead of -0.15. Without idle cycles, both builds correct the rate equally fast.
-
-## Attempts
-
-| Change | Result |
+| Cause | Fix |
 | --- | --- |
-| The intercepts' least coupling is 4 over the age, not 1.5 (`experiments/idle-start/shorter-windows.patch`) | As fast as 0.4.0 after 8 and 16 idle cycles, and about as many runs below the floor. With reports, the error at a wrong `base_rate` rises from 0.23 and 0.41 to 0.32 and 0.53. Two accuracy tests fail, by 1% and 3%. |
-| The weights' sums count as noisier until an intercept has been measured | The weights absorb half as much, but labels are noticed as late as without it. |
+| Cycles without rows lower the exposure, so the intercepts' windows lasted for half the alliance's age, and hid the first rows. | While the total exposure is what noise alone would measure, they last for a sixteenth of it. |
+| The weights' windows closed first, and each of 16 fields absorbed the intercept's whole error. | The intercept's variance, above its usual range, adds to their noise in proportion to the number of fields. |
+| The reports' intercept follows the expected rise of the reports, from an age that starts late after an idle period. That step had no variance. | Its deviation adds to the intercept's. |
 
-The longer windows stay, because the bug that they fix lasted for the whole run. Next to try: close both intercepts' windows as soon as any
-other window shows rows after an idle period. The test is `test_intercept_is_measured_soon_after_idle_cycles`.
+## Measurements
+
+Four members, exact sums, 12 seeds, five times the true rate, 100 cycles after the idle ones. Each cell has the lowest gain against the
+declared rate, and the mean absolute log of the mean score over the fraud rate in the second half. These seeds were used for tuning.
+
+| Labels; idle cycles | 0.4.0 | Before | After |
+| --- | --- | --- | --- |
+| Prompt; 16 | 1.37; 0.13 | -2.86; 0.23 | 1.18; 0.16 |
+| Prompt; 70 | 0.45; 0.19 | -1.38; 0.56 | 0.01; 0.19 |
+| After 20 s; 16 | -0.01; 0.24 | -2.64; 0.66 | -0.01; 0.14 |
+| After 20 s; 70 | -0.31; 0.29 | -0.78; 1.03 | -0.03; 0.23 |
+
+Without the third fix, the last row's error was 0.39. The test is `test_high_base_rate_is_corrected_after_an_idle_start`.
+
+## Failed attempts
+
+- Shorter windows whether or not rows arrive (`experiments/idle-start/shorter-windows.patch`): a small alliance corrected a wrong rate later.
+- Raising the total exposure when one window shows more rows than all together should. With the second fix it restored the floor, but the
+  error stayed at 0.50 and 0.79 with late labels, because the weights' windows are long too.

@@ -14,6 +14,11 @@ That argument covers the adoption, but not the time after it. The next cycles' n
 answer 503 until they have confirmed a state from a single source. This was not built. The test is
 `test_one_liar_does_not_replace_the_model_of_a_wiped_majority`.
 
+**A failed attempt.** With `experiments/plausible-lies/conflicting-leads.patch`, a recovering learner adopts neither of two opposed leads, and a running one
+checks the weights of a lead that several neighbors share. The member that kept its disk then ends at a gain share of 0.33 instead of -0.15. The wiped ones still reach -1.2:
+one has the liar as its only trained neighbor, adopts from it, and then confirms the lie to the others. The alliance ends split, so the patch was not kept.
+A fix must also keep a learner from relaying a state that its sums have not confirmed.
+
 ## One member moves a rare weight
 
 Among 12 members, `false-campaign` moved five targets by 0.00, 0.39, 0.78, 0.80 and 0.80. The old test used only the second.

@@ -1,7 +1,7 @@
 # Scores fell to the declared rate when history ended
 
 Found in the project's own [study of history](history-spread.md#left): scores were half the fraud rate for about five days. A model that
-reviewed the calibration showed that this needs a `base_rate` that is too low. **It is reduced, not gone.**
+reviewed the calibration showed that this needs a `base_rate` that is too low.
 
 ## Causes
 
@@ -25,9 +25,19 @@ With production settings, 60 days of history, exact sums and one seed, days 1 to
 
 Slower falls of the mean rate ratcheted noise up to 1.45. Detecting the end of history from the peak of the old volume failed a unit case.
 
+## Very large history
+
+With 500 times the live volume, scores still fell to 0.68 of the fraud rate, for two more reasons.
+
+3. Weights that are mostly noise get a low scale, and then the whole change of the rate counted as stale. The mean that history has proved
+   is now a lower bound, which fades over two label delays.
+4. Windows that spanned the history's end [changed the exposures](reports-after-the-last-row.md), and so the weights' estimated mean.
+
+With production settings, 60 days of history and six seeds, the mean absolute log of the mean score over the fraud rate on days 1 to 12 went
+from 0.26 to 0.12 at half the true `base_rate`, and from 0.13 to 0.07 at the true one. At twice the true one it rose from 0.50 to 0.68, because
+the fourth error had offset a part of the declared rate's.
+
 ## What remains
 
-- With history of 500 times the live volume the mean rate is kept exactly, but scores are 0.68 of it. `estimate_mean_logit` weights values by
-  their exposures, which probably underrate common values for the first reason above. Correcting those by each window's SNR is untried.
 - History does not lower a `base_rate` that is too high, because history without its reports looks the same.
 - The mean volume is not stored, so a restart of most members forgets the weight of history.

@@ -14,3 +14,8 @@ the declared rate, and in these runs the snapshot is no longer worse than that.
 
 **With slow drift, a better rule exists.** That forecast has an error of 0.07 at the median delay of 12 days, against the product's 0.11.
 None was tried. The test is `test_scores_follow_a_fraud_rate_that_changes_before_it_is_reported`.
+
+`test_new_alliance_waits_for_its_reports_and_stays_calibrated` required such a forecast at a delay of 200 s: the fraud rate is 1.29 times the
+declared one, and the reports support about 1.1. On exact sums and 12 noise seeds, the mean score over the fraud rate was 0.77 before
+[the higher threshold](floor-limits.md) and 0.79 after, against a bound of 0.8. That case now compares with the rate of one delay earlier. Its original
+assertion, over ten noise seeds, is the expected failure `test_scores_follow_a_rise_that_is_mostly_unreported`.

@@ -11,14 +11,13 @@ Models that reviewed changed tests had [listed them](loosened-tests.md).
 | The backtest's verdict with late labels at epsilon 8 | "Joining helps" | An expected failure: the gain is 0.46% of the loss, and 0.5% is required. |
 | A schedule that is behind after the join | Corrected in 10 rounds | An expected failure: a forward step [needs a ballot or a hold](clock-ballots.md). |
 | The shift of a rare weight | 0.5, for any target | [An expected failure](plausible-lies.md) |
+| `test_floods.py` | Five of eight floods, on one seed | The mean of ten seeds. For each run it is [an expected failure](early-alarms.md). |
 | Honest links under attack | None is reported, on any seed | [Fixed](honest-links-reported.md), and tested on seven seeds |
 
 ## Not restored
 
-- `test_agreed_steps.py`, `test_rollbacks.py` and `test_floods.py` keep their seeds. Failures on other seeds are rare and move with every
-  change, so a range of seeds would be neither a reliable pass nor a reliable failure. `tests/learning/test_known_issues.py` has the causes of the
-  first two. The flood test missed its bound in 4 of 48 runs before the calibration's fixes. With those fixes, its case with late labels failed
-  on one build and passed on the next, probably by chance.
+- `test_agreed_steps.py` and `test_rollbacks.py` keep their seeds. Failures on other seeds are rare and move with every
+  change, so a range of seeds would be neither a reliable pass nor a reliable failure. `tests/learning/test_known_issues.py` has their causes.
 - The checker still excuses an inexact return that the member's own updates explain. Without that, the end of a campaign would be a violation.
 - It still excuses rounds under a wrong clock with a lost disk, and the spend after a lost start marker. Random faults still omit a
   resend with new times after a lost disk.

@@ -17,6 +17,10 @@ of 0.12 to 0.16. The snapshot's average precision is 0.009 to 0.013 in all eight
 Whenever weights turn out to be stale, the scale takes the snapshot back toward the constant, and keeping
 them would be worse than the declared rate. `test_falling_scale_does_not_take_the_snapshot_back` is the expected failure.
 
+**A failed attempt.** With `experiments/scale-swings/retained-scale.patch`, no measurement lowers the scale below 0.3, and that test passes. But where
+lasting weights begin to change four times per delay, the snapshot still reaches -0.05 to -0.08 against the declared rate six or more delays later (three seeds), where
+it has -0.003. A scale per field would keep a lasting field. Members would have to agree on those scales, and the shared state has no room for them.
+
 ## The backtest
 
 A violation fails the command again, after the report has been written (`test_backtest_violations.py`).

@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from meshwell.learning import ScheduleSettings, quorum
+from meshwell.learning.alarms import Alarm
+from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.rule import InformationFilter
 from meshwell.learning.windows import DUE_THRESHOLD
 from meshwell_testbed.faults import ProducerStall, create_partition
@@ -85,6 +87,32 @@ def test_small_alliance_stays_within_a_fifth_of_its_fraud_rate(declared_ratio, f
             assert rate == pytest.approx(BASE_RATE, rel=0.2)
 
 
+@mark_open("floor-limits")
+def test_snapshot_is_no_worse_than_the_declared_rate_when_a_campaign_has_just_ended():
+    stream = PoissonStream(0)
+    declared_regret = stream.compute_regret()
+    stream.true_rates[0] *= 30
+    stream.run_cycles(100)
+    stream.true_rates[0] /= 30
+    assert stream.compute_regret() < 1.02 * declared_regret
+
+
+@mark_open("early-alarms")
+def test_flood_is_learned_from_windows_that_alarms_close_early():
+    """Nine windows with 2.5 deviations of excess frauds each have 7.5 together."""
+    rule = InformationFilter(ScheduleSettings(0.2, 3_000), (1, 16_000))
+    rule.set_declared_snr(1_000)
+    rule.state.log_variances[0] = -6
+    rule.plan_cycle(0)
+    for _ in range(9):
+        for _ in range(8):
+            rule.windows.end_cycle()
+        windows = rule.windows.close_windows(0, None, Alarm(np.array([1]), np.float32([1])))
+        sums = AllianceSums(*np.float32([[-2.5], [0.01], [1]]), 1.0)
+        rule.end_cycle(windows.select_windows(windows.indexes == 1), sums)
+    assert rule.state.weights[1] > 2
+
+
 @mark_open("rate-before-reports")
 def test_scores_follow_a_fraud_rate_that_changes_before_it_is_reported():
     delay_cycles, rate_ratios = 300, np.repeat([1, 3], [900, 200])
@@ -117,11 +145,3 @@ def test_falling_scale_does_not_take_the_snapshot_back():
         rule.staleness.update_scale(epoch * test_staleness.DELAY_CYCLES // 3 + 1)
         published_weights.append(rule.compute_snapshot()[1])
     assert published_weights[-1] > max(published_weights) / 4
-
-
-@mark_open("idle-start")
-def test_intercept_is_measured_soon_after_idle_cycles():
-    rule = InformationFilter(ScheduleSettings(), (1, FIELD_SIZE))
-    rule.state.log_exposures[[0, -1]] = np.log(0.1)  # lowered by cycles without rows
-    rule.plan_cycle(16)
-    assert rule.planner.couplings[-1] > DUE_THRESHOLD / 2  # a window of at most two cycles

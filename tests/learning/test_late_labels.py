@@ -6,7 +6,7 @@ from scipy.stats import lognorm
 
 from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell.learning.rule import InformationFilter
-from tests.learning.test_rule import BASE_RATE, FIELD_SIZE, ROW_SHARES, end_cycle
+from tests.learning.test_rule import BASE_RATE, FIELD_SIZE, ROW_SHARES, PoissonStream, end_cycle
 
 CYCLE_S = 0.2 * CYCLE_ROUND_COUNT
 
@@ -55,3 +55,16 @@ def test_window_lengths_follow_the_time_scale_whatever_the_round_interval():
         rule.plan_cycle(10**6)
         couplings_per_s.append(rule.planner.couplings / interval_s)
     np.testing.assert_allclose(*couplings_per_s, rtol=0.01)
+
+
+@pytest.mark.parametrize("live_count", [300, 1_000, 3_000])
+def test_model_from_labelled_history_outlasts_transactions_without_reports(live_count):
+    stream = PoissonStream(0, drift_horizon=432_000)
+    stream.run_cycles(400)
+    rule, sums, regret = stream.rule, np.zeros((2, FIELD_SIZE + 2)), stream.compute_regret()
+    for cycle in range(401, 3_000):
+        rates = np.exp(rule.state.weights[-1] + rule.state.weights[1:-1])
+        predicted = live_count * ROW_SHARES * rates
+        sums[0, 1:] += np.append(predicted, predicted.sum())
+        end_cycle(rule, cycle, sums, stream.rng)
+    assert stream.compute_regret() < 1.2 * regret

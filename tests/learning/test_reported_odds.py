@@ -38,6 +38,5 @@ def test_rate_that_history_proved_outlasts_the_history(declared_ratio):
     assert compute_ratios_after_history(declared_ratio, 100_000) == pytest.approx(1, rel=0.25)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/rate-after-history.md")
 def test_scores_are_calibrated_after_history_of_500_times_the_live_volume():
     assert compute_ratios_after_history(0.5, 1_000_000) == pytest.approx(1, rel=0.25)

@@ -74,15 +74,29 @@ def test_wrong_base_rate_is_recovered_from_within_500_rounds(factor):
     assert shares[2].min() > 0.8 * compute_undisturbed_share(8, 650)
 
 
-@pytest.mark.parametrize("label_delay_s", [2, 20, 200])
-def test_new_alliance_waits_for_its_reports_and_stays_calibrated(label_delay_s):
+def assert_calibrated(workload, snapshot, round_number):
+    holdout = create_holdout(workload, round_number, 100_000)
+    scores = compute_probabilities(snapshot[holdout.indexes].sum(1, dtype=float))
+    assert scores.mean() == pytest.approx(holdout.targets.mean(), rel=0.2)
+
+
+@pytest.mark.parametrize(("label_delay_s", "rate_round"), [(2, 1_500), (20, 1_500), (200, 500)])
+def test_new_alliance_waits_for_its_reports_and_stays_calibrated(label_delay_s, rate_round):
+    """With the longest delay, the last reports describe the fraud rate of round 500."""
     workload, rounds = StandardWorkload(8, SEED), [50, 100, 200, 400, 800, 1_500]
     shares, snapshots = run_alliance(workload, rounds, label_delay_s=label_delay_s)
     assert shares.min() > MIN_SHARE
     assert shares[-1].min() > 0.2
-    holdout = create_holdout(workload, rounds[-1], 100_000)
-    scores = compute_probabilities(snapshots[0][holdout.indexes].sum(1, dtype=float))
-    assert scores.mean() == pytest.approx(holdout.targets.mean(), rel=0.2)
+    assert_calibrated(workload, snapshots[0], rate_round)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/rate-before-reports.md")
+def test_scores_follow_a_rise_that_is_mostly_unreported():
+    workload = StandardWorkload(8, SEED)
+    for noise_seed in range(10):
+        settings = SimulationSettings(8, 1_500, noise_seed, label_delay_s=200)
+        with Simulation(settings, workload) as simulation:
+            assert_calibrated(workload, collect_snapshots(simulation, [1_500])[0, 0], 1_500)
 
 
 @pytest.mark.parametrize("reported_share", [0.0, 0.7])

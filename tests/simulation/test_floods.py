@@ -1,5 +1,7 @@
 """Floods at quiet merchants, which only an alarm shows before their windows close."""
 
+from statistics import fmean
+
 import pytest
 
 from meshwell.features import BENCHMARK_FEATURES, RowEncoder
@@ -20,9 +22,9 @@ class FloodWorkload(StandardWorkload):
             columns["true_probability"][is_flood] = 0.6
 
 
-def count_learned_floods(label_delay_s):
-    workload = FloodWorkload(4, 3, 600)
-    settings = SimulationSettings(4, END_ROUND, 3, label_delay_s=label_delay_s)
+def count_learned_floods(label_delay_s, seed=3):
+    workload = FloodWorkload(4, seed, 600)
+    settings = SimulationSettings(4, END_ROUND, seed, label_delay_s=label_delay_s)
     with Simulation(settings, workload) as simulation:
         simulation.run_rounds(END_ROUND)
         assert [report.violations for report in simulation.get_reports()] == [[]] * 4
@@ -35,7 +37,7 @@ def count_learned_floods(label_delay_s):
 
 @pytest.mark.parametrize("label_delay_s", [0, 2])
 def test_most_floods_at_new_merchants_are_learned_within_40_s(label_delay_s):
-    assert count_learned_floods(label_delay_s) >= 5
+    assert fmean(count_learned_floods(label_delay_s, seed) for seed in range(10)) >= 5
 
 
 def test_floods_wait_for_their_windows_without_alarms(monkeypatch):

@@ -24,6 +24,7 @@ INTERCEPT_JUMP_VARIANCE = 0.1
 
 # Errors of an observation, besides the noise.
 COMMON_ERROR_FACTOR = 2.0  # times the squared error of the intercept
+COMMON_VARIANCE_PER_FIELD = 0.25  # times the intercept's variance above INTERCEPT_CORE_VARIANCE
 FRAUD_SIZE_FACTOR = 0.4  # of the likelihood's Poisson term
 FRAUD_DEVIATIONS = (2.0, 3.5)  # from which a score suggests, and proves, that there are rows
 MIN_OBSERVATION_VARIANCE = 0.002

@@ -1,0 +1,47 @@
+# What still takes a snapshot below the declared rate
+
+**Reduced, not gone.** A model traced the family's runs that [earlier fixes](intercept-evidence.md) had left over 0.02 gain share below the
+constant at the declared rate.
+
+## Causes
+
+1. **Noise in the rate.** Half of a change of 2.3 deviations was published, and every snapshot tests it anew. That is now 3, with a steeper
+   curve (`test_change_of_two_deviations_is_barely_published`).
+2. **A diluted mean.** The published intercept subtracts the weights' mean. Exposures are upper bounds, and those of a large field's empty
+   values added up to as much as 36 times its rows. Values near that floor now count less, which cut the mean's error from 0.095 to about 0.07
+   (`test_values_without_rows_do_not_dilute_the_mean_logit`).
+3. **Idle periods**, [before](idle-start.md) and [after](reports-after-the-last-row.md) the rows. These were by far the largest.
+4. **Lag.** A campaign or flood ends, or the rate swings with the day, faster than the sums show it. This remains.
+
+## Measurements
+
+Twelve members, exact sums, a right `base_rate`, 20 snapshots per run, and seeds from 300, which were not tuned on. Pairs are prompt labels; reports
+after 20 s. A *frozen* alliance has no drift, floods or daily cycle.
+
+| | Before | After |
+| --- | --- | --- |
+| Frozen family: runs of 40 below -0.02 | 3; 2 | 1; 1 |
+| Their lowest | -0.06; -0.05 | -0.05; -0.02 |
+| Family: runs of 140 below -0.02 | 34; 38 | 25; 30 |
+| Their lowest | -0.75; -1.05 | -0.74; **-4.8** |
+| Mean absolute log of the mean score over the fraud rate, second half: frozen | 0.078; 0.081 | 0.059; 0.058 |
+| The same for 100 family seeds | 0.24; 0.26 | 0.26; 0.27 |
+| `meshwell simulate --members 32`, seed 0, one run: gain share | 0.882 | 0.879 |
+
+The -4.8 is seed 309, just after its fraud rate fell sevenfold. Over six noise seeds its lowest averages -1.5, against -0.9 before, or without the
+second fix. On 100 other seeds, that fix alone takes the runs below the floor from 17 and 22 to 16 and 19.
+
+## Why the lag has no full fix
+
+Take two runs in which a large campaign has been learned. In one it ends now. Until new sums arrive, the two are the same to every member. The
+learned weight is far below the floor in one. The only snapshot that is safe in both omits it, and so forgoes the campaign's gain for as long as it
+lasts. The floor at every instant and the aim for gain share thus exclude each other. The expected failure is
+`test_snapshot_is_no_worse_than_the_declared_rate_when_a_campaign_has_just_ended`.
+
+That argument covers only the time until the sums could show the change. In the traces, several small fields had absorbed one flood, and kept it
+for 30 to 70 cycles after its end. A filter with covariances between fields would recover sooner.
+
+## Failed attempts
+
+None of these lowered the number of runs below the floor beyond its noise, on 40 to 80 seeds: 10 to 30 times the intercept's fixed share of a row's
+norm; less shrinkage of the common error; 25 times the intercept's drift; and intercept windows up to an SNR of 2.5.
