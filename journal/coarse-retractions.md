@@ -8,6 +8,7 @@ cleared merchant still scored 163 times the fraud rate.
 **Cause.** The later `reported_at` wins, and each retraction was now up to 59 s older than its report. With dates alone,
 which are spread over their day, about half were older.
 
-**Fix.** The importer dates a retraction at the end of its minute or day. Only the row's own cells decide that.
+**Fix.** The importer dates a retraction at the end of its day, whole minute or whole second. A first version looked for absent
+seconds in the text; a second tester showed that it missed dropped milliseconds and zeroed seconds. Only the row's own cells decide that.
 
 **Test.** `tests/importer/test_coarse_retractions.py`.

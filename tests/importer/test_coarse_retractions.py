@@ -16,7 +16,7 @@ def read_disputes(write_input, time_format, retracted_ids=(), delay_days=0):
     rows = [
         {
             "transaction_id": index,
-            "reported_at": (start + timedelta(seconds=4_567 * index)).strftime(time_format),
+            "reported_at": (start + timedelta(seconds=4_567.89 * index)).strftime(time_format),
             "withdrawn": "yes" if index in retracted_ids else "",
         }
         for index in range(1, 101)
@@ -26,10 +26,10 @@ def read_disputes(write_input, time_format, retracted_ids=(), delay_days=0):
 
 
 @pytest.mark.parametrize(
-    "time_format", ["%FT%TZ", "%FT%R+00:00", "%m/%d/%Y %I:%M %p", "%F %R", "%F"]
+    "time_format", ["%FT%TZ", "%FT%R+00:00", "%m/%d/%Y %I:%M %p", "%F %R", "%F %R:00", "%F"]
 )
 def test_retraction_follows_its_report_and_precedes_a_later_one(write_input, time_format):
-    reports = read_disputes(write_input, "%FT%TZ")
+    reports = read_disputes(write_input, "%FT%T.%fZ")
     edited = read_disputes(write_input, time_format, retracted_ids=range(1, 51))
     reopened = read_disputes(write_input, "%FT%TZ", delay_days=1)
     ids = reports.id_hashes.tolist()

@@ -152,6 +152,13 @@ def test_shifted_first_rows_do_not_outvote_intact_ones(shifted_row_count, memo, 
     assert_refused(text, "5 and 6 cells; quote the cells", tmp_path / "input")
 
 
+def test_short_row_among_rows_with_trailing_delimiters_is_rejected_alone(tmp_path):
+    lines = ["0,2,5411,shop,note,\n"] * 500
+    lines[100] = "0,2,5411,shop,\n"
+    results = read_rows("is_fraud,amount,mcc,merchant_id,memo\n" + "".join(lines), tmp_path / "in")
+    assert [index for index, result in enumerate(results) if result is None] == [100]
+
+
 def assert_refused(text, message, path):
     """A refusal, unlike a rejected row, also stops `meshwell ingest --rejects`."""
     path.write_bytes(text.encode())

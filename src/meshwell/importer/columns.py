@@ -45,7 +45,6 @@ MIN_ROUNDED_ID_COUNT = 6
 MAX_TESTED_ID_COUNT = 64
 MIN_ROUNDING_ODDS = 1e9  # An integer is a float64 by chance once in the spacing of floats near it.
 MIN_SUMMED_ROW_COUNT = 8  # Fewer amounts can add up to the next one by chance.
-_MINUTE_PATTERN = r"^[^:]*:\d\d($|[^:\d])"
 _PLACEHOLDER_REASONS = {
     UNSUPPORTED_CELL: "expected a number, text or null",
     REDACTED_CELL: "copy the value from the original file",
@@ -125,8 +124,7 @@ class ColumnConverter:
             errors = {int(rows[index]): error for index, error in row_errors.items()}
         instants = times if ids is None else spread_times(times, ids.codes, resolutions_s)
         if retraction_flags is not None:
-            lacks_seconds = np.asarray(pc.match_substring_regex(expanded_cells, _MINUTE_PATTERN))
-            lengths_s = np.maximum(resolutions_s, 60 * lacks_seconds)
+            lengths_s = np.max([resolutions_s, 60 * (times % 60 == 0), times % 1 == 0], axis=0)
             ends = np.nextafter(times + lengths_s, times)
             instants = np.where(retraction_flags.codes == 1, ends, instants)
         return _convert_floats(rule, cells, instants, errors)

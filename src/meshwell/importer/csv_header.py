@@ -21,6 +21,7 @@ from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.options import ReadOptions
 
 MAX_HEADER_LENGTH = 65_536
+MAX_SHORT_ROW_SHARE = 0.01  # So many rows may lack a cell, or be cut by the end of the text.
 
 
 class CsvLayout(NamedTuple):
@@ -110,7 +111,7 @@ def _find_header_line(
 
 
 def _find_deciding_widths(widths: Iterator[int], header_width: int) -> set[int]:
-    """Return the first two of `widths`, and if they exceed the header's, any narrower one.
+    """Return the first two of `widths`, and if they exceed the header's, the narrower ones.
 
     Trailing delimiters count only if every row has them. In some rows alone they can be the last,
     empty cell after an unquoted delimiter has shifted the others.
@@ -118,7 +119,10 @@ def _find_deciding_widths(widths: Iterator[int], header_width: int) -> set[int]:
     first_widths = set(islice(widths, 2))
     if min(first_widths, default=header_width) <= header_width:
         return first_widths
-    return first_widths | {width for width in widths if width < min(first_widths)}
+    other_widths = list(widths)
+    narrow_widths = [width for width in other_widths if width < min(first_widths)]
+    is_ambiguous = len(narrow_widths) > MAX_SHORT_ROW_SHARE * len(other_widths)
+    return first_widths.union(narrow_widths) if is_ambiguous else first_widths
 
 
 def _list_row_widths(
