@@ -16,8 +16,11 @@ The sample can have twice as many frauds during a flood, and 4,000 more controls
 A history that is loaded *after* 50 times as many live transactions is sampled at the live feed's rate, so it gains less
 than in the other order.
 
-Open: 8,000 frauds at 50 merchants within minutes are 50 floods of 20 frauds each. At a member with 400 other frauds, they raise
-other merchants' scores 10 to 20 times while they are the newest rows.
+## Simultaneous floods
+
+Our own probe put 8,000 frauds at 50 merchants within minutes. Each flood counted as 20 frauds, against 400 others, so other merchants
+scored 10 times their rate, or 20 with reports. Floods that share a block now share one flood's weight, which gives 0.95, also for 150
+merchants. Open: 150 floods that are spread over 4% of the history still give 1.6 to 2.9 times the rate and no gain (7 to 19 before).
 
 Tests: `tests/local_model/test_mixed_feeds.py`, `test_two_deliveries_of_a_large_flood_give_the_same_scores` and
 `test_duplicates_change_no_score`.

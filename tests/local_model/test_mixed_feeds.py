@@ -176,9 +176,17 @@ def test_column_that_both_feeds_begin_to_fill_keeps_the_level(start_share):
     assert 0.5 < Member().send_rows(*batches).measure_quality().level < 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each flood counts as 20 frauds")
-def test_simultaneous_floods_at_50_terminals_keep_the_level_of_the_others():
-    burst = create_burst(8_000)
-    terminals = np.setdiff1d(ROWS.indexes[:, -1], PROBES[:, -1])[:50]
+FLOODS_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="they outweigh the other frauds"
+)
+
+
+@pytest.mark.parametrize(
+    ("terminal_count", "duration_s"),
+    [(5, 500), (50, 500), (150, 500), pytest.param(150, 5_000, marks=FLOODS_XFAIL)],
+)
+def test_simultaneous_floods_keep_the_level_of_other_terminals(terminal_count, duration_s):
+    burst = create_burst(8_000, duration_s=duration_s)
+    terminals = np.setdiff1d(ROWS.indexes[:, -1], PROBES[:, -1])[:terminal_count]
     burst.indexes[:, -1] = np.resize(terminals, burst.row_count)
-    assert Member().send_rows(ROWS, burst).measure_quality().level < 2
+    check_quality(Member().send_rows(ROWS, burst))
