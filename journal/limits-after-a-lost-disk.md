@@ -11,6 +11,10 @@ The image still has the earlier delays. A start now skips what was due under tho
 are reserved beyond that. The cost: raising a delay after an outage no longer recovers the rows that fell due in it. Test:
 `test_delay_that_is_raised_with_an_old_image_repeats_no_row`.
 
+An independent tester of this fix found that an image from before the first neighbor was not covered. Its ledger has no fence, and the
+code assumed one at the new start, although [that fence is now dated back](fence-time.md). Test:
+`test_image_from_before_the_first_neighbor_keeps_its_delay`.
+
 ## Open
 
 `tests/core/test_open_sharing_bugs.py` shows each of these but the two copies.

@@ -18,4 +18,7 @@ had used. The position no longer goes back.
 process finished its warm-up and shared the waiting rows, and an image from the warm-up was then restored. Both starts see the same disk
 and clocks. Skipping the rows is safe in both, and they are counted.
 
+**Open.** A tester of this fix restarted a learner twice in one outage of its network. The second start skipped the waiting rows, because a
+process that has heard no neighbor has no agreed time to log. Its wall and monotonic times could show that the downtime was short. That was not tried.
+
 **Cost.** Two more permanent ledger records per start. A warm-up does not end while ledger writes fail.

@@ -93,6 +93,25 @@ def test_delay_that_is_raised_with_an_old_image_repeats_no_row(network, round_co
     assert list_shared_ids(network) == list(range(1, 22))
 
 
+@pytest.mark.parametrize("delays_s", [[3], [30, 35, 3]])
+def test_image_from_before_the_first_neighbor_keeps_its_delay(tmp_path, delays_s):
+    network = Network(tmp_path, 2)
+    network.kill_learner(1)
+    for index, delay_s in enumerate(delays_s):
+        (network.restart_learner if index else network.replace_disk)(0, delay_s=delay_s)
+        network.run_rounds(30)
+    image = network.copy_disk(0)
+    network.start_learner(1)
+    network.run_rounds(100)
+    rows = network.create_rows([1])
+    network.send_rows(rows)
+    network.run_rounds(40)
+    network.replace_disk(0, image, delay_s=40)
+    network.send_rows(rows)
+    network.run_rounds(230)
+    assert list_shared_ids(network) == [1]
+
+
 def encode_version_1_record(network):
     noise_multiplier = network.create_settings(0).select_noise_multiplier()
     spend = [1, 0, noise_multiplier**-2, 0.0, 0, None, b""]

@@ -4,6 +4,7 @@ import pytest
 
 from meshwell.core import WriteQueue
 from meshwell.features import BENCHMARK_FEATURES, LabelCode
+from tests.core.test_outages import stop_learner
 
 
 def mark_open_bug(reason):
@@ -59,6 +60,22 @@ def test_late_start_after_a_crash_in_the_warm_up_keeps_the_waiting_rows(network)
     network.start_learner(0, delay_s=20)
     network.run_rounds(120)
     assert network.shared_rows
+
+
+@mark_open_bug("a process that has heard no neighbor has no agreed time to log at its stop")
+def test_second_quick_restart_without_a_neighbor_keeps_the_waiting_rows(network):
+    network.learners[0].apply_settings(network.create_settings(0, delay_s=20), network.alliance)
+    network.send_rows(network.create_rows([1], 10))
+    for slot in range(1, 5):
+        network.kill_learner(slot)
+    for round_count in (250, 0):
+        stop_learner(network)
+        network.start_learner(0, delay_s=20)
+        network.run_rounds(round_count)
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    network.run_rounds(120)
+    assert network.learners[0].get_status().skipped_row_count == 0
 
 
 @mark_open_bug("a lasting step of the only neighbor's clock looks like a resumed memory image")

@@ -45,8 +45,9 @@ class SpendLedger:
         self._may_have_stop_times = stored.stop_times_s is not None  # in the last record on disk
         self.fence_s = stored.fence_s
         self._first_start_age_s = self._agreed_start_s = 0.0
-        # None once this process's clock is confirmed.
-        self._stored_delays_s = stored.share_delays_s if stored.fence_s else None
+        # None if the fence is at this start, and once this process's clock is confirmed.
+        has_earlier_fence = stored.fence_s or stored.first_start_times_s
+        self._stored_delays_s = stored.share_delays_s if has_earlier_fence else None
         self.wall_s = 0.0  # at the latest round, corrected by the neighbors' clocks
         self.is_clock_confirmed = False  # whether both clocks have passed this process's start
         self.last_release_round = stored.last_release_round
@@ -137,9 +138,10 @@ class SpendLedger:
 
     def set_delays(self, delays_s: Sequence[float]) -> None:
         """A process that this disk does not show may have used the stored ones until the start."""
-        earlier_delays_s = self.draft.earlier_delays_s or self._stored_delays_s
-        if earlier_delays_s and any(map(operator.gt, delays_s, earlier_delays_s)):
-            self.update_draft(earlier_delays_s=earlier_delays_s)
+        stored_delays_s = self._stored_delays_s
+        if stored_delays_s and any(map(operator.gt, delays_s, stored_delays_s)):
+            earlier_delays_s = self.draft.earlier_delays_s or stored_delays_s
+            self.update_draft(earlier_delays_s=tuple(map(min, earlier_delays_s, stored_delays_s)))
         self.update_draft(share_delays_s=delays_s)
 
     def _update_expiry_hold(self, now: RoundTime) -> None:
