@@ -8,13 +8,14 @@ old values in the new file.
 **Cause.** Each digest of the history covered every feature.
 
 **Fix.** The feature columns form three groups, and the history also keeps the windows that omit one group, with
-its crosses. A change of any one column leaves one kind intact. These windows also cover their first minute, so that
-next month's recurring payments with other amounts are new.
+its crosses. A change of any one column leaves one kind intact. These windows also cover their first day, so that
+next month's recurring payments with other amounts are new. A first version had the minute, and a tester showed that it missed a
+corrected time zone. A lookup now includes the adjacent days.
 
 **Not used.** Windows of times alone miss files without times, and match any two feeds with a regular
 interval. One kind of window per column would multiply the history by the number of columns.
 
-**Cost.** The history has four windows where it had one. Without times and ids, a file is now refused until
+**Cost.** The history has four windows where it had one. Without ids, a file without times or of an adjacent day is now refused until
 `--allow-overlap` is passed if 24 or more rows repeat another's in order, apart from one group. Rows that an earlier
 release recorded have no such windows, and its digests cannot be converted.
 

@@ -12,3 +12,6 @@ which are spread over their day, about half were older.
 seconds in the text; a second tester showed that it missed dropped milliseconds and zeroed seconds. Only the row's own cells decide that.
 
 **Test.** `tests/importer/test_coarse_retractions.py`.
+
+**Still open.** A report with only a date is spread over its day, so it can follow an exact retraction of that day. The learner
+cannot tell it from a report that was reopened at that instant. The importer would have to send the resolution; that was not tried.

@@ -8,11 +8,12 @@
 **Cause.** Rows with ids are recognized by the learner, and rows without by the history. Nothing connected a run with ids to a
 later one without.
 
-**Fix.** If a file is read without ids but has an id column, the learner is asked for those ids before each chunk is sent.
-Known ids with the same features refuse it. Reused row numbers have other features, and pass. The message now gives the
+**Fix.** Under that option, the learner is asked for the values of each unread column that could hold ids, before each chunk
+is sent. It is refused if most known ids have the same features. A first version knew only the usual column names, and judged
+each 128 rows alone; a tester broke both. Reused row numbers have other features, and pass. The message now gives the
 advice only for a file in which no row has an id.
 
-**Not used.** Recording all rows with ids in the history would also cover a file whose id column was deleted or has an
-unknown name. It would grow without limit for every member, and need a writable directory.
+**Not used.** Recording all rows with ids in the history would also cover a file whose id column was deleted, or is no
+longer mapped. It would grow without limit for every member, and need a writable directory.
 
 **Test.** `test_rows_that_were_sent_with_ids_are_refused_when_their_ids_are_ignored`.

@@ -34,6 +34,7 @@ def test_normalized_text_is_bounded(monkeypatch, location, name_count, pair_coun
 
 
 @pytest.mark.parametrize("location", BODIES)
-def test_wide_row_with_non_ascii_names_is_read(location):
-    body = BODIES[location]([f"取引の追加項目{index}" for index in range(990)])
+@pytest.mark.parametrize("prefix", ["取引の追加項目", "additional_transaction_attribute_"])
+def test_wide_row_with_non_ascii_names_is_read(location, prefix):
+    body = BODIES[location](["Café", *(f"{prefix}{index}" for index in range(990))])
     assert_batch_matches(encode_body(*body), [SPARSE_ROW if location == "keys" else ROW])

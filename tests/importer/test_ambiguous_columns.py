@@ -48,6 +48,16 @@ def test_midnights_are_refused_and_the_advice_reads_dates(write_input, format_ro
     assert read_times(write_input, [*times, "2026-03-01 10:00:00"], format_rows).row_count == 11
 
 
+def test_only_the_first_midnights_decide_and_can_be_declared_exact(write_input):
+    times = [str(MIDNIGHTS[0])] * 100_000
+    assert read_times(write_input, ["2026-03-01 10:00:00", *times]).row_count == 100_001
+    with pytest.raises(InvalidInputError, match="--column hour='event_time'"):
+        read_times(write_input, times[:50])
+    assert (
+        read_times(write_input, times[:50], column_mapping={"hour": "event_time"}).row_count == 50
+    )
+
+
 def test_day_of_year_stamps_are_not_read_as_unix_times(write_input, monkeypatch):
     monkeypatch.setattr("time.time", MIDNIGHTS[-1].timestamp)
     times = [f"{MIDNIGHTS[0] + timedelta(seconds=9_001 * i):%Y%j%H%M%S}" for i in range(50)]

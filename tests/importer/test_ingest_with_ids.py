@@ -238,9 +238,17 @@ def test_rows_that_were_sent_with_ids_are_refused_when_their_ids_are_ignored(dri
     assert driver.count_transactions() == 3
 
 
+def test_ignored_ids_are_found_under_any_column_name(driver):
+    text = format_csv(create_rows(driver, 300)).replace("transaction_id", "Reference")
+    driver.ingest_text(text, "--column", "transaction_id=Reference")
+    with pytest.raises(InvalidInputError, match="ids from column 'Reference'"):
+        driver.ingest_text(text, "--column", "transaction_id=")
+
+
 def test_reused_and_missing_ids_can_be_ignored(driver):
     rows = create_rows(driver, 600)
-    driver.ingest_text(format_csv(rows[:300]))
+    driver.ingest_text(format_csv(rows[:100] + rows[299:300]))
+    rows[-1] = rows[299]  # as if its fingerprint matched by chance, alone in its lookup
     ids = ["", "1.23457E+14"] + [row["transaction_id"] for row in rows[2:300]]
     text = format_csv([row | {"transaction_id": x} for row, x in zip(rows[300:], ids, strict=True)])
     assert driver.ingest_text(text, "--column", "transaction_id=") == (300, 0, 0)

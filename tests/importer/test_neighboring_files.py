@@ -144,11 +144,11 @@ def test_rows_that_are_all_shifted_do_not_set_the_width(trailing_delimiters, tmp
     assert read_rows(text, tmp_path / "input") == [None] * 3
 
 
-@pytest.mark.parametrize("shifted_row_count", [1, 2, 3, 50])
+@pytest.mark.parametrize("shifted_row_count", [1, 2, 3, 50, 5_000])
 @pytest.mark.parametrize("memo", ["", "note"])
 def test_shifted_first_rows_do_not_outvote_intact_ones(shifted_row_count, memo, tmp_path):
     text = "is_fraud,amount,mcc,merchant_id,memo\n" + "0,2,50,5411,shop,\n" * shifted_row_count
-    text += f"0,2,5411,shop,{memo}\n"
+    text += f"0,2,5411,shop,{memo}\n" * (1 + shifted_row_count // 200)
     assert_refused(text, "5 and 6 cells; quote the cells", tmp_path / "input")
 
 

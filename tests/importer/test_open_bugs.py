@@ -1,5 +1,6 @@
 """Inputs that are still misread or counted twice; see journal/indistinguishable-inputs.md."""
 
+import re
 from contextlib import suppress
 
 import pytest
@@ -42,6 +43,15 @@ def test_overlap_of_three_rows_counts_once(driver):
     with suppress(ResumeError):
         driver.ingest_text(format_csv(driver.rows[97:200]))
     assert driver.count_transactions() <= 200
+
+
+@expect_failure("rows with ids leave nothing in the history; see journal/ignored-ids.md")
+def test_rows_count_once_after_their_id_column_is_deleted(driver):
+    text = format_csv(create_rows(driver, 300))
+    driver.ingest_text(text)
+    with suppress(ResumeError, InvalidInputError):
+        driver.ingest_text(re.sub("(?m)^[^,\n]*,", "", text))
+    assert driver.count_transactions() == 300
 
 
 @expect_failure("shifted rows with an empty last cell have the bytes of trailing delimiters")

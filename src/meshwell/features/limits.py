@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 from meshwell.features.errors import InputTooLargeError
+from meshwell.features.spelling import MAX_TEXT_LENGTH
 
 # Per request body.
 MAX_ROW_COUNT = 50_000
@@ -19,7 +20,9 @@ def check_row_count(row_count: int) -> None:
 
 
 def check_name_lengths(names: Iterable[str]) -> None:
-    if sum(len(name) for name in names if not name.isascii()) > MAX_NON_ASCII_NAME_LENGTH:
+    """A name over MAX_TEXT_LENGTH does not count, because it is never normalized."""
+    lengths = (len(name) for name in names if not name.isascii())
+    if sum(x for x in lengths if x <= MAX_TEXT_LENGTH) > MAX_NON_ASCII_NAME_LENGTH:
         raise InputTooLargeError(
             f"the non-ASCII column names or titles of one row have more than "
             f"{MAX_NON_ASCII_NAME_LENGTH} characters"

@@ -21,7 +21,8 @@ from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.options import ReadOptions
 
 MAX_HEADER_LENGTH = 65_536
-MAX_SHORT_ROW_SHARE = 0.01  # So many rows may lack a cell, or be cut by the end of the text.
+# So many rows may lack a cell, or be cut by the end of the text.
+MAX_SHORT_ROW_COUNT, MAX_SHORT_ROW_SHARE = 3, 0.01
 
 
 class CsvLayout(NamedTuple):
@@ -121,8 +122,8 @@ def _find_deciding_widths(widths: Iterator[int], header_width: int) -> set[int]:
         return first_widths
     other_widths = list(widths)
     narrow_widths = [width for width in other_widths if width < min(first_widths)]
-    is_ambiguous = len(narrow_widths) > MAX_SHORT_ROW_SHARE * len(other_widths)
-    return first_widths.union(narrow_widths) if is_ambiguous else first_widths
+    max_count = min(MAX_SHORT_ROW_COUNT, MAX_SHORT_ROW_SHARE * len(other_widths))
+    return first_widths.union(narrow_widths) if len(narrow_widths) > max_count else first_widths
 
 
 def _list_row_widths(

@@ -9,10 +9,14 @@ import msgspec
 
 from meshwell.client import Body, Client, ReportCheck
 from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S
-from meshwell.features import ID_COLUMN, REPORT_TIME_COLUMN, DecimalMark, InvalidInputError
-from meshwell.features.spelling import normalize_column_name
+from meshwell.features import (
+    ID_COLUMN,
+    REPORT_TIME_COLUMN,
+    DecimalMark,
+    InvalidInputError,
+    format_value,
+)
 from meshwell.importer.chunk import ValidRows
-from meshwell.importer.options import ReadOptions
 from meshwell.importer.parquet_table import BINARY_16_METADATA
 from meshwell.importer.reader import FileReader
 
@@ -35,21 +39,26 @@ def check_earlier_ids(client: Client, reader: FileReader, rows: ValidRows) -> No
 
 
 def check_ignored_ids(client: Client, reader: FileReader, rows: ValidRows) -> None:
-    """Call if the file is read without ids, although it may have some."""
-    keys, ids = ReadOptions().list_column_keys([ID_COLUMN]), {}
-    for name, cells in zip(rows.file_cells.schema.names, rows.file_cells.columns, strict=True):
-        for index, cell in enumerate(
-            cells.to_pylist() if normalize_column_name(name) in keys else ()
-        ):
+    """Under `--column transaction_id=`, look up each unread column of mostly distinct values."""
+    if reader.options.column_mapping.get(ID_COLUMN) != "":
+        return
+    for index, cells in enumerate(rows.file_cells.columns):
+        if index in reader.column_indexes.values() or 2 * len(cells.unique()) <= len(cells):
+            continue
+        ids = {}
+        for row_index, cell in enumerate(cells.to_pylist()):
             with suppress(ValueError):
                 if reader.rules[ID_COLUMN].parse_value(cell, DecimalMark.UNKNOWN) is not None:
-                    ids[index] = cell
-    for location, check in _look_up_ids(client, reader, rows, ids):
-        if check.known_row_count > 2 * len(check.changed_rows):  # Reused ids have other features.
+                    ids[row_index] = cell
+        checks = [check for _, check in _look_up_ids(client, reader, rows, ids)]
+        known_count = sum(check.known_row_count for check in checks)
+        # Reused ids have other features, but a few of their fingerprints match by chance.
+        if known_count > 2 * sum(len(check.changed_rows) for check in checks):
             raise InvalidInputError(
-                f"some of {location} were ingested with their ids, so they would count twice; "
-                f"omit --column {ID_COLUMN}= and pass --rejects FILE, or pass --allow-overlap if "
-                "they are different transactions"
+                f"{known_count} rows were ingested with their ids from column "
+                f"{format_value(rows.file_cells.schema.names[index])}, so they would count twice; "
+                "read those ids and pass --rejects FILE, or pass --allow-overlap if they are "
+                "different transactions"
             )
 
 

@@ -67,7 +67,7 @@ def compute_first_digest(batch: EncodedBatch) -> bytes | None:
 def list_ordered_overlaps(
     history: IngestHistory, spec: FeatureSpec, batch: EncodedBatch
 ) -> Iterator[Overlap]:
-    for starts, digests in list_windows(spec, batch, includes_sample=True):
+    for starts, digests in list_windows(spec, batch, is_lookup=True):
         for index, sent_batch in history.find_batches(digests).items():
             yield Overlap(int(starts[index]), sent_batch)
 

@@ -12,7 +12,7 @@ from meshwell.importer.chunk import ConvertedColumn
 
 PREVIEW_ROW_COUNT = 100
 MIN_NEGATIVE_COUNT = 3  # A small file of an ordinary feed can have fewer refunds and nothing else.
-MIN_MIDNIGHT_COUNT = 3  # of distinct times. A night's batch of payments can share one.
+MIN_MIDNIGHT_COUNT = 8
 
 _MERIDIEM_PATTERN = r"(?i)^\s*([ap]\.?m\.?)?\s*$"
 # The hours, without a zone or a suffix, that each half of the day would change.
@@ -46,16 +46,17 @@ def check_meridiems(name: str, cells: pa.Array, unread_columns: Mapping[str, pa.
                 )
 
 
-def check_midnights(name: str, cells: pa.Array) -> None:
+def check_midnights(name: str, file_column: str, cells: pa.Array) -> None:
     """Refuse to derive the hour `name` from timestamps that may be dates."""
-    times = cells.filter(pc.not_equal(cells, "")).unique()
+    times = cells.filter(pc.not_equal(cells, ""))
     if (
         len(times) >= MIN_MIDNIGHT_COUNT
         and pc.all(pc.match_substring_regex(times, _MIDNIGHT_PATTERN)).as_py()
     ):
         raise InvalidInputError(
-            f"every time is midnight, so it may be a date, which does not tell {name!r}; export "
-            f"the time of day, or pass --column {name}= --time-resolution day"
+            f"the first {len(times)} times are all midnight. If they are dates, pass --column "
+            f"{name}= --time-resolution day. If they are exact, or such rows were already ingested "
+            f"without those options, pass --column {name}={format_value(file_column)}"
         )
 
 

@@ -81,6 +81,9 @@ class FileReader:
         joined_head = join_time_columns(self.head, options)
         self._drop_unreadable_time_alias(joined_head)
         self._add_time_notes(joined_head)
+        for name in self._derived_hour_names:
+            index = self.column_indexes[name]
+            check_midnights(name, joined_head.header[index], joined_head.cells[index])
 
     @property
     def date_order(self) -> DateOrder | None:
@@ -220,8 +223,6 @@ class FileReader:
         is_sign_known = self.options.has_signed_amounts or self.kind is RowKind.FRAUD_REPORTS
         for name, index in self.column_indexes.items():
             rule = self.rules[name]
-            if name in self._derived_hour_names:
-                check_midnights(name, source.cells[index])
             if rule.role is Role.TIME or rule.format == "hour":
                 check_meridiems(name, source.cells[index], unread_columns)
             elif rule.format == "amount" and not is_sign_known:

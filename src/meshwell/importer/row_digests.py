@@ -26,19 +26,21 @@ Windows = tuple[NDArray[np.intp], Digests]
 
 
 def list_windows(
-    spec: FeatureSpec, batch: EncodedBatch, includes_sample: bool = False
+    spec: FeatureSpec, batch: EncodedBatch, is_lookup: bool = False
 ) -> Iterator[Windows]:
     """Yield the windows of whole rows, and partial ones, of which some survive a changed column.
 
-    Those also cover their first minute, because recurring payments differ in one column too.
+    Those also cover their first row's day, because recurring payments differ in one column too. A
+    lookup includes the adjacent days, to which another zone or resolution can move a time.
     """
-    yield _select_windows(batch.indexes, includes_sample)
+    yield _select_windows(batch.indexes, includes_sample=is_lookup)
     for group_index in range(COLUMN_GROUP_COUNT):
         omitted_names = set(spec.column_names[group_index::COLUMN_GROUP_COUNT])
         is_included = [omitted_names.isdisjoint(field.columns) for field in spec.fields]
         indexes = batch.indexes[:, [True, *is_included]]  # Field 0 is the bias.
         starts, digests = _select_windows(indexes, includes_sample=False)
-        yield starts, digests + _compute_minutes(batch)[starts]
+        for offset in (0, 1, 2) if is_lookup else (1,):
+            yield starts, digests + _compute_minutes(batch)[starts] // (24 * 60) + np.uint64(offset)
 
 
 def _select_windows(indexes: np.ndarray, includes_sample: bool) -> Windows:
