@@ -32,3 +32,16 @@ decide when others are shared.
 15 of the 19 cases of `tests/core/test_read_errors.py` failed before the fix. The simulator's disk now fails reads, in the scenario
 `read-failure` and in `tests/simulation/test_read_failures.py`. The scenario is not in the random combinations, so that each seed keeps
 its faults. While two files of one segment are unreadable, batches that need them are refused, where they used to be accepted.
+
+## Why new ids get 503 too
+
+The first tester's script sends 6,000 new ids while every read fails, and ends the fault only once all are accepted. An id that
+matches no filter is new without a read. But a small segment's filter matched 905 of 10 million absent ids, so with that script's
+four or five segments, about two of its ids need a block. The learner then cannot tell a new id from a resent one:
+
+- Taking it as new trains and shares a resent row twice. Taking it as known loses an acknowledged row.
+- Deciding later needs a receipt that counts the row as neither, and leaves an acknowledged row out of the local model.
+- Keeping every key in memory takes 8 bytes per id, in place of 1.4. Keeping only the newest would pass that script, and help
+  no learner that has run for some minutes at the standard rate.
+
+So the batch is refused, and its retry succeeds. With 503 allowed during the fault, the script's expected values hold.

@@ -3,9 +3,12 @@
 import errno
 import os
 
+import numpy as np
 import pytest
 
+from meshwell.core import WriteQueue
 from meshwell.privacy.id_retention import LONG_RETENTION_S
+from tests.core.test_rollback import lose_disk, run_until_published, stop_others
 from tests.core.test_storage_faults import (
     use_small_segments,  # noqa: F401
     write_checkpoint,
@@ -72,3 +75,30 @@ def test_crash_before_that_checkpoint_loses_no_id(network, monkeypatch):
         network.send_rows(create_batch_rows(network, index), is_local_only=True)
     status = network.learners[0].get_status()
     assert (status.transaction_count, status.lost_id_share) == (batch_count * BATCH_ROW_COUNT, 0)
+
+
+@pytest.mark.parametrize("has_neighbors", [False, True])
+@pytest.mark.parametrize("queues", [[WriteQueue.LEDGER], [WriteQueue.BATCH_LOG], list(WriteQueue)])
+def test_restart_on_a_full_disk_keeps_scoring(network, queues, has_neighbors):
+    network.kill_learner(0)
+    for index in range(20):  # The others learn, so that the next snapshot needs a write.
+        for slot in network.learners:
+            ids = range(1 + 200 * index, 201 + 200 * index)
+            network.send_rows(network.create_rows(ids, label=np.arange(200) < 4), slot=slot)
+        network.run_rounds(7)
+    network.failing_queues.update((0, queue) for queue in queues)
+    learner = network.start_learner(0)
+    if not has_neighbors:
+        stop_others(network)
+    network.run_rounds(60)
+    assert learner.is_ready
+    scoring_round = learner.scoring_round
+    network.failing_queues.clear()
+    assert run_until_published(network).round >= scoring_round
+
+
+def test_wiped_learner_on_a_full_disk_does_not_score(network):
+    learner = lose_disk(network, "wipe")
+    network.failing_queues.update((0, queue) for queue in WriteQueue)
+    network.run_rounds(100)
+    assert learner.scoring_round is None

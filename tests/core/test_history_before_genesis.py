@@ -21,3 +21,14 @@ def test_no_unfenced_row_is_skipped_before_genesis(tmp_path, offset_s):
     status = network.learners[0].get_status()
     assert status.skipped_row_count == 0
     assert 0 < len(network.shared_rows) == 6_000 - status.waiting_row_count
+
+
+def test_members_that_wait_for_genesis_count_as_reachable(tmp_path):
+    network = Network(tmp_path, 3)
+    network.time_s = -60.0
+    for slot in range(3):
+        network.replace_disk(slot)
+    for expected_count in 3, 2:
+        network.run_rounds(60)
+        assert network.learners[0].get_status().reachable_member_count == expected_count
+        network.kill_learner(expected_count - 1)

@@ -1,10 +1,13 @@
 """Latency and queues delay a member's rows, and lose none."""
 
 import numpy as np
+import pytest
 
 from meshwell.core import LearnerState
+from meshwell.gossip import decode_frame
 from meshwell_testbed.faults import LinkFault
 from tests.core.network import Network
+from tests.core.test_rollback import lose_disk
 from tests.simulation.support import start_simulation
 
 
@@ -50,3 +53,26 @@ def test_rows_wait_while_latency_keeps_a_member_from_mixing():
     assert second.state is LearnerState.ISOLATED
     assert first.shared_row_count == second.shared_row_count < third.shared_row_count
     assert third.skipped_row_count == first.skipped_row_count
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_state_that_never_arrives_stops_scores_only_after_a_disk_loss(network, is_wiped):
+    network.kill_learner(0)
+    network.run_rounds(100)
+    learner, blocked_slots = network.start_learner(0), set()
+    if is_wiped:
+        learner = lose_disk(network, "wipe")
+    receive_frame = learner.receive_frame
+
+    def receive_until_state(slot, frame, now):
+        if decode_frame(frame).state:
+            blocked_slots.add(slot)
+        if slot in blocked_slots:
+            learner.record_partial_frame(slot)
+        else:
+            receive_frame(slot, frame, now)
+
+    learner.receive_frame = receive_until_state
+    network.run_rounds(60)
+    assert learner.get_status().neighbors and learner.get_snapshot() is None
+    assert (learner.scoring_round is None) == is_wiped

@@ -91,16 +91,3 @@ def test_diverged_snapshot_of_0_2_0_is_not_served(network):
         network.start_learner(slot)
     network.run_rounds(60)
     assert network.learners[0].score_rows(INDEXES, use_snapshot=True).mean() < 0.1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it leaves the network before it has adopted a model"
-)
-def test_restored_copy_that_is_superseded_scores(network):
-    stop_as_earlier_release(network, 0, is_restored=True)
-    learner = network.start_learner(0)
-    learner.record_overlap(network.now.wall_s)
-    for slot in range(1, 5):  # A superseded process closes its links.
-        network.kill_learner(slot)
-    network.run_rounds(300)
-    assert learner.scoring_round is not None

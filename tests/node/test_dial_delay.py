@@ -16,7 +16,12 @@ OWN_SLOT, DIAL_SLOTS = 299, range(100, 500, 2)
 
 def run_dials(monkeypatch, link_count, is_peer_first=False):
     """Return the delays in rounds, the number of connects, and the number of reported failures."""
-    learner, alliance, tls, delays = Mock(is_superseded=False), Mock(), Mock(), []
+    learner, alliance, tls, delays = (
+        Mock(is_superseded=False, has_left_network=False),
+        Mock(),
+        Mock(),
+        [],
+    )
     alliance.schedule.round_interval_s = ROUND_INTERVAL_S
     alliance.get_member.return_value.slot = OWN_SLOT
     tls.get_dial_address.return_value = ("unused", 1)

@@ -91,3 +91,15 @@ def test_malformed_message_is_ignored(data):
     process.detector.receive_message(LIAR_SLOT, data)
     echo_claims(process, data)
     assert process.verdicts == set()
+
+
+def test_superseded_copy_does_not_stop_a_live_copy_that_starts_later():
+    superseded, live, neighbor = (
+        Process(MEMBER_SLOT),
+        Process(MEMBER_SLOT, 1.0),
+        Process(NEIGHBOR_SLOT),
+    )
+    superseded.detector.is_superseded = True
+    for process in [superseded, live] * 3:
+        exchange_hellos(process, neighbor)
+    assert live.verdicts == set()

@@ -39,7 +39,10 @@ def test_own_process_is_recognized(tmp_path, monkeypatch, has_proxy):
         proxy = await asyncio.start_server(forward_connection, "127.0.0.1", 0)
         address = (proxy.sockets[0] if has_proxy else listener).getsockname()
         monkeypatch.setattr(watcher.tls, "get_dial_address", lambda _: address)
-        learner, member_id = Mock(is_superseded=False), watcher.config.member_id
+        learner, member_id = (
+            Mock(is_superseded=False, has_left_network=False),
+            watcher.config.member_id,
+        )
         network = peer_network.PeerNetwork(
             learner, member_id, watcher.alliance, watcher.tls, counters, log
         )

@@ -16,6 +16,8 @@ from meshwell.privacy import LedgerRecord, SchedulerView
 
 # After a longer downtime, or a larger share of the alliance's age, scores wait for the join too.
 MAX_CURRENT_DOWNTIME_S, MAX_CURRENT_DOWNTIME_SHARE = 60.0, 0.1
+MAX_SCORE_DELAY_TICKS = 50  # of that wait
+SUPERSEDED_JOIN_TIMEOUT_TICKS = 150  # Meanwhile, the copy's links displace the live learner's.
 
 
 def get_identity(settings: LearnerSettings, alliance: Alliance) -> Identity:

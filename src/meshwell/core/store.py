@@ -78,7 +78,9 @@ class Write(msgspec.Struct, gc=False):
 
     @property
     def operation(self) -> str:
-        return self.queue if self.checkpoint is None else "checkpoint"
+        if self.checkpoint is not None:
+            return "checkpoint"
+        return "lookup" if self.queue is BATCH_LOG and not self.records else self.queue
 
 
 class StoredState(NamedTuple):

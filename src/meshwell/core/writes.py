@@ -1,5 +1,6 @@
 """Chooses each queue's next write, and applies its result. One write per queue is in flight."""
 
+from collections import deque
 from collections.abc import Sequence
 
 from msgspec import Struct
@@ -10,6 +11,7 @@ from meshwell.core.publisher import SnapshotPublisher
 from meshwell.core.records import BacklogRecord, SharingCheckpoint
 from meshwell.core.store import BATCH_LOG, LEDGER, Write, WriteQueue
 from meshwell.privacy import LedgerView, StoredWindows
+from meshwell.storage.segments import SegmentTask
 
 CHECKPOINT_LOG_BYTES = 10 << 20  # At 1,500 rows/s, the periodic checkpoint comes first.
 RETRY_INTERVAL_ROUNDS = 25  # after a failed checkpoint or segment task
@@ -27,6 +29,8 @@ class WriteScheduler:
         self._obsolete_segment_ids: list[int] = []
         self._backlog_record: BacklogRecord | None = None  # not yet in a write
         self._has_stored_backlog = False
+        # They alternate with the batch log's writes, which change ids and remove segments.
+        self.id_lookups, self._has_lookup_priority = deque[SegmentTask](), True
         # For each operation whose last attempt failed, the rounds since.
         self.failure_ages: dict[str, int] = {}
 
@@ -50,6 +54,8 @@ class WriteScheduler:
             is_due = self._is_checkpoint_due or self._log_bytes >= CHECKPOINT_LOG_BYTES
             if is_due and self._is_attempt_allowed("checkpoint"):
                 write = self._take_checkpoint()
+            elif self.id_lookups and self._has_lookup_priority and not self._publisher.pending:
+                write = None
             else:
                 records: Sequence[Struct]
                 records, task = self._ingest.take_records()
@@ -59,6 +65,9 @@ class WriteScheduler:
                 if self._backlog_record is not None:
                     records, self._backlog_record = [self._backlog_record, *records], None
                 write = Write(queue, records, None, (), task) if records else None
+            self._has_lookup_priority = write is not None
+            if write is None and self.id_lookups:
+                write = Write(queue, [], task=self.id_lookups.popleft())
         elif queue is LEDGER:
             record = self._ledger.take_record(wall_s)
             write = None if record is None else Write(queue, [record])

@@ -8,6 +8,7 @@ import msgspec
 
 from meshwell.arrays import Float64Array
 from meshwell.core import BatchRequest, BatchResult, Learner, Outcome, Snapshot
+from meshwell.core.report_check import ReportCheck
 from meshwell.features import (
     FeatureSpec,
     InputTooLargeError,
@@ -41,7 +42,6 @@ from meshwell.node.routing import CACHED_HEAD_COUNT
 from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from meshwell.node.status_warnings import list_warnings
-from meshwell.storage import StorageError
 
 NUMBERS_PER_STEP = 8192
 METRICS_HEAD_LINES = encode_head_lines(200, METRICS_CONTENT_TYPE)
@@ -56,7 +56,7 @@ REFUSALS = {
     Outcome.SEQUENCE_EXPIRED: (409, "the sequence was used too long ago to compare its rows"),
     Outcome.DECLARATION_EXPIRED: (409, "the declaration was not made since the learner's start"),
     Outcome.OVERLOADED: (429, "too many rows are waiting for the disk"),
-    Outcome.STORAGE_FAILED: (503, "the write to the batch log failed"),
+    Outcome.STORAGE_FAILED: (503, "a read of stored ids or the write to the batch log failed"),
     Outcome.OUTCOME_UNKNOWN: (
         503,
         "the write to the batch log failed and could not be erased, so a restart may recover the "
@@ -146,8 +146,6 @@ class MemberApi:
             return create_error_response(415, "unsupported_media_type", str(error))
         if isinstance(error, InvalidInputError):
             return create_error_response(400, "invalid_input", str(error))
-        if isinstance(error, StorageError):
-            return create_error_response(503, "storage_failed", "a read of stored ids failed")
         self._log.write_exception("request_failed", error)
         return create_error_response(500, "internal_error", "see the learner's log")
 
@@ -166,8 +164,9 @@ class MemberApi:
         reports = yield from self._encode_body(
             request.body, request.target.content_type, RowKind.FRAUD_REPORTS
         )
-        check = yield from self._learner.check_reports(self._features, reports.unpack_columns())
-        respond(create_json_response(check._asdict()))
+        on_done = partial(_send_report_check, respond)
+        self._learner.check_reports(self._features, reports.unpack_columns(), on_done)
+        self._writer.start_batch_write(0)
 
     def _get_producer(self, request: Request, respond: Responder) -> None:
         producer = self._learner.get_producer(parse_producer_id(request.target))
@@ -281,6 +280,13 @@ def _send_batch_result(respond: Responder, result: BatchResult) -> None:
     else:
         status, message = REFUSALS[outcome]
         respond(create_error_response(status, outcome.value, message, next_sequence=next_sequence))
+
+
+def _send_report_check(respond: Responder, check: ReportCheck | None) -> None:
+    if check is None:
+        respond(create_error_response(503, "storage_failed", "a read of stored ids failed"))
+    else:
+        respond(create_json_response(check._asdict()))
 
 
 def _encode_numbers(values: Float64Array) -> Generator[None, None, object]:

@@ -122,7 +122,7 @@ class DiskWriter:
             self._writers[queue].start_write()
 
     def start_batch_write(self, row_count: int) -> None:
-        """Call after `submit_batch`."""
+        """Call after `submit_batch` or `check_reports`."""
         self._submitted_row_count += row_count
         if self._submitted_row_count >= SEGMENT_POLL_ROW_COUNT:
             self._submitted_row_count = 0

@@ -51,6 +51,7 @@ class DuplicateDetector:
         on_overlap: Callable[[bool, float], None],
     ) -> None:
         self.keys = keys
+        self.is_superseded = False  # It then sends no claim, which could stop the live copy.
         self._own_slot = own_slot
         self._start_time_s = start_time_s
         self._on_overlap = on_overlap
@@ -61,6 +62,8 @@ class DuplicateDetector:
 
     def encode_message(self, slot: int, monotonic_s: float) -> bytes:
         """Return the `process_claim` of a hello to `slot`."""
+        if self.is_superseded:
+            return b""
         if monotonic_s >= self._nonce_expiry_s:
             self._nonce = secrets.token_bytes(NONCE_BYTES)
             self._nonce_expiry_s = monotonic_s + NONCE_LIFETIME_S

@@ -105,9 +105,10 @@ class PeerNetwork:
         errors = write_streams(self._streams, frames, self._counters)
         while errors:
             self._drop_link(*errors.popitem())
+        self._drop_superseded_links()
 
     def start_dial(self, slot: int) -> None:
-        if slot not in self._dials and not self._learner.is_superseded:
+        if slot not in self._dials and not self._learner.has_left_network:
             dial = self._dial_peer(slot, self._connections.get(slot))
             self._dials[slot] = asyncio.create_task(dial)
 
@@ -149,7 +150,7 @@ class PeerNetwork:
             try:
                 async with limit_duration("handshake", HANDSHAKE_TIMEOUT_S):
                     connection = await self._authenticator.authenticate_inbound(peer_socket)
-                if connection is None or self._learner.is_superseded:
+                if connection is None or self._learner.has_left_network:
                     return
                 if connection.peer.slot != self._own_slot:
                     if not self._open_link(connection):
@@ -226,6 +227,11 @@ class PeerNetwork:
         self._log.write_event("error", "duplicate_detected", stopping_copy=stopping_copy)
         if must_stop and not self._learner.is_superseded:
             self._learner.record_overlap(other_start_time_s)
+            self._authenticator.detector.is_superseded = True
+            self._drop_superseded_links()
+
+    def _drop_superseded_links(self) -> None:
+        if self._learner.has_left_network:
             for slot in list(self._connections):
                 self._drop_link(slot, ConnectionError("another copy of this member is running"))
 
@@ -235,7 +241,7 @@ class PeerNetwork:
         current = self._connections.get(slot)
         if current is not None and self._has_precedence(current, connection):
             return False
-        if self._learner.is_superseded or not self._learner.open_link(slot):
+        if self._learner.has_left_network or not self._learner.open_link(slot):
             return False
         if current is not None:
             self._close_connection(slot)
