@@ -17,10 +17,14 @@ until none has been read for 5 s. They then refuse if the whole ledger or severa
 the start marker nor an intact ledger gives the spend. A file that cannot be opened is an error too. The operator
 declares a permanent loss by moving the file away.
 
+An independent tester of this fix found two faults. After the ledger was moved away as advised, `backup` failed for lack
+of any record, which left the intact rows without a way back. It now takes the start marker's record. And `doctor` never
+read the marker, so it passed while an unreadable one stopped every start.
+
 **What remains.** Some sectors of one file that fail for over 5 s, beside readable ones, look like bad sectors, with
 which a restore must work. It omits their records with a warning, takes the spend from the marker, and keeps the file
 in `replaced-*`.
 
 **Cost.** 5 s per file with a bad sector.
 
-**Test.** `tests/operations/test_read_errors.py`. 9 of its 15 cases failed before the fix.
+**Test.** `tests/operations/test_read_errors.py`. 12 of its 18 cases failed before their fixes.

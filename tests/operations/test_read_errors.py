@@ -17,7 +17,7 @@ from meshwell.operations.doctor import run_checks
 from meshwell.storage.staging import RESTORE_PREFIX
 from tests.operations.ledgers import append_records, create_records, read_records, read_tree
 from tests.operations.test_ledger_merge import append_unfence, check_anchors, start_store
-from tests.operations.test_restore import HIGHER_SPEND, LIMIT, restore_backup
+from tests.operations.test_restore import HIGHER_SPEND, LIMIT, check_restored, restore_backup
 
 
 @contextmanager
@@ -111,3 +111,22 @@ def test_doctor_does_not_call_an_unreadable_ledger_corrupt(config_path, anchor):
     with fail_reads("/data/ledger.log"):
         message = next(item.message for item in run_checks(config_path) if "ledger.log" in item[2])
     assert "cannot read" in message and "corrupt" not in message
+
+
+@pytest.mark.parametrize("is_new_machine", [False, True])
+def test_backup_keeps_rows_and_spend_after_the_ledger_is_moved_away(
+    tmp_path, config_path, data_directory, anchor, is_new_machine
+):
+    for name in "ledger.log", "renewals.log":
+        (data_directory / name).unlink(missing_ok=True)
+    create_backup(config_path, tmp_path / "second")
+    if is_new_machine:
+        shutil.rmtree(data_directory)
+        get_start_marker_path(config_path).unlink()
+    restore_backup(config_path, tmp_path / "second")
+    check_restored(data_directory, 2 * LIMIT, 150, [b"first", b"second"])
+
+
+def test_doctor_reports_an_unreadable_marker(config_path, anchor):
+    with fail_reads(str(marker_path := get_start_marker_path(config_path))):
+        assert any(f"cannot read {marker_path}" in item.message for item in run_checks(config_path))

@@ -104,11 +104,12 @@ def create_backup(
     verify_batch_log(FILE_SYSTEM, config.data_directory)
     file_system, marker_path = SalvageFileSystem(), get_start_marker_path(config_path)
     check_read_errors(file_system, config.data_directory, marker_path)
-    if not (newest_records := read_newest_records(config.data_directory, file_system)):
+    markers = salvage_start_marker(marker_path, file_system)
+    newest_records = read_newest_records(config.data_directory, file_system) or markers or []
+    if not newest_records:
         verify_ledger(config.data_directory)
     verify_alliance(alliance := ConfigWatcher(config_path).alliance)
     contents = {path.name: read_file(path) for path in _list_member_files(config_path, config)}
-    markers = salvage_start_marker(marker_path, file_system)
     parent = backup_directory.absolute().parent
     parent.mkdir(parents=True, exist_ok=True)
     if not os.access(parent, os.W_OK):

@@ -12,7 +12,13 @@ from pathlib import Path
 from typing import Any
 
 from meshwell.client import ApiError, Client, ClientError, TransportError
-from meshwell.config import Alliance, ConfigWatcher, MemberConfig, get_card_path
+from meshwell.config import (
+    Alliance,
+    ConfigWatcher,
+    MemberConfig,
+    get_card_path,
+    get_start_marker_path,
+)
 from meshwell.config.card_signing import load_card, verify_alliance
 from meshwell.config.certificate_expiry import describe_expiry, read_expiry_time_s
 from meshwell.config.creation import select_noise_multiplier
@@ -22,7 +28,12 @@ from meshwell.errors import MeshwellError
 from meshwell.features import check_cardholder_columns
 from meshwell.features.cardholders import is_velocity_column
 from meshwell.node.sockets import create_listener
-from meshwell.operations.data_checks import FILE_SYSTEM, check_owner, verify_ledger
+from meshwell.operations.data_checks import (
+    FILE_SYSTEM,
+    check_owner,
+    salvage_start_marker,
+    verify_ledger,
+)
 from meshwell.operations.disk_forecast import check_disk_forecast
 from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
 from meshwell.operations.learner_checks import check_running_learner
@@ -58,6 +69,7 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
     yield from _check_alliance(config_path, config, alliance)
     yield from _check_disk(config.data_directory)
     yield from _check_logs(config)
+    yield from _check_start_marker(get_start_marker_path(config_path))
     linked_ids = []
     try:
         with Client.from_config(config) as client:
@@ -188,6 +200,15 @@ def _check_logs(config: MemberConfig) -> Iterator[Finding]:
             f"; if the error is permanent, {advice}" if is_medium_error(error.__cause__) else ""
         )
         yield Finding(FAILURE, "data", f"{error}{suffix}")
+
+
+def _check_start_marker(marker_path: Path) -> Iterator[Finding]:
+    """A start replaces a damaged marker, but fails on an unreadable one."""
+    try:
+        salvage_start_marker(marker_path)
+    except MeshwellError as error:
+        advice = "; if the error is permanent, move the file away"
+        yield Finding(FAILURE, "data", f"{error}{advice * is_medium_error(error.__cause__)}")
 
 
 def _measure_sync_time(directory: Path) -> float:
