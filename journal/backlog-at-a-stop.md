@@ -12,6 +12,13 @@ ones had all those gradients at one model, and closed after newer rows had corre
 its warm-up. Any other process skips and counts them, because a process on a copy of that disk may have shared them. A shorter
 backlog is still summed, so that its long windows survive a slow restart too.
 
+On real processes, the gain share then no longer fell, and reached 0.90 after 500 rounds. An earlier run, on cores that a test suite
+kept busy, reached only 0.71.
+
+**A regression.** An independent tester restored an image of such a stop under a raised delay, and killed that process within 2 s. Its record
+had the old stop with the new delays. By the longer warm-up, the stop seemed recent to the next start, which shared the backlog again. A process
+now erases a stop from which it cannot continue.
+
 **Cost.** Up to 22 MB more in that checkpoint at 1,500 rows/s.
 
 **Test.** `tests/core/test_stored_backlog.py`.

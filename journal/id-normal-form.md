@@ -17,7 +17,8 @@ rarer spelling instead only moved the bug.
 
 The encoder now also returns the other hash that 0.4.0 gave to such an id. Before the batch is logged, the learner looks up both, and
 keeps the one with more claims. So the id memory, the waiting rows, the retractions and the local model go on with the stored hash for as
-long as it is remembered. A retry is compared with the digest of the spellings as sent.
+long as it is remembered. A retry is compared with the digest of the spellings as sent. A tester of this fix showed that
+`POST /v1/check-reports` needs both hashes too.
 
 **Cost.** Two more lookups for a non-ASCII id in one case, or a decimal UUID with a leading zero. No format changes. An id with
 several lower cases (`straße` and `strasse`) is recognized across the upgrade only in the one that was sent.

@@ -14,3 +14,6 @@ the learner's own sums, which change no average.
 
 Lasting latency is not solved. Each step of the averaging needs the neighbors' previous step, so a round must be longer than the
 latency. The rows of the first four cycles, before the learner notices, are still spent.
+
+A tester of this fix delayed only a member's outgoing frames. That member still mixes, so it spends its rows although no neighbor
+uses them. It would have to learn from the neighbors' frames whether they mix its sums, which was not tried.

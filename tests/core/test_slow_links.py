@@ -76,3 +76,12 @@ def test_state_that_never_arrives_stops_scores_only_after_a_disk_loss(network, i
     network.run_rounds(60)
     assert learner.get_status().neighbors and learner.get_snapshot() is None
     assert (learner.scoring_round is None) == is_wiped
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no frame says whose sums are mixed")
+def test_rows_wait_while_only_the_outgoing_frames_are_late():
+    with start_simulation(4, [LinkFault(members=[0], start_round=50, delay_s=0.5)]) as simulation:
+        simulation.run_rounds(120)
+        shared_count = simulation.get_statuses()[0].shared_row_count
+        simulation.run_rounds(50)
+        assert simulation.get_statuses()[0].shared_row_count == shared_count

@@ -72,3 +72,24 @@ def test_neither_an_image_nor_slow_clocks_repeat_the_backlog(network, fault):
         network.restart_learner(1)
     network.run_rounds(300)
     assert len(set(network.shared_rows)) == len(network.shared_rows) > 0
+
+
+@pytest.mark.parametrize("round_count", [3, 5, 8])
+def test_raised_delay_does_not_make_an_old_stop_recent(tmp_path, round_count):
+    network = Network(tmp_path, 5)
+    network.run_rounds(60)
+    shared = network.learners[0]._shared
+    shared.receive_payload = lambda *_: None
+    network.run_rounds(40)
+    network.send_rows(network.create_rows([101]))
+    network.run_rounds(170)
+    stop_learner(network)
+    image = network.copy_disk(0)
+    network.start_learner(0)
+    network.run_rounds(45)
+    assert list_shared_ids(network) == [101]
+    network.replace_disk(0, image, delay_s=40)
+    network.run_rounds(round_count)
+    network.restart_learner(0, delay_s=40)
+    network.run_rounds(150)
+    assert list_shared_ids(network) == [101]

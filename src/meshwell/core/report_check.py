@@ -1,11 +1,13 @@
 """Compares fraud reports with the transactions that the learner has received. Nothing is stored."""
 
+import sys
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
 from meshwell.core.logged_state import LoggedState
 from meshwell.features import EncodedBatch, FeatureSpec
+from meshwell.features.batch import EarlierIdHash
 from meshwell.privacy.id_memory import compute_fingerprints
 from meshwell.storage import StorageError
 from meshwell.storage.segments import SegmentTask
@@ -24,7 +26,11 @@ ReportCallback = Callable[[ReportCheck | None], None]  # gets None if a read of 
 
 
 def create_report_task(
-    state: LoggedState, spec: FeatureSpec, reports: EncodedBatch, on_done: ReportCallback
+    state: LoggedState,
+    spec: FeatureSpec,
+    reports: EncodedBatch,
+    on_done: ReportCallback,
+    earlier_id_hashes: dict[int, EarlierIdHash],
 ) -> SegmentTask:
     """Fingerprints decide where ids are known, and the feed's profile otherwise.
 
@@ -43,6 +49,9 @@ def create_report_task(
         for index, id_hash, content in samples:
             try:
                 fingerprint = state.scheduler.ids.read_fingerprint(id_hash)
+                if not fingerprint and index in earlier_id_hashes:
+                    earlier_hash = earlier_id_hashes[index].value.to_bytes(8, sys.byteorder)
+                    fingerprint = state.scheduler.ids.read_fingerprint(earlier_hash)
             except StorageError:
                 return partial(on_done, None)
             known_count += bool(fingerprint)

@@ -80,6 +80,8 @@ class WarmUp:
         elif is_past_bounds and not self._is_start_logged:
             self._is_start_logged = True
             self.logged_times_s = (start_s, row_start_s), now.early_start_s
+        elif not (self._is_start_logged or self._is_quick(now)):
+            self.logged_times_s = None, None  # Under a raised delay, they would seem recent again.
         return WindowTime(now.time_s if self._is_over else min(now.time_s, start_s), start_s)
 
     def compute_row_time(self, now: RoundTime) -> RoundTime:
