@@ -26,6 +26,10 @@ declared rate, and the mean absolute log of the mean score over the fraud rate i
 
 Without the third fix, the last row's error was 0.39. The test is `test_high_base_rate_is_corrected_after_an_idle_start`.
 
+An independent tester of upgrades found another symptom: after an idle start, two members often had not learned a common value's fourfold fraud
+rate from 4,300 frauds. In 12 simulated runs, the ratio of its scores after 72 s of rows was 1.2 to 3.8, and is now 3.7 to 4.7
+(`test_common_value_is_learned_soon_after_an_idle_start`).
+
 ## Failed attempts
 
 - Shorter windows whether or not rows arrive (`experiments/idle-start/shorter-windows.patch`): a small alliance corrected a wrong rate later.

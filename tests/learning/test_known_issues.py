@@ -97,6 +97,13 @@ def test_snapshot_is_no_worse_than_the_declared_rate_when_a_campaign_has_just_en
     assert stream.compute_regret() < 1.02 * declared_regret
 
 
+@mark_open("change-of-feed")
+def test_first_transactions_after_labelled_rows_are_measured_within_eight_cycles():
+    stream = PoissonStream(0)
+    stream.run_cycles(60)
+    assert stream.rule.planner.couplings[-1] > DUE_THRESHOLD / 8
+
+
 @mark_open("early-alarms")
 def test_flood_is_learned_from_windows_that_alarms_close_early():
     """Nine windows with 2.5 deviations of excess frauds each have 7.5 together."""

@@ -68,3 +68,22 @@ def test_model_from_labelled_history_outlasts_transactions_without_reports(live_
         sums[0, 1:] += np.append(predicted, predicted.sum())
         end_cycle(rule, cycle, sums, stream.rng)
     assert stream.compute_regret() < 1.2 * regret
+
+
+@pytest.mark.parametrize("declared_ratio", [0.2, 3, 10])
+@pytest.mark.parametrize("delay_cycles", [10, 100])
+def test_rate_that_labelled_rows_proved_outlasts_a_change_to_reports(delay_cycles, declared_ratio):
+    stream, row_count = PoissonStream(0), 10_000
+    schedule = ScheduleSettings(0.2, 3_000, declared_ratio * BASE_RATE, delay_cycles * CYCLE_S)
+    stream.rule = rule = InformationFilter(schedule, (1, FIELD_SIZE))
+    rule.set_declared_snr(row_count / CYCLE_S)
+    stream.row_counts, sums = row_count * ROW_SHARES, np.zeros((2, FIELD_SIZE + 2))
+    stream.run_cycles(60)
+    for age, share in enumerate(lognorm(1, 0, delay_cycles).cdf(range(400))):
+        predicted = stream.row_counts * np.exp(rule.state.weights[-1] + rule.state.weights[1:-1])
+        reported = stream.rng.poisson(share * stream.row_counts * stream.true_rates)
+        frauds = np.array([predicted, reported])
+        sums[:, 1:] += np.column_stack([frauds, frauds.sum(1)])
+        end_cycle(rule, 61 + age, sums, stream.rng)
+        assert 0.5 < ROW_SHARES @ stream.get_rates() / (ROW_SHARES @ stream.true_rates) < 2
+    assert rule.state.intercept_index > 0

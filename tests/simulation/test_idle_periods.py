@@ -51,3 +51,20 @@ def test_high_base_rate_is_corrected_after_an_idle_start(
 def test_reports_after_the_last_transaction_do_not_inflate_scores(seed):
     ratios = compute_rate_ratios(seed, range(700), range(700, 2_101, 100), 20)
     assert ratios.max() < 1.5
+
+
+class EntryModeWorkload(IntervalWorkload):
+    def _adjust_rows(self, columns, members, row_counts, time_s):
+        columns["true_probability"][:] = np.where(columns["entry_mode"] == 1, 0.048, 0.012)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_common_value_is_learned_soon_after_an_idle_start(seed):
+    workload = EntryModeWorkload(2, seed, 2_000, 0.02, has_drift=False)
+    workload.rates, workload.declared_rates = np.array([2_000, 1e-9]), np.full(2, 2_000.0)
+    workload.active_rounds = range(240, 600)
+    with Simulation(SimulationSettings(2, 600, seed), workload) as simulation:
+        snapshot = collect_snapshots(simulation, [600])[0, 1]
+    holdout = create_holdout(workload, 300, 5_000)
+    scores, is_risky = np.exp(snapshot[holdout.indexes].sum(1)), holdout.targets > 0.03
+    assert scores[is_risky].mean() / scores[~is_risky].mean() == pytest.approx(4, rel=0.3)
