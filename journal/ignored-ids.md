@@ -9,8 +9,8 @@
 later one without.
 
 **Fix.** Under that option, the learner is asked for the values of each unread column that could hold ids, before each chunk
-is sent. It is refused if most known ids have the same features. A first version knew only the usual column names, and judged
-each 128 rows alone; a tester broke both. Reused row numbers have other features, and pass. The message now gives the
+is sent. It is refused if more known ids have the same features than chance explains. A first version knew only the usual column names, and judged
+each 128 rows alone; a tester broke both, and then a second version with ids that repeat. Reused row numbers have other features, and pass. The message now gives the
 advice only for a file in which no row has an id.
 
 **Not used.** Recording all rows with ids in the history would also cover a file whose id column was deleted, or is no

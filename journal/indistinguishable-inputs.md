@@ -12,3 +12,6 @@ and the other refused. `tests/importer/test_open_bugs.py` shows all four, as exp
 
 A shifted row passes only if each value is also valid in its new column, which a country or a list of
 codes usually prevents. Known ids, or `--transactions`, catch the other unit.
+
+An independent reviewer accepted the first argument, and the third for a few rows. The second and fourth have a safe answer:
+refusing such files until an option declares them. That would refuse documented, valid files, so they are open by choice.

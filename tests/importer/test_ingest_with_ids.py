@@ -245,6 +245,16 @@ def test_ignored_ids_are_found_under_any_column_name(driver):
         driver.ingest_text(text, "--column", "transaction_id=")
 
 
+@pytest.mark.parametrize("rows_per_id", [2, 3, 10])
+def test_ignored_ids_are_found_although_they_repeat(driver, rows_per_id):
+    rows = create_rows(driver, 300)
+    driver.ingest_text(format_csv(rows[::rows_per_id]))
+    ids = [rows[index - index % rows_per_id]["transaction_id"] for index in range(300)]
+    text = format_csv([row | {"transaction_id": x} for row, x in zip(rows, ids, strict=True)])
+    with pytest.raises(InvalidInputError, match="were ingested with their ids"):
+        driver.ingest_text(text, "--column", "transaction_id=")
+
+
 def test_reused_and_missing_ids_can_be_ignored(driver):
     rows = create_rows(driver, 600)
     driver.ingest_text(format_csv(rows[:100] + rows[299:300]))

@@ -21,6 +21,8 @@ from meshwell.importer.parquet_table import BINARY_16_METADATA
 from meshwell.importer.reader import FileReader
 
 LOOKUP_ROW_COUNT = 128  # Of more rows, `check_reports` looks up only a sample.
+# The fingerprint of another row under a reused id is equal by chance once in 255.
+MAX_ROWS_PER_ID, MAX_CHANCE_COUNT = 32, 4
 
 
 def check_earlier_ids(client: Client, reader: FileReader, rows: ValidRows) -> None:
@@ -39,11 +41,13 @@ def check_earlier_ids(client: Client, reader: FileReader, rows: ValidRows) -> No
 
 
 def check_ignored_ids(client: Client, reader: FileReader, rows: ValidRows) -> None:
-    """Under `--column transaction_id=`, look up each unread column of mostly distinct values."""
+    """Under `--column transaction_id=`, look up each unread column that could hold ids."""
     if reader.options.column_mapping.get(ID_COLUMN) != "":
         return
     for index, cells in enumerate(rows.file_cells.columns):
-        if index in reader.column_indexes.values() or 2 * len(cells.unique()) <= len(cells):
+        if index in reader.column_indexes.values() or MAX_ROWS_PER_ID * len(cells.unique()) < len(
+            cells
+        ):
             continue
         ids = {}
         for row_index, cell in enumerate(cells.to_pylist()):
@@ -52,10 +56,10 @@ def check_ignored_ids(client: Client, reader: FileReader, rows: ValidRows) -> No
                     ids[row_index] = cell
         checks = [check for _, check in _look_up_ids(client, reader, rows, ids)]
         known_count = sum(check.known_row_count for check in checks)
-        # Reused ids have other features, but a few of their fingerprints match by chance.
-        if known_count > 2 * sum(len(check.changed_rows) for check in checks):
+        equal_count = known_count - sum(len(check.changed_rows) for check in checks)
+        if equal_count > min(known_count / 2, MAX_CHANCE_COUNT + known_count / MAX_ROWS_PER_ID):
             raise InvalidInputError(
-                f"{known_count} rows were ingested with their ids from column "
+                f"{equal_count} rows were ingested with their ids from column "
                 f"{format_value(rows.file_cells.schema.names[index])}, so they would count twice; "
                 "read those ids and pass --rejects FILE, or pass --allow-overlap if they are "
                 "different transactions"
