@@ -13,7 +13,7 @@ from meshwell.node.counters import TransportCounters
     "error_type", [ConnectionRefusedError, ConnectionResetError, TimeoutError, OSError]
 )
 def test_learner_is_told_whether_a_dial_was_refused(monkeypatch, error_type):
-    learner, tls = Mock(is_superseded=False), Mock()
+    learner, tls = Mock(is_superseded=False, has_left_network=False), Mock()
     tls.get_dial_address.return_value = ("unused", 1)
     monkeypatch.setattr(peer_network, "connect_socket", AsyncMock(side_effect=error_type))
 
