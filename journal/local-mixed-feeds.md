@@ -12,18 +12,32 @@ probe, and the last, from a tester of upgrades. A level is the mean score over t
 | Late postings without ids | 279; 1.03 | Only ids could show a gap. | A block with ten times the median's duration and reports is a gap. |
 | 90 days of untimed reports with one day of transactions; a first dispute file with late postings | Saturated, and 25; about 1 | If no report met a transaction, 0.3 per transaction were taken to have other ids. | That limit is three times the declared rate, and covers untimed reports. |
 | Reports that resume without a backfill | 0.08; 0.96 | One new report made the outage mature. | Maturity rises only by the share of the expected reports that came. |
-| A feed that is younger than its reports' delay | 0.07; 0.95 | The oldest rows counted as complete, and the declared rate's floor faded by count. | It fades only once the maturities have a plateau. |
+| A feed that is younger than its reports' delay | 0.07; 0.95 | The oldest rows counted as complete, and the declared rate's floor faded by count. | Without a plateau of the maturities, the level is extrapolated, up to the declared rate. |
 | The first timed transactions after untimed ones | Gain share 0.01; 0.69 | One timed control stopped the placing of timed reports. | Reports from outside the timed period go to the untimed controls. |
 | Timed reports for labelled rows without times | 0.09; 1.02 | Only unlabelled controls could take them. | Any control can. |
-| Reports that repeat final labels | 1.84; within 0.3 of 1 | They replaced the labels of 1, so the labels of 0 looked like defaults. | They still count as labels. |
+| Reports that repeat final labels | 1.84; within 0.3 of 1 | They replaced the labels of 1, so the labels of 0 looked like defaults. | Labels of 1 among the newest rows show that the labels are final. |
 | Both feeds begin to fill a column | 80; within 2 times | Reports had values that their transactions were sent without. | A report from before a small field's value appeared takes a control's value. |
 
 The first attempt at separate files spread frauds over one run of controls between two arrivals of frauds. A file of frauds
 between the first two of ten legitimate files then still gave 0.00. The first attempt at new columns also replaced an amount that
 only frauds have, and `test_card_features.py` failed. New values must now be in a fifth of the later controls.
 
+## Bugs in the fix
+
+A second tester found the first five, and the generator's seeds 500499 and 501325 the last.
+
+| First attempt | What it broke | Now |
+| --- | --- | --- |
+| Reports that repeat a label 1 counted as labels. | An export with today's flags and its disputes: 0.40 | Only unreported labels count. |
+| Reports went to any untimed controls. | Disputes of later transactions beside a labelled history: 2.9 | Rows with labels of 1 take only reports that meet their ids. |
+| The same, by the flag `JOINED` | After an upgrade from 0.4.0, whose reports all get it: 3.6 | At most three times the declared rate is moved, so a member above that still loses such reports. |
+| A young feed kept the whole declared rate. | A member with a sixth of that rate: 4.6 | An extrapolation bounds the floor. Its slope is tuned: half of it left a level of 0.44. |
+| A gap was judged only against the median block. | A pilot before a dense, unreported feed lost all its reports. | A gap also needs 30 times the declared rate. |
+| The rate before an outage included bursts and chance. | 2.2 and 2.4 | It excludes bursts, less one standard deviation. |
+
 ## Costs and limits
 
+- A young feed with less fraud than declared scores too high, and one whose delays have no mode too low.
 - A member whose reports have other ids than its transactions, and over three times the declared rate, no longer learns from them.
 - Reports without times, large fields, and columns that stay over 80% blank are not corrected for a newly filled column.
 - A large member's rare product may have no report that is known to lack its transaction.

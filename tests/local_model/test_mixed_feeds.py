@@ -5,6 +5,7 @@ import pytest
 from scipy.special import expit
 
 from meshwell.features import LabelCode
+from meshwell.local_model.sample import JOINED
 from tests.local_model.member import (
     NOW_S,
     PRIOR,
@@ -190,3 +191,35 @@ def test_simultaneous_floods_keep_the_level_of_other_terminals(terminal_count, d
     terminals = np.setdiff1d(ROWS.indexes[:, -1], PROBES[:, -1])[:terminal_count]
     burst.indexes[:, -1] = np.resize(terminals, burst.row_count)
     check_quality(Member().send_rows(ROWS, burst))
+
+
+def test_reports_that_repeat_current_labels_keep_the_level():
+    rows, reports = select_period(ROWS, 0, 1), create_late_reports(ROWS, 50_000)
+    rows.labels &= np.isin(rows.id_hashes, reports.id_hashes)
+    expected = Member().send_rows(TRANSACTIONS, reports).measure_quality()
+    assert Member().send_rows(rows, reports).measure_quality() == pytest.approx(expected, rel=0.05)
+
+
+def test_reports_of_unsent_transactions_do_not_add_to_labelled_rows_without_times():
+    reports = create_reports(create_history(2 * ROW_COUNT, START_S - 2 * ROW_COUNT, seed=6), 600)
+    check_quality(Member().send_rows(remove_times(ROWS), reports))
+
+
+def test_young_feed_refutes_a_declared_rate_that_is_far_too_high():
+    snapshot = PRIOR + np.float32(np.log(6)) * (PRIOR != 0)
+    member = Member(snapshot).send_rows(TRANSACTIONS, create_late_reports(ROWS, 0.7 * ROW_COUNT))
+    assert member.measure_quality().level < 2
+
+
+def test_history_without_ids_is_no_gap_before_a_denser_feed():
+    history, rows = select_period(TRANSACTIONS, 0, 1), create_burst(2 * ROW_COUNT, end_share=1.005)
+    history.id_hashes[:] = rows.id_hashes[:] = 0
+    check_quality(Member().send_rows(history, REPORTS, remove_labels(rows)))
+
+
+def test_backlog_that_an_upgrade_marked_as_joined_does_not_add_to_untimed_labels():
+    history = remove_times(create_history(8_000, seed=6))
+    member = Member().send_rows(history, select_period(TRANSACTIONS, 0.8, 1), REPORTS)
+    sample = member.model._sample
+    sample["flags"][sample["code"] == LabelCode.FRAUD_REPORT] |= JOINED
+    assert member.load_state(member.model.encode_state()).measure_quality().level < 1.5

@@ -43,7 +43,8 @@ MIN_TIED_ROW_COUNT, MIN_ID_SHARE = 4, 0.8
 NEARBY_REPORT_COUNT, JOINED_SHARE_RANGE = 10, (0.3, 0.6)
 # If no report meets a transaction, up to this multiple of the declared rate may have other ids.
 MAX_UNJOINED_RATE_FACTOR = 3.0
-# A block of controls spans a gap if it has this multiple of the median's duration and reports.
+# A block of controls spans a gap if it has this multiple of the median's duration and reports,
+# and of that rate.
 GAP_BLOCK_COUNT, MIN_GAP_FACTOR = 64, 10
 # A merchant stands out with this share of those reports, plus this multiple of its share of rows.
 MAX_UNJOINED_MERCHANT_SHARE, ROW_SHARE_FACTOR = 0.1, 3.0
@@ -145,7 +146,7 @@ def _drop_unjoined_reports(
     is_report &= flags & (UNTIMED | TIME_COPIED | LABELLED_FRAUD) == 0
     rates, indexes = sample["rate"][is_control], np.flatnonzero(is_report)
     if not (len(rates) and len(indexes) and _has_ids(sample)):
-        return _drop_reports_in_gaps(sample)
+        return _drop_reports_in_gaps(sample, max_unjoined_rate)
     reports, has_untimed_controls = sample.take(indexes), (flags[is_control] & UNTIMED).any()
     limits = (
         rates.min() if has_untimed_controls else rates[(is_control.cumsum()[indexes] - 1).clip(0)]
@@ -157,7 +158,7 @@ def _drop_unjoined_reports(
     exposure = 2 * (is_control[middle] / sample["rate"][middle]).sum()
     exposure += (1 / rates[flags[is_control] & UNTIMED > 0]).sum()
     if not is_joined.any() and len(reports) - 1 <= max_unjoined_rate * exposure:
-        return _drop_reports_in_gaps(sample)
+        return _drop_reports_in_gaps(sample, max_unjoined_rate)
     # Such reports at one merchant still raise its score.
     merchants, is_unjoined = get_merchants(sample, field_sizes), is_decided & ~is_joined
     excesses = np.bincount(merchants[indexes], is_unjoined, sum(field_sizes)) / (
@@ -202,7 +203,7 @@ def _find_unsent_runs(
     return np.asarray(is_unsent[runs])
 
 
-def _drop_reports_in_gaps(sample: Rows) -> Rows:
+def _drop_reports_in_gaps(sample: Rows, max_unjoined_rate: float) -> Rows:
     """Where ids cannot tell, drop the reports of periods with hardly any transactions."""
     is_timed = sample["flags"] & UNTIMED == 0
     times = sample["time_s"][is_control := find_controls(sample["code"]) & is_timed]
@@ -213,6 +214,9 @@ def _drop_reports_in_gaps(sample: Rows) -> Rows:
     bounds = np.linspace(0, len(times) - 1, GAP_BLOCK_COUNT + 1).astype(np.int64)
     blocks = bounds[1:-1].searchsorted(is_control.cumsum())
     fraud_counts = np.bincount(blocks, find_frauds(sample["code"]) & is_timed)
+    exposures = np.bincount(blocks, is_control / sample["rate"])
+    frauds = np.bincount(blocks, is_report / sample["rate"])
+    is_report &= (frauds > MIN_GAP_FACTOR * max_unjoined_rate * exposures)[blocks]
     for sizes in (np.diff(times[bounds]), fraud_counts + 1):
         is_report &= sizes[blocks] > MIN_GAP_FACTOR * np.sort(sizes)[len(sizes) // 2]
     return sample.compress(~is_report)
@@ -290,17 +294,23 @@ def _impute_times(sample: Rows, field_sizes: Sequence[int], max_unjoined_rate: f
         sample, is_unmatched, is_open if has_reports else find_controls(codes), field_sizes
     )
 
-    is_control = is_open if (is_open & ~is_timed).any() else find_controls(codes)
+    has_open_peers = (is_open & ~is_timed).any()
+    is_control = is_open if has_open_peers else find_controls(codes)
     is_outside = is_statement = is_timed & (codes > LabelCode.TRANSACTION.value)
     if len(control_times := times[is_control & is_timed]):
         start_s = control_times[int(LATE_POSTING_SHARE * len(control_times))]
-        is_outside = is_statement & ((times < start_s) | (times > control_times[-1]))
-        is_common = is_outside.sum() > MIN_OUTSIDE_SHARE * is_statement.sum()
-        max_rate = 1 if (flags[is_outside] & JOINED).any() else max_unjoined_rate
-        is_outside &= is_common and _is_rate_plausible(
-            sample, is_outside, is_control & ~is_timed, max_rate
-        )
-    _spread_statements(sample, is_outside, is_control & ~is_timed, field_sizes)
+        stop_s = control_times[-1] if has_open_peers else np.inf  # Labelled rows are a history.
+        is_outside = is_statement & ((times < start_s) | (times > stop_s))
+        is_outside &= is_outside.sum() > MIN_OUTSIDE_SHARE * is_statement.sum()
+    is_peer = is_control & ~is_timed
+    is_decided = is_outside & (compute_uniforms(sample) < sample["rate"][is_peer].min(initial=1))
+    if 2 * (flags[is_decided] & JOINED > 0).sum() <= is_decided.sum():
+        # These may have other ids, but rows with their own labels of 1 need no reports.
+        is_outside &= has_open_peers or not (codes[~is_timed] == LabelCode.FRAUD.value).any()
+    # JOINED alone is no proof, because every report that release 0.4.0 stored has it.
+    if len(control_times) or not has_open_peers:
+        is_outside &= _is_rate_plausible(sample, is_outside, is_peer, max_unjoined_rate)
+    _spread_statements(sample, is_outside, is_peer, field_sizes)
     return _sort_sample(sample)
 
 
