@@ -64,6 +64,11 @@ looks like less fraud. Not every failure of the earlier sets was fixed: bursts w
 and late labels without times beside a flood, still give 2 to 2.8 times the rate. So more rare failures are likely.
 The six figures of `benchmarks.local_cards` are unchanged.
 
+Three later sets, from seeds 500000, 600000 and 700000, had 5 failures each. Two were bugs of a new rule
+([local-mixed-feeds.md](local-mixed-feeds.md)); the other 13 are open. Two of those are off by over five times. Seed 600438 (0.12) has
+about a tenth of its reports throughout its sampled rows, which looks like less fraud. Seed 701655 (20) has 7 ordinary frauds beside a
+burst, and no report for nine tenths of its rows. Most others have small bursts, or chance, among few frauds.
+
 ## Costs
 
 - A real change of the rate is followed later. docs/local-model.md has the table, from the median of three seeds. In the

@@ -30,6 +30,9 @@ frauds. On new recordings of seeds 0 to 9, with reports, the members over 2% beh
 training alone. Its snapshot's level is 3.65 times the fraud rate, and the floor then raises all other rows to reach it. So the patch
 was rejected: the ranking cannot improve while the floor is defined by the snapshot's mean score.
 
+New recordings of seeds 10 to 19, with the snapshots of release 0.4.0, have 22 of 110 members over 2% behind, both before and after
+[local-mixed-feeds.md](local-mixed-feeds.md). The worst went from 26.6% to 27.9%, and CPU time from 51 to 59 s in one run each.
+
 ## Cost
 
 Thread CPU time of these replays, from one run each on a loaded machine, rose from 13.7 to 18.5 s with prompt labels, and

@@ -24,13 +24,14 @@ only frauds have, and `test_card_features.py` failed. New values must now be in 
 
 ## Bugs in the fix
 
-A second tester found the first five, and the generator's seeds 500499 and 501325 the last.
+A second tester found the first six, and the generator's seeds 500499 and 501325 the last.
 
 | First attempt | What it broke | Now |
 | --- | --- | --- |
 | Reports that repeat a label 1 counted as labels. | An export with today's flags and its disputes: 0.40 | Only unreported labels count. |
 | Reports went to any untimed controls. | Disputes of later transactions beside a labelled history: 2.9 | Rows with labels of 1 take only reports that meet their ids. |
 | The same, by the flag `JOINED` | After an upgrade from 0.4.0, whose reports all get it: 3.6 | At most three times the declared rate is moved, so a member above that still loses such reports. |
+| Separate frauds were spread over all controls. | Unlabelled transactions followed: 0.22 | Labelled controls take them, if any exist. |
 | A young feed kept the whole declared rate. | A member with a sixth of that rate: 4.6 | An extrapolation bounds the floor. Its slope is tuned: half of it left a level of 0.44. |
 | A gap was judged only against the median block. | A pilot before a dense, unreported feed lost all its reports. | A gap also needs 30 times the declared rate. |
 | The rate before an outage included bursts and chance. | 2.2 and 2.4 | It excludes bursts, less one standard deviation. |

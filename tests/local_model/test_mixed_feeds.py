@@ -223,3 +223,10 @@ def test_backlog_that_an_upgrade_marked_as_joined_does_not_add_to_untimed_labels
     sample = member.model._sample
     sample["flags"][sample["code"] == LabelCode.FRAUD_REPORT] |= JOINED
     assert member.load_state(member.model.encode_state()).measure_quality().level < 1.5
+
+
+def test_separate_frauds_are_not_spread_over_unlabelled_transactions():
+    member = Member().send_rows(remove_times(FRAUDS))
+    member.send_rows(remove_times(ROWS.select_rows(ROWS.labels == 0)), arrival_s=NOW_S + 5)
+    rows = remove_labels(create_history(3 * ROW_COUNT, NOW_S + 10, seed=6))
+    check_quality(member.send_rows(rows, arrival_s=NOW_S + 10 + rows.row_count))

@@ -85,6 +85,8 @@ def _date_separate_frauds(sample: Rows) -> Rows:
     The nearest arrival of a control is a fraud's anchor, and each control has the nearest anchor.
     """
     is_control, is_fraud = find_controls(sample["code"]), find_frauds(sample["code"])
+    if (is_legitimate := sample["code"] == LabelCode.LEGITIMATE.value).any():
+        is_control = is_legitimate
     is_separate = sample["flags"][is_fraud] & TIME_FLAGS == UNTIMED
     if not (is_separate.any() and is_control.any()):
         return sample
