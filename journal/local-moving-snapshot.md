@@ -16,3 +16,7 @@ snapshot and no fault, 3 had a fall of over 0.1 within 1.2 s, and the largest wa
 to 86, and two had no refit. So sampling noise gives falls of nearly that size. A fall of 0.2 was not reproduced.
 
 Test: `test_snapshot_that_learns_what_the_rows_show_is_not_counted_twice` in `tests/local_model/test_ordinary_feeds.py`.
+
+Open: only a refit applies the floor for incomplete reports. In 2 of 5 runs on real learners, the level was 0.70 times the snapshot's, and
+0.94 after a restart. A rise of the snapshot between refits reproduces that in-process, in
+`test_floor_for_incomplete_reports_follows_a_rise_of_the_snapshot`. No fix has been tried.

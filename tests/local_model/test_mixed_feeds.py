@@ -11,6 +11,7 @@ from tests.local_model.member import (
     PRIOR,
     PROBES,
     ROW_COUNT,
+    TRUTH,
     Member,
     create_history,
     remove_labels,
@@ -230,3 +231,15 @@ def test_separate_frauds_are_not_spread_over_unlabelled_transactions():
     member.send_rows(remove_times(ROWS.select_rows(ROWS.labels == 0)), arrival_s=NOW_S + 5)
     rows = remove_labels(create_history(3 * ROW_COUNT, NOW_S + 10, seed=6))
     check_quality(member.send_rows(rows, arrival_s=NOW_S + 10 + rows.row_count))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a refit applies the floor")
+def test_floor_for_incomplete_reports_follows_a_rise_of_the_snapshot():
+    reports = REPORTS.select_rows(np.arange(0, REPORTS.row_count, 4))
+    member = Member(TRUTH).send_rows(TRANSACTIONS, reports)
+    member.load_state(member.model.encode_state())  # This refits, so no periodic refit is due.
+    member.snapshot = TRUTH + np.float32(np.log(1.35)) * (PRIOR != 0)
+    member.model.advance_rounds(7, member.snapshot)
+    if task := member.model.create_refit_task(member.snapshot):
+        task()()
+    assert member.measure_quality().level / 1.35 > 0.9
