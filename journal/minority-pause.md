@@ -55,7 +55,16 @@ The product's loss after 500 rounds, on fresh seeds:
 | 24 alone | 0.007 | -0.014 | -0.066 | -0.006 | 0.014 |
 | Halves | **0.036** | 0.011 | -0.075 | -0.009 | 0.006 |
 
-Disagreement was at most 0.03.
+Disagreement was at most 0.03. At 72c4348, 6 of 15 runs on further seeds missed the bound:
+
+| Seed | 30 | 31 | 32 | 33 | 34 |
+| --- | --- | --- | --- | --- | --- |
+| 8 islands of 4 | **0.031** | 0.019 | 0.017 | -0.002 | 0.009 |
+| 24 alone | **0.033** | **0.024** | **0.025** | 0.007 | **0.021** |
+| Halves | 0.019 | **0.028** | 0.011 | 0.004 | 0.015 |
+
+The islands of seed 30 lose 0.032 at 580859c. A catch-up of twice the speed changed three of the misses from 0.031, 0.024 and 0.028 to
+0.065, 0.034 and 0.016.
 
 ## What remains
 

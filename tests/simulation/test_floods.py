@@ -43,3 +43,10 @@ def test_most_floods_at_new_merchants_are_learned_within_40_s(label_delay_s):
 def test_floods_wait_for_their_windows_without_alarms(monkeypatch):
     monkeypatch.setattr(planning, "MAX_GROUPED_COUPLING", 0)
     assert count_learned_floods(0) <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/early-alarms.md")
+def test_most_floods_are_learned_in_every_run():
+    for seed in range(10):
+        for label_delay_s in (0, 2):
+            assert count_learned_floods(label_delay_s, seed) >= 5
