@@ -36,11 +36,18 @@ that were held open through a partition, which left islands 0.05 to 0.17 behind.
 - If most of the roster is silent, and most running members start at once after genesis, they wait for 6 minutes.
 - A paused learner makes one more dial per 25 rounds, and up to 48 once it finds inactive members. No format or protocol changed.
 
-## Open
+## A regression: restarted members paused beside one that trained
 
 An independent tester ran three of seven members beside silent hosts, and restarted two. Those expected the roster and paused, while the
-third kept its quorum and trained alone. They disagreed by 0.43 until the timeout. The fix above caused this, and stays because the bugs
-that it removed lost the model. It has no test yet: the network of the core tests did not reproduce it.
+third kept its quorum and trained alone. They disagreed by 0.43 until the timeout.
+
+Each had the vote of one of its two neighbors, and needed most. One neighbor's votes now suffice. That gives a liar no new power, because it
+could already end a pause by [claiming members](claimed-members.md). A new process no longer takes its first vote as final: if the neighbor
+had only not yet noticed a split, that process would now make the whole side train. Two that start in those seconds, and are neighbors, still can.
+
+`test_learners_that_restart_together_resume_beside_one_that_trains` failed in all four cases with a clean stop, and in none with a crash.
+
+## Open
 
 Two survivors of stopped members no longer pause, so a forward step of one's clock again skips rows, as in release 0.4.0.
 `test_remaining_neighbor_with_a_fast_clock_drops_no_deferred_row` has that as an expected failure.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from meshwell.core.status import PauseReason
+from meshwell.learning import quorum
 from meshwell_testbed.faults import Crash, DiskWipe, Shutdown, create_partition
 from meshwell_testbed.simulation import Simulation, SimulationSettings
 from tests.simulation.support import get_violations, start_simulation
@@ -55,6 +56,44 @@ def test_learner_that_restarts_beside_training_neighbors_needs_no_majority_of_th
     with start_simulation(9, faults) as simulation:
         simulation.run_rounds(180)
         assert simulation.get_statuses()[0].shared_row_count > 0
+
+
+@pytest.mark.parametrize("fault_type", [Crash, Shutdown])
+@pytest.mark.parametrize(("running_count", "restarted_count"), [(3, 2), (4, 3), (5, 3), (10, 9)])
+def test_learners_that_restart_together_resume_beside_one_that_trains(
+    fault_type, running_count, restarted_count
+):
+    member_count = 2 * running_count + 1
+    faults = [
+        Crash(members=range(running_count, member_count)),
+        fault_type(members=range(restarted_count), start_round=100, duration_rounds=3),
+    ]
+    with start_simulation(member_count, faults) as simulation:
+        simulation.run_rounds(240)
+        statuses = simulation.get_statuses()[:running_count]
+    assert [status.pause_reason for status in statuses] == [None] * running_count
+    assert all(status.shared_row_count for status in statuses)
+
+
+def test_timeout_of_one_learner_ends_the_pause_of_its_whole_side(monkeypatch):
+    monkeypatch.setattr(quorum, "PAUSE_TIMEOUT_CYCLES", 30)
+    faults = [
+        Crash(members=range(3, 7), start_round=30),
+        Crash(members=[0, 1], start_round=200, duration_rounds=3),
+    ]
+    with start_simulation(7, faults) as simulation:
+        simulation.run_rounds(330)
+        assert [status.pause_reason for status in simulation.get_statuses()[:3]] == [None] * 3
+
+
+@pytest.mark.parametrize("restart_round", range(88, 112, 4))
+def test_restart_at_the_start_of_a_partition_does_not_end_the_pause(restart_round):
+    faults = create_partition([range(9), range(9, 20)], 100)
+    faults.append(Shutdown(members=[0], start_round=restart_round, duration_rounds=1))
+    with start_simulation(20, faults) as simulation:
+        simulation.run_rounds(260)
+        reasons = {status.pause_reason for status in simulation.get_statuses()[:9]}
+    assert reasons == {PauseReason.NO_QUORUM}
 
 
 def test_survivors_of_a_power_loss_resume_and_share_every_row_that_waited():
