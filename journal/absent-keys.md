@@ -10,7 +10,11 @@ Kafka example dropped valid messages.
 **Fix.** `RowSchema.check_row_keys` judges each row. An absent feature is missing, as the manual says. The
 batch check had also caught misspelled keys, which would now have become missing values silently. So a row
 is refused if an unused key equals an absent required one up to case and spacing, or if it has unused keys
-and no feature. A key with an unrelated name cannot be told from an unused one.
+and no feature. A later tester showed what that had left: rows with `event_time` and no `hour`, which `ingest` derives, were
+scored with a missing hour. For a score, the time now counts as a key that may hold the hour.
+
+**Still open.** A key with an unrelated name, such as `amt`, has the bytes of an unused key beside an omitted null. Refusing both would
+stop feeds that follow the manual, and judging by the batch was this bug.
 
 **Cost.** A row that lacks a required key and has an unused one is decoded a second time, in Python.
 

@@ -103,7 +103,7 @@ seconds_since_last distance_from_last_transaction CUSTOMER_ID_AVG_AMOUNT_7DAY_WI
 ratio_to_median_purchase_price prevAmount spend_mtd rolling_spend amount_zscore distinct_merchants
 txn_count num_declines is_new_merchant repeat_retailer txns_per_day TERMINAL_ID_RISK_1DAY_WINDOW
 daily_spend hourly_count spend_this_month days_since_txn time_delta unique_merchants failed_attempts
-consecutive_declines count_1y txncount spend_3d SPEND_24H_USD spend24hUsd"""
+consecutive_declines count_1y txncount spend_3d SPEND_24H_USD spend24hUsd spend_3d_authorized"""
 ORDINARY_NAMES = """item_count account_age_days days_since_account_open hour txn_hour day_of_week
 installment_count total_amount is_3ds 3d_secure IS_3DS distance_from_home card_expiry_month
 daily_limit is_weekend transaction_month txn_type number_of_items hour_24 CVV2_MATCH CVV2_STATUS

@@ -7,7 +7,7 @@ import uuid
 import numpy as np
 import pytest
 
-from meshwell.features import InvalidInputError, RowKind
+from meshwell.features import DEFAULT_FEATURES, InvalidInputError, RowEncoder, RowKind
 from tests.features.samples import ENCODER, ROW, create_body, encode_body, hash_transaction_ids
 from tests.features.twin import compute_fnv, mix_code
 
@@ -129,3 +129,13 @@ def test_id_keeps_the_hash_that_0_4_0_stored(text, hashed_text):
 def test_rounded_float32_category_is_refused_in_a_row():
     with pytest.raises(InvalidInputError, match=r"'merchant_id'.*float32"):
         ENCODER.encode_rows([ROW | {"merchant_id": np.float32(123_456_789)}])
+
+
+def test_row_with_a_time_is_not_scored_without_its_hour():
+    encoder = RowEncoder(DEFAULT_FEATURES)
+    row = {"amount": 12.5, "event_time": "2026-03-01T02:15:00Z"}
+    rows = [row | {"hour": 2}, row | {"hour": None}, {"amount": 12.5, "note": "unused"}, row]
+    with pytest.raises(InvalidInputError, match=r"row 4: .*absent: 'hour'$"):
+        encoder.encode_rows(rows, None)
+    with pytest.raises(InvalidInputError, match=r"row 4: .*absent: 'hour'$"):
+        list(encoder.encode_body(json.dumps(rows).encode(), "application/json", kind=None))

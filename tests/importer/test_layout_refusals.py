@@ -1,12 +1,14 @@
 """A layout that would change the meaning of values is refused, even if rows may be rejected."""
 
 from dataclasses import replace
+from datetime import UTC
 from itertools import permutations
 
 import pytest
 
-from meshwell.features import FeatureSpec, Field, InvalidInputError
+from meshwell.features import DEFAULT_FEATURES, FeatureSpec, Field, InvalidInputError
 from meshwell.importer import ReadOptions, open_file_reader
+from meshwell.importer.identity import read_anonymous_chunks
 from tests.features.samples import SPEC, format_csv, generate_rows
 from tests.importer.test_time_spellings import FORMATS
 
@@ -62,3 +64,20 @@ def test_second_header_in_another_spelling_and_order_is_refused(spell_name, writ
 def test_other_codes_are_no_signs(name, codes, write_input):
     rows = [{"amount": 5, name: code, "is_fraud": 0} for code in codes]
     assert count_valid_rows(write_input(format_csv(rows))) == len(rows)
+
+
+@pytest.mark.parametrize("later_purchase_count", [0, 100_000])
+def test_adjacent_refunds_are_not_taken_for_a_sign_convention(write_input, later_purchase_count):
+    lines = ["12.50,0\n"] * 800_000 + ["-2.50,0\n"] * 700_000 + ["9.50,0\n"] * later_purchase_count
+    assert count_valid_rows(write_input("amount,is_fraud\n" + "".join(lines))) == len(lines)
+
+
+@pytest.mark.parametrize("second", range(10))  # One of these is a valid check digit.
+def test_compact_timestamp_is_not_taken_for_a_card_number(write_input, second):
+    spec = FeatureSpec(
+        "is_fraud", tuple(x for x in DEFAULT_FEATURES.fields if x.name == "hour"), version=2
+    )
+    path = write_input(f"event_time,amount,is_fraud\n2026030109150{second},2.50,0\n")
+    with open_file_reader(path, spec, ReadOptions(time_zone=UTC)) as reader:
+        assert "hour" in reader.column_indexes
+        assert sum(chunk.batch.row_count for chunk in read_anonymous_chunks(reader)) == 1

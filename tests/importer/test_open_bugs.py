@@ -1,14 +1,14 @@
 """Inputs that are still misread or counted twice; see journal/indistinguishable-inputs.md."""
 
-import re
 from contextlib import suppress
 
 import pytest
 
 from meshwell.client import ApiError
 from meshwell.features import InvalidInputError
+from meshwell.features.cardholders import is_velocity_column
 from meshwell.importer.cursor import ResumeError
-from tests.features.samples import assert_batch_matches, format_csv
+from tests.features.samples import ENCODER, ROW, assert_batch_matches, format_csv
 from tests.importer.support import read_batch
 from tests.importer.test_ingest_with_ids import create_rows
 
@@ -45,18 +45,22 @@ def test_overlap_of_three_rows_counts_once(driver):
     assert driver.count_transactions() <= 200
 
 
-@expect_failure("rows with ids leave nothing in the history; see journal/ignored-ids.md")
-def test_rows_count_once_after_their_id_column_is_deleted(driver):
-    text = format_csv(create_rows(driver, 300))
-    driver.ingest_text(text)
-    with suppress(ResumeError, InvalidInputError):
-        driver.ingest_text(re.sub("(?m)^[^,\n]*,", "", text))
-    assert driver.count_transactions() == 300
-
-
 @expect_failure("shifted rows with an empty last cell have the bytes of trailing delimiters")
 def test_rows_that_are_all_shifted_into_an_empty_last_column_are_not_misread(write_input):
     path = write_input("is_fraud,amount,mcc,merchant_id,memo\n" + "0,2,50,5411,shop,\n" * 3)
     expected = {"is_fraud": 0, "amount": 2.5, "mcc": 5411, "merchant_id": "shop"}
     with suppress(InvalidInputError):
         assert_batch_matches(read_batch(path), [expected] * 3)
+
+
+@expect_failure("a key with another name has the bytes of an unused one; journal/absent-keys.md")
+def test_feature_under_another_key_is_not_scored_as_missing():
+    row = {"amt" if name == "amount" else name: value for name, value in ROW.items()}
+    with suppress(InvalidInputError):
+        assert_batch_matches(ENCODER.encode_rows([row]), [ROW])
+
+
+@expect_failure("only a column's name is known; see journal/velocity-names.md")
+@pytest.mark.parametrize(("name", "is_velocity"), [("v17", True), ("pin_attempts", False)])
+def test_velocity_column_is_recognized_whatever_its_name(name, is_velocity):
+    assert is_velocity_column(name) == is_velocity

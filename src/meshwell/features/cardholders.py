@@ -57,7 +57,7 @@ _VELOCITY_PATTERN = re.compile(
 )
 _DURATION_PATTERN = re.compile(rf"\d[ _]?(?i:{_TIME_UNIT})(?![a-z]|(?<![a-z])[A-Z])")
 _PAYMENT_TERM_PATTERN = re.compile(
-    r"(?i)3d.?(?:secure|auth)|(?:secure|\bis).?3d|p2m|recurring.?freq"
+    r"(?i)3d.?secure|^3d.?auth|(?:secure|\bis).?3d|p2m|recurring.?freq"
 )
 _VALUE_PATTERNS = {
     "Social Security numbers": re.compile(r"\d{3}[- ]\d\d[- ]\d{4}"),

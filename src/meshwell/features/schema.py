@@ -76,6 +76,12 @@ def _create_kind_rules(label_column: str, kind: RowKind) -> list[ColumnRule]:
     ]
 
 
+def _list_source_keys(rule: ColumnRule) -> set[str]:
+    """Return the normalized names of the columns from which a file's feature would be read."""
+    names = [rule.name, EVENT_TIME_COLUMN] if rule.format == "hour" else [rule.name]
+    return set(map(normalize_column_name, names))
+
+
 def create_column_rules(spec: FeatureSpec, kind: RowKind | None) -> dict[str, ColumnRule]:
     """Return the rule of each column that rows of `kind` can have."""
     return {rule.name: rule for rule in get_row_schema(spec, kind).rules}
@@ -112,7 +118,7 @@ class RowSchema:
         self.kind = kind
         feature_names = spec.column_names
         self.rules = [_create_feature_rule(spec, name) for name in feature_names]
-        self.feature_keys = {name: normalize_column_name(name) for name in feature_names}
+        self.feature_keys = {rule.name: _list_source_keys(rule) for rule in self.rules}
         self._missing_codes = np.array([[x.compute_code(None)] for x in self.rules], np.uint64)
         for rule in _create_kind_rules(spec.label_column, RowKind(kind)) if kind else ():
             if rule.name in feature_names:  # Version 1 did not reserve these names.
@@ -149,7 +155,7 @@ class RowSchema:
             absent_rules = [
                 rule
                 for rule in absent_rules
-                if rule.name not in self.feature_keys or self.feature_keys[rule.name] in unused_keys
+                if rule.name not in self.feature_keys or self.feature_keys[rule.name] & unused_keys
             ]
         if any(rule.is_required for rule in absent_rules):
             self.check_absent_columns(absent_rules, f"row {row_index + 1}: ")

@@ -1,4 +1,4 @@
-"""An SQLite file with digests of the batches that were sent without ids.
+"""An SQLite file with digests of the batches that were sent.
 
 It only refuses input, or finds a producer: the learner's cursor decides which rows are sent.
 """
@@ -6,7 +6,7 @@ It only refuses input, or finds a producer: the learner's cursor decides which r
 import os
 import sqlite3
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -63,9 +63,9 @@ class IngestHistory:
         self._connection = connection
         self._file_name = file_name
 
-    def has_other_producers(self, producer_id: str) -> bool:
-        query = "SELECT 1 FROM batches WHERE producer_id != ? LIMIT 1"
-        return bool(self._connection.execute(query, (producer_id,)).fetchall())
+    def has_other_producers(self, own_ids: tuple[str, str]) -> bool:
+        query = "SELECT 1 FROM batches WHERE producer_id NOT IN (?, ?) LIMIT 1"
+        return bool(self._connection.execute(query, own_ids).fetchall())
 
     def has_first_digest(self, producer_id: str, first_digest: bytes | None) -> bool:
         query = "SELECT 1 FROM batches WHERE producer_id = ? AND first_digest = ? AND stop_index"
@@ -142,10 +142,10 @@ def _create_file(path: Path) -> None:
 def open_history(path: Path, input_path: Path | None, has_ids: bool) -> Iterator[IngestHistory]:
     """Open the history, for a run that reads `input_path` or standard input.
 
-    Rows with ids add nothing to it, so they do not create it: the account may have no home.
+    Rows with ids do not require it, because the account may have no home.
     """
     file_name = input_path.name.encode(errors="replace").decode() if input_path else "-"
-    if not has_ids:
+    with suppress(HistoryError) if has_ids else nullcontext():
         _create_file(path)
     database = path if is_present(path) else ":memory:"
     try:

@@ -42,7 +42,9 @@ def read_anonymous_chunks(reader: FileReader) -> Iterator[FileChunk]:
             file_column = chunk.source.header[reader.column_indexes[name]]
             cells = column.distinct_cells[: cardholders.MAX_SAMPLE_SIZE]
             # Shorter cells match no pattern, and most columns have no others.
-            sample = cells.to_pylist() if pc.max(pc.binary_length(cells)).as_py() > 7 else ()
+            is_long = pc.max(pc.binary_length(cells)).as_py() > 7
+            # A timestamp can have the digits of a card number, but only its hour is read.
+            sample = cells.to_pylist() if is_long and reader.rules[name].format != "hour" else ()
             reasons |= cardholders.find_cardholder_columns({file_column: (), name: sample})
         if reasons:
             raise FeatureSpecError(

@@ -1,7 +1,7 @@
 """Sends the rows of a file to a learner, each row once.
 
 The learner recognizes a row with an id, so all such rows are sent. Rows that were ingested without
-ids are recognized here, by the file's cursor and by the history.
+ids, or are repeated without them, are recognized here, by the file's cursor and by the history.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -48,6 +48,7 @@ from meshwell.importer.overlap import (
     list_ordered_overlaps,
     list_unordered_overlaps,
     record_batch,
+    record_batch_with_ids,
 )
 from meshwell.importer.reader import FileReader
 from meshwell.importer.rejects import RejectsWriter
@@ -213,6 +214,10 @@ class FileIngest:
             batch_rows = rows.slice_rows(start, start + BATCH_ROW_COUNT)
             if self.has_ids:
                 receipt = self._send_batch(batch_rows, producer, tracker.get_cursor().format_text())
+                if receipt.duplicate_row_count < batch_rows.batch.row_count:
+                    record_batch_with_ids(
+                        self.history, self.reader.spec, SHARED_PRODUCER_ID, batch_rows.batch
+                    )
             else:
                 receipt = self._send_recorded_batch(batch_rows, producer, tracker)
             self.summary.add_receipt(receipt, batch_rows.batch)
@@ -220,27 +225,28 @@ class FileIngest:
     def _check_overlap(self, rows: ValidRows, next_rows: ValidRows, producer_id: str) -> None:
         """Refuse rows that the learner has from another producer, or could share again."""
         is_exempt = self.is_local_only or self.reader.kind is RowKind.FRAUD_REPORTS
-        if (
-            is_exempt
-            or self.is_overlap_allowed
-            or not self.history.has_other_producers(producer_id)
-        ):
+        own_ids = (producer_id, SHARED_PRODUCER_ID if self.has_ids else producer_id)
+        if is_exempt or self.is_overlap_allowed or not self.history.has_other_producers(own_ids):
             return
         get_row_count = cache(self._get_cursor_row_count)
         for row_index, sent in self._list_overlaps(rows, next_rows):
-            if sent.producer_id == producer_id:
+            if sent.producer_id in own_ids:
                 continue
-            if sent.is_covered(get_row_count(sent.producer_id)):
-                effect, advice = "and would count twice", "remove the repeated rows and run again"
+            if sent.producer_id == SHARED_PRODUCER_ID:
+                effect = "with ids, and would count twice"
+                advice = f"export or map the column {ID_COLUMN} and run again"
+            elif sent.is_covered(get_row_count(sent.producer_id)):
+                effect = "without ids, and would count twice"
+                advice = "remove the repeated rows and run again"
             elif self.is_unfenced:
-                effect = "before a wipe or restore, and may have been shared"
+                effect = "without ids, before a wipe or restore, and may have been shared"
                 advice = "run again without --unfence"
             else:
                 continue
             line_number = [*rows.line_numbers, *next_rows.line_numbers][row_index]
             raise ResumeError(
                 f"the rows around {self.reader.table.location_unit} {line_number} were already "
-                f"ingested from {sent.file_name!r}, without ids, {effect}. "
+                f"ingested from {sent.file_name!r}, {effect}. "
                 f"{self.summary.durable_row_count} rows of this file are ingested; {advice}, or "
                 "pass --allow-overlap if they are different transactions"
             )

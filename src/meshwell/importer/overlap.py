@@ -1,4 +1,4 @@
-"""Detects that a file repeats rows that were ingested without ids, as a rolling export does."""
+"""Detects that a file repeats rows of another, as a rolling export does, if either has no ids."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -17,6 +17,8 @@ from meshwell.importer.row_digests import (
 
 # So many rows at each end of a batch are all recorded. Of the others, only the sampled ones are.
 EDGE_ROW_COUNT = 256
+# A batch with ids leaves only a window for each so many rows, and its least row digests.
+ID_WINDOW_INTERVAL, ID_SAMPLE_ROW_COUNT = 256, 32
 MIN_EQUAL_ROW_COUNT = 8
 # Equal rows must be this much more frequent between two files than within either.
 MIN_REPEAT_RATIO = 4
@@ -55,6 +57,17 @@ def record_batch(
     first_digest = compute_first_digest(batch) if start_index == 0 else None
     stop_index = start_index + batch.row_count
     return history.add_batch(producer_id, stop_index, first_digest, repeat_share, kept_digests)
+
+
+def record_batch_with_ids(
+    history: IngestHistory, spec: FeatureSpec, producer_id: str, batch: EncodedBatch
+) -> None:
+    """Record enough to refuse these rows if a later file repeats them without their ids."""
+    starts, windows = next(list_windows(spec, batch))
+    _, indexes = np.unique(starts // ID_WINDOW_INTERVAL, return_index=True)
+    digests = compute_row_digests(batch)
+    kept_digests = np.concatenate([windows[indexes], np.sort(digests)[:ID_SAMPLE_ROW_COUNT]])
+    history.add_batch(producer_id, 0, None, compute_repeat_share(digests), kept_digests)
 
 
 def compute_first_digest(batch: EncodedBatch) -> bytes | None:

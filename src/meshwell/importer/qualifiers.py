@@ -1,6 +1,7 @@
 """Refuses a file in which an unread column, or a sign convention, changes what values mean."""
 
 import re
+from collections import Counter
 from collections.abc import Iterator, Mapping
 
 import numpy as np
@@ -60,17 +61,28 @@ def check_midnights(name: str, file_column: str, cells: pa.Array) -> None:
         )
 
 
-def check_signs(name: str, column: ConvertedColumn, unread_columns: Mapping[str, pa.Array]) -> None:
-    """Refuse amounts whose sign may not tell a refund from a purchase."""
+def check_signs(
+    name: str,
+    column: ConvertedColumn,
+    unread_columns: Mapping[str, pa.Array],
+    counts: Counter[str],
+) -> None:
+    """Refuse amounts whose sign may not tell a refund from a purchase.
+
+    `counts` accumulates the signs of the file's chunks, because its refunds may be adjacent.
+    """
     amounts = column.distinct_values.astype(float)[column.indexes]
     advice = (
         "export purchases as positive and refunds as negative amounts, or pass --signed-amounts if "
         "they already are"
     )
-    negative_count = np.count_nonzero(amounts < 0)
-    if negative_count >= MIN_NEGATIVE_COUNT and negative_count > np.count_nonzero(amounts > 0):
+    counts.update(
+        negative=int(np.sum(amounts < 0)), positive=int(np.sum(amounts > 0)), all=len(amounts)
+    )
+    negative_count = counts["negative"]
+    if negative_count >= MIN_NEGATIVE_COUNT and negative_count > counts["positive"]:
         raise InvalidInputError(
-            f"column {name!r}: {negative_count} of {len(amounts)} amounts are negative; {advice}"
+            f"column {name!r}: {negative_count} of {counts['all']} amounts are negative; {advice}"
         )
     for other_name, directions in _find_columns(unread_columns, _DIRECTION_PATTERN):
         is_credit = pc.match_substring_regex(directions, _CREDIT_PATTERN)

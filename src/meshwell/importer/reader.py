@@ -1,6 +1,7 @@
 """The file reader behind `ingest`, `data check`, `data infer` and `backtest`."""
 
 import time
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -75,6 +76,7 @@ class FileReader:
             self.rules, options.decimal_mark or table.decimal_mark, table.delimiter
         )
         self._is_time_ignored = False
+        self._sign_counts = {name: Counter[str]() for name in self.rules}
         self.blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
         self._check_kind()
         self._locate_columns(self.head.header)
@@ -226,7 +228,7 @@ class FileReader:
             if rule.role is Role.TIME or rule.format == "hour":
                 check_meridiems(name, source.cells[index], unread_columns)
             elif rule.format == "amount" and not is_sign_known:
-                check_signs(name, converted[name], unread_columns)
+                check_signs(name, converted[name], unread_columns, self._sign_counts[name])
 
     def _encode_chunk(self, original: TableChunk) -> FileChunk:
         self._locate_columns(original.header)
