@@ -7,6 +7,8 @@ import pytest
 from tests.local_model.earlier_states import get_batches, load_states
 from tests.local_model.member import (
     NOW_S,
+    PRIOR,
+    TRUTH,
     Member,
     create_history,
     measure_logits,
@@ -107,6 +109,30 @@ def test_frauds_raise_a_terminal_after_the_upgrade(release, is_new):
     member.send_rows(rows, *get_batches("" if is_new else "false-reports"), arrival_s=NOW_S + 5_000)
     assert member.measure_terminal_factor() > 20
     check_quality(member.measure_quality(), expected)
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("new_row_count", [0, 5_000])
+@pytest.mark.parametrize("snapshot", [PRIOR, TRUTH], ids=["prior", "truth"])
+def test_scores_follow_what_only_the_snapshot_has_learned(release, new_row_count, snapshot):
+    member = upgrade_member(release, "labelled")
+    if new_row_count:
+        member.send_rows(create_history(new_row_count, NOW_S, seed=3), arrival_s=NOW_S + 5_000)
+    expected = member.measure_quality()
+    member.snapshot = snapshot.copy()
+    member.snapshot[TERMINAL] += 5
+    assert member.measure_terminal_factor() > 8
+    member.model.refit_model(member.snapshot)
+    assert member.measure_terminal_factor() > 15
+    check_quality(member.measure_quality(), expected, 0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 stored no ids")
+def test_resent_frauds_count_once_although_their_ids_are_unknown():
+    names = "transactions reports false-reports"
+    member = Member().load_state(load_states()["0.3.0"][names][0]).send_rows(*get_batches(names))
+    expected = upgrade_member("0.3.0", names).send_rows(*get_batches(names))
+    assert member.measure_terminal_factor() < 1.2 * expected.measure_terminal_factor()
 
 
 @pytest.mark.parametrize("has_times", [True, False])

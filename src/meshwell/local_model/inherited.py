@@ -25,6 +25,7 @@ from meshwell.local_model.sample import (
     find_frauds,
 )
 from meshwell.local_model.training_set import TrainingSet
+from meshwell.local_model.weights import HALF_EVIDENCE_FRAUD_COUNT
 
 MIN_REFUTING_COUNT, REFUTED_FACTOR = 10, 8.0
 MAX_INHERITED_FRAUD_COUNT = 1_000.0  # The filters of those releases forgot older frauds.
@@ -65,9 +66,10 @@ class InheritedModel(msgspec.Struct, frozen=True):
         sample: Rows,
         row_counts: Float32Array,
         fitted: Float32Array,
+        snapshot: Float32Array,
         field_sizes: Sequence[int],
     ) -> Float32Array:
-        """Return the weights after the new frauds and the retractions in `sample`.
+        """Return the weights after the change to `snapshot`, and `sample`'s frauds and retractions.
 
         A value with many new frauds gets at least its `fitted` weight.
         """
@@ -98,6 +100,11 @@ class InheritedModel(msgspec.Struct, frozen=True):
         count = min(self.fraud_count, MAX_INHERITED_FRAUD_COUNT) + 1
         cancelled = is_large * np.minimum(1, RETRACTION_WEIGHT * retracted / (count * shares))
         weights += np.log(1 - cancelled + cancelled * np.exp(-effects.clip(0)))
+        changes = self._compute_unknown_changes(snapshot)
+        mean_changes = np.add.reduceat(row_shares * changes, starts)
+        changes -= mean_changes.repeat(sizes)
+        changes[0] = mean_changes.sum()
+        weights += changes / (1 + count * shares / HALF_EVIDENCE_FRAUD_COUNT)
         excesses = count_excesses(added)
         weights += np.log1p(excesses / (count * max_shares + added[0] * shares))
         np.maximum(weights, fitted, out=weights, where=excesses > 0)
@@ -106,6 +113,12 @@ class InheritedModel(msgspec.Struct, frozen=True):
         change -= retracted[0] - (is_large * retracted).max()
         weights[0] += math.log(max(1 / RETRACTION_WEIGHT, 1 + change / (self.fraud_count + 1)))
         return np.asarray(weights, np.float32)
+
+    def _compute_unknown_changes(self, snapshot: Float32Array) -> Float64Array:
+        """Return the snapshot's changes, without the part that only approaches these weights."""
+        weights, earlier = (np.frombuffer(data, "<f4") for data in (self.weights, self.snapshot))
+        known = snapshot.clip(np.minimum(weights, earlier), np.maximum(weights, earlier))
+        return np.asarray(snapshot - known, float)
 
 
 def is_refuted(weights: Float32Array, fitted: Float32Array, rows: TrainingSet) -> bool:
