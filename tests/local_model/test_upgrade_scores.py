@@ -83,6 +83,17 @@ def test_corrected_labels_of_lost_rows_raise_the_level_to_the_fraud_rate(release
     check_quality(member.send_rows(*get_batches("corrections")).measure_quality(), expected, 0)
 
 
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("name", ["reports", "untimed-reports", "labels"])
+def test_frauds_that_are_resent_without_their_transactions_keep_the_model(release, name):
+    member, (rows,) = upgrade_member(release, "labelled"), get_batches("labelled")
+    member.send_rows(create_history(1_000, NOW_S, seed=3), arrival_s=NOW_S + 1_000)
+    expected = member.measure_quality()
+    frauds = [rows.select_rows(rows.labels == 1)] if name == "labels" else get_batches(name)
+    member.send_rows(*frauds, arrival_s=NOW_S + 1_000)
+    check_quality(member.measure_quality(), expected, 0.05)
+
+
 def test_transactions_that_are_resent_after_their_ids_expired_count_once():
     member = upgrade_member("0.3.0", "transactions")
     member.id_flags.clear()

@@ -44,17 +44,21 @@ class InheritedModel(msgspec.Struct, frozen=True):
     fraud_count: float
 
     def compute_share(
-        self, sample: Rows, fitted_count: float, snapshot: Float32Array, field_sizes: Sequence[int]
+        self,
+        sample: Rows,
+        rows: TrainingSet | None,
+        snapshot: Float32Array,
+        field_sizes: Sequence[int],
     ) -> float:
-        """Return this model's share of the scores, beside a fit to `fitted_count` frauds."""
+        """Return this model's share of the scores, beside a fit to `rows`."""
         squares = (snapshot - np.frombuffer(self.snapshot, "<f4")) ** 2
         squared_change = float((squares / np.repeat(field_sizes, field_sizes)).sum())
-        # A fraud that was resent or retracted is no longer known only to this model.
-        is_restated = (sample["flags"] & RESTATED > 0) & ~find_controls(sample["code"])
+        is_restated = sample["flags"] & RESTATED > 0
         is_retracted = is_restated & (sample["code"] == LabelCode.RETRACTION.value)
-        restated_count, retracted_count = (
-            float((1 / sample["rate"][mask]).sum()) for mask in (is_restated, is_retracted)
-        )
+        retracted_count = float((1 / sample["rate"][is_retracted]).sum())
+        # A resent fraud replaces an inherited one only in the fit, which needs its transactions.
+        restated_count = retracted_count + (rows.restated_count if rows else 0.0)
+        fitted_count = float(rows.evidence.sum()) if rows else 0.0
         own_count = min(max(0.0, self.fraud_count - restated_count), MAX_INHERITED_FRAUD_COUNT)
         share = max(0.0, 1 - fitted_count / (2 * own_count + 1))
         valid_share = 1 - retracted_count / max(self.fraud_count, retracted_count, 1)
