@@ -80,6 +80,21 @@ def test_other_batch_needs_a_resume_after_a_failure(client, server, get_result):
     assert list_sent_indexes(server) == [0, 2]
 
 
+@pytest.mark.parametrize("error_index", range(5))
+def test_records_before_an_error_of_their_source_are_sent(server, error_index):
+    lines = [json.dumps([{"x": index}, str(index)]) for index in range(5)]
+    lines.insert(error_index, "{")
+    server.script = [NEW_PRODUCER, *map(create_receipt, (1, 2, 3))]
+    with Client(server.url, **TOKENS) as client:
+        producer, records = client.create_producer("p"), map(json.loads, lines)
+        with pytest.raises(json.JSONDecodeError):
+            producer.send_records(records, 3)
+        assert producer.cursor == (str(error_index - 1) if error_index else None)
+        producer.send_records(records, 3)
+    rows = [row for *_, body in server.requests[1:] for row in json.loads(body)]
+    assert rows == [{"x": index} for index in range(5)]
+
+
 def test_task_that_got_the_refusal_may_replace_an_invalid_batch(server):
     async def send_batches():
         async with AsyncClient(server.url, **TOKENS) as client:

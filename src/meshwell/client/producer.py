@@ -112,15 +112,25 @@ class ProducerCalls:
         local_only: bool = False,
         kind: RowKind | str = RowKind.LABELLED,
     ) -> Call[RowCounts]:
-        """Send (row, cursor after that row) pairs in batches, and total their receipts."""
+        """Send (row, cursor after that row) pairs in batches, and total their receipts.
+
+        If `records` raises, the rows before the error are sent, so no later cursor passes them.
+        """
         iterator, totals = iter(records), RowCounts()
         while True:
             with self._record_failure(None, invalid_batch_error=Exception):
-                chunk = list(islice(iterator, self.get_batch_row_count(batch_row_count)))
-                rows = [row for row, _ in chunk]
+                rows, cursor = [], None
+                try:
+                    for record in islice(iterator, self.get_batch_row_count(batch_row_count)):
+                        row, cursor = record
+                        rows.append(row)
+                except Exception:
+                    if rows:
+                        yield from self._send(rows, cursor, local_only, kind)
+                    raise
             if not rows:
                 return totals
-            totals += yield from self._send(rows, chunk[-1][1], local_only, kind)
+            totals += yield from self._send(rows, cursor, local_only, kind)
 
     def _remove_fence(self, is_history: bool = False) -> Call[None]:
         """Declare that no row sent from now on was ever submitted before."""
