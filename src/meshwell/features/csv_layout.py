@@ -19,6 +19,10 @@ _ID_PATTERN = re.compile(r"(?i)(\w+[-/#.]|(record|row|transaction)\W+)\d\S*")
 _NAME_COLUMN_PATTERN = re.compile(r"(?i)merch|name|shop|store|payee|vendor|seller|brand|descr")
 # Text with a space or colon, or a comment. A truncated id or date is none.
 _FOOTER_PATTERN = re.compile(r"#.*|(?=.*[^\W\d_]{3}).*[ :].*", re.DOTALL)
+_REPORT_FOOTER_PATTERN = re.compile(
+    r"(?i)\W*+(page \d+ ?(of|/) ?\d+|\d+ (rows?|records?)( affected| selected)?"
+    r"|end of (report|file))\W*"
+)
 _UNIT_PATTERN = re.compile(r"(?i)\W*+(usd|eur|gbp|cad|km|mi|miles|days?|h|hours?|utc)?\W*")
 MIN_TABLE_WIDTH = 3
 MAX_CELL_LENGTH = 300
@@ -54,11 +58,14 @@ def is_summary_row(cells: Sequence[str], header: Sequence[str]) -> bool:
     """Return whether the stripped `cells` are a footer, units, or a label and totals."""
     indexes = [index for index, cell in enumerate(cells) if cell]
     first_cell, *other_cells = (cells[index][:MAX_CELL_LENGTH] for index in indexes)
+    is_sparse = 2 * len(indexes) <= len(header)
+    if is_sparse and any(map(_REPORT_FOOTER_PATTERN.fullmatch, [first_cell, *other_cells])):
+        return True
     if re.match(SUMMARY_LABEL_PATTERN, first_cell):
         # "Total" is also a merchant.
         is_transaction = len(indexes) == len(header) and _NAME_COLUMN_PATTERN.search(header[0])
         # "TRL-17" and "row 17" are also ids.
-        has_id = 2 * len(indexes) > len(header) and _ID_PATTERN.fullmatch(first_cell)
+        has_id = not is_sparse and _ID_PATTERN.fullmatch(first_cell)
         return not (is_transaction or has_id) and all(map(_is_summary_cell, other_cells))
     if all(map(_UNIT_PATTERN.fullmatch, [first_cell, *other_cells])):  # Or a rule of dashes.
         return True

@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 
 from meshwell.features import InvalidInputError, format_value
 from meshwell.importer.chunk import ConvertedColumn
+from meshwell.importer.times import normalize_separators
 
 PREVIEW_ROW_COUNT = 100
 MIN_NEGATIVE_COUNT = 3  # A small file of an ordinary feed can have fewer refunds and nothing else.
@@ -49,7 +50,7 @@ def check_meridiems(name: str, cells: pa.Array, unread_columns: Mapping[str, pa.
 
 def check_midnights(name: str, file_column: str, cells: pa.Array) -> None:
     """Refuse to derive the hour `name` from timestamps that may be dates."""
-    times = cells.filter(pc.not_equal(cells, ""))
+    times = normalize_separators(cells.filter(pc.not_equal(cells, "")))
     if (
         len(times) >= MIN_MIDNIGHT_COUNT
         and pc.all(pc.match_substring_regex(times, _MIDNIGHT_PATTERN)).as_py()

@@ -170,7 +170,11 @@ class FileReader:
             for name, rule in self.rules.items()
             if rule.is_required and name not in (*indexes, *self.blank_names)
         ]
-        if absent_names:
+        # A JSON row may omit a null. An unused key could be that feature under another name.
+        may_omit = not self.table.has_header and len(set(indexes.values())) == len(header)
+        may_omit &= bool((indexes.keys() - self._derived_hour_names) & {*self.spec.column_names})
+        self._omitted_names = [x for x in absent_names if may_omit and x in self.spec.column_names]
+        if absent_names := [name for name in absent_names if name not in self._omitted_names]:
             file_columns = ", ".join(map(format_value, header[:MAX_LISTED_COLUMN_COUNT]))
             advice = "map a column with --column NAME=FILE_COLUMN"
             if self.spec.label_column in absent_names:
@@ -238,7 +242,9 @@ class FileReader:
         for name in self.rules.keys() & {EVENT_TIME_COLUMN, REPORT_TIME_COLUMN}:
             check_time_aliases(name, original, source, self.options)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
-        cells |= {name: pa.repeat("", len(source.cells)) for name in self.blank_names}
+        cells |= dict.fromkeys(
+            self.blank_names + self._omitted_names, pa.repeat("", len(source.cells))
+        )
         if source.header[0] == REJECT_COLUMNS[0]:
             cells = {name: unescape_cells(column) for name, column in cells.items()}
         self._detector.scan_chunk(cells, source.line_numbers)

@@ -111,6 +111,8 @@ class IngestSummary:
         if self.fenced_row_count > self.retraction_count and not is_local_only:
             absent_columns = None if is_joined or is_unfenced else reader.describe_absent_columns()
             sentences.append(absent_columns or _describe_fence(reader.kind, is_unfenced))
+            if absent_columns:
+                sentences.append("That helps later rows only; these stay local.")
         elif self.retraction_count:
             sentences.append("Retractions are always fenced.")
         return " ".join(sentences)

@@ -19,7 +19,7 @@ from meshwell.importer.time_agreement import (
     find_time_conflicts,
     list_wall_times,
 )
-from meshwell.importer.times import normalize_time_cells, parse_times
+from meshwell.importer.times import normalize_separators, normalize_time_cells, parse_times
 
 PREVIEW_ROW_COUNT = 100
 
@@ -201,7 +201,8 @@ def join_cells(dates: pa.Array, clocks: pa.Array) -> pa.Array:
     """Complete each date alone with its time of day, even an invalid one. Other cells give null."""
     is_day_number = pc.match_substring_regex(dates, r"^\d{5}([.,]0*)?$")
     parts = pc.extract_regex(
-        pc.if_else(is_day_number, normalize_time_cells(dates), dates), _DATE_PATTERN
+        pc.if_else(is_day_number, normalize_time_cells(dates), normalize_separators(dates)),
+        _DATE_PATTERN,
     )
     date_cells, zones = parts.flatten()
     zones = pc.if_else(pc.match_substring_regex(clocks, r"(?i)^[\d:., apm]*$"), zones, "")

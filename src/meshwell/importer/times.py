@@ -211,6 +211,12 @@ def normalize_time_cells(cells: pa.Array) -> pa.Array:
     return pc.replace_with_mask(cells, is_day_number, pc.ascii_lower(pa.array(text, pa.string())))
 
 
+def normalize_separators(cells: pa.Array) -> pa.Array:
+    """Write a space before the time of day and colons in it, which SAS, Oracle and DB2 do not."""
+    pattern = r"(?i)^(\d+[-/.]\w+[-/.]\d+|\d+[a-z]{3}\d+)[ _:-](\d\d?)[:.](\d\d)[:.](\d\d)"
+    return pc.replace_substring_regex(cells, pattern, r"\1 \2:\3:\4")
+
+
 def _split_times(cells: pa.Array) -> pa.StructArray:
     encoded_cells = cells.dictionary_encode()
     return pc.extract_regex(encoded_cells.dictionary, _TIME_PATTERN).take(encoded_cells.indices)
