@@ -69,6 +69,10 @@ Three later sets, from seeds 500000, 600000 and 700000, had 5 failures each. Two
 about a tenth of its reports throughout its sampled rows, which looks like less fraud. Seed 701655 (20) has 7 ordinary frauds beside a
 burst, and no report for nine tenths of its rows. Most others have small bursts, or chance, among few frauds.
 
+Seed 701655 had two causes. Its burst covered 23 of 59 small blocks. The typical rate included what each such block kept, so each
+iteration raised the next limit; it now excludes those blocks, which gave 6.1. And each block kept its own allowance of three frauds
+for chance; adjacent blocks in excess now share one, which gives 1.6.
+
 ## Costs
 
 - A real change of the rate is followed later. docs/local-model.md has the table, from the median of three seeds. In the

@@ -17,6 +17,12 @@ to 86, and two had no refit. So sampling noise gives falls of nearly that size. 
 
 Test: `test_snapshot_that_learns_what_the_rows_show_is_not_counted_twice` in `tests/local_model/test_ordinary_feeds.py`.
 
-Open: only a refit applies the floor for incomplete reports. In 2 of 5 runs on real learners, the level was 0.70 times the snapshot's, and
+## The floor lagged behind the snapshot
+
+Only a refit applied the floor for incomplete reports. In 2 of 5 runs on real learners, the level was 0.70 times the snapshot's, and
 0.94 after a restart. A rise of the snapshot between refits reproduces that in-process, in
-`test_floor_for_incomplete_reports_follows_a_rise_of_the_snapshot`. No fix has been tried.
+`test_floor_for_incomplete_reports_follows_a_rise_of_the_snapshot`.
+
+`floor.py` now keeps 512 validation rows, drawn in proportion to their expected frauds. At each change of the snapshot, it measures
+both models' levels on them and moves the bias, up or down. It leaves out large fields, because one drawn row at a flooded
+merchant would raise all scores. `test_level_between_refits_is_that_of_a_refit` compares the result with a refit.

@@ -20,7 +20,15 @@ than in the other order.
 
 Our own probe put 8,000 frauds at 50 merchants within minutes. Each flood counted as 20 frauds, against 400 others, so other merchants
 scored 10 times their rate, or 20 with reports. Floods that share a block now share one flood's weight, which gives 0.95, also for 150
-merchants. Open: 150 floods that are spread over 4% of the history still give 1.6 to 2.9 times the rate and no gain (7 to 19 before).
+merchants. Two causes remained:
+
+- **Floods over several blocks were undercounted.** The count was not divided by a flood's overlap with itself, so 150 floods
+  over 4% of the history gave 1.9 to 3.1 times the rate and no gain. Now they give 0.87 to 0.89, and a gain share of 0.73.
+  The division alone raised the loss on the terminals of `benchmarks.local_cards` from 0.0140 to 0.0157, since their floods always overlap.
+  So only floods beyond three times the median block's count, and that loss is 0.0140 again.
+- **Merchants with 13 to 23 frauds each were no floods.** Over 4% of the history, their frauds passed for a real rise: 5 to 16 times the
+  rate at other merchants. Within minutes, they were trimmed as a burst, and their own score was 0.00. `find_campaign_rows` now treats
+  merchants as floods if together they have most frauds of the blocks in excess. That gives 0.87 to 0.96 elsewhere, and scores of over 0.7 at them.
 
 Tests: `tests/local_model/test_mixed_feeds.py`, `test_two_deliveries_of_a_large_flood_give_the_same_scores` and
 `test_duplicates_change_no_score`.

@@ -17,7 +17,7 @@ from tests.local_model.member import (
     remove_labels,
     remove_times,
 )
-from tests.local_model.support import START_S, change_code, create_reports
+from tests.local_model.support import START_S, TERMINAL, change_code, create_reports
 from tests.local_model.test_ordinary_feeds import (
     DAY_S,
     FRAUDS,
@@ -178,20 +178,55 @@ def test_column_that_both_feeds_begin_to_fill_keeps_the_level(start_share):
     assert 0.5 < Member().send_rows(*batches).measure_quality().level < 2
 
 
-FLOODS_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="they outweigh the other frauds"
-)
-
-
 @pytest.mark.parametrize(
     ("terminal_count", "duration_s"),
-    [(5, 500), (50, 500), (150, 500), pytest.param(150, 5_000, marks=FLOODS_XFAIL)],
+    [(5, 500), (50, 500), (150, 500), (150, 5_000), (150, 15_000)],
 )
 def test_simultaneous_floods_keep_the_level_of_other_terminals(terminal_count, duration_s):
     burst = create_burst(8_000, duration_s=duration_s)
     terminals = np.setdiff1d(ROWS.indexes[:, -1], PROBES[:, -1])[:terminal_count]
     burst.indexes[:, -1] = np.resize(terminals, burst.row_count)
     check_quality(Member().send_rows(ROWS, burst))
+
+
+@pytest.mark.parametrize("has_reports", [False, True])
+@pytest.mark.parametrize("duration_s", [500, 5_000])
+@pytest.mark.parametrize("fraud_count", [2_000, 3_500])
+def test_campaign_of_small_floods_raises_only_its_terminals(fraud_count, duration_s, has_reports):
+    batches = [ROWS, burst := create_burst(fraud_count, duration_s=duration_s)]
+    terminals = np.setdiff1d(ROWS.indexes[:, -1], PROBES[:, -1])[:150]
+    burst.indexes[:, -1] = np.resize(terminals, fraud_count)
+    if has_reports:
+        batches = [TRANSACTIONS, REPORTS, remove_labels(burst), create_reports(burst, 600)]
+    check_quality(member := Member().send_rows(*batches))
+    assert expit(member.compute_logits(burst.indexes)).mean() > 0.5
+
+
+@pytest.mark.parametrize("spread_s", [0, 3_600, DAY_S])
+@pytest.mark.parametrize("interval_s", [14 * DAY_S, 30 * DAY_S, 90 * DAY_S])
+def test_reports_that_are_dated_by_their_list_keep_the_level(interval_s, spread_s):
+    rows, end_s = select_period(ROWS, 0, 1), NOW_S - DAY_S
+    rows.transaction_times[:] = end_s - np.linspace(90 * DAY_S, 0, ROW_COUNT)
+    reports = create_late_reports(rows, 10 * DAY_S)
+    reports.event_times = end_s - (end_s - reports.event_times) // interval_s * interval_s
+    reports.event_times += np.random.default_rng(0).uniform(0, spread_s, reports.row_count)
+    check_quality(Member().send_rows(remove_labels(rows), reports))
+
+
+def test_too_many_reports_without_any_transaction_keep_the_declared_rate():
+    reports = create_reports(create_burst(2_000, duration_s=ROW_COUNT), 600)
+    expected = Member().measure_quality().level
+    level = Member().send_rows(TRANSACTIONS, reports).measure_quality().level
+    assert level == pytest.approx(expected, rel=0.02)
+
+
+def test_reports_under_other_ids_count_beside_a_flood():
+    flood = create_burst(3_000, TERMINAL)
+    batches = select_period(REPORTS, 0, 1), create_reports(flood, 600)
+    for reports in batches:
+        reports.id_hashes += np.uint64(1)
+    check_quality(member := Member().send_rows(TRANSACTIONS, remove_labels(flood), *batches))
+    assert member.measure_terminal_factor() > 20
 
 
 def test_reports_that_repeat_current_labels_keep_the_level():
@@ -233,7 +268,6 @@ def test_separate_frauds_are_not_spread_over_unlabelled_transactions():
     check_quality(member.send_rows(rows, arrival_s=NOW_S + 10 + rows.row_count))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a refit applies the floor")
 def test_floor_for_incomplete_reports_follows_a_rise_of_the_snapshot():
     reports = REPORTS.select_rows(np.arange(0, REPORTS.row_count, 4))
     member = Member(TRUTH).send_rows(TRANSACTIONS, reports)
@@ -243,3 +277,17 @@ def test_floor_for_incomplete_reports_follows_a_rise_of_the_snapshot():
     if task := member.model.create_refit_task(member.snapshot):
         task()()
     assert member.measure_quality().level / 1.35 > 0.9
+
+
+@pytest.mark.parametrize("step", [1, 4], ids=["all-reports", "incomplete"])
+@pytest.mark.parametrize(("index", "change"), [(0, 0.4), (0, -0.4), (3, 1.2)])
+def test_level_between_refits_is_that_of_a_refit(index, change, step):
+    reports = REPORTS.select_rows(np.arange(0, REPORTS.row_count, step))
+    member = Member(TRUTH).send_rows(TRANSACTIONS, reports)
+    for _ in range(4):
+        member.snapshot = member.snapshot.copy()
+        member.snapshot[index] += change / 4
+        member.model.follow_snapshot(member.snapshot)
+    level = member.measure_quality().level
+    expected = member.load_state(member.model.encode_state()).measure_quality().level
+    assert level == pytest.approx(expected, rel=0.1)

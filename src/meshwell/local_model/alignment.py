@@ -46,7 +46,8 @@ MAX_UNJOINED_RATE_FACTOR = 3.0
 # A block of controls spans a gap if it has this multiple of the median's duration and reports,
 # and of that rate.
 GAP_BLOCK_COUNT, MIN_GAP_FACTOR = 64, 10
-# A merchant stands out with this share of those reports, plus this multiple of its share of rows.
+# A merchant stands out with this share of those reports, plus this multiple of its share of the
+# controls or of the joined reports.
 MAX_UNJOINED_MERCHANT_SHARE, ROW_SHARE_FACTOR = 0.1, 3.0
 
 
@@ -155,20 +156,26 @@ def _drop_unjoined_reports(
     )
     is_decided = compute_uniforms(reports) < limits
     is_joined = is_decided & (reports["flags"] & JOINED > 0)
-    # Most reports may lie in a gap, so this counts the transactions beside their middle half.
-    middle = slice(indexes[len(indexes) // 4], indexes[3 * len(indexes) // 4])
-    exposure = 2 * (is_control[middle] / sample["rate"][middle]).sum()
-    exposure += (1 / rates[flags[is_control] & UNTIMED > 0]).sum()
-    if not is_joined.any() and len(reports) - 1 <= max_unjoined_rate * exposure:
-        return _drop_reports_in_gaps(sample, max_unjoined_rate)
-    # Such reports at one merchant still raise its score.
+    # Such reports at one merchant are no sign of a gap, so they raise its score outside of gaps.
     merchants, is_unjoined = get_merchants(sample, field_sizes), is_decided & ~is_joined
     excesses = np.bincount(merchants[indexes], is_unjoined, sum(field_sizes)) / (
         is_unjoined.sum() + 1
     )
-    excesses -= ROW_SHARE_FACTOR * np.bincount(merchants, is_control, sum(field_sizes)) / len(rates)
+    excesses -= ROW_SHARE_FACTOR * np.maximum(
+        np.bincount(merchants, is_control, sum(field_sizes)) / len(rates),
+        np.bincount(merchants[indexes], is_joined, sum(field_sizes)) / (is_joined.sum() + 1),
+    )
     is_ordinary = excesses[merchants[indexes]] <= MAX_UNJOINED_MERCHANT_SHARE
     is_decided &= is_ordinary
+    if not is_joined.any() and len(ordinary := indexes[is_ordinary]):
+        # Most reports may lie in a gap, so this counts the transactions beside their middle half.
+        middle = slice(ordinary[len(ordinary) // 4], ordinary[3 * len(ordinary) // 4])
+        exposure = 2 * (is_control[middle] / sample["rate"][middle]).sum()
+        exposure += (1 / rates[flags[is_control] & UNTIMED > 0]).sum()
+        if len(ordinary) - 1 <= max_unjoined_rate * exposure:
+            return _drop_reports_in_gaps(sample, max_unjoined_rate)
+        if is_decided.sum() >= NEARBY_REPORT_COUNT:
+            return np.delete(sample, indexes)  # A remainder would pass for all of the fraud.
     sums, positions = np.append(0, is_joined[is_decided].cumsum()), is_decided.cumsum()
     ends = np.add.outer([-NEARBY_REPORT_COUNT, NEARBY_REPORT_COUNT], positions).clip(
         0, len(sums) - 1
@@ -178,7 +185,7 @@ def _drop_unjoined_reports(
     shares = (joined + 1) / (decided + 1)
     shares = np.where(is_decided, shares.min(0), shares.max(0))
     uniforms = (reports["key"] >> 16 & 255) / 256
-    is_dropped = is_ordinary & (uniforms >= np.interp(shares, JOINED_SHARE_RANGE, (0, 1)))
+    is_dropped = ~is_joined & (uniforms >= np.interp(shares, JOINED_SHARE_RANGE, (0, 1)))
     is_dropped &= np.where(is_decided, is_unjoined, uniforms * decided.sum(0) >= joined.sum(0))
     if is_unjoined.any():
         is_sent = is_control.copy()

@@ -1,0 +1,55 @@
+"""One merchant, or the value for a missing one, has most of the frauds throughout the history."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.local_model.member import ROW_COUNT, TRUTH, Member, create_history, remove_labels
+from tests.local_model.support import TERMINAL, create_reports
+from tests.local_model.test_ordinary_feeds import select_period
+
+FRAUD_RATE = 0.004
+
+
+def calibrate_weights(weights, rows):
+    for _ in range(3):
+        weights[0] += np.log(FRAUD_RATE / expit(weights[rows.indexes].sum(1)).mean())
+    return weights
+
+
+def create_risky_history(row_share, fraud_share, seed):
+    rng, rows, truth = np.random.default_rng(seed), create_history(seed=seed + 10), TRUTH.copy()
+    rows.indexes[rng.random(ROW_COUNT) < row_share, -1] = TERMINAL
+    truth[TERMINAL] = np.log(fraud_share / (1 - fraud_share) * (1 - row_share) / row_share)
+    probabilities = expit(calibrate_weights(truth, rows)[rows.indexes].sum(1))
+    rows.labels[:] = rng.random(ROW_COUNT) < probabilities
+    return rows
+
+
+def measure_level(member, rows):
+    return expit(member.compute_logits(rows.indexes)).mean() / FRAUD_RATE
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("gap", [(0.3, 0.98), (0.05, 0.995)])
+@pytest.mark.parametrize("shares", [(0.01, 0.5), (0.05, 0.5), (0.2, 0.9)])
+def test_its_reports_from_a_gap_of_the_transactions_do_not_count(shares, gap, seed):
+    transactions = remove_labels(rows := create_risky_history(*shares, seed))
+    batches = select_period(transactions, 0, gap[0]), select_period(transactions, gap[1], 1)
+    assert 0.5 < measure_level(Member().send_rows(*batches, create_reports(rows, 600)), rows) < 2
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("shares", [(0.2, 0.9), (0.9, 0.97), (0.9, 0.99)])
+def test_snapshot_that_lacks_its_weight_does_not_multiply_the_scores(shares, seed):
+    rows = create_risky_history(*shares, seed)
+    member = Member(calibrate_weights(TRUTH.copy(), rows))
+    member.send_rows(remove_labels(rows), create_reports(rows, 600))
+    assert 0.9 < measure_level(member, rows) < 2
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("shares", [(0.1, 0.6), (0.9, 0.97), (0.9, 0.997)])
+def test_its_labelled_rows_give_the_fraud_rate(shares, seed):
+    rows = create_risky_history(*shares, seed)
+    assert measure_level(Member().send_rows(rows), rows) == pytest.approx(1, abs=0.25)
