@@ -22,12 +22,6 @@ for that day, and an image from the day's start was then restored. The stored sn
 the clock's round would make an export replace a newer model with an older one. In a third run, the learner was down for a second and its
 clock is a day ahead, so the clock's round uses up a day of numbers. Refusing is again the safe answer. Local scores continue.
 
-**After an old image is restored, the status and scores carry its round until the first snapshot.** Let the disk have round `r`, and the
-clock show `r + n`. In A, the learner crashed at `r` and its clock is `n` rounds ahead, so its next snapshot has about `r`. In B, the
-clock is right, and the learner served `r + n` before the image was restored. A number above `r` falls in A, and one below `r + n` falls
-in B. Only reporting no number serves both. That was rejected: the status must answer during a start, its `round` is an integer on which
-clients rely, and every restart must score at once. `r` is also the true label of the model in use.
-
 **If the disk and the clock both go back, rounds recur until a neighbor is reached.** A is a start at some earlier time. B is the same
 start, repeated later from an image with that time. Any round that the learner ever serves in A, it serves again in B. Refusing both would
 deny a snapshot to every isolated restart, which the promises require.

@@ -13,16 +13,12 @@ against a later schedule, and came out smaller.
 own time. A restore uses it for every version 1 record. A start uses it too, because a machine image from
 before the upgrade had the same fault.
 
-**What remains.** Restarts of 0.2.0 after the backup add a lead of which no restored file knows. Rounds repeat
-if the ledger is lost too, and that lead exceeds the downtime. Two runs give the restore the same files and clock:
+**Restarts of 0.2.0 after the backup** add a lead of which no restored file knows, so rounds still repeated if the
+ledger was lost too. This was first left open, because any added offset can itself be lost with a second machine. A
+reviewer rejected that argument. If no record is from a later release, the restore now continues from 1,000 times the
+Unix time. That is the rule of 0.2.0's own restore, so it also covers a restore under 0.2.0 after the backup, which no
+bound from the backup's age would. Waiting out that lead would take millennia.
 
-- In A, 0.2.0 restarted many times after the backup. The restore needs an offset of at least their lead, which
-  only the backup's age bounds.
-- In B, it never restarted. The new machine is later lost too, and the member continues from a backup that it
-  made after the upgrade, or from none. That start has no added offset, so any that exceeds its downtime makes
-  the rounds fall. With the offset that A needs, they would stay behind for longer than the backup's age.
-
-No offset serves both. Waiting out the largest lead, or refusing the backup, would serve both, but members must be
-able to restore it. Make the backup after the last start of 0.2.0, and another after the upgrade.
+**Cost.** Such a member's rounds are near 2e12. The ledger, the start marker and later backups keep the offset.
 
 **Test.** `tests/operations/test_restored_rounds.py`.

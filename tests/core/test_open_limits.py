@@ -28,13 +28,6 @@ def test_wiped_member_answers_after_all_others_have_left(network):
     assert list_served_rounds(network, 500)
 
 
-@expect_failure("an old image looks like an outage until a neighbor answers")
-def test_status_round_does_not_fall_after_an_undetected_rollback(network):
-    copy = network.copy_disk(0)
-    *_, served_round = list_served_rounds(network, 100)
-    assert network.replace_disk(0, copy).get_status().round >= served_round
-
-
 @expect_failure("an isolated start with an old image and an old clock equals an earlier start")
 def test_round_rises_although_the_disk_and_the_clock_go_back(network):
     copy = network.copy_disk(0)

@@ -1,11 +1,12 @@
 """Release 0.2.0's round numbers led the schedule, and its ledger has no field for that lead."""
 
 import shutil
+import time
 
 import msgspec
 import pytest
 
-from meshwell.config import load_member_alliance, load_member_config
+from meshwell.config import get_start_marker_path, load_member_alliance, load_member_config
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.operations import create_backup
 from meshwell.storage import Ledger
@@ -60,7 +61,6 @@ def test_row_that_0_2_0_may_have_shared_before_its_time_is_fenced(tmp_path):
     assert network.send_rows(rows)[0] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restored file has the later lead")
 def test_restarts_of_0_2_0_after_the_backup_repeat_no_round(tmp_path, config_path, data_directory):
     genesis_time_s = load_member_alliance(load_member_config(config_path)).genesis_time_s
     append_version_1_record(data_directory, 1_050, genesis_time_s + 200)
@@ -70,3 +70,18 @@ def test_restarts_of_0_2_0_after_the_backup_repeat_no_round(tmp_path, config_pat
     shutil.rmtree(data_directory)
     restore_backup(config_path, tmp_path / "backup")
     assert read_records(data_directory)[-1].round_offset >= 750
+
+
+def test_restore_under_0_2_0_after_the_backup_repeats_no_round(
+    tmp_path, config_path, data_directory
+):
+    append_version_1_record(data_directory, 50, time.time())
+    append_batches(data_directory, [])
+    create_backup(config_path, tmp_path / "backup")
+    used_round = int(1_000 * time.time())
+    for _ in range(2):
+        shutil.rmtree(data_directory)
+        get_start_marker_path(config_path).unlink(missing_ok=True)
+        restore_backup(config_path, tmp_path / "backup")
+        assert (reserved_round := read_records(data_directory)[-1].reserved_round) >= used_round
+        used_round = reserved_round

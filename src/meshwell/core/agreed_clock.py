@@ -47,6 +47,9 @@ class AgreedClock:
     def is_agreed(self) -> bool:
         return bool(self._neighbor_offsets_s)
 
+    def read_wall_round(self, now: Instant) -> int:
+        return math.ceil((now.wall_s - self._genesis_time_s) / self.round_interval_s)
+
     def has_jumped(self, now: Instant, votes_s: Sequence[float]) -> bool:
         """Return whether the later clock has stepped forward since the last `read_time`."""
         return max(self._read_offsets_s(now, votes_s)) - self._later_offset_s > self.tolerance_s

@@ -18,8 +18,8 @@ MAX_UNCONFIRMED_ROUND_COUNT = 250
 
 
 class RoundNumbers:
-    def __init__(self, stored: LedgerRecord, tolerance_rounds: int) -> None:
-        self.last_used_round = stored.reserved_round  # or possibly used, by any process
+    def __init__(self, stored: LedgerRecord, tolerance_rounds: int, served_round: int = 0) -> None:
+        self.last_used_round = max(stored.reserved_round, served_round)  # possibly, by any process
         self.first_round = self.current_round = stored.reserved_round
         self.offset = self._min_offset = stored.round_offset
         self._tolerance_rounds = tolerance_rounds

@@ -5,6 +5,7 @@ each row's difference from the smallest, least significant bit first, padded to 
 """
 
 import struct
+from collections.abc import Sequence
 from hashlib import sha256
 
 import msgspec
@@ -16,6 +17,7 @@ from meshwell.core.records import BatchRecord, Checkpoint, Identity, ProducerEnt
 from meshwell.features import EncodedBatch
 from meshwell.privacy import LedgerRecord
 
+MAX_ROUNDS_PER_S = 1_000  # Release 0.2.0's restore continued from this multiple of the Unix time.
 _FIELD_HEADER = struct.Struct("<HB")
 
 
@@ -85,12 +87,23 @@ def add_round_offset(record: LedgerRecord, alliance: Alliance, min_offset: int =
     Each restart of release 0.2.0 skipped the reserved rounds, and no field kept their sum. No
     upgrade that starts from `record` takes a larger offset than this one.
     """
-    later_fields = record.used_watermarks_s, record.agreed_time_s, record.is_state_lost
-    if any((*later_fields, record.round_offset, *record.share_delays_s)):
+    if not _is_version_1(record):
         return record
     age_s = max(0.0, record.wall_s - alliance.genesis_time_s)
     offset = record.reserved_round - int(age_s / alliance.schedule.round_interval_s)
     return msgspec.structs.replace(record, round_offset=offset) if offset > min_offset else record
+
+
+def list_lost_records(records: Sequence[LedgerRecord], wall_s: float) -> list[LedgerRecord]:
+    """Return a bound of what release 0.2.0 may have reserved after `records`, until `wall_s`."""
+    if not all(map(_is_version_1, records)):
+        return []
+    return [LedgerRecord(reserved_round=int(wall_s * MAX_ROUNDS_PER_S), wall_s=int(wall_s))]
+
+
+def _is_version_1(record: LedgerRecord) -> bool:
+    later_fields = record.used_watermarks_s, record.agreed_time_s, record.is_state_lost
+    return not any((*later_fields, record.round_offset, *record.share_delays_s))
 
 
 def compute_digest(rows: EncodedBatch) -> bytes:

@@ -11,7 +11,7 @@ from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, In
 from meshwell.features import RowKind
 from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT, DeferredRows, StoredBacklog
 from meshwell.privacy.ledger import ReservationError, SpendLedger
-from meshwell.privacy.ledger_record import LedgerRecord
+from meshwell.privacy.ledger_record import LedgerRecord, RoundAnchor
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
 from meshwell.privacy.random_source import RandomSource
 from meshwell.privacy.row_buffer import RowArray
@@ -124,6 +124,9 @@ class ReleaseGate:
 
     def record_start(self, wall_s: float, monotonic_s: float) -> None:
         self._ledger.record_start(wall_s, monotonic_s)
+
+    def set_round_anchor(self, anchor: RoundAnchor | None) -> None:
+        self._ledger.update_draft(round_anchor=anchor)
 
     def record_stop(self, last_used_round: int) -> None:
         idle_round_count = max(0, self._ledger.release_count - self._timed_release_count)

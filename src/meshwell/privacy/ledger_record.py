@@ -23,8 +23,16 @@ MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead
 VERSION_1_FENCE_LEAD_S = MAX_FUTURE_S + 60.0
 _ADVANCING_FIELDS = (
     *("reserved_round", "renewed_round", "last_release_round", "release_digest"),
-    *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s"),
+    *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s", "round_anchor"),
 )
+
+
+class RoundAnchor(msgspec.Struct, frozen=True, array_like=True):
+    """A round number, and the machine's clocks in that round."""
+
+    round: RoundNumber
+    wall_s: UnixTime
+    monotonic_s: UnixTime
 
 
 class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -72,6 +80,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     # If a start raised a delay, the earlier ones, until the watermarks have passed their rows.
     earlier_delays_s: tuple[Magnitude, Magnitude, Magnitude] | None = None
     idle_start_s: UnixTime | None = None
+    round_anchor: RoundAnchor | None = None
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2
@@ -146,6 +155,7 @@ def merge_records(records: Sequence[LedgerRecord], rollback_id: int, wall_s: flo
     min_fence_s = max(record.min_fence_s for record in records)
     if min_fence_s and not any(record.fence_s or record.process_start_s for record in records):
         min_fence_s = max(min_fence_s, wall_s + VERSION_1_FENCE_LEAD_S)  # 0.2.0 may have run on.
+    anchors = [record.round_anchor for record in records if record.round_anchor]
     merged = LedgerRecord(
         reserved_round=max(record.reserved_round for record in records),
         mu_squared=base.compute_max_mu_squared(),
@@ -162,6 +172,7 @@ def merge_records(records: Sequence[LedgerRecord], rollback_id: int, wall_s: flo
         is_state_lost=True,
         min_fence_s=min_fence_s,
         expiry_hold=max((record.expiry_hold for record in records), key=lambda hold: hold.end_s),
+        round_anchor=max(anchors, key=lambda anchor: anchor.round, default=None),
     )
     watermarks_by_kind = zip(*(record.watermarks_s for record in records), strict=True)
     return replace(merged, watermarks_s=tuple(map(max, watermarks_by_kind)))
