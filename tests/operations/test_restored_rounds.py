@@ -83,5 +83,6 @@ def test_restore_under_0_2_0_after_the_backup_repeats_no_round(
         shutil.rmtree(data_directory)
         get_start_marker_path(config_path).unlink(missing_ok=True)
         restore_backup(config_path, tmp_path / "backup")
-        assert (reserved_round := read_records(data_directory)[-1].reserved_round) >= used_round
+        reserved_round = read_records(data_directory)[-1].reserved_round
+        assert reserved_round >= used_round
         used_round = reserved_round
