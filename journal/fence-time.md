@@ -11,7 +11,8 @@ Storing the unconfirmed time would be unsafe: after a wipe with a slow clock, re
 The ledger keeps the first start's wall and monotonic times instead. The fence is the confirmed start minus the smaller of the two
 elapsed times. On one machine the monotonic difference never exceeds the true one, even across a reboot.
 
-After a reboot, the fence can therefore still move. A machine that was off for an hour and one whose clock was repaired by an hour look
+A reboot restarts the monotonic clock, and still moved the fence to the new start. The ledger now also keeps the uptime since the
+first start, renewed every 6 s until a neighbor is heard. The fence moves only by the reboot's downtime. That must remain: a machine that was off for an hour and one whose clock was repaired by an hour look
 the same, and the later fence is safe in both.
 
 ## Rows of 0.2.0 were shared again

@@ -17,6 +17,7 @@ code assumed one at the new start, although [that fence is now dated back](fence
 
 ## Open
 
+[One honest neighbor](ledger-summaries.md) now reveals an image. The limits below remain if none does, and the first two in any case.
 `tests/core/test_open_sharing_bugs.py` shows each of these but the two copies.
 
 In each pair of runs, the learner has the same disk, settings, clocks and input. It also receives the same frames, because in the
@@ -29,10 +30,9 @@ threat model the other members choose them, and can replay those of the other ru
 | An image takes back the ledger and the marker | After the image, a process ran under a higher cap, or the cap was lowered. | The machine was off. | Record a spend above every cap, or obey a cap below every spend. | Each restart would exhaust the member for good. |
 
 No answer serves both runs. Refusing serves A, but B is every ordinary start. Honest neighbors cannot store the ids either, because
-whatever they receive must be almost independent of any one row. They could store a signed spend and cap, which would help only while one of them
-is honest and reachable. That was not built.
+whatever they receive must be almost independent of any one row.
 
-Two more need an undetected image, and do have an answer that is safe in both runs. Neither is built, because run B is again an
+Two more need an image that no neighbor reveals, and do have an answer that is safe in both runs. Neither is built, because run B is again an
 ordinary crash, in which the answer would break the limits on skipped and fenced rows.
 
 | Limit | The safe answer |

@@ -19,6 +19,7 @@ reviewer rejected that argument. If no record is from a later release, the resto
 Unix time. That is the rule of 0.2.0's own restore, so it also covers a restore under 0.2.0 after the backup, which no
 bound from the backup's age would. Waiting out that lead would take millennia.
 
-**Cost.** Such a member's rounds are near 2e12. The ledger, the start marker and later backups keep the offset.
+**Cost.** Such a member's rounds are near 2e12. The ledger, the start marker, later backups and the
+[neighbors](ledger-summaries.md) keep the offset.
 
 **Test.** `tests/operations/test_restored_rounds.py`.

@@ -18,7 +18,10 @@ had used. The position no longer goes back.
 process finished its warm-up and shared the waiting rows, and an image from the warm-up was then restored. Both starts see the same disk
 and clocks. Skipping the rows is safe in both, and they are counted.
 
-**Open.** A tester of this fix restarted a learner twice in one outage of its network. The second start skipped the waiting rows, because a
-process that has heard no neighbor has no agreed time to log. Its wall and monotonic times could show that the downtime was short. That was not tried.
+**A second restart, or a pause, without a neighbor** skipped all waiting rows. Two later testers found these. A process that has
+heard no neighbor has no agreed time to log, but it knows for how long it has used no row, and no other process ran meanwhile. A
+clean stop logs that uptime, a pause keeps it, and the next start counts as that much earlier. The downtimes of one outage must total
+under 15 s. Comparing wall and monotonic times instead would lift that limit, but is unsafe if both go back with an image. A crash
+logs nothing, because the process of such an image may have heard a neighbor, and shared its rows, in the next round.
 
 **Cost.** Two more permanent ledger records per start. A warm-up does not end while ledger writes fail.

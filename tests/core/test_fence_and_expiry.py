@@ -1,17 +1,21 @@
 """Wrong clocks, restarts, raised delays and upgrades move no fence and expire no id early."""
 
 import math
+import shutil
 
 import msgspec
 import pytest
 
+from meshwell.core.start_marker import read_start_marker
 from meshwell.core.store import create_restore_record
 from meshwell.features import LabelCode
 from meshwell.privacy import decode_ledger_record, id_memory
 from meshwell.storage import Ledger, LocalFileSystem
 from tests.core.network import Network
 from tests.core.test_outages import stop_learner
+from tests.core.test_rollback import lose_disk
 from tests.core.test_sharing import DAY_S, list_shared_ids, remove_fence, skip_time
+from tests.core.test_start_round import reboot_machine
 
 SCHEDULED, FENCED, DUPLICATE = (1, 0, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1)
 
@@ -73,6 +77,49 @@ def test_restarts_before_the_first_neighbor_keep_the_fence(tmp_path, is_clean, f
     network.start_learner(1)
     network.run_rounds(100)
     assert (network.send_rows(earlier_rows), network.send_rows(later_rows)) == (FENCED, SCHEDULED)
+
+
+@pytest.mark.parametrize("is_clean", [False, True])
+def test_reboot_before_the_first_neighbor_moves_the_fence_only_by_its_downtime(tmp_path, is_clean):
+    network = Network(tmp_path, 2)
+    network.kill_learner(1)
+    network.time_s += 2 * 3_600
+    network.replace_disk(0, delay_s=DAY_S)
+    earlier_rows, later_rows = network.create_rows([1], -1), network.create_rows([2], 14)
+    for has_reboot in True, False, True:
+        network.run_rounds(300)
+        stop_learner(network) if is_clean else network.kill_learner(0)
+        if has_reboot:
+            reboot_machine(network)
+        network.start_learner(0, delay_s=DAY_S)
+    network.start_learner(1)
+    network.run_rounds(100)
+    assert (network.send_rows(earlier_rows), network.send_rows(later_rows)) == (FENCED, SCHEDULED)
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+def test_delay_that_is_raised_with_a_restore_repeats_no_waiting_row(network, restore_count):
+    network.send_rows(network.create_rows([1, 2], [10, 40]))
+    backup = network.copy_disk(0)
+    network.run_rounds(100)
+    for _ in range(restore_count):
+        lose_disk(network, "restore", backup, delay_s=40)
+        network.run_rounds(1)
+        shutil.rmtree(backup)
+        network.copy_disk(0)
+    network.run_rounds(320)
+    assert list_shared_ids(network) == [1, 2]
+
+
+def test_start_marker_keeps_a_lowered_delay_for_a_restore(network):
+    network.restart_learner(0, delay_s=40)
+    network.run_rounds(30)
+    records = [network.learners[0]._gate.ledger.durable]
+    network.learners[0].apply_settings(network.create_settings(0), network.alliance)
+    network.run_rounds(1)
+    records += read_start_marker(LocalFileSystem(), network.directory / "0/started")
+    record = create_restore_record(records, network.create_settings(0), network.now.wall_s)
+    assert record.earlier_delays_s == (3, 3, 3)
 
 
 @pytest.mark.parametrize("round_count", [None, 0, 3, 12, 40])

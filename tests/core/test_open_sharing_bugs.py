@@ -3,7 +3,6 @@
 import pytest
 
 from meshwell.features import LabelCode
-from tests.core.test_outages import stop_learner
 
 
 def mark_open_bug(reason):
@@ -21,7 +20,7 @@ def test_id_with_a_new_time_is_shared_once_across_a_wipe(network):
     assert len(network.shared_rows) <= 1
 
 
-@mark_open_bug("an old image looks like a crash, after which reports must be shared")
+@mark_open_bug("without a neighbor's summary, an old image looks like a crash")
 def test_report_of_a_lost_labelled_row_is_not_shared(network):
     image, rows = network.copy_disk(0), network.create_rows([1], 10)
     network.send_rows(rows)
@@ -34,7 +33,7 @@ def test_report_of_a_lost_labelled_row_is_not_shared(network):
     assert len(network.shared_rows) <= 1
 
 
-@mark_open_bug("an old image does not show that a lost process had a shorter delay")
+@mark_open_bug("without a neighbor's summary, nothing shows a lost process's shorter delay")
 def test_row_is_shared_once_if_an_image_takes_back_a_lowered_delay(network):
     network.restart_learner(0, delay_s=30)
     network.run_rounds(100)
@@ -61,22 +60,6 @@ def test_late_start_after_a_crash_in_the_warm_up_keeps_the_waiting_rows(network)
     assert network.shared_rows
 
 
-@mark_open_bug("a process that has heard no neighbor has no agreed time to log at its stop")
-def test_second_quick_restart_without_a_neighbor_keeps_the_waiting_rows(network):
-    network.learners[0].apply_settings(network.create_settings(0, delay_s=20), network.alliance)
-    network.send_rows(network.create_rows([1], 10))
-    for slot in range(1, 5):
-        network.kill_learner(slot)
-    for round_count in (250, 0):
-        stop_learner(network)
-        network.start_learner(0, delay_s=20)
-        network.run_rounds(round_count)
-    for slot in range(1, 5):
-        network.start_learner(slot)
-    network.run_rounds(120)
-    assert network.learners[0].get_status().skipped_row_count == 0
-
-
 @mark_open_bug("a lasting step of the only neighbor's clock looks like a resumed memory image")
 def test_wrong_clock_that_outlasts_a_pause_drops_no_waiting_row(network):
     network.run_rounds(30)
@@ -89,7 +72,7 @@ def test_wrong_clock_that_outlasts_a_pause_drops_no_waiting_row(network):
     assert network.learners[0].get_status().skipped_row_count == 0
 
 
-@mark_open_bug("an image takes back both the ledger and the start marker")
+@mark_open_bug("without a neighbor's summary, nothing shows a lost process's spend")
 def test_recorded_spend_survives_an_image(network):
     image = network.copy_disk(0)
     ledger = network.restart_learner(0, epsilon_cap=8.0)._gate.ledger

@@ -8,7 +8,7 @@ import pytest
 
 from meshwell.core import WriteQueue
 from meshwell.privacy.ledger import RESERVED_ROUND_COUNT
-from meshwell.privacy.warm_up import WarmUp
+from meshwell.privacy.warm_up import MAX_WARM_UP_S, WarmUp
 from meshwell.privacy.watermark import RoundTime
 from tests.core.network import ROUND_INTERVAL_S, Network
 from tests.core.test_outages import stop_learner
@@ -72,6 +72,42 @@ def test_rows_wait_for_the_first_neighbor(tmp_path, round_count, max_skipped_cou
     network.run_rounds(350)
     skipped_count = get_status(network).skipped_row_count
     assert len(ids) - len(network.shared_rows) == skipped_count <= max_skipped_count
+
+
+@pytest.mark.parametrize("is_first_stop_clean", [False, True])
+@pytest.mark.parametrize("faults", [["stop"], ["pause"], ["stop", "pause", "stop", "stop"]])
+def test_stops_and_pauses_without_a_neighbor_keep_the_waiting_rows(
+    tmp_path, is_first_stop_clean, faults
+):
+    network, ids = start_network(tmp_path, 60)
+    network.kill_learner(1)
+    restart_learner(network, is_first_stop_clean, 0, 150)
+    for fault in faults:
+        if fault == "stop":
+            restart_learner(network, True, 5, 0)
+        else:
+            network.time_s += 4
+        network.run_rounds(40)
+    network.start_learner(1)
+    network.run_rounds(400)
+    max_skipped_count = 0 if is_first_stop_clean else MAX_WARM_UP_S * ROWS_PER_S  # the downtimes
+    assert 0 <= len(ids) - len(network.shared_rows) <= max_skipped_count
+
+
+@pytest.mark.parametrize("is_clean", [False, True])
+def test_image_from_a_stop_without_a_neighbor_repeats_no_row(tmp_path, is_clean):
+    network, _ = start_network(tmp_path, 90)
+    network.kill_learner(1)
+    restart_learner(network, is_clean, 0, 100)
+    stop_learner(network)
+    image, shared_count = network.copy_disk(0), len(network.shared_rows)
+    network.start_learner(1)
+    network.start_learner(0, delay_s=DELAY_S)
+    while len(network.shared_rows) == shared_count:
+        network.run_rounds(1)
+    network.replace_disk(0, image, delay_s=DELAY_S)
+    network.run_rounds(200)
+    assert len(set(list_shared_ids(network))) == len(network.shared_rows)
 
 
 def test_warm_up_lasts_while_a_start_could_continue_from_the_ledger(tmp_path):

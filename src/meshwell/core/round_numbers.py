@@ -21,7 +21,7 @@ class RoundNumbers:
     def __init__(self, stored: LedgerRecord, tolerance_rounds: int, served_round: int = 0) -> None:
         self.last_used_round = max(stored.reserved_round, served_round)  # possibly, by any process
         self.first_round = self.current_round = stored.reserved_round
-        self.offset = self._min_offset = stored.round_offset
+        self.offset = self.min_offset = stored.round_offset
         self._tolerance_rounds = tolerance_rounds
         self._has_started, self._max_start_round = False, 0
         self._neighbor_start_round: int | None = None  # this process's start, on their schedule
@@ -55,7 +55,7 @@ class RoundNumbers:
         self, clock_round: int, uptime_rounds: int, has_snapshot: bool
     ) -> int | None:
         """Return a round that is safe if the own clock or the disk is right, or None if none is."""
-        stored_round = max(0, self.first_round - self._min_offset - RESERVED_ROUND_COUNT)
+        stored_round = max(0, self.first_round - self.min_offset - RESERVED_ROUND_COUNT)
         disk_round = stored_round + uptime_rounds  # has surely begun, unless the disk is empty
         if self._is_clock_trusted:
             return max(clock_round, disk_round)
@@ -80,15 +80,15 @@ class RoundNumbers:
         """Set `current_round`, and return whether it is unused. It is 0 until genesis."""
         if not self._has_started:
             # A process that this disk does not show may have run until this one started.
-            start_round = schedule_round + self._min_offset - uptime_rounds
+            start_round = schedule_round + self.min_offset - uptime_rounds
             self.last_used_round = max(self.last_used_round, start_round + self._tolerance_rounds)
             self._has_started = True
         gap = self.last_used_round - schedule_round
         max_wait_rounds = (
             MAX_UNCONFIRMED_ROUND_COUNT + RESERVED_ROUND_COUNT + 2 * self._tolerance_rounds
         )
-        is_far_behind = self.last_used_round > 0 and gap - self._min_offset > max_wait_rounds
-        self.offset = gap + 1 if is_far_behind else self._min_offset
+        is_far_behind = self.last_used_round > 0 and gap - self.min_offset > max_wait_rounds
+        self.offset = gap + 1 if is_far_behind else self.min_offset
         self.current_round = max(0, schedule_round + self.offset)
         is_unused = self.current_round > self.last_used_round
         self.last_used_round = max(self.last_used_round, self.current_round)

@@ -20,6 +20,7 @@ from typing import Annotated
 import msgspec
 
 from meshwell.config.claim_keys import ClaimKeys
+from meshwell.node.summary_exchange import SummaryExchange
 
 CLAIM_FORMAT = b"meshwell-claim/1"
 NONCE_BYTES = 16
@@ -38,6 +39,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
 class ClaimMessage(msgspec.Struct, frozen=True, array_like=True):
     claim: Annotated[bytes, msgspec.Meta(max_length=128)]  # the tag, then the encoded Claim
     echoes: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=2)]
+    summary_echo: bytes | None = None  # for `SummaryExchange`
 
 
 class DuplicateDetector:
@@ -49,8 +51,9 @@ class DuplicateDetector:
         keys: ClaimKeys,
         start_time_s: float,
         on_overlap: Callable[[bool, float], None],
+        summaries: SummaryExchange | None = None,
     ) -> None:
-        self.keys = keys
+        self.keys, self._summaries = keys, summaries
         self.is_superseded = False  # It then sends no claim, which could stop the live copy.
         self._own_slot = own_slot
         self._start_time_s = start_time_s
@@ -75,7 +78,9 @@ class DuplicateDetector:
             )
         body = msgspec.msgpack.encode(claim)
         echoes = self._peer_claims.get(slot, ())
-        return msgspec.msgpack.encode(ClaimMessage(_compute_tag(first_key, body) + body, echoes))
+        summary_echo = self._summaries.get_echo(slot) if self._summaries else None
+        message = ClaimMessage(_compute_tag(first_key, body) + body, echoes, summary_echo)
+        return msgspec.msgpack.encode(message)
 
     def receive_message(self, slot: int, data: bytes) -> bool:
         """Return whether the message has a claim of another process, which may have ended."""
@@ -85,6 +90,8 @@ class DuplicateDetector:
             return False
         if slot == self._own_slot:
             return self._receive_own_claim(slot, message.claim)
+        if self._summaries:
+            self._summaries.receive_echo(slot, message.summary_echo)
         self._peer_claims[slot] = (*self._peer_claims.get(slot, ())[-1:], message.claim)
         return sum(self._receive_own_claim(slot, echo) for echo in message.echoes) > 0
 

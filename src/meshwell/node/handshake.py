@@ -24,6 +24,7 @@ from meshwell.gossip import WIRE_VERSION, PeerProtocolError
 from meshwell.node.counters import TransportCounters
 from meshwell.node.duplicate_detector import DuplicateDetector
 from meshwell.node.frame_stream import FrameStream, HandshakeThrottle
+from meshwell.node.summary_exchange import SummaryExchange
 
 HELLO_PREFIX = f"meshwell-link/{WIRE_VERSION} ".encode()
 MAX_HELLO_BYTES = 1024
@@ -45,9 +46,12 @@ class Authenticator:
         alliance: Alliance,
         counters: TransportCounters,
         on_overlap: Callable[[bool, float], None] = lambda must_stop, start_time_s: None,
+        summaries: SummaryExchange | None = None,
     ) -> None:
         self.tls, self.alliance = tls, alliance
-        self.detector = DuplicateDetector(tls.own_slot, tls.claim_keys, time.time(), on_overlap)
+        self.detector = DuplicateDetector(
+            tls.own_slot, tls.claim_keys, time.time(), on_overlap, summaries
+        )
         self._counters = counters
         self._throttle = HandshakeThrottle()
 

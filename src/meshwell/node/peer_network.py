@@ -23,6 +23,8 @@ from meshwell.node.sockets import (
     limit_duration,
     wait_until_readable,
 )
+from meshwell.node.summary_exchange import SummaryExchange
+from meshwell.privacy.ledger_summary import LedgerSummary
 
 HANDSHAKE_TIMEOUT_S = 5.0
 MAX_INBOUND_HANDSHAKE_COUNT = 128
@@ -56,7 +58,10 @@ class PeerNetwork:
         self._learner = learner
         self._own_slot = alliance.get_member(member_id).slot
         self._round_interval_s = alliance.schedule.round_interval_s
-        self._authenticator = Authenticator(tls, alliance, counters, self._handle_overlap)
+        self._summaries = SummaryExchange(tls.claim_keys.listed, learner.receive_summary)
+        self._authenticator = Authenticator(
+            tls, alliance, counters, self._handle_overlap, self._summaries
+        )
         self._counters = counters
         self._log = log
         self._connections: dict[int, PeerConnection] = {}
@@ -74,6 +79,7 @@ class PeerNetwork:
         """Close the links of members that were removed or blocked, or whose key was revoked."""
         self._authenticator.alliance, self._authenticator.tls = alliance, tls
         self._authenticator.detector.keys = tls.claim_keys
+        self._summaries.keys = tls.claim_keys.listed
         for slot, connection in list(self._connections.items()):
             try:
                 tls.identify_peer(connection.stream.tls)
@@ -95,13 +101,15 @@ class PeerNetwork:
                 for index, frame in enumerate(link_frames):
                     if index:
                         self._count_extra_frame(slot)
-                    learner.receive_frame(slot, frame, now)
+                    learner.receive_frame(slot, self._summaries.remove_summary(slot, frame), now)
             except PeerProtocolError as error:
                 self._drop_link(slot, error)
         while errors:
             self._drop_link(*errors.popitem())
 
-    def send_frames(self, frames: list[tuple[int, bytes]]) -> None:
+    def send_frames(self, frames: list[tuple[int, bytes]], summary: LedgerSummary | None) -> None:
+        if summary is not None:
+            self._summaries.append_summary(frames, summary, self._learner.max_frame_bytes)
         errors = write_streams(self._streams, frames, self._counters)
         while errors:
             self._drop_link(*errors.popitem())

@@ -87,7 +87,7 @@ class RoundDriver:
             self._update_overload(now.monotonic_s, deadline_s)
         self._network.deliver_frames(now)
         output = learner.run_round(now)
-        self._network.send_frames(output.frames)
+        self._network.send_frames(output.frames, output.summary)
         end_s = time.monotonic()
         lateness_s = end_s - deadline_s
         if output.write_queues:

@@ -287,6 +287,8 @@ def _find_events(history: Sequence[LedgerRecord]) -> Iterator[str]:
         yield f"Unfenced {subject} until the next start: its rows were declared never submitted."
     if record.overlap_start_s and not previous.overlap_start_s:
         yield from _describe_overlap(history)
+    if record.lost_mu_squared_cap and not previous.lost_mu_squared_cap:
+        yield "A lost process had a lower cap, which applies until epsilon_cap is changed."
     if record.is_exhausted and not previous.is_exhausted:
         yield "Cap reached: the learner stopped sending parameters."
     if previous.is_exhausted and not record.is_exhausted:

@@ -6,14 +6,16 @@ caller does, no row enters and no sum leaves beyond the last durable reservation
 
 from collections.abc import Callable, Sequence
 from itertools import chain
+from operator import attrgetter
 
 from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IntArray
 from meshwell.features import RowKind
 from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT, DeferredRows, StoredBacklog
 from meshwell.privacy.ledger import ReservationError, SpendLedger
 from meshwell.privacy.ledger_record import LedgerRecord, RoundAnchor
+from meshwell.privacy.ledger_summary import LedgerSummary
 from meshwell.privacy.mechanism import NoisedSums, RowWeighting, StoredWindows, WindowMechanism
-from meshwell.privacy.random_source import RandomSource
+from meshwell.privacy.random_source import RandomSource, draw_integer
 from meshwell.privacy.row_buffer import RowArray
 from meshwell.privacy.scheduler import RowScheduler, SchedulerState
 from meshwell.privacy.views import LedgerView, SchedulerView
@@ -72,14 +74,17 @@ class ReleaseGate:
             first_stop_s,
             record.idle_start_s,
             MAX_DEFERRED_CYCLE_COUNT * admission_interval_s,
+            last_agreed_s=record.agreed_time_s,
+            idle_duration_s=record.idle_duration_s,
         )
-        if record.stop_times_s is not None:  # Another process may have had the earlier delays.
+        if record.stop_times_s or record.agreed_time_s:  # Another process may have had its delays.
             delays_s = record.earlier_delays_s or record.share_delays_s
             self._warm_up.set_share_delay(min(delays_s), tolerance_s)
         self._admission_interval_s, self._timed_release_count = admission_interval_s, 0
         self._deferred = DeferredRows()
         self._start_s, self._tolerance_s = 0.0, tolerance_s
         self._round_number: int | None = None
+        self._summaries: set[LedgerSummary] = set()  # until the next agreed time
 
     @property
     def is_lagging(self) -> bool:
@@ -119,6 +124,20 @@ class ReleaseGate:
         if not self._ledger.draft.overlap_start_s:
             self._ledger.update_draft(overlap_start_s=max(1.0, overlap_start_s))
 
+    def add_summary(self, summary: LedgerSummary) -> None:
+        if summary.process_start_s != self._ledger.draft.process_start_s:
+            self._summaries.add(summary)
+
+    def merge_summaries(self, start_s: float) -> bool:
+        """Return whether one shows an unknown loss. One from after `start_s` is another copy's."""
+        ledger, rollback_id = self._ledger, self._ledger.draft.rollback_id
+        while self._summaries:
+            self._summaries.remove(summary := max(self._summaries, key=attrgetter("agreed_time_s")))
+            if summary.agreed_time_s <= start_s and summary.is_ahead(ledger.stored):
+                ledger.merge_summary(summary, draw_integer(self._random_source, 7) + 1)
+                self._scheduler.skip_lost_rows(ledger.stored.watermarks_s)
+        return ledger.draft.rollback_id != rollback_id
+
     def record_state_recovery(self) -> None:
         self._ledger.update_draft(is_state_lost=False)
 
@@ -131,6 +150,7 @@ class ReleaseGate:
     def record_stop(self, last_used_round: int) -> None:
         idle_round_count = max(0, self._ledger.release_count - self._timed_release_count)
         self._ledger.record_stop(last_used_round, self._warm_up.stop_times_s, idle_round_count)
+        self._ledger.update_draft(idle_duration_s=self._warm_up.stop_idle_duration_s)
 
     def reserve_ahead(
         self, schedule_round: int, round_offset: int, now: RoundTime, has_neighbor: bool
@@ -147,13 +167,16 @@ class ReleaseGate:
     ) -> IntArray | None:
         """Return the windows that were discarded because another process may have closed them."""
         self._ledger.advance_time(now, wall_s, own_wall_s, uptime_s, round_count)
+        self._warm_up.record_uptime(uptime_s, now.is_resumed)
         if not now.is_agreed:
             return None
         ledger, discarded_indexes = self._ledger, None
         time_s, start_s = self._warm_up.advance_time(now, ledger.compute_reserved_row_time_s())
         stop_times_s, idle_start_s = self._warm_up.logged_times_s
-        if stop_times_s or ledger.draft.stop_times_s:
-            ledger.update_draft(stop_times_s=stop_times_s, idle_start_s=idle_start_s)
+        if stop_times_s or ledger.draft.stop_times_s or ledger.draft.idle_duration_s:
+            ledger.update_draft(
+                stop_times_s=stop_times_s, idle_start_s=idle_start_s, idle_duration_s=0.0
+            )
         self._timed_release_count = ledger.release_count + 1  # including this round's
         if now.is_resumed:
             for rows in self._deferred.take_all():

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from meshwell.errors import MeshwellError
 from meshwell.privacy.ledger_record import ALL_PRODUCERS, LedgerRecord
+from meshwell.privacy.ledger_summary import LedgerSummary
 from meshwell.privacy.watermark import RoundTime
 
 # A restarted learner waits for the end of the reservation, so it is short.
@@ -28,7 +29,7 @@ class SpendLedger:
     def __init__(
         self, stored: LedgerRecord, noise_multiplier: float, round_interval_s: float
     ) -> None:
-        self.durable = stored
+        self.durable = self.stored = stored  # `stored` also gets the values of lost processes.
         if stored.stop_round is not None:
             watermarks_s = stored.used_watermarks_s or stored.watermarks_s
             self.durable = replace(
@@ -54,7 +55,7 @@ class SpendLedger:
         self.has_failed, self.release_count = False, 0
         self._round_interval_s = round_interval_s
         self.reservation_s = RESERVED_ROUND_COUNT * round_interval_s
-        self._release_cost = noise_multiplier**-2
+        self._release_cost, self._mu_squared_cap = noise_multiplier**-2, 0.0
         self._in_flight: LedgerRecord | None = None
         self._in_flight_round_count = 0
         self._is_write_due, self._has_uncommitted_release = stored.stop_round is not None, False
@@ -98,9 +99,52 @@ class SpendLedger:
         self.draft = draft
 
     def set_cap(self, epsilon_cap: float, delta: float) -> None:
-        self.update_draft(epsilon_cap=epsilon_cap, delta=delta)
+        if (epsilon_cap, delta) != (self.draft.epsilon_cap, self.draft.delta):
+            self.update_draft(epsilon_cap=epsilon_cap, delta=delta, lost_mu_squared_cap=None)
+        self._mu_squared_cap = self.draft.lost_mu_squared_cap or self.draft.compute_mu_squared_cap()
         mu_squared = max(self.draft.mu_squared, self._release_cost)
-        self.update_draft(is_exhausted=mu_squared > self.draft.compute_mu_squared_cap())
+        self.update_draft(is_exhausted=mu_squared > self._mu_squared_cap)
+
+    def create_summary(self) -> LedgerSummary | None:
+        """Return None until the neighbors' summaries, which it replaces, are merged and durable."""
+        record = self.durable
+        if record.agreed_time_s <= self.stored.agreed_time_s:
+            return None
+        return LedgerSummary(
+            record.process_start_s,
+            self.draft.agreed_time_s,
+            record.mu_squared,
+            self._mu_squared_cap,
+            record.round_offset,
+            self.used_watermarks_s,
+        )
+
+    def merge_summary(self, summary: LedgerSummary, rollback_id: int) -> None:
+        """Undercut nothing of a lost process, and fence the rows whose ids it may have claimed."""
+        draft, stored, used_times_s = self.draft, self.stored, summary.used_watermarks_s
+        fence_s, mu_squared = max(used_times_s), max(stored.mu_squared, summary.mu_squared)
+        if not stored.is_state_lost or mu_squared > draft.mu_squared:
+            self.update_draft(rollback_id=rollback_id, is_loss_undeclared=True)
+        if not stored.is_state_lost:
+            # Lost rows may already have returned as the other kind of transaction.
+            used_times_s = fence_s, fence_s, used_times_s[-1]
+            self._unfenced_producers.discard(ALL_PRODUCERS)
+            is_edited = stored.epsilon_cap not in (0, draft.epsilon_cap)
+            if summary.mu_squared_cap < self._mu_squared_cap and not is_edited:
+                self.update_draft(lost_mu_squared_cap=summary.mu_squared_cap)
+        watermarks_s = tuple(map(max, stored.watermarks_s, used_times_s))
+        offset = max(stored.round_offset, summary.round_offset)
+        self.stored = replace(
+            stored, mu_squared=mu_squared, watermarks_s=watermarks_s, round_offset=offset
+        )
+        self.fence_s = max(self.fence_s, fence_s)
+        self.update_draft(
+            mu_squared=max(draft.mu_squared, mu_squared),
+            watermarks_s=tuple(map(max, draft.watermarks_s, watermarks_s)),
+            min_fence_s=max(draft.min_fence_s, fence_s),
+            fence_s=draft.fence_s and self.fence_s,
+        )
+        self.set_cap(draft.epsilon_cap, draft.delta)
 
     def advance_time(
         self, now: RoundTime, wall_s: float, own_wall_s: float, uptime_s: float, round_count: int
@@ -125,6 +169,11 @@ class SpendLedger:
         self.fence_s = max(1.0, self.draft.min_fence_s, start_s - self._first_start_age_s)
         if self.is_clock_confirmed:
             self.update_draft(fence_s=self.fence_s, first_start_times_s=None)
+        else:
+            age_s = max(self.draft.first_start_age_s, self._first_start_age_s + uptime_s)
+            self.draft = replace(self.draft, first_start_age_s=age_s)
+            is_stale = age_s > self.durable.first_start_age_s + self.reservation_s
+            self._is_write_due |= is_stale and self._in_flight is None
 
     def record_start(self, wall_s: float, monotonic_s: float) -> None:
         """Date the fence back to the first start, by the time that has surely passed since.
@@ -133,8 +182,10 @@ class SpendLedger:
         """
         if not self.draft.fence_s:
             times_s = self.draft.first_start_times_s or (wall_s, monotonic_s)
-            self._first_start_age_s = max(0.0, min(wall_s - times_s[0], monotonic_s - times_s[1]))
-            self.draft = replace(self.draft, first_start_times_s=times_s)
+            age_s = min(wall_s - times_s[0], monotonic_s - times_s[1])
+            self._first_start_age_s = age_s = max(age_s, self.draft.first_start_age_s)
+            times_s = wall_s - age_s, monotonic_s - age_s
+            self.draft = replace(self.draft, first_start_times_s=times_s, first_start_age_s=age_s)
 
     def set_delays(self, delays_s: Sequence[float]) -> None:
         """A process that this disk does not show may have used the stored ones until the start."""

@@ -23,7 +23,8 @@ MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead
 VERSION_1_FENCE_LEAD_S = MAX_FUTURE_S + 60.0
 _ADVANCING_FIELDS = (
     *("reserved_round", "renewed_round", "last_release_round", "release_digest"),
-    *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s", "round_anchor"),
+    *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s"),
+    *("round_anchor", "first_start_age_s"),
 )
 
 
@@ -74,13 +75,17 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     is_loss_undeclared: bool = False  # A start set `rollback_id`, and not `meshwell restore`.
     process_start_s: UnixTime = 0.0  # of the process that wrote the record; 0 before version 4
     expiry_hold: ExpiryHold = ExpiryHold()
-    min_fence_s: UnixTime = 0.0  # Release 0.2.0 may have shared rows with times up to this one.
+    min_fence_s: UnixTime = 0.0  # 0.2.0 or a lost process may have shared rows up to this time.
     # Until `fence_s` is set, the wall and monotonic times of the first start with this ledger.
     first_start_times_s: tuple[UnixTime, UnixTime] | None = None
-    # If a start raised a delay, the earlier ones, until the watermarks have passed their rows.
+    # After a loss or a raised delay, the earlier ones, until the watermarks have passed their rows.
     earlier_delays_s: tuple[Magnitude, Magnitude, Magnitude] | None = None
     idle_start_s: UnixTime | None = None
     round_anchor: RoundAnchor | None = None
+    # The lower cap of a lost process. It applies until the cap in the member file changes.
+    lost_mu_squared_cap: Magnitude | None = None
+    idle_duration_s: Magnitude = 0.0  # of the processes that have stopped since `agreed_time_s`
+    first_start_age_s: Magnitude = 0.0  # At least this time has passed since `first_start_times_s`.
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2
@@ -156,6 +161,12 @@ def merge_records(records: Sequence[LedgerRecord], rollback_id: int, wall_s: flo
     if min_fence_s and not any(record.fence_s or record.process_start_s for record in records):
         min_fence_s = max(min_fence_s, wall_s + VERSION_1_FENCE_LEAD_S)  # 0.2.0 may have run on.
     anchors = [record.round_anchor for record in records if record.round_anchor]
+    delay_sets_s = [
+        record.share_delays_s
+        for record in records
+        if record.agreed_time_s or any(record.share_delays_s)
+    ]
+    delay_sets_s += filter(None, (record.earlier_delays_s for record in records))
     merged = LedgerRecord(
         reserved_round=max(record.reserved_round for record in records),
         mu_squared=base.compute_max_mu_squared(),
@@ -175,4 +186,8 @@ def merge_records(records: Sequence[LedgerRecord], rollback_id: int, wall_s: flo
         round_anchor=max(anchors, key=lambda anchor: anchor.round, default=None),
     )
     watermarks_by_kind = zip(*(record.watermarks_s for record in records), strict=True)
-    return replace(merged, watermarks_s=tuple(map(max, watermarks_by_kind)))
+    return replace(
+        merged,
+        watermarks_s=tuple(map(max, watermarks_by_kind)),
+        earlier_delays_s=tuple(map(min, zip(*delay_sets_s, strict=True))) or None,
+    )

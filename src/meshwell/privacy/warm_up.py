@@ -3,7 +3,7 @@
 A start cannot see what a process with another disk did during the downtime, so it normally gives up
 the rows and the windows of that time. But no process uses a row or a stored window during its
 warm-up. If a start follows a clean stop, or another start, by less than a warm-up, nothing can have
-happened since.
+happened since. Time in which a process ran without using any row does not count.
 """
 
 import math
@@ -27,11 +27,14 @@ class WarmUp:
         first_stop_s: float,
         idle_start_s: float | None = None,
         max_lag_s: float = math.inf,
+        last_agreed_s: float = -math.inf,
+        idle_duration_s: float = 0.0,
     ) -> None:
         """No process that the ledger shows got beyond `earlier_end_s`.
 
         Within a warm-up of `idle_start_s`, none at all gets beyond `stop_times_s`. A stop before
-        `first_stop_s` is not continued, so a start before it needs no warm-up.
+        `first_stop_s` is not continued, so a start before it needs no warm-up. Since that time
+        and `last_agreed_s`, processes have run for `idle_duration_s` without using any row.
         """
         # The two fields of the ledger, until the warm-up is about to end.
         self.logged_times_s = stop_times_s, idle_start_s
@@ -39,6 +42,8 @@ class WarmUp:
         self._idle_start_s = self._stop_s if idle_start_s is None else idle_start_s
         if self._idle_start_s < first_stop_s:
             self._idle_start_s = -math.inf
+        self._last_agreed_s = last_agreed_s if last_agreed_s >= first_stop_s else -math.inf
+        self._idle_duration_s, self._uptime_s = idle_duration_s, 0.0
         self._earlier_end_s, self._first_stop_s = earlier_end_s, first_stop_s
         self._duration_s = self._latest_s = self._row_s = 0.0
         self._min_duration_s, self._max_lag_s = MAX_WARM_UP_S, max_lag_s
@@ -48,6 +53,18 @@ class WarmUp:
         # For a clean stop: the latest time, and the time up to which rows were taken. None while a
         # process before this one may have got further.
         self.stop_times_s: tuple[float, float] | None = None
+
+    @property
+    def stop_idle_duration_s(self) -> float:
+        """The `idle_duration_s` that a clean stop logs."""
+        return 0.0 if self._latest_s else self._idle_duration_s + self._uptime_s
+
+    def record_uptime(self, uptime_s: float, is_resumed: bool) -> None:
+        """`uptime_s` restarts after a pause or a clock jump, when `RoundTime.start_s` moves."""
+        if uptime_s < self._uptime_s:
+            is_idle = not (self._is_over or is_resumed)
+            self._idle_duration_s = (self._idle_duration_s + self._uptime_s) * is_idle
+        self._uptime_s = uptime_s
 
     def set_share_delay(self, min_share_delay_s: float, tolerance_s: float) -> None:
         """The warm-up ends before any row from after the start is due."""
@@ -71,7 +88,8 @@ class WarmUp:
             self.is_lagging &= row_s < now.time_s
         self._latest_s = max(self._latest_s, now.time_s)
         self._row_s = min(row_s, self._latest_s) if self.is_lagging else self._latest_s
-        start_s = self._stop_s if self._is_quick(now) else max(now.start_s, self._earlier_end_s)
+        start_s = max(self._subtract_idle_duration(now), self._earlier_end_s)
+        start_s = self._stop_s if self._is_quick(now) else start_s
         is_past_bounds = self._row_s >= row_start_s and self._latest_s >= start_s
         self.stop_times_s = (self._latest_s, self._row_s) if is_past_bounds else None
         self.max_reserved_s = row_start_s
@@ -91,8 +109,15 @@ class WarmUp:
         max_time_s = self._row_s if now.is_agreed else max(start_s, now.time_s - self._max_lag_s)
         return now._replace(time_s=min(now.time_s, max_time_s), start_s=start_s)
 
+    def _subtract_idle_duration(self, now: RoundTime) -> float:
+        """Return an earlier start, unless a warm-up fits between the idle periods."""
+        start_s = now.start_s - self._idle_duration_s
+        end_s = max(self._idle_start_s, self._last_agreed_s) + self._min_duration_s
+        return start_s if start_s - now.tolerance_s < end_s else now.start_s
+
     def _is_quick(self, now: RoundTime) -> bool:
-        return now.start_s - now.tolerance_s < self._idle_start_s + self._min_duration_s
+        start_s = self._subtract_idle_duration(now)
+        return start_s - now.tolerance_s < self._idle_start_s + self._min_duration_s
 
     def _select_row_start_s(self, now: RoundTime) -> float:
-        return self._stop_row_s if self._is_quick(now) else now.start_s
+        return self._stop_row_s if self._is_quick(now) else self._subtract_idle_duration(now)

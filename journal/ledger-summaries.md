@@ -1,0 +1,29 @@
+# Neighbors reveal an old image
+
+Found by the reviewers of the proof, and [first left open](limits-after-a-lost-disk.md).
+
+**Symptom.** After a machine image was restored, the recorded spend fell and a lowered cap was forgotten. A row was shared twice
+if the lost process had a shorter delay, or if the row returned as another kind.
+
+**Cause.** The image takes back every file, so the start looks like one after a crash.
+
+| Option | Verdict |
+| --- | --- |
+| After every downtime, fence what a lost process could have shared | Reasoned only. Each ordinary crash would fence timely rows, and for 60 days the reports of its downtime. It does nothing for the spend. |
+| Put the settings in the hello's process claim | A hello is up to an hour old, so it misses an image of a running process. |
+| An authenticated summary in each frame with new sums | Built. A crash costs nothing. |
+
+**Fix.** A neighbor keeps the last summary and returns it in its hello, before the learner has an agreed time. The summary has
+used watermarks, which never pass a durable reservation. One that passes the disk's therefore proves a loss, and replaying one
+against an intact disk does nothing. The learner then takes the larger spend, watermarks and round offset, and fences rows up to the
+latest watermark of any kind. Reports that arrived since the start and fall under that fence are withdrawn. A lower cap applies until
+the operator changes the cap or runs a restore. [The first design](rollback-detection.md) needed such echoes for every rollback.
+These only add to the watermarks, so a neighbor that withholds them gains nothing new.
+
+**Cost.** 96 bytes per link and cycle. Neighbors learn the member's cap and share delays. Releases up to 0.4.0 get no summary, and
+keep none. If the delays of labelled rows or transactions are not the shortest, a proved loss skips the difference.
+
+**What remains.** Summaries are in memory, so they are lost if all neighbors restart too. A report that arrives before the first
+neighbor is not withdrawn if the learner restarts again before it has heard one and written a checkpoint.
+
+**Tests.** `tests/core/test_ledger_summaries.py`, and `tests/node/test_summary_exchange.py` on real processes.

@@ -1,0 +1,60 @@
+"""Leaves the `LedgerSummary` with the neighbors, and returns theirs to them in each link hello.
+
+A summary ends the frames that have newly closed windows, so no neighbor has their sums without it.
+It is authenticated with the member's secret, like a process claim.
+"""
+
+import hmac
+import struct
+from collections.abc import Callable, Sequence
+
+from meshwell.privacy.ledger_summary import LedgerSummary
+
+SUMMARY_FORMAT = b"meshwell-summary/1"
+SUMMARY_FLAG = 128  # in a frame's second byte
+_BODY = struct.Struct("<4dQ3d")
+SUMMARY_BYTES = _BODY.size + 32
+
+
+class SummaryExchange:
+    def __init__(self, keys: Sequence[bytes], on_echo: Callable[[LedgerSummary], None]) -> None:
+        self.keys, self._on_echo = keys, on_echo  # the listed claim keys, oldest first
+        self._peer_summaries: dict[int, bytes] = {}
+        self._supported_slots: set[int] = set()  # Releases up to 0.4.0 refuse `SUMMARY_FLAG`.
+
+    def get_echo(self, slot: int) -> bytes:
+        return self._peer_summaries.get(slot, b"")
+
+    def receive_echo(self, slot: int, echo: bytes | None) -> None:
+        """`echo` is None if the hello has no such field."""
+        if echo is None:
+            self._supported_slots.discard(slot)
+            return
+        self._supported_slots.add(slot)
+        body = echo[: _BODY.size]
+        if any(hmac.compare_digest(echo, _append_tag(key, body)) for key in self.keys):
+            values = _BODY.unpack(body)
+            self._on_echo(LedgerSummary._make((*values[:-3], values[-3:])))
+
+    def append_summary(
+        self, frames: list[tuple[int, bytes]], summary: LedgerSummary, max_frame_bytes: int
+    ) -> None:
+        data = _append_tag(self.keys[0], _BODY.pack(*summary[:-1], *summary.used_watermarks_s))
+        for index, (slot, frame) in enumerate(frames):
+            if slot in self._supported_slots and len(frame) + len(data) <= max_frame_bytes:
+                frames[index] = slot, _toggle_flag(frame) + data
+
+    def remove_summary(self, slot: int, frame: bytes) -> bytes:
+        """Keep the summary of `frame`, if it has one, and return the rest."""
+        if len(frame) < SUMMARY_BYTES + 2 or not frame[1] & SUMMARY_FLAG:
+            return frame
+        self._peer_summaries[slot] = frame[-SUMMARY_BYTES:]
+        return _toggle_flag(frame[:-SUMMARY_BYTES])
+
+
+def _toggle_flag(frame: bytes) -> bytes:
+    return bytes((frame[0], frame[1] ^ SUMMARY_FLAG)) + frame[2:]
+
+
+def _append_tag(key: bytes, body: bytes) -> bytes:
+    return body + hmac.digest(key, SUMMARY_FORMAT + body, "sha256")

@@ -1,0 +1,124 @@
+"""One neighbor's copy of the ledger's summary shows that an old image was restored."""
+
+from dataclasses import replace
+
+import pytest
+
+from meshwell.config import ShareDelays
+from meshwell.core import LearnerState
+from meshwell.features import LabelCode
+from meshwell.operations import audit_ledger
+from tests.core.test_outages import stop_learner
+from tests.core.test_rollback import list_shared_ids, lose_disk, run_until_published
+from tests.operations.test_restored_rounds import append_version_1_record
+
+
+def create_summary(network):
+    return network.learners[0]._gate.ledger.create_summary()
+
+
+def restore_disk(network, image, kind="image", **settings):
+    summary = create_summary(network)
+    learner = lose_disk(network, kind, image, **settings)
+    learner.receive_summary(summary)
+    return learner
+
+
+def set_delays(network, *delays_s):
+    settings = replace(network.create_settings(0), share_delay_s=ShareDelays(*delays_s))
+    network.learners[0].apply_settings(settings, network.alliance)
+
+
+@pytest.mark.parametrize("round_count", [0, 40])
+@pytest.mark.parametrize(
+    ("first_label", "second_label", "delays_s"),
+    [
+        (LabelCode.FRAUD, LabelCode.FRAUD_REPORT, (3, 3, 30)),
+        (LabelCode.FRAUD, LabelCode.TRANSACTION, (3, 30, 3)),
+        (LabelCode.TRANSACTION, LabelCode.FRAUD, (30, 3, 30)),
+        (LabelCode.FRAUD_REPORT, LabelCode.FRAUD, (30, 30, 3)),
+    ],
+)
+def test_lost_row_is_not_shared_as_another_kind(
+    network, first_label, second_label, delays_s, round_count
+):
+    set_delays(network, *delays_s)
+    network.run_rounds(1)
+    image, rows = network.copy_disk(0), network.create_rows([1], 10, first_label)
+    network.send_rows(rows)
+    network.run_rounds(80)
+    settings = replace(network.create_settings(0), share_delay_s=ShareDelays(*delays_s))
+    network.create_settings = lambda slot: settings
+    restore_disk(network, image)
+    network.run_rounds(round_count)
+    rows.labels[:] = second_label
+    network.send_rows(rows)
+    network.send_rows(network.create_rows([2], 3, second_label))
+    network.run_rounds(30)
+    stop_learner(network)
+    network.start_learner(0)
+    network.send_rows(network.create_rows([3], 3, second_label))
+    network.run_rounds(190)
+    assert list_shared_ids(network) in ([1, 3], [1, 2, 3])
+
+
+@pytest.mark.parametrize("kind", ["image", "restore"])
+def test_row_is_shared_once_although_a_lowered_delay_is_lost(network, kind):
+    set_delays(network, 30, 30, 30)
+    network.send_rows(network.create_rows([1, 2], [5, 15]))
+    image = network.copy_disk(0)
+    set_delays(network, 3, 3, 3)
+    network.run_rounds(50)
+    restore_disk(network, image, kind, delay_s=30)
+    network.run_rounds(200)
+    assert list_shared_ids(network) == [1, 2]
+
+
+def test_spend_under_a_raised_cap_survives(network):
+    image = network.copy_disk(0)
+    network.restart_learner(0, epsilon_cap=8.0)
+    network.run_rounds(60)
+    learner = restore_disk(network, image)
+    network.run_rounds(60)
+    status = learner.get_status()
+    assert status.epsilon_spent > 7.99
+    assert (status.state, status.release_count) == (LearnerState.EXHAUSTED, 0)
+    assert audit_ledger(network.directory / "0/data").violations == []
+
+
+def test_lowered_cap_survives_until_the_cap_is_edited(network):
+    image = network.copy_disk(0)
+    network.learners[0].apply_settings(network.create_settings(0, 1.0), network.alliance)
+    network.run_rounds(60)
+    network.releases[0].clear()
+    restore_disk(network, image)
+    for epsilon_cap in 4.0, 4.1:
+        network.run_rounds(60)
+        assert not network.releases[0]
+        network.restart_learner(0, epsilon_cap=epsilon_cap)
+    network.run_rounds(60)
+    assert network.releases[0]
+    assert audit_ledger(network.directory / "0/data").violations == []
+
+
+def test_round_offset_survives_the_machine(network, tmp_path):
+    append_version_1_record(tmp_path / "image/data", 5_000, network.now.wall_s)
+    network.replace_disk(0, tmp_path / "image")
+    network.run_rounds(60)
+    served_round = network.learners[0].published_round
+    restore_disk(network, None, "new_machine")
+    assert run_until_published(network).round > served_round
+
+
+@pytest.mark.parametrize("is_clean", [False, True])
+def test_replayed_summaries_change_nothing_with_an_intact_disk(network, is_clean):
+    summaries, fence_s = [], network.learners[0]._gate.ledger.fence_s
+    for round_count in range(40, 47):
+        summaries.append(create_summary(network))
+        stop_learner(network) if is_clean else network.kill_learner(0)
+        learner = network.start_learner(0, delay_s=3 + 20 * (round_count % 2))
+        for summary in summaries:
+            learner.receive_summary(summary)
+        network.run_rounds(round_count)
+        record = learner._gate.ledger.durable
+        assert (record.rollback_id, record.fence_s) == (0, fence_s)

@@ -1,0 +1,49 @@
+"""Neighbors return a member's ledger summary, and cannot forge one."""
+
+import shutil
+
+from meshwell.config.member_edits import update_member_file
+from meshwell.gossip.wire import Frame, encode_frame
+from meshwell.node.summary_exchange import SummaryExchange
+from meshwell.privacy.ledger_summary import LedgerSummary
+from meshwell_testbed.cluster import Cluster, ClusterSettings
+from tests.waiting import wait_until
+
+SUMMARY = LedgerSummary(1.0, 2.0, 0.4, 0.5, 7, (3.0, 4.0, 5.0))
+FRAME = encode_frame(Frame(1, 0, 0, 0.0))
+
+
+def test_only_an_unchanged_summary_of_the_own_key_returns():
+    echoes, frames = [], [(1, FRAME), (2, FRAME)]
+    member, neighbor = (SummaryExchange([key], echoes.append) for key in (b"a", b"b"))
+    member.receive_echo(1, b"")
+    member.receive_echo(2, None)
+    member.append_summary(frames, SUMMARY, 1_000)
+    assert frames[1] == (2, FRAME)
+    assert neighbor.remove_summary(0, frames[0][1]) == FRAME
+    echo = neighbor.get_echo(0)
+    neighbor.receive_echo(0, echo)
+    for index in range(len(echo)):
+        member.receive_echo(1, echo[:index])
+        member.receive_echo(1, echo[:index] + bytes([echo[index] ^ 1]) + echo[index + 1 :])
+    member.receive_echo(1, echo)
+    assert echoes == [SUMMARY]
+
+
+def test_spend_returns_after_an_image_of_the_whole_member_directory(tmp_path):
+    with Cluster(tmp_path / "cluster", ClusterSettings(declared_rates=(1500.0,) * 2)) as cluster:
+        member = cluster.members[0]
+        image = shutil.copytree(member.config.parent, tmp_path / "image")
+        update_member_file(member.config, {"epsilon_cap": 8.0, "noise_multiplier": None})
+        cluster.start()
+        cluster.wait_until_ready()
+        with member.create_client() as client:
+            wait_until(lambda: client.get_status()["release_count"] > 30)
+            assert client.get_status()["epsilon_spent"] > 7.9
+            cluster.kill([0])
+            shutil.rmtree(member.config.parent)
+            shutil.copytree(image, member.config.parent)
+            cluster.start([0])
+            cluster.wait_until_ready()
+            wait_until(lambda: client.get_status()["epsilon_spent"] > 7.9)
+            assert client.get_status()["release_count"] == 0
