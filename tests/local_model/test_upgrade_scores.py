@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from meshwell.local_model.sample import create_row_dtype
 from tests.local_model.earlier_states import get_batches, load_states
 from tests.local_model.member import (
     NOW_S,
@@ -169,6 +170,21 @@ def test_labels_of_0_clear_a_terminal_that_had_frauds_before_the_upgrade():
     member = Member().send_rows(change_code(false_reports, 1))
     member.load_state(load_states()["0.3.0"]["transactions reports false-reports"][0])
     assert member.send_rows(change_code(false_reports, 0)).measure_terminal_factor() < 2
+
+
+@pytest.mark.parametrize("resolution_s", [3_600, 20_000, 86_400])
+def test_upgrade_reorders_the_equal_times_of_version_3(resolution_s):
+    rows = create_history(300_000, NOW_S - 300_000)
+    rows.event_times[:] -= rows.event_times % resolution_s
+    rows.transaction_times[:] = rows.event_times
+    member = Member().send_rows(rows)
+    expected, state = member.measure_quality(), msgspec.msgpack.decode(member.model.encode_state())
+    sample = np.frombuffer(state["sample"], create_row_dtype(member.model.field_count))
+    state |= {
+        "version": 3,
+        "sample": sample[np.lexsort((sample["key"], sample["time_s"]))].tobytes(),
+    }
+    check_quality(member.load_state(msgspec.msgpack.encode(state)).measure_quality(), expected)
 
 
 def test_resent_rows_keep_the_state_bounded():

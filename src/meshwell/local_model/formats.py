@@ -29,6 +29,7 @@ from meshwell.local_model.sample import (
     create_row_dtype,
     find_controls,
     get_merchants,
+    merge_rows,
 )
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.storage.records import get_column_sizes
@@ -201,6 +202,8 @@ def _convert_version_3(state: State, field_sizes: Sequence[int]) -> State:
         for rows in (sample, new_rows):
             rows["flags"][rows["code"] == LabelCode.RETRACTION.value] |= RESTATED
         inherited = _estimate_fraud_count(inherited, field_sizes)
+    if len(sample) and not len(new_rows):  # Version 3 put the frauds last among equal times.
+        sample = merge_rows(sample, [], state.row_count, field_sizes)
     parts = {"sample": sample.tobytes(), "new_rows": new_rows.tobytes()}
     return replace(
         state, version=VERSION, inherited=inherited, has_lost_rows=bool(state.inherited), **parts
