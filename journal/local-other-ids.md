@@ -14,3 +14,11 @@ neighbors to judge them by, and stood for all of the fraud. A flood also counted
 sent one product's transactions and another's reports, for which counting them has no upper bound. So they are not used.
 
 **Tests.** `test_too_many_reports_without_any_transaction_keep_the_declared_rate` and `test_reports_under_other_ids_count_beside_a_flood`.
+
+## One matching report erased the others
+
+An independent tester of the importer sent 335 disputes with case numbers, and then 8 with the transactions' ids. The level fell from
+0.96 to 0.34, because one join anywhere ruled out other ids. Now they remain possible while one run without a join has most of
+the reports. `test_first_reports_with_matching_ids_keep_those_with_other_ids` shows it.
+
+Once no run has, the earlier reports are dropped. With a third to a half of the reports matching, the level was 0.54 to 0.99.

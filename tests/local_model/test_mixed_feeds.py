@@ -1,5 +1,7 @@
 """Feeds whose parts differ in their volume, their times or their coverage."""
 
+import itertools
+
 import numpy as np
 import pytest
 from scipy.special import expit
@@ -39,6 +41,13 @@ def create_late_reports(rows, median_delay_s):
     delays = median_delay_s * np.random.default_rng(0).lognormal(0, 0.8, rows.labels.sum())
     reports = create_reports(rows, delays)
     return reports.select_rows(reports.event_times < rows.transaction_times[-1])
+
+
+def create_quarter():
+    """Return the labelled rows of 90 days, and their reports."""
+    rows = select_period(ROWS, 0, 1)
+    rows.transaction_times[:] = NOW_S - DAY_S - np.linspace(90 * DAY_S, 0, ROW_COUNT)
+    return rows, create_late_reports(rows, 10 * DAY_S)
 
 
 def send_live_transactions(member):
@@ -205,9 +214,7 @@ def test_campaign_of_small_floods_raises_only_its_terminals(fraud_count, duratio
 @pytest.mark.parametrize("spread_s", [0, 3_600, DAY_S])
 @pytest.mark.parametrize("interval_s", [14 * DAY_S, 30 * DAY_S, 90 * DAY_S])
 def test_reports_that_are_dated_by_their_list_keep_the_level(interval_s, spread_s):
-    rows, end_s = select_period(ROWS, 0, 1), NOW_S - DAY_S
-    rows.transaction_times[:] = end_s - np.linspace(90 * DAY_S, 0, ROW_COUNT)
-    reports = create_late_reports(rows, 10 * DAY_S)
+    (rows, reports), end_s = create_quarter(), NOW_S - DAY_S
     reports.event_times = end_s - (end_s - reports.event_times) // interval_s * interval_s
     reports.event_times += np.random.default_rng(0).uniform(0, spread_s, reports.row_count)
     check_quality(Member().send_rows(remove_labels(rows), reports))
@@ -291,3 +298,45 @@ def test_level_between_refits_is_that_of_a_refit(index, change, step):
     level = member.measure_quality().level
     expected = member.load_state(member.model.encode_state()).measure_quality().level
     assert level == pytest.approx(expected, rel=0.1)
+
+
+@pytest.mark.parametrize("has_times", [True, False])
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+def test_reports_that_are_repeated_with_a_later_date_change_no_score(order, has_times):
+    rows, reports = create_quarter()
+    older = reports.select_rows(reports.event_times < NOW_S - 30 * DAY_S)
+    delays = older.event_times - older.transaction_times
+    batches = [
+        reports,
+        change_code(older, LabelCode.RETRACTION, delays + DAY_S).select_rows(slice(50)),
+        change_code(older, LabelCode.FRAUD_REPORT, delays + 30 * DAY_S),
+    ]
+    batches = batches if has_times else [remove_times(batch) for batch in batches]
+    expected = Member().send_rows(remove_labels(rows), batches[0]).compute_logits()
+    member = Member().send_rows(remove_labels(rows))
+    for index in order:
+        member.send_rows(batches[index]).load_state(member.model.encode_state())
+    np.testing.assert_allclose(member.compute_logits(), expected, atol=0.01)
+
+
+@pytest.mark.parametrize("matching", [slice(-8, None), slice(-30, None), slice(30)])
+def test_first_reports_with_matching_ids_keep_those_with_other_ids(matching):
+    rows, reports = create_quarter()
+    reports.id_hashes += np.uint64(1)
+    reports.id_hashes[matching] -= np.uint64(1)
+    check_quality(Member().send_rows(remove_labels(rows), reports))
+
+
+@pytest.mark.parametrize("is_labelled", [False, True])
+@pytest.mark.parametrize("value_count", [1, 5, 9])
+@pytest.mark.parametrize("field", [1, 3], ids=["products", "terminals"])
+@pytest.mark.parametrize("order", [1, -1])
+def test_timed_reports_of_a_part_without_times_keep_the_level(
+    order, field, value_count, is_labelled
+):
+    rows, reports = create_quarter()
+    is_untimed, member = rows.indexes[:, field] % 10 < value_count, Member()
+    untimed = remove_times((rows if is_labelled else remove_labels(rows)).select_rows(is_untimed))
+    for batch in [remove_labels(rows).select_rows(~is_untimed), untimed, reports][::order]:
+        member.send_rows(batch)
+    check_quality(member.load_state(member.model.encode_state()))

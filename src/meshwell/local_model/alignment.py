@@ -10,6 +10,8 @@ import numpy as np
 
 from meshwell.arrays import BoolArray, Float64Array, IndexArray, IntArray
 from meshwell.features import LabelCode
+from meshwell.local_model.exposure import estimate_risks
+from meshwell.local_model.replaced import find_untimed_transactions, restore_first_reports
 from meshwell.local_model.sample import (
     JOINED,
     LABELLED_FRAUD,
@@ -52,15 +54,21 @@ MAX_UNJOINED_MERCHANT_SHARE, ROW_SHARE_FACTOR = 0.1, 3.0
 
 
 def align_reports(
-    sample: Rows, field_sizes: Sequence[int], base_rate: float, lost_until_s: float | None
+    sample: Rows,
+    replaced_rows: Rows,
+    field_sizes: Sequence[int],
+    base_rate: float,
+    lost_until_s: float | None,
 ) -> Rows:
     """An upgrade has lost transactions from before `lost_until_s`, unless that is None."""
     max_unjoined_rate = MAX_UNJOINED_RATE_FACTOR * base_rate
+    if len(replaced_rows):
+        sample = _sort_sample(restore_first_reports(sample, replaced_rows))
     sample = _date_separate_frauds(sample)
     sample = _drop_frauds_without_controls(sample, max_unjoined_rate, lost_until_s)
     sample = _drop_unjoined_reports(_spread_rounded_times(sample), field_sizes, max_unjoined_rate)
     sample = _replace_later_values(sample, field_sizes)
-    return _impute_times(sample, field_sizes, max_unjoined_rate)
+    return _impute_times(sample, replaced_rows, field_sizes, max_unjoined_rate)
 
 
 def _has_ids(sample: Rows) -> bool:
@@ -167,14 +175,18 @@ def _drop_unjoined_reports(
     )
     is_ordinary = excesses[merchants[indexes]] <= MAX_UNJOINED_MERCHANT_SHARE
     is_decided &= is_ordinary
-    if not is_joined.any() and len(ordinary := indexes[is_ordinary]):
+    # Most reports may have other ids, even if some before or after them have met a transaction.
+    runs = is_joined.cumsum()
+    is_run = is_ordinary & (runs == np.bincount(runs, is_ordinary).argmax())
+    is_long = (is_run & is_decided).sum() > max(NEARBY_REPORT_COUNT, is_decided.sum() / 2)
+    if (is_long or not is_joined.any()) and len(ordinary := indexes[is_run]):
         # Most reports may lie in a gap, so this counts the transactions beside their middle half.
         middle = slice(ordinary[len(ordinary) // 4], ordinary[3 * len(ordinary) // 4])
         exposure = 2 * (is_control[middle] / sample["rate"][middle]).sum()
         exposure += (1 / rates[flags[is_control] & UNTIMED > 0]).sum()
         if len(ordinary) - 1 <= max_unjoined_rate * exposure:
             return _drop_reports_in_gaps(sample, max_unjoined_rate)
-        if is_decided.sum() >= NEARBY_REPORT_COUNT:
+        if is_long and not is_joined.any():
             return np.delete(sample, indexes)  # A remainder would pass for all of the fraud.
     sums, positions = np.append(0, is_joined[is_decided].cumsum()), is_decided.cumsum()
     ends = np.add.outer([-NEARBY_REPORT_COUNT, NEARBY_REPORT_COUNT], positions).clip(
@@ -183,7 +195,7 @@ def _drop_unjoined_reports(
     joined, decided = abs(sums[ends] - sums[positions]), abs(ends - positions)
     # A report that may have a transaction is dropped only if both earlier and later ones lack them.
     shares = (joined + 1) / (decided + 1)
-    shares = np.where(is_decided, shares.min(0), shares.max(0))
+    shares = np.where(is_decided | (positions == 0), shares.min(0), shares.max(0))
     uniforms = (reports["key"] >> 16 & 255) / 256
     is_dropped = ~is_joined & (uniforms >= np.interp(shares, JOINED_SHARE_RANGE, (0, 1)))
     is_dropped &= np.where(is_decided, is_unjoined, uniforms * decided.sum(0) >= joined.sum(0))
@@ -291,7 +303,9 @@ def _replace_later_values(sample: Rows, field_sizes: Sequence[int]) -> Rows:
     return sample
 
 
-def _impute_times(sample: Rows, field_sizes: Sequence[int], max_unjoined_rate: float) -> Rows:
+def _impute_times(
+    sample: Rows, replaced_rows: Rows, field_sizes: Sequence[int], max_unjoined_rate: float
+) -> Rows:
     """Place the statements that have no time, and those whose transactions have none."""
     codes, flags, times = sample["code"], sample["flags"], sample["time_s"]
     if (is_timed := flags & UNTIMED == 0).all():
@@ -319,14 +333,42 @@ def _impute_times(sample: Rows, field_sizes: Sequence[int], max_unjoined_rate: f
     # JOINED alone is no proof, because every report that release 0.4.0 stored has it.
     if len(control_times) or not has_open_peers:
         is_outside &= _is_rate_plausible(sample, is_outside, is_peer, max_unjoined_rate)
+    is_outside |= _find_statements_of_untimed_rows(
+        sample, replaced_rows, is_statement & ~is_outside, field_sizes
+    )
     _spread_statements(sample, is_outside, is_peer, field_sizes)
     return _sort_sample(sample)
+
+
+def _find_statements_of_untimed_rows(
+    sample: Rows, replaced_rows: Rows, is_candidate: BoolArray, field_sizes: Sequence[int]
+) -> BoolArray:
+    """Return the candidates whose transactions had no time, although others of their period had.
+
+    That is known below the rate of the controls. The other candidates are drawn by the odds that a
+    control with their features has no time, which are scaled to fit the known ones.
+    """
+    is_control = find_controls(sample["code"])
+    is_decided = compute_uniforms(sample) < sample["rate"][is_control].min(initial=1)
+    is_found = is_candidate & is_decided & find_untimed_transactions(sample, replaced_rows)
+    is_untimed, is_open = sample["flags"] & UNTIMED > 0, is_candidate & ~is_decided
+    if not (is_found.any() and (is_control & ~is_untimed).any()):
+        return np.asarray(is_candidate & is_found.any())
+    columns = sample["indexes"].T[np.array(field_sizes) < MIN_LARGE_FIELD_SIZE]
+    odds = estimate_risks(columns, is_untimed, is_control.astype(float))
+    # One candidate with mean odds and either outcome is the prior.
+    known_odds, scale = np.append(odds[is_candidate & is_decided], 1), 1.0
+    for step in 8 / 2 ** np.arange(10):  # bisection
+        expected_count = (1 - 1 / (1 + scale * known_odds)).sum()
+        scale *= np.exp(step * np.sign(is_found.sum() + 0.5 - expected_count))
+    uniforms = sample["key"].astype(np.uint32) / 2**32
+    return np.asarray(is_found | (is_open & (uniforms > 1 / (1 + scale * odds))))
 
 
 def _spread_statements(
     sample: Rows, is_moved: BoolArray, is_control: BoolArray, field_sizes: Sequence[int]
 ) -> None:
-    """Give statements the times of the unsampled transactions that `is_control` stands for.
+    """Give statements the times and UNTIMED flags of the unsampled rows behind `is_control`.
 
     They are spread at a constant rate and in order of `reported_at`, which is also the latest time.
     """
@@ -348,7 +390,8 @@ def _spread_statements(
     limits = np.append(sums[timed], sums[-1])[controls["time_s"][timed].searchsorted(report_times)]
     # A report that must be earlier moves all that precede it, so they do not pile up at its time.
     scales = np.minimum.accumulate((limits / quantiles)[::-1])[::-1].clip(max=sums[-1])
-    times = controls["time_s"][sums.searchsorted(quantiles * scales)]
-    sample["time_s"][rows] = times
+    peers = controls.take(sums.searchsorted(quantiles * scales))
+    sample["time_s"][rows] = times = peers["time_s"]
+    sample["flags"][rows] = sample["flags"][rows] & ~np.uint8(UNTIMED) | peers["flags"] & UNTIMED
     is_label = sample["code"][rows] == LabelCode.FRAUD.value
     sample["delay_s"][rows] = np.where(is_label, 0, report_times - times)

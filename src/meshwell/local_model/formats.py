@@ -58,6 +58,7 @@ class State(msgspec.Struct, frozen=True):
     missing_report_count: float = 0.0
     newest_time_s: float = -math.inf  # of any transaction
     has_lost_rows: bool = False  # An earlier release acknowledged rows that it did not store.
+    replaced_rows: bytes = b""  # the result of `select_replaced_rows`
 
 
 class _Version(msgspec.Struct):

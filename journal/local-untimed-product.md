@@ -1,0 +1,24 @@
+# A product without times scored 0.95
+
+**Found by** an independent tester of the importer.
+
+**Symptom.** Debit transactions had times, credit transactions had none, and the disputes of both had times. Credit scored 0.95,
+against a fraud rate of 0.003. The same happened if the credit rows were labelled, and their disputes were duplicates.
+
+**Cause.** Rows without a time are dated by their arrival. Only reports from outside the period of the timed rows were moved to them.
+So the credit frauds stayed among debit controls, and the credit controls seemed too new to have reports.
+
+**Fix.** `replaced.py` keeps the untimed transactions that reports have replaced, which tells where the sampled reports belong.
+The other reports are drawn by their features. The two parts then get separate maturities.
+
+| Mean score over the fraud rate, if the part without times is | Half of the products | A random half |
+| --- | --- | --- |
+| Before | 137 to 141 | 1.8 to 2.0 |
+| With the reports moved | 1.2 to 1.4 | 1.3 to 1.4 |
+| With separate maturities too | 0.8 to 0.9 | 0.6 to 0.8 |
+
+**What failed.** Separate maturities for reports without times gave 0.2 to 0.3 if most rows had no time, since few such reports are placed among those rows.
+
+**Cost.** Reports are spread evenly over the untimed rows, so those that are still to come are not allowed for.
+
+**Test.** `test_timed_reports_of_a_part_without_times_keep_the_level`.
