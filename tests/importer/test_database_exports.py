@@ -28,6 +28,13 @@ def test_midnight_in_any_spelling_is_a_date(write_input, date):
     assert read_file(path, HOUR_SPEC, OPTIONS).batch.event_times.tolist() == [expected] * 8
 
 
+@pytest.mark.parametrize("name", ["Date", "Txn Date"])
+def test_local_time_is_joined_with_the_local_date(write_input, name):
+    row = {name: "2026-01-05", "Local Date": "2026-01-04", "Local Time": "21:15:07", "is_fraud": 0}
+    batch = read_file(write_input(format_csv([row])), HOUR_SPEC, OPTIONS).batch
+    assert batch.event_times.tolist() == [datetime(2026, 1, 4, 21, 15, 7, tzinfo=UTC).timestamp()]
+
+
 @pytest.mark.parametrize("footer", ["(3 rows affected)", "3 rows selected.", "** End of report **"])
 def test_footer_of_two_columns_is_skipped(write_input, footer):
     path = write_input(f"Txn ID,Dispute Date\na,2026-01-04\n\n{footer}\n")

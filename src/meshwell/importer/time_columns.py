@@ -139,6 +139,8 @@ def _find_time_columns(
         candidates += _TIMESTAMP_KEYS
     for candidate in candidates:
         if candidate != key and candidate in keys:
+            if candidate == "localtime" and "localdate" in keys and not mapped_name:
+                index = keys.index("localdate")  # The other date can be that of another zone.
             return (keys.index(candidate), index) if is_time else (index, keys.index(candidate))
     return None
 
