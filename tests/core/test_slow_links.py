@@ -5,7 +5,8 @@ import pytest
 
 from meshwell.core import LearnerState
 from meshwell.gossip import decode_frame
-from meshwell_testbed.faults import LinkFault
+from meshwell_testbed.faults import LinkFault, ProducerStall
+from meshwell_testbed.simulation import Simulation, SimulationSettings
 from tests.core.network import Network
 from tests.core.test_rollback import lose_disk
 from tests.simulation.support import start_simulation
@@ -42,7 +43,7 @@ def test_queue_that_fills_and_drains_skips_no_row_and_moves_no_schedule(tmp_path
 
 
 def test_rows_wait_while_latency_keeps_a_member_from_mixing():
-    timing = {"start_round": 50, "duration_rounds": 150, "delay_s": 0.35}
+    timing = {"start_round": 50, "duration_rounds": 150, "delay_s": 0.7}
     faults = [LinkFault(members=[0], **timing), LinkFault(members=range(4), targets=[0], **timing)]
     with start_simulation(4, faults) as simulation:
         statuses = []
@@ -78,10 +79,52 @@ def test_state_that_never_arrives_stops_scores_only_after_a_disk_loss(network, i
     assert (learner.scoring_round is None) == is_wiped
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no frame says whose sums are mixed")
-def test_rows_wait_while_only_the_outgoing_frames_are_late():
-    with start_simulation(4, [LinkFault(members=[0], start_round=50, delay_s=0.5)]) as simulation:
-        simulation.run_rounds(120)
+def test_rows_wait_while_only_the_outgoing_frames_are_too_late():
+    with start_simulation(4, [LinkFault(members=[0], start_round=50, delay_s=1.5)]) as simulation:
+        simulation.run_rounds(150)
         shared_count = simulation.get_statuses()[0].shared_row_count
         simulation.run_rounds(50)
         assert simulation.get_statuses()[0].shared_row_count == shared_count
+
+
+def start_dense_simulation(member_count, faults, seed=0):
+    fields = {"workload_name": "small-dense", "ticks_per_round": 4, "seed": seed}
+    return Simulation(SimulationSettings(member_count, **fields), faults=faults)
+
+
+def list_gain_shares(simulation):
+    return [report.model_trace[-1].gain_share for report in simulation.get_reports()]
+
+
+@pytest.mark.parametrize("member_count", [2, 3, 5])
+@pytest.mark.parametrize(
+    ("outgoing_delay_s", "incoming_delay_s"), [(0.5, 0), (0.3, 0.3), (0.5, 0.5)]
+)
+def test_rows_behind_slow_links_reach_every_model(outgoing_delay_s, incoming_delay_s, member_count):
+    """Only member 1 has rows, so the gain share is 0 without them."""
+    others, gain_shares = set(range(member_count)) - {1}, []
+    faults = [
+        LinkFault(members=[1], delay_s=outgoing_delay_s),
+        LinkFault(members=others, targets=[1], delay_s=incoming_delay_s),
+        ProducerStall(members=others),
+    ]
+    for seed in range(3):
+        with start_dense_simulation(member_count, faults, seed) as simulation:
+            simulation.run_rounds(500)
+            status = simulation.get_statuses()[1]
+            gain_shares.append(list_gain_shares(simulation))
+        assert status.state is LearnerState.ACTIVE
+        assert status.shared_row_count > 0.95 * status.transaction_count
+    assert np.min(gain_shares, axis=1).mean() > 0.05
+    assert np.ptp(gain_shares, axis=1).mean() < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="votes arrive after their cycle")
+def test_member_with_a_latency_of_five_rounds_follows_the_model():
+    faults = [
+        LinkFault(members=[0], delay_s=1),
+        LinkFault(members=range(4), targets=[0], delay_s=1),
+    ]
+    with start_dense_simulation(4, faults) as simulation:
+        simulation.run_rounds(300)
+        assert np.ptp(list_gain_shares(simulation)) < 0.02

@@ -29,6 +29,9 @@ class RecordingModel:
     def set_roster(self, *_):
         pass
 
+    def set_latency(self, *_):
+        pass
+
     def update_quorum(self, *_):
         return 0
 

@@ -29,7 +29,9 @@ class Link:
         self.last_selected_tick = tick  # by either end
         self.frame = Frame(0, 0, 0, 0.0)  # the peer's newest
         self.clock = PeerClock()
-        self._sent_sequence = self._acknowledged_sequence = 0
+        # The age, by the peer's schedule, of the newest of our frames that it had in its round.
+        self.outgoing_delay_rounds = 0
+        self._sent_sequence = self._acknowledged_sequence = self._sent_round = 0
         self._last_state_sequence, self._state_debt_sequence = 0, state_debt_frames
         self._last_input_tick, self._round_interval_s = tick, round_interval_s
         self._base_round_trip_ticks = MAX_BASE_ROUND_TRIP_TICKS
@@ -97,6 +99,8 @@ class Link:
         if acknowledged_sequence:
             self._acknowledged_sequence = acknowledged_sequence
             self._base_round_trip_ticks = min(self._base_round_trip_ticks, round_trip_ticks)
+            acknowledged_round = self._sent_round + 1 - round_trip_ticks
+            self.outgoing_delay_rounds = frame.schedule_round - acknowledged_round
         if self._is_transferring and acknowledged_sequence >= self._last_state_sequence:
             self._is_transferring = round_trip_ticks > SEND_WINDOW_FRAMES
         clock, wall_offset_s, error_rounds = self.clock, frame.wall_s - monotonic_s, 0.0
@@ -126,7 +130,7 @@ class Link:
         self._has_requested_state |= needs_state
         self._request_sequence = (self._request_sequence or self._sent_sequence + 1) * needs_state
         is_window_open = self._sent_sequence - self._acknowledged_sequence < SEND_WINDOW_FRAMES
-        self._sent_sequence += 1
+        self._sent_sequence, self._sent_round = self._sent_sequence + 1, common.schedule_round
         return Frame(
             self._sent_sequence,
             self.frame.sequence,

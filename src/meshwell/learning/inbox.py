@@ -19,6 +19,7 @@ class CycleInbox:
         self.state_parts: dict[int, Vote] = {}
         self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
         self.neighbor_slots: set[int] = set()  # at any time of the cycle; others are subscribers
+        self.mixed_slots: set[int] = set()  # whose codes were on time in any step
         self.is_merged: bool | None = None  # None until the merge has been tried
 
     def has_most_votes(self) -> bool:
