@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from meshwell.learning import SharedModel
-from meshwell.privacy import deferred_rows, row_buffer
+from meshwell.privacy import deferred_rows, gate, row_buffer
 from tests.core.network import Network
+from tests.core.test_outages import stop_learner
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])
@@ -96,12 +97,71 @@ def test_remaining_neighbor_with_a_fast_clock_drops_no_deferred_row(
     assert len(network.shared_rows) == 100
 
 
-def test_rows_that_no_neighbor_would_mix_are_skipped_after_their_wait(tmp_path, monkeypatch):
-    monkeypatch.setattr(deferred_rows, "MAX_DEFERRED_CYCLE_COUNT", 4)
-    monkeypatch.setattr(SharedModel, "receive_payload", lambda *_: None)
+def block_sharing(network, monkeypatch, cause):
+    """Return a function that ends `cause`."""
+    if cause == "unmixed":
+        receive_payload = SharedModel.receive_payload
+        monkeypatch.setattr(SharedModel, "receive_payload", lambda *_: None)
+        return lambda: monkeypatch.setattr(SharedModel, "receive_payload", receive_payload)
+    network.kill_learner(1)
+    if cause == "isolated_start":
+        network.restart_learner(0)
+    return lambda: network.start_learner(1)
+
+
+@pytest.mark.parametrize("cause", ["unmixed", "isolated", "isolated_start"])
+def test_rows_that_wait_for_ten_minutes_are_shared_once(tmp_path, monkeypatch, cause):
+    monkeypatch.setattr(row_buffer, "FLUSH_ROW_COUNT", 100)
     network = Network(tmp_path, 2)
+    network.run_rounds(40)
+    end_cause = block_sharing(network, monkeypatch, cause)
+    network.run_rounds(40)
+    network.send_rows(network.create_rows(range(1, 3_501), np.arange(3_500) * 0.2))
+    network.run_rounds(3_000)
+    status = network.learners[0].get_status()
+    assert (status.shared_row_count, status.waiting_row_count) == (0, 3_500)
+    end_cause()
+    network.run_rounds(900)
+    assert sorted(key for key, _ in network.shared_rows) == list(range(1, 3_501))
+
+
+@pytest.mark.parametrize("cause", ["unmixed", "isolated", "isolated_start"])
+def test_rows_that_no_neighbor_would_mix_are_skipped_after_their_wait(tmp_path, monkeypatch, cause):
+    for module in (deferred_rows, gate):
+        monkeypatch.setattr(module, "MAX_DEFERRED_CYCLE_COUNT", 2)
+    monkeypatch.setattr(gate, "MAX_LAG_S", 2.8)
+    network = Network(tmp_path, 2)
+    network.run_rounds(40)
+    block_sharing(network, monkeypatch, cause)
     network.run_rounds(60)
     network.send_rows(network.create_rows(range(1, 101)))
     network.run_rounds(70)
     status = network.learners[0].get_status()
     assert (status.shared_row_count, status.skipped_row_count) == (0, 100)
+
+
+@pytest.mark.parametrize("fault", ["stop", "crash", "image"])
+def test_restart_behind_blocked_watermarks_shares_or_skips_each_row_once(
+    tmp_path, monkeypatch, fault
+):
+    monkeypatch.setattr(deferred_rows, "MAX_DEFERRED_CYCLE_COUNT", 30)
+    network = Network(tmp_path, 2)
+    network.run_rounds(40)
+    network.kill_learner(1)
+    network.run_rounds(40)
+    network.send_rows(network.create_rows(range(1, 501), np.arange(500) * 0.2))
+    network.run_rounds(560)
+    if fault == "crash":
+        network.kill_learner(0)
+    else:
+        stop_learner(network)
+    image = network.copy_disk(0)
+    for slot in range(2):
+        network.start_learner(slot)
+    network.run_rounds(400)
+    if fault == "image":
+        network.replace_disk(0, image)
+        network.run_rounds(400)
+    expected_ids = [] if fault == "crash" else list(range(1, 501))
+    assert sorted(key for key, _ in network.shared_rows) == expected_ids
+    assert network.learners[0].get_status().skipped_row_count == 500 * (fault != "stop")

@@ -71,7 +71,7 @@ class AgreedClock:
             # These times only skip rows, so both take the earlier clock.
             offset_s = min(own_offset_s, self._stored_offset_s)
             start_s = self.start_monotonic_s + offset_s + self.tolerance_s
-            return RoundTime(monotonic_s + offset_s, start_s, is_agreed=False)
+            return RoundTime(monotonic_s + offset_s, start_s, False, tolerance_s=self.tolerance_s)
         earlier_offset_s, later_offset_s = sorted((own_offset_s, *neighbor_offsets_s))
         is_resumed = self.has_jumped(now, ())
         if is_paused or (is_resumed and self._start_s != math.inf):

@@ -39,6 +39,10 @@ class DeferredRows:
         return bool(self._cycles)
 
     @property
+    def is_full(self) -> bool:
+        return len(self._cycles) >= MAX_DEFERRED_CYCLE_COUNT
+
+    @property
     def catch_up_cycle_count(self) -> int:
         return math.ceil(CATCH_UP_SHARE * len(self._cycles))
 
@@ -51,6 +55,9 @@ class DeferredRows:
             self._cycles.append([])
         self._cycles[-1] += rows
         return self._take_cycles(len(self._cycles) - MAX_DEFERRED_CYCLE_COUNT)
+
+    def extend_last_cycle(self, rows: list[RowArray]) -> None:
+        self._cycles[-1] += rows
 
     def restore_cycles(self, cycles: list[list[RowArray]]) -> None:
         self._cycles.extendleft(reversed(cycles))

@@ -26,6 +26,7 @@ from meshwell.storage.key_segments import KeyArray
 from meshwell.storage.segments import SegmentDirectory
 
 MAX_UNDEFERRED_LAG_S = 3 * MAX_WARM_UP_S  # Older rows enter as slowly as those of an isolation.
+MAX_LAG_S = 86_400.0  # of the watermarks. It bounds the disk space of the rows that wait.
 
 
 class ReleaseGate:
@@ -44,6 +45,7 @@ class ReleaseGate:
         admission_interval_s: float,
         tolerance_s: float,
         compute_time_scale_s: Callable[[RowKind], float],
+        drift_horizon_s: float = MAX_LAG_S,
         withheld_fields: WithheldFields = (),
         create_mechanism: Callable[..., WindowMechanism] = WindowMechanism,
         on_rows_shared: Callable[[KeyArray, ByteArray], object] | None = None,
@@ -73,7 +75,7 @@ class ReleaseGate:
             self._ledger.reserved_time_s,
             first_stop_s,
             record.idle_start_s,
-            MAX_DEFERRED_CYCLE_COUNT * admission_interval_s,
+            max(MAX_DEFERRED_CYCLE_COUNT * admission_interval_s, min(drift_horizon_s, MAX_LAG_S)),
             last_agreed_s=record.agreed_time_s,
             idle_duration_s=record.idle_duration_s,
         )
@@ -202,22 +204,26 @@ class ReleaseGate:
         is_enabled: bool,
         cycle: int = 0,
         is_deferred: bool = False,
-        is_mixing: bool = True,
     ) -> None:
         """Advance the watermarks. The rows that they pass enter the mechanism, or are skipped.
 
-        With `is_deferred`, `weighting` may be outdated, so they enter in a later `cycle`.
-        Without `is_mixing`, no sum reaches the model, so they wait too, and then are skipped.
+        With `is_deferred`, they enter in a later `cycle`. Once the deferred cycles are at their
+        limit, the watermarks stand still. Once their lag is too, the oldest rows are skipped.
         """
         is_admitting = is_enabled and now.is_agreed and self._ledger.is_open
         row_time = self._warm_up.compute_row_time(now)
         due_rows = self._scheduler.take_due_rows(row_time, is_admitting)
-        if now.time_s - row_time.time_s > MAX_UNDEFERRED_LAG_S:
-            cycle, is_deferred = int(row_time.time_s / self._admission_interval_s), True
-        if is_admitting:
-            due_rows = self._deferred.exchange_rows(due_rows, cycle, is_deferred or not is_mixing)
-        while due_rows and not is_mixing:
+        if is_old := now.time_s - row_time.time_s > MAX_UNDEFERRED_LAG_S:
+            cycle = int(row_time.time_s / self._admission_interval_s)
+        is_blocked = is_deferred and self._deferred.is_full and self._warm_up.is_blocked
+        if is_blocked and not self._warm_up.has_max_lag:
+            self._deferred.extend_last_cycle(due_rows)
+            due_rows = []
+        elif is_admitting:
+            due_rows = self._deferred.exchange_rows(due_rows, cycle, is_deferred or is_old)
+        while due_rows and is_blocked:
             self._scheduler.count_due_rows(due_rows.pop(), is_shared=False)
+        self._warm_up.is_blocked = is_deferred and self._deferred.is_full
         self._add_rows(due_rows, weighting)
 
     def admit_deferred_rows(self, weighting: RowWeighting) -> None:
