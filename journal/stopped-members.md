@@ -46,8 +46,10 @@ could already end a pause by [claiming members](claimed-members.md). A new proce
 had only not yet noticed a split, that process would now make the whole side train. Two that start in those seconds, and are neighbors, still can.
 
 `test_learners_that_restart_together_resume_beside_one_that_trains` failed in all four cases with a clean stop, and in none with a crash.
+On real processes, the first such restart paused before the fix, and none of eight did after it.
 
-## Open
+## No rule serves a partition that refuses connections
 
-Two survivors of stopped members no longer pause, so a forward step of one's clock again skips rows, as in release 0.4.0.
-`test_remaining_neighbor_with_a_fast_clock_drops_no_deferred_row` has that as an expected failure.
+A firewall that rejects packets gives a dialer the same error as a host whose learner has stopped. So the argument for silent hosts applies,
+with the choice reversed: stopped learners are far more common, and the survivors share.
+`test_minority_keeps_its_rows_behind_a_firewall_that_refuses_connections` is an expected failure.

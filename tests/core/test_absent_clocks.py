@@ -69,3 +69,25 @@ def test_wrong_median_ends_after_its_clocks_have_left(wrong_offset_s, own_error_
     read_time(0, [1_000, wrong_offset_s, wrong_offset_s])
     *_, time = (read_time(time_s, [1_000]) for time_s in range(1, duration_s + 1))
     assert time.start_s <= time.time_s == pytest.approx(1_000 + duration_s)
+
+
+@pytest.mark.parametrize("is_link_kept", [False, True])
+@pytest.mark.parametrize("earlier_step_s", [0, 5, 3_600])
+def test_time_that_a_learner_missed_is_a_jump_although_its_only_neighbor_has_stepped(
+    tmp_path, earlier_step_s, is_link_kept
+):
+    """Both clocks of member 0 stand still for 60 s, as in a memory image."""
+    network = Network(tmp_path, 2)
+    network.run_rounds(60)
+    network.wall_errors_s[1] = earlier_step_s
+    network.send_rows(network.create_rows([1, 2], [2, 30]))
+    network.run_rounds(60)
+    if not is_link_kept:
+        network._interfaces[1].drop_connections(is_machine_on=True)
+    read_clock = network.read_clock
+    network.time_s += 60
+    network.read_clock = lambda slot: (
+        read_clock(slot) if slot else Instant(network.time_s - 60, network.now.wall_s - 60)
+    )
+    network.run_rounds(300)
+    assert [key for key, _ in network.shared_rows] == [1]

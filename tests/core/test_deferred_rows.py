@@ -65,20 +65,8 @@ def test_skipped_rows_of_a_partly_shared_block_are_counted(tmp_path, monkeypatch
     assert row_count == np.count_nonzero(rows.event_times > used_s)
 
 
-TWO_CLOCKS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="two survivors of stopped members have a quorum"
-)
-
-
-@pytest.mark.parametrize(
-    ("step_s", "is_machine_on"),
-    [
-        (3, False),
-        (5, False),
-        (20, False),
-        *(pytest.param(x, True, marks=TWO_CLOCKS) for x in (3, 5, 20)),
-    ],
-)
+@pytest.mark.parametrize("is_machine_on", [False, True])
+@pytest.mark.parametrize("step_s", [3, 5, 20])
 def test_remaining_neighbor_with_a_fast_clock_drops_no_deferred_row(
     tmp_path, step_s, is_machine_on
 ):

@@ -38,7 +38,6 @@ def test_round_rises_although_the_disk_and_the_clock_go_back(network):
     assert list_served_rounds(network, 60)[0] > served_round
 
 
-@expect_failure("each step of the averaging needs the neighbors' frames of the previous round")
 def test_member_with_a_latency_of_over_a_round_adds_to_the_model():
     faults = [
         LinkFault(members=[0], delay_s=0.35),

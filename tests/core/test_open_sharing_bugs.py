@@ -60,7 +60,6 @@ def test_late_start_after_a_crash_in_the_warm_up_keeps_the_waiting_rows(network)
     assert network.shared_rows
 
 
-@mark_open_bug("a lasting step of the only neighbor's clock looks like a resumed memory image")
 def test_wrong_clock_that_outlasts_a_pause_drops_no_waiting_row(network):
     network.run_rounds(30)
     for slot in (2, 3, 4):

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from meshwell.core import Learner
 from meshwell.core.status import PauseReason
 from meshwell.learning import quorum
 from meshwell_testbed.faults import Crash, DiskWipe, Shutdown, create_partition
@@ -123,3 +124,14 @@ def test_survivors_share_again_within_500_rounds(fault_type):
         shared_row_count = simulation.get_statuses()[0].shared_row_count
         simulation.run_rounds(400)
         assert simulation.get_statuses()[0].shared_row_count > shared_row_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="refusals look like stopped learners")
+def test_minority_keeps_its_rows_behind_a_firewall_that_refuses_connections(monkeypatch):
+    close_link = Learner.close_link
+    monkeypatch.setattr(Learner, "close_link", lambda self, slot, **_: close_link(self, slot, True))
+    with start_simulation(
+        5, create_partition([[0, 1], [2, 3, 4]], 50, is_reset=True)
+    ) as simulation:
+        simulation.run_rounds(200)
+        assert simulation.get_statuses()[0].pause_reason is PauseReason.NO_QUORUM

@@ -39,6 +39,8 @@ class AgreedClock:
         # so nothing may be released. It may be a wrong clock, so no row may be dropped.
         self.is_step_pending = False
         self.is_quorum_lost = False  # Rows wait anyway then, so a forward step stays pending.
+        # Whether the only vote stepped on an open link, which shows that no time was missed.
+        self.is_vote_stepped = False
         self._later_offset_s = -math.inf
         self.start_monotonic_s = self._last_monotonic_s = now.monotonic_s
         self._start_s = math.inf
@@ -73,7 +75,7 @@ class AgreedClock:
             start_s = self.start_monotonic_s + offset_s + self.tolerance_s
             return RoundTime(monotonic_s + offset_s, start_s, False, tolerance_s=self.tolerance_s)
         earlier_offset_s, later_offset_s = sorted((own_offset_s, *neighbor_offsets_s))
-        is_resumed = self.has_jumped(now, ())
+        is_resumed = self.has_jumped(now, [own_offset_s] if self.is_vote_stepped else ())
         if is_paused or (is_resumed and self._start_s != math.inf):
             # A standby may have run meanwhile, or this is a memory image, so it is a new start.
             self.start_monotonic_s, self._start_s = monotonic_s, math.inf

@@ -66,6 +66,8 @@ class PeerClock(msgspec.Struct, gc=False):
     # Their moving average, minus our monotonic clock in rounds.
     schedule_offset_rounds: float = math.inf
     ballot: Ballot = NO_BALLOT
+    # `wall_offset_s` just after the last forward step of its wall clock against its schedule.
+    stepped_offset_s: float = -math.inf
 
 
 class RoundClock:

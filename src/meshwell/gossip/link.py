@@ -1,6 +1,6 @@
 """The protocol state of one open connection: ordering, liveness and flow control."""
 
-from meshwell.gossip.clock import PeerClock
+from meshwell.gossip.clock import TOLERANCE_S, PeerClock
 from meshwell.gossip.wire import Frame, PeerProtocolError
 
 SILENCE_TIMEOUT_TICKS = 15
@@ -94,6 +94,8 @@ class Link:
             raise PeerProtocolError("frame has a state that was not requested")
         if frame.sequence <= self.frame.sequence:
             return False
+        elapsed_s = (frame.schedule_round - self.frame.schedule_round) * self._round_interval_s
+        step_s = frame.wall_s - self.frame.wall_s - elapsed_s
         had_frame, self.frame = self.has_frame, frame
         round_trip_ticks = self._sent_sequence + 1 - acknowledged_sequence
         if acknowledged_sequence:
@@ -109,6 +111,8 @@ class Link:
             max_offset_s = wall_offset_s + round_trip_ticks * self._round_interval_s
             wall_offset_s = min(max(wall_offset_s, clock.wall_offset_s), max_offset_s)
             error_rounds = round_trip_ticks / 2 + 1
+        if had_frame and min(step_s, wall_offset_s - clock.wall_offset_s) > TOLERANCE_S:
+            clock.stepped_offset_s = min(wall_offset_s, clock.wall_offset_s + step_s)
         clock.wall_offset_s, clock.ballot = wall_offset_s, frame.ballot
         clock.schedule_round = frame.schedule_round
         round_sample = frame.schedule_round + round_trip_ticks / 2
