@@ -23,9 +23,7 @@ The tester's three runs then gave 0.833 for all four members, a minimum of 0.636
 ## Open, each with a test that is expected to fail
 
 - **The first member to upgrade skips its due rows.** It has no agreed time until a second follows. No fix was tried.
-- **A diverged 0.2.0 snapshot survives.** A check of the weights was considered. A snapshot that 0.2.0 had driven to a
-  mean score of 0.36 had an intercept of -5.5 and weights from -0.45 to 2.1, as a trained one has. Only rows tell the two
-  apart, and the snapshot must not depend on un-noised rows.
+- **[A diverged 0.2.0 snapshot survives.](diverged-upgrade.md)**
 - **A row that 0.2.0 shared before its own time can be shared again**, if it is resent after the upgrade (the same
   tester). 0.2.0 stored neither ids nor times. Fencing the first 26 hours would cover date-only exports, at the cost of
   every row of that period. That was not built.

@@ -1,6 +1,7 @@
 """An isolated start publishes under no round that an old disk or a wrong clock makes unsafe."""
 
 import pytest
+from msgspec.structs import replace
 
 from meshwell.core import LearnerState
 from meshwell.core.round_numbers import MAX_UNCONFIRMED_ROUND_COUNT
@@ -165,3 +166,15 @@ def test_only_neighbors_wrong_clock_delays_scores_until_the_ballots_timeout(netw
     assert learner.scoring_round is None
     network.run_rounds(100)
     assert learner.scoring_round is not None
+
+
+@pytest.mark.parametrize("kind", ["wipe", "restore", "image"])
+def test_member_answers_once_the_roster_shows_that_all_others_have_left(network, kind):
+    copy = network.copy_disk(0)
+    stop_others(network)
+    network.time_s += 500
+    learner = lose_disk(network, kind, copy)
+    assert list_served_rounds(network, 60) == []
+    alliance = replace(network.alliance, version=2, members=network.alliance.members[:1])
+    learner.apply_settings(network.create_settings(0), alliance)
+    assert list_served_rounds(network, 60)[0] > 500 / ROUND_INTERVAL_S

@@ -2,6 +2,7 @@
 
 import pytest
 
+from meshwell.core import WriteQueue
 from meshwell.features import LabelCode
 
 
@@ -79,3 +80,15 @@ def test_recorded_spend_survives_an_image(network):
     restored_ledger = network.replace_disk(0, image)._gate.ledger
     network.run_rounds(60)
     assert restored_ledger.durable.mu_squared >= ledger.durable.mu_squared
+
+
+@mark_open_bug("a process that cannot write leaves no record of the rows that it has counted")
+def test_restart_after_failing_writes_counts_no_row_twice(network):
+    network.send_rows(network.create_rows([1], 10))
+    network.failing_queues = {(0, queue) for queue in (WriteQueue.LEDGER, WriteQueue.BATCH_LOG)}
+    network.run_rounds(120)
+    skipped_count = network.learners[0].get_status().skipped_row_count
+    network.failing_queues.clear()
+    learner = network.restart_learner(0)
+    network.run_rounds(40)
+    assert skipped_count + learner.get_status().skipped_row_count == 1

@@ -41,6 +41,9 @@ class WriteScheduler:
         """
         self._is_checkpoint_due, self._sharing = True, sharing
 
+    def allow_retries(self) -> None:
+        self.failure_ages = dict.fromkeys(self.failure_ages, RETRY_INTERVAL_ROUNDS)
+
     def advance_rounds(self, round_count: int) -> None:
         self._state.local_model.advance_rounds(round_count, self._state.snapshot)
         for operation in self.failure_ages:

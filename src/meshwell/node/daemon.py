@@ -34,7 +34,7 @@ from meshwell.node.routing import Router
 from meshwell.node.settings_reloader import SettingsReloader
 from meshwell.node.sockets import create_listener
 from meshwell.privacy import SystemRandomSource
-from meshwell.storage import LocalFileSystem
+from meshwell.storage import LocalFileSystem, StorageError
 from meshwell.storage.batch_log import verify_batch_log
 from meshwell.storage.file_system import check_unlocked
 from meshwell.storage.staging import RESTORE_PREFIX, remove_orphaned_directories
@@ -193,6 +193,11 @@ class Daemon:
             self._writer.stop_threads()
         if self._failure is not None:
             raise self._failure
+        if self._learner.has_stop_failed:
+            raise StorageError(
+                "the stop could not write the checkpoint or the ledger (see write_failed); "
+                "acknowledged rows are stored, but the next start skips those that are due"
+            )
         self._log.write_event("info", "stopped")
 
     async def _write_final_checkpoint(self) -> None:

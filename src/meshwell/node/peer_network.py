@@ -107,9 +107,10 @@ class PeerNetwork:
         while errors:
             self._drop_link(*errors.popitem())
 
-    def send_frames(self, frames: list[tuple[int, bytes]], summary: LedgerSummary | None) -> None:
-        if summary is not None:
-            self._summaries.append_summary(frames, summary, self._learner.max_frame_bytes)
+    def append_summary(self, frames: list[tuple[int, bytes]], summary: LedgerSummary) -> None:
+        self._summaries.append_summary(frames, summary, self._learner.max_frame_bytes)
+
+    def send_frames(self, frames: list[tuple[int, bytes]]) -> None:
         errors = write_streams(self._streams, frames, self._counters)
         while errors:
             self._drop_link(*errors.popitem())

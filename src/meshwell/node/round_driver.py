@@ -87,7 +87,9 @@ class RoundDriver:
             self._update_overload(now.monotonic_s, deadline_s)
         self._network.deliver_frames(now)
         output = learner.run_round(now)
-        self._network.send_frames(output.frames, output.summary)
+        if output.summary is not None:
+            self._network.append_summary(output.frames, output.summary)
+        self._network.send_frames(output.frames)
         end_s = time.monotonic()
         lateness_s = end_s - deadline_s
         if output.write_queues:

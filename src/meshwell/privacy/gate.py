@@ -77,7 +77,7 @@ class ReleaseGate:
             record.idle_start_s,
             max(MAX_DEFERRED_CYCLE_COUNT * admission_interval_s, min(drift_horizon_s, MAX_LAG_S)),
             last_agreed_s=record.agreed_time_s,
-            idle_duration_s=record.idle_duration_s,
+            idle_duration_s=record.idle_duration_s or 0.0,
         )
         if record.stop_times_s or record.agreed_time_s:  # Another process may have had its delays.
             delays_s = record.earlier_delays_s or record.share_delays_s
@@ -147,12 +147,12 @@ class ReleaseGate:
         self._ledger.record_start(wall_s, monotonic_s)
 
     def set_round_anchor(self, anchor: RoundAnchor | None) -> None:
-        self._ledger.update_draft(round_anchor=anchor)
+        self._ledger.set_round_anchor(anchor)
 
     def record_stop(self, last_used_round: int) -> None:
         idle_round_count = max(0, self._ledger.release_count - self._timed_release_count)
         self._ledger.record_stop(last_used_round, self._warm_up.stop_times_s, idle_round_count)
-        self._ledger.update_draft(idle_duration_s=self._warm_up.stop_idle_duration_s)
+        self._ledger.update_draft(idle_duration_s=self._warm_up.stop_idle_duration_s or None)
 
     def reserve_ahead(
         self, schedule_round: int, round_offset: int, now: RoundTime, has_neighbor: bool
@@ -177,7 +177,7 @@ class ReleaseGate:
         stop_times_s, idle_start_s = self._warm_up.logged_times_s
         if stop_times_s or ledger.draft.stop_times_s or ledger.draft.idle_duration_s:
             ledger.update_draft(
-                stop_times_s=stop_times_s, idle_start_s=idle_start_s, idle_duration_s=0.0
+                stop_times_s=stop_times_s, idle_start_s=idle_start_s, idle_duration_s=None
             )
         self._timed_release_count = ledger.release_count + 1  # including this round's
         if now.is_resumed:

@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from meshwell.errors import MeshwellError
-from meshwell.privacy.ledger_record import ALL_PRODUCERS, LedgerRecord
+from meshwell.privacy.ledger_record import ALL_PRODUCERS, LedgerRecord, RoundAnchor
 from meshwell.privacy.ledger_summary import LedgerSummary
 from meshwell.privacy.watermark import RoundTime
 
@@ -168,12 +168,14 @@ class SpendLedger:
             start_s = now.start_s - now.tolerance_s  # by the later clock
         self.fence_s = max(1.0, self.draft.min_fence_s, start_s - self._first_start_age_s)
         if self.is_clock_confirmed:
-            self.update_draft(fence_s=self.fence_s, first_start_times_s=None)
+            self.update_draft(
+                fence_s=self.fence_s, first_start_times_s=None, first_start_age_s=None
+            )
         else:
-            age_s = max(self.draft.first_start_age_s, self._first_start_age_s + uptime_s)
+            age_s = max(self.draft.first_start_age_s or 0.0, self._first_start_age_s + uptime_s)
             self.draft = replace(self.draft, first_start_age_s=age_s)
-            is_stale = age_s > self.durable.first_start_age_s + self.reservation_s
-            self._is_write_due |= is_stale and self._in_flight is None
+            is_stale = age_s > (self.durable.first_start_age_s or 0.0) + self.reservation_s
+            self._is_write_due |= is_stale and not now.is_agreed and self._in_flight is None
 
     def record_start(self, wall_s: float, monotonic_s: float) -> None:
         """Date the fence back to the first start, by the time that has surely passed since.
@@ -183,9 +185,15 @@ class SpendLedger:
         if not self.draft.fence_s:
             times_s = self.draft.first_start_times_s or (wall_s, monotonic_s)
             age_s = min(wall_s - times_s[0], monotonic_s - times_s[1])
-            self._first_start_age_s = age_s = max(age_s, self.draft.first_start_age_s)
+            self._first_start_age_s = age_s = max(age_s, self.draft.first_start_age_s or 0.0)
             times_s = wall_s - age_s, monotonic_s - age_s
             self.draft = replace(self.draft, first_start_times_s=times_s, first_start_age_s=age_s)
+
+    def set_round_anchor(self, anchor: RoundAnchor | None) -> None:
+        """An anchor well within the reservation waits for the next record."""
+        self.draft = replace(self.draft, round_anchor=anchor)
+        if anchor and anchor.round + RENEWAL_INTERVAL_ROUNDS > self.draft.reserved_round:
+            self._is_write_due = True
 
     def set_delays(self, delays_s: Sequence[float]) -> None:
         """A process that this disk does not show may have used the stored ones until the start."""

@@ -84,8 +84,8 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     round_anchor: RoundAnchor | None = None
     # The lower cap of a lost process. It applies until the cap in the member file changes.
     lost_mu_squared_cap: Magnitude | None = None
-    idle_duration_s: Magnitude = 0.0  # of the processes that have stopped since `agreed_time_s`
-    first_start_age_s: Magnitude = 0.0  # At least this time has passed since `first_start_times_s`.
+    idle_duration_s: Magnitude | None = None  # of the processes that stopped since `agreed_time_s`
+    first_start_age_s: Magnitude | None = None  # has surely passed since `first_start_times_s`
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2
