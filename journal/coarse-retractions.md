@@ -13,5 +13,6 @@ seconds in the text; a second tester showed that it missed dropped milliseconds 
 
 **Test.** `tests/importer/test_coarse_retractions.py`.
 
-**The reverse case.** A report with only a date was spread over its day, so it could follow an exact retraction of that day. It is now
-dated at the day's start. The learner spreads every report's sharing itself, over a day with the default delay.
+**Still open.** A report with only a date is spread over its day, so it can follow an exact retraction of that day. The learner
+cannot tell it from a report that was reopened at that instant. Dating such reports at their day's start fixed this, and was undone: with an
+hourly feed, a tester found all of them late, against a quarter before. Moving the retraction instead would override an exact reopening.

@@ -16,6 +16,6 @@ advice only for a file in which no row has an id.
 **A deleted id column.** That left a file whose id column was deleted, or is no longer mapped. Each batch with new ids now leaves
 one window for each 256 rows and 32 row digests in the history: about 50 digests for 5,000 rows, a sixtieth of a batch without ids. It is
 recorded after its receipt, because rows that were dropped for reused row numbers must be accepted without them. An account that cannot
-create the history still ingests rows with ids, without this check.
+write the history still ingests rows with ids, without this check.
 
 **Tests.** `test_rows_that_were_sent_with_ids_are_refused_when_their_ids_are_ignored`, `tests/importer/test_deleted_ids.py`.

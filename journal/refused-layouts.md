@@ -5,7 +5,7 @@ built for them.
 
 | Layout | What happened | Cause | Refused if |
 | --- | --- | --- | --- |
-| Purchases are negative | All became refunds. | Nothing checked the sign convention. | The rows so far have at least 3 negative amounts, and fewer positive ones. |
+| Purchases are negative | All became refunds. | Nothing checked the sign convention. | A chunk has at least 3 negative amounts and fewer positive ones, and over a fifth of all so far are negative. |
 | A debit/credit column | Refunds became purchases. | Unread columns were ignored. | It marks a positive amount as a credit, and its name or a majority of debits suggests a sign. |
 | An AM/PM column | Afternoons became mornings. | The same | It would change an hour. |
 | A second header in another case and order | With `--rejects`, the rows below it were read under the first header. | Headers were compared by exact spelling. | An invalid row has most of the header's names, in another order. |
@@ -16,6 +16,7 @@ bytes.
 
 A first version took any column with mostly C and D for signs. A second tester showed that it refused
 a status of C for cleared. A third showed that signs were counted per chunk, so a file that was sorted by
-transaction type was refused at its refunds. The counts now accumulate.
+transaction type was refused at its refunds. A fourth showed that a majority of the whole file misses a change of the convention. A fifth of the rows is a compromise:
+below it, such a change has the bytes of sorted refunds.
 
 The tests are `tests/importer/test_layout_refusals.py` and, for AM/PM, `test_ambiguous_times.py`.

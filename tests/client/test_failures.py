@@ -95,6 +95,17 @@ def test_records_before_an_error_of_their_source_are_sent(server, error_index):
     assert rows == [{"x": index} for index in range(5)]
 
 
+def test_records_without_a_cursor_are_neither_sent_nor_passed_after_a_source_error(server):
+    server.script = [NEW_PRODUCER]
+    records = map(json.loads, ['[{"x": 0}, null]', "{", '[{"x": 1}, "1"]'])
+    with Client(server.url, **TOKENS) as client:
+        producer = client.create_producer("p")
+        for error_type in (json.JSONDecodeError, ClientError):
+            with pytest.raises(error_type):
+                producer.send_records(records)
+    assert list_sent_indexes(server) == []
+
+
 def test_task_that_got_the_refusal_may_replace_an_invalid_batch(server):
     async def send_batches():
         async with AsyncClient(server.url, **TOKENS) as client:

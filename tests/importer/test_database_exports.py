@@ -7,7 +7,14 @@ import pytest
 from meshwell.features import DEFAULT_FEATURES, FeatureSpec, InvalidInputError
 from meshwell.importer import ReadOptions, read_file
 from meshwell.importer.report_statements import read_statements
-from tests.features.samples import ROW, SPEC, assert_batch_matches, format_csv, format_json_lines
+from tests.features.samples import (
+    ROW,
+    SPEC,
+    assert_batch_matches,
+    encode_body,
+    format_csv,
+    format_json_lines,
+)
 from tests.importer.support import read_batch
 
 HOUR_SPEC = FeatureSpec(
@@ -41,10 +48,18 @@ def test_footer_of_two_columns_is_skipped(write_input, footer):
     assert read_statements(path, OPTIONS).row_count == 1
 
 
-@pytest.mark.parametrize("footer", ["Page 1 of 1,,,,,01/09/2026", "01/09/2026,,,,,Page 1/2"])
+@pytest.mark.parametrize(
+    "footer",
+    ["Page 1 of 1,,,,,01/09/2026", "Page 1 of 1,01/09/2026,,,,", "01/09/2026,,,,,Page 1/2"],
+)
 def test_page_footer_with_a_date_is_skipped(write_input, footer):
     text = format_csv([{"transaction_id": "a"} | ROW | {"memo": "page 1 of 2"}])
     assert read_file(write_input(f"{text}{footer}\n"), SPEC, OPTIONS).batch.row_count == 1
+
+
+def test_sparse_rows_that_repeat_their_page_number_are_read(write_input):
+    text = format_csv([{"page": "Page 1 of 2"} | dict.fromkeys("abcdefgh", "") | ROW] * 3)
+    assert read_batch(write_input(text)).row_count == encode_body(text, "text/csv").row_count == 3
 
 
 def test_key_that_every_row_omits_is_missing_unless_another_key_may_hold_it(write_input):

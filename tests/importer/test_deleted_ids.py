@@ -1,11 +1,16 @@
 """Rows that were ingested with ids count once if a later file has lost its id column."""
 
+import os
 import random
+from contextlib import suppress
+from functools import partial
+from resource import RLIMIT_FSIZE, setrlimit
 
 import pytest
 
 from meshwell.importer.cursor import ResumeError
 from tests.features.samples import format_csv
+from tests.importer.support import run_process
 from tests.importer.test_ingest_with_ids import create_rows
 
 SELECTIONS = {
@@ -36,3 +41,24 @@ def test_other_rows_without_ids_are_accepted_after_rows_with_ids(driver):
     rows = create_rows(driver, 2_000)
     driver.ingest_text(format_csv(rows[::2]))
     assert driver.ingest_text(format_without_ids(rows[1::2])) == (1_000, 0, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the importer keeps a history")
+def test_rows_from_the_api_count_once_if_a_file_repeats_them_without_ids(driver):
+    rows = create_rows(driver, 300)
+    with driver.member.create_client() as client:
+        client.create_producer("deleted-ids").send(rows)
+    with suppress(ResumeError):
+        driver.ingest_text(format_without_ids(rows))
+    assert driver.count_transactions() == 300
+
+
+@pytest.mark.parametrize("has_history", [False, True])
+def test_rows_with_ids_are_ingested_although_the_history_cannot_grow(driver, tmp_path, has_history):
+    rows, arguments = create_rows(driver, 200), ("ingest", "-", "--api-url", driver.member.api_url)
+    variables = {"MESHWELL_INGEST_TOKEN": driver.member.tokens.ingest, "XDG_CONFIG_HOME": tmp_path}
+    ingest = partial(run_process, *arguments, env={**os.environ, **variables})
+    if has_history:
+        ingest(input=format_csv(rows[:100]))
+    ingest(input=format_csv(rows), preexec_fn=partial(setrlimit, RLIMIT_FSIZE, (0, 0)))
+    assert driver.count_transactions() == 200

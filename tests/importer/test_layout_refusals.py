@@ -66,10 +66,12 @@ def test_other_codes_are_no_signs(name, codes, write_input):
     assert count_valid_rows(write_input(format_csv(rows))) == len(rows)
 
 
-@pytest.mark.parametrize("later_purchase_count", [0, 100_000])
-def test_adjacent_refunds_are_not_taken_for_a_sign_convention(write_input, later_purchase_count):
-    lines = ["12.50,0\n"] * 800_000 + ["-2.50,0\n"] * 700_000 + ["9.50,0\n"] * later_purchase_count
-    assert count_valid_rows(write_input("amount,is_fraud\n" + "".join(lines))) == len(lines)
+def test_adjacent_refunds_are_told_from_a_change_of_the_sign_convention(write_input):
+    purchase, refund = (f"{amount},0,{'x' * 100}\n" for amount in (12.5, -2.5))
+    text = "amount,is_fraud,memo\n" + purchase * 500_000 + refund * 100_000
+    assert count_valid_rows(write_input(text)) == 600_000
+    with pytest.raises(InvalidInputError, match="amounts are negative"):
+        count_valid_rows(write_input(text + refund * 100_000))
 
 
 @pytest.mark.parametrize("second", range(10))  # One of these is a valid check digit.

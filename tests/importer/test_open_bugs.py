@@ -64,3 +64,10 @@ def test_feature_under_another_key_is_not_scored_as_missing():
 @pytest.mark.parametrize(("name", "is_velocity"), [("v17", True), ("pin_attempts", False)])
 def test_velocity_column_is_recognized_whatever_its_name(name, is_velocity):
     assert is_velocity_column(name) == is_velocity
+
+
+@expect_failure("a few negative purchases have the bytes of refunds")
+def test_late_change_of_the_sign_convention_is_not_misread(write_input):
+    path = write_input(format_csv([ROW] * 90 + [ROW | {"amount": -ROW["amount"]}] * 10))
+    with suppress(InvalidInputError):
+        assert_batch_matches(read_batch(path), [ROW] * 100)

@@ -114,7 +114,7 @@ class ProducerCalls:
     ) -> Call[RowCounts]:
         """Send (row, cursor after that row) pairs in batches, and total their receipts.
 
-        If `records` raises, the rows before the error are sent, so no later cursor passes them.
+        If `records` raises, the rows before it are sent, or without a cursor fail as a batch.
         """
         iterator, totals = iter(records), RowCounts()
         while True:
@@ -125,8 +125,10 @@ class ProducerCalls:
                         row, cursor = record
                         rows.append(row)
                 except Exception:
-                    if rows:
+                    if cursor is not None:
                         yield from self._send(rows, cursor, local_only, kind)
+                    elif rows:
+                        self._failed_batches[object(), None] = None
                     raise
             if not rows:
                 return totals

@@ -14,15 +14,14 @@ SUMMARY_LABEL_PATTERN = (
     r"|(number of )?(records?|rows?|transactions))"
     r"( (count|records|rows|transactions|amount))?([^\w][^a-z]*)?$"
 )
+REPORT_FOOTER_PATTERN = (
+    r"(?i)^\W*(page \d+ ?(of|/) ?\d+|\d+ rows?( affected| selected)?|end of (report|file))\W*$"
+)
 _NUMBER_PATTERN = re.compile(r"(?i)[\W\d]*+(e[-+]?\d+|usd|eur|gbp|cad|cr|dr)?[\W\d]*")
 _ID_PATTERN = re.compile(r"(?i)(\w+[-/#.]|(record|row|transaction)\W+)\d\S*")
 _NAME_COLUMN_PATTERN = re.compile(r"(?i)merch|name|shop|store|payee|vendor|seller|brand|descr")
 # Text with a space or colon, or a comment. A truncated id or date is none.
 _FOOTER_PATTERN = re.compile(r"#.*|(?=.*[^\W\d_]{3}).*[ :].*", re.DOTALL)
-_REPORT_FOOTER_PATTERN = re.compile(
-    r"(?i)\W*+(page \d+ ?(of|/) ?\d+|\d+ (rows?|records?)( affected| selected)?"
-    r"|end of (report|file))\W*"
-)
 _UNIT_PATTERN = re.compile(r"(?i)\W*+(usd|eur|gbp|cad|km|mi|miles|days?|h|hours?|utc)?\W*")
 MIN_TABLE_WIDTH = 3
 MAX_CELL_LENGTH = 300
@@ -59,7 +58,8 @@ def is_summary_row(cells: Sequence[str], header: Sequence[str]) -> bool:
     indexes = [index for index, cell in enumerate(cells) if cell]
     first_cell, *other_cells = (cells[index][:MAX_CELL_LENGTH] for index in indexes)
     is_sparse = 2 * len(indexes) <= len(header)
-    if is_sparse and any(map(_REPORT_FOOTER_PATTERN.fullmatch, [first_cell, *other_cells])):
+    footer_cells = [first_cell, *other_cells] if is_sparse and len(indexes) <= 2 else []
+    if any(re.match(REPORT_FOOTER_PATTERN, cell) for cell in footer_cells):
         return True
     if re.match(SUMMARY_LABEL_PATTERN, first_cell):
         # "Total" is also a merchant.

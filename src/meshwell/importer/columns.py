@@ -11,7 +11,6 @@ import pyarrow.compute as pc
 
 from meshwell.arrays import Float64Array
 from meshwell.features import (
-    EVENT_TIME_COLUMN,
     ID_COLUMN,
     REPORT_TIME_COLUMN,
     RETRACTION_COLUMN,
@@ -109,10 +108,9 @@ class ColumnConverter:
         ids: ConvertedColumn | None = None,
         retraction_flags: ConvertedColumn | None = None,
     ) -> ConvertedColumn:
-        """Return Unix seconds. A coarse event time is spread over its interval by the row's id.
+        """Return Unix seconds. A coarse time is spread over its interval by the row's id.
 
-        A report is at its interval's start and a retraction at the end, so that any two resolutions
-        keep their order. The learner spreads the times at which reports are shared.
+        That of a retraction is the interval's end, which follows its report at any resolution.
         """
         rule, errors = self._rules[name], {}
         expanded_cells = expand_digit_times(cells, self._options)
@@ -124,9 +122,7 @@ class ColumnConverter:
             times[rows], lengths_s, row_errors = parse_times(expanded_cells.take(rows), zone, order)
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
-        instants = times
-        if ids is not None and name == EVENT_TIME_COLUMN:
-            instants = spread_times(times, ids.codes, resolutions_s)
+        instants = times if ids is None else spread_times(times, ids.codes, resolutions_s)
         if retraction_flags is not None:
             lengths_s = np.max([resolutions_s, 60 * (times % 60 == 0), times % 1 == 0], axis=0)
             ends = np.nextafter(times + lengths_s, times)

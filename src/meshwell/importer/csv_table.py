@@ -10,7 +10,11 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from meshwell.features import InvalidInputError
-from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN, is_summary_row
+from meshwell.features.csv_layout import (
+    REPORT_FOOTER_PATTERN,
+    SUMMARY_LABEL_PATTERN,
+    is_summary_row,
+)
 from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import LineNumbers, TableChunk, UnterminatedLine
 from meshwell.importer.csv_header import CsvLayout, check_quoted_line_breaks, split_line
@@ -160,6 +164,8 @@ def _find_unusual_rows(cells: pa.RecordBatch, layout: CsvLayout) -> pa.BooleanAr
     )
     for column in cells.columns[1:2]:
         is_unusual = pc.or_(is_unusual, pc.equal(pc.utf8_trim_whitespace(column), ""))
+    for column in cells.columns[:2]:
+        is_unusual = pc.or_(is_unusual, pc.match_substring_regex(column, REPORT_FOOTER_PATTERN))
     if layout.row_width != layout.header_width:
         for column in cells.columns[len(layout.header) :]:
             is_unusual = pc.or_(is_unusual, pc.not_equal(column, ""))

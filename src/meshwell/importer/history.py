@@ -116,7 +116,7 @@ class IngestHistory:
             )
 
 
-def _prepare_database(connection: sqlite3.Connection, path: Path) -> None:
+def _prepare_database(connection: sqlite3.Connection, path: Path | str) -> None:
     with connection:
         connection.execute("BEGIN IMMEDIATE")
         [(version,)] = connection.execute("PRAGMA user_version")
@@ -139,6 +139,16 @@ def _create_file(path: Path) -> None:
 
 
 @contextmanager
+def _open_database(path: Path | str) -> Iterator[sqlite3.Connection]:
+    try:
+        with closing(sqlite3.connect(path, LOCK_TIMEOUT_S, check_same_thread=False)) as connection:
+            _prepare_database(connection, path)
+            yield connection
+    except sqlite3.Error as error:
+        raise HistoryError(f"{path}: {error}") from None
+
+
+@contextmanager
 def open_history(path: Path, input_path: Path | None, has_ids: bool) -> Iterator[IngestHistory]:
     """Open the history, for a run that reads `input_path` or standard input.
 
@@ -147,11 +157,9 @@ def open_history(path: Path, input_path: Path | None, has_ids: bool) -> Iterator
     file_name = input_path.name.encode(errors="replace").decode() if input_path else "-"
     with suppress(HistoryError) if has_ids else nullcontext():
         _create_file(path)
-    database = path if is_present(path) else ":memory:"
-    try:
-        connection = sqlite3.connect(database, LOCK_TIMEOUT_S, check_same_thread=False)
-        with closing(connection):
-            _prepare_database(connection, path)
-            yield IngestHistory(connection, file_name)
-    except sqlite3.Error as error:
-        raise HistoryError(f"{path}: {error}") from None
+        with _open_database(path):
+            pass
+    with _open_database(
+        path if is_present(path) and path.stat().st_size else ":memory:"
+    ) as connection:
+        yield IngestHistory(connection, file_name)

@@ -1,7 +1,9 @@
 """Detects that a file repeats rows of another, as a rolling export does, if either has no ids."""
 
+import sqlite3
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -67,7 +69,8 @@ def record_batch_with_ids(
     _, indexes = np.unique(starts // ID_WINDOW_INTERVAL, return_index=True)
     digests = compute_row_digests(batch)
     kept_digests = np.concatenate([windows[indexes], np.sort(digests)[:ID_SAMPLE_ROW_COUNT]])
-    history.add_batch(producer_id, 0, None, compute_repeat_share(digests), kept_digests)
+    with suppress(sqlite3.OperationalError):  # Rows with ids do not require a writable history.
+        history.add_batch(producer_id, 0, None, compute_repeat_share(digests), kept_digests)
 
 
 def compute_first_digest(batch: EncodedBatch) -> bytes | None:

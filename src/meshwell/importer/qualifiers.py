@@ -14,6 +14,7 @@ from meshwell.importer.times import normalize_separators
 
 PREVIEW_ROW_COUNT = 100
 MIN_NEGATIVE_COUNT = 3  # A small file of an ordinary feed can have fewer refunds and nothing else.
+MAX_REFUND_SHARE = 0.2  # Of the rows up to a chunk that is mostly negative.
 MIN_MIDNIGHT_COUNT = 8
 
 _MERIDIEM_PATTERN = r"(?i)^\s*([ap]\.?m\.?)?\s*$"
@@ -77,13 +78,12 @@ def check_signs(
         "export purchases as positive and refunds as negative amounts, or pass --signed-amounts if "
         "they already are"
     )
-    counts.update(
-        negative=int(np.sum(amounts < 0)), positive=int(np.sum(amounts > 0)), all=len(amounts)
-    )
-    negative_count = counts["negative"]
-    if negative_count >= MIN_NEGATIVE_COUNT and negative_count > counts["positive"]:
+    negative_count, positive_count = int(np.sum(amounts < 0)), int(np.sum(amounts > 0))
+    counts.update(negative=negative_count, all=negative_count + positive_count)
+    is_negative = negative_count >= MIN_NEGATIVE_COUNT and negative_count > positive_count
+    if is_negative and counts["negative"] > MAX_REFUND_SHARE * counts["all"]:
         raise InvalidInputError(
-            f"column {name!r}: {negative_count} of {counts['all']} amounts are negative; {advice}"
+            f"column {name!r}: {negative_count} of {len(amounts)} amounts are negative; {advice}"
         )
     for other_name, directions in _find_columns(unread_columns, _DIRECTION_PATTERN):
         is_credit = pc.match_substring_regex(directions, _CREDIT_PATTERN)
