@@ -5,7 +5,7 @@ import pytest
 
 from meshwell.core import LearnerState
 from meshwell.gossip import decode_frame
-from meshwell_testbed.faults import LinkFault, ProducerStall
+from meshwell_testbed.faults import LinkFault, ProducerStall, Shutdown
 from meshwell_testbed.simulation import Simulation, SimulationSettings
 from tests.core.network import Network
 from tests.core.test_rollback import lose_disk
@@ -128,3 +128,16 @@ def test_member_with_a_latency_of_five_rounds_follows_the_model():
     with start_dense_simulation(4, faults) as simulation:
         simulation.run_rounds(300)
         assert np.ptp(list_gain_shares(simulation)) < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every start transfers whole states")
+def test_first_snapshot_follows_a_quick_restart_on_congested_links_within_50_rounds():
+    limit = {"start_round": 30, "bits_per_s": 8 * 15_000}
+    faults = [
+        LinkFault(members=[0], **limit),
+        LinkFault(members=[1, 2], targets=[0], **limit),
+        Shutdown(members=[0], start_round=60, duration_rounds=5),
+    ]
+    with Simulation(SimulationSettings(3), faults=faults) as simulation:
+        simulation.run_rounds(115)
+        assert simulation.get_snapshots()[0] is not None

@@ -16,7 +16,7 @@ DELAYS = {
 }
 
 
-def run_clock(boot_error_s, own_error_s, neighbor_errors_s, round_count=14, is_joining=False):
+def run_clock(boot_error_s, own_error_s, neighbor_errors_s, round_count=10, is_joining=False):
     """Return the clock and the last instant of `round_count` rounds that end at genesis."""
     boot_s = (1 - round_count) * 0.2
     clock = RoundClock(GENESIS_S, 0.2, Instant(boot_s, GENESIS_S + boot_s + boot_error_s))
@@ -40,7 +40,7 @@ class TestWrongClock:
         assert get_error_rounds(error_s, error_s, [0, 0], 1, True) in (-1, 0)
 
     def test_wrong_at_boot_is_also_corrected_after_the_join(self, error_s):
-        assert get_error_rounds(error_s, error_s, [0, 0], 14 if error_s > 0 else 50) in (-1, 0)
+        assert get_error_rounds(error_s, error_s, [0, 0], 10 if error_s > 0 else 50) in (-1, 0)
 
     @pytest.mark.parametrize("neighbor_count", [0, 1, 6])
     def test_own_step_is_ignored(self, error_s, neighbor_count):
@@ -65,7 +65,7 @@ class TestWrongClock:
 
     def test_repair_with_one_neighbor_takes_effect_after_the_hold(self, error_s):
         hold_s = min(max(0, -error_s), MAX_HOLD_S)
-        assert get_error_rounds(error_s, 0, [0], round(hold_s / 0.2) + 14) == 0
+        assert get_error_rounds(error_s, 0, [0], round(hold_s / 0.2) + 10) == 0
 
 
 def test_link_delay_and_old_frames_do_not_move_the_clock():

@@ -135,6 +135,7 @@ class RoundClock:
         is_voting |= self.ballot is not NO_BALLOT
         for neighbor in neighbors:
             is_voting |= neighbor.ballot is not NO_BALLOT
+            is_voting |= abs(neighbor.schedule_round - self.schedule_round) > self._tolerance_rounds
         if is_voting or self._is_shifting:
             offsets = self._sample_schedules()
             if is_voting:
