@@ -32,3 +32,6 @@ It was 0.001 at 25 kB/s too. At 14 kB/s, it was 0.27 before any restart, 15 s af
 
 The protocol is unchanged. Where there is no quorum, a neighbor that trickles bytes can delay a join by 300 rounds. A majority of
 such neighbors can keep a learner that lacks its state at 503.
+
+Every start transfers whole states, so the first snapshot is late on congested links. Answers could omit a state that has no more
+information than the asker's. That was not built, and `tests/core/test_slow_links.py` has the expected failure.

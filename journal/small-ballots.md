@@ -12,4 +12,8 @@ In a large roster with most members absent it does not, and this remains open. A
 neighbors lie, or truly relay the votes of a majority against a cluster of wrong clocks around it. Only signed votes, which need a new
 protocol, or dialing every claimed member would tell the two apart. Neither was built.
 
+One attempt failed (`experiments/small-ballots`): to ignore a tally with two members that the learner has failed to reach. With 20 of 60
+members running, liars that claimed all members then moved no schedule. But the rings are public, and liars that omitted one learner's
+failed dials moved it and one other. One liar could also void a true tally by adding absent members.
+
 `tests/gossip/test_small_ballots.py` has five cases that failed before, and the open one as an expected failure.
