@@ -135,8 +135,10 @@ def test_one_liar_does_not_replace_the_model_of_a_wiped_majority(monkeypatch):
     assert min(trace.min() for trace in traces) > -0.02
 
 
-@mark_open("restored-tests")
-@pytest.mark.parametrize(("own_error_s", "neighbor_errors_s"), [(-3_600, [0, 0]), (0, [0])])
+@pytest.mark.parametrize(
+    ("own_error_s", "neighbor_errors_s"),
+    [pytest.param(-3_600, [0, 0], marks=mark_open("restored-tests")), (0, [0])],
+)
 def test_schedule_that_is_behind_is_corrected_within_ten_rounds(own_error_s, neighbor_errors_s):
     assert get_error_rounds(-3_600, own_error_s, neighbor_errors_s, 10) in (-1, 0)
 
