@@ -57,6 +57,12 @@ def test_no_member_publishes_a_step_that_is_undone(loss_probability, skip_probab
     assert count_undone_steps(snapshots) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/agreed-closings.md")
+def test_no_step_is_undone_on_any_of_many_seeds():
+    for seed in range(24, 120):
+        assert count_undone_steps(LockstepAlliance(24, seed).run_cycles(70)) == 0
+
+
 def test_members_plan_from_the_merged_state():
     """A member that planned from its own step would close other windows than its neighbors."""
     alliance = LockstepAlliance(12, 0, loss_probability=0.1)
