@@ -18,7 +18,7 @@ from meshwell_testbed.cluster import ClusterMember
 from meshwell_testbed.evaluation import compute_log_loss
 from meshwell_testbed.evaluation.members import generate_member_holdout
 from meshwell_testbed.http_connection import LoadConnection
-from meshwell_testbed.load import RETRY_TIMEOUT_S, encode_columns, get_phase, sleep_until
+from meshwell_testbed.load import encode_columns, get_phase, sleep_until
 from meshwell_testbed.worker_process import run_event_loop
 from meshwell_testbed.workload import LABEL_COLUMN, StandardWorkload
 
@@ -58,7 +58,6 @@ class MemberMonitor:
         another process may have to resume the run.
         """
         start_time_s, plan = time.time(), self._run.settings.create_plan()
-        required_rounds = [item for item in plan.accuracy_rounds if item >= plan.heal_round]
         bodies: dict[Path, bytes] = {}
         for round_number in plan.measured_rounds:
             path = records.get_snapshot_path(self._directory, round_number)
@@ -66,7 +65,7 @@ class MemberMonitor:
             if deadline_s > start_time_s and not is_present(path):
                 offset_rounds = (self._phase - 0.5) * SNAPSHOT_SPREAD_ROUNDS
                 await sleep_until(self._run.get_round_time(round_number + offset_rounds))
-                body = await self._fetch_snapshot(deadline_s, round_number in required_rounds)
+                body = await self._fetch_snapshot(deadline_s)
                 if body and is_resumable:
                     _save_snapshot(path, body)
                 elif body:
@@ -108,20 +107,17 @@ class MemberMonitor:
         self._connection.close()
         self._writer.close()
 
-    async def _fetch_snapshot(self, deadline_s: float, is_required: bool) -> bytes | None:
-        """A required snapshot is missing after enough refusals, however slow the machine is."""
-        refusal_count, token = 0, self._member.tokens.monitor
-        while time.time() < deadline_s or (
-            is_required
-            and refusal_count < SNAPSHOT_TIMEOUT_ROUNDS
-            and time.time() < deadline_s + RETRY_TIMEOUT_S
-        ):
+    async def _fetch_snapshot(self, deadline_s: float) -> bytes | None:
+        """The last attempt follows the deadline, so a stall of this process loses no snapshot."""
+        token = self._member.tokens.monitor
+        while True:
+            is_last_attempt = time.time() > deadline_s
             response = await self._connection.send_request("GET", SNAPSHOT_TARGET, token)
             if response is not None and response.status == 200:
                 return response.body
-            refusal_count += response is not None
+            if is_last_attempt:
+                return None
             await asyncio.sleep(self._run.settings.schedule.round_interval_s)
-        return None
 
     async def _score_holdout(self, workload: StandardWorkload) -> None:
         round_count = self._run.settings.round_count
