@@ -30,6 +30,8 @@ STOP_HOLD_WINDOW_COUNT = 4
 class Alarm(NamedTuple):
     indexes: IntArray  # of the parameters
     levels: Float32Array  # from 1 on, the window is due
+    # All parameters of the groups that are nearly due. Members differ on which windows are long.
+    marginal_indexes: IntArray = np.zeros(0, np.int64)
 
 
 def count_batch_cycles(time_scale_cycles: float) -> int:
@@ -68,7 +70,11 @@ class GroupAlarms:
             self.alarm_count += 1
         levels[0] = min(levels[0], MAX_SECOND_LEVEL_SHARE)
         parts = [self._members[group][is_grouped[self._members[group]]] for group in groups]
-        self._alarm = Alarm(np.concatenate(parts), levels.repeat([len(part) for part in parts]))
+        self._alarm = Alarm(
+            np.concatenate(parts),
+            levels.repeat([len(part) for part in parts]),
+            np.flatnonzero(np.isin(self._groups, groups[levels >= MIN_RELAYED_LEVEL_SHARE])),
+        )
 
     def take_alarm(self) -> Alarm | None:
         alarm, self._alarm = self._alarm, None

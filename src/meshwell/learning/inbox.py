@@ -1,5 +1,6 @@
 """Decodes the neighbors' payloads, and keeps them until the step that needs them."""
 
+from meshwell.arrays import IntArray
 from meshwell.learning import payload
 from meshwell.learning.averaging import FIXED_COLUMN_COUNT, Codes
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
@@ -17,6 +18,7 @@ class CycleInbox:
         self._state = state
         self.columns: dict[int, bytes] = {}  # int64, as from `averaging.list_columns`
         self.state_parts: dict[int, Vote] = {}
+        self.proposals: dict[tuple[int, int], IntArray] = {}  # by slot and step
         self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
         self.neighbor_slots: set[int] = set()  # at any time of the cycle; others are subscribers
         self.mixed_slots: set[int] = set()  # whose codes were on time in any step
@@ -35,6 +37,9 @@ class CycleInbox:
             self.columns[slot] = decode_columns(message.indexes, *counts)
         if message.state:
             self.state_parts[slot] = decode_vote(self._state, message.state)
+        if message.proposal:
+            indexes = payload.decode_indexes(message.proposal, self._state.parameter_count)
+            self.proposals[slot, step] = indexes
         if (columns := self.columns.get(slot)) is not None:
             column_count = len(columns) // COLUMN_BYTES
             if len(message.codes) != payload.CHANNEL_COUNT * column_count:

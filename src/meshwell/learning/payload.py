@@ -26,6 +26,7 @@ class Payload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     indexes: bytes | None = None  # in a cycle's first round only: the parameters of its columns
     # Once per cycle: the information and a part of the state, unless the learner may be behind.
     state: bytes = b""
+    proposal: bytes = b""  # the indexes of marginal windows to close in the next cycle
 
 
 encode_payload = msgspec.msgpack.Encoder().encode
