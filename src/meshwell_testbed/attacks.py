@@ -150,7 +150,7 @@ class Attacker:
         values = payload.decode_values(message.codes)
         self.forge_values(values[:, :-1], self._columns[:-1])
         state = message.state and self._rewrite_state(message.state)
-        return Payload(payload.encode_values(values), message.indexes, state)
+        return Payload(payload.encode_values(values), message.indexes, state, message.proposal)
 
     def forge_values(self, values: Float32Array, columns: IntArray) -> None:
         """Change the (score, curvature, variance) rows. A negative column is a fixed one."""
@@ -285,7 +285,8 @@ class MaskAttacker(Attacker):
         columns = list_columns(indexes, len(indexes))
         values = np.outer([0, MAX_VALUE, 0], columns >= 0).astype(np.float32)
         encoded_indexes = None if message.indexes is None else payload.encode_indexes(indexes)
-        return Payload(payload.encode_values(values), encoded_indexes, message.state)
+        proposal = payload.encode_indexes(indexes)
+        return Payload(payload.encode_values(values), encoded_indexes, message.state, proposal)
 
 
 class StateAttacker(Attacker):

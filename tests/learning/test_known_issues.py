@@ -31,18 +31,6 @@ def test_only_holder_of_a_weight_is_not_outvoted():
     assert member.weight > OWN_WEIGHT / 4
 
 
-@mark_open("agreed-closings")
-def test_members_with_nearly_equal_plans_close_the_same_windows():
-    due_indexes = []
-    for factor in (0.999, 1.001):
-        rule = InformationFilter(ScheduleSettings(), (1, 40))
-        rule.planner.couplings[:] = factor * DUE_THRESHOLD / 4
-        rule.windows.end_cycle()
-        windows = rule.windows.close_windows(0)
-        due_indexes.append(windows.indexes[windows.is_due].tolist())
-    assert due_indexes[0] == due_indexes[1]
-
-
 @mark_open("restarted-steps")
 def test_members_with_equal_states_publish_a_large_step_together():
     step, weights = 0.5, []
