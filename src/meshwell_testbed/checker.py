@@ -30,7 +30,6 @@ MAX_RETURN_RATIO = 0.25
 # Learning can undo a short move, or a move of one or two weights, but only inexactly. A move counts
 # from this distance on, if half of the probes take part in it by the second number of logits.
 MIN_RETURN_DISTANCE, MIN_MEDIAN_RETURN_LOGITS = 0.1, 0.01
-MAX_UNLEARNED_GAIN_SHARE = 0.02  # in a return that new sums explain
 # The intercept alone may return exactly, to a value at which the update rule clamps it.
 # States are exchanged in steps of 1/2048, so a merge may round a logit back by two of them.
 MIN_EXACT_RETURN_LOGITS = 0.001
@@ -310,17 +309,6 @@ def center_logits(snapshot: records.SnapshotServed) -> NDArray[np.float64]:
     return np.asarray((logits - logits.sum() / len(logits)) / math.sqrt(len(logits)))
 
 
-def _is_learned_move(start: records.SnapshotServed, end: records.SnapshotServed) -> bool:
-    """Return whether the member's updates from new sums explain the move, and lost no accuracy."""
-    if start.gain_share is None or end.gain_share is None:
-        return False
-    if end.gain_share < start.gain_share - MAX_UNLEARNED_GAIN_SHARE:
-        return False
-    move = np.subtract(end.logits, start.logits)
-    remainder = move - np.subtract(end.learned_logits, start.learned_logits)
-    return bool(remainder.std() < MAX_RETURN_RATIO * move.std())
-
-
 class ContentHistory:
     """Finds returns to an earlier snapshot, in one step or in many."""
 
@@ -345,7 +333,6 @@ class ContentHistory:
             else:
                 is_rollback = max_distances[index] > MIN_RETURN_DISTANCE and (
                     np.median(np.abs(logits - np.median(logits))) > MIN_MEDIAN_RETURN_LOGITS
-                    and not _is_learned_move(self._snapshots[index + offset], snapshot)
                 )
             if is_rollback:
                 result = ContentReturn(old, self._snapshots[index + offset])

@@ -18,9 +18,6 @@ from meshwell.core.ingest import ResultCallback
 from meshwell.features import EncodedBatch, PackedBatch
 from meshwell.gossip import decode_frame, decode_release
 from meshwell.learning import SharedModel
-from meshwell.learning.averaging import AllianceSums
-from meshwell.learning.staleness import get_weight_scale
-from meshwell.learning.windows import CycleWindows
 from meshwell.local_model import LocalModel
 from meshwell.local_model.formats import State
 from meshwell.local_model.model import NO_ARRIVAL_S
@@ -81,7 +78,6 @@ class Recorder:
     get_time: Callable[[], float]
     ledger: LedgerReader
     id_stride: int
-    on_weights_learned: Callable[[Float32Array], None] | None = None  # gets an update's changes
     noise_multiplier: float = 0.0
     random_byte_count: int = 0
     noised_value_count: int = 0
@@ -195,20 +191,6 @@ class _RecordingSharedModel(SharedModel):
     def __init__(self, recorder: Recorder, *arguments: Any) -> None:
         super().__init__(*arguments)
         recorder.loaded_digest = zlib.crc32(self.parameters.data)
-        self._on_weights_learned = recorder.on_weights_learned
-
-    def _apply_sums(self, windows: CycleWindows, sums: AllianceSums) -> None:
-        if self._on_weights_learned is None:
-            super()._apply_sums(windows, sums)
-            return
-        state, staleness = self.rule.state, self.rule.staleness
-        previous_scale, previous_copies = get_weight_scale(state), staleness.encode_copies()
-        previous_weights = previous_scale * state.weights
-        super()._apply_sums(windows, sums)
-        scale = get_weight_scale(state)
-        if staleness.encode_copies() == previous_copies:  # No slope was measured to justify a fall.
-            scale = max(scale, previous_scale)
-        self._on_weights_learned(scale * state.weights - previous_weights)
 
 
 def _compute_digest(state: State) -> int:

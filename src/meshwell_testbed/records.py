@@ -104,9 +104,6 @@ class SnapshotServed(Entry, frozen=True):
 
     round: int
     logits: tuple[float, ...]
-    # The sum of the changes that new sums have made to these logits. Only the simulator knows it.
-    learned_logits: tuple[float, ...] = ()
-    gain_share: float | None = None  # on held-out rows, where the simulator measures it
 
 
 class SnapshotRefused(Entry, frozen=True):

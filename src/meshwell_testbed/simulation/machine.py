@@ -276,7 +276,6 @@ class Machine:
             observer.get_time,
             ledger,
             self._id_stride,
-            observer.add_learned_changes,
         )
         return partial(RecordingLearner, recorder)
 

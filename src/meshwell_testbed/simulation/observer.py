@@ -8,7 +8,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from meshwell.arrays import Float32Array
 from meshwell.core import Learner
 from meshwell.features import FeatureSpec
 from meshwell_testbed import records
@@ -50,7 +49,6 @@ class Observer:
         self.model_trace: ModelTrace = []
         self._content: tuple[bytes, bool] | None = None  # The probes' scores, and if published.
         self._served = records.SnapshotServed(0.0, 0, ())
-        self._learned_logits = np.zeros(PROBE_ROW_COUNT)
         sizes = np.array(settings.features.field_sizes)
         offsets = np.random.default_rng(0).integers(sizes, size=(PROBE_ROW_COUNT, len(sizes)))
         self._probe_indexes = (sizes.cumsum() - sizes + offsets).astype(np.uint16)
@@ -74,9 +72,6 @@ class Observer:
             if self.event_counts["start"] == 1:  # Earlier rows are fenced.
                 self.last_sharing_s = max(self.last_sharing_s, entry.time_s)
 
-    def add_learned_changes(self, weight_changes: Float32Array) -> None:
-        self._learned_logits += weight_changes[self._probe_indexes].sum(axis=1)
-
     def add_error(self, message: str) -> None:
         self.checker.add_violation("error", self.time_s, message)
 
@@ -97,9 +92,7 @@ class Observer:
         if (content := (scores.tobytes(), is_published)) != self._content:
             self._content = content
             entry = records.create_snapshot_entry(self.time_s, round_number, scores.tolist())
-            share, learned_logits = self._measure_gain_share(learner), self._learned_logits.tolist()
-            entry = replace(entry, learned_logits=tuple(learned_logits), gain_share=share)
-            self._served = entry
+            self._served, share = entry, self._measure_gain_share(learner)
             self.model_trace.append(
                 ModelSample(self.round_index, entry, share or 0.0, self._start_round, is_published)
             )
