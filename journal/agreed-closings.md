@@ -1,6 +1,6 @@
 # A vote on the windows to close
 
-**Not in the product:** [three tests failed](#why-it-is-not-in-the-product). The code is `experiments/agreed-closings/vote.patch`.
+Found by the project's own runs without faults. The product [floods the marginal windows](#the-fix). A first design, `experiments/agreed-closings/vote.patch`, failed three tests.
 
 ## The problem
 
@@ -9,7 +9,26 @@ were made by only a part of them. Their windows then had different ages, so they
 steps, which later merges [undid](agreed-steps.md). An oracle that gave all members one member's closings removed all
 7 undone steps of 12 exact runs, and 24 of 32 with loss. One for alarms alone removed 6 and 8.
 
-## The design
+## The fix
+
+Members disagree only about windows near the threshold, so only those are flooded (`learning/closings.py`): from the plan's step on, each index once.
+A member accepts one that it would have relayed anyway. An alarm waits for one cycle, in which its windows are flooded too. For an
+alarm, any window of the group is accepted, because whether a window counts as long is another threshold. Plans take effect as
+early as before and relaying is unchanged, so no limit had to change. Release 0.4.0 ignores the new field.
+
+| The alliance of `test_agreed_steps.py`, exact | Before | After |
+| --- | --- | --- |
+| Closings by only some members, of 21,000 (seed 31) | 352 | 12 |
+| Runs with an undone step | 2 of 12 (seeds 24 to 35) | 1 of 48 (seeds 24 to 71) |
+| Published weights over 0.5 from the median, per run | 128 | 12 |
+
+The tests are in `tests/learning/test_closings.py`. An alarm costs 1.4 s more, and a dishonest member can close a window whose coupling is
+within 12% of being due.
+
+**Still open.** A few neighbors can share an exposure that is a quarter below the others', since the trimmed mean keeps such a cluster. They then
+find a window not even nearly due. Lost frames also split the sums themselves. `test_no_step_is_undone_on_any_of_many_seeds` is an expected failure.
+
+## The first design
 
 No margin removes a threshold's edge, but a flooded union is exact after the overlay's diameter. Members therefore
 propose in a cycle's first round what to close in the next cycle, and forward what they accept.
@@ -67,7 +86,7 @@ seeds before.
 - **That the step holds could go.** With loss, ten traced cases had other causes: scores of 2.5 to 4.1 deviations for
   one window, the older window of a member that skipped a closing, and clusters that the trimmed mean keeps apart.
 
-## Why it is not in the product
+## Why the first design is not in the product
 
 | Test | With the vote | Bound |
 | --- | --- | --- |

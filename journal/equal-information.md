@@ -1,6 +1,7 @@
 # A majority with as much information outvotes the only holder of a weight
 
-**Open.** Found by the project's own fault runs: 2 of seeds 12 to 149 of `test_rollbacks.py` fail, and one of them, seed 36, was traced.
+**Open.** Found by the project's own fault runs: 2 of seeds 12 to 149 of `test_rollbacks.py` failed, and one of them, seed 36, was traced.
+None does since the fixes of [closings](agreed-closings.md) and [adoptions](catch-up.md), but the merge is unchanged.
 
 After a short partition, members closed different windows, so one cycle's states had equal information but different weights. The next merge
 spread a step of 0.57 to all. Six of seven disks then went back to the cycle before that merge. The seventh member still had the step,

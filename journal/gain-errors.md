@@ -3,9 +3,7 @@
 Found while tracing the benchmark's [higher peak of disagreement](cost-of-fixes.md). Of 600 shared models in lockstep on the standard
 workload, one published nothing for four cycles, and ended 0.44 from the others. Release 0.4.0 did so for five cycles, and reached 0.53.
 
-## Cause and attempted fix
-
-The change below is in `experiments/gain-errors`. It has had neither the full tests nor a tester, so it is not applied.
+## Cause and fix
 
 Each member estimates a cycle's gain from its own 24 probes. In a young alliance one gain is most of the information, so that member had 34
 where its neighbors had 42, from the same sums. That is a clear lead. It then distrusted all five leading votes, and dropped the next sums too.
@@ -13,8 +11,7 @@ where its neighbors had 42, from the same sums. That is a clear lead. It then di
 A vote now leads only if it also would after half of the learner's unmerged gain is added to the learner's information. Otherwise it is merged as a
 level vote, which any member can already claim to be. The same run now peaks at 0.13 in those cycles. The test is `tests/learning/test_gain_errors.py`.
 
-The opposite error, a member that overestimates a gain and finds its neighbors behind, was not seen and is not handled. An allowance for it would also
-accept neighbors that missed the update.
+A member that overestimates a gain, and so finds its neighbors behind, skips one merge but [keeps the next sums](catch-up.md).
 
 ## The benchmark's peak
 

@@ -14,12 +14,12 @@ Models that reviewed changed tests had [listed them](loosened-tests.md).
 | The shift of a rare weight | 0.5, for any target | [An expected failure](plausible-lies.md) |
 | `test_floods.py` | Five of eight floods, on one seed | The mean of ten seeds. For each run it is [an expected failure](early-alarms.md). |
 | Honest links under attack | None is reported, on any seed | [Fixed](honest-links-reported.md), and tested on seven seeds |
+| `test_rollbacks.py` | Any seed | Seeds 0 to 59. Those up to 149 pass too. |
+| `test_agreed_steps.py` | Any seed | Seeds 24 to 119 are [an expected failure](agreed-closings.md). |
+| The checker's returns of content | None is excused | Restored. The excuse for a return that new sums explain is deleted. |
+| The benchmark's missing snapshot | 5 s | Restored, and tested in `test_monitor.py` |
 
 ## Not restored
 
-- `test_agreed_steps.py` and `test_rollbacks.py` keep their seeds. Failures on other seeds are rare and move with every
-  change, so a range of seeds would be neither a reliable pass nor a reliable failure. `tests/learning/test_known_issues.py` has their causes.
-- The checker still excuses an inexact return that the member's own updates explain. Without that, the end of a campaign would be a violation.
-- It still excuses rounds under a wrong clock with a lost disk, and the spend after a lost start marker. Random faults still omit a
-  resend with new times after a lost disk.
-- The benchmark still waits up to 180 s for a learner that does not respond. A limit of 5 s would test the machine's load.
+The checker still excuses rounds under a wrong clock with a lost disk, and the spend after a lost start marker. Random faults still omit a
+resend with new times after a lost disk. `tests/simulation/test_excused_faults.py` runs each of these without its excuse, as an expected failure.

@@ -60,7 +60,9 @@ def test_no_member_publishes_a_step_that_is_undone(loss_probability, skip_probab
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/agreed-closings.md")
 def test_no_step_is_undone_on_any_of_many_seeds():
     for seed in range(24, 120):
-        assert count_undone_steps(LockstepAlliance(24, seed).run_cycles(70)) == 0
+        for probabilities in (0.05, 0.02), (0, 0):
+            snapshots = LockstepAlliance(24, seed, *probabilities).run_cycles(70)
+            assert count_undone_steps(snapshots) == 0
 
 
 def test_members_plan_from_the_merged_state():

@@ -31,7 +31,8 @@ def start_alliance(monkeypatch, couplings):
 def count_closing_members(alliance):
     """Run a cycle, and return the number of members that closed each weight's window."""
     alliance.run_cycles(1)
-    indexes = [model._windows.indexes[model._windows.is_due] for model in alliance.models]
+    all_windows = [model._windows for model in alliance.models if model._windows]
+    indexes = [[0], *(windows.indexes[windows.is_due] for windows in all_windows)]
     return np.bincount(np.concatenate(indexes), minlength=sum(FIELD_SIZES) + 1)[1:-1]
 
 
@@ -59,6 +60,13 @@ def test_alarm_of_some_members_closes_the_windows_of_all(monkeypatch, due_count,
     counts = count_closing_members(alliance)
     assert set(counts.tolist()) == {0, MEMBER_COUNT}
     assert np.count_nonzero(counts) > len(counts) / 64 + 10
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_hardly_any_window_is_closed_by_only_some_members(seed):
+    alliance = LockstepAlliance(24, seed)
+    counts = np.array([count_closing_members(alliance) for _ in range(60)])
+    assert np.mean(counts[counts > 0] < 24) < 0.005
 
 
 def test_false_proposals_close_only_windows_that_are_nearly_due(monkeypatch):
