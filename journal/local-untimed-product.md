@@ -17,8 +17,13 @@ The other reports are drawn by their features. The two parts then get separate m
 | With the reports moved | 1.2 to 1.4 | 1.3 to 1.4 |
 | With separate maturities too | 0.8 to 0.9 | 0.6 to 0.8 |
 
-**What failed.** Separate maturities for reports without times gave 0.2 to 0.3 if most rows had no time, since few such reports are placed among those rows.
+**Reports without times.** The same tester left the times of swiped rows and of their disputes empty, and swipes scored 0.53. Such
+reports were spread only over the controls before `reported_at`, so hardly ever over untimed ones. Separate maturities alone then gave
+levels of 0.2 to 0.3. These reports are now assigned to a part in the same way. A small channel may have no sampled report, so a report
+is also moved if nearly all controls with its features lack a time.
 
 **Cost.** Reports are spread evenly over the untimed rows, so those that are still to come are not allowed for.
+Nightly files that gained times halfway, with untimed reports throughout, went from 0.94 and 0.87 on two seeds to 0.75 and 0.57.
 
-**Test.** `test_timed_reports_of_a_part_without_times_keep_the_level`.
+**Tests.** `test_timed_reports_of_a_part_without_times_keep_the_level`, `test_small_channel_without_times_keeps_its_rate` and
+`test_few_timed_rows_before_the_load_of_an_untimed_history`.

@@ -340,3 +340,30 @@ def test_timed_reports_of_a_part_without_times_keep_the_level(
     for batch in [remove_labels(rows).select_rows(~is_untimed), untimed, reports][::order]:
         member.send_rows(batch)
     check_quality(member.load_state(member.model.encode_state()))
+
+
+@pytest.mark.parametrize("has_report_times", [False, True])
+@pytest.mark.parametrize("value", range(11, 17))
+def test_small_channel_without_times_keeps_its_rate(value, has_report_times):
+    rows, reports = create_quarter()
+    member = Member()
+    for batch in (remove_labels(rows), reports):
+        is_untimed = (batch.indexes[:, 2] == value) & (batch is not reports or not has_report_times)
+        member.send_rows(batch.select_rows(~is_untimed))
+        if is_untimed.any():
+            member.send_rows(remove_times(batch.select_rows(is_untimed)))
+    indexes = PROBES[PROBES[:, 2] == value]
+    rate = max(expit(TRUTH[item].sum(1)).mean() for item in (indexes, PROBES))
+    assert expit(member.compute_logits(indexes)).mean() < 3 * rate
+    check_quality(member)
+
+
+@pytest.mark.parametrize(
+    "change_reports", [remove_times, lambda rows: rows], ids=["untimed", "timed"]
+)
+@pytest.mark.parametrize("timed_rows", [slice(-3_600, None), slice(0, None, 1_200)])
+def test_few_timed_rows_before_the_load_of_an_untimed_history(timed_rows, change_reports):
+    (rows, reports), is_timed = create_quarter(), np.zeros(ROW_COUNT, bool)
+    is_timed[timed_rows], rows = True, remove_labels(rows)
+    batches = rows.select_rows(is_timed), remove_times(rows.select_rows(~is_timed))
+    check_quality(Member().send_rows(*batches, change_reports(reports)))

@@ -10,6 +10,7 @@ import numpy as np
 
 from meshwell.arrays import BoolArray, Float64Array, IndexArray, IntArray
 from meshwell.features import LabelCode
+from meshwell.local_model.absences import drop_reports_of_absent_values
 from meshwell.local_model.exposure import estimate_risks
 from meshwell.local_model.replaced import find_untimed_transactions, restore_first_reports
 from meshwell.local_model.sample import (
@@ -48,6 +49,7 @@ MAX_UNJOINED_RATE_FACTOR = 3.0
 # A block of controls spans a gap if it has this multiple of the median's duration and reports,
 # and of that rate.
 GAP_BLOCK_COUNT, MIN_GAP_FACTOR = 64, 10
+MIN_UNTIMED_ODDS = 10.0  # over the mean odds, for features to place a report without any join
 # A merchant stands out with this share of those reports, plus this multiple of its share of the
 # controls or of the joined reports.
 MAX_UNJOINED_MERCHANT_SHARE, ROW_SHARE_FACTOR = 0.1, 3.0
@@ -68,7 +70,8 @@ def align_reports(
     sample = _drop_frauds_without_controls(sample, max_unjoined_rate, lost_until_s)
     sample = _drop_unjoined_reports(_spread_rounded_times(sample), field_sizes, max_unjoined_rate)
     sample = _replace_later_values(sample, field_sizes)
-    return _impute_times(sample, replaced_rows, field_sizes, max_unjoined_rate)
+    sample = _impute_times(sample, replaced_rows, field_sizes, max_unjoined_rate)
+    return drop_reports_of_absent_values(sample, field_sizes)
 
 
 def _has_ids(sample: Rows) -> bool:
@@ -174,6 +177,7 @@ def _drop_unjoined_reports(
         np.bincount(merchants[indexes], is_joined, sum(field_sizes)) / (is_joined.sum() + 1),
     )
     is_ordinary = excesses[merchants[indexes]] <= MAX_UNJOINED_MERCHANT_SHARE
+    is_ordinary |= np.bincount(merchants[indexes])[merchants[indexes]] < NEARBY_REPORT_COUNT
     is_decided &= is_ordinary
     # Most reports may have other ids, even if some before or after them have met a transaction.
     runs = is_joined.cumsum()
@@ -254,7 +258,8 @@ def _drop_frauds_without_controls(
     codes, flags, times = sample["code"], sample["flags"], sample["time_s"]
     is_control, is_dropped = find_controls(codes), np.zeros(len(sample), bool)
     first_s = times[is_control].min(initial=np.inf) - MAX_REPORT_LEAD_S
-    if is_control.any() and not flags[is_control.argmax()] & UNTIMED:
+    has_untimed_frauds = (flags & TIME_FLAGS == UNTIMED | TIME_COPIED).any()
+    if is_control.any() and not (flags[is_control.argmax()] & UNTIMED or has_untimed_frauds):
         is_dropped = (flags & UNMATCHED > 0) & (codes > LabelCode.TRANSACTION.value)
         is_dropped &= times + sample["delay_s"] < first_s
     is_uncertain = (flags & (UNMATCHED | TIME_COPIED) > 0) & ~is_dropped
@@ -313,9 +318,18 @@ def _impute_times(
     sample, is_open = sample.copy(), codes == LabelCode.TRANSACTION.value
     is_unmatched = flags & UNMATCHED > 0
     has_reports = is_open.any() and not (flags[is_unmatched] & LABELLED_FRAUD).all()
-    _spread_statements(
-        sample, is_unmatched, is_open if has_reports else find_controls(codes), field_sizes
+    is_control = is_open if has_reports else find_controls(codes)
+    is_copied = flags & TIME_COPIED > 0
+    is_found = _find_statements_of_untimed_rows(
+        sample, replaced_rows, is_unmatched | is_copied, field_sizes
     )
+    if (is_copied | is_found).any() and 0 < is_timed[is_control].sum() < is_control.sum():
+        _spread_statements(sample, is_unmatched & is_found, is_control & ~is_timed, field_sizes)
+        _spread_statements(sample, is_unmatched & ~is_found, is_control & is_timed, field_sizes)
+    else:
+        _spread_statements(sample, is_unmatched, is_control, field_sizes)
+        if not is_copied.any():  # Nothing tells which belong to untimed rows.
+            sample["flags"][is_unmatched] &= ~np.uint8(UNTIMED)
 
     has_open_peers = (is_open & ~is_timed).any()
     is_control = is_open if has_open_peers else find_controls(codes)
@@ -350,12 +364,16 @@ def _find_statements_of_untimed_rows(
     """
     is_control = find_controls(sample["code"])
     is_decided = compute_uniforms(sample) < sample["rate"][is_control].min(initial=1)
+    is_decided &= sample["flags"] & JOINED > 0
     is_found = is_candidate & is_decided & find_untimed_transactions(sample, replaced_rows)
     is_untimed, is_open = sample["flags"] & UNTIMED > 0, is_candidate & ~is_decided
-    if not (is_found.any() and (is_control & ~is_untimed).any()):
+    if not (is_candidate.any() and 0 < is_untimed[is_control].sum() < is_control.sum()):
         return np.asarray(is_candidate & is_found.any())
     columns = sample["indexes"].T[np.array(field_sizes) < MIN_LARGE_FIELD_SIZE]
     odds = estimate_risks(columns, is_untimed, is_control.astype(float))
+    if not is_found.any():
+        is_awaited = is_untimed & (sample["code"] == LabelCode.TRANSACTION.value)
+        return np.asarray(is_open & (odds > MIN_UNTIMED_ODDS) & is_awaited.any())
     # One candidate with mean odds and either outcome is the prior.
     known_odds, scale = np.append(odds[is_candidate & is_decided], 1), 1.0
     for step in 8 / 2 ** np.arange(10):  # bisection

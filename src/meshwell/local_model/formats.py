@@ -198,7 +198,10 @@ def _convert_version_3(state: State, field_sizes: Sequence[int]) -> State:
         is_statement = (rows["code"] > LabelCode.TRANSACTION.value) | (rows["flags"] & RESTATED > 0)
         rows["flags"] = rows["flags"] | is_untimed * (UNTIMED | is_statement * UNMATCHED)
     sample["flags"] &= ~np.uint8(RESTATED)
-    sample["flags"][~find_controls(sample["code"])] |= JOINED
+    # A statement may have met its transaction, unless no transaction had one of its values.
+    is_small = np.array(field_sizes) < MIN_LARGE_FIELD_SIZE
+    is_sent = np.frombuffer(state.row_counts, "<u4")[sample["indexes"][:, is_small]].all(1)
+    sample["flags"][~find_controls(sample["code"]) & (is_sent | bool(state.inherited))] |= JOINED
     if inherited := state.inherited:
         for rows in (sample, new_rows):
             rows["flags"][rows["code"] == LabelCode.RETRACTION.value] |= RESTATED

@@ -1,0 +1,25 @@
+# Reports of a product without transactions saturated its scores
+
+| Feed | Found by | Mean score over the fraud rate, before; after |
+| --- | --- | --- |
+| The credit export stops, and the disputes have case numbers as ids. | An independent tester of the importer | 40; 1.0 for credit |
+| A product with 31 reports is never sent, and the ids match. | Our own probe | 30; 0.97 |
+| Release 0.4.0 stored the reports of five such products. | A tester of upgrades, rebuilt | 141; 0.97 |
+
+## Causes and fixes
+
+- **Only ids could show that a product was absent.** `absences.py` now drops ten or more reports that span an eighth of the controls
+  without one that has their value.
+- **With under nine reports known to lack a transaction, each one's merchant passed for a flood,** and was exempt. A merchant now needs ten reports.
+- **The upgrade marked every stored report as joined.** It no longer does if the exact counts have no transaction with one of its values.
+
+The first attempt counted every unjoined report as evidence. It dropped an amount that only frauds have, which failed `test_card_features.py`.
+
+## Limits
+
+Without matching ids, products that begin late and then have over a fifth of the rows look like a newly filled column. Their
+earlier reports count for the other products, which gave a level of 1.9. The same holds for reports that 0.4.0 stored.
+
+## Test
+
+`tests/local_model/test_absent_products.py`, where that limit is expected to fail.

@@ -1,0 +1,66 @@
+"""The reports cover products whose transactions were sent for only a part of the period."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from meshwell.local_model.sample import LABELLED_FRAUD, RESTATED
+from tests.local_model.member import ROW_COUNT, Member, remove_labels, remove_times
+from tests.local_model.support import create_reports
+from tests.local_model.test_mixed_feeds import check_quality, create_quarter
+from tests.local_model.test_ordinary_feeds import ROWS, round_times, select_period
+
+SHARES = np.arange(ROW_COUNT) / ROW_COUNT
+SENT_ROWS = {
+    "never": SHARES < 0,
+    "stopped": SHARES < 0.08,
+    "interrupted": (SHARES < 0.1) | (SHARES > 0.95),
+    "new": SHARES > 0.99,
+}
+
+
+def send_products(value_count, period, id_offset=0):
+    rows, reports = create_quarter()
+    reports.id_hashes += np.uint64(id_offset)
+    is_sent = (rows.indexes[:, 1] > value_count) | SENT_ROWS[period]
+    return Member().send_rows(remove_labels(rows).select_rows(is_sent), reports)
+
+
+def reload_as_version_3(member):
+    member.model._sample["flags"] &= RESTATED | LABELLED_FRAUD
+    state = msgspec.msgpack.decode(member.model.encode_state())
+    return member.load_state(msgspec.msgpack.encode(state | {"version": 3}))
+
+
+@pytest.mark.parametrize("value_count", [1, 5])
+@pytest.mark.parametrize("period", SENT_ROWS)
+def test_ids_show_the_absence(value_count, period):
+    check_quality(send_products(value_count, period), 0.5)
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True], ids=["other-ids", "upgraded"])
+@pytest.mark.parametrize(
+    ("value_count", "period"),
+    [
+        *((1, period) for period in SENT_ROWS),
+        *((5, period) for period in ("never", "stopped", "interrupted")),
+        pytest.param(
+            5,
+            "new",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it looks like a newly filled column"
+            ),
+        ),
+    ],
+)
+def test_controls_show_the_absence(value_count, period, is_upgraded):
+    member = send_products(value_count, period, id_offset=int(not is_upgraded))
+    check_quality(reload_as_version_3(member) if is_upgraded else member, 0.5)
+
+
+@pytest.mark.parametrize("change_times", [round_times, remove_times])
+def test_values_of_a_periodic_field_are_not_absent(change_times):
+    rows = select_period(ROWS, 0, 1)
+    rows.indexes[:, 1] = 1 + np.arange(ROW_COUNT) // 4_000 % 10
+    member = Member().send_rows(remove_labels(rows), change_times(create_reports(rows, 600)))
+    assert member.measure_quality().level == pytest.approx(1, abs=0.3)
