@@ -55,10 +55,15 @@ def test_rows_from_the_api_count_once_if_a_file_repeats_them_without_ids(driver)
 
 @pytest.mark.parametrize("has_history", [False, True])
 def test_rows_with_ids_are_ingested_although_the_history_cannot_grow(driver, tmp_path, has_history):
-    rows, arguments = create_rows(driver, 200), ("ingest", "-", "--api-url", driver.member.api_url)
+    rows, arguments = (
+        create_rows(driver, 200),
+        ("ingest", driver.path, "--api-url", driver.member.api_url),
+    )
     variables = {"MESHWELL_INGEST_TOKEN": driver.member.tokens.ingest, "XDG_CONFIG_HOME": tmp_path}
     ingest = partial(run_process, *arguments, env={**os.environ, **variables})
     if has_history:
-        ingest(input=format_csv(rows[:100]))
-    ingest(input=format_csv(rows), preexec_fn=partial(setrlimit, RLIMIT_FSIZE, (0, 0)))
-    assert driver.count_transactions() == 200
+        driver.path.write_text(format_csv(rows[:100]))
+        ingest()
+    driver.path.write_text(format_csv(rows))
+    result = ingest(preexec_fn=partial(setrlimit, RLIMIT_FSIZE, (1_000, 1_000)))
+    assert (result.returncode, driver.count_transactions()) == (0, 200), result.stderr
