@@ -49,7 +49,7 @@ class NeighborStatus(msgspec.Struct, frozen=True):
 class LearnerStatus(msgspec.Struct, frozen=True):
     member_id: str
     state: LearnerState
-    round: int | None  # None until the first snapshot, if the clock is not known to be right
+    round: int
     schedule_round: int
     last_release_round: int | None
     release_count: int  # since the process started

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Generator
 from functools import lru_cache, partial
+from typing import TypeVar
 
 import msgspec
 
@@ -64,6 +65,8 @@ REFUSALS = {
 }
 
 ACCEPTED, DUPLICATE = Outcome.ACCEPTED, Outcome.DUPLICATE
+
+T = TypeVar("T")
 
 
 class _Receipt(msgspec.Struct, gc=False):
@@ -182,14 +185,14 @@ class MemberApi:
         explain = request.target.query.get("explain")
         rows = yield from self._encode_body(request.body, request.target.content_type, None)
         learner, indexes = self._learner, rows.view_indexes()
-        if not (learner.is_ready or (not use_snapshot and learner.can_score)):
-            raise _create_not_ready_error()
-        result: dict[str, object] = {"round": learner.scoring_round}
+        round_number = learner.scoring_round if learner.is_ready or not use_snapshot else None
+        result: dict[str, object] = {"round": _require_ready(round_number)}
         probabilities = self._learner.score_rows(indexes, use_snapshot)
         if explain is not None:
             count = parse_integer("explain", explain)
+            model = learner.get_scoring_model(use_snapshot)
             result["contributions"] = find_top_contributions(
-                self._features, learner.compute_parameters(use_snapshot), indexes, count
+                self._features, _require_ready(model).parameters, indexes, count
             )
         result["probabilities"] = yield from _encode_numbers(probabilities)
         respond(create_json_response(result))
@@ -205,8 +208,7 @@ class MemberApi:
 
     def _send_model(self, request: Request, respond: Responder, model: Snapshot | None) -> Job:
         encoding = parse_choice(request.target, "encoding", ("numbers", "base64"))
-        if (snapshot := model) is None:
-            raise _create_not_ready_error()
+        snapshot = _require_ready(model)
         parameters: object
         if encoding == "base64":  # msgspec encodes bytes as base64.
             parameters = snapshot.parameters.astype("<f4", copy=False).tobytes()
@@ -238,8 +240,7 @@ class MemberApi:
         respond(create_json_response({}))
 
     def _get_readiness(self, _: Request, respond: Responder) -> None:
-        if not self._learner.is_ready:
-            raise _create_not_ready_error()
+        _require_ready(self._learner.scoring_round if self._learner.is_ready else None)
         respond(create_json_response({}))
 
     def _get_status_page(self, _: Request, respond: Responder) -> None:
@@ -257,9 +258,11 @@ def _parse_batch_arguments(target: Target) -> tuple[str, int, str | None, bool, 
     )
 
 
-def _create_not_ready_error() -> HttpError:
-    cause = "it is starting, catching up, or waiting for a neighbor after an outage"
-    return HttpError(503, "not_ready", f"the learner has no current model yet: {cause}")
+def _require_ready(value: T | None) -> T:
+    if value is None:
+        cause = "it is starting, catching up, or waiting for a neighbor after an outage"
+        raise HttpError(503, "not_ready", f"the learner has no current model yet: {cause}")
+    return value
 
 
 def _send_batch_result(respond: Responder, result: BatchResult) -> None:

@@ -167,8 +167,7 @@ def _collect_fields(status: LearnerStatus, counters: TransportCounters) -> Itera
         (CounterMetricFamily, counters, _TRANSPORT_COUNTERS),
     ):
         for name, field_name, help_text in definitions:
-            if (value := getattr(source, field_name)) is not None:
-                yield family_type(f"meshwell_{name}", help_text, value)
+            yield family_type(f"meshwell_{name}", help_text, getattr(source, field_name))
 
 
 def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:
