@@ -20,6 +20,9 @@ keeps the one with more claims. So the id memory, the waiting rows, the retracti
 long as it is remembered. A retry is compared with the digest of the spellings as sent. A tester of this fix showed that
 `POST /v1/check-reports` needs both hashes too.
 
+A reviewer's lead showed one more case. If 0.4.0 had stored a transaction under one spelling and its report under the other, the report's
+hash always won, so the resent transaction was shared again. A hash with the row's own claim now comes first.
+
 **Cost.** Two more lookups for a non-ASCII id in one case, or a decimal UUID with a leading zero. No format changes. An id with
 several lower cases (`straße` and `strasse`) is recognized across the upgrade only in the one that was sent.
 

@@ -93,3 +93,14 @@ def test_report_check_knows_an_id_that_0_4_0_stored(network):
     )
     network.execute_writes(0)
     assert checks[0].known_row_count == 1
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_resend_is_a_duplicate_if_0_4_0_stored_both_spellings(network, order):
+    values = {"event_time": network.now.wall_s + 20}
+    kinds = {RowKind.TRANSACTIONS: {}, RowKind.FRAUD_REPORTS: {"reported_at": values["event_time"]}}
+    batches = []
+    for (text, hashed_text, _), kind in zip(SPELLINGS[:2][::order], kinds, strict=True):
+        batches.append(encode_ids([text], kind=kind, **values, **kinds[kind]))
+        assert network.send_rows(replace_last_hash(batches[-1], hashed_text)) == (1, 0, 0, 0)
+    assert [network.send_rows(rows) for rows in batches] == [(0, 0, 0, 1)] * 2

@@ -108,7 +108,7 @@ def _has_old_digest(rows: PackedBatch, digest: bytes) -> bool:
 
 def _look_up_ids(
     read_values: Callable[[bytes], bytes],
-    select_hashes: Callable[[bytes, dict[int, int], float], bytes] | None,
+    select_hashes: Callable[[bytes, dict[int, int], bytes, float], bytes] | None,
     batches: list[_PendingBatch],
 ) -> None:
     """An id that an earlier release stored under another hash is logged with that hash."""
@@ -116,7 +116,9 @@ def _look_up_ids(
         record = batch.record
         if select_hashes and batch.rows.earlier_id_hashes:
             hashes = {index: item.value for index, item in batch.rows.earlier_id_hashes.items()}
-            record.id_hashes = select_hashes(record.id_hashes, hashes, record.expiry_limit_s)
+            record.id_hashes = select_hashes(
+                record.id_hashes, hashes, batch.rows.labels, record.expiry_limit_s
+            )
             batch.rows = replace(batch.rows, id_hashes=record.id_hashes)
         record.stored_id_values = read_values(record.id_hashes)
 

@@ -11,8 +11,10 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from meshwell.features import LabelCode
 from meshwell.native._hash_table import create_values, find_values, list_entries, merge_values
 from meshwell.privacy.id_rules import (
+    CLAIM_FLAGS,
     FLAG_SET_COUNT,
     LOST_FLAGS,
     REPORT_CLAIMED,
@@ -69,6 +71,7 @@ def _select_hashes(
     read_values: Callable[[bytes], bytes],
     id_hashes: bytes,
     earlier_hashes: dict[int, int],
+    labels: bytes,
     expiry_limit_s: float,
 ) -> bytes:
     """Use a row's hash in `earlier_hashes`, which is by row index, if that has more flags."""
@@ -79,6 +82,9 @@ def _select_hashes(
     values = np.frombuffer(stored_values, np.uint32, candidates.size).reshape(candidates.shape)
     flags = values % FLAG_SET_COUNT * (values >> PAYLOAD_BITS > _get_day(expiry_limit_s))
     ranks = (flags & (TRANSACTION_CLAIMED | REPORT_CLAIMED)) * FLAG_SET_COUNT + flags
+    # Both hashes can have claims, so one that forbids sharing this row outranks all others.
+    claims = np.array([CLAIM_FLAGS[LabelCode(labels[index])] for index in indexes], np.uint32)
+    ranks[flags & claims > 0] += FLAG_SET_COUNT**2
     selected_hashes[indexes] = ranks.argmax(axis=0).choose(candidates)
     return selected_hashes.tobytes()
 
@@ -148,7 +154,7 @@ class IdMemory:
             self._table = _Table(b"", b"", FREEZE_ENTRY_COUNT)
         return partial(self._read_values, self.store.create_reader(), self._frozen.copy())
 
-    def create_hash_selector(self) -> Callable[[bytes, dict[int, int], float], bytes]:
+    def create_hash_selector(self) -> Callable[[bytes, dict[int, int], bytes, float], bytes]:
         """Return a blocking `_select_hashes`, for any thread, until the next `add_flags`."""
         tables = [*self._frozen, self._table]
         read_values = partial(self._read_values, self.store.create_reader(), tables)
