@@ -15,6 +15,8 @@ A reboot restarts the monotonic clock, and still moved the fence to the new star
 first start, renewed every 6 s until a neighbor is heard. The fence moves only by the reboot's downtime. That must remain: a machine that was off for an hour and one whose clock was repaired by an hour look
 the same, and the later fence is safe in both.
 
+A tester of that fix found that a pause of 5 s moved the fence too, because it counts as a new start. It now dates the fence back like one.
+
 ## Rows of 0.2.0 were shared again
 
 Release 0.2.0 shared a row on arrival, and stored neither its id nor its time. Rows with a time after the upgrade, such as today's

@@ -15,15 +15,22 @@ if the lost process had a shorter delay, or if the row returned as another kind.
 
 **Fix.** A neighbor keeps the last summary and returns it in its hello, before the learner has an agreed time. The summary has
 used watermarks, which never pass a durable reservation. One that passes the disk's therefore proves a loss, and replaying one
-against an intact disk does nothing. The learner then takes the larger spend, watermarks and round offset, and fences rows up to the
-latest watermark of any kind. Reports that arrived since the start and fall under that fence are withdrawn. A lower cap applies until
+against an intact disk does nothing. The learner then takes the larger spend, watermarks and round offset, so rows up to the
+latest watermark of any kind are late. Their reports are fenced, or withdrawn if they arrived before the first neighbor. A lower cap applies until
 the operator changes the cap or runs a restore. [The first design](rollback-detection.md) needed such echoes for every rollback.
 These only add to the watermarks, so a neighbor that withholds them gains nothing new.
+
+An independent tester broke the first version in three ways:
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A resent id was shared again under a later time, which 0.4.0 prevented. | The summary raised the fence, and a fenced row claims nothing. | Only the watermarks move, so resent rows are late and claim their ids. |
+| A restart revived the withdrawn reports. | Their list was only in memory. | The replay and the checkpoint have it. |
+| An image from just after a restore forgot a lowered cap. | Every summary then counted as part of the declared loss. | Only one from before the restore's record does. |
 
 **Cost.** 96 bytes per link and cycle. Neighbors learn the member's cap and share delays. Releases up to 0.4.0 get no summary, and
 keep none. If the delays of labelled rows or transactions are not the shortest, a proved loss skips the difference.
 
-**What remains.** Summaries are in memory, so they are lost if all neighbors restart too. A report that arrives before the first
-neighbor is not withdrawn if the learner restarts again before it has heard one and written a checkpoint.
+**What remains.** Summaries are in memory, so they are lost if all neighbors restart too.
 
 **Tests.** `tests/core/test_ledger_summaries.py`, and `tests/node/test_summary_exchange.py` on real processes.

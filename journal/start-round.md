@@ -9,6 +9,7 @@ ahead would make the round fall later.
 
 **Fix.** The ledger keeps a round with the wall and monotonic times at which it was used. If both clocks have advanced equally
 since, the start knows the present round, reports it and uses only later ones. The first start after an upgrade follows the clock.
+A tester of this fix found that the lagging rounds of an isolated process replaced that record. Only confirmed rounds now lower it.
 
 **Undone: a null round after a reboot or a clock step.** It was built, and no round fell in any of the tests. But the client of
 0.4.0 requires an integer, so its scores raised an error after every ordinary reboot, and `/v1/local-model` answered 503, for as long

@@ -97,6 +97,19 @@ def test_reboot_before_the_first_neighbor_moves_the_fence_only_by_its_downtime(t
     assert (network.send_rows(earlier_rows), network.send_rows(later_rows)) == (FENCED, SCHEDULED)
 
 
+def test_pause_before_the_first_neighbor_keeps_the_fence(tmp_path):
+    network = Network(tmp_path, 2)
+    network.kill_learner(1)
+    network.time_s += 2 * 3_600
+    network.replace_disk(0, delay_s=DAY_S)
+    earlier_rows, later_rows = network.create_rows([1], -1), network.create_rows([2], 1)
+    network.run_rounds(50)
+    network.time_s += 5
+    network.start_learner(1)
+    network.run_rounds(100)
+    assert (network.send_rows(earlier_rows), network.send_rows(later_rows)) == (FENCED, SCHEDULED)
+
+
 @pytest.mark.parametrize("restore_count", [1, 2])
 def test_delay_that_is_raised_with_a_restore_repeats_no_waiting_row(network, restore_count):
     network.send_rows(network.create_rows([1, 2], [10, 40]))

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from meshwell.config import ShareDelays
@@ -72,6 +73,46 @@ def test_row_is_shared_once_although_a_lowered_delay_is_lost(network, kind):
     restore_disk(network, image, kind, delay_s=30)
     network.run_rounds(200)
     assert list_shared_ids(network) == [1, 2]
+
+
+@pytest.mark.parametrize("label", [LabelCode.FRAUD, LabelCode.FRAUD_REPORT])
+def test_resent_row_claims_its_id_against_a_later_time(network, label):
+    image, rows = network.copy_disk(0), network.create_rows([1], 10, label)
+    network.send_rows(rows)
+    network.run_rounds(80)
+    restore_disk(network, image)
+    network.run_rounds(40)
+    network.send_rows(rows)
+    assert network.send_rows(network.create_rows([1], 1, label)) == (0, 0, 0, 1)
+
+
+@pytest.mark.parametrize("is_clean", [False, True])
+@pytest.mark.parametrize("round_counts", [[0], [40], [0, 40]])
+def test_restarts_revive_no_withdrawn_report(network, round_counts, is_clean):
+    image, rows = network.copy_disk(0), network.create_rows([1], 10)
+    network.send_rows(rows)
+    network.run_rounds(80)
+    summary = create_summary(network)
+    restore_disk(network, image)
+    reports = network.create_rows([1, 2], 25, LabelCode.FRAUD_REPORT)
+    reports.transaction_times = rows.event_times + np.array([0, 20])
+    network.send_rows(reports)
+    for round_count in round_counts:
+        network.run_rounds(round_count)
+        stop_learner(network) if is_clean else network.kill_learner(0)
+        network.start_learner(0).receive_summary(summary)
+    network.run_rounds(170)
+    assert list_shared_ids(network) == [1, 2]
+
+
+def test_lowered_cap_survives_an_image_from_just_after_a_restore(network):
+    network.stores[0].mark_restored(network.create_settings(0), network.now.wall_s)
+    image = network.copy_disk(0)
+    network.restart_learner(0, epsilon_cap=1.0)
+    network.run_rounds(100)
+    learner = restore_disk(network, image)
+    network.run_rounds(100)
+    assert learner.get_status().release_count == 0
 
 
 def test_spend_under_a_raised_cap_survives(network):

@@ -63,3 +63,14 @@ def test_reported_round_does_not_fall_around_a_wrong_clock(network, error_s, is_
         network.restart_learner(0)
     assert rounds == sorted(rounds)
     assert rounds[-1] < 500
+
+
+def test_reported_round_does_not_fall_after_an_image_of_an_isolated_process(network):
+    stop_others(network)
+    network.time_s += 85
+    network.restart_learner(0)
+    assert list_served_rounds(network, 250)
+    copy = network.copy_disk(0)
+    network.start_learner(1)
+    served_round = list_served_rounds(network, 100)[-1]
+    assert lose_disk(network, "image", copy).get_status().round >= served_round

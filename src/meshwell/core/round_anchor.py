@@ -32,11 +32,14 @@ class AnchoredClock:
         if start_round:
             self.anchor = RoundAnchor(start_round, now.wall_s, now.monotonic_s)
 
-    def record_round(self, round_number: int, now: Instant) -> bool:
+    def record_round(self, round_number: int, now: Instant, is_confirmed: bool) -> bool:
         """Return whether the anchor was replaced, because it does not predict `round_number`."""
         expected_round = self._predict_round(now)
         is_replaced = round_number > 0 and (
-            expected_round is None or abs(round_number - expected_round) > self._margin_rounds
+            expected_round is None
+            or round_number > expected_round + self._margin_rounds
+            # Unconfirmed rounds can lag, and catch up at any time.
+            or (is_confirmed and round_number < expected_round - self._margin_rounds)
         )
         if is_replaced:
             self.anchor = RoundAnchor(round_number, now.wall_s, now.monotonic_s)

@@ -120,14 +120,15 @@ class SpendLedger:
         )
 
     def merge_summary(self, summary: LedgerSummary, rollback_id: int) -> None:
-        """Undercut nothing of a lost process, and fence the rows whose ids it may have claimed."""
+        """Undercut nothing of a lost process, and give up the rows that it may have claimed."""
         draft, stored, used_times_s = self.draft, self.stored, summary.used_watermarks_s
-        fence_s, mu_squared = max(used_times_s), max(stored.mu_squared, summary.mu_squared)
-        if not stored.is_state_lost or mu_squared > draft.mu_squared:
+        until_s, mu_squared = max(used_times_s), max(stored.mu_squared, summary.mu_squared)
+        is_known = stored.is_state_lost and summary.agreed_time_s <= stored.wall_s
+        if not is_known or mu_squared > draft.mu_squared:
             self.update_draft(rollback_id=rollback_id, is_loss_undeclared=True)
-        if not stored.is_state_lost:
-            # Lost rows may already have returned as the other kind of transaction.
-            used_times_s = fence_s, fence_s, used_times_s[-1]
+        if not is_known:
+            used_times_s = until_s, until_s, used_times_s[-1]  # Ids may return as another kind.
+            self.update_draft(lost_until_s=max(until_s, draft.lost_until_s or 0.0))
             self._unfenced_producers.discard(ALL_PRODUCERS)
             is_edited = stored.epsilon_cap not in (0, draft.epsilon_cap)
             if summary.mu_squared_cap < self._mu_squared_cap and not is_edited:
@@ -137,12 +138,9 @@ class SpendLedger:
         self.stored = replace(
             stored, mu_squared=mu_squared, watermarks_s=watermarks_s, round_offset=offset
         )
-        self.fence_s = max(self.fence_s, fence_s)
         self.update_draft(
             mu_squared=max(draft.mu_squared, mu_squared),
             watermarks_s=tuple(map(max, draft.watermarks_s, watermarks_s)),
-            min_fence_s=max(draft.min_fence_s, fence_s),
-            fence_s=draft.fence_s and self.fence_s,
         )
         self.set_cap(draft.epsilon_cap, draft.delta)
 

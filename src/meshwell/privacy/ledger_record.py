@@ -75,7 +75,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     is_loss_undeclared: bool = False  # A start set `rollback_id`, and not `meshwell restore`.
     process_start_s: UnixTime = 0.0  # of the process that wrote the record; 0 before version 4
     expiry_hold: ExpiryHold = ExpiryHold()
-    min_fence_s: UnixTime = 0.0  # 0.2.0 or a lost process may have shared rows up to this time.
+    min_fence_s: UnixTime = 0.0  # Release 0.2.0 may have shared rows with times up to this one.
     # Until `fence_s` is set, the wall and monotonic times of the first start with this ledger.
     first_start_times_s: tuple[UnixTime, UnixTime] | None = None
     # After a loss or a raised delay, the earlier ones, until the watermarks have passed their rows.
@@ -86,6 +86,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     lost_mu_squared_cap: Magnitude | None = None
     idle_duration_s: Magnitude | None = None  # of the processes that stopped since `agreed_time_s`
     first_start_age_s: Magnitude | None = None  # has surely passed since `first_start_times_s`
+    lost_until_s: UnixTime | None = None  # A lost process may have claimed ids up to this time.
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2
