@@ -8,7 +8,7 @@
 their share. A change at one merchant was too small to make them fade.
 
 **Fix.** They get the snapshot's later change, less at values with many inherited frauds. The part of a change that only moves
-the snapshot toward the inherited weight is left out, because the member already knew it. Between refits, scores follow the snapshot as
-they do without an upgrade.
+the snapshot toward the inherited weight is left out, because the member already knew it. Only a refit applies it. A first version also followed the snapshot between
+refits, and a second tester showed that it then counted a known merchant twice, with a score of 0.77 for 0.2.
 
 **Test.** `test_scores_follow_what_only_the_snapshot_has_learned`.

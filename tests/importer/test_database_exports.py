@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from meshwell.features import DEFAULT_FEATURES, FeatureSpec, InvalidInputError
+from meshwell.features import DEFAULT_FEATURES, FeatureSpec, InvalidInputError, RowKind
 from meshwell.importer import ReadOptions, read_file
 from meshwell.importer.report_statements import read_statements
 from tests.features.samples import (
@@ -67,3 +67,6 @@ def test_key_that_every_row_omits_is_missing_unless_another_key_may_hold_it(writ
     assert_batch_matches(read_batch(write_input(format_json_lines([row]))), [row])
     with pytest.raises(InvalidInputError, match="absent: 'mcc'"):
         read_batch(write_input(format_json_lines([row | {"category": 5411}])))
+    report = row | {"transaction_id": "a", "reported_at": 1_800_000_000, "is_fraud": 1}
+    with pytest.raises(InvalidInputError, match="absent: 'mcc'"):
+        read_file(write_input(format_json_lines([report])), SPEC, OPTIONS, RowKind.FRAUD_REPORTS)

@@ -133,10 +133,24 @@ def test_scores_follow_what_only_the_snapshot_has_learned(release, new_row_count
     expected = member.measure_quality()
     member.snapshot = snapshot.copy()
     member.snapshot[TERMINAL] += 5
-    assert member.measure_terminal_factor() > 8
-    member.model.refit_model(member.snapshot)
-    assert member.measure_terminal_factor() > 15
+    assert member.send_rows().measure_terminal_factor() > 15
     check_quality(member.measure_quality(), expected, 0.01)
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_scores_do_not_rise_when_the_snapshot_learns_what_they_knew(release):
+    member = upgrade_member(release, "transactions reports false-reports")
+    expected, member.snapshot = member.measure_terminal_factor(), PRIOR.copy()
+    member.snapshot[TERMINAL] += 3
+    assert member.measure_terminal_factor() == pytest.approx(expected, rel=0.1)
+    assert member.send_rows().measure_terminal_factor() == pytest.approx(expected, rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no retraction's time")
+def test_resent_reports_do_not_undo_retractions_from_before_the_upgrade():
+    member = Member().send_rows(*get_batches("transactions reports false-reports retractions"))
+    member.load_state(load_states()["0.3.0"]["transactions reports"][0])
+    assert member.send_rows(*get_batches("false-reports")).measure_terminal_factor() < 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 stored no ids")

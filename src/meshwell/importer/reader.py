@@ -172,6 +172,7 @@ class FileReader:
         ]
         # A JSON row may omit a null. An unused key could be that feature under another name.
         may_omit = not self.table.has_header and len(set(indexes.values())) == len(header)
+        may_omit &= self.kind is not RowKind.FRAUD_REPORTS  # A join adds their features.
         may_omit &= bool((indexes.keys() - self._derived_hour_names) & {*self.spec.column_names})
         self._omitted_names = [x for x in absent_names if may_omit and x in self.spec.column_names]
         if absent_names := [name for name in absent_names if name not in self._omitted_names]:
