@@ -30,3 +30,10 @@ def test_other_rows_do_not_change_when_a_row_enters(seed):
 def test_rows_wait_for_a_bounded_time_during_a_long_isolation():
     entry_cycles = list_entry_cycles([True] * 1_000, [0] * 1_000)
     assert {end - start for start, end in entry_cycles.items()} == {MAX_DEFERRED_CYCLE_COUNT}
+
+
+@pytest.mark.parametrize("deferred_count", [1, 2, 30, MAX_DEFERRED_CYCLE_COUNT + 10])
+def test_rows_enter_in_the_order_in_which_they_fell_due(deferred_count):
+    is_deferred = ([True] * deferred_count + [False] * 10) * 2 + [False] * 100
+    entry_cycles = list_entry_cycles(is_deferred, [3] * len(is_deferred))
+    assert list(entry_cycles) == list(range(len(is_deferred)))

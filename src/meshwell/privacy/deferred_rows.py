@@ -1,7 +1,7 @@
 """Rows that passed the watermark while the learner had no current model to sum them at.
 
 They wait in memory. When a row enters depends on the cycle in which it fell due, and never on
-the number of other rows.
+the number of other rows. New rows queue behind them, or old rows would undo what new ones taught.
 """
 
 import math
@@ -49,12 +49,15 @@ class DeferredRows:
     def exchange_rows(self, rows: list[RowArray], cycle: int, is_deferred: bool) -> list[RowArray]:
         """Take the `rows` that fell due in `cycle`, and return those that enter the sums now."""
         is_new_cycle, self._cycle = cycle != self._cycle, cycle
-        if not is_deferred:
-            return rows + self._take_cycles(self.catch_up_cycle_count * is_new_cycle)
+        if not (is_deferred or self._cycles):
+            return rows
+        cycle_count = (1 + self.catch_up_cycle_count) * is_new_cycle
         if is_new_cycle or not self._cycles:
             self._cycles.append([])
         self._cycles[-1] += rows
-        return self._take_cycles(len(self._cycles) - MAX_DEFERRED_CYCLE_COUNT)
+        if is_deferred:
+            cycle_count = len(self._cycles) - MAX_DEFERRED_CYCLE_COUNT
+        return self._take_cycles(cycle_count)
 
     def extend_last_cycle(self, rows: list[RowArray]) -> None:
         self._cycles[-1] += rows
