@@ -12,3 +12,25 @@ A member knows the gain of sums that it refuses. If that explains its neighbors'
 that lack only its last update no longer make it refuse the sums being averaged, whose rows are older than that update. In a shorter
 split, the adoptions after the first fell from 26 to 1, and the discarded windows from 1,367 to 32. The test is
 `test_sums_that_some_members_refuse_cause_no_adoption`.
+
+## Old rows entered last
+
+New rows entered at once, beside the backlog. In the last 20 cycles of a catch-up, half of each cycle's rows were therefore from before the heal, and undid
+what newer ones had taught about campaigns. All rows now pass through one queue (`test_rows_enter_in_the_order_in_which_they_fell_due`).
+
+A rare merchant's window also lasts 128 cycles, against the 71 of the bound, so nearly half of those windows never released the backlog in time. While most
+members catch up, the least coupling is now four times as high. A member needs both a backlog and a low age share for that, because the age share alone also follows daily traffic.
+
+`experiments/catch-up/surrogate.py` runs one filter on the exact sums of 32 real mechanisms. Each figure is the mean loss in rounds 1,400 to 1,500,
+over seeds 30 to 35 with two noise seeds each. Differences of 0.003 are chance.
+
+| Variant | Islands | Halves |
+| --- | --- | --- |
+| Before | 0.007 | 0.004 |
+| The backlog is dropped | 0.087 | 0.031 |
+| A tenth of it per cycle; a fortieth | 0.018; 0.016 | 0.005; not run |
+| Newest first | 0.028 | |
+| Three times the drift; exposures raised in advance; all couplings times 1.5 | 0.008; 0.009; 0.008 | |
+| The higher least coupling | 0.005 | |
+| One queue | 0.002 | 0.004 |
+| **Both** | -0.003 | |

@@ -20,6 +20,23 @@ The tester's three runs then gave 0.833 for all four members, a minimum of 0.636
 
 **Test.** `tests/core/test_upgraded_states.py`.
 
+## The low estimate erased the majority's model
+
+Found by another independent tester of upgrades. Two members upgraded first, the others trained on, and then followed one at a time.
+From 0.2.0, gain share fell from 0.6 to 0.06. From 0.3.0, a merchant's 115-fold score fell to 1.01.
+
+- **0.3.0.** The pair gathered true gains, and the majority was credited with a fraction of its own. In eight simulated alliances of 2 to 5 members, after 200
+  to 2,100 rounds, the information per exposure and cycle was 0.26 to 1.25, with a median of 0.56. The factor is now 1/2. A factor from the planned
+  windows had a narrower range in old alliances (0.41 to 0.67), but a wider one in young ones (0.14 to 0.64), and was not used.
+- **0.2.0.** All states had the same information, so the pair's two votes won. A state is now dated by its last release, at the medium half-life only. It
+  so leads the states that stopped earlier, and still trails any that has learned since its upgrade. An estimate from the declared rates was rejected: an overstated rate
+  would let a stale state lead for days.
+
+With the tester's script for 0.2.0, all five members then ended at 0.62.
+
+**Still open.** Two networks train, and only one model survives. In that run, the last two members fell from 0.66 to 0.62. A pair that learns anything after
+`unfence` outranks every state of 0.2.0, which is an expected failure in the same test file.
+
 ## Open, each with a test that is expected to fail
 
 - **The first member to upgrade skips its due rows.** It has no agreed time until a second follows. No fix was tried.

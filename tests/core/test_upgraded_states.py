@@ -7,8 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from meshwell.core import LearnerStore, Write, WriteQueue
+from meshwell.learning import CYCLE_ROUND_COUNT
+from meshwell.learning.information import Information
+from meshwell.learning.legacy_state import estimate_summary
 from meshwell.storage import LocalFileSystem
 from meshwell.storage.records import encode_record
+from meshwell_testbed.simulation import Simulation, SimulationSettings
 from tests.core.test_information import INDEXES, check_model_spreads, train_until_idle
 from tests.core.test_rollback import compute_logits, train_model
 
@@ -91,3 +95,50 @@ def test_diverged_snapshot_of_0_2_0_is_not_served(network):
         network.start_learner(slot)
     network.run_rounds(60)
     assert network.learners[0].score_rows(INDEXES, use_snapshot=True).mean() < 0.1
+
+
+UNKNOWN_INFORMATION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a snapshot does not show how much it has learned"
+)
+
+
+@pytest.mark.parametrize(
+    ("has_state", "is_pair_fed"),
+    [
+        pytest.param(True, True, id="0.3.0"),
+        pytest.param(False, False, id="0.2.0-fenced"),
+        pytest.param(False, True, id="0.2.0-unfenced", marks=UNKNOWN_INFORMATION),
+    ],
+)
+def test_members_that_upgrade_one_at_a_time_keep_what_the_majority_learned(
+    network, has_state, is_pair_fed
+):
+    changes = {} if has_state else {"shared_model": b""}
+    feed_base_rate(network, 100)
+    for slot in 3, 4:
+        stop_as_earlier_release(network, slot, **changes)
+    feed_base_rate(network, 700)
+    served_logits, progress = train_model(network)
+    for slot in range(3):
+        stop_as_earlier_release(network, slot, **changes)
+    for slot in 3, 4:
+        network.start_learner(slot)
+    network.run_rounds(100)
+    feed_base_rate(network, 700 * is_pair_fed)
+    for slot in range(3):
+        network.start_learner(slot)
+        network.run_rounds(50)
+    network.run_rounds(500)
+    assert np.abs(compute_logits(network) - served_logits).mean() < 0.2 * progress
+    check_model_spreads(network, served_logits, progress, range(3))
+
+
+@pytest.mark.parametrize("workload_name", ["small", "small-dense"])
+@pytest.mark.parametrize("label_delay_s", [0, 2])
+def test_estimate_is_near_the_information_that_a_state_gathered(workload_name, label_delay_s):
+    settings = SimulationSettings(4, workload_name=workload_name, label_delay_s=label_delay_s)
+    with Simulation(settings) as simulation:
+        simulation.run_rounds(100 * CYCLE_ROUND_COUNT)
+        model = simulation.call_machines(lambda machine: machine.process.learner._shared)[0]
+    estimate = Information(estimate_summary(model.rule, 100))
+    assert 0.4 < estimate.total[0] / model._information.total[0] < 1.5

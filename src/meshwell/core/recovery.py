@@ -46,9 +46,7 @@ def recover_models(
             logged.snapshot.copy(), checkpoint.shared_model, logged.snapshot_summary
         )
     record = stored.ledger_record
-    is_legacy = (
-        checkpoint.shared_model and not logged.snapshot_summary and logged.snapshot[1:].any()
-    )
+    is_legacy = not logged.snapshot_summary and logged.snapshot[1:].any()
     if is_legacy and not record.is_state_lost:  # After a restore, the ledger is not the state's.
         last_round = max(0, (record.last_release_round or 0) - record.round_offset)
         summary = estimate_summary(model.rule, last_round // CYCLE_ROUND_COUNT)

@@ -56,9 +56,9 @@ def is_newer(first: Float64Array, second: Float64Array) -> bool:
     return first.item(-1) > (1 + ROUNDING_TOLERANCE) * second.item(-1)
 
 
-def encode_long_term_record(cycle: int, information: float) -> bytes:
-    """Return the record of a state that has `information` at the longest half-life only."""
-    return _RECORD.pack(cycle, *(information, 0.0, 0.0) * 2)
+def encode_estimated_record(cycle: int, long_term: float, medium_term: float = 0.0) -> bytes:
+    """Return the record of a state that has no information at the shortest half-life."""
+    return _RECORD.pack(cycle, *(long_term, medium_term, 0.0) * 2)
 
 
 class Information:
