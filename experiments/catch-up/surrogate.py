@@ -1,18 +1,24 @@
+# ruff: noqa: E741, F841, N806, RUF005
 """One filter with exact sums of 32 real mechanisms. Usage: WORKERS SEEDS NOISES SHAPES VARIANT...
 
 A variant is Python statements that set the options below.
 """
 
-import sys, os, pickle, math, numpy as np
-from pathlib import Path
+import math
+import os
+import pickle
+import sys
 from multiprocessing import Pool
+from pathlib import Path
+
+import numpy as np
+
 from meshwell.features import BENCHMARK_FEATURES, RowEncoder
-from meshwell.learning import ScheduleSettings, constants, planning
-from meshwell.learning.alarms import GroupAlarms, Alarm
+from meshwell.learning import ScheduleSettings, limits
+from meshwell.learning.alarms import GroupAlarms
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.contribution import MemberWeighting
 from meshwell.learning.information import Information, compute_gain
-from meshwell.learning import limits
 from meshwell.learning.rule import InformationFilter
 from meshwell.privacy import WindowMechanism
 from meshwell_testbed.evaluation import create_evaluator
