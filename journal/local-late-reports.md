@@ -21,6 +21,10 @@ Of the causes, the age of the fit explains 3 of 17 members. The floor under a tr
 third of the alliance's fraud and one that reports a third of its fraud send the same rows, and need different scores.
 `test_complete_reports_overrule_a_trained_snapshot_that_is_too_high` shows that cause, and is expected to fail.
 
+No answer serves both members: any level is at least 1.7 times off for one of them, and a refusal would deny scores to both for good.
+The `partial` and `rarely-reported` cases of `test_reports.py` require the snapshot's level within 20% on such rows. Only a declaration
+that the reports are complete could tell them apart.
+
 ## A second attempt
 
 The largest gaps are at busy members whose snapshot still expects campaigns that have ended. The snapshot has seen the validation

@@ -26,5 +26,8 @@ because a flood without times is spread over all periods too. This alone gave le
 counted the merchant as 1% of the rows, so the other rows, whose scores the ridge penalty keeps too high, lowered all. It now keeps its
 share of the older rows. The levels are 1.02 to 1.05.
 
-**Limits.** If the other rows have almost no fraud, they score several times their own tiny rate. A merchant with lasting odds
-above 0.09 is still a flood. With 95% of the frauds at one, and a snapshot that lacks its weight, the floor gives a level of 4.
+Our own probe then added one old burst at that merchant, or gave it odds above 0.09. It was a flood again, and the level 4 to 24.
+The floor's bias is measured without flooded merchants, so it now raises each only to its own floor. Those levels are 1.6 to 2.0.
+
+**Limits.** If the other rows have almost no fraud, they score several times their own tiny rate. A recent flood among rows without
+`merchant_id` raises the scores of all such rows.

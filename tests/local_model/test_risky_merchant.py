@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from tests.local_model.member import ROW_COUNT, TRUTH, Member, create_history, remove_labels
 from tests.local_model.support import TERMINAL, create_reports
-from tests.local_model.test_ordinary_feeds import select_period
+from tests.local_model.test_ordinary_feeds import create_burst, select_period
 
 FRAUD_RATE = 0.004
 
@@ -40,7 +40,7 @@ def test_its_reports_from_a_gap_of_the_transactions_do_not_count(shares, gap, se
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("shares", [(0.2, 0.9), (0.9, 0.97), (0.9, 0.99)])
+@pytest.mark.parametrize("shares", [(0.02, 0.95), (0.2, 0.9), (0.9, 0.97), (0.9, 0.99)])
 def test_snapshot_that_lacks_its_weight_does_not_multiply_the_scores(shares, seed):
     rows = create_risky_history(*shares, seed)
     member = Member(calibrate_weights(TRUTH.copy(), rows))
@@ -53,3 +53,12 @@ def test_snapshot_that_lacks_its_weight_does_not_multiply_the_scores(shares, see
 def test_its_labelled_rows_give_the_fraud_rate(shares, seed):
     rows = create_risky_history(*shares, seed)
     assert measure_level(Member().send_rows(rows), rows) == pytest.approx(1, abs=0.25)
+
+
+@pytest.mark.parametrize("fraud_count", [60, 300, 3_000])
+def test_its_earlier_flood_does_not_let_the_floor_multiply_its_score(fraud_count):
+    rows, flood = create_risky_history(0.2, 0.9, 0), create_burst(fraud_count, TERMINAL, 0.5)
+    member = Member(calibrate_weights(TRUTH.copy(), rows))
+    for batch in (rows, flood):
+        member.send_rows(remove_labels(batch), create_reports(batch, 600))
+    assert measure_level(member, rows) < 2.5
