@@ -150,7 +150,8 @@ def test_scores_do_not_rise_when_the_snapshot_learns_what_they_knew(release):
 def test_resent_reports_do_not_undo_retractions_from_before_the_upgrade():
     member = Member().send_rows(*get_batches("transactions reports false-reports retractions"))
     member.load_state(load_states()["0.3.0"]["transactions reports"][0])
-    assert member.send_rows(*get_batches("false-reports")).measure_terminal_factor() < 2
+    member.send_rows(*get_batches("transactions reports false-reports"))
+    assert member.measure_terminal_factor() < 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 stored no ids")
