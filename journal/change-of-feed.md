@@ -1,6 +1,6 @@
 # Scores returned to a refuted `base_rate` when the feed changed to reports
 
-**The jump is fixed; the fall before it is only reduced.** An independent tester of the core found it with three real members and a `base_rate` 2.8 times too high. Labelled rows corrected the rate. After a change to
+An independent tester of the core found it with three real members and a `base_rate` 2.8 times too high. Labelled rows corrected the rate. After a change to
 transactions and reports, the mean score sank to a fifth of the fraud rate, and then jumped to as much as 4.75 times it.
 
 The weights [absorbed the missing reports](labelled-history-ends.md), which caused the fall. The jump came when the reports' intercept
@@ -9,9 +9,33 @@ and differs significantly. So does the mean of the reported rate; without that, 
 
 The test is `test_rate_that_labelled_rows_proved_outlasts_a_change_to_reports`. Five of its six cases failed before.
 
+## The fall, and a later rise
+
+After that fix, real processes still fell to 0.24 to 0.52 times the fraud rate. There were three more causes.
+
+| Cause | Fix |
+| --- | --- |
+| The reports' intercept stayed at the declared rate while it had no rows, and the weights absorbed its error until its first window closed. With too low a `base_rate`, scores rose instead. | Without rows, it follows the labelled intercept, at the share of reports that its first window can expect. |
+| Once it was published, it was raised toward the declared rate, as in a new alliance. | It is raised toward the proved rate. |
+| The reports' age started only then, so complete reports were taken for a small share of the frauds. | That age is estimated from their share of the proved rate. |
+
+Four members, exact sums, seven seeds from 400. Figures are the extremes of the mean score over the fraud rate.
+
+| Cycle of the change; delay; `base_rate` over the true rate | Before | After |
+| --- | --- | --- |
+| 300; 20 s; 5 (first fix only) | 0.18 to 1.42 | 0.71 to 1.37 |
+| 300; 2 s; 0.3 (first fix only) | 0.81 to 2.88 | 0.82 to 1.13 |
+| 300; 20 s; 1 | 0.45 to 1.25 | 0.84 to 1.40 |
+| 260; 200 s; 1 | 0.78 to 2.12 | 0.81 to 1.41 |
+| 200; 20 s; 3, at a seventh of the rows | 0.36 to 2.32 | 0.72 to 1.65 |
+
+The test is `tests/learning/test_feed_change.py`.
+
 ## What remains
 
-In three repeats on real processes, the highest mean score is 1.2 times the fraud rate, but the lowest are 0.24, 0.29 and 0.52 (0.77 without the change). The
-weights stop falling only after 45 to 75 s. That is the length of the unused intercept's window, which must close before the transactions are noticed. Each intercept
-should get short windows while it has no rows itself; only an idle alliance has them now. That was not tried. The expected failure is
-`test_first_transactions_after_labelled_rows_are_measured_within_eight_cycles`.
+The unused intercept's window must still close before the transactions are noticed
+(`test_first_transactions_after_labelled_rows_are_measured_within_eight_cycles` is the expected failure). A wrong `label_delay_s` thus
+still reaches the weights. After that they do not train until the reports' intercept is the better known: for 100 to 250 cycles in these runs.
+
+**Failed** (`experiments/change-of-feed/variants.patch`). Publishing that intercept as soon as it is measured ended the pause about 100 cycles
+sooner, but scores reached 2.2 times the rate. With shorter windows after the labelled rows end, they reached 3.0. Both runs lacked the last two fixes.

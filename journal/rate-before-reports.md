@@ -9,13 +9,38 @@
 
 **With fast drift, no fix exists.** By default no report is shared within five days. Two streams with the same transactions and the same
 earlier frauds look the same for that long, although the fraud rate has tripled in one. No score is within 20% of both. A linear forecast from
-the exact rates of 5, 7 and 13 days ago, fitted in hindsight, has a mean absolute log error of 0.57, and the product 0.55. The safe answer is
-the declared rate, and in these runs the snapshot is no longer worse than that.
+the exact rates of 5, 7 and 13 days ago, fitted in hindsight, has a mean absolute log error of 0.57, and the product 0.55. The declared rate is the safe
+answer for the floor, but is itself up to several times off. Refusing serves neither run, because every instant with late labels has such
+a pair, so the learner could never score. In these runs the snapshot is no longer worse than the declared rate. On 14 other seeds, two
+still reach -0.06 and -0.05. The test is `test_scores_follow_a_fraud_rate_that_changes_before_it_is_reported`.
 
-**With slow drift, a better rule exists.** That forecast has an error of 0.07 at the median delay of 12 days, against the product's 0.11.
-None was tried. The test is `test_scores_follow_a_fraud_rate_that_changes_before_it_is_reported`.
+## Failed attempts with slow drift
 
-`test_new_alliance_waits_for_its_reports_and_stays_calibrated` required such a forecast at a delay of 200 s: the fraud rate is 1.29 times the
-declared one, and the reports support about 1.1. On exact sums and 12 noise seeds, the mean score over the fraud rate was 0.77 before
-[the higher threshold](floor-limits.md) and 0.79 after, against a bound of 0.8. That case now compares with the rate of one delay earlier. Its original
-assertion, over ten noise seeds, is the expected failure `test_scores_follow_a_rise_that_is_mostly_unreported`.
+Other rules for the published rate were replayed on recorded states: 14 production seeds and 105 of the family with reports after 20 s,
+from seed 100. In some of those production runs the fraud rate rises fivefold in 90 days.
+
+| Rule | Error where weights last 90; 48 days | Runs below the floor: fast drift; family |
+| --- | --- | --- |
+| Unchanged | 0.25; 0.42 | 2; 20 |
+| Extrapolating the reports' recent trend | 0.21; 0.38 | 2; 25 |
+| Extrapolating the change since genesis | 0.20; 0.36 | 2; 22 |
+| Publishing small changes as far as drift explains them | 0.24; 0.41 | 2; 30 |
+| Following the rate although the weights are stale | 0.24; 0.36 | 14; 20 |
+| A weight of the reported share, not of its square | 0.23; 0.40 | 2, with twice the mean deficit; 20 |
+
+Each trades the floor for calibration, and none comes near 20% at all times. The second extrapolation also overshoots a wrong `base_rate`.
+
+## A young alliance's change was shrunk twice
+
+In `test_new_alliance_waits_for_its_reports_and_stays_calibrated`, at a delay of 200 s, the fraud rate ends at 1.29 times the declared one,
+and the reports support about 1.1. After [the higher threshold](floor-limits.md), almost none of that was published. The mean score fell from
+0.80 to 0.76 times the rate, and the test's target was moved, as a reviewer noted.
+
+The change is multiplied by the squared share of reported frauds, and so is its noise. The threshold against that noise stayed the same.
+It now falls in proportion. On 28 recorded runs of that size and delay, the error goes from 0.144 to 0.132.
+`test_rise_is_not_shrunk_twice_while_reports_are_incomplete` shows the cause.
+
+**That does not restore the test.** Over 14 noise seeds in the simulator, the mean rose from 0.786 to 0.800, and 6 pass instead of 4 or 5. The test's own
+seed has 0.79. The declared rate gives 0.775, and a rise of 0.1 logits without noise would give 0.81 at its present weight. A higher weight would also publish
+more of the error from a wrong `label_delay_s`. The case still compares with the rate of one delay earlier, and
+`test_scores_follow_a_rise_that_is_mostly_unreported` keeps the original assertion as an expected failure.

@@ -18,5 +18,17 @@ are noised values, so the proof is unchanged. The mean prediction is then the sa
 1.7 times the rate in the test below, with and without the same change in the steps that `ServedModel` records. It
 would also have needed exceptions in the holds and in the check of a neighbor's state.
 
+**Also failed**, with four members and 14 seeds:
+
+| Attempt | All upgrade at once, with fourfold frequencies: lowest level; cycles over 20% off | Two have upgraded, with right frequencies: lowest level |
+| --- | --- | --- |
+| None | 0.48; 11 to 24 | 0.87 |
+| Variances of at least the squared distance from the field's mean (`experiments/withheld-field-calibration/wide-variances.patch`) | 0.57; 1 to 4 | 0.69 |
+| The same, only at the start | 0.60; 0 to 2 | 0.32 |
+| The same, only when a window has closed | 0.45; 8 to 18 | 0.77 |
+| Setting the state's weights to that mean (two seeds) | 0.37; 18 to 25 | Not run |
+
+Wider variances shorten the fall, but none prevents it, and each harms a rolling upgrade.
+
 **Test.** `test_snapshot_stays_calibrated_once_a_trained_field_is_withheld`. Over 300 cycles and three seeds, the mean score
 is 0.93 to 1.13 times the rate. With uniform values it falls to 0.12.

@@ -9,12 +9,14 @@ from meshwell.learning.alarms import (
     BATCH_COUNT,
     BATCH_SIZE,
     LEVEL_DRIFT,
+    Alarm,
     GroupAlarms,
     count_batch_cycles,
 )
 from meshwell.learning.averaging import (
     FIXED_COLUMN_COUNT,
     PROBE_COLUMN_COUNT,
+    AllianceSums,
     Averager,
     list_columns,
 )
@@ -139,3 +141,21 @@ def test_alarm_makes_only_long_windows_due():
     is_due = np.isin(np.flatnonzero(groups[3] == GROUPS), windows.indexes[windows.is_due])
     assert is_due[:9].all()
     assert is_due[9:].mean() < 0.2
+
+
+@pytest.mark.parametrize(
+    ("alarmed_index", "deviations", "is_learned"), [(1, 2, False), (1, 3.7, True), (2, 3.7, False)]
+)
+@pytest.mark.parametrize("field_count", [1, 15])
+def test_alarm_counts_as_evidence_of_a_flood(field_count, alarmed_index, deviations, is_learned):
+    rule = InformationFilter(ScheduleSettings(0.2, 3_000), (1, 16_000, *[8] * field_count))
+    rule.set_declared_snr(1_000)
+    rule.state.log_variances[0] = -6
+    rule.plan_cycle(0)
+    for _ in range(BATCH_COUNT):
+        rule.windows.end_cycle()
+    alarm = Alarm(np.array([1]), np.float32([1]), np.array([alarmed_index]))
+    windows = rule.windows.close_windows(0, None, alarm)
+    sums = AllianceSums(*np.float32([[-deviations], [0.01], [1]]), 1.0)
+    rule.end_cycle(windows.select_windows(windows.indexes == 1), sums)
+    assert (rule.state.weights[1] > 2) == is_learned

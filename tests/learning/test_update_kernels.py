@@ -28,7 +28,8 @@ def draw_signed_values(rng, count):
 def draw_windows(rng, count):
     indexes = np.sort(rng.permutation(PARAMETER_COUNT)[:count])
     masks, values = rng.random((3, count)) < 0.3, draw_values(rng, (7, count))
-    return CycleWindows(indexes, 0 * indexes, *masks, *values, draw_values(rng, count, 1e-5, 0.9))
+    probabilities, alarm_levels = draw_values(rng, count, 1e-5, 0.9), np.zeros(count, np.float32)
+    return CycleWindows(indexes, 0 * indexes, *masks, *values, probabilities, alarm_levels)
 
 
 def create_rule():

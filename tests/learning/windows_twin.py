@@ -16,7 +16,10 @@ class PlainWindows(OpenWindows):
     def close_windows(self, cycle, source=None, alarm=None):
         phases = np.arange(len(self._state.weights)) + (cycle % 2**30 + 1)
         due_ratios = (phases & -phases).astype(np.float32) * self._planner.couplings
+        alarm_levels = np.zeros_like(due_ratios)
         if alarm is not None:
+            is_alarmed = np.isin(alarm.indexes, alarm.marginal_indexes)
+            alarm_levels[alarm.indexes] = alarm.levels * is_alarmed
             due_ratios[alarm.indexes] = np.maximum(
                 due_ratios[alarm.indexes], DUE_THRESHOLD * alarm.levels
             )
@@ -50,4 +53,5 @@ class PlainWindows(OpenWindows):
             self._planner.weighting.weights[indexes],
             np.where(cycle_counts >= 1, cycle_counts * odds / odds_sums, 1),
             row_odds / (1 + row_odds),
+            alarm_levels[indexes],
         )

@@ -1,7 +1,5 @@
 """Floods at quiet merchants, which only an alarm shows before their windows close."""
 
-from statistics import fmean
-
 import pytest
 
 from meshwell.features import BENCHMARK_FEATURES, RowEncoder
@@ -37,7 +35,7 @@ def count_learned_floods(label_delay_s, seed=3):
 
 @pytest.mark.parametrize("label_delay_s", [0, 2])
 def test_most_floods_at_new_merchants_are_learned_within_40_s(label_delay_s):
-    assert fmean(count_learned_floods(label_delay_s, seed) for seed in range(10)) >= 5
+    assert count_learned_floods(label_delay_s) >= 5
 
 
 def test_floods_wait_for_their_windows_without_alarms(monkeypatch):
@@ -45,8 +43,13 @@ def test_floods_wait_for_their_windows_without_alarms(monkeypatch):
     assert count_learned_floods(0) <= 1
 
 
+@pytest.mark.parametrize("label_delay_s", [0, 2])
+def test_most_floods_are_learned_on_average(label_delay_s):
+    assert sum(count_learned_floods(label_delay_s, seed) for seed in range(10)) >= 50
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/early-alarms.md")
 def test_most_floods_are_learned_in_every_run():
-    for seed in range(10):
+    for seed in range(30):
         for label_delay_s in (0, 2):
             assert count_learned_floods(label_delay_s, seed) >= 5

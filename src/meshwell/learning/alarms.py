@@ -23,6 +23,7 @@ MAX_GROUPED_COUPLING = 9.0  # per time scale: six of a group's windows
 # In deviations of a score's noise.
 LEVEL_DRIFT, ALARM_LEVEL, MAX_LEVEL = 0.75, 2.5, 10.0
 MIN_RELAYED_LEVEL_SHARE, MAX_SECOND_LEVEL_SHARE = 0.8, 0.99
+MAX_TRUE_ALARM_SHARE = 0.5
 # A clean stop gives up the alarms of this many of a group's windows, to outlast its downtime.
 STOP_HOLD_WINDOW_COUNT = 4
 
@@ -37,6 +38,19 @@ class Alarm(NamedTuple):
 def count_batch_cycles(time_scale_cycles: float) -> int:
     """Return the cycles from one batch to the next."""
     return 1 << max(0, round(math.log2(time_scale_cycles / BATCHES_PER_TIME_SCALE)))
+
+
+def compute_flood_probabilities(
+    alarm_levels: Float32Array, campaign_rates: Float32Array, field_sizes: IntArray
+) -> Float32Array:
+    """Return the probability, given its alarm, that a campaign has started at each parameter.
+
+    A group's level times 2 * LEVEL_DRIFT is the log of its likelihood ratio for a flood.
+    """
+    ratios = np.expm1(2 * LEVEL_DRIFT * ALARM_LEVEL * alarm_levels)
+    probabilities = ratios * (BATCH_COUNT / BATCHES_PER_TIME_SCALE) * campaign_rates
+    max_probabilities = MAX_TRUE_ALARM_SHARE * GROUP_COUNT / field_sizes
+    return np.asarray(np.minimum(probabilities, max_probabilities), np.float32)
 
 
 class GroupAlarms:

@@ -39,6 +39,7 @@ class ClosingAgreement:
         return Alarm(
             np.concatenate([self._alarm.indexes, indexes]),
             np.concatenate([self._alarm.levels, np.ones(len(indexes), np.float32)]),
+            self._alarm.marginal_indexes,
         )
 
     def _list_agreed_indexes(self) -> IntArray:
