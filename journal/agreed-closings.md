@@ -12,20 +12,23 @@ steps, which later merges [undid](agreed-steps.md). An oracle that gave all memb
 ## The fix
 
 Members disagree only about windows near the threshold, so only those are flooded (`learning/closings.py`): from the plan's step on, each index once.
-A member accepts one that it would have relayed anyway. An alarm waits for one cycle, in which its windows are flooded too. For an
-alarm, any window of the group is accepted, because whether a window counts as long is another threshold. Plans take effect as
+A member accepts one that it would have relayed anyway. Plans take effect as
 early as before and relaying is unchanged, so no limit had to change. Release 0.4.0 ignores the new field.
 
-| The alliance of `test_agreed_steps.py`, exact | Before | After |
+At first an alarm also waited for one cycle, in which its windows were flooded. An independent tester then ran three of six members on 0.4.0, which closes
+them at once. Each half spent its rows in another cycle, and no flood was learned. **That part was undone.** Without it, 1 of 24 runs (seeds 24 to 47) has an undone step, and 13 weights per run are over 0.5 from the median.
+`legacy-distance.patch` keeps the delay unless a member of 0.4.0 is within 16 hops, but lets a dishonest member switch it off in a region.
+
+| The alliance of `test_agreed_steps.py`, exact | Before | With flooded alarms too |
 | --- | --- | --- |
 | Closings by only some members, of 21,000 (seed 31) | 352 | 12 |
 | Runs with an undone step | 2 of 12 (seeds 24 to 35) | 1 of 48 (seeds 24 to 71) |
 | Published weights over 0.5 from the median, per run | 128 | 12 |
 
-The tests are in `tests/learning/test_closings.py`. An alarm costs 1.4 s more, and a dishonest member can close a window whose coupling is
+The tests are in `tests/learning/test_closings.py`. A dishonest member can close a window whose coupling is
 within 12% of being due.
 
-**Still open.** A few neighbors can share an exposure that is a quarter below the others', since the trimmed mean keeps such a cluster. They then
+**Still open.** Members can disagree on an alarm. A few neighbors can share an exposure that is a quarter below the others', since the trimmed mean keeps such a cluster. They then
 find a window not even nearly due. Lost frames also split the sums themselves. `test_no_step_is_undone_on_any_of_many_seeds` is an expected failure.
 
 ## The first design

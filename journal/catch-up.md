@@ -34,3 +34,22 @@ over seeds 30 to 35 with two noise seeds each. Differences of 0.003 are chance.
 | The higher least coupling | 0.005 | |
 | One queue | 0.002 | 0.004 |
 | **Both** | -0.003 | |
+
+## Still open
+
+The loss after 500 rounds in the simulator, with 32 members on fresh seeds:
+
+| Seed | 40 | 41 | 42 | 43 | 44 |
+| --- | --- | --- | --- | --- | --- |
+| 8 islands of 4 | 0.001 | 0.003 | **0.027** | 0.001 | 0.015 |
+| 24 alone | -0.019 | -0.002 | 0.004 | -0.005 | **0.022** |
+| Halves | **0.025** | 0.010 | 0.001 | 0.018 | **0.054** |
+
+The mean is 0.010, against 0.018 before on seeds 30 to 34. Other noise alone moved two controls by 0.009 and 0.013. Halves gain nothing measurable: only one side has a
+backlog, so its windows cannot shorten. `test_heals.py` has an expected failure.
+
+## Random fault runs
+
+Before these changes, 1 of the 600 seeds from 9500000 failed. In 9500354, two merges moved one weight by about 0.001 and back while no probed weight
+learned anything, which counts as an exact return. That was not fixed. After them, none of the 400 seeds from 9500600 failed.
+The [three earlier seeds](minority-pause.md#what-remains) pass at 44c606d, possibly by chance.

@@ -12,3 +12,7 @@ would give that liar control of any weight. It was tried for [partitions](minori
 in 18 of 54 runs, against 24. [A vote on the windows to close](agreed-closings.md) would prevent most such differences.
 
 The test is `test_only_holder_of_a_weight_is_not_outvoted`, an expected failure.
+
+**A failed attempt.** With `experiments/equal-information/precise-columns.patch`, a joining learner that lacks information takes each weight from the plausible state
+with the lowest variance. Seed 36 then passed on the build on which it had failed. But a campaign raises its weight's variance, so an old state looks more precise.
+After 30 cycles of isolation, a member's first snapshot had 28 to 40 weights that were over 1 from its neighbor's, against none without the patch (three seeds).

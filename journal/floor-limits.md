@@ -45,3 +45,14 @@ for 30 to 70 cycles after its end. A filter with covariances between fields woul
 
 None of these lowered the number of runs below the floor beyond its noise, on 40 to 80 seeds: 10 to 30 times the intercept's fixed share of a row's
 norm; less shrinkage of the common error; 25 times the intercept's drift; and intercept windows up to an SNR of 2.5.
+
+Three more are switches in `experiments/floor-limits/switches.patch`. On 49 seeds from 300:
+
+| Attempt | Runs below the floor | Their lowest |
+| --- | --- | --- |
+| None | 11; 15 | -0.50; -1.01 |
+| Campaigns are assumed to end five times as often | 9; 13 | -0.65; -0.92 |
+| A window with a surprising excess does not lower its exposure | 11; 15 | -0.50; -1.01 |
+| The reported rate's mean forgets within about one label delay (reports only) | 16 | -0.94 |
+
+About 40 other estimators of the weights' mean were replayed on recorded states. None had a lower mean error on the family with both kinds of label.

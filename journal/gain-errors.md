@@ -21,4 +21,11 @@ Both builds had this defect, so it need not explain the rise from 0.13 to betwee
 - The benchmark spreads its requests over four rounds, so several of its samples mix two cycles' snapshots. With `--rounds 500`, those include rounds 33, 133 and
   166, where one cycle moves the model by 0.1 to 0.2. In the lockstep run, that sampling turned 0.027 into 0.111 in round 133, and 0.039 into 0.145 in release 0.4.0.
 
-So the peak probably measures the size of a step in one of those rounds. The sampling was not changed.
+A later simulation of 600 members applied the benchmark's request times to its sampled rounds up to 166. The peak is in round 33, in which all members publish:
+
+| Seed 0 | Highest disagreement within one round | Step in round 33 | Sampled as in the benchmark |
+| --- | --- | --- | --- |
+| 666423e | 0.048 | 0.27 | 0.170 |
+| cb94ddf | 0.029 | 0.24 | 0.152 |
+
+So the peak measures that step, and not a split. Why real processes rank the two builds the other way was not traced. The sampling was not changed.

@@ -11,8 +11,9 @@ codes, but not whether they had mixed its own.
 ## Fix
 
 - If most round trips exceed two rounds, a learner ends each cycle in step 4, and sends the next one's first codes then. Neighbors already
-  keep such codes, mix them under the limits of step 0, and spread them in the other six steps. No frame's layout changed, and
-  the proof covers any closing time that follows from the transcript.
+  keep such codes, mix them under the limits of step 0, and spread them in the other six steps. No frame's layout changed. An independent tester
+  who read the proof found that the check for a clock jump, and the ledger's summary, were still only in step 0. A resumed memory image
+  could thus release its sums again. Both now follow `may_close_windows` (`tests/core/test_early_closings.py`).
 - That learner merges one round later, so that it still follows the model at the highest latency at which it shares.
 - A frame's acknowledgement and schedule round show how late the learner's own frames arrive. Beyond four rounds, its rows wait.
 
@@ -35,6 +36,7 @@ Ten simulated members with 400 ms on every link reached 0.35 to 0.37, against 0.
 | It takes no step from those sums (`experiments/link-latency`). | With the largest of 12 members slow and late labels: 0.587, against 0.589 before the fix, 0.624 with the step and 0.619 without latency, on one seed. |
 | It plans before its merge, as other learners do. | 21 to 73% of its sums were of windows that its neighbors closed too. With the last merged plan, 59 to 99%. |
 | It assumes that the phase correction makes the latency symmetric. | A latency that rises on an open link counts as a queue, and shifts no phase. |
+| It takes the median over all links. | An independent tester found that two members with a fast link stopped sharing when their other two neighbors were 1 s away. Such links now count only if there is no other. |
 
 ## Tests and what remains
 

@@ -11,14 +11,17 @@
 - **Only ids could show that a product was absent.** `absences.py` now drops ten or more reports that span an eighth of the controls
   without one that has their value.
 - **With under nine reports known to lack a transaction, each one's merchant passed for a flood,** and was exempt. A merchant now needs ten reports.
-- **The upgrade marked every stored report as joined.** It no longer does if the exact counts have no transaction with one of its values.
+- **The upgrade marked every stored report as joined.** It no longer does if the exact counts have no transaction with one of its values,
+  or if its period has no such control.
 
 The first attempt counted every unjoined report as evidence. It dropped an amount that only frauds have, which failed `test_card_features.py`.
+A tester of this fix showed that it also dropped joined reports of a value that had once been common. A run with mostly joined reports now stays.
 
 ## Limits
 
 Without matching ids, products that begin late and then have over a fifth of the rows look like a newly filled column. Their
-earlier reports count for the other products, which gave a level of 1.9. The same holds for reports that 0.4.0 stored.
+earlier reports count for the other products, which gave a level of 1.9. Release 0.4.0 stored no joins, so its reports of a retired
+value that only frauds still have are dropped like those of a stopped product.
 
 ## Test
 

@@ -69,9 +69,13 @@ Three later sets, from seeds 500000, 600000 and 700000, had 5 failures each. Two
 about a tenth of its reports throughout its sampled rows, which looks like less fraud. Seed 701655 (20) has 7 ordinary frauds beside a
 burst, and no report for nine tenths of its rows. Most others have small bursts, or chance, among few frauds.
 
-Seed 701655 had two causes. Its burst covered 23 of 59 small blocks. The typical rate included what each such block kept, so each
-iteration raised the next limit; it now excludes those blocks, which gave 6.1. And each block kept its own allowance of three frauds
-for chance; adjacent blocks in excess now share one, which gives 1.6.
+The burst of seed 701655 covered 23 of 59 small blocks, and each kept its own allowance of three frauds for chance. Adjacent blocks
+in excess now share one, which gives 1.8. Its loss is still just over the limit. Also leaving those blocks out of the typical rate
+gave 1.6, but took seed 2001483, whose reports stall for half of its blocks, from 0.67 to 0.23. That was undone
+(`experiments/local-bursts/typical-blocks.patch`).
+
+From seed 2000000, 6 of 2,000 feeds fail, as before these changes. Two are off by over five times. Seed 2001486 (0.17) has a tenth of its reports
+for most of its rows, like a real fall. The reports of seed 2000020 (0.18) cover only its newest 4%, and most are still to come.
 
 ## Costs
 

@@ -22,3 +22,10 @@ An independent tester of the importer sent 335 disputes with case numbers, and t
 the reports. `test_first_reports_with_matching_ids_keep_those_with_other_ids` shows it.
 
 Once no run has, the earlier reports are dropped. With a third to a half of the reports matching, the level was 0.54 to 0.99.
+
+## A longer dispute file trained nothing
+
+A tester of these fixes sent 35 days of transactions and 90 days of disputes with case numbers. The gain share was 0.01, because the
+earlier reports made the rate implausible. Only reports in the period of the controls count now, which gives 0.64.
+Open: if most reports lie in a gap between transactions, all are still dropped.
+`test_reports_under_other_ids_count_in_the_period_of_the_transactions` has both cases.

@@ -22,8 +22,11 @@ reports were spread only over the controls before `reported_at`, so hardly ever 
 levels of 0.2 to 0.3. These reports are now assigned to a part in the same way. A small channel may have no sampled report, so a report
 is also moved if nearly all controls with its features lack a time.
 
+**A regression.** A tester of this fix left 2% of the times empty at random, and got up to 2.6 times the rate: a few sampled reports set the
+share that was moved. The controls' own share now stands unless they refute it, which gives 1.2.
+
 **Cost.** Reports are spread evenly over the untimed rows, so those that are still to come are not allowed for.
-Nightly files that gained times halfway, with untimed reports throughout, went from 0.94 and 0.87 on two seeds to 0.75 and 0.57.
+Nightly files that gained times halfway, with untimed reports throughout, went from 0.94 and 0.87 on two seeds to 0.74 and 0.63.
 
 **Tests.** `test_timed_reports_of_a_part_without_times_keep_the_level`, `test_small_channel_without_times_keeps_its_rate` and
 `test_few_timed_rows_before_the_load_of_an_untimed_history`.

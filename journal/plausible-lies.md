@@ -25,5 +25,13 @@ Among 12 members, `false-campaign` moved five targets by 0.00, 0.39, 0.78, 0.80 
 
 In the traces, the limits leave the attacker an excess of about 0.6 at a large false curvature. That is what an honest member sends if it
 alone has a merchant's rows, and the merchant has twice the usual fraud rate. The curvature raises the exposure, so the windows shorten, and
-a dozen small steps add up. A bound of 0.5 for this attacker would also keep the alliance from learning that merchant. No fix was tried.
+a dozen small steps add up. A bound of 0.5 for this attacker would also keep the alliance from learning that merchant.
 The test is `test_one_member_barely_moves_any_rare_weight`. The cost of a false declaration was not measured again.
+
+**Two attempts met the bound, but cost honest members.** Both are in `experiments/floor-limits/switches.patch`.
+
+| Attempt | Largest shift of 13 targets | Cost without an attacker |
+| --- | --- | --- |
+| None | 0.82 | |
+| A window shows at most 1.5 times a large field's expected exposure | 0.20 | On exact sums, the lowest gain of 32 members in round 300 fell from 0.34 to 0.30. Runs that learn under five of eight floods rose from 3 to 11 of 98. |
+| A long flow of 3 deviations instead of 7 | 0.34 | `meshwell simulate --members 32` fell from 0.885 to 0.853. |

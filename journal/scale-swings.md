@@ -21,6 +21,9 @@ them would be worse than the declared rate. `test_falling_scale_does_not_take_th
 lasting weights begin to change four times per delay, the snapshot still reaches -0.05 to -0.08 against the declared rate six or more delays later (three seeds), where
 it has -0.003. A scale per field would keep a lasting field. Members would have to agree on those scales, and the shared state has no room for them.
 
+Averaging a fall over four delays (`FALL_DELAYS` in `experiments/floor-limits/switches.patch`) also passes that test, and also breaks the floor: -0.030 to -0.037
+against -0.001, on three seeds.
+
 ## The backtest
 
 A violation fails the command again, after the report has been written (`test_backtest_violations.py`).

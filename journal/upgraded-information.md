@@ -32,7 +32,7 @@ From 0.2.0, gain share fell from 0.6 to 0.06. From 0.3.0, a merchant's 115-fold 
   so leads the states that stopped earlier, and still trails any that has learned since its upgrade. An estimate from the declared rates was rejected: an overstated rate
   would let a stale state lead for days.
 
-With the tester's script for 0.2.0, all five members then ended at 0.62.
+With the tester's script for 0.2.0, all five members then ended at 0.62. The one for 0.3.0 stopped before the later upgrades in four runs, because 0.3.0 had not learned the merchant.
 
 **Still open.** Two networks train, and only one model survives. In that run, the last two members fell from 0.66 to 0.62. A pair that learns anything after
 `unfence` outranks every state of 0.2.0, which is an expected failure in the same test file.

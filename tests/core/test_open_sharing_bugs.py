@@ -4,6 +4,8 @@ import pytest
 
 from meshwell.core import WriteQueue
 from meshwell.features import LabelCode
+from tests.core.test_rollback import stop_others
+from tests.core.test_start_round import reboot_machine
 
 
 def mark_open_bug(reason):
@@ -92,3 +94,29 @@ def test_restart_after_failing_writes_counts_no_row_twice(network):
     learner = network.restart_learner(0)
     network.run_rounds(40)
     assert skipped_count + learner.get_status().skipped_row_count == 1
+
+
+@mark_open_bug("the process of an image may have heard a neighbor, and shared, in its next round")
+def test_crash_without_a_neighbor_keeps_the_waiting_rows(network):
+    network.learners[0].apply_settings(network.create_settings(0, delay_s=20), network.alliance)
+    network.send_rows(network.create_rows([1], 10))
+    stop_others(network)
+    for round_count in (250, 0):
+        network.restart_learner(0, delay_s=20)
+        network.run_rounds(round_count)
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    network.run_rounds(120)
+    assert network.learners[0].get_status().skipped_row_count == 0
+
+
+@mark_open_bug("a machine that was off looks like one whose slow clock was repaired")
+def test_downtime_of_a_reboot_before_the_first_neighbor_keeps_the_fence(network):
+    stop_others(network)
+    network.replace_disk(0, delay_s=3_600)
+    rows = network.create_rows([1], 20)
+    network.run_rounds(150)
+    network.time_s += 60
+    reboot_machine(network)
+    network.restart_learner(0, delay_s=3_600)
+    assert network.send_rows(rows) == (1, 0, 0, 0)

@@ -79,12 +79,29 @@ def test_state_that_never_arrives_stops_scores_only_after_a_disk_loss(network, i
     assert (learner.scoring_round is None) == is_wiped
 
 
-def test_rows_wait_while_only_the_outgoing_frames_are_too_late():
-    with start_simulation(4, [LinkFault(members=[0], start_round=50, delay_s=1.5)]) as simulation:
-        simulation.run_rounds(150)
+@pytest.mark.parametrize("delay_s", [1, 1.5])
+def test_rows_wait_while_only_the_outgoing_frames_are_too_late(delay_s):
+    with start_simulation(
+        4, [LinkFault(members=[0], start_round=50, delay_s=delay_s)]
+    ) as simulation:
+        simulation.run_rounds(120)
         shared_count = simulation.get_statuses()[0].shared_row_count
         simulation.run_rounds(50)
         assert simulation.get_statuses()[0].shared_row_count == shared_count
+
+
+@pytest.mark.parametrize("delay_s", [0.3, 0.7, 1, 2])
+def test_fast_link_keeps_its_members_sharing_although_most_neighbors_are_slow(delay_s):
+    fields = {"start_round": 50, "delay_s": delay_s}
+    faults = [
+        LinkFault(members=[2, 3], **fields),
+        LinkFault(members=[0, 1], targets=[2, 3], **fields),
+    ]
+    with start_simulation(4, faults) as simulation:
+        simulation.run_rounds(300)
+        for status in simulation.get_statuses()[:2]:
+            assert status.state is LearnerState.ACTIVE
+            assert status.shared_row_count > 0.9 * status.transaction_count
 
 
 def start_dense_simulation(member_count, faults, seed=0):

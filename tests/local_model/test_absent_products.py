@@ -3,12 +3,19 @@
 import msgspec
 import numpy as np
 import pytest
+from scipy.special import expit
 
 from meshwell.local_model.sample import LABELLED_FRAUD, RESTATED
 from tests.local_model.member import ROW_COUNT, Member, remove_labels, remove_times
 from tests.local_model.support import create_reports
 from tests.local_model.test_mixed_feeds import check_quality, create_quarter
-from tests.local_model.test_ordinary_feeds import ROWS, round_times, select_period
+from tests.local_model.test_ordinary_feeds import (
+    REPORTS,
+    ROWS,
+    TRANSACTIONS,
+    round_times,
+    select_period,
+)
 
 SHARES = np.arange(ROW_COUNT) / ROW_COUNT
 SENT_ROWS = {
@@ -39,21 +46,12 @@ def test_ids_show_the_absence(value_count, period):
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True], ids=["other-ids", "upgraded"])
-@pytest.mark.parametrize(
-    ("value_count", "period"),
-    [
-        *((1, period) for period in SENT_ROWS),
-        *((5, period) for period in ("never", "stopped", "interrupted")),
-        pytest.param(
-            5,
-            "new",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it looks like a newly filled column"
-            ),
-        ),
-    ],
-)
-def test_controls_show_the_absence(value_count, period, is_upgraded):
+@pytest.mark.parametrize("value_count", [1, 5])
+@pytest.mark.parametrize("period", SENT_ROWS)
+def test_controls_show_the_absence(value_count, period, is_upgraded, request):
+    if (value_count, period, is_upgraded) == (5, "new", False):
+        reason = "it looks like a newly filled column"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     member = send_products(value_count, period, id_offset=int(not is_upgraded))
     check_quality(reload_as_version_3(member) if is_upgraded else member, 0.5)
 
@@ -64,3 +62,33 @@ def test_values_of_a_periodic_field_are_not_absent(change_times):
     rows.indexes[:, 1] = 1 + np.arange(ROW_COUNT) // 4_000 % 10
     member = Member().send_rows(remove_labels(rows), change_times(create_reports(rows, 600)))
     assert member.measure_quality().level == pytest.approx(1, abs=0.3)
+
+
+def test_retired_value_that_only_frauds_still_have_is_not_absent():
+    rows = select_period(ROWS, 0, 1)
+    rows.indexes[ROW_COUNT // 2 :, 1] = rows.indexes[ROW_COUNT // 2 :, 1].clip(2)
+    frauds = slice(ROW_COUNT // 2, None, 400)
+    rows.indexes[frauds, 1] = rows.labels[frauds] = 1
+    member = Member().send_rows(remove_labels(rows), create_reports(rows, 600))
+    rate = rows.labels[rows.indexes[:, 1] == 1].mean()
+    assert expit(member.compute_logits(rows.indexes[frauds])).mean() > rate / 2
+
+
+@pytest.mark.parametrize(
+    "periods",
+    [
+        [(0.7, 1)],
+        [(0, 0.3)],
+        pytest.param(
+            [(0, 0.15), (0.85, 1)],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="most reports are in the gap"
+            ),
+        ),
+    ],
+)
+def test_reports_under_other_ids_count_in_the_period_of_the_transactions(periods):
+    reports = select_period(REPORTS, 0, 1)
+    reports.id_hashes += np.uint64(1)
+    batches = (select_period(TRANSACTIONS, *period) for period in periods)
+    assert Member().send_rows(*batches, reports).measure_quality().gain_share > 0.3

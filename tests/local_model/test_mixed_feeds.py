@@ -7,7 +7,7 @@ import pytest
 from scipy.special import expit
 
 from meshwell.features import LabelCode
-from meshwell.local_model.sample import JOINED
+from meshwell.local_model.sample import JOINED, compute_uniforms
 from tests.local_model.member import (
     NOW_S,
     PRIOR,
@@ -367,3 +367,29 @@ def test_few_timed_rows_before_the_load_of_an_untimed_history(timed_rows, change
     is_timed[timed_rows], rows = True, remove_labels(rows)
     batches = rows.select_rows(is_timed), remove_times(rows.select_rows(~is_timed))
     check_quality(Member().send_rows(*batches, change_reports(reports)))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_few_random_rows_without_times_keep_the_level_of_untimed_reports(seed):
+    rows, reports = create_quarter()
+    rows, is_timed = remove_labels(rows), np.random.default_rng(seed).random(ROW_COUNT) > 0.02
+    # By chance, three of the few reports whose transactions are sampled belong to those rows.
+    sample = Member().send_rows(reports).model._sample
+    is_timed |= np.isin(rows.id_hashes, reports.id_hashes)
+    is_timed[
+        rows.transaction_times.searchsorted(
+            sample["time_s"][compute_uniforms(sample).argsort()[:3]]
+        )
+    ] = False
+    batches = rows.select_rows(is_timed), remove_times(rows.select_rows(~is_timed))
+    level = Member().send_rows(*batches, remove_times(reports)).measure_quality().level
+    assert level == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no run without joins has most reports"
+)
+def test_third_of_the_reports_with_matching_ids_keeps_those_with_other_ids():
+    rows, reports = create_quarter()
+    reports.id_hashes[reports.event_times.argsort()[:-120]] += np.uint64(1)
+    check_quality(Member().send_rows(remove_labels(rows), reports))

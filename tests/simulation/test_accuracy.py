@@ -118,3 +118,19 @@ def test_rare_value_whose_rows_are_all_fraud_is_learned(label_delay_s):
     holdout = create_holdout(workload, 1_500, 200_000)
     logits = snapshots[0][holdout.indexes].sum(1)
     assert logits[holdout.targets > 0.99].mean() - logits.mean() > 2
+
+
+class RareProductWorkload(StandardWorkload):
+    def _adjust_rows(self, columns, members, row_counts, time_s):
+        is_rare = columns["card_id"] % 500 == 0
+        columns["card_product"][:] = np.where(is_rare, 7, columns["card_product"] % 7)
+        columns["true_probability"][is_rare] = 0.999
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/rare-small-field-values.md")
+def test_rare_value_of_a_small_field_whose_rows_are_all_fraud_is_learned():
+    workload = RareProductWorkload(4, SEED, 100)
+    _, snapshots = run_alliance(workload, [1_500], label_delay_s=2)
+    holdout = create_holdout(workload, 1_500, 30_000)
+    logits = snapshots[0][holdout.indexes].sum(1)
+    assert logits[holdout.targets > 0.99].mean() - logits.mean() > 2

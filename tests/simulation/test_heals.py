@@ -3,6 +3,7 @@
 import pytest
 
 from meshwell.learning import quorum
+from meshwell_testbed.evaluation import summarize_evaluations
 from meshwell_testbed.faults import ProducerStall, create_partition
 from meshwell_testbed.simulation import SimulationSettings, run_simulation
 
@@ -49,3 +50,15 @@ def test_sides_agree_after_a_heal_with_idle_feeds(monkeypatch, sides, idle_slots
 
 def test_sides_of_which_none_has_a_quorum_still_agree_after_they_catch_up():
     assert max(run_heal(SINGLES, [])) < 0.01
+
+
+def measure_final_gain_share(seed, faults):
+    result = run_simulation(SimulationSettings(8, 1_500, seed), faults=faults)
+    return summarize_evaluations(result.evaluations[-1:]).gain_share_p1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/catch-up.md")
+def test_gain_share_is_within_the_bound_after_a_young_alliance_was_split():
+    faults = create_partition([SLOTS[:4], SLOTS[4:8]], 100, 900)
+    for seed in range(10):
+        assert measure_final_gain_share(seed, faults) > measure_final_gain_share(seed, []) - 0.02

@@ -24,18 +24,26 @@ MIN_STEADY_SHARE = 0.2
 
 
 def drop_reports_of_absent_values(sample: Rows, field_sizes: Sequence[int]) -> Rows:
+    indexes = find_reports_of_absent_values(sample, field_sizes, has_joins=True)
+    return np.delete(sample, indexes) if len(indexes) else sample
+
+
+def find_reports_of_absent_values(
+    sample: Rows, field_sizes: Sequence[int], has_joins: bool
+) -> IntArray:
+    """Return their indexes. `has_joins` says whether the JOINED flags are known."""
     controls = np.flatnonzero(find_controls(sample["code"]))
     reports = np.flatnonzero(sample["code"] == LabelCode.FRAUD_REPORT.value)
     if len(controls) < MIN_COMMON_COUNT or len(reports) < MIN_REPORT_COUNT:
-        return sample
+        return reports[:0]
     positions, is_dropped = controls.searchsorted(reports), np.zeros(len(reports), bool)
     rates = sample["rate"][controls.take(positions, mode="clip")]
     is_joined = sample["flags"][reports] & JOINED > 0
-    votes = np.where(is_joined, -1, compute_uniforms(sample.take(reports)) < rates)
+    votes = has_joins * np.where(is_joined, -1, compute_uniforms(sample.take(reports)) < rates)
     for field in np.flatnonzero(np.array(field_sizes) < MIN_LARGE_FIELD_SIZE):
         column = sample["indexes"][:, field]
         is_dropped |= _find_absent_reports(column[controls], column[reports], positions, votes)
-    return np.delete(sample, reports[is_dropped]) if is_dropped.any() else sample
+    return np.asarray(reports[is_dropped])
 
 
 def _find_absent_reports(
@@ -59,7 +67,7 @@ def _find_absent_reports(
         if span > MIN_ABSENT_SHARE * count:
             gaps = measure_gaps(values[rows[0]])
             is_common = len(gaps) > max(MIN_COMMON_COUNT, MIN_COMMON_SHARE * (count - gaps.max()))
-            is_absent[rows] = is_common or votes[rows].sum() >= MIN_UNJOINED_COUNT
+            is_absent[rows] = votes[rows].sum() >= (0 if is_common else MIN_UNJOINED_COUNT)
     if is_absent.any():  # An hour of the day is absent from most periods in which dates put it.
         all_gaps = map(measure_gaps, np.flatnonzero(np.bincount(control_values)).tolist())
         steady_count = sum(len(gaps) for gaps in all_gaps if gaps.max() < MIN_ABSENT_SHARE * count)

@@ -50,6 +50,7 @@ MAX_UNJOINED_RATE_FACTOR = 3.0
 # and of that rate.
 GAP_BLOCK_COUNT, MIN_GAP_FACTOR = 64, 10
 MIN_UNTIMED_ODDS = 10.0  # over the mean odds, for features to place a report without any join
+MAX_CHANCE_SQUARED_SCORE = 4.0  # of the number of reports that have met an untimed transaction
 # A merchant stands out with this share of those reports, plus this multiple of its share of the
 # controls or of the joined reports.
 MAX_UNJOINED_MERCHANT_SHARE, ROW_SHARE_FACTOR = 0.1, 3.0
@@ -183,6 +184,8 @@ def _drop_unjoined_reports(
     runs = is_joined.cumsum()
     is_run = is_ordinary & (runs == np.bincount(runs, is_ordinary).argmax())
     is_long = (is_run & is_decided).sum() > max(NEARBY_REPORT_COUNT, is_decided.sum() / 2)
+    if not has_untimed_controls:  # Reports from outside the controls' period never count.
+        is_run &= is_control.cumsum()[indexes] % len(rates) > 0
     if (is_long or not is_joined.any()) and len(ordinary := indexes[is_run]):
         # Most reports may lie in a gap, so this counts the transactions beside their middle half.
         middle = slice(ordinary[len(ordinary) // 4], ordinary[3 * len(ordinary) // 4])
@@ -379,6 +382,13 @@ def _find_statements_of_untimed_rows(
     for step in 8 / 2 ** np.arange(10):  # bisection
         expected_count = (1 - 1 / (1 + scale * known_odds)).sum()
         scale *= np.exp(step * np.sign(is_found.sum() + 0.5 - expected_count))
+    # Few candidates are known, so the controls' own odds stand unless those refute them.
+    timed_count, untimed_count = np.bincount(is_untimed, is_control / sample["rate"])
+    shares = 1 - 1 / (1 + untimed_count / timed_count * known_odds[:-1])
+    if (is_found.sum() - shares.sum()) ** 2 < MAX_CHANCE_SQUARED_SCORE * (
+        shares @ (1 - shares) + 1
+    ):
+        scale = untimed_count / timed_count
     uniforms = sample["key"].astype(np.uint32) / 2**32
     return np.asarray(is_found | (is_open & (uniforms > 1 / (1 + scale * odds))))
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from meshwell.arrays import Float32Array, Float64Array, IndexArray
 from meshwell.features import LabelCode, compute_probabilities
+from meshwell.local_model.absences import find_reports_of_absent_values
 from meshwell.local_model.inherited import (
     MAX_INHERITED_FRAUD_COUNT,
     InheritedModel,
@@ -198,9 +199,10 @@ def _convert_version_3(state: State, field_sizes: Sequence[int]) -> State:
         is_statement = (rows["code"] > LabelCode.TRANSACTION.value) | (rows["flags"] & RESTATED > 0)
         rows["flags"] = rows["flags"] | is_untimed * (UNTIMED | is_statement * UNMATCHED)
     sample["flags"] &= ~np.uint8(RESTATED)
-    # A statement may have met its transaction, unless no transaction had one of its values.
+    # A statement may have met its transaction, unless none of its period had one of its values.
     is_small = np.array(field_sizes) < MIN_LARGE_FIELD_SIZE
     is_sent = np.frombuffer(state.row_counts, "<u4")[sample["indexes"][:, is_small]].all(1)
+    is_sent[find_reports_of_absent_values(sample, field_sizes, has_joins=False)] = False
     sample["flags"][~find_controls(sample["code"]) & (is_sent | bool(state.inherited))] |= JOINED
     if inherited := state.inherited:
         for rows in (sample, new_rows):

@@ -70,12 +70,16 @@ class ReleaseGate:
         self.scheduler: SchedulerView = self._scheduler
         self.noise_multiplier, self._on_rows_shared = noise_multiplier, on_rows_shared
         first_stop_s = genesis_time_s + 2 * tolerance_s  # after the `start_s` of the founders
+        max_deferred_s = MAX_DEFERRED_CYCLE_COUNT * admission_interval_s
+        # New rows queue behind those on disk, so older ones would keep the model outdated.
+        max_blocked_s = max(MAX_UNDEFERRED_LAG_S, drift_horizon_s / 2 - max_deferred_s)
+        self._max_blocked_s, self._has_max_lag = min(max_blocked_s, MAX_LAG_S), False
         self._warm_up = WarmUp(
             record.stop_times_s,
             self._ledger.reserved_time_s,
             first_stop_s,
             record.idle_start_s,
-            max(MAX_DEFERRED_CYCLE_COUNT * admission_interval_s, min(drift_horizon_s, MAX_LAG_S)),
+            max_deferred_s + self._max_blocked_s,
             last_agreed_s=record.agreed_time_s,
             idle_duration_s=record.idle_duration_s or 0.0,
         )
@@ -215,15 +219,15 @@ class ReleaseGate:
         due_rows = self._scheduler.take_due_rows(row_time, is_admitting)
         if is_old := now.time_s - row_time.time_s > MAX_UNDEFERRED_LAG_S:
             cycle = int(row_time.time_s / self._admission_interval_s)
-        is_blocked = is_deferred and self._deferred.is_full and self._warm_up.is_blocked
-        if is_blocked and not self._warm_up.has_max_lag:
+        if is_deferred and self._deferred.is_full and self._warm_up.is_blocked:
             self._deferred.extend_last_cycle(due_rows)
             due_rows = []
         elif is_admitting:
             due_rows = self._deferred.exchange_rows(due_rows, cycle, is_deferred or is_old)
-        while due_rows and is_blocked:
+        while due_rows and is_deferred and self._has_max_lag:
             self._scheduler.count_due_rows(due_rows.pop(), is_shared=False)
-        self._warm_up.is_blocked = is_deferred and self._deferred.is_full
+        self._has_max_lag = now.time_s - row_time.time_s >= self._max_blocked_s
+        self._warm_up.is_blocked = is_deferred and self._deferred.is_full and not self._has_max_lag
         self._add_rows(due_rows, weighting)
 
     def admit_deferred_rows(self, weighting: RowWeighting) -> None:

@@ -49,8 +49,7 @@ class WarmUp:
         self._min_duration_s, self._max_lag_s = MAX_WARM_UP_S, max_lag_s
         self._is_over = self._is_start_logged = False
         self.is_lagging = True  # until the watermarks have caught up, by one step in each round
-        # While the gate sets the first, the row time stands still, until its lag is `max_lag_s`.
-        self.is_blocked = self.has_max_lag = False
+        self.is_blocked = False  # While the gate sets this, the row time stands still.
         self.max_reserved_s = math.inf  # A crash would skip the rows that are reserved.
         # For a clean stop: the latest time, and the time up to which rows were taken. None while a
         # process before this one may have got further.
@@ -88,7 +87,6 @@ class WarmUp:
             step_s = 0.0 if self.is_blocked else now.tolerance_s
             row_s = max(self._row_s, min(self._row_s + step_s, reserved_s))
             row_s = max(row_s, row_start_s, now.time_s - self._max_lag_s)
-            self.has_max_lag = row_s == now.time_s - self._max_lag_s
             self.is_lagging = (self.is_lagging or self.is_blocked) and row_s < now.time_s
         self._latest_s = max(self._latest_s, now.time_s)
         self._row_s = min(row_s, self._latest_s) if self.is_lagging else self._latest_s
