@@ -20,17 +20,21 @@ latest watermark of any kind are late. Their reports are fenced, or withdrawn if
 the operator changes the cap or runs a restore. [The first design](rollback-detection.md) needed such echoes for every rollback.
 These only add to the watermarks, so a neighbor that withholds them gains nothing new.
 
-An independent tester broke the first version in three ways:
+An independent tester broke the first two versions:
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | A resent id was shared again under a later time, which 0.4.0 prevented. | The summary raised the fence, and a fenced row claims nothing. | Only the watermarks move, so resent rows are late and claim their ids. |
 | A restart revived the withdrawn reports. | Their list was only in memory. | The replay and the checkpoint have it. |
 | An image from just after a restore forgot a lowered cap. | Every summary then counted as part of the declared loss. | Only one from before the restore's record does. |
+| A report whose write was in flight during the merge was shared. | It was checked before the merge, and added after the clock was confirmed. | Reports that arrived before the merge are checked again. |
+| Stored windows could be output twice (from reading the code). | A quick start still continued from the image's clean stop. | A proved loss discards that stop. |
 
 **Cost.** 96 bytes per link and cycle. Neighbors learn the member's cap and share delays. Releases up to 0.4.0 get no summary, and
 keep none. If the delays of labelled rows or transactions are not the shortest, a proved loss skips the difference.
 
-**What remains.** Summaries are in memory, so they are lost if all neighbors restart too.
+**What remains.** Summaries are in memory, so they are lost if all neighbors restart too, which in an alliance of two is one
+restart. That is a choice: neighbors could store them. A lost process that stayed within the image's reservation is not proved, and its lowered
+cap does not return. The simulator exchanges no summaries, so the random fault runs do not cover a proved loss.
 
 **Tests.** `tests/core/test_ledger_summaries.py`, and `tests/node/test_summary_exchange.py` on real processes.

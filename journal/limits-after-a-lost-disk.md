@@ -32,7 +32,7 @@ threat model the other members choose them, and can replay those of the other ru
 No answer serves both runs. Refusing serves A, but B is every ordinary start. Honest neighbors cannot store the ids either, because
 whatever they receive must be almost independent of any one row.
 
-Two more need an image that no neighbor reveals, and do have an answer that is safe in both runs. Neither is built, because run B is again an
+Two more need an image that no neighbor reveals, and do have an answer that is safe in both runs. They are open bugs, not impossibilities. Neither answer is built, because run B is again an
 ordinary crash, in which the answer would break the limits on skipped and fenced rows.
 
 | Limit | The safe answer |

@@ -14,7 +14,7 @@ A tester of this fix found that the lagging rounds of an isolated process replac
 **Undone: a null round after a reboot or a clock step.** It was built, and no round fell in any of the tests. But the client of
 0.4.0 requires an integer, so its scores raised an error after every ordinary reboot, and `/v1/local-model` answered 503, for as long
 as the learner was isolated. That was worse than the bug. Such a start reports the stored round again, which is the true label of its
-model, and is lower than an earlier one if the disk went back too. Those cases are expected failures.
+model, and is lower than an earlier one if the disk went back too. That is a choice, not an impossibility, and those cases are expected failures.
 
 | Option, reasoned but not built | Why not |
 | --- | --- |

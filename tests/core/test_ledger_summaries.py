@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from meshwell.config import ShareDelays
-from meshwell.core import LearnerState
+from meshwell.core import BatchRequest, LearnerState, WriteQueue
 from meshwell.features import LabelCode
 from meshwell.operations import audit_ledger
 from tests.core.test_outages import stop_learner
@@ -113,6 +113,33 @@ def test_lowered_cap_survives_an_image_from_just_after_a_restore(network):
     learner = restore_disk(network, image)
     network.run_rounds(100)
     assert learner.get_status().release_count == 0
+
+
+def test_report_that_is_in_flight_during_the_merge_is_withdrawn(network):
+    image, rows = network.copy_disk(0), network.create_rows([1], 10)
+    network.send_rows(rows)
+    network.run_rounds(80)
+    learner = restore_disk(network, image)
+    reports = network.create_rows([1, 2], 25, LabelCode.FRAUD_REPORT)
+    reports.transaction_times = rows.event_times + np.array([0, 20])
+    network.stalled_queues.add((0, WriteQueue.BATCH_LOG))
+    learner.submit_batch(BatchRequest("reports", 0, None, reports), lambda result: None)
+    network.run_rounds(50)
+    network.stalled_queues.clear()
+    network.run_rounds(120)
+    assert list_shared_ids(network) == [1, 2]
+
+
+def test_proved_loss_continues_from_no_stop(network):
+    set_delays(network, 30, 30, 30)
+    network.run_rounds(30)
+    stop_learner(network)
+    image = network.copy_disk(0)
+    network.start_learner(0)
+    network.run_rounds(55)
+    lost_time_s, learner = network.now.wall_s, restore_disk(network, image, delay_s=30)
+    network.run_rounds(30)
+    assert learner._gate.ledger.durable.stop_times_s[0] >= lost_time_s
 
 
 def test_spend_under_a_raised_cap_survives(network):

@@ -142,6 +142,7 @@ class ReleaseGate:
             if summary.agreed_time_s <= start_s and summary.is_ahead(ledger.stored):
                 ledger.merge_summary(summary, draw_integer(self._random_source, 7) + 1)
                 self._scheduler.skip_lost_rows(ledger.stored.watermarks_s)
+                self._warm_up.discard_stop()
         return ledger.draft.rollback_id != rollback_id
 
     def record_state_recovery(self) -> None:

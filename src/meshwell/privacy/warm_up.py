@@ -60,6 +60,11 @@ class WarmUp:
         """The `idle_duration_s` that a clean stop logs."""
         return 0.0 if self._latest_s else self._idle_duration_s + self._uptime_s
 
+    def discard_stop(self) -> None:
+        """Another process has used rows or windows since, perhaps after a shorter warm-up."""
+        self._idle_start_s = self._last_agreed_s = -math.inf
+        self.logged_times_s = None, None
+
     def record_uptime(self, uptime_s: float, is_resumed: bool) -> None:
         """`uptime_s` restarts after a pause or a clock jump, when `RoundTime.start_s` moves."""
         if uptime_s < self._uptime_s:
