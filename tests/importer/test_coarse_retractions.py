@@ -11,7 +11,7 @@ from meshwell.importer.report_statements import find_fraud_ids, read_statements
 from tests.features.samples import format_csv
 
 
-def read_disputes(write_input, time_format, retracted_ids=(), delay_days=0):
+def read_disputes(write_input, time_format, retracted_ids=(), delay_days=0, resolution_s=0):
     start = datetime(2026, 3, 1, tzinfo=UTC) + timedelta(delay_days)
     rows = [
         {
@@ -21,7 +21,7 @@ def read_disputes(write_input, time_format, retracted_ids=(), delay_days=0):
         }
         for index in range(1, 101)
     ]
-    options = ReadOptions(time_zone=UTC, date_order="mdy")
+    options = ReadOptions(time_zone=UTC, date_order="mdy", time_resolution_s=resolution_s)
     return read_statements(write_input(format_csv(rows)), options)
 
 
@@ -36,6 +36,23 @@ def test_retraction_follows_its_report_and_precedes_a_later_one(write_input, tim
     assert find_fraud_ids(concatenate_batches([reports, edited])) == set(ids[50:])
     assert find_fraud_ids(concatenate_batches([reports, edited, reopened])) == set(ids)
     assert np.abs(edited.event_times - reports.event_times).max() < 86_400
+
+
+@pytest.mark.parametrize("resolution_s", [60, 3_600, 86_400])
+def test_declared_resolution_moves_no_exact_report_time(write_input, resolution_s):
+    exact, declared = (
+        read_disputes(write_input, "%FT%T.%fZ", resolution_s=x) for x in (0, resolution_s)
+    )
+    assert declared.event_times.tolist() == exact.event_times.tolist()
+
+
+@pytest.mark.parametrize("offset", ["Z", "-06:00", "+05:45"])
+def test_declared_resolution_spreads_truncated_report_times(write_input, offset):
+    midnights, spread = (
+        read_disputes(write_input, f"%FT00:00:00{offset}", resolution_s=x) for x in (0, 86_400)
+    )
+    fractions = (spread.event_times - midnights.event_times) / 86_400
+    assert 0 <= fractions.min() < 0.1 and 0.9 < fractions.max() < 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a date is spread over its whole day")

@@ -45,6 +45,7 @@ MIN_ROUNDED_ID_COUNT = 6
 MAX_TESTED_ID_COUNT = 64
 MIN_ROUNDING_ODDS = 1e9  # An integer is a float64 by chance once in the spacing of floats near it.
 MIN_SUMMED_ROW_COUNT = 8  # Fewer amounts can add up to the next one by chance.
+UTC_OFFSET_UNIT_S = 900  # Every zone's offset is a multiple.
 _PLACEHOLDER_REASONS = {
     UNSUPPORTED_CELL: "expected a number, text or null",
     REDACTED_CELL: "copy the value from the original file",
@@ -122,6 +123,8 @@ class ColumnConverter:
             times[rows], lengths_s, row_errors = parse_times(expanded_cells.take(rows), zone, order)
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
+        if name == REPORT_TIME_COLUMN:  # It can be exact in a file whose event times are coarse.
+            resolutions_s[times % np.clip(resolutions_s, 1, UTC_OFFSET_UNIT_S) > 0] = 0
         instants = times if ids is None else spread_times(times, ids.codes, resolutions_s)
         if retraction_flags is not None:
             lengths_s = np.max([resolutions_s, 60 * (times % 60 == 0), times % 1 == 0], axis=0)

@@ -1,0 +1,14 @@
+# A declared time resolution moved exact report times
+
+**Found by** an independent tester of the importer, from the code.
+
+**Symptom.** A dispute file whose transactions have only dates needs `--time-resolution day`. Its exact `reported_at` values were
+then read up to a day too late, so a report could follow its own retraction.
+
+**Cause.** The option applied to every time column.
+
+**Fix.** A report time is spread only if a truncation to the declared unit gives it in some zone. Only the row's own cell decides,
+as the privacy proof requires. An exact time on a whole quarter of an hour cannot be told from another zone's midnight, and is still spread.
+Event times are unchanged, because they must equal those of the transactions' file.
+
+**Test.** `test_declared_resolution_moves_no_exact_report_time` in `tests/importer/test_coarse_retractions.py`.
