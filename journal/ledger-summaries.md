@@ -35,6 +35,8 @@ keep none. If the delays of labelled rows or transactions are not the shortest, 
 
 **What remains.** Summaries are in memory, so they are lost if all neighbors restart too, which in an alliance of two is one
 restart. That is a choice: neighbors could store them. A lost process that stayed within the image's reservation is not proved, and its lowered
-cap does not return. The simulator exchanges no summaries, so the random fault runs do not cover a proved loss.
+cap does not return. A labelled row that arrived and fell due in those seconds can be shared again as a report, which a reader of the proof
+showed on real processes. The summary then equals that after a crash. The position of the batch log would tell them apart, but it depends on
+the rows. Fencing the reports of the last seconds before every crash would be safe, and needs a list of crashes for 60 days; it was not built. The simulator exchanges no summaries, so the random fault runs do not cover a proved loss.
 
 **Tests.** `tests/core/test_ledger_summaries.py`, and `tests/node/test_summary_exchange.py` on real processes.

@@ -17,7 +17,8 @@ neighbor, between two frames of one link, is now no jump. The proof needs one of
 clock that has stepped was not. A first version excused the steps of any number of neighbors, and broke
 `test_wrong_clocks_pause_sharing_only_while_they_last`.
 
-**What remains.** A step that occurs while the link is down, or a new link while a step is pending, still counts as a jump.
+**What remains.** A step that occurs while the link is down, or a new link while a step is pending, still counts as a jump. `tests/core/test_open_sharing_bugs.py`
+has the expected failure. The first frame's schedule could show the step, but the learner's own votes may have set that schedule, so it was not built.
 
 **Tests.** `test_remaining_neighbor_with_a_fast_clock_drops_no_deferred_row`, `test_wrong_clock_that_outlasts_a_pause_drops_no_waiting_row`,
 and the last of `tests/core/test_absent_clocks.py`.

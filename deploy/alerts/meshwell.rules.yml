@@ -30,7 +30,7 @@ groups:
         expr: meshwell_state{state="exhausted"} == 1
         labels: {severity: warning}
         annotations:
-          summary: epsilon_cap is below the cost of a transaction, so nothing is shared. Run meshwell audit.
+          summary: The privacy cap is below the cost of a transaction, so nothing is shared. Run meshwell doctor.
 
       - alert: MeshwellLearnerSuperseded
         expr: meshwell_state{state="superseded"} == 1

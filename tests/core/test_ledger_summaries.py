@@ -11,6 +11,7 @@ from meshwell.features import LabelCode
 from meshwell.operations import audit_ledger
 from tests.core.test_outages import stop_learner
 from tests.core.test_rollback import list_shared_ids, lose_disk, run_until_published
+from tests.core.test_sharing import remove_fence
 from tests.operations.test_restored_rounds import append_version_1_record
 
 
@@ -128,6 +129,22 @@ def test_report_that_is_in_flight_during_the_merge_is_withdrawn(network):
     network.stalled_queues.clear()
     network.run_rounds(120)
     assert list_shared_ids(network) == [1, 2]
+
+
+@pytest.mark.parametrize("has_fenced_row", [False, True])
+def test_unfence_covers_no_report_of_a_lost_time_in_any_batch(network, has_fenced_row):
+    image, rows = network.copy_disk(0), network.create_rows([1], 10)
+    network.send_rows(rows)
+    network.run_rounds(80)
+    restore_disk(network, image)
+    network.run_rounds(40)
+    remove_fence(network, "producer")
+    reports = network.create_rows([1, 2, 3], 0, LabelCode.FRAUD_REPORT)
+    reports.transaction_times = np.array([rows.event_times[0], network.now.wall_s, np.nan])
+    row_count = 2 + has_fenced_row
+    assert network.send_rows(reports.select_rows(np.arange(row_count))) == (row_count - 1, 0, 1, 0)
+    network.run_rounds(60)
+    assert sorted(list_shared_ids(network)) == [1, 2, 3][:row_count]
 
 
 def test_proved_loss_continues_from_no_stop(network):

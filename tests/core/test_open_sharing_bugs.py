@@ -4,7 +4,12 @@ import pytest
 
 from meshwell.core import WriteQueue
 from meshwell.features import LabelCode
+from tests.core.network import Network
+from tests.core.test_absent_clocks import cut_links
+from tests.core.test_ledger_summaries import restore_disk
+from tests.core.test_outages import stop_learner
 from tests.core.test_rollback import stop_others
+from tests.core.test_sharing import remove_fence
 from tests.core.test_start_round import reboot_machine
 
 
@@ -34,6 +39,39 @@ def test_report_of_a_lost_labelled_row_is_not_shared(network):
     network.send_rows(report)
     network.run_rounds(60)
     assert len(network.shared_rows) <= 1
+
+
+@mark_open_bug("within the disk's reservation, the summary of an image equals that of a crash")
+def test_report_of_a_labelled_row_from_the_last_seconds_before_a_loss_is_not_shared(network):
+    network.run_rounds(30)
+    reserved_round = network.learners[0]._gate.ledger.durable.reserved_round
+    while network.learners[0]._gate.ledger.durable.reserved_round == reserved_round:
+        network.run_rounds(1)
+    image, rows = network.copy_disk(0), network.create_rows([1], -2.5)
+    network.send_rows(rows)
+    network.run_rounds(20)
+    restore_disk(network, image)
+    network.run_rounds(40)
+    report = network.create_rows([1], 0, LabelCode.FRAUD_REPORT)
+    report.transaction_times = rows.event_times
+    network.send_rows(report)
+    network.run_rounds(60)
+    assert len(network.shared_rows) <= 1
+
+
+@mark_open_bug("after a wipe, the report of a lost labelled row looks like one of new history")
+def test_unfenced_report_of_a_lost_labelled_row_is_not_shared(network):
+    rows = network.create_rows([1])
+    network.send_rows(rows)
+    network.run_rounds(50)
+    learner = network.replace_disk(0)
+    network.run_rounds(100)
+    remove_fence(network, "producer")
+    report = network.create_rows([1], 0, LabelCode.FRAUD_REPORT)
+    report.transaction_times = rows.event_times
+    network.send_rows(report)
+    network.run_rounds(60)
+    assert len(network.shared_rows) + learner.get_status().waiting_row_count <= 1
 
 
 @mark_open_bug("without a neighbor's summary, nothing shows a lost process's shorter delay")
@@ -72,6 +110,44 @@ def test_wrong_clock_that_outlasts_a_pause_drops_no_waiting_row(network):
     network.send_rows(network.create_rows([1]))
     network.run_rounds(600)
     assert network.learners[0].get_status().skipped_row_count == 0
+
+
+@pytest.mark.parametrize(
+    "step_s",
+    [0, pytest.param(60, marks=mark_open_bug("on a new link, a step looks like missed time"))],
+)
+def test_step_of_the_only_neighbors_clock_without_a_link_keeps_the_waiting_rows(tmp_path, step_s):
+    network = Network(tmp_path, 3)
+    network.kill_learner(2)
+    network.run_rounds(100)
+    cut_links(network, [1])
+    network.send_rows(network.create_rows([1], 15))
+    network.run_rounds(120)
+    assert not network.shared_rows
+    network.wall_errors_s[1] = step_s
+    cut_links(network, [])
+    network.run_rounds(600)
+    assert len(network.shared_rows) == 1
+
+
+@pytest.mark.parametrize(
+    "round_count",
+    [50, pytest.param(100, marks=mark_open_bug("after a warm-up, a stop looks like an image"))],
+)
+def test_clean_stop_keeps_the_rows_that_wait_for_a_neighbor(tmp_path, round_count):
+    network = Network(tmp_path, 2)
+    network.restart_learner(0, delay_s=20)
+    network.run_rounds(120)
+    network.kill_learner(1, is_machine_on=False)
+    network.send_rows(network.create_rows([1]))
+    network.run_rounds(400)
+    assert not network.shared_rows
+    stop_learner(network)
+    network.run_rounds(round_count)
+    network.start_learner(1)
+    network.start_learner(0, delay_s=20)
+    network.run_rounds(250)
+    assert len(network.shared_rows) == 1
 
 
 @mark_open_bug("without a neighbor's summary, nothing shows a lost process's spend")

@@ -59,6 +59,20 @@ def test_steps_give_the_same_answers_and_model(tmp_path, monkeypatch, step_row_c
     assert apply_batches("steps", step_row_count) == expected
 
 
+@pytest.mark.parametrize("step_row_count", [1, 37, 299, 300])
+def test_each_step_has_its_own_transaction_times_before_the_first_neighbor(
+    tmp_path, step_row_count
+):
+    network = start_network(tmp_path)
+    network.kill_learner(1)
+    learner = network.restart_learner(0)
+    reports = network.create_rows(range(1, 301), 10, LabelCode.FRAUD_REPORT)
+    reports.transaction_times = reports.event_times - np.linspace(1, 10, 300)
+    assert apply_batch(network, reports, step_row_count)[0].scheduled_row_count == 300
+    times_s = [first_s for first_s, _ in learner._gate.scheduler._unconfirmed_reports.values()]
+    assert times_s == reports.transaction_times.tolist()
+
+
 def test_no_step_of_the_largest_batch_holds_the_event_loop(tmp_path):
     """Other programs only add CPU time, so each step counts with its best of three runs."""
     runs = []

@@ -8,6 +8,7 @@ from meshwell.core import LearnerState
 from meshwell.features import LabelCode
 from meshwell.node.status_warnings import list_warnings
 from tests.core.network import Network
+from tests.core.test_ledger_summaries import restore_disk
 
 
 @pytest.fixture
@@ -99,3 +100,31 @@ def test_age_of_the_losses_survives_a_restart(network):
     learner = network.restart_learner(0)
     network.run_rounds(50)
     assert learner.get_status().loss_age_s == pytest.approx(20, abs=2)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_lost_lower_cap_is_named_until_the_advice_is_followed(network, is_restarted):
+    image = network.copy_disk(0)
+    apply_settings(network, epsilon_cap=1.0)
+    network.run_rounds(60)
+    assert get_warning_text(network) == ""
+    restore_disk(network, image)
+    network.run_rounds(60)
+    if is_restarted:
+        network.restart_learner(0)
+        network.run_rounds(60)
+    status = network.learners[0].get_status()
+    assert (status.state, status.epsilon_cap) == (LearnerState.EXHAUSTED, 4.0)
+    assert "was lower before the disk went back" in get_warning_text(network)
+    for epsilon_cap in 3.0, 4.0:
+        apply_settings(network, epsilon_cap=epsilon_cap)
+        network.run_rounds(30)
+        assert get_warning_text(network) == ""
+    assert network.learners[0].get_status().state is LearnerState.ACTIVE
+
+
+def test_too_little_noise_is_not_called_a_lost_cap(network):
+    learner = network.restart_learner(0, noise_multiplier=1.0)
+    network.run_rounds(60)
+    assert learner.get_status().state is LearnerState.EXHAUSTED
+    assert get_warning_text(network) == ""

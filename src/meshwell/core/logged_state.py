@@ -61,6 +61,7 @@ def _take_part(batch: BatchProgress, max_row_count: int) -> tuple[BatchRecord, P
         labels=rows.labels,
         id_hashes=rows.id_hashes,
         share_times=record.share_times[8 * start : 8 * stop],
+        transaction_times=record.transaction_times[8 * start : 8 * stop],
         id_times=record.id_times[8 * start : 8 * stop],
         stored_id_values=slice_stored_values(record.stored_id_values, start, stop),
     )

@@ -34,7 +34,7 @@ const OUTCOME_NAMES = {
 };
 const STATE_WARNINGS = {
   isolated: "No neighbor is reachable, so the snapshot is frozen. Run meshwell doctor.",
-  exhausted: "epsilon_cap is below the cost of a transaction, so nothing is shared. Ingest and scoring continue.",
+  exhausted: "The privacy cap is below the cost of a transaction, so nothing is shared. Ingest and scoring continue.",
   superseded: "Another copy of this member ran, so this one stopped sharing. Run meshwell audit.",
 };
 const samples = [];

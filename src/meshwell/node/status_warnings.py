@@ -7,8 +7,8 @@ import msgspec
 
 from meshwell.config.certificate_expiry import describe_expiry
 from meshwell.config.member import DAY_S, FEED_SHARE_DELAYS_S
-from meshwell.core import LearnerStatus, PauseReason
-from meshwell.privacy import RecentRows, RowOutcome
+from meshwell.core import LearnerState, LearnerStatus, PauseReason
+from meshwell.privacy import RecentRows, RowOutcome, compute_mu_limit
 from meshwell.privacy.id_retention import LONG_RETENTION_S
 from meshwell.privacy.ledger_record import MAX_FUTURE_S
 from meshwell.privacy.row_counts import MAX_CLOCK_LEAD_S
@@ -75,6 +75,13 @@ def list_warnings(
     if status.pause_reason not in (None, PauseReason.NOT_ACTIVE):
         message = f"sharing is paused: {PAUSE_CAUSES[status.pause_reason]}"
         warnings.append(StatusWarning("sharing", message))
+    if _is_exhausted_by_lost_cap(status):
+        message = (
+            "nothing is shared, because epsilon_cap was lower before the disk went back, and that "
+            "cap still applies; to share again, lower epsilon_cap, and set it back once the status "
+            "shows the lower value"
+        )
+        warnings.append(StatusWarning("privacy", message))
     for kind, rows in status.recent_rows.items():
         warnings += (StatusWarning("sharing", text) for text in _check_rows(kind, rows, status))
     if _have_reports_stopped(status):
@@ -86,6 +93,15 @@ def list_warnings(
     if certificate_expiry_s is not None and (text := describe_expiry(certificate_expiry_s)):
         warnings.append(StatusWarning("certificate", f"the API certificate in use {text}"))
     return warnings
+
+
+def _is_exhausted_by_lost_cap(status: LearnerStatus) -> bool:
+    """Only `lost_mu_squared_cap` exhausts a learner whose cap covers the spend and a release."""
+    return (
+        status.state is LearnerState.EXHAUSTED
+        and status.epsilon_spent <= status.epsilon_cap
+        and status.noise_multiplier**-2 <= compute_mu_limit(status.epsilon_cap, status.delta) ** 2
+    )
 
 
 def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[str]:

@@ -9,7 +9,7 @@ from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
 
 STATE_FINDINGS = {
     "isolated": (FAILURE, "it hears no neighbor; see the neighbor checks"),
-    "exhausted": (WARNING, "it reached epsilon_cap and sends nothing; see `meshwell audit`"),
+    "exhausted": (WARNING, "a privacy cap stops it from sharing; see `meshwell audit`"),
     "storage_failed": (FAILURE, "it cannot write its ledger; free space or repair the disk"),
     "superseded": (
         FAILURE,

@@ -22,6 +22,9 @@ def command(
     fenced: they train only the local model, because the learner cannot know whether it has shared
     them. After this declaration it shares them. A row that is shared twice exceeds the privacy cap.
 
+    After a lost disk, a labelled row counts as both the transaction and its fraud report. So the
+    declaration is false for a report whose labelled row was submitted before, and for the reverse.
+
     History is shared gradually, over a period as long as the alliance is old: at least 10 minutes,
     and by default at most 12 days. Without --history, rows without a time count as live, and are
     shared within one share delay.
@@ -32,6 +35,7 @@ def command(
         raise MeshwellError("expected either PRODUCER_ID or --all")
     subject = "every producer" if producer_id is None else f"producer {producer_id!r}"
     if not is_confirmed:
-        click.confirm(f"Will {subject} send only rows that were never submitted?", abort=True)
+        question = f"Will {subject} send only rows that were never submitted, even as another kind?"
+        click.confirm(question, abort=True)
     client.remove_fence(producer_id, is_history)
     click.echo(f"Removed the fence of {subject}, until the learner restarts.")
