@@ -65,9 +65,9 @@ class Member:
         self.snapshot, self.id_flags = snapshot, {}
         self.load_state(None)
 
-    def load_state(self, state):
+    def load_state(self, state, wall_s=NOW_S):
         """Replace the model, and keep the known ids."""
-        self.model = LocalModel(self.snapshot, SIZES, 0.003, state)
+        self.model = LocalModel(self.snapshot, SIZES, 0.003, state, wall_s)
         self.model.refit_model(self.snapshot)
         return self
 

@@ -1,9 +1,12 @@
 """After an upgrade, the scores are near those of a member that sent the same rows without one."""
 
+import itertools
+
 import msgspec
 import numpy as np
 import pytest
 
+from meshwell.features import LabelCode
 from meshwell.local_model.sample import create_row_dtype
 from tests.local_model.earlier_states import get_batches, load_states
 from tests.local_model.member import (
@@ -146,7 +149,41 @@ def test_scores_do_not_rise_when_the_snapshot_learns_what_they_knew(release):
     assert member.send_rows().measure_terminal_factor() == pytest.approx(expected, rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no retraction's time")
+def upgrade_after_retractions(release):
+    member = Member().send_rows(*get_batches("transactions reports false-reports retractions"))
+    return member.load_state(load_states()[release]["transactions reports"][0])
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("change_times", [remove_times, lambda rows: rows])
+@pytest.mark.parametrize("code", [LabelCode.FRAUD, LabelCode.FRAUD_REPORT])
+def test_lost_retractions_survive_restarts_and_repeated_resends(code, change_times, release):
+    member, (false_reports,) = upgrade_after_retractions(release), get_batches("false-reports")
+    for _ in range(2):
+        member.send_rows(change_times(change_code(false_reports, code)))
+        member.send_rows(*get_batches("transactions reports"))
+        assert member.load_state(member.model.encode_state()).measure_terminal_factor() < 2
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_reports_from_after_the_upgrade_reverse_lost_retractions(release):
+    member, (false_reports,) = upgrade_after_retractions(release), get_batches("false-reports")
+    delays = NOW_S + 10 - false_reports.transaction_times
+    member.load_state(member.model.encode_state(), NOW_S + 20)
+    member.send_rows(change_code(false_reports, LabelCode.FRAUD_REPORT, delays), false_reports)
+    assert member.send_rows(*get_batches("transactions reports")).measure_terminal_factor() > 20
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+def test_resent_retractions_let_later_reports_from_before_the_upgrade_stand(order):
+    member, batches = upgrade_after_retractions("0.3.0"), get_batches("false-reports retractions")
+    batches.append(change_code(batches[0], LabelCode.FRAUD_REPORT, 950))
+    member.send_rows(*get_batches("transactions reports"))
+    for index in order:
+        member.send_rows(batches[index])
+    assert member.measure_terminal_factor() > 20
+
+
 def test_resent_reports_do_not_undo_retractions_from_before_the_upgrade():
     member = Member().send_rows(*get_batches("transactions reports false-reports retractions"))
     member.load_state(load_states()["0.3.0"]["transactions reports"][0])

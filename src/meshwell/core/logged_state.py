@@ -22,7 +22,7 @@ from meshwell.core.records import (
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch, concatenate_batches
 from meshwell.features.feed_profile import FeedProfile
 from meshwell.local_model import LocalModel
-from meshwell.privacy import NOT_TRAINED, SchedulerView, SharingCounts
+from meshwell.privacy import NOT_TRAINED, RETRACTED_FRAUD, SchedulerView, SharingCounts
 from meshwell.privacy.id_memory import slice_stored_values
 from meshwell.storage.records import RecordError
 
@@ -48,6 +48,7 @@ class BatchProgress(msgspec.Struct):
     counts: SharingCounts | None = None
     trained_labels: bytes = b""
     restated_parts: tuple[EncodedBatch, ...] = ()  # rows whose ids were seen before
+    restated_labels: bytes = b""  # their training labels
 
 
 def _take_part(batch: BatchProgress, max_row_count: int) -> tuple[BatchRecord, PackedBatch]:
@@ -72,8 +73,9 @@ def _select_new_rows(batch: BatchProgress, rows: EncodedBatch, labels: ByteArray
     """Return the `rows` that the local model lacks, with their training `labels`."""
     if (is_restated := labels != rows.labels).any():
         batch.restated_parts += (rows.select_rows(is_restated),)
+        batch.restated_labels += labels[is_restated].tobytes()
     rows.labels = labels
-    return rows.select_rows(labels != NOT_TRAINED).pack_columns()
+    return rows.select_rows((labels != NOT_TRAINED) & (labels != RETRACTED_FRAUD)).pack_columns()
 
 
 class LoggedState:
@@ -133,8 +135,9 @@ class LoggedState:
         if record.labels and record.labels[0] < FRAUD_REPORT:
             self.feed.add_rows(batch.rows, record.digest[0])
         if batch.restated_parts:
+            is_retracted = np.frombuffer(batch.restated_labels, np.uint8) == RETRACTED_FRAUD
             self.local_model.restate_rows(
-                concatenate_batches(batch.restated_parts), record.arrival_s
+                concatenate_batches(batch.restated_parts), record.arrival_s, is_retracted
             )
         self.producers.apply_batch(record, counts)
         report_count = labels.count(FRAUD_REPORT) + labels.count(RETRACTION)

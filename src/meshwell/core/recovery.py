@@ -31,13 +31,14 @@ def recover_models(
     scheduler: SchedulerView,
     create_shared_model: Callable[..., SharedModel],
     create_local_model: Callable[..., LocalModel],
+    wall_s: float,
 ) -> tuple[LoggedState, SharedModel]:
     """Replay the log. `create_shared_model` takes the arguments from `snapshot` on."""
     field_sizes = alliance.features.field_sizes
     model = None if checkpoint.snapshot else create_shared_model(None, b"")
     snapshot = model.parameters if model else np.frombuffer(checkpoint.snapshot, "<f4")
     local_model = create_local_model(
-        snapshot, field_sizes, alliance.schedule.base_rate, checkpoint.local_model
+        snapshot, field_sizes, alliance.schedule.base_rate, checkpoint.local_model, wall_s
     )
     logged = LoggedState(checkpoint, snapshot, scheduler, local_model)
     logged.replay_records(stored.log_records, len(field_sizes))

@@ -60,6 +60,7 @@ class State(msgspec.Struct, frozen=True):
     newest_time_s: float = -math.inf  # of any transaction
     has_lost_rows: bool = False  # An earlier release acknowledged rows that it did not store.
     replaced_rows: bytes = b""  # the result of `select_replaced_rows`
+    upgrade_time_s: float = math.inf  # from an earlier version; -inf if there was none
 
 
 class _Version(msgspec.Struct):

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import Float32Array, Float64Array, IndexArray
+from meshwell.arrays import BoolArray, Float32Array, Float64Array, IndexArray
 from meshwell.features import EncodedBatch, LabelCode, compute_probabilities
 from meshwell.local_model.sample import (
     INHERITED,
@@ -134,11 +134,28 @@ def is_refuted(weights: Float32Array, fitted: Float32Array, rows: TrainingSet) -
     return bool(rows.evidence.sum() >= MIN_REFUTING_COUNT and level > REFUTED_FACTOR * fitted_level)
 
 
+def mark_retracted_frauds(data: bytes, dtype: np.dtype[np.void], is_retracted: BoolArray) -> bytes:
+    """Return the packed rows `data`, with INHERITED on the frauds that `is_retracted` selects."""
+    rows = np.frombuffer(data, dtype).copy()
+    rows["flags"][np.flatnonzero(find_frauds(rows["code"]))[is_retracted]] |= INHERITED
+    return rows.tobytes()
+
+
+def apply_inherited_retractions(sample: Rows) -> Rows:
+    """Return `sample` with retractions in place of the marked frauds."""
+    is_retracted = (sample["flags"] & INHERITED > 0) & (sample["key"] & 1 > 0)
+    if is_retracted.any():
+        sample = sample.copy()
+        sample["code"][is_retracted] = LabelCode.RETRACTION.value
+        sample["flags"][is_retracted] &= ~np.uint8(RESTATED)  # The inherited weights have them.
+    return sample
+
+
 class InheritedRowIndex:
     """Finds the inherited rows that new rows repeat, by their time and features."""
 
     def __init__(self, rows: Rows) -> None:
-        rows = rows[rows["flags"] & INHERITED > 0]
+        rows = rows[(rows["flags"] & INHERITED > 0) & (rows["key"] & 1 == 0)]
         times = np.where(rows["flags"] & UNTIMED, 0, rows["time_s"])
         hashes, indexes, counts = np.unique(
             hash_contents(rows["indexes"], times) ^ find_frauds(rows["code"]),

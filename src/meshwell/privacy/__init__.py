@@ -10,7 +10,7 @@ from meshwell.privacy.gaussian import (
     is_delta_deliverable,
 )
 from meshwell.privacy.groups import GROUP_COUNT, NO_GROUP, assign_groups
-from meshwell.privacy.id_rules import NOT_TRAINED
+from meshwell.privacy.id_rules import NOT_TRAINED, RETRACTED_FRAUD
 from meshwell.privacy.ledger import ReservationError
 from meshwell.privacy.ledger_record import (
     ALL_PRODUCERS,
@@ -41,6 +41,7 @@ __all__ = [
     "GROUP_COUNT",
     "MAX_DEFERRED_CYCLE_COUNT",
     "NOT_TRAINED",
+    "RETRACTED_FRAUD",
     "NO_GROUP",
     "KeyArray",
     "LedgerRecord",

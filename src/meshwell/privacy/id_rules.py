@@ -15,7 +15,7 @@ CLAIMS_LOST = 32  # A damaged block may have had an entry for the id, so it coun
 LOST_FLAGS = CLAIMS_LOST | TRANSACTION_CLAIMED | REPORT_CLAIMED
 FLAG_SET_COUNT = 2 * CLAIMS_LOST
 CONTENT_CHANGED = 128  # never stored, and ignored by these rules; see `IdMemory.add_flags`
-NOT_TRAINED = 255
+NOT_TRAINED, RETRACTED_FRAUD = 255, 254  # The latter is not trained either; its id was retracted.
 
 # A row that is not fenced sets these, and is scheduled only if none was set.
 CLAIM_FLAGS = {
@@ -55,12 +55,14 @@ def select_group(label: LabelCode, time_group: RowGroup, flags: int) -> int:
 
 
 def select_training_label(label: LabelCode, _: RowGroup, flags: int) -> int:
-    """Return the code of what the row adds to the local model, or NOT_TRAINED."""
+    """Return the code of what the row adds to the local model, or why it adds nothing."""
     if label is LabelCode.RETRACTION:
         return label if flags & (REPORT_TRAINED | RETRACTED) == REPORT_TRAINED else NOT_TRAINED
     new_flags = SEEN_FLAGS[label] & ~flags
     if new_flags == SEEN_FLAGS[label]:
         return label
+    if flags & RETRACTED and not new_flags and label in (LabelCode.FRAUD, LabelCode.FRAUD_REPORT):
+        return RETRACTED_FRAUD
     halves = {TRANSACTION_TRAINED: LabelCode.TRANSACTION, REPORT_TRAINED: LabelCode.FRAUD_REPORT}
     return halves.get(new_flags, NOT_TRAINED)
 
