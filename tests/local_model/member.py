@@ -61,13 +61,13 @@ def measure_logits(logits):
 
 
 class Member:
-    def __init__(self, snapshot=PRIOR):
-        self.snapshot, self.id_flags = snapshot, {}
+    def __init__(self, snapshot=PRIOR, missing_indexes=()):
+        self.snapshot, self.id_flags, self.missing_indexes = snapshot, {}, missing_indexes
         self.load_state(None)
 
     def load_state(self, state, wall_s=NOW_S):
         """Replace the model, and keep the known ids."""
-        self.model = LocalModel(self.snapshot, SIZES, 0.003, state, wall_s)
+        self.model = LocalModel(self.snapshot, SIZES, 0.003, state, wall_s, self.missing_indexes)
         self.model.refit_model(self.snapshot)
         return self
 

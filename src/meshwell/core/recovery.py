@@ -9,6 +9,7 @@ from meshwell.core.logged_state import LoggedState
 from meshwell.core.records import Checkpoint, Identity
 from meshwell.core.settings import LearnerSettings
 from meshwell.core.store import StoredState
+from meshwell.features.feed_profile import compute_missing_indexes
 from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
 from meshwell.learning.legacy_state import estimate_summary
 from meshwell.local_model import LocalModel
@@ -37,8 +38,12 @@ def recover_models(
     field_sizes = alliance.features.field_sizes
     model = None if checkpoint.snapshot else create_shared_model(None, b"")
     snapshot = model.parameters if model else np.frombuffer(checkpoint.snapshot, "<f4")
+    base_rate, missing_indexes = (
+        alliance.schedule.base_rate,
+        compute_missing_indexes(alliance.features),
+    )
     local_model = create_local_model(
-        snapshot, field_sizes, alliance.schedule.base_rate, checkpoint.local_model, wall_s
+        snapshot, field_sizes, base_rate, checkpoint.local_model, wall_s, missing_indexes
     )
     logged = LoggedState(checkpoint, snapshot, scheduler, local_model)
     logged.replay_records(stored.log_records, len(field_sizes))

@@ -49,12 +49,17 @@ def _compute_amount(field: Field, counts: Counts, quantile: float) -> float:
     return math.sqrt(edges[index] * edges[index + 1])
 
 
-def _find_missing_indexes(spec: FeatureSpec) -> dict[str, int]:
-    """Return, by field, the index among its parameters that a missing value has."""
+def compute_missing_indexes(spec: FeatureSpec) -> tuple[int, ...]:
+    """Return the parameters of a row in which every value is missing, without the bias."""
     schema = get_row_schema(spec, None)
     codes = np.array([[rule.compute_code(None)] for rule in schema.rules], np.uint64)
+    return tuple(schema.create_batch(codes, 0, 1).indexes[0, 1:].tolist())
+
+
+def _find_missing_indexes(spec: FeatureSpec) -> dict[str, int]:
+    """Return, by field, the index among its parameters that a missing value has."""
     starts = np.cumsum([1, *(field.parameter_count for field in spec.fields[:-1])])
-    indexes = schema.create_batch(codes, 0, 1).indexes[0, 1:] - starts
+    indexes = np.array(compute_missing_indexes(spec)) - starts
     return dict(zip((field.name for field in spec.fields), indexes.tolist(), strict=True))
 
 
