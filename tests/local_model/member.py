@@ -71,15 +71,16 @@ class Member:
         self.model.refit_model(self.snapshot)
         return self
 
+    def send_batch(self, batch, arrival_s):
+        ids = batch.id_hashes.tolist()
+        flags = np.uint8([self.id_flags.get(item, 0) for item in ids])
+        self.id_flags.update(zip(ids, (flags | ADDED_FLAGS[batch.labels]).tolist(), strict=True))
+        send_batch(self.model, batch.select_rows(slice(None)), flags, arrival_s)
+
     def send_rows(self, *batches, arrival_s=NOW_S):
         """Send the batches, and run the refits of the pause that follows."""
         for batch in batches:
-            ids = batch.id_hashes.tolist()
-            flags = np.uint8([self.id_flags.get(item, 0) for item in ids])
-            self.id_flags.update(
-                zip(ids, (flags | ADDED_FLAGS[batch.labels]).tolist(), strict=True)
-            )
-            send_batch(self.model, batch.select_rows(slice(None)), flags, arrival_s)
+            self.send_batch(batch, arrival_s)
         for _ in range(4):
             if task := self.model.create_refit_task(self.snapshot):
                 task()()

@@ -64,12 +64,29 @@ def test_values_of_a_periodic_field_are_not_absent(change_times):
     assert member.measure_quality().level == pytest.approx(1, abs=0.3)
 
 
-def test_retired_value_that_only_frauds_still_have_is_not_absent():
+@pytest.mark.parametrize(
+    "history",
+    [
+        "current",
+        pytest.param(
+            "upgraded",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="0.4.0 stored no joins"
+            ),
+        ),
+        "upgraded-and-resent",
+    ],
+)
+def test_retired_value_that_only_frauds_still_have_is_not_absent(history):
     rows = select_period(ROWS, 0, 1)
     rows.indexes[ROW_COUNT // 2 :, 1] = rows.indexes[ROW_COUNT // 2 :, 1].clip(2)
     frauds = slice(ROW_COUNT // 2, None, 400)
     rows.indexes[frauds, 1] = rows.labels[frauds] = 1
     member = Member().send_rows(remove_labels(rows), create_reports(rows, 600))
+    if history != "current":
+        reload_as_version_3(member)
+    if history == "upgraded-and-resent":
+        member.send_rows(remove_labels(rows))
     rate = rows.labels[rows.indexes[:, 1] == 1].mean()
     assert expit(member.compute_logits(rows.indexes[frauds])).mean() > rate / 2
 

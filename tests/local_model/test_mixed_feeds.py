@@ -19,7 +19,7 @@ from tests.local_model.member import (
     remove_labels,
     remove_times,
 )
-from tests.local_model.support import START_S, TERMINAL, change_code, create_reports
+from tests.local_model.support import START_S, TERMINAL, change_code, create_reports, create_rows
 from tests.local_model.test_ordinary_feeds import (
     DAY_S,
     FRAUDS,
@@ -227,6 +227,18 @@ def test_too_many_reports_without_any_transaction_keep_the_declared_rate():
     assert level == pytest.approx(expected, rel=0.02)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="they look like reports of unsent transactions"
+)
+def test_reports_under_other_ids_count_above_three_times_the_declared_rate():
+    rows = create_rows(
+        np.random.default_rng(0), TRUTH + np.float32(np.log(6)) * (PRIOR != 0), ROW_COUNT
+    )
+    reports = create_reports(rows, 600)
+    reports.id_hashes += np.uint64(1)
+    assert Member().send_rows(remove_labels(rows), reports).measure_quality().level > 6 / 2
+
+
 def test_reports_under_other_ids_count_beside_a_flood():
     flood = create_burst(3_000, TERMINAL)
     batches = select_period(REPORTS, 0, 1), create_reports(flood, 600)
@@ -384,6 +396,27 @@ def test_few_random_rows_without_times_keep_the_level_of_untimed_reports(seed):
     batches = rows.select_rows(is_timed), remove_times(rows.select_rows(~is_timed))
     level = Member().send_rows(*batches, remove_times(reports)).measure_quality().level
     assert level == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("seed", range(10, 15))
+@pytest.mark.parametrize("do_reports_gain_times", [False, True])
+@pytest.mark.parametrize("untimed_file_count", [6, 15])
+def test_regular_files_that_gain_times_keep_the_level(
+    untimed_file_count, do_reports_gain_times, seed
+):
+    rows, member = create_history(seed=seed), Member()
+    rows.transaction_times[:] = NOW_S - np.linspace(90 * DAY_S, 0, ROW_COUNT)
+    feeds = remove_labels(rows), create_late_reports(rows, 10 * DAY_S)
+    for index in range(30):
+        end_s = NOW_S - 3 * DAY_S * (29 - index)
+        has_times = index >= untimed_file_count
+        for feed, is_timed in zip(
+            feeds, (has_times, has_times and do_reports_gain_times), strict=True
+        ):
+            part = feed.select_rows((end_s - feed.event_times) // (3 * DAY_S) == 0)
+            if part.row_count:
+                member.send_batch(part if is_timed else remove_times(part), end_s + 60)
+    assert member.send_rows().measure_quality().level == pytest.approx(1, abs=0.2)
 
 
 @pytest.mark.xfail(

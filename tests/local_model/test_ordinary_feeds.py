@@ -21,6 +21,7 @@ from tests.local_model.support import (
     START_S,
     TERMINAL,
     change_code,
+    compute_expected_loss,
     create_reports,
     create_rows,
 )
@@ -154,6 +155,19 @@ def test_complete_reports_overrule_a_trained_snapshot_that_is_too_high():
     snapshot = TRUTH.copy()
     snapshot[0] += np.log(3)
     assert Member(snapshot).send_rows(TRANSACTIONS, REPORTS).measure_quality().level < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the floor follows the snapshot")
+def test_snapshot_that_expects_an_ended_campaign_costs_under_two_percent_of_the_loss():
+    snapshot = TRUTH.copy()
+    snapshot[np.unique(PROBES[:, -1])[::50]] += 4
+    logits, alone_logits = (
+        Member(item).send_rows(TRANSACTIONS, REPORTS).compute_logits() for item in (snapshot, PRIOR)
+    )
+    true_logits = TRUTH[PROBES].sum(1, dtype=float)
+    assert compute_expected_loss(logits, true_logits) < 1.02 * compute_expected_loss(
+        alone_logits, true_logits
+    )
 
 
 def test_labels_count_after_their_ids_have_expired():

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.local_model.member import ROW_COUNT, TRUTH, Member, create_history, remove_labels
+from tests.local_model.member import PRIOR, ROW_COUNT, TRUTH, Member, create_history, remove_labels
 from tests.local_model.support import TERMINAL, create_reports
 from tests.local_model.test_ordinary_feeds import create_burst, select_period
 
@@ -62,3 +62,23 @@ def test_its_earlier_flood_does_not_let_the_floor_multiply_its_score(fraud_count
     for batch in (rows, flood):
         member.send_rows(remove_labels(batch), create_reports(batch, 600))
     assert measure_level(member, rows) < 2.5
+
+
+@pytest.mark.parametrize("has_reports", [False, True])
+@pytest.mark.parametrize(("fraud_count", "end_share"), [(300, 1), (3_000, 1), (30_000, 0.95)])
+@pytest.mark.parametrize("shares", [(0.05, 0.05), (0.5, 0.5), (0.9, 0.97)])
+def test_flood_among_rows_without_a_merchant_raises_no_score(
+    shares, fraud_count, end_share, has_reports
+):
+    rows, member = create_risky_history(*shares, 0), Member(PRIOR, missing_indexes=[TERMINAL])
+    for batch in (rows, create_burst(fraud_count, TERMINAL, end_share)):
+        parts = [remove_labels(batch), create_reports(batch, 600)] if has_reports else [batch]
+        member.send_rows(*parts)
+    assert measure_level(member, rows) == pytest.approx(1, abs=0.25)
+
+
+def test_flood_raises_the_score_of_a_missing_merchant_that_is_rare():
+    member = Member(PRIOR, missing_indexes=[TERMINAL])
+    member.send_rows(create_history(), create_burst(300, TERMINAL))
+    assert member.measure_terminal_factor() > 20
+    assert member.measure_quality().level == pytest.approx(1, abs=0.25)

@@ -323,8 +323,12 @@ def _impute_times(
     has_reports = is_open.any() and not (flags[is_unmatched] & LABELLED_FRAUD).all()
     is_control = is_open if has_reports else find_controls(codes)
     is_copied = flags & TIME_COPIED > 0
-    is_found = _find_statements_of_untimed_rows(
-        sample, replaced_rows, is_unmatched | is_copied, field_sizes
+    is_candidate = is_unmatched | is_copied
+    is_early = _find_early_statements(sample, is_candidate, is_control, max_unjoined_rate)
+    is_early &= is_copied.any()  # Without any join, all controls share the statements.
+    early_share = is_early.sum() / max(1, is_candidate.sum())
+    is_found = is_early | _find_statements_of_untimed_rows(
+        sample, replaced_rows, is_candidate & ~is_early, field_sizes, early_share
     )
     if (is_copied | is_found).any() and 0 < is_timed[is_control].sum() < is_control.sum():
         _spread_statements(sample, is_unmatched & is_found, is_control & ~is_timed, field_sizes)
@@ -357,13 +361,32 @@ def _impute_times(
     return _sort_sample(sample)
 
 
+def _find_early_statements(
+    sample: Rows, is_candidate: BoolArray, is_control: BoolArray, max_unjoined_rate: float
+) -> BoolArray:
+    """Return the candidates that were reported before the timed controls, so belong to others."""
+    is_timed = sample["flags"] & UNTIMED == 0
+    if not 0 < len(times := sample["time_s"][is_control & is_timed]) < is_control.sum():
+        return np.zeros(len(sample), bool)
+    start_s = times[int(LATE_POSTING_SHARE * len(times))]
+    is_early = is_candidate & (sample["time_s"] + sample["delay_s"] < start_s)
+    is_early &= is_early.sum() > MIN_OUTSIDE_SHARE * is_candidate.sum()
+    is_early &= _is_rate_plausible(sample, is_early, is_control & ~is_timed, max_unjoined_rate)
+    return np.asarray(is_early)
+
+
 def _find_statements_of_untimed_rows(
-    sample: Rows, replaced_rows: Rows, is_candidate: BoolArray, field_sizes: Sequence[int]
+    sample: Rows,
+    replaced_rows: Rows,
+    is_candidate: BoolArray,
+    field_sizes: Sequence[int],
+    early_share: float = 0.0,
 ) -> BoolArray:
     """Return the candidates whose transactions had no time, although others of their period had.
 
     That is known below the rate of the controls. The other candidates are drawn by the odds that a
-    control with their features has no time, which are scaled to fit the known ones.
+    control with their features has no time, which are scaled to fit the known ones. `early_share`
+    of all statements are no candidates, and already belong to controls without a time.
     """
     is_control = find_controls(sample["code"])
     is_decided = compute_uniforms(sample) < sample["rate"][is_control].min(initial=1)
@@ -384,6 +407,7 @@ def _find_statements_of_untimed_rows(
         scale *= np.exp(step * np.sign(is_found.sum() + 0.5 - expected_count))
     # Few candidates are known, so the controls' own odds stand unless those refute them.
     timed_count, untimed_count = np.bincount(is_untimed, is_control / sample["rate"])
+    untimed_count = max(0, untimed_count - early_share * (timed_count + untimed_count))
     shares = 1 - 1 / (1 + untimed_count / timed_count * known_odds[:-1])
     if (is_found.sum() - shares.sum()) ** 2 < MAX_CHANCE_SQUARED_SCORE * (
         shares @ (1 - shares) + 1
