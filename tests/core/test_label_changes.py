@@ -2,11 +2,14 @@
 
 import itertools
 
+import msgspec
 import numpy as np
 import pytest
 
-from meshwell.features import EncodedBatch, LabelCode
+from meshwell.features import BENCHMARK_FEATURES, EncodedBatch, LabelCode, RowEncoder
+from meshwell.local_model import LocalModel
 from tests.core.network import create_batch
+from tests.core.test_upgraded_states import stop_as_earlier_release
 
 LEGITIMATE, FRAUD, TRANSACTION, REPORT, RETRACTION = LabelCode
 # Each statement is a code, and for a report or retraction its delay in seconds.
@@ -55,3 +58,46 @@ def test_latest_statement_stands(network, statements, equivalent, is_restarted):
             network.run_rounds(24)
         scores.append(network.learners[slot].score_rows(rows.indexes, use_snapshot=False))
     np.testing.assert_allclose(*scores, rtol=0.1)
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_retraction_that_an_upgrade_has_lost_stands_against_earlier_reports(network, is_reopened):
+    rows = network.create_rows(np.arange(1, 5_001), -np.linspace(9_000, 1_000, 5_000), TRANSACTION)
+    rows.indexes[::50, -1] = rows.indexes[0, -1]
+    disputed = rows.select_rows(slice(0, None, 50))
+
+    def send_statements(code, time_s):
+        codes, times = np.full(100, code, np.uint8), np.full(100, time_s)
+        batch = EncodedBatch(
+            disputed.indexes, codes, disputed.id_hashes, times, disputed.event_times
+        )
+        network.send_rows(batch, is_local_only=True)
+
+    network.send_rows(rows, is_local_only=True)
+    send_statements(REPORT, report_s := network.now.wall_s - 20)
+    send_statements(RETRACTION, report_s + 10)
+    model = LocalModel(
+        np.zeros(BENCHMARK_FEATURES.parameter_count, np.float32),
+        BENCHMARK_FEATURES.field_sizes,
+        0.003,
+    )
+    state = msgspec.msgpack.decode(model.encode_state()) | {"version": 3}
+    del state["upgrade_time_s"]
+    stop_as_earlier_release(network, 0, local_model=msgspec.msgpack.encode(state))
+    network.start_learner(0)
+    network.run_rounds(30)
+    send_statements(REPORT, network.now.wall_s - 1 if is_reopened else report_s)
+    network.send_rows(rows, is_local_only=True)
+    network.restart_learner(0)
+    scores = network.learners[0].score_rows(rows.indexes, use_snapshot=False)
+    assert (scores[::50].mean() > 10 * np.median(scores)) == is_reopened
+
+
+def test_flood_among_rows_without_merchant_id_does_not_raise_their_scores(network):
+    rows = network.create_rows(np.arange(1, 41_001), -np.linspace(9_000, 1_000, 41_000))
+    missing_index = RowEncoder(BENCHMARK_FEATURES).encode_rows([{}], None).indexes[0, -1]
+    rows.indexes[::2, -1] = rows.indexes[40_000:, -1] = missing_index
+    rows.labels[::201] = rows.labels[40_000:] = FRAUD
+    network.send_rows(rows, is_local_only=True)
+    network.restart_learner(0)
+    assert network.learners[0].score_rows(rows.indexes[:40_000:2], use_snapshot=False).mean() < 0.01
