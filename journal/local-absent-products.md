@@ -21,8 +21,11 @@ A tester of this fix showed that it also dropped joined reports of a value that 
 
 Without matching ids, products that begin late and then have over a fifth of the rows look like a newly filled column. Their
 earlier reports count for the other products, which gave a level of 1.9. Release 0.4.0 stored no joins, so its reports of a retired
-value that only frauds still have are dropped like those of a stopped product.
+value that only frauds still have are dropped like those of a stopped product. No rule on its state can do better. In one run, the later
+swipes were sent and all reported, so the reports replaced them. In another, they were never sent, and as many more of the earlier swipes were
+legitimate and not sampled. The sample and the exact counts are equal, and the first needs high scores, the second the earlier ones. Resending the
+transactions tells them apart, and repairs the first.
 
 ## Test
 
-`tests/local_model/test_absent_products.py`, where that limit is expected to fail.
+`tests/local_model/test_absent_products.py`, where both limits are expected to fail.

@@ -29,3 +29,10 @@ A tester of these fixes sent 35 days of transactions and 90 days of disputes wit
 earlier reports made the rate implausible. Only reports in the period of the controls count now, which gives 0.64.
 Open: if most reports lie in a gap between transactions, all are still dropped.
 `test_reports_under_other_ids_count_in_the_period_of_the_transactions` has both cases.
+
+## Older reports turned off the check for transactions
+
+An independent tester of local scores sent 150 days of disputes with 30 days of transactions, which lacked one product. That product scored 0.99, and the
+mean was 88 times the fraud rate. The older reports were the longest run without a join, but only the run's few reports within the transactions' period
+were tested against the declared rate. So all reports passed for ones with other ids. The run is now chosen within that period, and the product scores 0.001.
+The test is `test_reports_from_before_the_transactions_change_no_score`.

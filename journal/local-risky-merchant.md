@@ -29,5 +29,5 @@ share of the older rows. The levels are 1.02 to 1.05.
 Our own probe then added one old burst at that merchant, or gave it odds above 0.09. It was a flood again, and the level 4 to 24.
 The floor's bias is measured without flooded merchants, so it now raises each only to its own floor. Those levels are 1.6 to 2.0.
 
-**Limits.** If the other rows have almost no fraud, they score several times their own tiny rate. A recent flood among rows without
-`merchant_id` raises the scores of all such rows.
+**Limits.** If the other rows have almost no fraud, they score several times their own tiny rate.
+[local-missing-merchant.md](local-missing-merchant.md) has floods among rows without `merchant_id`.

@@ -25,8 +25,11 @@ is also moved if nearly all controls with its features lack a time.
 **A regression.** A tester of this fix left 2% of the times empty at random, and got up to 2.6 times the rate: a few sampled reports set the
 share that was moved. The controls' own share now stands unless they refute it, which gives 1.2.
 
-**Cost.** Reports are spread evenly over the untimed rows, so those that are still to come are not allowed for.
-Nightly files that gained times halfway, with untimed reports throughout, went from 0.94 and 0.87 on two seeds to 0.74 and 0.63.
+**A second regression.** Our own probe sent a file every three days, which gained times halfway while the reports had none. Six seeds gave levels of
+0.64 to 0.90. If the reports gained times too, one seed gave 19.7. Reports were drawn for the timed part although they were made before it began, so they
+piled up at its first row. Those now go to the untimed part, and the odds of the others are reduced by as many. The levels are 0.84 to 0.90, and 0.99.
 
-**Tests.** `test_timed_reports_of_a_part_without_times_keep_the_level`, `test_small_channel_without_times_keeps_its_rate` and
-`test_few_timed_rows_before_the_load_of_an_untimed_history`.
+**Cost.** Reports are spread evenly over the untimed rows, so those that are still to come are not allowed for.
+
+**Tests.** `test_timed_reports_of_a_part_without_times_keep_the_level`, `test_small_channel_without_times_keeps_its_rate`,
+`test_regular_files_that_gain_times_keep_the_level` and `test_few_timed_rows_before_the_load_of_an_untimed_history`.

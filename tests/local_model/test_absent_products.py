@@ -6,8 +6,8 @@ import pytest
 from scipy.special import expit
 
 from meshwell.local_model.sample import LABELLED_FRAUD, RESTATED
-from tests.local_model.member import ROW_COUNT, Member, remove_labels, remove_times
-from tests.local_model.support import create_reports
+from tests.local_model.member import ROW_COUNT, Member, create_history, remove_labels, remove_times
+from tests.local_model.support import START_S, create_reports
 from tests.local_model.test_mixed_feeds import check_quality, create_quarter
 from tests.local_model.test_ordinary_feeds import (
     REPORTS,
@@ -54,6 +54,22 @@ def test_controls_show_the_absence(value_count, period, is_upgraded, request):
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     member = send_products(value_count, period, id_offset=int(not is_upgraded))
     check_quality(reload_as_version_3(member) if is_upgraded else member, 0.5)
+
+
+@pytest.mark.parametrize("start_share", [0.5, 0.8])
+@pytest.mark.parametrize("absent", ["product", "recent-rows"])
+def test_reports_from_before_the_transactions_change_no_score(absent, start_share):
+    rows = create_history(3 * ROW_COUNT, START_S - 2 * ROW_COUNT)
+    shares = np.linspace(0, 1, rows.row_count)
+    is_sent = rows.indexes[:, 1] > 3
+    if absent == "recent-rows":
+        is_sent = (shares < (1 + start_share) / 2) | (np.arange(rows.row_count) % 4 == 0)
+    transactions = remove_labels(rows).select_rows(is_sent & (shares > start_share))
+    level, expected = (
+        Member().send_rows(transactions, create_reports(item, 600)).measure_quality().level
+        for item in (rows, rows.select_rows(shares > start_share))
+    )
+    assert level == pytest.approx(expected, rel=0.15)
 
 
 @pytest.mark.parametrize("change_times", [round_times, remove_times])

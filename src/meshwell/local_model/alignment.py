@@ -182,10 +182,12 @@ def _drop_unjoined_reports(
     is_decided &= is_ordinary
     # Most reports may have other ids, even if some before or after them have met a transaction.
     runs = is_joined.cumsum()
-    is_run = is_ordinary & (runs == np.bincount(runs, is_ordinary).argmax())
-    is_long = (is_run & is_decided).sum() > max(NEARBY_REPORT_COUNT, is_decided.sum() / 2)
-    if not has_untimed_controls:  # Reports from outside the controls' period never count.
-        is_run &= is_control.cumsum()[indexes] % len(rates) > 0
+    # Reports from outside the controls' period never count.
+    is_inside = has_untimed_controls | (is_control.cumsum()[indexes] % len(rates) > 0)
+    is_run = is_ordinary & is_inside
+    is_run &= runs == np.bincount(runs, is_run).argmax()
+    inside_count = (is_decided & is_inside).sum()
+    is_long = (is_run & is_decided).sum() > max(NEARBY_REPORT_COUNT, inside_count / 2)
     if (is_long or not is_joined.any()) and len(ordinary := indexes[is_run]):
         # Most reports may lie in a gap, so this counts the transactions beside their middle half.
         middle = slice(ordinary[len(ordinary) // 4], ordinary[3 * len(ordinary) // 4])

@@ -142,12 +142,11 @@ def mark_retracted_frauds(data: bytes, dtype: np.dtype[np.void], is_retracted: B
 
 
 def apply_inherited_retractions(sample: Rows) -> Rows:
-    """Return `sample` with retractions in place of the marked frauds."""
+    """Return `sample` as if the retractions of the marked frauds had been resent with them."""
     is_retracted = (sample["flags"] & INHERITED > 0) & (sample["key"] & 1 > 0)
     if is_retracted.any():
         sample = sample.copy()
         sample["code"][is_retracted] = LabelCode.RETRACTION.value
-        sample["flags"][is_retracted] &= ~np.uint8(RESTATED)  # The inherited weights have them.
     return sample
 
 
