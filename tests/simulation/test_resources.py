@@ -1,11 +1,14 @@
 """Nothing but the ledger and the stored ids grows with the length of a run."""
 
 import gc
+import multiprocessing
 import os
 import pickle
 import tracemalloc
+from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
+import pytest
 
 from meshwell import arrays
 from meshwell.core import checkpoints, producers
@@ -17,7 +20,7 @@ from meshwell_testbed import checker
 from meshwell_testbed.faults import Crash
 from meshwell_testbed.simulation import SimulationSettings
 from meshwell_testbed.simulation.process import DATA_DIRECTORY
-from tests.simulation.support import get_violations, start_simulation
+from tests.simulation.support import start_simulation
 
 PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
@@ -53,8 +56,12 @@ def sum_log_bytes(bytes_by_path):
     return sum(count for path, count in bytes_by_path.items() if path.match("*.log"))
 
 
-def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
-    """The limits are scaled down, so that one period reaches each of them."""
+def measure_periods():
+    """Return each period's memory and first report, and all final reports.
+
+    The limits are scaled down for the rest of the process, so that one period reaches each of them.
+    """
+    monkeypatch = pytest.MonkeyPatch()
     monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_TICKS", 50)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
@@ -70,6 +77,9 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
     settings = SimulationSettings(3, workload_name="small")
     for round_index in range(10 * PERIOD_ROUNDS):
         settings.create_workload().encode_round(round_index, [], RowEncoder(settings.features))
+    # Caches that are filled once per process would raise the baseline, and so hide growth.
+    with start_simulation(3, crashes) as simulation:
+        simulation.run_rounds(PERIOD_ROUNDS)
     tracemalloc.start()
     try:
         with start_simulation(3, crashes) as simulation:
@@ -77,10 +87,16 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(monkeypatch):
                 memory_sizes.append(run_period(simulation))
                 # The report's own objects would count as the product's memory.
                 reports.append(pickle.loads(pickle.dumps(simulation.get_reports()[0])))
-            assert get_violations(simulation) == []
-            final_reports = simulation.get_reports()
+            return memory_sizes, reports, simulation.get_reports()
     finally:
         tracemalloc.stop()
+
+
+def test_disk_memory_and_replay_stay_flat_over_ten_periods():
+    """A new process measures, so that the caches and threads of earlier tests have no effect."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        memory_sizes, reports, final_reports = pool.submit(measure_periods).result()
+    assert [violation for report in final_reports for violation in report.violations] == []
     ledger_path = DATA_DIRECTORY / LEDGER_FORMAT.file_name
     max_log_bytes = 1.1 * BATCH_LOG_FORMAT.growth_bytes + MAX_WINDOW_BYTES
     for report in reports:
