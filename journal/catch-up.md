@@ -50,6 +50,6 @@ backlog, so its windows cannot shorten. `test_heals.py` has an expected failure.
 
 ## Random fault runs
 
-Before these changes, 1 of the 600 seeds from 9500000 failed. In 9500354, two merges moved one weight by about 0.001 and back while no probed weight
-learned anything, which counts as an exact return. That was not fixed. After them, none of the 400 seeds from 9500600 failed.
+Before these changes, 1 of the 600 seeds from 9500000 failed. That was 9500354, which [still fails](merge-oscillation.md).
+After them, none of the 400 seeds from 9500600 failed.
 The [three earlier seeds](minority-pause.md#what-remains) pass at 44c606d, possibly by chance.

@@ -42,5 +42,13 @@ It now falls in proportion. On 28 recorded runs of that size and delay, the erro
 
 **That does not restore the test.** Over 14 noise seeds in the simulator, the mean rose from 0.786 to 0.800, and 6 pass instead of 4 or 5. The test's own
 seed has 0.79. The declared rate gives 0.775, and a rise of 0.1 logits without noise would give 0.81 at its present weight. A higher weight would also publish
-more of the error from a wrong `label_delay_s`. The case still compares with the rate of one delay earlier, and
-`test_scores_follow_a_rise_that_is_mostly_unreported` keeps the original assertion as an expected failure.
+more of the error from a wrong `label_delay_s`.
+
+**No further cause was found.** At 79efb7e the test's own seed has 0.798. The fraud rate is 0.24 logits above the declared one. The reports show 0.14, of which 0.05 is
+published, and the estimate of the weights' mean is 0.035 too high. That estimate was the suspect, but it has no clear bias. On exact sums in rounds 1,050 to 1,500,
+it moved the scores by -0.02 over six noise seeds of this workload, and by 0.03 over 14 other workloads, with deviations of 0.05 and 0.12. On those 14, the mean score's
+error was 0.02 with a deviation of 0.10. This workload's rate rises by almost two deviations of theirs, mostly in the last label delay. Dropping the threshold would
+probably pass on this seed, by a few thousandths, and would undo [its gain](floor-limits.md) elsewhere.
+
+The original case, `[200]`, is therefore an expected failure with its original assertions. It starts with its own noise seed, and continues with nine more so that rounding cannot
+make it pass. A separate test keeps its limits on gain share, and compares the scores with the rate of one delay earlier.

@@ -11,6 +11,7 @@ Models that reviewed changed tests had [listed them](loosened-tests.md).
 | The backtest's verdict with late labels at epsilon 8 | "Joining helps" | An expected failure: the gain is 0.46% of the loss, and 0.5% is required. |
 | A schedule that is ahead after the join, or that all clocks contradict | Corrected in 10 rounds | Restored. A learner waited up to six rounds for its next vote. It now votes as soon as a neighbor has another schedule. |
 | A schedule that is behind after the join | Corrected in 10 rounds | An expected failure: a forward step [needs a ballot or a hold](clock-ballots.md). |
+| A new alliance's calibration with a label delay of 200 s | Within 20% of the present rate | [An expected failure](rate-before-reports.md), at 0.798 |
 | The shift of a rare weight | 0.5, for any target | [An expected failure](plausible-lies.md) |
 | `test_floods.py` | Five of eight floods, on one seed | The mean of ten seeds. For each run it is [an expected failure](early-alarms.md). |
 | Honest links under attack | None is reported, on any seed | [Fixed](honest-links-reported.md), and tested on seven seeds |

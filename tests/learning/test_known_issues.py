@@ -7,11 +7,15 @@ from meshwell.learning import ScheduleSettings, quorum
 from meshwell.learning.alarms import Alarm
 from meshwell.learning.averaging import AllianceSums
 from meshwell.learning.rule import InformationFilter
+from meshwell.learning.state import SharedState
 from meshwell.learning.windows import DUE_THRESHOLD
+from meshwell_testbed.checker import ContentHistory
 from meshwell_testbed.faults import ProducerStall, create_partition
+from meshwell_testbed.records import PROBE_ROW_COUNT, SnapshotServed
 from meshwell_testbed.simulation import Simulation, SimulationSettings
 from tests.gossip.test_clock import get_error_rounds
 from tests.learning import test_staleness, test_step_holds
+from tests.learning.lockstep import RING_COUNT
 from tests.learning.test_late_labels import CYCLE_S, run_reports
 from tests.learning.test_rule import BASE_RATE, FIELD_SIZE, ROW_SHARES, PoissonStream
 from tests.learning.test_state_exchange import OWN_WEIGHT, Member
@@ -39,6 +43,24 @@ def test_members_with_equal_states_publish_a_large_step_together():
         holds = test_step_holds.create_holds(step)
         weights.append(test_step_holds.publish_weights(holds, step, votes))
     assert weights[0] == pytest.approx(weights[1], abs=0.15)
+
+
+@mark_open("merge-oscillation")
+def test_converging_merges_never_return_a_weight_to_an_earlier_value():
+    """Three of nine members have taken a small step, as in random seed 9500354."""
+    for overlay_seed in range(100):
+        rng = np.random.default_rng(overlay_seed)
+        rings = [rng.permutation(9).tolist() for _ in range(RING_COUNT)]
+        states, histories = [SharedState(2) for _ in range(9)], [ContentHistory() for _ in range(9)]
+        for state, step in zip(states, (0.03, 0.031, 0.051), strict=False):
+            state.weights[1] = step
+        for cycle in range(6):
+            parts = [state.decode_part(state.encode_part()) for state in states]
+            for slot, (state, history) in enumerate(zip(states, histories, strict=True)):
+                neighbors = {ring[(ring.index(slot) + k) % 9] for ring in rings for k in (-1, 1)}
+                state.merge_parts([parts[item] for item in neighbors], 1, True, is_bridging=True)
+                logits = (state.weights.item(1), *[0.0] * (PROBE_ROW_COUNT - 1))
+                assert history.add_snapshot(SnapshotServed(cycle, cycle, logits)) is None
 
 
 def run_dense_alliance(faults, round_count):

@@ -22,9 +22,9 @@ SEED = 3
 MIN_SHARE = -0.02
 
 
-def run_alliance(workload, rounds, faults=(), **fields):
+def run_alliance(workload, rounds, faults=(), noise_seed=SEED, **fields):
     """Return the shares by round and member, and the last snapshots."""
-    settings = SimulationSettings(workload.member_count, rounds[-1], SEED, **fields)
+    settings = SimulationSettings(workload.member_count, rounds[-1], noise_seed, **fields)
     with Simulation(settings, workload, faults=faults) as simulation:
         snapshots = collect_snapshots(simulation, rounds)
     return compute_true_shares(workload, rounds, snapshots), snapshots[-1]
@@ -80,23 +80,32 @@ def assert_calibrated(workload, snapshot, round_number):
     assert scores.mean() == pytest.approx(holdout.targets.mean(), rel=0.2)
 
 
-@pytest.mark.parametrize(("label_delay_s", "rate_round"), [(2, 1_500), (20, 1_500), (200, 500)])
-def test_new_alliance_waits_for_its_reports_and_stays_calibrated(label_delay_s, rate_round):
-    """With the longest delay, the last reports describe the fraud rate of round 500."""
-    workload, rounds = StandardWorkload(8, SEED), [50, 100, 200, 400, 800, 1_500]
-    shares, snapshots = run_alliance(workload, rounds, label_delay_s=label_delay_s)
+def run_new_alliance(workload, label_delay_s, noise_seed=SEED):
+    """Check the gain shares, and return a snapshot of round 1,500."""
+    rounds = [50, 100, 200, 400, 800, 1_500]
+    shares, snapshots = run_alliance(workload, rounds, (), noise_seed, label_delay_s=label_delay_s)
     assert shares.min() > MIN_SHARE
     assert shares[-1].min() > 0.2
-    assert_calibrated(workload, snapshots[0], rate_round)
+    return snapshots[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/rate-before-reports.md")
-def test_scores_follow_a_rise_that_is_mostly_unreported():
+UNREPORTED_RISE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/rate-before-reports.md"
+)
+
+
+@pytest.mark.parametrize("label_delay_s", [2, 20, pytest.param(200, marks=UNREPORTED_RISE)])
+def test_new_alliance_waits_for_its_reports_and_stays_calibrated(label_delay_s):
+    """At 200 s, about half of the noise seeds pass, so one alone could pass by rounding."""
     workload = StandardWorkload(8, SEED)
-    for noise_seed in range(10):
-        settings = SimulationSettings(8, 1_500, noise_seed, label_delay_s=200)
-        with Simulation(settings, workload) as simulation:
-            assert_calibrated(workload, collect_snapshots(simulation, [1_500])[0, 0], 1_500)
+    for noise_seed in range(SEED, SEED + (10 if label_delay_s == 200 else 1)):
+        assert_calibrated(workload, run_new_alliance(workload, label_delay_s, noise_seed), 1_500)
+
+
+def test_new_alliance_with_very_late_reports_gains_and_scores_at_the_reported_rate():
+    """The last reports describe the fraud rate of round 500."""
+    workload = StandardWorkload(8, SEED)
+    assert_calibrated(workload, run_new_alliance(workload, 200), 500)
 
 
 @pytest.mark.parametrize("reported_share", [0.0, 0.7])
