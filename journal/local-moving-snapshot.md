@@ -8,8 +8,9 @@ Between refits, scores followed 60% of every change of the snapshot, also where 
 the same. That share now falls with a parameter's own frauds, and 10 halve it. On 107 recorded members this changed the
 mean loss by -0.02% with prompt labels and +0.06% with late reports. It costs a few operations on the parameter vector per cycle.
 
-A small member's scores can still differ from a refit's by a quarter while a young snapshot swings. So the writer of
-the samples now waits for the periodic refit.
+A small member's scores can still differ from a refit's while a young snapshot swings. So the writer of
+the samples now waits for the periodic refit. Without that wait, a restart raised one score by 17 to 69% in six runs.
+`test_small_member_scores_as_after_a_restart_while_the_snapshot_moves` is an expected failure.
 
 The same tester once saw a fall from 0.63 to 0.42 in a run's first 30 s. In 150 in-process imitations of that load, with a fixed
 snapshot and no fault, 3 had a fall of over 0.1 within 1.2 s, and the largest was 0.15. Each followed 11 to 19 new frauds on top of 22

@@ -153,10 +153,11 @@ def test_rotation_overlaps_and_then_retires_the_old_key(tmp_path, alliance):
 
 def test_invalid_roster_certificate_affects_that_member_only(tmp_path, alliance):
     damaged_entry = replace(alliance.members[CEDAR], certificates=("text",))
-    install_alliance(
-        get_config_path(tmp_path, "alder"),
-        replace(alliance, members=(*alliance.members[:2], damaged_entry)),
-    )
+    for member_id in ("alder", "birch"):
+        install_alliance(
+            get_config_path(tmp_path, member_id),
+            replace(alliance, members=(*alliance.members[:2], damaged_entry)),
+        )
     alder = load_tls(tmp_path, "alder")
     connect_members(alder, BIRCH, load_tls(tmp_path, "birch"))
     with pytest.raises(PeerIdentityError, match="cedar"):

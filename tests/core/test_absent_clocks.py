@@ -7,6 +7,7 @@ from meshwell.core import Instant
 from meshwell.core.agreed_clock import AgreedClock
 from meshwell_testbed.faults import LinkFault
 from tests.core.network import Network
+from tests.core.test_early_closings import record_mechanism_calls
 
 ROW_COUNT = 200
 
@@ -50,6 +51,27 @@ def test_one_neighbor_that_is_newly_ahead_stops_releases_until_others_are_heard(
     cut_links(network, [])
     network.run_rounds(30)
     assert network.releases[0]
+
+
+def test_memory_image_that_hears_one_neighbor_releases_no_old_sum_and_no_overdue_row(network):
+    """Both clocks of member 0 stand still for 60 s. Its other neighbors return after 20 s."""
+    network.run_rounds(33)
+    network.send_rows(network.create_rows([1, 2], [-2, 30]))
+    network.run_rounds(30)
+    cut_links(network, [2, 3, 4])
+    for interface in network._interfaces[1:]:
+        interface.drop_connections(is_machine_on=True)
+    calls, read_clock = record_mechanism_calls(network), network.read_clock
+    network.time_s += 60
+    network.read_clock = lambda slot: (
+        read_clock(slot) if slot else Instant(network.time_s - 60, network.now.wall_s - 60)
+    )
+    network.run_rounds(100)
+    cut_links(network, [])
+    network.run_rounds(300)
+    names = [name for name, *_ in calls.method_calls]
+    assert names.index("retain_windows") < names.index("close_windows")
+    assert [key for key, _ in network.shared_rows] == [1]
 
 
 def test_step_that_lasts_counts_without_the_absent_neighbors():

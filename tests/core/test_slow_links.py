@@ -113,27 +113,40 @@ def list_gain_shares(simulation):
     return [report.model_trace[-1].gain_share for report in simulation.get_reports()]
 
 
-@pytest.mark.parametrize("member_count", [2, 3, 5])
-@pytest.mark.parametrize(
-    ("outgoing_delay_s", "incoming_delay_s"), [(0.5, 0), (0.3, 0.3), (0.5, 0.5)]
-)
-def test_rows_behind_slow_links_reach_every_model(outgoing_delay_s, incoming_delay_s, member_count):
+def measure_gain_shares(outgoing_delay_s, incoming_delay_s, member_count, seed):
     """Only member 1 has rows, so the gain share is 0 without them."""
-    others, gain_shares = set(range(member_count)) - {1}, []
+    others = set(range(member_count)) - {1}
     faults = [
         LinkFault(members=[1], delay_s=outgoing_delay_s),
         LinkFault(members=others, targets=[1], delay_s=incoming_delay_s),
         ProducerStall(members=others),
     ]
-    for seed in range(3):
-        with start_dense_simulation(member_count, faults, seed) as simulation:
-            simulation.run_rounds(500)
-            status = simulation.get_statuses()[1]
-            gain_shares.append(list_gain_shares(simulation))
+    with start_dense_simulation(member_count, faults, seed) as simulation:
+        simulation.run_rounds(500)
+        status = simulation.get_statuses()[1]
         assert status.state is LearnerState.ACTIVE
         assert status.shared_row_count > 0.95 * status.transaction_count
-    assert np.min(gain_shares, axis=1).mean() > 0.05
+        return list_gain_shares(simulation)
+
+
+@pytest.mark.parametrize("member_count", [2, 3, 5])
+@pytest.mark.parametrize(
+    ("outgoing_delay_s", "incoming_delay_s"), [(0.5, 0), (0.3, 0.3), (0.5, 0.5)]
+)
+def test_rows_behind_slow_links_reach_every_model(outgoing_delay_s, incoming_delay_s, member_count):
+    gain_shares = [
+        measure_gain_shares(outgoing_delay_s, incoming_delay_s, member_count, seed)
+        for seed in range(3)
+    ]
+    assert np.min(gain_shares, axis=1).mean() > 0.15
     assert np.ptp(gain_shares, axis=1).mean() < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/link-latency.md")
+def test_rows_behind_slow_links_give_half_of_their_gain_in_every_run():
+    for seed in range(20):
+        expected = min(measure_gain_shares(0, 0, 3, seed))
+        assert min(measure_gain_shares(0.5, 0.5, 3, seed)) > expected / 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="votes arrive after their cycle")

@@ -76,6 +76,10 @@ def start_and_check_rows(member, expected):
 
 def test_learner_continues_from_the_data_directory(member, sample_directory, expected):
     start_and_check_rows(member, expected)
+    for producer_id, sequence, row_count, _, is_local_only in BATCHES:
+        if sample_directory.name != "v4" or not is_local_only:  # which version 4's digest covers
+            receipt = member.call_api("put_batch", producer_id, sequence, generate_rows(row_count))
+            assert receipt.is_duplicate
     wait_until(lambda: member.call_api("is_ready"))
     probabilities = member.call_api("score", PROBE_ROWS).probabilities
     if "local_probabilities" in expected:

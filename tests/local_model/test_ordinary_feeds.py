@@ -246,6 +246,19 @@ def test_snapshot_that_learns_what_the_rows_show_is_not_counted_twice(snapshot):
     assert member.measure_quality().gain_share > expected.gain_share - 0.03
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/local-moving-snapshot.md")
+def test_small_member_scores_as_after_a_restart_while_the_snapshot_moves():
+    member = Member().send_rows(create_history(3_000))
+    for share in np.linspace(0.1, 1, 10, dtype=np.float32):
+        member.snapshot = PRIOR + share * (TRUTH - PRIOR)
+        member.model.advance_rounds(7, member.snapshot)
+        if task := member.model.create_refit_task(member.snapshot):
+            task()()
+        restarted = Member(member.snapshot).load_state(member.model.encode_state())
+        scores, expected = expit([member.compute_logits(), restarted.compute_logits()])
+        np.testing.assert_allclose(scores, expected, rtol=0.1)
+
+
 def test_idle_model_scores_as_after_a_restart():
     member = Member().send_rows(ROWS).send_rows(burst := create_burst(25, TERMINAL))
     scores = expit(member.compute_logits(indexes := np.vstack([PROBES, burst.indexes])))
