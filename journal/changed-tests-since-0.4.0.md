@@ -13,7 +13,7 @@ Where an assertion or a case had changed, it ran the original against the new co
 | `test_invalid_roster_certificate_affects_that_member_only` | Only the dialer had the damaged roster. | A lost case, which passes | Both ends |
 | `test_samples.py` | A retry repeats its cursor and `local_only`. | Needed only for a local-only batch of version 4 | The other retries also run without them. |
 | Seed 701655 in `test_irregular_feeds.py` | Its loss is an expected failure, and its traits were not checked. | The system [fails it](local-bursts.md). | The traits are checked again. |
-| `test_new_alliance_waits_for_its_reports_and_stays_calibrated[200]` | The fraud rate of round 500, not 1,500 | A loosening. The original gave 0.798 of the rate, and needs 0.8. | See [rate-before-reports.md](rate-before-reports.md). |
+| `test_new_alliance_waits_for_its_reports_and_stays_calibrated[200]` | The fraud rate of round 500, not 1,500 | A loosening. The original gave 0.798 of the rate, and needs 0.8. | The original case is [an expected failure](rate-before-reports.md). A separate test keeps its limits on the gain share. |
 
 ## The original no longer passes
 
@@ -40,7 +40,7 @@ Where an assertion or a case had changed, it ran the original against the new co
 `test_clock.py`, `test_resources.py`, `test_rollbacks.py`, `test_studies.py`, `test_backtest_violations.py`, `test_content_history.py`, the checker and the
 benchmark's monitor are [restorations](restored-tests.md). `test_learned_changes.py` tested only the checker's deleted excuse.
 
-These were only read: the twins follow their kernels with the same tolerances, the simulated network now reports refused dials and partial frames, and the
+These were only read: `test_resources.py` measures [in a new process](resource-test-order.md) with the same limits, the twins follow their kernels with the same tolerances, the simulated network now reports refused dials and partial frames, and the
 audit's observer echoes each release so that the learner admits rows.
 
 ## A limit of the samples
