@@ -4,8 +4,18 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.local_model.member import PRIOR, ROW_COUNT, TRUTH, Member, create_history, remove_labels
+from tests.local_model.member import (
+    NOW_S,
+    PRIOR,
+    ROW_COUNT,
+    TRUTH,
+    Member,
+    create_history,
+    remove_labels,
+    remove_times,
+)
 from tests.local_model.support import TERMINAL, create_reports
+from tests.local_model.test_mixed_feeds import create_late_reports
 from tests.local_model.test_ordinary_feeds import create_burst, select_period
 
 FRAUD_RATE = 0.004
@@ -82,3 +92,29 @@ def test_flood_raises_the_score_of_a_missing_merchant_that_is_rare():
     member.send_rows(create_history(), create_burst(300, TERMINAL))
     assert member.measure_terminal_factor() > 20
     assert member.measure_quality().level == pytest.approx(1, abs=0.25)
+
+
+@pytest.mark.parametrize("later_share", [0, 0.1])
+def test_untimed_reports_without_a_merchant_stay_in_the_period_of_such_rows(later_share):
+    rows, rng = create_history(seed=10), np.random.default_rng(0)
+    shares = np.where(np.arange(ROW_COUNT) < 0.85 * ROW_COUNT, 0.9, later_share)
+    rows.indexes[rng.random(ROW_COUNT) < shares, -1] = TERMINAL
+    reports = remove_times(create_late_reports(rows, ROW_COUNT / 10))
+    member = Member(PRIOR, missing_indexes=[TERMINAL]).send_rows(remove_labels(rows), reports)
+    assert 0.5 < member.measure_quality().level < 2
+    assert member.measure_terminal_factor() < 2
+
+
+def test_reports_that_alone_lack_the_merchant_keep_the_level_of_the_others():
+    rows, shares = create_history(2 * ROW_COUNT, seed=10), np.linspace(0, 1, 2 * ROW_COUNT)
+    uniforms, transactions = (
+        np.random.default_rng(0).random(len(shares)),
+        remove_labels(rows.select_rows(shares >= 0)),
+    )
+    transactions.indexes[uniforms < 0.05, -1] = TERMINAL
+    rows.indexes[uniforms < np.where(shares < 0.6, 0.05, 0.9), -1] = TERMINAL
+    member = Member(PRIOR, missing_indexes=[TERMINAL])
+    member.send_rows(
+        transactions, create_late_reports(rows, ROW_COUNT / 5), arrival_s=NOW_S + ROW_COUNT
+    )
+    assert 0.5 < member.measure_quality().level < 2

@@ -62,6 +62,7 @@ def align_reports(
     field_sizes: Sequence[int],
     base_rate: float,
     lost_until_s: float | None,
+    missing_indexes: Sequence[int],
 ) -> Rows:
     """An upgrade has lost transactions from before `lost_until_s`, unless that is None."""
     max_unjoined_rate = MAX_UNJOINED_RATE_FACTOR * base_rate
@@ -71,7 +72,7 @@ def align_reports(
     sample = _drop_frauds_without_controls(sample, max_unjoined_rate, lost_until_s)
     sample = _drop_unjoined_reports(_spread_rounded_times(sample), field_sizes, max_unjoined_rate)
     sample = _replace_later_values(sample, field_sizes)
-    sample = _impute_times(sample, replaced_rows, field_sizes, max_unjoined_rate)
+    sample = _impute_times(sample, replaced_rows, field_sizes, max_unjoined_rate, missing_indexes)
     return drop_reports_of_absent_values(sample, field_sizes)
 
 
@@ -314,7 +315,11 @@ def _replace_later_values(sample: Rows, field_sizes: Sequence[int]) -> Rows:
 
 
 def _impute_times(
-    sample: Rows, replaced_rows: Rows, field_sizes: Sequence[int], max_unjoined_rate: float
+    sample: Rows,
+    replaced_rows: Rows,
+    field_sizes: Sequence[int],
+    max_unjoined_rate: float,
+    missing_indexes: Sequence[int],
 ) -> Rows:
     """Place the statements that have no time, and those whose transactions have none."""
     codes, flags, times = sample["code"], sample["flags"], sample["time_s"]
@@ -325,6 +330,18 @@ def _impute_times(
     has_reports = is_open.any() and not (flags[is_unmatched] & LABELLED_FRAUD).all()
     is_control = is_open if has_reports else find_controls(codes)
     is_copied = flags & TIME_COPIED > 0
+    has_merchant = get_merchants(sample, field_sizes, missing_indexes) > 0
+
+    def spread_statements(is_moved: BoolArray, is_peer: BoolArray) -> None:
+        """Rows without a merchant may be from another period than the others."""
+        is_split = (
+            MIN_OUTSIDE_SHARE
+            < (is_peer & has_merchant).sum() / max(1, is_peer.sum())
+            < 1 - MIN_OUTSIDE_SHARE
+        )
+        for part in (has_merchant, ~has_merchant) if is_split else (True,):
+            _spread_statements(sample, is_moved & part, is_peer & part, field_sizes)
+
     is_candidate = is_unmatched | is_copied
     is_early = _find_early_statements(sample, is_candidate, is_control, max_unjoined_rate)
     is_early &= is_copied.any()  # Without any join, all controls share the statements.
@@ -333,10 +350,10 @@ def _impute_times(
         sample, replaced_rows, is_candidate & ~is_early, field_sizes, early_share
     )
     if (is_copied | is_found).any() and 0 < is_timed[is_control].sum() < is_control.sum():
-        _spread_statements(sample, is_unmatched & is_found, is_control & ~is_timed, field_sizes)
-        _spread_statements(sample, is_unmatched & ~is_found, is_control & is_timed, field_sizes)
+        spread_statements(is_unmatched & is_found, is_control & ~is_timed)
+        spread_statements(is_unmatched & ~is_found, is_control & is_timed)
     else:
-        _spread_statements(sample, is_unmatched, is_control, field_sizes)
+        spread_statements(is_unmatched, is_control)
         if not is_copied.any():  # Nothing tells which belong to untimed rows.
             sample["flags"][is_unmatched] &= ~np.uint8(UNTIMED)
 
@@ -359,7 +376,7 @@ def _impute_times(
     is_outside |= _find_statements_of_untimed_rows(
         sample, replaced_rows, is_statement & ~is_outside, field_sizes
     )
-    _spread_statements(sample, is_outside, is_peer, field_sizes)
+    spread_statements(is_outside, is_peer)
     return _sort_sample(sample)
 
 
