@@ -125,3 +125,23 @@ def test_reports_under_other_ids_count_in_the_period_of_the_transactions(periods
     reports.id_hashes += np.uint64(1)
     batches = (select_period(TRANSACTIONS, *period) for period in periods)
     assert Member().send_rows(*batches, reports).measure_quality().gain_share > 0.3
+
+
+@pytest.mark.parametrize("step", [3, 50, 2_000])
+def test_rows_without_times_do_not_let_older_reports_under_other_ids_erase_the_others(step):
+    reports, rows = select_period(REPORTS, 0, 1), select_period(TRANSACTIONS, 0.7, 1)
+    reports.id_hashes += np.uint64(1)
+    is_timed = np.arange(rows.row_count) % step > 0
+    batches = rows.select_rows(is_timed), remove_times(rows.select_rows(~is_timed))
+    assert Member().send_rows(*batches, reports).measure_quality().gain_share > 0.3
+
+
+def test_files_without_times_and_ids_are_no_gap():
+    member = Member()
+    for index in range(40):
+        rows = select_period(TRANSACTIONS, index / 40, (index + 1) / 40)
+        rows.id_hashes[:] = 0
+        member.send_batch(
+            remove_times(rows) if 1 < index < 38 else rows, float(rows.event_times[-1])
+        )
+    check_quality(member.send_rows(REPORTS), 0.5)

@@ -96,10 +96,10 @@ def test_flood_raises_the_score_of_a_missing_merchant_that_is_rare():
 
 @pytest.mark.parametrize("later_share", [0, 0.1])
 def test_untimed_reports_without_a_merchant_stay_in_the_period_of_such_rows(later_share):
-    rows, rng = create_history(seed=10), np.random.default_rng(0)
-    shares = np.where(np.arange(ROW_COUNT) < 0.85 * ROW_COUNT, 0.9, later_share)
-    rows.indexes[rng.random(ROW_COUNT) < shares, -1] = TERMINAL
-    reports = remove_times(create_late_reports(rows, ROW_COUNT / 10))
+    rows, rng = create_history(2 * ROW_COUNT, NOW_S - 2 * ROW_COUNT, 10), np.random.default_rng(0)
+    shares = np.where(np.linspace(0, 1, rows.row_count) < 0.85, 0.9, later_share)
+    rows.indexes[rng.random(rows.row_count) < shares, -1] = TERMINAL
+    reports = remove_times(create_late_reports(rows, ROW_COUNT / 5))
     member = Member(PRIOR, missing_indexes=[TERMINAL]).send_rows(remove_labels(rows), reports)
     assert 0.5 < member.measure_quality().level < 2
     assert member.measure_terminal_factor() < 2

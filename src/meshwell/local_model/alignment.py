@@ -183,8 +183,7 @@ def _drop_unjoined_reports(
     is_decided &= is_ordinary
     # Most reports may have other ids, even if some before or after them have met a transaction.
     runs = is_joined.cumsum()
-    # Reports from outside the controls' period never count.
-    is_inside = has_untimed_controls | (is_control.cumsum()[indexes] % len(rates) > 0)
+    is_inside = _find_reports_in_period(sample, is_report, max_unjoined_rate)[indexes]
     is_run = is_ordinary & is_inside
     is_run &= runs == np.bincount(runs, is_run).argmax()
     inside_count = (is_decided & is_inside).sum()
@@ -220,6 +219,20 @@ def _drop_unjoined_reports(
     return np.delete(sample, indexes[is_dropped]) if is_dropped.any() else sample
 
 
+def _find_reports_in_period(
+    sample: Rows, is_report: BoolArray, max_unjoined_rate: float
+) -> BoolArray:
+    """Return the reports among the timed controls, or all if untimed controls can explain the rest."""
+    is_control, is_timed = find_controls(sample["code"]), sample["flags"] & UNTIMED == 0
+    positions = (is_control & is_timed).cumsum()
+    is_inside, is_peer = (
+        is_report & (positions > 0) & (positions < positions[-1]),
+        is_control & ~is_timed,
+    )
+    is_explained = _is_rate_plausible(sample, is_report & ~is_inside, is_peer, max_unjoined_rate)
+    return is_report if is_peer.any() and (is_explained or not is_inside.any()) else is_inside
+
+
 def _find_unsent_runs(
     values: IndexArray, is_sent: BoolArray, indexes: IntArray, is_unjoined: BoolArray
 ) -> BoolArray:
@@ -245,7 +258,7 @@ def _drop_reports_in_gaps(sample: Rows, max_unjoined_rate: float) -> Rows:
     bounds = np.linspace(0, len(times) - 1, GAP_BLOCK_COUNT + 1).astype(np.int64)
     blocks = bounds[1:-1].searchsorted(is_control.cumsum())
     fraud_counts = np.bincount(blocks, find_frauds(sample["code"]) & is_timed)
-    exposures = np.bincount(blocks, is_control / sample["rate"])
+    exposures = np.bincount(blocks, find_controls(sample["code"]) / sample["rate"])
     frauds = np.bincount(blocks, is_report / sample["rate"])
     is_report &= (frauds > MIN_GAP_FACTOR * max_unjoined_rate * exposures)[blocks]
     for sizes in (np.diff(times[bounds]), fraud_counts + 1):
