@@ -9,6 +9,11 @@
 **Fix.** The learner passes the parameters of missing values, and `get_merchants` gives such rows no merchant. The two feeds give 0.95 and 1.02.
 Like any other value, a missing one still explains a burst if at most 1.5% of the rows have it.
 
+**A regression.** Our own generator then found levels of 0.01. The column had recently been filled and the reports had no times, so those without a merchant
+were spread into the period without such controls. As a merchant, the missing value had been kept from deciding other scores, at the price of
+scoring over 100 times too high itself. It is again fitted apart if it has too many of a block's frauds, after the limit per block. And reports without times
+are spread separately over the rows with and without a merchant. The others score 1.4 to 1.5 times their rate, and those rows 0.9.
+
 **Cost.** A real campaign among rows without a merchant, if those are common, is followed as late as any other rise of the rate.
 
-**Tests.** `test_flood_among_rows_without_a_merchant_raises_no_score`, and one on a learner in `tests/core/test_label_changes.py`.
+**Tests.** `test_flood_among_rows_without_a_merchant_raises_no_score`, the tests after it, and one on a learner in `tests/core/test_label_changes.py`.

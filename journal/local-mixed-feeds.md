@@ -24,7 +24,7 @@ only frauds have, and `test_card_features.py` failed. New values must now be in 
 
 ## Bugs in the fix
 
-A second tester found the first six, and the generator's seeds 500499 and 501325 the last.
+A second tester found the first six, and generated feeds the others (seeds 500499 and 501325 the last).
 
 | First attempt | What it broke | Now |
 | --- | --- | --- |
@@ -34,12 +34,14 @@ A second tester found the first six, and the generator's seeds 500499 and 501325
 | Separate frauds were spread over all controls. | Unlabelled transactions followed: 0.22 | Labelled controls take them, if any exist. |
 | A young feed kept the whole declared rate. | A member with a sixth of that rate: 4.6 | An extrapolation bounds the floor. Its slope is tuned: half of it left a level of 0.44. |
 | A gap was judged only against the median block. | A pilot before a dense, unreported feed lost all its reports. | A gap also needs 30 times the declared rate. |
+| The plateau was sought at a third of the feed's period. | A mature history, a long gap and one new report: 2.6 (seed 2001608) | A third of the rows is a limit, which gives 1.2. |
+| A gap was measured in timed controls only. | Months of files without times and ids lost their reports: 0.27 | All controls count, which gives 1.0. |
 | The rate before an outage included bursts and chance. | 2.2 and 2.4 | It excludes bursts, less one standard deviation. |
 
 ## Costs and limits
 
 - A young feed with less fraud than declared scores too high, and one whose delays have no mode too low.
 - A member whose reports have other ids than its transactions, and over three times the declared rate, no longer learns from them.
-- Reports without times, large fields, and columns that stay over 80% blank are not corrected for a newly filled column.
+- Reports without times and columns that stay over 80% blank are not corrected for a newly filled column.
 - A large member's rare product may have no report that is known to lack its transaction.
 - Frauds that arrive in the same batch as the first of many legitimate files are dated with that file.

@@ -36,3 +36,7 @@ An independent tester of local scores sent 150 days of disputes with 30 days of 
 mean was 88 times the fraud rate. The older reports were the longest run without a join, but only the run's few reports within the transactions' period
 were tested against the declared rate. So all reports passed for ones with other ids. The run is now chosen within that period, and the product scores 0.001.
 The test is `test_reports_from_before_the_transactions_change_no_score`.
+
+The same tester showed that one transaction without a time turned that restriction off, so a longer dispute file under case numbers trained nothing: a gain
+share of 0.01, against 0.65 in 0.4.0. Reports from outside the timed period now count only if the untimed controls can explain them, which gives 0.65.
+The test is `test_rows_without_times_do_not_let_older_reports_under_other_ids_erase_the_others`.

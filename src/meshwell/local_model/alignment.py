@@ -11,6 +11,7 @@ import numpy as np
 from meshwell.arrays import BoolArray, Float64Array, IndexArray, IntArray
 from meshwell.features import LabelCode
 from meshwell.local_model.absences import drop_reports_of_absent_values
+from meshwell.local_model.blank_periods import replace_values_in_blank_periods
 from meshwell.local_model.exposure import estimate_risks
 from meshwell.local_model.replaced import find_untimed_transactions, restore_first_reports
 from meshwell.local_model.sample import (
@@ -72,6 +73,7 @@ def align_reports(
     sample = _drop_frauds_without_controls(sample, max_unjoined_rate, lost_until_s)
     sample = _drop_unjoined_reports(_spread_rounded_times(sample), field_sizes, max_unjoined_rate)
     sample = _replace_later_values(sample, field_sizes)
+    sample = replace_values_in_blank_periods(sample, field_sizes, missing_indexes)
     sample = _impute_times(sample, replaced_rows, field_sizes, max_unjoined_rate, missing_indexes)
     return drop_reports_of_absent_values(sample, field_sizes)
 

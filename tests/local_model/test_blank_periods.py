@@ -1,0 +1,54 @@
+"""A column of a large field is blank in the transactions of one period, but not in their reports."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from meshwell.features import EncodedBatch, LabelCode
+from meshwell.local_model import LocalModel
+from tests.local_model.irregular_feeds import OFFSETS, SIZES, draw_indexes
+from tests.local_model.support import START_S, change_code, create_prior
+from tests.local_model.test_mixed_feeds import create_late_reports
+
+ROW_COUNT, FRAUD_RATE, MISSING_INDEX = 200_000, 0.003, OFFSETS[-2] - 1
+PRIOR = create_prior(FRAUD_RATE, sum(SIZES))
+
+
+def create_history():
+    rng, numbers = np.random.default_rng(0), np.arange(ROW_COUNT)
+    indexes, labels = draw_indexes(rng, ROW_COUNT), np.uint8(rng.random(ROW_COUNT) < FRAUD_RATE)
+    indexes[:, -2] = indexes[:, -2].clip(max=MISSING_INDEX - 1)
+    return EncodedBatch(indexes, labels, np.uint64(numbers + 1), START_S + numbers)
+
+
+def compute_mean_score(indexes, *batches):
+    model = LocalModel(PRIOR, SIZES, FRAUD_RATE, missing_indexes=[MISSING_INDEX])
+    for batch in batches:
+        model.learn_rows(batch)
+    return expit(model.compute_logits(PRIOR, indexes)).mean()
+
+
+@pytest.mark.parametrize("column", ["many-values", "one-value", "crossed"])
+@pytest.mark.parametrize("period", [(0, 0.95), (0.5, 1)], ids=["begins", "ends"])
+def test_column_that_only_the_reports_of_a_period_have_keeps_the_level(period, column):
+    rows = create_history()
+    if column == "one-value":
+        rows.indexes[:, -2] = MISSING_INDEX - 1
+    reports = create_late_reports(rows, ROW_COUNT / 10)
+    blank = slice(*(int(share * ROW_COUNT) for share in period))
+    rows.indexes[blank, -2] = MISSING_INDEX
+    if column == "crossed":
+        rows.indexes[blank, -1] = OFFSETS[-1] - rows.indexes[blank, 1]
+    score = compute_mean_score(
+        rows.indexes[-5_000:], change_code(rows, LabelCode.TRANSACTION), reports
+    )
+    assert 0.5 < score / FRAUD_RATE < 2
+
+
+def test_column_that_only_frauds_fill_raises_their_scores():
+    rows = create_history()
+    rows.indexes[:, -2] = MISSING_INDEX
+    frauds = np.flatnonzero(rows.labels)[::2]
+    rows.indexes[frauds, -2] = MISSING_INDEX - 1
+    batches = change_code(rows, LabelCode.TRANSACTION), create_late_reports(rows, 600)
+    assert compute_mean_score(rows.indexes[frauds], *batches) > 0.3
