@@ -9,7 +9,7 @@
 
 **Fix.** `blank_periods.py` finds runs of over 200 controls with the missing value, in a field that is otherwise filled. A report in such a run takes a
 control's value, also in the field's crosses. The levels are 1.0 to 1.1. A first version recognized every field by its number of distinct
-values, and so missed a country that is always the same.
+values, and so missed a country that is always the same. It also erased a value that only frauds have, so the field must now be filled in over 50 controls.
 
 **Limits.** Reports without times are not corrected. Nor are reports that lack a value which their transactions had, or a column that
 only the reports ever fill, since a value that only frauds have gives the same sample.

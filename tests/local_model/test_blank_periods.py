@@ -1,4 +1,4 @@
-"""A column of a large field is blank in the transactions of one period, but not in their reports."""
+"""A large field's column is blank in the transactions of one period, but not in their reports."""
 
 import numpy as np
 import pytest

@@ -224,7 +224,7 @@ def _drop_unjoined_reports(
 def _find_reports_in_period(
     sample: Rows, is_report: BoolArray, max_unjoined_rate: float
 ) -> BoolArray:
-    """Return the reports among the timed controls, or all if untimed controls can explain the rest."""
+    """Return the reports among the timed controls, or all if untimed ones explain the rest."""
     is_control, is_timed = find_controls(sample["code"]), sample["flags"] & UNTIMED == 0
     positions = (is_control & is_timed).cumsum()
     is_inside, is_peer = (

@@ -31,7 +31,9 @@ def replace_values_in_blank_periods(
         is_filled = ~np.isin(sample["indexes"][controls, field], missing_indexes)
         runs = is_filled.cumsum()
         is_blank = ~is_filled & (np.bincount(runs)[runs] > MIN_BLANK_COUNT)
-        if not is_blank.any() or is_filled.sum() <= MIN_FILLED_SHARE * np.sum(~is_blank):
+        # A value that only frauds have is in a few controls, whose reports are still to come.
+        min_filled_count = MIN_FILLED_SHARE * (np.sum(~is_blank) + MIN_BLANK_COUNT)
+        if not is_blank.any() or is_filled.sum() <= min_filled_count:
             continue
         sample = sample.copy()
         for index in fields:
