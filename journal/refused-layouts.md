@@ -19,4 +19,7 @@ a status of C for cleared. A third showed that signs were counted per chunk, so 
 transaction type was refused at its refunds. A fourth showed that a majority of the whole file misses a change of the convention. A fifth of the rows is a compromise:
 below it, such a change has the bytes of sorted refunds.
 
+A fifth found that an AM/PM column passed beside times with dots, or with the letters A and P. Those letters count only under a name
+such as `AM/PM`, because a status column has them too. The same tester's `Txn Tm` is now joined with `Txn Date`.
+
 The tests are `tests/importer/test_layout_refusals.py` and, for AM/PM, `test_ambiguous_times.py`.

@@ -11,6 +11,7 @@ as the manual says. The last two rows were found while writing the test.
 | A date order that other rows showed | Refused as ambiguous. | The header records it. |
 | A decimal comma that other rows showed | `1.234` silently became a fraction. | The header records it, if a cell depends on it. |
 | JSON Lines with a new key in a later chunk | Earlier rows had too few cells. | Rows are padded. |
+| JSON Lines that omit a null in every row (a later tester) | Refused: the column was absent. | It has an empty column. |
 
 The common cause: the file was written in one fixed form, and what the reader had inferred was lost.
 The inferred values are in a column's name, so that no row decides how another is read. Rewriting the

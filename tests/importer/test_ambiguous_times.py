@@ -17,6 +17,7 @@ EXPECTED = [time.timestamp() for time in TIMES]
 SOURCES = [
     {"Transaction Date": "%F", "Transaction Time": "%T"},
     {"Txn Date": "%F", "Time": "%T"},
+    {"Txn Date": "%Y%m%d", "Txn Tm": "%H%M%S"},
     {"Date": "%F", "Time": "%T"},
     {"Transaction Date": "%F %T"},
     {"Date": "%F %T"},
@@ -136,6 +137,20 @@ def test_am_or_pm_in_its_own_column_is_not_ignored(source, read_times):
         read_times([format_columns(source | {"AM/PM": "%p"}, time) for time in TIMES])
     source = {name: text.replace("%I", "%H") for name, text in source.items()} | {"AM/PM": "%p"}
     assert read_times([format_columns(source, time) for time in TIMES]) == EXPECTED
+
+
+@pytest.mark.parametrize("words", [("AM", "PM"), ("A", "P"), ("a. m.", "p. m.")])
+@pytest.mark.parametrize("source", [{"Date": "%F", "Time": "%I.%M.%S"}, {"Date": "%F-%I.%M.%S"}])
+def test_am_or_pm_column_is_refused_in_every_spelling(source, words, read_times):
+    rows = [format_columns(source, time) | {"AM/PM": words[time.hour // 12]} for time in TIMES]
+    with pytest.raises(InvalidInputError, match="has the AM or PM"):
+        read_times(rows)
+
+
+@pytest.mark.parametrize("status", ["A", "P"])
+def test_status_letters_are_not_am_or_pm(status, read_times):
+    rows = [format_columns({"Date": "%F %T"}, time) | {"Status": status} for time in TIMES]
+    assert read_times(rows) == EXPECTED
 
 
 def test_mapped_date_is_joined_with_its_time_of_day_and_not_a_load_time(read_times):

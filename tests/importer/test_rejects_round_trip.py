@@ -58,3 +58,12 @@ def test_rejects_of_json_lines_have_the_columns_of_later_chunks(driver, monkeypa
     text = format_json_lines([first_row | {"is_fraud": "~"}, *rows, last_row | {"device": 1}])
     assert driver.ingest_text(text, "--rejects", driver.rejects_path) == (29, 0, 1)
     assert driver.ingest_text(driver.rejects_path.read_bytes().replace(b"~", b"0")) == (1, 0, 0)
+
+
+@pytest.mark.parametrize("name", ["merchant_id", "mcc", "amount"])
+def test_rejects_of_json_lines_have_a_column_for_an_omitted_null(driver, name):
+    keys = sorted(driver.rows[0].keys() - {name, "id"})
+    first_row, *rows = ({key: row[key] for key in keys} for row in driver.rows[:30])
+    text = format_json_lines([first_row | {"is_fraud": "~"}, *rows])
+    assert driver.ingest_text(text, "--rejects", driver.rejects_path) == (29, 0, 1)
+    assert driver.ingest_text(driver.rejects_path.read_bytes().replace(b"~", b"0")) == (1, 0, 0)

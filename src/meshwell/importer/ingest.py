@@ -114,6 +114,7 @@ class FileIngest:
             self.summary.rejected_row_count += len(chunk.rejections)
             if self.rejects is not None:
                 indexes = self.reader.column_indexes.values()
+                self.rejects.omitted_names = self.reader.omitted_names
                 self.rejects.add_rows(
                     chunk, indexes, self.reader.date_order, self.reader.decimal_mark
                 )

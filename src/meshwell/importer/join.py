@@ -177,7 +177,12 @@ def open_report_join(
     mapping = {**options.column_mapping, EVENT_TIME_COLUMN: ""}
     mapping |= dict.fromkeys(spec.column_names, "")
     mapping |= {ID_COLUMN: report_id_column} if report_id_column else {}
-    report_options = replace(options, column_mapping=mapping, time_zone=options.time_zone or UTC)
+    report_options = replace(
+        options,
+        column_mapping=mapping,
+        optional_columns=[spec.label_column],
+        time_zone=options.time_zone or UTC,
+    )
     with open_file_reader(reports_path, spec, report_options, RowKind.FRAUD_REPORTS) as reports:
         if options.time_zone is None:  # To demand one would shift the transactions' derived hours.
             reports.table.notes.append("A report time without a UTC offset is read as UTC.")

@@ -68,6 +68,7 @@ class ReadOptions:
     `time_zone` applies to the times that state none. `anonymous_columns` identify no cardholder,
     however many categories they have. `is_complete` states that the last line is not truncated.
     `has_signed_amounts` states that exactly the negative amounts are refunds.
+    `optional_columns` may be absent although `column_mapping` names them.
     """
 
     file_format: FileFormat | None = None
@@ -82,6 +83,7 @@ class ReadOptions:
     time_digits: str | None = None
     is_complete: bool = False
     has_signed_amounts: bool = False
+    optional_columns: Sequence[str] = ()
 
     def remove_report_mapping(self) -> "ReadOptions":
         """Return the options for a file of transactions, if these also describe a dispute file."""
@@ -99,7 +101,8 @@ class ReadOptions:
         for name in names:
             key = next((key for key in self.list_column_keys([name]) if key in keys), None)
             if key is None:
-                if file_column := self.column_mapping.get(name):
+                file_column = self.column_mapping.get(name)
+                if file_column and name not in self.optional_columns:
                     raise InvalidInputError(
                         f"the file has no column {file_column!r} to map to {name!r}"
                     )

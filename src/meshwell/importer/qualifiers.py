@@ -17,9 +17,10 @@ MIN_NEGATIVE_COUNT = 3  # A small file of an ordinary feed can have fewer refund
 MAX_REFUND_SHARE = 0.2  # Of the rows up to a chunk that is mostly negative.
 MIN_MIDNIGHT_COUNT = 8
 
-_MERIDIEM_PATTERN = r"(?i)^\s*([ap]\.?m\.?)?\s*$"
+_MERIDIEM_PATTERN = r"(?i)^\s*([ap]\.?( ?m\.?)?)?\s*$"
+_MERIDIEM_NAME_PATTERN = re.compile(r"(?i)am(.?or)?.?pm|meridi|^a.?p$")
 # The hours, without a zone or a suffix, that each half of the day would change.
-_HOURS_BY_MERIDIEM = {r"(?i)^\s*a\.?m\b": "12", r"(?i)^\s*p\.?m\b": "(0?[1-9]|1[01])"}
+_HOURS_BY_MERIDIEM = {"a": "12", "p": "(0?[1-9]|1[01])"}
 _MIDNIGHT_PATTERN = (
     r"(?i)\d[ t](0?0:00(:00(\.0+)?)?|12:00(:00(\.0+)?)? ?am) ?(z|utc|[-+][\d:]+)?\s*$"
 )
@@ -39,9 +40,12 @@ _OTHER_NAME_PATTERN = re.compile(
 
 def check_meridiems(name: str, cells: pa.Array, unread_columns: Mapping[str, pa.Array]) -> None:
     for column_name, meridiems in _find_columns(unread_columns, _MERIDIEM_PATTERN):
-        for meridiem, hour in _HOURS_BY_MERIDIEM.items():
-            marked_cells = cells.filter(pc.match_substring_regex(meridiems, meridiem))
-            pattern = rf"(^|[ T]){hour}:\d\d([:.,]\d+)*\s*$|^{hour}$"
+        # Under another name, A and P can be statuses, such as approved and pending.
+        suffix = "m?" if _MERIDIEM_NAME_PATTERN.search(column_name) else "m"
+        for letter, hour in _HOURS_BY_MERIDIEM.items():
+            is_marked = pc.match_substring_regex(meridiems, rf"(?i)^\s*{letter}\.? ?{suffix}\b")
+            marked_cells = normalize_separators(cells.filter(is_marked))
+            pattern = rf"(^|[ T]){hour}[:.]\d\d([:.,]\d+)*\s*$|^{hour}$"
             if pc.match_substring_regex(marked_cells, pattern).true_count:
                 raise InvalidInputError(
                     f"column {format_value(column_name)} has the AM or PM of {name!r}; write it in "

@@ -174,8 +174,8 @@ class FileReader:
         may_omit = not self.table.has_header and len(set(indexes.values())) == len(header)
         may_omit &= self.kind is not RowKind.FRAUD_REPORTS  # A join adds their features.
         may_omit &= bool((indexes.keys() - self._derived_hour_names) & {*self.spec.column_names})
-        self._omitted_names = [x for x in absent_names if may_omit and x in self.spec.column_names]
-        if absent_names := [name for name in absent_names if name not in self._omitted_names]:
+        self.omitted_names = [x for x in absent_names if may_omit and x in self.spec.column_names]
+        if absent_names := [name for name in absent_names if name not in self.omitted_names]:
             file_columns = ", ".join(map(format_value, header[:MAX_LISTED_COLUMN_COUNT]))
             advice = "map a column with --column NAME=FILE_COLUMN"
             if self.spec.label_column in absent_names:
@@ -244,7 +244,7 @@ class FileReader:
             check_time_aliases(name, original, source, self.options)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
         cells |= dict.fromkeys(
-            self.blank_names + self._omitted_names, pa.repeat("", len(source.cells))
+            self.blank_names + self.omitted_names, pa.repeat("", len(source.cells))
         )
         if source.header[0] == REJECT_COLUMNS[0]:
             cells = {name: unescape_cells(column) for name, column in cells.items()}

@@ -89,6 +89,7 @@ class RejectsWriter:
         self._encoding = "utf-8-sig" if codecs.lookup(encoding).name == "utf-8" else encoding
         self._names_by_index: dict[int, str] = {}
         self._option_values: dict[str, str] = {}
+        self.omitted_names: list[str] = []  # JSON Lines need no key for these, but CSV a column.
 
     def add_rows(
         self,
@@ -124,7 +125,7 @@ class RejectsWriter:
         with open(descriptor, "w", encoding=self._encoding, errors="replace", newline="") as file:
             if is_regular_file(path):
                 os.fchmod(descriptor, SECRET_MODE)
-            header = [*REJECT_COLUMNS, *self._names_by_index.values()]
+            header = [*REJECT_COLUMNS, *self._names_by_index.values(), *self.omitted_names]
             if self._option_values:
                 header.append(" ".join([_OPTIONS_COLUMN, *chain(*self._option_values.items())]))
             self._buffer.seek(0)
