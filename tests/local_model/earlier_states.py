@@ -26,6 +26,11 @@ from tests.local_model.member import (
 from tests.local_model.support import SIZES, TERMINAL, change_code, create_reports
 
 PATH = Path(__file__).with_suffix(".msgpack.xz")
+PARTLY_LABELLED_NAMES = [
+    "transactions reviewed",
+    "reviewed transactions",
+    "even-labelled odd-transactions",
+]
 SCRIPT = """
 import pickle, sys
 prior, sizes, probes, now_s, batches, state = pickle.load(sys.stdin.buffer)
@@ -43,7 +48,11 @@ for indexes, labels, *_, times in batches: model.learn_rows(prior, indexes, labe
     "0.4.0": """from meshwell.features import EncodedBatch
 from meshwell.local_model import LocalModel
 model = LocalModel(prior, sizes, 0.003, state)
-for batch in batches: model.learn_rows(EncodedBatch(*batch), now_s), model.refit_model(prior)""",
+ids = set()
+for rows in (EncodedBatch(*batch) for batch in batches):
+    is_restated = rows.labels.max() <= 1 and ids.issuperset(rows.id_hashes.tolist())
+    (model.restate_rows if is_restated else model.learn_rows)(rows, now_s)
+    model.refit_model(prior), ids.update(rows.id_hashes.tolist())""",
 }
 
 
@@ -61,6 +70,9 @@ def create_files():
         "first-labelled": rows.select_rows(slice(2_000)),
         "provisional": provisional,
         "corrections": rows.select_rows(missed),
+        "reviewed": rows.select_rows((rows.labels == 1) | (np.arange(rows.row_count) % 50 == 0)),
+        "even-labelled": rows.select_rows(np.arange(0, rows.row_count, 2)),
+        "odd-transactions": remove_labels(rows).select_rows(np.arange(1, rows.row_count, 2)),
         "transactions": remove_labels(rows),
         "untimed-transactions": remove_times(remove_labels(rows)),
         "reports": reports,
@@ -108,8 +120,8 @@ def write_states(interpreters):
     states["0.4.0"] = {  # as it migrated those of 0.3.0
         names: run_release("0.4.0", "", state) for names, (state, _) in states["0.3.0"].items()
     }
-    names = "transactions older-untimed-reports"
-    states["0.4.0"][names] = run_release("0.4.0", names)
+    for names in ["transactions older-untimed-reports", *PARTLY_LABELLED_NAMES]:
+        states["0.4.0"][names] = run_release("0.4.0", names)
     PATH.write_bytes(lzma.compress(msgspec.msgpack.encode(states), preset=9))
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from meshwell.features import LabelCode
 from meshwell.local_model.sample import create_row_dtype
-from tests.local_model.earlier_states import get_batches, load_states
+from tests.local_model.earlier_states import PARTLY_LABELLED_NAMES, get_batches, load_states
 from tests.local_model.member import (
     NOW_S,
     PRIOR,
@@ -40,12 +40,18 @@ def check_quality(quality, expected, gain_share_tolerance=0.1):
         (release, names)
         for release, item in load_states().items()
         for names in item
-        if "untimed-reports" not in names
+        if "untimed-reports" not in names and "reviewed" not in names
     ],
 )
 def test_upgrade_keeps_the_scores(release, names):
     expected = measure_logits(np.frombuffer(load_states()[release][names][1], "<f2").astype(float))
     check_quality(upgrade_member(release, names).measure_quality(), expected, 0.05)
+
+
+@pytest.mark.parametrize("names", PARTLY_LABELLED_NAMES)
+def test_labels_for_some_rows_count_as_without_an_upgrade(names):
+    expected = Member().send_rows(*get_batches(names)).measure_quality()
+    check_quality(upgrade_member("0.4.0", names).measure_quality(), expected)
 
 
 @pytest.mark.parametrize(
