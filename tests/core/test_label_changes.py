@@ -5,7 +5,9 @@ import itertools
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from meshwell.core.records import BatchRecord
 from meshwell.features import BENCHMARK_FEATURES, EncodedBatch, LabelCode, RowEncoder
 from meshwell.local_model import LocalModel
 from tests.core.network import create_batch
@@ -101,3 +103,42 @@ def test_flood_among_rows_without_merchant_id_does_not_raise_their_scores(networ
     network.send_rows(rows, is_local_only=True)
     network.restart_learner(0)
     assert network.learners[0].score_rows(rows.indexes[:40_000:2], use_snapshot=False).mean() < 0.01
+
+
+def replay_without_report_times(network, monkeypatch):
+    """Restart as from a batch log of release 0.3.0."""
+    decode_rows = BatchRecord.decode_rows
+    with monkeypatch.context() as context:
+        context.setattr(
+            BatchRecord,
+            "decode_rows",
+            lambda record, count: decode_rows(replace(record, report_times=b""), count),
+        )
+        return network.restart_learner(0)
+
+
+def test_replayed_reports_without_dates_allow_for_later_ones(network, monkeypatch):
+    rng, ages_s = np.random.default_rng(0), np.linspace(44, 0.01, 20_000) * 86_400
+    rows = network.create_rows(np.arange(1, 20_001), -ages_s, TRANSACTION)
+    delays_s = 7 * 86_400 * rng.lognormal(0, 1, 20_000)
+    reports = rows.select_rows(is_reported := (rng.random(20_000) < 0.03) & (delays_s < ages_s))
+    reports.labels[:], reports.event_times = REPORT, reports.event_times + delays_s[is_reported]
+    network.send_rows(rows)
+    network.send_rows(reports)
+    learner = replay_without_report_times(network, monkeypatch)
+    assert 0.8 < learner.score_rows(rows.indexes, use_snapshot=False).mean() / 0.03 < 1.4
+
+
+def test_replayed_retractions_without_dates_stand_against_resent_reports(network, monkeypatch):
+    rows = network.create_rows(np.arange(1, 5_001), -np.linspace(9e5, 8e5, 5_000), TRANSACTION)
+    rows.indexes[::50, -1] = rows.indexes[0, -1]
+    reports, retractions = (rows.select_rows(np.arange(0, 5_000, 50)) for _ in range(2))
+    for batch, code in ((reports, REPORT), (retractions, RETRACTION)):
+        batch.labels[:], batch.event_times = code, batch.event_times + 1_000 * code
+    for batch in (rows, reports, retractions):
+        network.send_rows(batch)
+    replay_without_report_times(network, monkeypatch)
+    network.run_rounds(30)
+    network.send_rows(reports)
+    scores = network.restart_learner(0).score_rows(rows.indexes, use_snapshot=False)
+    assert scores[::50].mean() < 2 * scores.mean()

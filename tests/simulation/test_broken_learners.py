@@ -227,7 +227,7 @@ def test_refused_batch_that_is_stored(expect_violation):
 
 def test_checkpointed_local_model_is_not_loaded(expect_violation):
     def drop_state(initialize, model, *arguments):
-        initialize(model, *arguments[:-1], None)
+        initialize(model, *arguments[:3], None, *arguments[4:])
 
     stop = faults.Shutdown(members=[0], start_round=40, duration_rounds=2)
     expect_violation("P4", "local model's row", LocalModel, "__init__", drop_state, stop)

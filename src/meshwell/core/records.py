@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from meshwell.features import EncodedBatch, RowKind
+from meshwell.features import EncodedBatch, LabelCode, RowKind
 from meshwell.local_model.formats import State, pack_state
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.privacy import SchedulerState, StoredWindows
@@ -36,11 +36,14 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""
         row_count, times = len(self.labels), self.transaction_times or self.share_times
+        is_reports = row_count and self.labels[0] >= LabelCode.FRAUD_REPORT
+        # Release 0.3.0 logged `reported_at` only in `share_times`, which is NaN for a fenced row.
+        event_times = (self.report_times or self.share_times) if is_reports else times
         return EncodedBatch(
             np.frombuffer(self.indexes, "<u2").reshape(row_count, field_count),
             np.frombuffer(self.labels, np.uint8),
             np.frombuffer(self.id_hashes, "<u8").reshape(row_count),
-            np.frombuffer(self.report_times or times, "<f8").reshape(row_count),
+            np.frombuffer(event_times, "<f8").reshape(row_count),
             np.frombuffer(times, "<f8").reshape(row_count),
         )
 
