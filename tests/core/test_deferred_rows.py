@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from meshwell.core import WriteQueue
 from meshwell.learning import SharedModel
 from meshwell.privacy import deferred_rows, gate, row_buffer
 from tests.core.network import Network
@@ -111,6 +112,33 @@ def test_rows_that_wait_for_ten_minutes_are_shared_once(tmp_path, monkeypatch, c
     end_cause()
     network.run_rounds(900)
     assert sorted(key for key, _ in network.shared_rows) == list(range(1, 3_501))
+
+
+@pytest.mark.parametrize("cause", [None, "restart", "isolation"])
+def test_slow_reads_skip_no_row_during_a_catch_up(tmp_path, monkeypatch, cause):
+    """Reads complete only every 5 s."""
+    monkeypatch.setattr(row_buffer, "FLUSH_ROW_COUNT", 100)
+    monkeypatch.setattr(row_buffer, "BLOCK_ROW_COUNT", 8)
+    monkeypatch.setattr(deferred_rows, "MAX_DEFERRED_CYCLE_COUNT", 4)
+    network = Network(tmp_path, 2)
+    network.restart_learner(0, delay_s=20)
+    network.run_rounds(120)
+    if cause == "isolation":
+        network.kill_learner(1)
+        network.run_rounds(80)
+    network.send_rows(network.create_rows(range(1, 1_001), np.arange(1_000) * 0.2 - 10))
+    network.run_rounds(900 if cause == "isolation" else 75)
+    if cause == "restart":
+        stop_learner(network)
+        network.start_learner(0, delay_s=20)
+    elif cause == "isolation":
+        network.start_learner(1)
+    for _ in range(45):
+        network.stalled_queues.add((0, WriteQueue.ROW_READS))
+        network.run_rounds(24)
+        network.stalled_queues.clear()
+        network.run_rounds(1)
+    assert sorted(key for key, _ in network.shared_rows) == list(range(1, 1_001))
 
 
 @pytest.mark.parametrize("cause", ["unmixed", "isolated", "isolated_start"])

@@ -74,6 +74,8 @@ class ReleaseGate:
         # New rows queue behind those on disk, so older ones would keep the model outdated.
         max_blocked_s = max(MAX_UNDEFERRED_LAG_S, drift_horizon_s / 2 - max_deferred_s)
         self._max_blocked_s, self._has_max_lag = min(max_blocked_s, MAX_LAG_S), False
+        # Lagging watermarks advance by `tolerance_s` per round, and reads need their usual time.
+        self._max_catch_up_s = self._scheduler.read_ahead_s / round_interval_s * tolerance_s
         self._warm_up = WarmUp(
             record.stop_times_s,
             self._ledger.reserved_time_s,
@@ -217,7 +219,8 @@ class ReleaseGate:
         """
         is_admitting = is_enabled and now.is_agreed and self._ledger.is_open
         row_time = self._warm_up.compute_row_time(now)
-        due_rows = self._scheduler.take_due_rows(row_time, is_admitting)
+        catch_up_s = min(now.time_s - row_time.time_s, self._max_catch_up_s)
+        due_rows = self._scheduler.take_due_rows(row_time, is_admitting, catch_up_s)
         if is_old := now.time_s - row_time.time_s > MAX_UNDEFERRED_LAG_S:
             cycle = int(row_time.time_s / self._admission_interval_s)
         if is_deferred and self._deferred.is_full and self._warm_up.is_blocked:

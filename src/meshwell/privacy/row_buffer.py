@@ -160,9 +160,12 @@ class RowBuffer:
             if self._unsorted_row_count >= MAX_UNSORTED_ROW_COUNT:
                 self._sort_new_rows()
 
-    def take_rows(self, after_s: float, until_s: float) -> bytes:
-        """Remove the rows with a time up to `until_s`, and return those later than `after_s`."""
-        self._load_until_s = until_s + self._read_ahead_s
+    def take_rows(self, after_s: float, until_s: float, catch_up_s: float = 0.0) -> bytes:
+        """Remove the rows with a time up to `until_s`, and return those later than `after_s`.
+
+        The next reads load `catch_up_s` more than `read_ahead_s`.
+        """
+        self._load_until_s = until_s + self._read_ahead_s + catch_up_s
         self._failed_cursors.clear()
         if not self.row_count:
             return b""
