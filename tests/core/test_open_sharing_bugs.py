@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshwell.core import WriteQueue
+from meshwell.core import BatchRequest, Instant, WriteQueue
 from meshwell.features import LabelCode
 from tests.core.network import Network
 from tests.core.test_absent_clocks import cut_links
@@ -196,3 +196,36 @@ def test_downtime_of_a_reboot_before_the_first_neighbor_keeps_the_fence(network)
     reboot_machine(network)
     network.restart_learner(0, delay_s=3_600)
     assert network.send_rows(rows) == (1, 0, 0, 0)
+
+
+@pytest.mark.parametrize(
+    "drift_rate", [0, pytest.param(0.1, marks=mark_open_bug("drift looks like missed time"))]
+)
+def test_slow_clock_during_an_isolation_keeps_the_waiting_rows(network, drift_rate):
+    read_clock, start_s = network.read_clock, network.time_s
+
+    def read_slow_clock(slot):
+        lag_s = 0 if slot else drift_rate * min(network.time_s - start_s, 30)
+        return Instant(network.time_s - lag_s, read_clock(slot).wall_s - lag_s)
+
+    network.read_clock = read_slow_clock
+    cut_links(network, [1, 2, 3, 4])
+    network.send_rows(network.create_rows([1], 15))
+    network.run_rounds(150)
+    cut_links(network, [])
+    network.run_rounds(200)
+    assert len(network.shared_rows) == 1
+
+
+@pytest.mark.parametrize(
+    "round_count", [10, pytest.param(30, marks=mark_open_bug("no watermark waits for a batch"))]
+)
+def test_row_that_an_overloaded_disk_delays_is_shared(network, round_count):
+    network.run_rounds(30)
+    network.stalled_queues.add((0, WriteQueue.BATCH_LOG))
+    request = BatchRequest("producer", 0, None, network.create_rows([1]))
+    network.learners[0].submit_batch(request, lambda result: None)
+    network.run_rounds(round_count)
+    network.stalled_queues.clear()
+    network.run_rounds(60)
+    assert len(network.shared_rows) == 1
