@@ -28,3 +28,26 @@ cores were under 4% idle, and 18% of the rows were late. Every row in a backlog 
 
 **Not done.** Holding the watermark back until a producer catches up would let one row change when others are shared, which the proof forbids.
 A host without spare capacity needs more cores, or a longer share delay.
+
+## A run of 600 learners that never recovered
+
+On a host that others shared, acknowledgements took 350 s at the median, and 0.05% of the rows were shared. Only its summary remains. Runs on the idle host
+shared 99.3% and 100.0%. The guess was again a feedback, so both kinds of overload were applied to 56 learners on three cores, the same density. One run per row:
+
+| Cause | Acknowledged during it, of the offered rate | Then | Median latency once drained |
+| --- | --- | --- | --- |
+| Nine busy loops, until 28 s after genesis | 2 to 4% | 2.3 times that rate, for 24 s | 5 ms |
+| 0.6 s per sync, until 60 s after genesis | About 20% | 2.9 times, for 25 s | 4 ms |
+
+Neither outlasted its backlog. The failed run resembles the slow disk. Its learners used 13 of 32 cores, 94% of their rounds were on time, they wrote a third
+of the usual bytes, and their start, which writes 3 GB, took 27 s instead of 12. The load generator sends one round per request and waits for its sync, so it
+falls behind for as long as an acknowledgement takes over 0.2 s. That the disk was slow throughout is an inference, and was not measured.
+
+Two things add load during an overload, and both ended with it:
+
+- With slow syncs, all learners briefly reported `storage_failed` at once, about 36 s after genesis. The likely cause is the replacement of the renewals' file, which takes several syncs. Each
+  looked for other neighbors, which opened 480 link ends and saturated the cores for 4 s.
+- The load generator's cost per batch rises from 0.24 to 0.45 ms once its members are at different rounds, because they no longer share its caches.
+
+The run's one snapshot that went back, by 0.003, was not reproduced. Rows that an overload delays beyond their share delay stay late, and
+`test_row_that_an_overloaded_disk_delays_is_shared` is the expected failure.

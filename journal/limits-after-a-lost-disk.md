@@ -18,7 +18,7 @@ code assumed one at the new start, although [that fence is now dated back](fence
 ## Open
 
 [One honest neighbor](ledger-summaries.md) now reveals an image. The limits below remain if none does, and the first two in any case.
-`tests/core/test_open_sharing_bugs.py` shows each of these but the two copies.
+`tests/core/test_open_sharing_bugs.py` shows each of these.
 
 In each pair of runs, the learner has the same disk, settings, clocks and input. It also receives the same frames, because in the
 threat model the other members choose them, and can replay those of the other run.

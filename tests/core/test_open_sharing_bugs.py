@@ -229,3 +229,14 @@ def test_row_that_an_overloaded_disk_delays_is_shared(network, round_count):
     network.stalled_queues.clear()
     network.run_rounds(60)
     assert len(network.shared_rows) == 1
+
+
+@mark_open_bug("a copy that never meets the other looks like the only one")
+def test_two_copies_with_different_neighbors_share_a_row_once(tmp_path):
+    sides = [Network(tmp_path / str(neighbor_slot), 3) for neighbor_slot in (1, 2)]
+    for network, absent_slot in zip(sides, (2, 1), strict=True):
+        network.kill_learner(absent_slot, is_machine_on=False)
+        network.run_rounds(60)
+        network.send_rows(network.create_rows([1]))
+        network.run_rounds(60)
+    assert sum(len(network.shared_rows) for network in sides) <= 1

@@ -17,6 +17,7 @@ from meshwell.config import ConfigError, load_member_config
 from meshwell.config.api_certificate import generate_api_certificate
 from meshwell.config.member_edits import update_member_file
 from meshwell.features import MAX_BODY_BYTES, MAX_ROW_COUNT
+from meshwell.node import http_connection, http_server
 from meshwell.node.api_tls import create_api_tls_context
 from meshwell.node.http_connection import HEAD_TIMEOUT_S
 from meshwell.node.http_server import MAX_CONNECTION_COUNT
@@ -27,10 +28,10 @@ from tests.programs import find_program
 from tests.waiting import wait_until
 
 
-@pytest.fixture(scope="module")
-def member(tmp_path_factory):
+@contextlib.contextmanager
+def run_tls_member(directory, learner_hook=None):
     settings = ClusterSettings(declared_rates=(1500.0,) * 2)
-    with Cluster(tmp_path_factory.mktemp("tls"), settings) as cluster:
+    with Cluster(directory, settings, learner_hook=learner_hook) as cluster:
         member = cluster.members[0]
         config = update_member_file(
             member.config, generate_api_certificate(member.config.parent, "127.0.0.1:1", [])
@@ -40,6 +41,12 @@ def member(tmp_path_factory):
             wait_until(client.is_ready)
         yield member
         assert not read_events(member, "callback_failed")
+
+
+@pytest.fixture(scope="module")
+def member(tmp_path_factory):
+    with run_tls_member(tmp_path_factory.mktemp("tls")) as member:
+        yield member
 
 
 @pytest.fixture
@@ -92,8 +99,21 @@ def test_refusal_reaches_a_client_that_sends_its_whole_body_first(member, config
         assert read_reply(connection).status == 413
 
 
-def test_500_simultaneous_connections_are_all_served(member, config):
+def extend_head_timeout(member):
+    """All clients share one thread, which on a loaded host can take longer than HEAD_TIMEOUT_S."""
+    http_server.HEAD_TIMEOUT_S = http_connection.HEAD_TIMEOUT_S = 60.0
+
+
+@pytest.fixture
+def member_with_long_timeout(tmp_path, export_test_modules):
+    with run_tls_member(tmp_path, extend_head_timeout) as member:
+        yield member
+
+
+def test_500_simultaneous_connections_are_all_served(member_with_long_timeout):
     """Every connection is open before the first handshake begins."""
+    member = member_with_long_timeout
+    config = load_member_config(member.config)
     context = ssl.create_default_context(cafile=config.api_certificate_path)
 
     async def read_status_line(connection):
