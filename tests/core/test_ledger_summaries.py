@@ -186,6 +186,24 @@ def test_lowered_cap_survives_until_the_cap_is_edited(network):
     assert audit_ledger(network.directory / "0/data").violations == []
 
 
+@pytest.mark.parametrize(
+    ("kind", "epsilon_cap", "is_released"),
+    [("wipe", 4.0, False), ("wipe", 4.1, True), ("restore", 4.0, True)],
+)
+def test_returned_cap_outlasts_a_wipe_but_no_edit_or_restore(
+    network, kind, epsilon_cap, is_released
+):
+    image = network.copy_disk(0)
+    network.learners[0].apply_settings(network.create_settings(0, 1.0), network.alliance)
+    network.run_rounds(60)
+    restore_disk(network, image)
+    network.run_rounds(60)
+    learner = restore_disk(network, image, kind, epsilon_cap=epsilon_cap)
+    network.run_rounds(100)
+    assert (learner.get_status().release_count > 0) == is_released
+    assert audit_ledger(network.directory / "0/data").violations == []
+
+
 def test_round_offset_survives_the_machine(network, tmp_path):
     append_version_1_record(tmp_path / "image/data", 5_000, network.now.wall_s)
     network.replace_disk(0, tmp_path / "image")

@@ -16,7 +16,7 @@ from meshwell.storage.records import encode_record
 def get_marked_values(record: LedgerRecord) -> tuple[float, ...]:
     """Return the values that no clock gives back."""
     spends = record.mu_squared, record.compute_max_mu_squared()
-    return *spends, record.round_offset, *record.share_delays_s
+    return *spends, record.lost_mu_squared_cap or 0.0, record.round_offset, *record.share_delays_s
 
 
 def is_marker_ahead(marker: LedgerRecord, record: LedgerRecord) -> bool:

@@ -161,6 +161,12 @@ class LearnerStore:
         """`other_records` come from other ledgers of this member, or from its start marker."""
         record = create_restore_record([self._read_last_record(), *other_records], settings, wall_s)
         record = msgspec.structs.replace(record, is_loss_undeclared=not is_declared)
+        for marker in () if is_declared else other_records:
+            is_cap_edited = (marker.epsilon_cap, marker.delta) != (record.epsilon_cap, record.delta)
+            if (cap := marker.lost_mu_squared_cap) and not is_cap_edited:
+                record = msgspec.structs.replace(
+                    record, lost_mu_squared_cap=cap, is_exhausted=record.mu_squared > cap
+                )
         self._ledger.append(encode_record(record, decode_ledger_record))
 
     def detect_disk_loss(self, marker_path: Path, settings: LearnerSettings, wall_s: float) -> bool:
