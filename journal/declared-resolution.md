@@ -11,4 +11,7 @@ then read up to a day too late, so a report could follow its own retraction.
 as the privacy proof requires. An exact time on a whole quarter of an hour cannot be told from another zone's midnight, and is still spread.
 Event times are unchanged, because they must equal those of the transactions' file.
 
+A first version also kept retractions exact. A second tester showed that they then lost to the reports that 0.4.0 had spread. So a
+retraction still applies at the end of the declared unit, and overrides a case that is reopened within it.
+
 **Test.** `test_declared_resolution_moves_no_exact_report_time` in `tests/importer/test_coarse_retractions.py`.

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from meshwell.features import concatenate_batches
+from meshwell.features.transactions import spread_times
 from meshwell.importer import ReadOptions
 from meshwell.importer.report_statements import find_fraud_ids, read_statements
 from tests.features.samples import format_csv
@@ -44,6 +45,14 @@ def test_declared_resolution_moves_no_exact_report_time(write_input, resolution_
         read_disputes(write_input, "%FT%T.%fZ", resolution_s=x) for x in (0, resolution_s)
     )
     assert declared.event_times.tolist() == exact.event_times.tolist()
+
+
+@pytest.mark.parametrize("resolution_s", [60, 3_600, 86_400])
+def test_retraction_follows_a_report_that_0_4_0_has_spread(write_input, resolution_s):
+    reports = read_disputes(write_input, "%FT%T.%fZ")
+    reports.event_times = spread_times(reports.event_times, reports.id_hashes, resolution_s)
+    retractions = read_disputes(write_input, "%FT%T.%fZ", range(1, 101), resolution_s=resolution_s)
+    assert find_fraud_ids(concatenate_batches([reports, retractions])) == set()
 
 
 @pytest.mark.parametrize("offset", ["Z", "-06:00", "+05:45"])

@@ -123,9 +123,10 @@ class ColumnConverter:
             times[rows], lengths_s, row_errors = parse_times(expanded_cells.take(rows), zone, order)
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
-        if name == REPORT_TIME_COLUMN:  # It can be exact in a file whose event times are coarse.
-            resolutions_s[times % np.clip(resolutions_s, 1, UTC_OFFSET_UNIT_S) > 0] = 0
         instants = times if ids is None else spread_times(times, ids.codes, resolutions_s)
+        if name == REPORT_TIME_COLUMN:  # It can be exact in a file whose event times are coarse.
+            is_exact = times % np.clip(resolutions_s, 1, UTC_OFFSET_UNIT_S) > 0
+            instants = np.where(is_exact, times, instants)
         if retraction_flags is not None:
             lengths_s = np.max([resolutions_s, 60 * (times % 60 == 0), times % 1 == 0], axis=0)
             ends = np.nextafter(times + lengths_s, times)
