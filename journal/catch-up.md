@@ -35,7 +35,7 @@ over seeds 30 to 35 with two noise seeds each. Differences of 0.003 are chance.
 | One queue | 0.002 | 0.004 |
 | **Both** | -0.003 | |
 
-## Still open
+## What those two fixes left
 
 The loss after 500 rounds in the simulator, with 32 members on fresh seeds:
 
@@ -46,7 +46,38 @@ The loss after 500 rounds in the simulator, with 32 members on fresh seeds:
 | Halves | **0.025** | 0.010 | 0.001 | 0.018 | **0.054** |
 
 The mean is 0.010, against 0.018 before on seeds 30 to 34. Other noise alone moved two controls by 0.009 and 0.013. Halves gain nothing measurable: only one side has a
-backlog, so its windows cannot shorten. `test_heals.py` has an expected failure.
+backlog, so its windows cannot shorten.
+
+## The side without a backlog
+
+At 79efb7e, halves lost 0.032, 0.005 and 0.036 on seeds 50 to 52, and no run of islands or lone members missed the bound. A trace of seed 50 showed no chain of
+adoptions and no unusual limits. The returning half's old rows outweighed the others' new ones up to fivefold, and stayed in windows of 128 cycles. The age share fell only to 0.67, and
+half of the members had no backlog, so nobody shortened them.
+
+| The surrogate, halves, seeds 40, 44, 50 and 51 with two noise seeds each | Mean loss |
+| --- | --- |
+| Before | 0.018 |
+| The backlog's sums weighted by the inverse root of its cycles; by their inverse | 0.014; 0.016 |
+| A tenth of the backlog per cycle | 0.011 |
+| Short windows while one side has a backlog | 0.004 |
+| **Short windows for 64 cycles, while the age share is below 0.9** | -0.003 |
+
+`learning/heals.py` gives every side the same signal: a quarter of the members that the process had reached were away for 32 cycles, were not known to be inactive, and are back.
+Runs without such a fault are unchanged. The tests are in `tests/learning/test_heals.py`.
+
+The simulator's loss after 500 rounds on fresh seeds, with both builds continuing from one state at the heal:
+
+| Seed | 53 | 54 | 55 | 56 | 57 |
+| --- | --- | --- | --- | --- | --- |
+| Halves, before | 0.011 | **0.028** | **0.026** | **0.023** | **0.023** |
+| After | 0.014 | -0.001 | 0.015 | 0.007 | **0.022** |
+
+Islands went from 0.021 to -0.006 on seed 54, and lone members from -0.006 to 0.005 on seed 55.
+
+**Cost.** Hosts that lose power look like a partition, but their new processes have no signal, so the sides can plan different windows. With half of them down
+for 180 s, the loss was 0.035 against 0.032, and the disagreement 0.033 against 0.029 (seed 58).
+
+**Still open.** Some runs miss the bound. `tests/simulation/test_heals.py` has an expected failure.
 
 ## Random fault runs
 
