@@ -31,6 +31,28 @@ Four members, exact sums, seven seeds from 400. Figures are the extremes of the 
 
 The test is `tests/learning/test_feed_change.py`.
 
+## Reports that are far faster than declared
+
+Another independent tester kept the default delay of 12 days, and sent reports after 5 s. Scores rose to 2.3 to 3.2 times the fraud rate and stayed there, where 0.4.0 had recovered in two minutes.
+
+**Cause.** The weights absorbed the excess reports until their intercept's first window closed. The proved rate was the labelled intercept plus the weights' *present* mean, so it rose
+with them, and no labelled row was left to correct it. The pause then froze those weights.
+
+**Fix.** `learning/labelled_rate.py`: once the labelled rows' exposure is a tenth of its peak, their intercept offsets each step of that mean. Testing that exposure against its noise instead
+failed, because it is an upper bound and stays above the noise: the peak was still 2.5.
+
+The stream of `test_feed_change.py`, six fresh seeds with changes in cycles 70 to 330. Figures are the extremes of the mean score over the fraud rate.
+
+| True delay; declared delay, in cycles | Before | After |
+| --- | --- | --- |
+| 4; 740,000 | 0.89 to 2.27 | 0.90 to 1.04 |
+| 4; 150 | 0.89 to 2.32 | 0.90 to 1.26 |
+| 150; 4 | 0.33 to 1.03 | 0.45 to 1.01 |
+| 150; 150 | 0.64 to 1.08 | 0.90 to 1.10 |
+
+In one run of the tester's case on real processes, the snapshot peaked at 1.44 and the local model at 1.96. Gain share still fell from 0.85 to 0.39 for 100 s, since the weights stay wrong.
+The test is `test_scores_stay_calibrated_if_reports_are_much_faster_than_declared`, of whose 12 cases 8 failed before. The peak is not stored, so a process that starts after the change offsets nothing.
+
 ## What remains
 
 The unused intercept's window must still close before the transactions are noticed

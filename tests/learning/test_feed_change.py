@@ -12,9 +12,10 @@ from tests.learning.test_rule import BASE_RATE, end_cycle
 FIELD_COUNT, FIELD_SIZE, ROWS_PER_CYCLE = 16, 8, 10_000
 
 
-def compute_rate_ratios(seed, change_cycle, delay_cycles, declared_ratio):
+def compute_rate_ratios(seed, change_cycle, delay_cycles, declared_ratio, declared_cycles=None):
     """Return the mean score over the fraud rate from `change_cycle` on. No field has an effect."""
-    schedule = ScheduleSettings(0.2, 3_000, declared_ratio * BASE_RATE, delay_cycles * CYCLE_S)
+    delay_s = (declared_cycles or delay_cycles) * CYCLE_S
+    schedule = ScheduleSettings(0.2, 3_000, declared_ratio * BASE_RATE, delay_s)
     rule = InformationFilter(schedule, (1, *[FIELD_SIZE] * FIELD_COUNT))
     rule.set_declared_snr(ROWS_PER_CYCLE / CYCLE_S)
     rng, sums, ratios = np.random.default_rng(seed), np.zeros((2, len(rule.state.weights))), []
@@ -39,4 +40,14 @@ def compute_rate_ratios(seed, change_cycle, delay_cycles, declared_ratio):
 @pytest.mark.parametrize(("seed", "change_cycle"), list(enumerate([60, 260, 300])))
 def test_scores_stay_calibrated(seed, change_cycle, delay_cycles, declared_ratio):
     ratios = compute_rate_ratios(seed, change_cycle, delay_cycles, declared_ratio)
+    assert 1 / 1.5 < ratios.min() < ratios.max() < 1.5
+
+
+@pytest.mark.parametrize("delay_cycles", [4, 20])
+@pytest.mark.parametrize("declared_cycles", [150, 740_000])
+@pytest.mark.parametrize(("seed", "change_cycle"), list(enumerate([100, 130, 200], 10)))
+def test_scores_stay_calibrated_if_reports_are_much_faster_than_declared(
+    seed, change_cycle, declared_cycles, delay_cycles
+):
+    ratios = compute_rate_ratios(seed, change_cycle, delay_cycles, 1, declared_cycles)
     assert 1 / 1.5 < ratios.min() < ratios.max() < 1.5
