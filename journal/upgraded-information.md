@@ -37,9 +37,30 @@ With the tester's script for 0.2.0, all five members then ended at 0.62. The one
 **Still open.** Two networks train, and only one model survives. In that run, the last two members fell from 0.66 to 0.62. A pair that learns anything after
 `unfence` outranks every state of 0.2.0, which is an expected failure in the same test file.
 
+## A restart dated the state again
+
+Found by a third independent tester of upgrades. Two of five members upgraded from 0.3.0, paused for lack of a quorum, and were restarted 140 s later.
+When the other three followed, the gain share fell from 0.78 to 0.03 at all five.
+
+**Cause.** The estimate was stored only with a changed snapshot, and a paused member has none. So each start made a new one, dated at the ledger's last
+release, which advances during a pause. A restored state had the same fault, once its recovery had ended.
+
+**Fix.** The checkpoint that each start writes has the estimate, or the residual information of a restored state. It has no cost and changes no format.
+A process that releases, and ends before any checkpoint is written, still leaves a later date.
+
+**Test.** `test_restart_adds_no_information_to_an_upgraded_state`. Without the fix, a restart raised the information from 3.1 to 23, from 2 to 23 after a restore,
+and from 39 to 94 for a state of 0.2.0. With it, a real pair had 249 before its restart and 248 after it.
+
+## An idle period hides what a state of 0.3.0 has learned
+
+With that fix, the tester's script kept the model in one run (0.79 at all five), and lost it at four members in another. Its control, without a restart, lost it too.
+The script ends the feeds 8 s before the majority's upgrades. The estimate assumes that the stored exposure held throughout, but an exposure follows the
+present traffic. In the traced run it fell from 7.1 to 0.21 within eight cycles, so the third member was credited with 503 and the last two with 16, beside the stale pair's 247.
+
 ## Open, each with a test that is expected to fail
 
 - **The first member to upgrade skips its due rows.** It has no agreed time until a second follows. No fix was tried.
+- **A majority that upgrades from 0.3.0 while idle** loses its model to members that upgraded under traffic, as above.
 - **[A diverged 0.2.0 snapshot survives.](diverged-upgrade.md)**
 - **A row that 0.2.0 shared before its own time can be shared again**, if it is resent after the upgrade (the same
   tester). 0.2.0 stored neither ids nor times. Fencing the first 26 hours would cover date-only exports, at the cost of

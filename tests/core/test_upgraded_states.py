@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from meshwell.core import LearnerStore, Write, WriteQueue
 from meshwell.learning import CYCLE_ROUND_COUNT
-from meshwell.learning.information import Information
+from meshwell.learning.information import ASSUMED_INFORMATION, Information
 from meshwell.learning.legacy_state import estimate_summary
 from meshwell.storage import LocalFileSystem
 from meshwell.storage.records import encode_record
@@ -26,10 +26,10 @@ def feed_base_rate(network, round_count):
         network.run_rounds(10)
 
 
-def stop_as_earlier_release(network, slot, is_restored=False, **changes):
+def stop_as_earlier_release(network, slot, is_restored=False, is_machine_on=True, **changes):
     network.learners[slot].stop_sharing()
     network.execute_writes(slot)
-    network.kill_learner(slot)
+    network.kill_learner(slot, is_machine_on)
     with closing(LearnerStore(LocalFileSystem(), network.directory / f"{slot}/data")) as store:
         checkpoint = replace(store.recover_state().checkpoint, snapshot_summary=b"", **changes)
         store.execute_write(Write(WriteQueue.BATCH_LOG, [], lambda: encode_record(checkpoint)))
@@ -131,6 +131,61 @@ def test_members_that_upgrade_one_at_a_time_keep_what_the_majority_learned(
     network.run_rounds(500)
     assert np.abs(compute_logits(network) - served_logits).mean() < 0.2 * progress
     check_model_spreads(network, served_logits, progress, range(3))
+
+
+@pytest.mark.parametrize("idle_round_count", [0, pytest.param(100, marks=UNKNOWN_INFORMATION)])
+def test_majority_keeps_its_model_after_an_idle_period_before_its_upgrade(
+    network, idle_round_count
+):
+    feed_base_rate(network, 400)
+    for slot in 3, 4:
+        stop_as_earlier_release(network, slot)
+    feed_base_rate(network, 400)
+    _, progress = train_model(network)
+    network.run_rounds(idle_round_count)
+    served_logits = compute_logits(network)
+    for slot in range(3):
+        stop_as_earlier_release(network, slot)
+    for slot in 3, 4:
+        network.start_learner(slot)
+    for slot in range(3):
+        network.run_rounds(50)
+        network.start_learner(slot)
+    network.run_rounds(500)
+    assert np.abs(compute_logits(network) - served_logits).mean() < 0.2 * progress
+    check_model_spreads(network, served_logits, progress, range(3))
+
+
+@pytest.mark.parametrize("is_clean_stop", [False, True])
+@pytest.mark.parametrize(
+    ("changes", "is_restored"),
+    [
+        pytest.param({}, False, id="0.3.0"),
+        pytest.param({}, True, id="0.3.0-restored"),
+        pytest.param({"shared_model": b""}, False, id="0.2.0"),
+    ],
+)
+def test_restart_adds_no_information_to_an_upgraded_state(
+    network, changes, is_restored, is_clean_stop
+):
+    feed_base_rate(network, 100)
+    for slot in range(5):  # Dials to the majority are not refused, so the pair lacks a quorum.
+        stop_as_earlier_release(network, slot, is_restored, is_machine_on=slot >= 3, **changes)
+    network.run_rounds(100)
+    for slot in 3, 4:
+        network.start_learner(slot)
+    network.run_rounds(700)
+    learner = network.learners[3]
+    parameters, total = learner.get_snapshot().parameters, learner._shared._information.total.copy()
+    for slot in 3, 4:
+        if is_clean_stop:
+            network.learners[slot].stop_sharing()
+            network.execute_writes(slot)
+        network.restart_learner(slot)
+    network.run_rounds(50)
+    learner = network.learners[3]
+    assert np.array_equal(learner.get_snapshot().parameters, parameters)
+    assert (learner._shared._information.total <= np.maximum(total, ASSUMED_INFORMATION)).all()
 
 
 @pytest.mark.parametrize("workload_name", ["small", "small-dense"])

@@ -11,6 +11,7 @@ from meshwell.core.settings import LearnerSettings
 from meshwell.core.store import StoredState
 from meshwell.features.feed_profile import compute_missing_indexes
 from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
+from meshwell.learning.information import Information
 from meshwell.learning.legacy_state import estimate_summary
 from meshwell.local_model import LocalModel
 from meshwell.privacy import LedgerRecord, SchedulerView
@@ -52,11 +53,15 @@ def recover_models(
             logged.snapshot.copy(), checkpoint.shared_model, logged.snapshot_summary
         )
     record = stored.ledger_record
+    # The first checkpoint stores this summary, because the ledger dates the state only until then.
     is_legacy = not logged.snapshot_summary and logged.snapshot[1:].any()
-    if is_legacy and not record.is_state_lost:  # After a restore, the ledger is not the state's.
+    if is_legacy and record.is_state_lost:  # After a restore, the ledger is not the state's.
+        logged.snapshot_summary = Information(is_trained=True).encode_record()
+    elif is_legacy:
         last_round = max(0, (record.last_release_round or 0) - record.round_offset)
         summary = estimate_summary(model.rule, last_round // CYCLE_ROUND_COUNT)
         model = create_shared_model(logged.snapshot.copy(), checkpoint.shared_model, summary)
+        logged.snapshot_summary = summary
     if record.is_state_lost:
         model.mark_state_lost()
     model.load_windows(checkpoint.windows.decode_indexes(), checkpoint.window_plan)
