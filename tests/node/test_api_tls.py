@@ -6,7 +6,9 @@ import json
 import socket
 import ssl
 import subprocess
+import time
 
+import psutil
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
@@ -23,7 +25,14 @@ from meshwell.node.http_connection import HEAD_TIMEOUT_S
 from meshwell.node.http_server import MAX_CONNECTION_COUNT
 from meshwell.operations import run_checks
 from meshwell_testbed.cluster import Cluster, ClusterSettings
-from tests.node.support import connect_api, encode_request, generate_rows, read_events, read_reply
+from tests.node.support import (
+    connect_api,
+    encode_request,
+    find_learner_pid,
+    generate_rows,
+    read_events,
+    read_reply,
+)
 from tests.programs import find_program
 from tests.waiting import wait_until
 
@@ -130,7 +139,14 @@ def test_500_simultaneous_connections_are_all_served(member_with_long_timeout):
             writer.transport.abort()
         return [line for line, _ in results]
 
+    learner = psutil.Process(find_learner_pid(member))
+
+    def measure_cpu_s():
+        return time.thread_time() + sum(learner.cpu_times()[:2])
+
+    start_s = measure_cpu_s()
     assert asyncio.run(read_status_lines()) == [b"HTTP/1.1 200 OK\r\n"] * 500
+    assert measure_cpu_s() - start_s < HEAD_TIMEOUT_S
 
 
 def test_silent_handshakes_lock_nobody_out(member, config):
