@@ -63,11 +63,15 @@ def _find_absent_reports(
 
     for run in np.flatnonzero(np.bincount(runs) >= MIN_REPORT_COUNT):
         rows = np.flatnonzero(runs == run)
-        span = 2 * (positions[rows[3 * len(rows) // 4]] - positions[rows[len(rows) // 4]])
+        # Reports from outside the period of the controls say nothing about the value.
+        inside = rows[positions[rows] % count > 0]
+        if len(inside) < MIN_REPORT_COUNT:
+            continue
+        span = 2 * (positions[inside[3 * len(inside) // 4]] - positions[inside[len(inside) // 4]])
         if span > MIN_ABSENT_SHARE * count:
             gaps = measure_gaps(values[rows[0]])
             is_common = len(gaps) > max(MIN_COMMON_COUNT, MIN_COMMON_SHARE * (count - gaps.max()))
-            is_absent[rows] = votes[rows].sum() >= (0 if is_common else MIN_UNJOINED_COUNT)
+            is_absent[rows] = votes[inside].sum() >= (0 if is_common else MIN_UNJOINED_COUNT)
     if is_absent.any():  # An hour of the day is absent from most periods in which dates put it.
         all_gaps = map(measure_gaps, np.flatnonzero(np.bincount(control_values)).tolist())
         steady_count = sum(len(gaps) for gaps in all_gaps if gaps.max() < MIN_ABSENT_SHARE * count)

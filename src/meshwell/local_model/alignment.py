@@ -370,8 +370,9 @@ def _impute_times(
             _spread_statements(sample, is_moved & part, is_peer & part, field_sizes)
 
     is_candidate = is_unmatched | is_copied
-    is_early = _find_early_statements(sample, is_candidate, is_control, max_unjoined_rate)
-    is_early &= is_copied.any()  # Without any join, all controls share the statements.
+    is_early = _find_early_statements(
+        sample, is_candidate, is_control, field_sizes, max_unjoined_rate
+    )
     early_share = is_early.sum() / max(1, is_candidate.sum())
     is_found = is_early | _find_statements_of_untimed_rows(
         sample, replaced_rows, is_candidate & ~is_early, field_sizes, early_share
@@ -408,14 +409,26 @@ def _impute_times(
 
 
 def _find_early_statements(
-    sample: Rows, is_candidate: BoolArray, is_control: BoolArray, max_unjoined_rate: float
+    sample: Rows,
+    is_candidate: BoolArray,
+    is_control: BoolArray,
+    field_sizes: Sequence[int],
+    max_unjoined_rate: float,
 ) -> BoolArray:
-    """Return the candidates that were reported before the timed controls, so belong to others."""
+    """Return the candidates that were reported before the timed controls, so belong to others.
+
+    Older transactions may never have been sent. So one such candidate must have met an untimed
+    transaction, and each must have the features of those.
+    """
     is_timed = sample["flags"] & UNTIMED == 0
     if not 0 < len(times := sample["time_s"][is_control & is_timed]) < is_control.sum():
         return np.zeros(len(sample), bool)
     start_s = times[int(LATE_POSTING_SHARE * len(times))]
     is_early = is_candidate & (sample["time_s"] + sample["delay_s"] < start_s)
+    if not (is_early & ~is_timed & (sample["flags"] & TIME_COPIED > 0)).any():
+        return np.zeros(len(sample), bool)
+    columns = sample["indexes"].T[np.array(field_sizes) < MIN_LARGE_FIELD_SIZE]
+    is_early &= estimate_risks(columns, ~is_timed, is_control.astype(float)) > 1 / MIN_UNTIMED_ODDS
     is_early &= is_early.sum() > MIN_OUTSIDE_SHARE * is_candidate.sum()
     is_early &= _is_rate_plausible(sample, is_early, is_control & ~is_timed, max_unjoined_rate)
     return np.asarray(is_early)
