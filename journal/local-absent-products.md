@@ -29,3 +29,9 @@ transactions tells them apart, and repairs the first.
 ## Test
 
 `tests/local_model/test_absent_products.py`, where both limits are expected to fail.
+
+## Older reports hid an absence
+
+A retester sent 90 days of disputes, the newest under case numbers, with 18 days of transactions that lacked one product. The level was 92 to 106.
+The older reports all precede the first control, so the product's reports seemed to span no controls. Only reports within the controls' period now
+decide, which gives 1.0 to 1.3. The test is `test_older_reports_do_not_hide_the_absence_of_a_product_under_other_ids`.

@@ -6,14 +6,20 @@
 
 **Cause.** The parameter of a missing value was taken for one merchant. A merchant explains its flood, so those frauds were exempt from the limit per block.
 
-**Fix.** The learner passes the parameters of missing values, and `get_merchants` gives such rows no merchant. The two feeds give 0.95 and 1.02.
-Like any other value, a missing one still explains a burst if at most 1.5% of the rows have it.
+**Fix.** The learner passes the parameters of missing values. A first pass gives such rows no merchant, and thins their frauds to the limit per block.
+In the second pass they count as one merchant, as before. The two feeds give 0.98 and 1.02. Like any other value, a missing one still explains a burst
+if at most 1.5% of the rows have it. Reports without times are spread separately over the rows with and without a merchant.
 
-**A regression.** Our own generator then found levels of 0.01. The column had recently been filled and the reports had no times, so those without a merchant
-were spread into the period without such controls. As a merchant, the missing value had been kept from deciding other scores, at the price of
-scoring over 100 times too high itself. It is again fitted apart if it has too many of a block's frauds, after the limit per block. And reports without times
-are spread separately over the rows with and without a merchant. The others score 1.4 to 1.5 times their rate, and those rows 0.9.
+| Attempt | What it broke | Now |
+| --- | --- | --- |
+| Only the first pass | Our own generator filled the column recently, with untimed reports. Those without a merchant were spread into the period without such controls, and the other rows scored 0.01 times their rate. Before, the rows without a merchant had scored over 100 times too high instead. | 1.4 to 1.5, and 0.9 |
+| The same | A retester gave a fifth of the rows no merchant, and 10% fraud for a month. The other rows scored 2.84 times their rate. | 1.16 |
+| A separate fit only if those rows dominate a block | With 85% of the rows, they never do: 5.25. | 0.80 |
+
+**Limit.** If 85% of the rows lack a merchant and lastingly have 10% fraud, the others score 5.8 times their rate, as with a risky merchant
+([local-risky-merchant.md](local-risky-merchant.md)).
 
 **Cost.** A real campaign among rows without a merchant, if those are common, is followed as late as any other rise of the rate.
+Such a member's refit weighs its rows twice.
 
 **Tests.** `test_flood_among_rows_without_a_merchant_raises_no_score`, the tests after it, and one on a learner in `tests/core/test_label_changes.py`.

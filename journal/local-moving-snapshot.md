@@ -10,7 +10,9 @@ mean loss by -0.02% with prompt labels and +0.06% with late reports. It costs a 
 
 A small member's scores can still differ from a refit's while a young snapshot swings. So the writer of
 the samples now waits for the periodic refit. Without that wait, a restart raised one score by 17 to 69% in six runs.
-`test_small_member_scores_as_after_a_restart_while_the_snapshot_moves` is an expected failure.
+`test_small_member_scores_as_after_a_restart_while_the_snapshot_moves` is an expected failure. In that test, a restart changes a score by up to 70%.
+Refitting after a fifth of the snapshot's change gave 14%, and 35 to 56% with ten times the rows. After a 25th, the budget of refits ran out, and it was 101%.
+Letting 3 or 30 frauds halve the followed share gave 87% and 61%. None was kept.
 
 The same tester once saw a fall from 0.63 to 0.42 in a run's first 30 s. In 150 in-process imitations of that load, with a fixed
 snapshot and no fault, 3 had a fall of over 0.1 within 1.2 s, and the largest was 0.15. Each followed 11 to 19 new frauds on top of 22

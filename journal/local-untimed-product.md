@@ -28,6 +28,8 @@ share that was moved. The controls' own share now stands unless they refute it, 
 **A second regression.** Our own probe sent a file every three days, which gained times halfway while the reports had none. Six seeds gave levels of
 0.64 to 0.90. If the reports gained times too, one seed gave 19.7. Reports were drawn for the timed part although they were made before it began, so they
 piled up at its first row. Those now go to the untimed part, and the odds of the others are reduced by as many. The levels are 0.84 to 0.90, and 0.99.
+A retester then sent disputes from before the first transaction, beside a product without times. They all went to that product, which gave up to 37. One such report
+must now have met an untimed transaction, and each must have the features of those. That feed gives 0.6, as before this fix.
 
 **Cost.** Reports are spread evenly over the untimed rows, so those that are still to come are not allowed for.
 

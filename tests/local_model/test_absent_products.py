@@ -8,7 +8,7 @@ from scipy.special import expit
 from meshwell.local_model.sample import LABELLED_FRAUD, RESTATED
 from tests.local_model.member import ROW_COUNT, Member, create_history, remove_labels, remove_times
 from tests.local_model.support import START_S, create_reports
-from tests.local_model.test_mixed_feeds import check_quality, create_quarter
+from tests.local_model.test_mixed_feeds import check_quality, create_late_reports, create_quarter
 from tests.local_model.test_ordinary_feeds import (
     REPORTS,
     ROWS,
@@ -145,3 +145,21 @@ def test_files_without_times_and_ids_are_no_gap():
             remove_times(rows) if 1 < index < 38 else rows, float(rows.event_times[-1])
         )
     check_quality(member.send_rows(REPORTS), 0.5)
+
+
+@pytest.mark.parametrize("factor", [2, 3])
+def test_older_untimed_reports_do_not_go_to_a_product_without_times(factor):
+    rows = create_history(factor * ROW_COUNT, START_S - (factor - 1) * ROW_COUNT, seed=3)
+    reports = remove_times(create_late_reports(rows, 10_000))
+    rows = remove_labels(rows).select_rows(rows.event_times > START_S)
+    is_timed = rows.indexes[:, 1] > 3
+    batches = rows.select_rows(is_timed), remove_times(rows.select_rows(~is_timed))
+    assert 0.5 < Member().send_rows(*batches, reports).measure_quality().level < 1.3
+
+
+def test_older_reports_do_not_hide_the_absence_of_a_product_under_other_ids():
+    rows = create_history(5 * ROW_COUNT, START_S - 4 * ROW_COUNT)
+    reports, is_sent = create_reports(rows, 600), rows.indexes[:, 1] > 3
+    reports.id_hashes += np.uint64(1)
+    transactions = remove_labels(rows).select_rows(is_sent & (rows.event_times > START_S))
+    assert Member().send_rows(transactions, reports).measure_quality().level < 2

@@ -15,7 +15,7 @@ from tests.local_model.member import (
     remove_times,
 )
 from tests.local_model.support import TERMINAL, create_reports
-from tests.local_model.test_mixed_feeds import create_late_reports
+from tests.local_model.test_mixed_feeds import check_quality, create_late_reports
 from tests.local_model.test_ordinary_feeds import create_burst, select_period
 
 FRAUD_RATE = 0.004
@@ -118,3 +118,12 @@ def test_reports_that_alone_lack_the_merchant_keep_the_level_of_the_others():
         transactions, create_late_reports(rows, ROW_COUNT / 5), arrival_s=NOW_S + ROW_COUNT
     )
     assert 0.5 < member.measure_quality().level < 2
+
+
+@pytest.mark.parametrize("period", [(0, 1), (0.3, 0.6)], ids=["lasting", "campaign"])
+def test_many_frauds_without_a_merchant_hardly_change_the_other_scores(period):
+    rows, (first, second) = create_history(), np.random.default_rng(0).random((2, ROW_COUNT))
+    rows.indexes[first < 0.2, -1], shares = TERMINAL, np.linspace(0, 1, ROW_COUNT)
+    rows.labels[(first < 0.2) & (second < 0.1) & (period[0] <= shares) & (shares <= period[1])] = 1
+    member = Member(PRIOR, missing_indexes=[TERMINAL])
+    check_quality(member.send_rows(remove_labels(rows), create_late_reports(rows, 10_000)), 0.75)

@@ -249,3 +249,23 @@ def test_resent_rows_keep_the_state_bounded():
     member = upgrade_member("0.4.0", "labelled").send_rows(*get_batches("labelled"))
     expected = Member().send_rows(*get_batches("labelled"))
     assert len(member.model.encode_state()) < 1.2 * len(expected.model.encode_state())
+
+
+def test_resent_retractions_do_not_count_as_missing_reports():
+    rows, reports = get_batches("transactions reports")
+    wrong = rows.select_rows(~np.isin(rows.id_hashes, reports.id_hashes)).select_rows(
+        slice(0, None, 300)
+    )
+    batches = [
+        rows,
+        reports,
+        change_code(wrong, LabelCode.FRAUD_REPORT, 600),
+        change_code(wrong, LabelCode.RETRACTION, 900),
+    ]
+    member = Member().send_rows(*batches)
+    expected = member.measure_quality()
+    member.load_state(load_states()["0.3.0"]["transactions reports"][0])
+    state = msgspec.msgpack.decode(member.model.encode_state())
+    state["missing_report_count"] += 2 * wrong.row_count  # as release 0.3.0 counted them
+    member.load_state(msgspec.msgpack.encode(state))
+    check_quality(member.send_rows(*batches).measure_quality(), expected)
