@@ -2,6 +2,7 @@
 
 from contextlib import closing
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -154,6 +155,32 @@ def test_majority_keeps_its_model_after_an_idle_period_before_its_upgrade(
     network.run_rounds(500)
     assert np.abs(compute_logits(network) - served_logits).mean() < 0.2 * progress
     check_model_spreads(network, served_logits, progress, range(3))
+
+
+def stop_as_release_0_2_0(network, slot, parameters, schedule_round):
+    """Leave a checkpoint of version 1, whose snapshot has `parameters` of `schedule_round`."""
+    stop_as_earlier_release(network, slot)
+    with closing(LearnerStore(LocalFileSystem(), network.directory / f"{slot}/data")) as store:
+        stored = store.recover_state().checkpoint
+        fields = stored.identity, ({}, 0), stored.local_model, parameters.tobytes(), schedule_round
+        data = bytes([1]) + msgspec.msgpack.encode((*fields, {}))
+        store.execute_write(Write(WriteQueue.BATCH_LOG, [], lambda: data))
+
+
+@pytest.mark.parametrize("slots", [(0, 1), (1, 0), (0, 1, 2), (1, 0, 2), (0, 2, 1)], ids=str)
+def test_old_checkpoints_of_killed_members_of_0_2_0_yield_to_a_newer_one(network, slots):
+    feed_base_rate(network, 100)
+    old_state = network.learners[0].get_snapshot().parameters, network.learners[0].schedule_round
+    feed_base_rate(network, 200)
+    served_logits, progress = train_model(network)
+    new_state = network.learners[1].get_snapshot().parameters, network.learners[1].schedule_round
+    for slot in range(5):
+        stop_as_release_0_2_0(network, slot, *(new_state if slot == 1 else old_state))
+    for slot in slots:
+        network.start_learner(slot)
+        network.run_rounds(10)
+    network.run_rounds(300)
+    check_model_spreads(network, served_logits, progress, slots)
 
 
 @pytest.mark.parametrize("is_clean_stop", [False, True])

@@ -15,6 +15,8 @@ from msgspec.structs import astuple
 from meshwell.config import Alliance
 from meshwell.core.records import BatchRecord, Checkpoint, Identity, ProducerEntry
 from meshwell.features import EncodedBatch
+from meshwell.learning import CYCLE_ROUND_COUNT
+from meshwell.learning.legacy_state import encode_dating_summary
 from meshwell.privacy import LedgerRecord
 
 MAX_ROUNDS_PER_S = 1_000  # Release 0.2.0's restore continued from this multiple of the Unix time.
@@ -51,16 +53,22 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     producers: _Producers
     local_model: bytes
     snapshot: bytes
+    last_mixed_round: int | None  # the schedule round of `snapshot`
 
 
 def decode_checkpoint(payload: memoryview) -> Checkpoint:
     old = msgspec.msgpack.decode(payload, type=_Checkpoint)
+    summary = b""
+    # After a kill, the snapshot is up to 600 rounds older than the ledger's last release.
+    if old.last_mixed_round is not None and np.frombuffer(old.snapshot, "<f4")[1:].any():
+        summary = encode_dating_summary(old.last_mixed_round // CYCLE_ROUND_COUNT)
     return Checkpoint(
         old.identity,
         {key: ProducerEntry(*astuple(entry)) for key, entry in old.producers.entries.items()},
         old.producers.transaction_count,
         local_model=old.local_model,
         snapshot=old.snapshot,
+        snapshot_summary=summary,
     )
 
 

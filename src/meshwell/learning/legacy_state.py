@@ -22,11 +22,16 @@ GAIN_PER_EXPOSURE = 1 / 2
 DATING_INFORMATION = 100.0
 
 
+def encode_dating_summary(last_cycle: int) -> bytes:
+    """Return the summary of a trained state without exposures, as of `last_cycle`."""
+    return encode_estimated_record(last_cycle, RESIDUAL_INFORMATION, DATING_INFORMATION)
+
+
 def estimate_summary(rule: InformationFilter, last_cycle: int) -> bytes:
     """Return the summary of the trained state in `rule`, which last changed in `last_cycle`."""
     exposures = np.exp(rule.state.log_exposures[INTERCEPTS])
     if exposures[0] == exposures[1]:  # Neither has been measured.
-        return encode_estimated_record(last_cycle, RESIDUAL_INFORMATION, DATING_INFORMATION)
+        return encode_dating_summary(last_cycle)
     half_life = MAX_HALF_LIFE_TIME_SCALES * rule.compute_time_scale_cycles(last_cycle)
     cycle_count = half_life / math.log(2) * (1 - 0.5 ** (last_cycle / half_life))
     gain = GAIN_PER_EXPOSURE * float(exposures.sum())
