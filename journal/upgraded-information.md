@@ -28,7 +28,7 @@ From 0.2.0, gain share fell from 0.6 to 0.06. From 0.3.0, a merchant's 115-fold 
 - **0.3.0.** The pair gathered true gains, and the majority was credited with a fraction of its own. In eight simulated alliances of 2 to 5 members, after 200
   to 2,100 rounds, the information per exposure and cycle was 0.26 to 1.25, with a median of 0.56. The factor is now 1/2. A factor from the planned
   windows had a narrower range in old alliances (0.41 to 0.67), but a wider one in young ones (0.14 to 0.64), and was not used.
-- **0.2.0.** All states had the same information, so the pair's two votes won. A state is now dated by its last release, at the medium half-life only. It
+- **0.2.0.** All states had the same information, so the pair's two votes won. A state is now [dated](killed-member-of-0.2.0.md), at the medium half-life only. It
   so leads the states that stopped earlier, and still trails any that has learned since its upgrade. An estimate from the declared rates was rejected: an overstated rate
   would let a stale state lead for days.
 
@@ -56,6 +56,14 @@ and from 39 to 94 for a state of 0.2.0. With it, a real pair had 249 before its 
 With that fix, the tester's script kept the model in one run (0.79 at all five), and lost it at four members in another. Its control, without a restart, lost it too.
 The script ends the feeds 8 s before the majority's upgrades. The estimate assumes that the stored exposure held throughout, but an exposure follows the
 present traffic. In the traced run it fell from 7.1 to 0.21 within eight cycles, so the third member was credited with 503 and the last two with 16, beside the stale pair's 247.
+
+**Failed attempt: a floor from the weights' variances,** which outlast an idle period (`experiments/upgraded-information`). It is the root of the retained cycles times
+the precision that the weights have gained. On three members of 0.3.0 under traffic, with 100 to 4,000 skewed rows per cycle, it was 0.8 to 1.5 times the present estimate with the default features.
+With three small fields it was 0.6 to 3.2 times, and up to 4.8 times at 30 rows. With uniform values at 300 rows or fewer it was 0. It hardly changed in 100 idle rounds.
+
+In one run of the tester's script, the idle members got 635 beside the pair's 280, and all five kept the model. But the floor credited a state with 3.3 times its
+true information in `test_estimate_is_near_the_information_that_a_state_gathered`, by which a stale pair could lead an active majority. The expected failure for the idle majority
+still failed. Applying the floor only where it far exceeds the present estimate was not tried.
 
 ## Open, each with a test that is expected to fail
 
