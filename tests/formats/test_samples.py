@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import sqlite3
+import statistics
 from contextlib import closing
 from pathlib import Path
 
@@ -13,7 +14,7 @@ import meshwell
 from meshwell.client import Scorer
 from meshwell.config.card_signing import load_card
 from meshwell.errors import MeshwellError
-from meshwell.features import load_feature_spec
+from meshwell.features import RowKind, load_feature_spec
 from meshwell.node.handshake import HELLO_PREFIX
 from meshwell.operations import audit_ledger
 from meshwell.storage import BatchLog, Ledger, LocalFileSystem
@@ -74,6 +75,14 @@ def start_and_check_rows(member, expected):
     return status
 
 
+def compute_fraud_rate(channel):
+    """Return the rate in the samples' labelled rows, of which FRAUD_RATES is the expectation."""
+    row_counts = [batch[2] for batch in BATCHES]
+    row_counts += [len(ids) for kind, ids in TIMED_BATCHES if kind is RowKind.LABELLED]
+    rows = [row for row_count in row_counts for row in generate_rows(row_count)]
+    return statistics.fmean(row["is_fraud"] for row in rows if row["channel"] == channel)
+
+
 def test_learner_continues_from_the_data_directory(member, sample_directory, expected):
     start_and_check_rows(member, expected)
     for producer_id, sequence, row_count, _, is_local_only in BATCHES:
@@ -88,7 +97,9 @@ def test_learner_continues_from_the_data_directory(member, sample_directory, exp
         chip, online = probabilities
         if sample_directory.name not in ("v3-striped", "v4"):  # Their writers' scores are below.
             assert chip == pytest.approx(FRAUD_RATES["chip"], abs=0.0015)
-        assert online == pytest.approx(FRAUD_RATES["online"], rel=0.05)
+        is_newest = sample_directory.name == "v4"
+        online_rate = compute_fraud_rate("online") if is_newest else FRAUD_RATES["online"]
+        assert online == pytest.approx(online_rate, rel=0.05)
         if sample_directory.name.startswith(("v3", "v4")):
             assert probabilities == pytest.approx(expected["local_probabilities"], rel=0.1)
         chip_score, online_score = member.call_api("score", PROBE_ROWS, "snapshot").probabilities
