@@ -11,7 +11,10 @@ then read up to a day too late, so a report could follow its own retraction.
 as the privacy proof requires. An exact time on a whole quarter of an hour cannot be told from another zone's midnight, and is still spread.
 Event times are unchanged, because they must equal those of the transactions' file.
 
-A first version also kept retractions exact. A second tester showed that they then lost to the reports that 0.4.0 had spread. So a
-retraction still applies at the end of the declared unit, and overrides a case that is reopened within it.
+A first version also kept retractions exact. A second tester showed that they then lost to the reports that 0.4.0 had spread. A second
+version dated them a whole unit later, and a third tester showed that they then overrode every report of the next day. An exact retraction is now
+spread as 0.4.0 spread its report.
+
+**Still open.** A case that is reopened within the unit counts with a probability of the gap over the unit, as it did before.
 
 **Test.** `test_declared_resolution_moves_no_exact_report_time` in `tests/importer/test_coarse_retractions.py`.

@@ -20,6 +20,9 @@ transaction type was refused at its refunds. A fourth showed that a majority of 
 below it, such a change has the bytes of sorted refunds.
 
 A fifth found that an AM/PM column passed beside times with dots, or with the letters A and P. Those letters count only under a name
-such as `AM/PM`, because a status column has them too. The same tester's `Txn Tm` is now joined with `Txn Date`.
+such as `AM/PM`, because a status column has them too.
+
+The same tester's `Txn Tm`, in digits, is not joined with `Txn Date`, so those rows have dates alone. Joining that pair was undone: it changed the
+hours of files that 0.4.0 had ingested, so their disputes were refused, and it took a column of codes named `TM` for a time.
 
 The tests are `tests/importer/test_layout_refusals.py` and, for AM/PM, `test_ambiguous_times.py`.

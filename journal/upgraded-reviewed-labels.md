@@ -8,10 +8,12 @@
 **Cause.** A label of 1 becomes a report when it meets its unlabelled transaction. 0.4.0 did not record that meeting. Without reports,
 only the labelled rows trained.
 
-**Fix.** Stored labels of 1 count as reports if they exceed three times the declared rate among the labelled rows, and do not among
-all rows. In both orders of the files, the tester's case now gives 0.58, as it does without an upgrade.
+**Attempt.** `experiments/reviewed-labels` counts stored labels of 1 as reports if they exceed three times the declared rate among the
+labelled rows, and do not among all rows. The tester's case then gave 0.58 in both orders of the files, as it does without an upgrade.
 
-**Limit.** An upgraded member with a labelled product of over three times the declared rate, beside unlabelled rows that never get
-reports, stored the same rows. Its scores are then those of all rows together.
+It was undone. A second tester showed that it cut the scores of a partly labelled feed with a flood, or with 1.2% fraud, to 0.3 of the rate for
+good, and still left reviewed labels at 15 times such a rate. 0.4.0 stored both feeds alike, and marked a resent label as it marked one that met a transaction.
 
-**Test.** `test_labels_for_some_rows_count_as_without_an_upgrade` in `tests/local_model/test_upgrade_scores.py`.
+**Still open.** The changelog asks for a resend, which repairs the model. So did the next file with labels of 1, in one run.
+
+**Test.** `test_labels_for_reviewed_rows_count_as_without_an_upgrade` in `tests/local_model/test_upgrade_scores.py` is the expected failure.

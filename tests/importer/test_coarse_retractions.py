@@ -55,6 +55,16 @@ def test_retraction_follows_a_report_that_0_4_0_has_spread(write_input, resoluti
     assert find_fraud_ids(concatenate_batches([reports, retractions])) == set()
 
 
+@pytest.mark.parametrize(
+    "min_count",
+    [90, pytest.param(100, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_report_follows_an_exact_retraction_of_23_hours_ago(write_input, min_count):
+    retractions = read_disputes(write_input, "%FT%T.%fZ", range(1, 101), resolution_s=86_400)
+    reports = read_disputes(write_input, "%FT%T.%fZ", delay_days=23 / 24, resolution_s=86_400)
+    assert len(find_fraud_ids(concatenate_batches([retractions, reports]))) >= min_count
+
+
 @pytest.mark.parametrize("offset", ["Z", "-06:00", "+05:45"])
 def test_declared_resolution_spreads_truncated_report_times(write_input, offset):
     midnights, spread = (

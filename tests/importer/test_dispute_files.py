@@ -202,13 +202,14 @@ def test_the_profile_is_bounded_follows_the_feed_and_survives_a_restart():
     assert "mcc" in profile.compare_features(spec, old_rows)
 
 
-@pytest.mark.parametrize("labels", [{}, {"Fraud Flag": 1}])
+@pytest.mark.parametrize("labels", [{}, {"Fraud Flag": 1}, {"Fraud Flag": 0}, {"is_fraud": 0}])
 def test_join_accepts_the_label_mapping_of_the_transactions(member, labels):
-    rows = [row | {"Fraud Flag": 0} for row in create_transactions(500, f"mapped{len(labels)}-")]
+    prefix = f"mapped{next(FILE_NUMBERS)}-"
+    rows = [row | {"Fraud Flag": 0} for row in create_transactions(500, prefix)]
     reports = [
         {"transaction_id": row["transaction_id"], "reported_at": REPORT_TIME, **labels}
         for row in rows[::50]
     ]
     options = ["--transactions", member.write_file(rows), "--column", "is_fraud=Fraud Flag"]
     result, report_count = member.ingest_rows(reports, "fraud_reports", *options)
-    assert (result.exit_code, report_count) == (0, 10), result.output
+    assert (result.exit_code, report_count) == ((0, 10) if all(labels.values()) else (1, 0))

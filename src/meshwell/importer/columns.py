@@ -124,12 +124,15 @@ class ColumnConverter:
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
         instants = times if ids is None else spread_times(times, ids.codes, resolutions_s)
+        starts = times
         if name == REPORT_TIME_COLUMN:  # It can be exact in a file whose event times are coarse.
             is_exact = times % np.clip(resolutions_s, 1, UTC_OFFSET_UNIT_S) > 0
-            instants = np.where(is_exact, times, instants)
+            # Release 0.4.0 spread such a report, and its retraction must follow it.
+            starts = np.where(is_exact, instants, times)
+            instants, resolutions_s[is_exact] = np.where(is_exact, times, instants), 0
         if retraction_flags is not None:
             lengths_s = np.max([resolutions_s, 60 * (times % 60 == 0), times % 1 == 0], axis=0)
-            ends = np.nextafter(times + lengths_s, times)
+            ends = np.nextafter(starts + lengths_s, starts)
             instants = np.where(retraction_flags.codes == 1, ends, instants)
         return _convert_floats(rule, cells, instants, errors)
 

@@ -68,7 +68,7 @@ class ReadOptions:
     `time_zone` applies to the times that state none. `anonymous_columns` identify no cardholder,
     however many categories they have. `is_complete` states that the last line is not truncated.
     `has_signed_amounts` states that exactly the negative amounts are refunds.
-    `optional_columns` may be absent although `column_mapping` names them.
+    `optional_columns` may be absent, or have their own names, although `column_mapping` names them.
     """
 
     file_format: FileFormat | None = None
@@ -122,6 +122,7 @@ class ReadOptions:
                 file_columns.append(self.column_mapping[name])
                 if name == EVENT_TIME_COLUMN and "+" in self.column_mapping[name]:
                     file_columns.append(self.column_mapping[name].partition("+")[0])
-            else:
+            is_optional = name in self.optional_columns and self.column_mapping.get(name)
+            if name not in self.column_mapping or is_optional:
                 file_columns += [name, *COLUMN_ALIASES.get(name, ())]
         return [normalize_column_name(name) for name in file_columns if name]

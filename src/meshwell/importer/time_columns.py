@@ -23,13 +23,7 @@ from meshwell.importer.times import normalize_separators, normalize_time_cells, 
 
 PREVIEW_ROW_COUNT = 100
 
-_NAME_PAIRS = (
-    ("date", "time"),
-    ("date", "timeofday"),
-    ("dt", "tm"),
-    ("dt", "time"),
-    ("date", "tm"),
-)
+_NAME_PAIRS = (("date", "time"), ("date", "timeofday"), ("dt", "tm"), ("dt", "time"))
 _ALIAS_KEYS = list(
     map(normalize_column_name, (EVENT_TIME_COLUMN, *COLUMN_ALIASES[EVENT_TIME_COLUMN]))
 )

@@ -84,18 +84,6 @@ def _has_ids(sample: Rows) -> bool:
     return bool(has_id.sum() >= MIN_ID_SHARE * len(has_id))
 
 
-def are_labels_selective(sample: Rows, base_rate: float) -> bool:
-    """Return whether the labels of 1 that release 0.4.0 stored are those of all transactions.
-
-    It did not record that a labelled row also came unlabelled, so only their rate can tell.
-    """
-    codes, max_rate = sample["code"], MAX_UNJOINED_RATE_FACTOR * base_rate
-    is_stored = (codes == LabelCode.FRAUD.value) & (sample["flags"] & JOINED > 0)
-    is_labelled = codes == LabelCode.LEGITIMATE.value
-    is_excess = not _is_rate_plausible(sample, is_stored, is_labelled, max_rate)
-    return is_excess and _is_rate_plausible(sample, is_stored, find_controls(codes), max_rate)
-
-
 def _is_rate_plausible(
     sample: Rows, is_report: BoolArray, is_control: BoolArray, max_rate: float
 ) -> bool:
