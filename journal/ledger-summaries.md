@@ -28,7 +28,7 @@ An independent tester broke the first two versions:
 | A restart revived the withdrawn reports. | Their list was only in memory. | The replay and the checkpoint have it. |
 | An image from just after a restore forgot a lowered cap. | Every summary then counted as part of the declared loss. | Only one from before the restore's record does. |
 | A report whose write was in flight during the merge was shared. | It was checked before the merge, and added after the clock was confirmed. | Reports that arrived before the merge are checked again. |
-| A later wipe forgot the returned cap (another tester). | The start marker lacked it, and the wipe's record took the member file's cap. | The marker has it, and only an edit or `meshwell restore` ends it. |
+| A later wipe or older data directory forgot the returned cap (two other testers). | The start marker lacked it, and the wipe's record took the member file's cap. | The marker has it, and only an edit or `meshwell restore` ends it. |
 | Stored windows could be output twice (from reading the code). | A quick start still continued from the image's clean stop. | A proved loss discards that stop. |
 
 **Cost.** 96 bytes per link and cycle. Neighbors learn the member's cap and share delays. Releases up to 0.4.0 get no summary, and

@@ -1,5 +1,6 @@
 """One neighbor's copy of the ledger's summary shows that an old image was restored."""
 
+import shutil
 from dataclasses import replace
 
 import numpy as np
@@ -201,6 +202,21 @@ def test_returned_cap_outlasts_a_wipe_but_no_edit_or_restore(
     learner = restore_disk(network, image, kind, epsilon_cap=epsilon_cap)
     network.run_rounds(100)
     assert (learner.get_status().release_count > 0) == is_released
+    assert audit_ledger(network.directory / "0/data").violations == []
+
+
+def test_returned_cap_outlasts_an_older_data_directory_without_a_summary(network):
+    image = network.copy_disk(0)
+    network.learners[0].apply_settings(network.create_settings(0, 1.0), network.alliance)
+    network.run_rounds(60)
+    restore_disk(network, image)
+    network.run_rounds(60)
+    network.kill_learner(0)
+    shutil.rmtree(network.directory / "0/data")
+    shutil.copytree(image / "data", network.directory / "0/data")
+    learner = network.start_learner(0)
+    network.run_rounds(100)
+    assert learner.get_status().release_count == 0
     assert audit_ledger(network.directory / "0/data").violations == []
 
 

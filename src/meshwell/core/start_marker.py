@@ -20,10 +20,13 @@ def get_marked_values(record: LedgerRecord) -> tuple[float, ...]:
 
 
 def is_marker_ahead(marker: LedgerRecord, record: LedgerRecord) -> bool:
-    """Return whether the ledger's last `record` lacks the spend or round offset of `marker`."""
+    """Return whether the ledger's last `record` lacks the spend, offset or lost cap of `marker`."""
     if marker.reserved_round <= record.reserved_round:
         # Release 0.3.0 wrote the marker when the settings changed, before it charged them.
         return marker.mu_squared > record.mu_squared
+    lacks_cap = marker.lost_mu_squared_cap not in (None, record.lost_mu_squared_cap)
+    if lacks_cap and marker.wall_s > record.wall_s:  # A later restore ends that cap.
+        return True
     spend = marker.compute_max_mu_squared()
     return spend > record.mu_squared or marker.round_offset > record.round_offset
 
