@@ -45,6 +45,14 @@ def test_members_with_equal_states_publish_a_large_step_together():
     assert weights[0] == pytest.approx(weights[1], abs=0.15)
 
 
+@mark_open("listener-lag")
+def test_member_that_applies_no_sums_takes_a_large_update_in_the_same_cycle():
+    """The neighbors lead by about one cycle's gain, as in random seed 9600639."""
+    member = Member(cycle_count=3)
+    member.run_cycle([(1, 1.3)] * 6, gain=0, answers=False)
+    assert member.weight == pytest.approx(1, abs=0.15)
+
+
 @mark_open("merge-oscillation")
 def test_converging_merges_never_return_a_weight_to_an_earlier_value():
     """Three of nine members have taken a small step, as in random seed 9500354."""
