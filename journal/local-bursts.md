@@ -77,6 +77,24 @@ gave 1.6, but took seed 2001483, whose reports stall for half of its blocks, fro
 From seed 2000000, 6 of 2,000 feeds fail, as before these changes. Two are off by over five times. Seed 2001486 (0.17) has a tenth of its reports
 for most of its rows, like a real fall. The reports of seed 2000020 (0.18) cover only its newest 4%, and most are still to come.
 
+## The feeds that still fail
+
+Sets of 2,000 from the seeds 3000000 and 4000000 had 2 failures each, none by over five times. The set from 5000000, with the final code, has 6, and one is 5.8 times
+too high. Those six fail alike without the latest fixes. Seed 2001608 was a bug, and is fixed ([local-mixed-feeds.md](local-mixed-feeds.md)). The others were traced:
+
+| Seeds | Levels | Cause | Can the rows tell? |
+| --- | --- | --- | --- |
+| 600438, 2000543, 2001486, 3000589, 3000671, 4000853, 5001704 | 0.12 to 0.47 | Most labels are missing for over half of the rows. | No. If the unreported frauds were legitimate, the rows would be the same and the low level right. `test_real_change_of_the_rate_is_followed` requires that level. |
+| 2000020 | 0.18 | Its reports come in few files, and the best period has half of its reports. | Partly: half of the rate is the most that the rows show. |
+| 2001383 | 0.25 | 4,091 labelled rows have one fraud, where 9 are expected. | No. |
+| 200436, 5000056, 5000193 | 2.5 to 5.8 | A flood without exact times has 38 to 72% of the rows, and no labels yet. It counts as legitimate, and the blend, the bound or the floor then raises the other merchants. | Yes. It is open; see below. |
+| 2001698, 5000122, 5001938 | 1.1 to 1.9 | They have 54 to 65 ordinary frauds, beside a flood with equal times. | Not traced further. |
+| 5532, 4000732, 5001696 | 1.4 to 2.2 | They have 51 to 74 frauds, and a small burst or chance raises the rate of many rows. | Not traced further. |
+
+`experiments/local-bursts/unlabelled-floods.patch` treats a merchant with a quarter of the rows and far too few frauds as flooded. Seeds 5000056 and 5000193
+then give 1.02 and 1.40, and 200436 stays at 2.5. Its limits were chosen on those seeds, it also applies to any large and safe merchant, and no independent
+test was possible any more, so it was not adopted.
+
 ## Costs
 
 - A real change of the rate is followed later. docs/local-model.md has the table, from the median of three seeds. In the

@@ -11,7 +11,7 @@ from tests.core.network import create_batch
 
 ROW_COUNT, FRAUD_RATE = 20_000, 0.03
 UNKNOWN_DELAYS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a replayed report counts as one without a delay"
+    strict=True, raises=AssertionError, reason="a replayed report is dated at its arrival"
 )
 
 
