@@ -127,3 +127,24 @@ def test_many_frauds_without_a_merchant_hardly_change_the_other_scores(period):
     rows.labels[(first < 0.2) & (second < 0.1) & (period[0] <= shares) & (shares <= period[1])] = 1
     member = Member(PRIOR, missing_indexes=[TERMINAL])
     check_quality(member.send_rows(remove_labels(rows), create_late_reports(rows, 10_000)), 0.75)
+
+
+@pytest.mark.parametrize("has_reports", [False, True])
+@pytest.mark.parametrize("missing_share", [0.97, 1])
+def test_rows_that_await_labels_keep_the_gain_of_a_member_without_merchants(
+    missing_share, has_reports
+):
+    rows = create_history()
+    rows.indexes[np.random.default_rng(0).random(ROW_COUNT) < missing_share, -1] = TERMINAL
+    history = select_period(rows, 0, 0.8)
+    batches = [remove_labels(history), create_reports(history, 600)] if has_reports else [history]
+    member = Member(PRIOR, missing_indexes=[TERMINAL])
+    check_quality(member.send_rows(*batches, remove_labels(select_period(rows, 0.8, 1))))
+
+
+@pytest.mark.parametrize("blank_share", [0.8, 0.9, 0.95])
+def test_member_that_begins_to_fill_the_merchant_keeps_its_gain(blank_share):
+    rows = create_history()
+    rows.indexes[: int(blank_share * ROW_COUNT), -1] = TERMINAL
+    member = Member(PRIOR, missing_indexes=[TERMINAL])
+    check_quality(member.send_rows(remove_labels(rows), create_late_reports(rows, 10_000)))
