@@ -20,7 +20,8 @@ transaction type was refused at its refunds. A fourth showed that a majority of 
 below it, such a change has the bytes of sorted refunds.
 
 A fifth found that an AM/PM column passed beside times with dots, or with the letters A and P. Those letters count only under a name
-such as `AM/PM`, because a status column has them too.
+such as `AM/PM`, because a status column has them too. A sixth showed that the column still passes beside 14 digits or a zone, where
+it may describe a local time, and that a status column named `A/P` is refused.
 
 The same tester's `Txn Tm`, in digits, is not joined with `Txn Date`, so those rows have dates alone. Joining that pair was undone: it changed the
 hours of files that 0.4.0 had ingested, so their disputes were refused, and it took a column of codes named `TM` for a time.

@@ -5,6 +5,6 @@
 **Cause.** The test opens 500 connections, and then interleaves their handshakes on one thread. With the learner on the same core, that takes 3 s.
 Beside five busy loops it took 18 s, and the learner closed 461 connections, because a handshake may take only 10 s. That limit is intended.
 
-**Fix.** The test is about eviction, so its learner has a timeout of 60 s. The limit of 10 s now applies to the CPU time of both sides together, which other jobs do not stretch as much.
-
-**Test.** `test_500_simultaneous_connections_are_all_served` passed three times under that load, and fails if only 128 handshakes are allowed.
+**Attempt.** A timeout of 60 s for the test's learner, with a limit of 10 s on the CPU time of both sides, passed under that load. An independent
+reviewer showed that it is looser: a stall that uses no CPU would pass. So `test_500_simultaneous_connections_are_all_served` is unchanged, and needs
+a third of a core.

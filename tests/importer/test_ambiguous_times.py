@@ -146,6 +146,14 @@ def test_am_or_pm_column_is_refused_in_every_spelling(source, words, read_times)
         read_times(rows)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/refused-layouts.md")
+@pytest.mark.parametrize("time_format", ["%Y%m%d%I%M%S", "%F %I:%M:%S UTC"])
+def test_am_or_pm_column_is_refused_beside_digits_or_a_zone(time_format, read_times):
+    rows = [format_columns({"event_time": time_format, "AM/PM": "%p"}, time) for time in TIMES]
+    with pytest.raises(InvalidInputError, match="has the AM or PM"):
+        read_times(rows)
+
+
 @pytest.mark.parametrize("status", ["A", "P"])
 def test_status_letters_are_not_am_or_pm(status, read_times):
     rows = [format_columns({"Date": "%F %T"}, time) | {"Status": status} for time in TIMES]

@@ -6,9 +6,7 @@ import json
 import socket
 import ssl
 import subprocess
-import time
 
-import psutil
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
@@ -19,28 +17,20 @@ from meshwell.config import ConfigError, load_member_config
 from meshwell.config.api_certificate import generate_api_certificate
 from meshwell.config.member_edits import update_member_file
 from meshwell.features import MAX_BODY_BYTES, MAX_ROW_COUNT
-from meshwell.node import http_connection, http_server
 from meshwell.node.api_tls import create_api_tls_context
 from meshwell.node.http_connection import HEAD_TIMEOUT_S
 from meshwell.node.http_server import MAX_CONNECTION_COUNT
 from meshwell.operations import run_checks
 from meshwell_testbed.cluster import Cluster, ClusterSettings
-from tests.node.support import (
-    connect_api,
-    encode_request,
-    find_learner_pid,
-    generate_rows,
-    read_events,
-    read_reply,
-)
+from tests.node.support import connect_api, encode_request, generate_rows, read_events, read_reply
 from tests.programs import find_program
 from tests.waiting import wait_until
 
 
-@contextlib.contextmanager
-def run_tls_member(directory, learner_hook=None):
+@pytest.fixture(scope="module")
+def member(tmp_path_factory):
     settings = ClusterSettings(declared_rates=(1500.0,) * 2)
-    with Cluster(directory, settings, learner_hook=learner_hook) as cluster:
+    with Cluster(tmp_path_factory.mktemp("tls"), settings) as cluster:
         member = cluster.members[0]
         config = update_member_file(
             member.config, generate_api_certificate(member.config.parent, "127.0.0.1:1", [])
@@ -50,12 +40,6 @@ def run_tls_member(directory, learner_hook=None):
             wait_until(client.is_ready)
         yield member
         assert not read_events(member, "callback_failed")
-
-
-@pytest.fixture(scope="module")
-def member(tmp_path_factory):
-    with run_tls_member(tmp_path_factory.mktemp("tls")) as member:
-        yield member
 
 
 @pytest.fixture
@@ -108,21 +92,8 @@ def test_refusal_reaches_a_client_that_sends_its_whole_body_first(member, config
         assert read_reply(connection).status == 413
 
 
-def extend_head_timeout(member):
-    """All clients share one thread, which on a loaded host can take longer than HEAD_TIMEOUT_S."""
-    http_server.HEAD_TIMEOUT_S = http_connection.HEAD_TIMEOUT_S = 60.0
-
-
-@pytest.fixture
-def member_with_long_timeout(tmp_path, export_test_modules):
-    with run_tls_member(tmp_path, extend_head_timeout) as member:
-        yield member
-
-
-def test_500_simultaneous_connections_are_all_served(member_with_long_timeout):
+def test_500_simultaneous_connections_are_all_served(member, config):
     """Every connection is open before the first handshake begins."""
-    member = member_with_long_timeout
-    config = load_member_config(member.config)
     context = ssl.create_default_context(cafile=config.api_certificate_path)
 
     async def read_status_line(connection):
@@ -139,14 +110,7 @@ def test_500_simultaneous_connections_are_all_served(member_with_long_timeout):
             writer.transport.abort()
         return [line for line, _ in results]
 
-    learner = psutil.Process(find_learner_pid(member))
-
-    def measure_cpu_s():
-        return time.thread_time() + sum(learner.cpu_times()[:2])
-
-    start_s = measure_cpu_s()
     assert asyncio.run(read_status_lines()) == [b"HTTP/1.1 200 OK\r\n"] * 500
-    assert measure_cpu_s() - start_s < HEAD_TIMEOUT_S
 
 
 def test_silent_handshakes_lock_nobody_out(member, config):
