@@ -72,12 +72,12 @@ The simulator's loss after 500 rounds on fresh seeds, with both builds continuin
 | Halves, before | 0.011 | **0.028** | **0.026** | **0.023** | **0.023** |
 | After | 0.014 | -0.001 | 0.015 | 0.007 | **0.022** |
 
-Other shapes, which had short windows already, gain nothing, and may lose a little. Their mean went from -0.002 to 0.002:
+Other shapes, which had short windows already, gain nothing, and may lose a little. Their mean went from -0.004 to 0.001:
 
-| Shape and seed | Islands 54 | 57 | 59 | 60 | Lone members 55 | 59 |
-| --- | --- | --- | --- | --- | --- | --- |
-| Before | **0.021** | 0.002 | 0.002 | -0.029 | -0.006 | -0.001 |
-| After | -0.006 | **0.033** | 0.006 | -0.013 | 0.005 | -0.010 |
+| Shape and seed | Islands 54 | 57 | 59 | 60 | Lone members 55 | 59 | 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | **0.021** | 0.002 | 0.002 | -0.029 | -0.006 | -0.001 | -0.022 |
+| After | -0.006 | **0.033** | 0.006 | -0.013 | 0.005 | -0.010 | -0.007 |
 
 **Cost.** Hosts that lose power look like a partition, but their new processes have no signal, so the sides can plan different windows. With half of them down
 for 180 s, the loss was 0.035 against 0.032, and the disagreement 0.033 against 0.029 (seed 58).
@@ -90,4 +90,4 @@ Before these changes, 1 of the 600 seeds from 9500000 failed. That was 9500354, 
 After them, none of the 400 seeds from 9500600 failed.
 The [three earlier seeds](minority-pause.md#what-remains) pass at 44c606d, possibly by chance.
 
-At 79efb7e, 1 of the 720 seeds from 9600000 failed: [9600639](listener-lag.md).
+At 79efb7e, 1 of the 720 seeds from 9600000 failed: [9600639](listener-lag.md). At 7dae7c9, which has the last fix, none of the 60 from 9610000 did.

@@ -35,3 +35,8 @@ The test is `test_one_member_barely_moves_any_rare_weight`. The cost of a false 
 | None | 0.82 | |
 | A window shows at most 1.5 times a large field's expected exposure | 0.20 | On exact sums, the lowest gain of 32 members in round 300 fell from 0.34 to 0.30. Runs that learn under five of eight floods rose from 3 to 11 of 98. |
 | A long flow of 3 deviations instead of 7 | 0.34 | `meshwell simulate --members 32` fell from 0.885 to 0.853. |
+
+## Six attackers of 64
+
+**Open, and not traced.** Found while the manual's figures were measured again: `benchmarks/attacks.py --members 64 --rounds 1000 oscillate:6` gave a gain share of
+-0.83 for the worst 1%, and -0.29 at the median. Release 0.4.0 had -0.03 to -1.28 in three rounds of that run. No fix was tried, and no test shows it.
