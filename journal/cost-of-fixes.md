@@ -18,3 +18,49 @@ The higher peak of disagreement is not traced. Over the scored rounds, disagreem
 
 One run of the full `meshwell bench` at 2cc45f8, on a machine with other load, had a gain share of 0.945, a peak
 disagreement of 0.100, all rows shared and no violation.
+
+## One learner
+
+The commands of `docs/throughput.md` on a fresh 32-core AMD EPYC virtual machine, alternately, three runs each.
+Figures are medians (ranges).
+
+| | 666423e | ede7348 |
+| --- | --- | --- |
+| JSON columns, 1 row, thousand rows/s | 2.39 (2.23-2.45) | 2.43 (2.20-2.65) |
+| JSON columns, 300 rows | 348 (344-474) | 434 (387-493) |
+| JSON columns, 10,000 rows | 544 (519-548) | 594 (479-611) |
+| JSON rows, 1 row | 2.24 (2.21-2.47) | 2.15 (1.89-2.17) |
+| JSON rows, 300 rows | 355 (315-370) | 339 (335-357) |
+| JSON rows, 10,000 rows | 290 (195-314) | 305 (281-313) |
+| CSV, 1 row | 2.15 (2.11-2.29) | 2.51 (2.04-2.60) |
+| CSV, 300 rows | 256 (230-340) | 344 (304-362) |
+| CSV, 10,000 rows | 430 (426-468) | 400 (317-434) |
+| `meshwell ingest`, CSV, thousand rows/s | 157 (115-168) | 121 (115-151) |
+| The same file again | 66.7 (63.2-70.9) | 63.6 (61.9-63.9) |
+| `meshwell ingest`, Parquet | 155 (142-160) | 127 (113-140) |
+| The same file again | 59.9 (57.8-68.1) | 60.0 (53.7-67.0) |
+| `meshwell ingest`, JSON Lines | 50.0 (47.8-53.6) | 50.4 (44.6-50.6) |
+| The same file again | 40.8 (37.1-40.8) | 42.9 (38.5-47.0) |
+| Acknowledgement, JSON columns, 1 row, ms | 1.11 (0.96-1.33) | 0.98 (0.97-1.09) |
+| 300 rows | 1.36 (1.35-1.61) | 1.24 (1.07-1.39) |
+| 10,000 rows | 16.0 (14.8-16.1) | 15.9 (13.7-17.2) |
+| `POST /v1/score`, JSON columns, 1 row, ms | 0.70 (0.60-0.82) | 0.58 (0.55-0.58) |
+| 300 rows | 0.80 (0.73-0.96) | 0.65 (0.64-0.77) |
+| 10,000 rows | 5.6 (5.3-6.2) | 5.6 (5.0-5.8) |
+| `Scorer`, 1 row, ms | 0.0175 (0.0172-0.0178) | 0.0180 (0.0176-0.0181) |
+| 300 rows | 0.179 | 0.178 (0.178-0.180) |
+| 10,000 rows | 8.0 (7.8-8.0) | 9.9 (8.8-13.6) |
+| `Scorer`, NumPy columns, 1 row, ms | 0.0347 (0.0346-0.0357) | 0.0369 (0.0365-0.0376) |
+| 300 rows | 0.083 (0.082-0.084) | 0.085 (0.084-0.085) |
+| 10,000 rows | 1.48 (1.47-1.48) | 1.51 (1.49-1.52) |
+| CPU per single-row score, 20/s, µs | 285 (282-287) | 297 (261-333) |
+| At 1,000/s | 157 (141-159) | 164 (148-168) |
+| SIGKILL to first acknowledgement, s | 0.47 (0.41-0.54) | 0.50 (0.44-0.80) |
+| Largest private memory, MB | 43.9 (43.8-44.6) | 47.5 (47.2-47.9) |
+| After the restart | 56.8 (45.6-57.1) | 59.0 (58.1-59.7) |
+
+Every run of ede7348 is worse than every run of 666423e in private memory (+3.6 MB, and +2.2 MB after the restart),
+`meshwell ingest` from Parquet (-18%), `Scorer` on 10,000 rows (+24%), `Scorer` on NumPy columns of 1 row (+6%) and
+10,000 rows (+2%), and single-row JSON rows (-4%). It is better in every run for a single-row `POST /v1/score` (-17%).
+The other ranges overlap. With three runs each, chance alone separates about three of these 32 pairs of ranges.
+No difference is traced.
