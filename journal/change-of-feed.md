@@ -38,7 +38,7 @@ Another independent tester kept the default delay of 12 days, and sent reports a
 **Cause.** The weights absorbed the excess reports until their intercept's first window closed. The proved rate was the labelled intercept plus the weights' *present* mean, so it rose
 with them, and no labelled row was left to correct it. The pause then froze those weights.
 
-**Fix.** `learning/labelled_rate.py`: once the labelled rows' exposure is a tenth of its peak, their intercept offsets each step of that mean. Testing that exposure against its noise instead
+**Attempt.** `experiments/change-of-feed/labelled-rate.patch`, for commit e2a3373: once the labelled rows' exposure is a tenth of its peak, their intercept offsets each step of that mean. Testing that exposure against its noise instead
 failed, because it is an upper bound and stays above the noise: the peak was still 2.5.
 
 The stream of `test_feed_change.py`, six fresh seeds with changes in cycles 70 to 330. Figures are the extremes of the mean score over the fraud rate.
@@ -51,7 +51,10 @@ The stream of `test_feed_change.py`, six fresh seeds with changes in cycles 70 t
 | 150; 150 | 0.64 to 1.08 | 0.90 to 1.10 |
 
 In one run of the tester's case on real processes, the snapshot peaked at 1.44 and the local model at 1.96. Gain share still fell from 0.85 to 0.39 for 100 s, since the weights stay wrong.
-The test is `test_scores_stay_calibrated_if_reports_are_much_faster_than_declared`, of whose 12 cases 8 failed before. The peak is not stored, so a process that starts after the change offsets nothing.
+The test is `test_scores_stay_calibrated_if_reports_are_much_faster_than_declared`, of whose 12 cases 8 are expected failures.
+
+**It was undone,** because it also cancelled true changes, with correct settings. A further tester multiplied the fraud rate at the change of feed. With four times the fraud,
+scores were 0.06 to 0.10 of the rate, against 0.65 to 0.88 without the patch and 1.03 to 1.15 on 0.4.0. With a quarter, they were 4.0 to 4.8, against 2.2 to 2.3, and 2.8.
 
 ## What remains
 

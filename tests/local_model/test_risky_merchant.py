@@ -148,3 +148,13 @@ def test_member_that_begins_to_fill_the_merchant_keeps_its_gain(blank_share):
     rows.indexes[: int(blank_share * ROW_COUNT), -1] = TERMINAL
     member = Member(PRIOR, missing_indexes=[TERMINAL])
     check_quality(member.send_rows(remove_labels(rows), create_late_reports(rows, 10_000)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/one-sided-merchants.md")
+@pytest.mark.parametrize("blank_feed", ["reports", "transactions"])
+def test_merchant_that_only_one_feed_has_inflates_no_score(blank_feed):
+    rows = create_history()
+    feeds = {"transactions": remove_labels(rows), "reports": create_reports(rows, 600)}
+    feeds[blank_feed].indexes[:, -1] = TERMINAL
+    member = Member(PRIOR, missing_indexes=[TERMINAL]).send_rows(*feeds.values())
+    assert 0.5 < member.measure_terminal_factor() < 2

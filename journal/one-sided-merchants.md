@@ -1,0 +1,13 @@
+# A merchant that only one feed has
+
+**Found by** a developer's probe of the local model, in-process.
+
+**Symptom.** If no report has `merchant_id`, rows without one score 355 times the others. If no transaction has it, rows with one score
+290 times the fraud rate.
+
+**Cause.** Frauds are compared with transactions by their values, so a value that only frauds have looks certain.
+
+**Still open.** No fix was tried. `meshwell ingest` compares a dispute file with the feed and refuses such a difference, and `--transactions` removes it.
+The API and `--allow-differences` accept it.
+
+**Test.** `test_merchant_that_only_one_feed_has_inflates_no_score` in `tests/local_model/test_risky_merchant.py` is the expected failure.
