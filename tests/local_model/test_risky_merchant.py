@@ -7,10 +7,12 @@ from scipy.special import expit
 from tests.local_model.member import (
     NOW_S,
     PRIOR,
+    PROBES,
     ROW_COUNT,
     TRUTH,
     Member,
     create_history,
+    measure_logits,
     remove_labels,
     remove_times,
 )
@@ -158,3 +160,13 @@ def test_merchant_that_only_one_feed_has_inflates_no_score(blank_feed):
     feeds[blank_feed].indexes[:, -1] = TERMINAL
     member = Member(PRIOR, missing_indexes=[TERMINAL]).send_rows(*feeds.values())
     assert 0.5 < member.measure_terminal_factor() < 2
+
+
+@pytest.mark.parametrize("missing_share", [0, 0.6, 0.7, 1])
+def test_member_whose_riskier_rows_lack_a_merchant_keeps_its_gain(missing_share):
+    rows, probes = create_history(), PROBES.copy()
+    limit = np.quantile(TRUTH[PROBES].sum(1), 1 - missing_share)
+    for indexes in rows.indexes, probes:
+        indexes[TRUTH[indexes].sum(1) > limit, -1] = TERMINAL
+    member = Member(PRIOR, missing_indexes=[TERMINAL]).send_rows(rows)
+    assert measure_logits(member.compute_logits(probes)).gain_share > 0.65
