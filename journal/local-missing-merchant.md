@@ -7,7 +7,7 @@
 **Cause.** The parameter of a missing value was taken for one merchant. A merchant explains its flood, so those frauds were exempt from the limit per block.
 
 **Fix.** The learner passes the parameters of missing values. Such rows have no merchant, and the two feeds give 0.95 and 1.02. If they still have over three times
-the others' fraud rate and the declared one, their frauds are thinned to the limit per block, and a second pass counts them as one merchant. Like any other value, a missing one still explains a burst
+the others' fraud rate, their frauds are thinned to the limit per block, and a second pass counts them as one merchant. Like any other value, a missing one still explains a burst
 if at most 1.5% of the rows have it. Reports without times are spread separately over the rows with and without a merchant.
 
 | Attempt | What it broke | Now |
@@ -17,7 +17,11 @@ if at most 1.5% of the rows have it. Reports without times are spread separately
 | A separate fit only if those rows dominate a block | With 85% of the rows, they never do: 5.25. | 0.80 |
 | A second pass at any fraud rate | A second retester left the column blank in all rows, or in the oldest 95%. With rows that awaited labels, the whole history passed for one flood: gain shares of -0.01 and 0.13. | 0.58 and 0.65 |
 | A second pass without bursts if most rows lack a merchant | The 0.13 stayed, and 60% of the rows with lasting fraud gave a gain share of -0.69. | 0.63 |
-| A second pass at three times the others' rate alone | A third retester left it blank in all e-commerce rows and up to half of the others, with an ordinary fraud rate: 0.26 to 0.56, against 0.66 on 0.4.0. | 0.66 |
+
+**Still open, and worse than 0.4.0.** A third retester left the column blank in all e-commerce rows and up to half of the others, with an ordinary fraud rate. The second
+pass then limits most frauds as one merchant's: gain shares of 0.26 to 0.56, against 0.66. `experiments/missing-merchant` also requires three times the declared rate, and gave 0.66.
+It was undone: after a campaign among such rows, a fourth retester's other rows scored up to 4.2 times their rate, with gain shares down to -1.67, against 0.35 to 0.53.
+Variation between blocks was not tried as the condition. `test_member_whose_riskier_rows_lack_a_merchant_keeps_its_gain` has the expected failures.
 
 **Limit.** If 85% of the rows lack a merchant and lastingly have 10% fraud, the others score 5.8 times their rate, as with a risky merchant
 ([local-risky-merchant.md](local-risky-merchant.md)).
