@@ -19,6 +19,30 @@ The higher peak of disagreement is not traced. Over the scored rounds, disagreem
 One run of the full `meshwell bench` at 2cc45f8, on a machine with other load, had a gain share of 0.945, a peak
 disagreement of 0.100, all rows shared and no violation.
 
+## Release 0.5.0
+
+The same method, in two series. bea400f differs from the release in one condition of the local model.
+
+| | 666423e | 3129fd4 | 666423e | bea400f |
+| --- | --- | --- | --- | --- |
+| Gain share of the worst 1% | 0.875, 0.866, 0.867 | 0.880, 0.878, 0.883 | 0.868, 0.869, 0.872 | 0.872, 0.877, 0.880 |
+| Peak disagreement | 0.128, 0.147, 0.124 | **0.162, 0.176, 0.184** | 0.119, 0.109, 0.127 | **0.163, 0.172, 0.172** |
+| CPU per round, ms | 3.36, 3.15, 3.09 | 3.60, 3.51, 3.80 | 3.18, 3.03, 2.95 | 3.59, 3.52, 3.47 |
+| Acknowledgement p99, ms | 38, 11, 10 | 20, 12, 32 | 20, 10, 10 | 11, 11, 12 |
+| PSS, MB | 28.5, 28.4, 28.3 | 30.5 in each | 28.6, 28.2, 28.4 | 30.6, 30.6, 30.5 |
+
+Every run shared all rows, and had no violation. A sample of disagreement spans four rounds, so it can mix two cycles. That would explain the peaks: in a simulation
+of 600 members, snapshots of one round differed by at most 0.029, and consecutive ones by 0.20 to 0.29. 666423e was not measured in that way.
+
+The full benchmark ran twice on a virtual machine that shares its host:
+
+| | Gain share | Peak disagreement | Rows shared | Acknowledgement p99, s | CPU per round, ms | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 79efb7e | 0.943 | 0.123 | 99.3% | 0.97 | 3.4 | 0 |
+| 17dc257, the release's source | 0.939 | 0.115 | **77.6%** | 6.9 | 5.0 | 0 |
+
+In the second run, the start and every step of the cycle were slower alike, which suggests a busy host. It was not repeated.
+
 ## One learner
 
 The commands of `docs/throughput.md` on a fresh 32-core AMD EPYC virtual machine, alternately, three runs each.
