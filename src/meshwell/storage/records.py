@@ -10,8 +10,8 @@ import numpy as np
 from meshwell.errors import MeshwellError
 from meshwell.storage.errors import StorageError
 
-# Versions 3 and 4 only append fields to version 2, so one decoder reads all three.
-RECORD_VERSION = 4
+# Versions 3 to 5 only append fields to version 2, so one decoder reads all four.
+RECORD_VERSION = 5
 
 Record = TypeVar("Record")
 # The bounds leave room for arithmetic, and exclude NaN and infinity.
