@@ -37,7 +37,7 @@ from tests.formats.generate import (
 BATCHES = CHECKPOINT_BATCHES + LOG_BATCHES
 
 
-@pytest.fixture(params=["v1", "v2", "v3", "v3-striped", "v4"])
+@pytest.fixture(params=["v1", "v2", "v3", "v3-striped", "v4", "v5"])
 def sample_directory(request):
     return SAMPLE_DIRECTORY.with_name(request.param)
 
@@ -86,7 +86,7 @@ def compute_fraud_rate(channel):
 def test_learner_continues_from_the_data_directory(member, sample_directory, expected):
     start_and_check_rows(member, expected)
     for producer_id, sequence, row_count, _, is_local_only in BATCHES:
-        if sample_directory.name != "v4" or not is_local_only:  # which version 4's digest covers
+        if sample_directory.name < "v4" or not is_local_only:  # which later digests cover
             receipt = member.call_api("put_batch", producer_id, sequence, generate_rows(row_count))
             assert receipt.is_duplicate
     wait_until(lambda: member.call_api("is_ready"))
@@ -95,12 +95,12 @@ def test_learner_continues_from_the_data_directory(member, sample_directory, exp
         # Release 0.3.0 scored 0.029 for "chip": the 4 reports in the log tripled its score. Its
         # checkpoint, whose exact migration is tested in tests/local_model, was at the true rate.
         chip, online = probabilities
-        if sample_directory.name not in ("v3-striped", "v4"):  # Their writers' scores are below.
+        if sample_directory.name < "v3-striped":  # The later writers' scores are below.
             assert chip == pytest.approx(FRAUD_RATES["chip"], abs=0.0015)
-        is_newest = sample_directory.name == "v4"
-        online_rate = compute_fraud_rate("online") if is_newest else FRAUD_RATES["online"]
+        has_all_rows = sample_directory.name >= "v4"
+        online_rate = compute_fraud_rate("online") if has_all_rows else FRAUD_RATES["online"]
         assert online == pytest.approx(online_rate, rel=0.05)
-        if sample_directory.name.startswith(("v3", "v4")):
+        if sample_directory.name >= "v3":
             assert probabilities == pytest.approx(expected["local_probabilities"], rel=0.1)
         chip_score, online_score = member.call_api("score", PROBE_ROWS, "snapshot").probabilities
         assert online_score > 2 * chip_score  # The prior gives equal scores.
