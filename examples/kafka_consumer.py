@@ -55,6 +55,8 @@ REQUEST_TIMEOUT_S = 30
 CHECK_INTERVAL_S, CHECK_TIMEOUT_S = 5, 1  # of the anchors and the learner's log
 REQUIRED_SETTINGS = {
     "enable.auto.offset.store": False,
+    "enable.auto.commit": True,  # of the stored offsets
+    "auto.commit.interval.ms": 5_000,
     "auto.offset.reset": "earliest",
     "isolation.level": "read_committed",
     "partition.assignment.strategy": "range",  # `assign` requires an eager strategy.
@@ -113,9 +115,11 @@ class Feed:
         self._probe = probe  # reads anchors, outside the group
         self._anchors: dict[PartitionKey, str] = {}
         self._last_messages: dict[PartitionKey, Message] = {}
+        # Two clusters can have topics of one name.
+        cluster_id = probe.list_topics(timeout=REQUEST_TIMEOUT_S).cluster_id
         self._get_producer = functools.cache(
             lambda topic, partition: client.create_producer(
-                f"kafka-{hash_value(topic)}-{partition}"
+                f"kafka-{hash_value((cluster_id, topic))}-{partition}"
             )
         )
 
@@ -175,8 +179,10 @@ class Feed:
         for key in keys:
             producer = self._get_producer(*key)
             producer.resume()
-            old_id = f"kafka-{self._kinds[key[0]]}-{key[1]}"  # until Meshwell 0.4.0
-            cursor = producer.cursor or self._client.create_producer(old_id).cursor or ""
+            cursor = producer.cursor or ""
+            for name in (hash_value(key[0]), self._kinds[key[0]]):  # as stored by 0.5.0 and 0.4.0
+                earlier_id = f"kafka-{name}-{key[1]}"
+                cursor = cursor or self._client.create_producer(earlier_id).cursor or ""
             offset, _, anchor = cursor.partition(" ")
             offsets[key] = int(offset or OFFSET_BEGINNING)
             if anchor:

@@ -6,8 +6,11 @@ import random
 import socket
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import numpy as np
 import pandas
@@ -230,3 +233,52 @@ def test_any_task_may_correct_an_invalid_batch_under_its_cursor(client, server, 
             get_result(producer.send([{"x": value}], cursor))
     get_result(producer.send([{"x": 1}], cursor))
     assert list_sent_indexes(server) == [0, 1]
+
+
+@pytest.mark.parametrize("client_type", [Client, AsyncClient])
+def test_retry_takes_a_new_connection_when_all_idle_ones_are_stale(client_type, get_result):
+    """Like a firewall that has lost its state, the server drops a connection at its next use."""
+    barrier, is_state_lost = threading.Barrier(8), threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version, is_early = "HTTP/1.1", False
+
+        def do_GET(self):
+            if not is_state_lost.is_set():
+                self.is_early = True
+                barrier.wait(30)
+            elif self.is_early:
+                self.close_connection = True
+                return
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+
+    async def fill_pool():
+        get_status = client.get_status
+        if client_type is Client:
+            get_status = partial(asyncio.get_running_loop().run_in_executor, pool, get_status)
+        await asyncio.gather(*(get_status() for _ in range(8)))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server, ThreadPoolExecutor(9) as pool:
+        pool.submit(server.serve_forever, 0.01)
+        client = client_type(f"http://127.0.0.1:{server.server_port}", **TOKENS)
+        try:
+            get_result(fill_pool())
+            is_state_lost.set()
+            assert [get_result(client.get_status()) for _ in range(8)] == [{}] * 8
+        finally:
+            get_result(client.close())
+            server.shutdown()
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")  # of the closed loops' connections
+def test_client_and_producer_work_in_successive_event_loops(server):
+    async def send_batches(start):
+        await asyncio.gather(*(send_batch(producer, start + index) for index in range(3)))
+
+    server.script = [NEW_PRODUCER, *map(create_receipt, range(1, 10))]
+    client = AsyncClient(server.url, **TOKENS)
+    producer = asyncio.run(client.create_producer("p"))
+    for start in (0, 3, 6):
+        asyncio.run(send_batches(start))
+    asyncio.run(client.close())
+    assert list_sent_indexes(server) == list(range(9))

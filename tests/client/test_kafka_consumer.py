@@ -1,6 +1,7 @@
 """examples/kafka_consumer.py between librdkafka's mock broker and a real learner."""
 
 import ctypes
+import hashlib
 import json
 import os
 import shutil
@@ -73,9 +74,9 @@ def cluster(tmp_path):
 
 
 @contextmanager
-def start_consumer(member, broker, *arguments):
-    settings_path = member.config.with_name("kafka.json")
-    settings_path.write_text(json.dumps(KAFKA_SETTINGS))
+def start_consumer(member, broker, *arguments, settings=KAFKA_SETTINGS):
+    settings_path = member.config.with_name(f"kafka-{broker.address}.json")
+    settings_path.write_text(json.dumps(settings))
     environment = {**os.environ, "API_URL": member.api_url, "INGEST_TOKEN": member.tokens.ingest}
     command = [sys.executable, EXAMPLE_PATH, broker.address, "--kafka-config", settings_path]
     with (
@@ -121,7 +122,7 @@ def test_both_kinds_count_once_across_crashes_and_a_wipe(cluster):
 
 
 def test_offset_reset_repeats_nothing_and_a_recreated_topic_skips_nothing(cluster):
-    member, broker = cluster.members[0], Broker()
+    member, broker = cluster.members[0], RecreatingBroker()
     broker.publish_values(generate_transactions(100, seed=1))
     with start_consumer(member, broker) as consumer:
         wait_for_count(member, "transaction_count", 100)
@@ -142,9 +143,9 @@ def test_offset_reset_repeats_nothing_and_a_recreated_topic_skips_nothing(cluste
     with start_consumer(member, broker):
         wait_for_count(member, "duplicate_row_count", 30)
 
-    new_broker = Broker()  # Its offsets start again, and are past the learner's cursors.
-    new_broker.publish_values(generate_transactions(300, seed=2))
-    with start_consumer(member, new_broker):
+    broker.recreate_topic()  # Its offsets start again, and are past the learner's cursors.
+    broker.publish_values(generate_transactions(300, seed=2))
+    with start_consumer(member, broker):
         wait_for_count(member, "transaction_count", 400)
     assert get_status(member)["scheduled_row_count"] == 400
 
@@ -178,16 +179,17 @@ def test_running_consumer_reads_all_of_a_recreated_topic(cluster):
 
 
 def test_idle_consumer_refills_a_restored_learner_from_a_recreated_topic(cluster, tmp_path):
-    member, old_broker, new_broker = cluster.members[0], Broker(), Broker()
-    old_broker.publish_values(generate_transactions(100, seed=1))
-    with start_consumer(member, old_broker):
+    member, broker = cluster.members[0], RecreatingBroker()
+    broker.publish_values(generate_transactions(100, seed=1))
+    with start_consumer(member, broker):
         wait_for_count(member, "transaction_count", 100)
     cluster.kill([0])
     image = shutil.copytree(member.data_directory, tmp_path / "image")
     cluster.start([0])
     cluster.wait_until_ready([0])
-    new_broker.publish_values(generate_transactions(300, seed=2))
-    with start_consumer(member, new_broker):
+    broker.recreate_topic()
+    broker.publish_values(generate_transactions(300, seed=2))
+    with start_consumer(member, broker):
         wait_for_count(member, "transaction_count", 400)
         cluster.kill([0])
         shutil.rmtree(member.data_directory)
@@ -228,7 +230,10 @@ def test_rounded_id_stops_the_consumer(cluster):
     assert "rounded" in get_log_path(member).read_text()
 
 
-def test_cursor_of_0_4_0_is_continued(cluster):
+@pytest.mark.parametrize(
+    "name", ["transactions", hashlib.sha256(b"'transactions'").hexdigest()[:16]]
+)
+def test_cursor_of_an_earlier_release_is_continued(cluster, name):
     member, broker = cluster.members[0], Broker()
     broker.publish_values(generate_transactions(100, seed=1), partition_count=1)
     with start_consumer(cluster.members[1], broker) as consumer:  # commits the group's offset
@@ -238,7 +243,33 @@ def test_cursor_of_0_4_0_is_continued(cluster):
         consumer.terminate()
         assert consumer.wait(60) == 0
     with member.create_client() as client:
-        client.put_batch("kafka-transactions-0", 0, generate_rows(1), "90")
+        client.put_batch(f"kafka-{name}-0", 0, generate_rows(1), "90")
     with start_consumer(member, broker):
         wait_until(lambda: "offset 100:" in get_log_path(member).read_text(), 90)
     assert get_status(member)["transaction_count"] == 12
+
+
+def test_consumers_of_two_clusters_keep_separate_cursors(cluster):
+    member, brokers = cluster.members[0], [Broker(), Broker()]
+    for index in range(4):
+        brokers[index % 2].publish_values(generate_transactions(100, seed=index), partition_count=1)
+        with start_consumer(member, brokers[index % 2]) as consumer:
+            line = f"offset {100 * (index // 2) + 99}:"
+            wait_until(lambda line=line: line in get_log_path(member).read_text(), 90)
+            consumer.terminate()
+            assert consumer.wait(60) == 0
+    status = get_status(member)
+    assert (status["transaction_count"], status["duplicate_row_count"]) == (400, 0)
+
+
+def test_settings_cannot_disable_the_commit_of_offsets(cluster):
+    member, broker = cluster.members[0], Broker()
+    settings = KAFKA_SETTINGS | {"enable.auto.commit": False, "auto.commit.interval.ms": 0}
+    for index in range(2):
+        broker.publish_values(generate_transactions(100, seed=index), partition_count=1)
+        with start_consumer(member, broker, settings=settings) as consumer:
+            line = f"offset {100 * index + 99}:"
+            wait_until(lambda line=line: line in get_log_path(member).read_text(), 90)
+            consumer.terminate()
+            assert consumer.wait(60) == 0
+    assert get_status(member)["duplicate_row_count"] == 0

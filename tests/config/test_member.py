@@ -126,7 +126,7 @@ def test_api_url_is_connectable(config_path, listen_address, expected_url):
 
 
 @pytest.mark.parametrize(
-    "address", ["", "host", "host:0", "host:65536", "a b:1", "a..b:1", "h:1\n"]
+    "address", ["", "host", "host:0", "host:65536", "a b:1", "a..b:1", "a..:1", ".:1", "h:1\n"]
 )
 def test_invalid_address_is_refused(address):
     with pytest.raises(ConfigError, match="expected host:port"):
@@ -149,3 +149,7 @@ def test_learner_imports_no_signing_or_editing_library():
     assert {"meshwell.config", "cryptography.x509", "tomlkit"} & set(module_names) == {
         "meshwell.config"
     }
+
+
+def test_absolute_domain_name_is_resolved_as_written():
+    assert parse_address("learner.alder.example.:7400") == ("learner.alder.example.", 7400)

@@ -320,6 +320,14 @@ def test_similar_path_is_not_found(target):
     assert get_refusal_status(create_router(), target) == 404
 
 
+@pytest.mark.parametrize("origin", [b"http://learner", b"HTTPS://[::1]:7401", b"http://a.example."])
+def test_absolute_form_has_the_route_of_the_origin_form(origin):
+    router, target = create_router(), b"/v1/items/x/parts/7?a=http://b/c"
+    assert router.route_request(b"GET", origin + target, {}).query == {"a": "http://b/c"}
+    assert router.route_request(b"GET", origin + target, {}).path_parameters == ["x", "7"]
+    assert get_refusal_status(router, origin + b"?/v1/items/x/parts/7") == 404
+
+
 def test_authorization_scheme_is_case_insensitive_and_the_token_is_not():
     router, target = create_router("score"), b"/v1/items/x/parts/7"
     request = router.route_request(b"GET", target, {b"authorization": b"bEARER  " + b"s" * 16})

@@ -3,7 +3,7 @@
 import asyncio
 import functools
 from collections.abc import Callable, Coroutine
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
+from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 
 import httpx
 
@@ -14,6 +14,21 @@ from meshwell.client.producer import ProducerCalls
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+
+class _LoopLocal(Generic[T]):
+    """One value per event loop, because a connection or a lock is usable only in its own."""
+
+    def __init__(self, create_value: Callable[[], T]) -> None:
+        self._create_value = create_value
+        self._values: dict[asyncio.AbstractEventLoop, T] = {}
+
+    def get_value(self) -> T:
+        if (loop := asyncio.get_running_loop()) not in self._values:
+            for closed_loop in [other for other in list(self._values) if other.is_closed()]:
+                self._values.pop(closed_loop, None)
+            self._values[loop] = self._create_value()
+        return self._values[loop]
 
 
 def _create_method(
@@ -64,11 +79,11 @@ class AsyncClient(Endpoints):
     is_ready = _create_method(Endpoints._is_ready)
 
     async def _execute_call(self, call: Call[T]) -> T:
-        return await _run_call(call, self._transport)
+        return await _run_call(call, self._pools.get_value())
 
     @functools.cached_property
-    def _transport(self) -> AsyncConnectionPool:
-        return AsyncConnectionPool(self._tls_context)
+    def _pools(self) -> _LoopLocal[AsyncConnectionPool]:
+        return _LoopLocal(functools.partial(AsyncConnectionPool, self._tls_context))
 
     async def create_producer(
         self, producer_id: str, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S
@@ -78,7 +93,7 @@ class AsyncClient(Endpoints):
         return producer
 
     async def close(self) -> None:
-        await self._transport.close()
+        await self._pools.get_value().close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -93,20 +108,21 @@ class AsyncProducer(ProducerCalls):
     resume = _create_method(ProducerCalls._resume)
     send = _create_method(ProducerCalls._send)
     send_records = _create_method(ProducerCalls._send_records)
+    send_backlog = _create_method(ProducerCalls._send_backlog)
     remove_fence = _create_method(ProducerCalls._remove_fence)
 
     def __init__(self, client: AsyncClient, producer_id: str, retry_timeout_s: float) -> None:
         super().__init__(client, producer_id, retry_timeout_s)
-        self._transport = client._transport
-        self._lock = asyncio.Lock()
+        self._pools, self._locks = client._pools, _LoopLocal(asyncio.Lock)
 
     def _get_caller(self) -> object:
         return asyncio.current_task()
 
     async def _execute_call(self, call: Call[T]) -> T:
+        lock = self._locks.get_value()
         with self._record_failure(None):  # The cancelled call may have had rows.
-            await self._lock.acquire()
+            await lock.acquire()
         try:
-            return await _run_call(call, self._transport)
+            return await _run_call(call, self._pools.get_value())
         finally:
-            self._lock.release()
+            lock.release()

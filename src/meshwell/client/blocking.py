@@ -89,6 +89,7 @@ class Producer(ProducerCalls):
     resume = _create_method(ProducerCalls._resume)
     send = _create_method(ProducerCalls._send)
     send_records = _create_method(ProducerCalls._send_records)
+    send_backlog = _create_method(ProducerCalls._send_backlog)
     remove_fence = _create_method(ProducerCalls._remove_fence)
 
     def __init__(self, client: Client, producer_id: str, retry_timeout_s: float) -> None:

@@ -33,6 +33,7 @@ class _ErrorBody(msgspec.Struct):
 
 def send_request(request: httpx.Request) -> Call[bytes]:
     """Return the body of a 200 response. Every request of the API is safe to send twice."""
+    request.extensions["sni_hostname"] = request.url.raw_host.decode().removesuffix(".")
     try:
         try:
             response: httpx.Response = yield request

@@ -1,10 +1,13 @@
 """The clients' connections. Unlike `httpx.Client`, they use no proxy named in the environment.
 
 Requests wait here and not in httpx's pool, where the cost of waiting is quadratic, each wait has a
-timeout of its own, and a cancelled request can keep its connection.
+timeout of its own, and a cancelled request can keep its connection. So each transport has one
+request at a time, and is discarded unless that request completes. A transport error also discards
+the idle ones: a firewall that has dropped one connection's state has usually dropped all.
 """
 
 import asyncio
+import contextlib
 import os
 import ssl
 import threading
@@ -14,7 +17,7 @@ import httpx
 
 CONNECTION_POOL_SIZE = 8
 # The learner closes an idle connection after 120 s.
-CONNECTION_LIMITS = httpx.Limits(max_connections=CONNECTION_POOL_SIZE, keepalive_expiry=100.0)
+CONNECTION_LIMITS = httpx.Limits(keepalive_expiry=100.0)
 
 
 def _reduce_timeouts(request: httpx.Request, start_s: float) -> None:
@@ -28,7 +31,7 @@ def _reduce_timeouts(request: httpx.Request, start_s: float) -> None:
 
 class ConnectionPool:
     def __init__(self, tls_context: ssl.SSLContext) -> None:
-        self._tls_context = tls_context
+        self._tls_context, self._is_closed = tls_context, False
         self._reset_connections()
 
     def send_request(self, request: httpx.Request) -> httpx.Response:
@@ -39,23 +42,46 @@ class ConnectionPool:
             raise httpx.PoolTimeout("no free connection")
         try:
             _reduce_timeouts(request, start_s)
-            response = self._transport.handle_request(request)
-            response.read()
-            return response
+            return self._exchange_messages(request)
         finally:
             self._semaphore.release()
 
     def close(self) -> None:
-        self._transport.close()
+        """Close the idle connections, and each other one when its request ends."""
+        self._is_closed = True
+        self._close_idle_transports()
+
+    def _exchange_messages(self, request: httpx.Request) -> httpx.Response:
+        try:
+            transport = self._idle_transports.pop()
+        except IndexError:
+            transport = httpx.HTTPTransport(self._tls_context, limits=CONNECTION_LIMITS)
+        try:
+            response = transport.handle_request(request)
+            response.read()
+        except BaseException as error:
+            transport.close()
+            if isinstance(error, httpx.TransportError):
+                self._close_idle_transports()
+            raise
+        self._idle_transports.append(transport)
+        if self._is_closed:
+            self._close_idle_transports()
+        return response
+
+    def _close_idle_transports(self) -> None:
+        with contextlib.suppress(IndexError):  # Other threads take transports too.
+            while True:
+                self._idle_transports.pop().close()
 
     def _reset_connections(self) -> None:
-        self._transport = httpx.HTTPTransport(self._tls_context, limits=CONNECTION_LIMITS)
+        self._idle_transports: list[httpx.HTTPTransport] = []
         self._semaphore = threading.Semaphore(CONNECTION_POOL_SIZE)
         self._process_id = os.getpid()
 
 
 class AsyncConnectionPool:
-    """Each transport has one request at a time, and is discarded unless that request completes."""
+    """Its connections belong to the event loop that first uses it."""
 
     def __init__(self, tls_context: ssl.SSLContext) -> None:
         self._tls_context = tls_context
@@ -79,6 +105,9 @@ class AsyncConnectionPool:
     async def close(self) -> None:
         """Close the idle connections, and each other one when its request ends."""
         self._is_closed = True
+        await self._close_idle_transports()
+
+    async def _close_idle_transports(self) -> None:
         while self._idle_transports:
             await self._idle_transports.pop().aclose()
 
@@ -90,10 +119,12 @@ class AsyncConnectionPool:
         try:
             response = await transport.handle_async_request(request)
             await response.aread()
-        except BaseException:
+        except BaseException as error:
             await transport.aclose()
+            if isinstance(error, httpx.TransportError):
+                await self._close_idle_transports()
             raise
         self._idle_transports.append(transport)
         if self._is_closed:
-            await self.close()
+            await self._close_idle_transports()
         return response

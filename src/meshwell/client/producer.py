@@ -1,6 +1,7 @@
 """A producer numbers its batches, so that each is applied once however often it is retried."""
 
 import logging
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -9,6 +10,7 @@ from typing import TypeVar
 
 from xxhash import xxh3_64_intdigest
 
+from meshwell.client.backlog import merge_batches
 from meshwell.client.calls import Call, retry_call
 from meshwell.client.endpoints import Endpoints
 from meshwell.client.errors import ApiError, ClientError, InvalidBatchError
@@ -22,6 +24,12 @@ DEFAULT_BATCH_ROW_COUNT = 2_000
 INVALID_BATCH_STATUSES = (400, 413, 415)
 
 logger = logging.getLogger("meshwell.client")
+
+
+def _is_invalid_batch(error: BaseException) -> bool:
+    return isinstance(error, InvalidBatchError) or (
+        isinstance(error, ApiError) and error.status in INVALID_BATCH_STATUSES
+    )
 
 
 class ProducerCalls:
@@ -134,6 +142,39 @@ class ProducerCalls:
                 return totals
             totals += yield from self._send(rows, cursor, local_only, kind)
 
+    def _send_backlog(
+        self,
+        backlog: deque[tuple[Batch, str | None]],
+        batch_row_count: int = DEFAULT_BATCH_ROW_COUNT,
+        local_only: bool = False,
+        kind: RowKind | str = RowKind.LABELLED,
+    ) -> Call[RowCounts]:
+        """Send (batch, cursor after it) pairs until `backlog` is empty, and total the receipts.
+
+        Others may append meanwhile. Waiting batches merge into requests of up to `batch_row_count`
+        rows. After an error, the unacknowledged batch is first in `backlog`.
+        """
+        totals, row_limit = RowCounts(), self.get_batch_row_count(batch_row_count)
+        unmerged_count = 0  # These were in a refused request, so one of them is invalid.
+        while backlog:
+            items = (backlog[index][0] for index in range(1 if unmerged_count else len(backlog)))
+            batch, count = merge_batches(items, row_limit)
+            parts = [backlog.popleft() for _ in range(count)]
+            cursor = next((item for _, item in reversed(parts) if item is not None), None)
+            try:
+                totals += yield from self._send(batch, cursor, local_only, kind)
+            except BaseException as error:
+                if _is_invalid_batch(error):
+                    backlog.extendleft(reversed(parts))
+                    if count > 1:
+                        unmerged_count = count
+                        continue
+                else:  # It may be durable, so its retry must be equal. A `Body` never merges.
+                    backlog.appendleft((encode_body(batch), cursor))
+                raise
+            unmerged_count = max(0, unmerged_count - 1)
+        return totals
+
     def _remove_fence(self, is_history: bool = False) -> Call[None]:
         """Declare that no row sent from now on was ever submitted before."""
         remove_fence = partial(self._endpoints._remove_fence, self.producer_id, is_history)
@@ -152,9 +193,7 @@ class ProducerCalls:
         try:
             yield
         except BaseException as error:  # Also a cancellation.
-            is_invalid = isinstance(error, invalid_batch_error) or (
-                isinstance(error, ApiError) and error.status in INVALID_BATCH_STATUSES
-            )
+            is_invalid = isinstance(error, invalid_batch_error) or _is_invalid_batch(error)
             caller = self._get_caller() if is_invalid else None
             self._failed_batches[key or (object(), None)] = caller
             raise

@@ -51,4 +51,4 @@ def _create_general_name(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
-        return x509.DNSName(host)
+        return x509.DNSName(host.removesuffix("."))  # A certificate has no absolute names.

@@ -16,7 +16,7 @@ StructType = TypeVar("StructType", bound=msgspec.Struct)
 
 MEMBER_ID_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,62}")
 ADDRESS_PATTERN = re.compile(
-    r"(?:\[([0-9A-Fa-f:.]{2,45})\]|((?:[A-Za-z0-9_-]{1,63}\.){0,16}[A-Za-z0-9_-]{1,63}))"
+    r"(?:\[([0-9A-Fa-f:.]{2,45})\]|((?:[A-Za-z0-9_-]{1,63}\.){0,16}[A-Za-z0-9_-]{1,63}\.?))"
     r":([0-9]{1,5})"
 )
 MAX_QUOTED_LENGTH = 80

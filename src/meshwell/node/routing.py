@@ -1,5 +1,6 @@
 """Matches a request head to a route, and checks its token and query parameters."""
 
+import re
 from collections.abc import Sequence
 from functools import lru_cache
 from hmac import compare_digest
@@ -15,6 +16,8 @@ from meshwell.node.http_parsing import HeadParser
 CACHED_HEAD_COUNT = 64
 # Names and parameters alternate after the version, as in /v1/producers/*/batches/*.
 _PARAMETER_SEGMENTS = slice(3, None, 2)
+# A target in absolute form (RFC 9112, section 3.2.2) has these before its path, which may be empty.
+_SCHEME_AND_AUTHORITY = re.compile(r"\Ahttps?://[^/?]+/?", re.IGNORECASE)
 
 
 class Router:
@@ -49,7 +52,7 @@ class Router:
             target = self.route_request(head.method, head.url, head.headers)
         except HttpError as error:
             refusal = error.response
-        path = head.url.decode(errors="replace").partition("?")[0]
+        path = _split_target(head.url.decode(errors="replace"))[0]
         route = target.route if target else self._match_path(path)[0]
         return RequestHead(
             target,
@@ -66,7 +69,7 @@ class Router:
         if self._is_stopping:
             raise HttpError(503, "stopping", "the learner is stopping")
         try:
-            path, _, query = url.decode().partition("?")
+            path, query = _split_target(url.decode())
             route, parameters = self._match_path(path)
             if route is None or "" in parameters:
                 raise HttpError(404, "not_found", "no endpoint has this path")
@@ -111,6 +114,12 @@ class Router:
                 return
             raise HttpError(403, "forbidden", message)
         raise HttpError(401, "unauthorized", message, {"WWW-Authenticate": "Bearer"})
+
+
+def _split_target(target: str) -> tuple[str, str]:
+    """Return the path and the query."""
+    path, _, query = _SCHEME_AND_AUTHORITY.sub("/", target).partition("?")
+    return path, query
 
 
 def _parse_query(query: str, allowed_names: tuple[str, ...]) -> dict[str, str]:
