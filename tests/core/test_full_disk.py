@@ -6,8 +6,9 @@ import os
 import numpy as np
 import pytest
 
-from meshwell.core import WriteQueue
+from meshwell.core import WriteQueue, copy_rows
 from meshwell.privacy.id_retention import LONG_RETENTION_S
+from meshwell.storage import LocalFileSystem
 from tests.core.test_rollback import lose_disk, run_until_published, stop_others
 from tests.core.test_storage_faults import (
     use_small_segments,  # noqa: F401
@@ -75,6 +76,33 @@ def test_crash_before_that_checkpoint_loses_no_id(network, monkeypatch):
         network.send_rows(create_batch_rows(network, index), is_local_only=True)
     status = network.learners[0].get_status()
     assert (status.transaction_count, status.lost_id_share) == (batch_count * BATCH_ROW_COUNT, 0)
+
+
+@pytest.mark.parametrize("cause", ["merge", "expiry"])
+def test_files_that_were_removed_for_space_are_not_reported_as_damaged(
+    network, monkeypatch, tmp_path, cause
+):
+    directory, copy_directory = network.directory / "0" / "data", tmp_path / "copy"
+    send_until_merged(network)
+    if cause == "expiry":
+        write_checkpoint(network)
+        ids = network.learners[0]._gate.scheduler.ids
+        ids.remove_expired_ids(network.now.wall_s + 2 * LONG_RETENTION_S)
+    used_bytes = count_used_bytes(network)
+    with monkeypatch.context() as patch:
+        limit_disk(patch, network, 0)
+        write_checkpoint(network)
+    assert count_used_bytes(network) < used_bytes
+    copy_directory.mkdir()
+    assert copy_rows(LocalFileSystem(), directory, copy_directory) == []
+    (second_copy_directory := tmp_path / "second-copy").mkdir()
+    assert copy_rows(LocalFileSystem(), copy_directory, second_copy_directory) == []
+    for _ in range(2):
+        learner = network.restart_learner(0)
+        network.run_rounds(30)
+        assert learner.get_status().damaged_file_count == 0
+        write_checkpoint(network)
+    assert not list(directory.glob("removed-*"))
 
 
 @pytest.mark.parametrize("has_neighbors", [False, True])

@@ -231,3 +231,13 @@ def test_copy_beside_a_running_writer_is_consistent(tmp_path):
         writer.join()
         ledger.close()
         log.close()
+
+
+def test_directory_of_another_owner_can_be_locked(tmp_path, monkeypatch):
+    def refuse_chmod(*arguments, **keywords):
+        raise PermissionError(errno.EPERM, "Operation not permitted")
+
+    monkeypatch.setattr(os, "chmod", refuse_chmod)
+    with closing(lock_directory(FILE_SYSTEM, tmp_path)):
+        write_logs(tmp_path)
+    assert {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.iterdir()} == {0o600}

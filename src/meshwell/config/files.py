@@ -72,7 +72,8 @@ def write_file(path: Path, content: bytes, mode: int) -> None:
 def lock_file(path: Path) -> Iterator[None]:
     """Exclude other callers from reading `path` for an update until this one has replaced it."""
     while True:
-        with path.open("rb") as file:
+        # On NFS, an exclusive lock requires a descriptor that is open for writing.
+        with path.open("r+b" if os.access(path, os.W_OK) else "rb") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             if os.path.samestat(os.fstat(file.fileno()), path.stat()):  # Not replaced meanwhile.
                 yield

@@ -59,7 +59,7 @@ class FileSystem(Protocol):
         """Make earlier creations, renames and removals in `directory` durable."""
 
     def create_directory(self, directory: Path) -> None:
-        """Create `directory` durably if it is absent, and restrict it to its owner."""
+        """Create `directory` durably if it is absent, and restrict it if the caller owns it."""
 
     def acquire_lock(self, directory: Path) -> Closeable:
         """Lock `directory` exclusively, or raise `BlockingIOError`."""
@@ -129,7 +129,8 @@ class LocalFileSystem:
             path for path in (directory, *directory.parents) if not is_present(path)
         ]
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        directory.chmod(0o700)
+        with suppress(PermissionError):  # Another user owns the volume. Its files have mode 0600.
+            directory.chmod(0o700)
         for path in absent_directories:
             self.sync_directory(path.parent)
 

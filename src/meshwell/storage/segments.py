@@ -6,6 +6,9 @@ the segment is durable. The checksum also covers the segment's id and the block'
 A block that is missing or fails its checksum is damaged, and is read as None. One whose read fails
 may be intact, and is read as the OSError. No file is mapped or stays open between reads, so damage
 raises no signal and segments cost no descriptors.
+
+A file that is removed while the stored checkpoint still names it leaves an empty tombstone, so that
+its absence is not reported as damage.
 """
 
 import errno
@@ -43,6 +46,10 @@ def _get_segment_path(directory: Path, segment_id: int) -> Path:
     part, segment_id = divmod(segment_id, 1 << PART_SHIFT)
     prefix = f"part-{part}-of-" if part else ""
     return directory / f"{prefix}segment-{segment_id:014x}.bin"
+
+
+def _get_tombstone_path(path: Path) -> Path:
+    return path.with_name(f"removed-{path.name}")
 
 
 def _compute_checksum(segment_id: int, block_index: int, block: bytes) -> bytes:
@@ -98,6 +105,7 @@ class SegmentDirectory:
         self.unreadable_paths: set[Path] = set()
         # Obsolete files without which the stored checkpoint still has every unexpired entry.
         self.redundant_segment_ids: set[int] = set()
+        self._removed_paths: set[Path] = set()  # found to have a tombstone
         self.on_damage: Callable[[Path], object] = lambda path: None  # called once per path
         self.on_read_error: Callable[[StorageError], object] = lambda error: None
 
@@ -174,26 +182,43 @@ class SegmentDirectory:
         self.redundant_segment_ids.discard(segment_id)
         with suppress(OSError):
             self._file_system.remove_file(self.get_path(segment_id))
+            self._file_system.remove_file(_get_tombstone_path(self.get_path(segment_id)))
+
+    def replace_with_tombstone(self, segment_id: int) -> None:
+        """The tombstone needs no data block, so a full disk accepts it."""
+        self.remove_segment(segment_id)
+        with suppress(OSError):
+            path = _get_tombstone_path(self.get_path(segment_id))
+            self._file_system.open_file(path, "create").close()
+            self._file_system.sync_directory(self._directory)
+
+    def has_tombstone(self, path: Path) -> bool:
+        with suppress(OSError):
+            return self._file_system.has_file(_get_tombstone_path(path))
+        return False
 
     def retain_segments(self, segment_ids: Collection[int]) -> None:
         """Report those of these segments that are missing, and remove all others."""
         expected_paths = set(map(self.get_path, segment_ids))
         with convert_os_errors("clean", self._directory):
             paths = set(self._file_system.list_files(self._directory))
-            for path in sorted(expected_paths - paths):
+            for path in sorted(missing := expected_paths - paths):
                 self._report_damage(path)
-            for path in sorted(paths - expected_paths):
+            for path in sorted(paths - expected_paths - set(map(_get_tombstone_path, missing))):
                 if path.match(SEGMENT_PATTERN):
                     self._file_system.remove_file(path)
 
     def count_faulty_files(self) -> int:
-        return len(self.damaged_paths) + len(self.unreadable_paths)
+        return len(self.damaged_paths) + len(self.unreadable_paths) + len(self._removed_paths)
 
     def is_faulty(self, segment_id: int) -> bool:
         if not self.count_faulty_files():
             return False
         path = self.get_path(segment_id)
-        return path in self.damaged_paths or path in self.unreadable_paths
+        return any(
+            path in paths
+            for paths in (self.damaged_paths, self.unreadable_paths, self._removed_paths)
+        )
 
     def get_path(self, segment_id: int) -> Path:
         return _get_segment_path(self._directory, segment_id)
@@ -223,7 +248,11 @@ class SegmentDirectory:
         return results
 
     def _report_damage(self, path: Path) -> None:
-        if path not in self.damaged_paths:
+        if path in self.damaged_paths or path in self._removed_paths:
+            return
+        if self.has_tombstone(path):
+            self._removed_paths.add(path)
+        else:
             self.damaged_paths.add(path)
             self.on_damage(path)
 

@@ -17,6 +17,7 @@ from meshwell.node import run_learner
 from meshwell_testbed.cluster.manifest import ClusterMember
 
 PR_SET_PDEATHSIG = 1
+STDERR_DESCRIPTOR = 2
 
 # Runs in a learner's process before the learner. It may return a replacement for `Learner`.
 LearnerHook = Callable[[ClusterMember], Callable[..., Learner] | None]
@@ -44,7 +45,8 @@ def _run_child(member: ClusterMember, learner_hook: LearnerHook | None) -> NoRet
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
         with member.log_path.open("ab") as log_file:
-            os.dup2(log_file.fileno(), sys.stderr.fileno())
+            os.dup2(log_file.fileno(), STDERR_DESCRIPTOR)
+        sys.stderr = sys.stderr or os.fdopen(STDERR_DESCRIPTOR, "w")  # None if it began closed
         create_learner = learner_hook(member) if learner_hook else None
         run_learner(member.config, create_learner or Learner)
         exit_status = 0
