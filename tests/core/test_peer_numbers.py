@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from meshwell.core import LearnerState, LedgerRecord, Write, WriteQueue, decode_ledger_record
 from meshwell.core.records import BatchRecord
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
-from meshwell.gossip.wire import Ballot, Tally
+from meshwell.gossip.wire import MAX_SCHEDULE_ROUND, Ballot, Tally
 from meshwell.learning.payload import decode_payload, encode_payload
 from meshwell.operations.audit import audit_ledger
 from meshwell.storage import BatchLog, Ledger, LocalFileSystem, StorageError
@@ -92,7 +92,8 @@ def create_random_editor(rng):
     shift, wall_s = rng.choice(ROUND_SHIFTS[:6]), rng.choice(WALL_TIMES_S[:4])
     information = struct.pack("<3f", *rng.choices([0, 1e-45, 1e12, 3e38], k=3))
     code, byte = rng.choice([b"\xff\x7f", b"\0\x80", b"\0\0"]), rng.choice([b"\0", b"\xff"])
-    tally = Tally(rng.choice(ROUND_SHIFTS), 2**64 - 1, 2**64 - 1)
+    tally_round = min(max(rng.choice(ROUND_SHIFTS), -MAX_SCHEDULE_ROUND), MAX_SCHEDULE_ROUND)
+    tally = Tally(tally_round, 2**64 - 1, 2**64 - 1)
     ballot = Ballot(rng.random() < 0.7, rng.choice([0, 255]), (tally,) * rng.randrange(4))
     names = "schedule_round", "wall_s", "ballot", "reachability", "state", "release", "needs_state"
     edited_names = rng.sample(names, rng.randint(2, 5))

@@ -24,9 +24,9 @@ RELEASE = Release(9, -3, b"payload")
 FRAME = Frame(2, 1, -3, 1.5, True, False, True, bytes(range(65)), encode_release(RELEASE))
 
 
-def test_byte_layout_of_version_3():
+def test_byte_layout_of_version_4():
     expected = (
-        bytes.fromhex("03 0d 02000000 01000000 fdffffffffffffff 000000000000f83f")
+        bytes.fromhex("04 0d 02000000 01000000 fdffffffffffffff 000000000000f83f")
         + bytes(range(65))
         + bytes.fromhex("17000000 0900000000000000 fdffffffffffffff")
         + b"payloadstate"
@@ -38,7 +38,7 @@ def test_byte_layout_of_version_3():
 def test_byte_layout_of_a_ballot():
     plain, frame = encode_frame(FRAME), msgspec.structs.replace(FRAME, ballot=BALLOT)
     ballot = bytes.fromhex("01 07 02 0200 feffffffffffffff 0301 8000 0500000000000000 0000 0100")
-    assert encode_frame(frame) == b"\x03\x15" + plain[2:95] + ballot + plain[95:]
+    assert encode_frame(frame) == b"\x04\x15" + plain[2:95] + ballot + plain[95:]
     assert decode_frame(encode_frame(frame)) == frame
 
 
@@ -66,7 +66,7 @@ def test_every_truncation_and_a_trailing_byte_are_refused(frame):
         decode_release(FRAME.release[:15])
 
 
-@pytest.mark.parametrize("version", [0, 2, 4])
+@pytest.mark.parametrize("version", [0, 2, 3, 5])
 def test_other_version_is_refused(version):
     with pytest.raises(PeerProtocolError, match=f"wire version {version}"):
         decode_frame(bytes([version]) + encode_frame(FRAME)[1:])
@@ -85,7 +85,8 @@ def test_schedule_round_out_of_range_is_not_decoded(schedule_round):
     with pytest.raises(PeerProtocolError, match="schedule_round"):
         decode_release(encode_release((1, schedule_round, b"")))
     ballot = Ballot(tallies=(Tally(schedule_round, 1, 1),))
-    assert decode_frame(encode_frame(Frame(1, 0, 0, 0, ballot=ballot))).ballot == NO_BALLOT
+    with pytest.raises(PeerProtocolError, match="tally"):
+        decode_frame(encode_frame(Frame(1, 0, 0, 0, ballot=ballot)))
 
 
 def decode_or_refuse(decode, data):

@@ -11,7 +11,7 @@ def decode_frame(data):
     if len(data) < FRAME_HEADER.size:
         raise PeerProtocolError("short header")
     version, flags, *numbers, reachability, release_bytes = FRAME_HEADER.unpack_from(data)
-    if version != 3 or not (abs(numbers[2]) <= 2**44 and abs(numbers[3]) <= 1e11):
+    if version != 4 or not (abs(numbers[2]) <= 2**44 and abs(numbers[3]) <= 1e11):
         raise PeerProtocolError("invalid header")
     ballot, start = NO_BALLOT, FRAME_HEADER.size
     if flags & 16:

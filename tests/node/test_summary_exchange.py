@@ -14,19 +14,16 @@ FRAME = encode_frame(Frame(1, 0, 0, 0.0))
 
 
 def test_only_an_unchanged_summary_of_the_own_key_returns():
-    echoes, frames = [], [(1, FRAME), (2, FRAME)]
+    echoes, frames = [], [(1, FRAME)]
     member, neighbor = (SummaryExchange([key], echoes.append) for key in (b"a", b"b"))
-    member.receive_echo(1, b"")
-    member.receive_echo(2, None)
     member.append_summary(frames, SUMMARY, 1_000)
-    assert frames[1] == (2, FRAME)
     assert neighbor.remove_summary(0, frames[0][1]) == FRAME
     echo = neighbor.get_echo(0)
-    neighbor.receive_echo(0, echo)
+    neighbor.receive_echo(echo)
     for index in range(len(echo)):
-        member.receive_echo(1, echo[:index])
-        member.receive_echo(1, echo[:index] + bytes([echo[index] ^ 1]) + echo[index + 1 :])
-    member.receive_echo(1, echo)
+        member.receive_echo(echo[:index])
+        member.receive_echo(echo[:index] + bytes([echo[index] ^ 1]) + echo[index + 1 :])
+    member.receive_echo(echo)
     assert echoes == [SUMMARY]
 
 

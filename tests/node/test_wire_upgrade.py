@@ -1,4 +1,4 @@
-"""Upgraded learners form their own network among members that still use wire version 2."""
+"""Upgraded learners form their own network among members that still use wire version 3."""
 
 import contextlib
 import hashlib
@@ -14,8 +14,8 @@ UPGRADED_COUNT, MEMBER_COUNT = 3, 8
 
 
 @contextlib.contextmanager
-def serve_version_2(member, hellos):
-    """Like release 0.3.0, complete TLS, and close the connection after a hello of version 3."""
+def serve_version_3(member, hellos):
+    """Like release 0.5.0, complete TLS, and close the connection after a hello of version 4."""
     context = ConfigWatcher(member.config).tls.server_context
 
     def read_hello(connection, *_):
@@ -33,9 +33,9 @@ def serve_version_2(member, hellos):
             server.shutdown()
 
 
-def send_version_2_hello(member, slot):
+def send_version_3_hello(member, slot):
     watcher = ConfigWatcher(member.config)
-    hello = b"meshwell-link/2 " + hashlib.sha256(watcher.alliance.alliance_id.encode()).digest()
+    hello = b"meshwell-link/3 " + hashlib.sha256(watcher.alliance.alliance_id.encode()).digest()
     connection = socket.create_connection(watcher.tls.get_dial_address(slot))
     context = watcher.tls.get_client_context(slot)
     with context.wrap_socket(connection, server_hostname=watcher.tls.server_hostname) as stream:
@@ -48,7 +48,7 @@ def test_upgraded_learners_link_past_old_ones_and_refuse_their_hello(tmp_path):
     with run_cluster(tmp_path, MEMBER_COUNT, []) as cluster, contextlib.ExitStack() as servers:
         upgraded, old = cluster.members[:UPGRADED_COUNT], cluster.members[UPGRADED_COUNT:]
         for member in old:
-            servers.enter_context(serve_version_2(member, hellos))
+            servers.enter_context(serve_version_3(member, hellos))
         cluster.start(range(UPGRADED_COUNT))
         cluster.wait_until_ready(range(UPGRADED_COUNT))
 
@@ -56,9 +56,9 @@ def test_upgraded_learners_link_past_old_ones_and_refuse_their_hello(tmp_path):
             return {get_status(member)["reachable_member_count"] for member in upgraded}
 
         wait_until(lambda: get_reachable_counts() == {UPGRADED_COUNT})
-        wait_until(lambda: hellos >= {(member.index, b"meshwell-link/3") for member in old})
-        assert send_version_2_hello(old[0], 0) == b""
-        expected = f"{old[0].id} does not use wire version 3"
+        wait_until(lambda: hellos >= {(member.index, b"meshwell-link/4") for member in old})
+        assert send_version_3_hello(old[0], 0) == b""
+        expected = f"{old[0].id} does not use wire version 4"
         wait_until(lambda: expected in str(read_events(upgraded[0], "connection_rejected")))
         servers.close()
         cluster.start()

@@ -43,8 +43,6 @@ from meshwell.features.spec import (
 from meshwell.features.spelling import DecimalMark
 from meshwell.features.transactions import spread_times
 
-DEFAULT_FEATURE_SPEC = BENCHMARK_FEATURES  # Deprecated: its name up to release 0.3.0.
-
 __all__ = [
     "BENCHMARK_FEATURES",
     "DEFAULT_FEATURES",

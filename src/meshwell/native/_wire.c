@@ -3,7 +3,7 @@
 
 _Static_assert(PY_LITTLE_ENDIAN, "the headers are copied as they are in memory");
 
-enum { WIRE_VERSION = 3, REACHABILITY_BYTES = 65 };
+enum { WIRE_VERSION = 4, REACHABILITY_BYTES = 65 };
 enum { IS_CONTRIBUTOR = 1, IS_SELECTED = 2, NEEDS_STATE = 4, HAS_STATE = 8, HAS_BALLOT = 16 };
 static const int64_t MAX_SCHEDULE_ROUND = INT64_C(1) << 44; /* as in gossip/wire.py */
 static const double MAX_WALL_S = 1e11;

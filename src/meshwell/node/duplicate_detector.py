@@ -39,7 +39,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
 class ClaimMessage(msgspec.Struct, frozen=True, array_like=True):
     claim: Annotated[bytes, msgspec.Meta(max_length=128)]  # the tag, then the encoded Claim
     echoes: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=2)]
-    summary_echo: bytes | None = None  # for `SummaryExchange`
+    summary_echo: bytes = b""  # for `SummaryExchange`
 
 
 class DuplicateDetector:
@@ -78,7 +78,7 @@ class DuplicateDetector:
             )
         body = msgspec.msgpack.encode(claim)
         echoes = self._peer_claims.get(slot, ())
-        summary_echo = self._summaries.get_echo(slot) if self._summaries else None
+        summary_echo = self._summaries.get_echo(slot) if self._summaries else b""
         message = ClaimMessage(_compute_tag(first_key, body) + body, echoes, summary_echo)
         return msgspec.msgpack.encode(message)
 
@@ -91,7 +91,7 @@ class DuplicateDetector:
         if slot == self._own_slot:
             return self._receive_own_claim(slot, message.claim)
         if self._summaries:
-            self._summaries.receive_echo(slot, message.summary_echo)
+            self._summaries.receive_echo(message.summary_echo)
         self._peer_claims[slot] = (*self._peer_claims.get(slot, ())[-1:], message.claim)
         return sum(self._receive_own_claim(slot, echo) for echo in message.echoes) > 0
 

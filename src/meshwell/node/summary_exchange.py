@@ -20,17 +20,11 @@ class SummaryExchange:
     def __init__(self, keys: Sequence[bytes], on_echo: Callable[[LedgerSummary], None]) -> None:
         self.keys, self._on_echo = keys, on_echo  # the listed claim keys, oldest first
         self._peer_summaries: dict[int, bytes] = {}
-        self._supported_slots: set[int] = set()  # Releases up to 0.4.0 refuse `SUMMARY_FLAG`.
 
     def get_echo(self, slot: int) -> bytes:
         return self._peer_summaries.get(slot, b"")
 
-    def receive_echo(self, slot: int, echo: bytes | None) -> None:
-        """`echo` is None if the hello has no such field."""
-        if echo is None:
-            self._supported_slots.discard(slot)
-            return
-        self._supported_slots.add(slot)
+    def receive_echo(self, echo: bytes) -> None:
         body = echo[: _BODY.size]
         if any(hmac.compare_digest(echo, _append_tag(key, body)) for key in self.keys):
             values = _BODY.unpack(body)
@@ -41,7 +35,7 @@ class SummaryExchange:
     ) -> None:
         data = _append_tag(self.keys[0], _BODY.pack(*summary[:-1], *summary.used_watermarks_s))
         for index, (slot, frame) in enumerate(frames):
-            if slot in self._supported_slots and len(frame) + len(data) <= max_frame_bytes:
+            if len(frame) + len(data) <= max_frame_bytes:
                 frames[index] = slot, _toggle_flag(frame) + data
 
     def remove_summary(self, slot: int, frame: bytes) -> bytes:

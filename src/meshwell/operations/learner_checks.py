@@ -19,13 +19,16 @@ STATE_FINDINGS = {
 }
 
 
+def is_current_release(status: dict[str, Any]) -> bool:
+    return status.keys() >= {"warnings", *LearnerStatus.__struct_fields__}
+
+
 def check_running_learner(
     config: MemberConfig, alliance: Alliance, status: dict[str, Any]
 ) -> Iterator[Finding]:
-    if not status.keys() >= {"warnings", *LearnerStatus.__struct_fields__}:
+    if not is_current_release(status):
         message = "it still runs an older release, which the other checks do not cover"
         yield Finding(WARNING, "learner", f"{message}; restart it to upgrade")
-    if "warnings" not in status:
         return
     summary = (
         f"{status['state']}, reaches {status['reachable_member_count']} of "
@@ -51,7 +54,7 @@ def check_running_learner(
     if status["is_rollback_unresolved"]:
         message = "it lost its model, and scores nothing until a neighbor has sent it one"
         yield Finding(WARNING, "learner", message)
-    if down_ids := status.get("down_neighbor_ids"):
+    if down_ids := status["down_neighbor_ids"]:
         message = (
             f"{', '.join(down_ids)}: unreachable, or sharing nothing; if a neighbor check below "
             "passes, ask that member to run `meshwell doctor`"
