@@ -64,11 +64,16 @@ def test_filter_matches_its_twin(min_error):
     rng = np.random.default_rng(0)
     indexes, codes = create_columns(rng, 200).T.copy(), rng.integers(5, size=200, dtype=np.uint8)
     snapshot, weights, variances = rng.random((3, 30), np.float32)
-    weights[0] = -3
+    weights[0], evidence, drop_count = -3, np.zeros(30), 0
     means, twin_variances, skipped_error = np.float64(weights), np.float64(variances), 0
     for row, label in zip(indexes[codes < 2], codes[codes < 2], strict=True):
         probability = expit((0.6 * snapshot + means)[row].sum())
-        row_count = 1
+        merchant, row_count = row[-1], 1
+        evidence[merchant] = max(0, evidence[merchant] + 0.75 * probability + label * np.log(0.25))
+        if evidence[merchant] > 0.5:
+            means[merchant] += np.log(0.25)
+            twin_variances[merchant], evidence[merchant], drop_count = 1, 0, drop_count + 1
+            continue
         if label == 0 and probability < min_error:
             step_count, skipped_error = divmod(skipped_error + probability, min_error)
             row_count = step_count * min_error / probability
@@ -77,6 +82,8 @@ def test_filter_matches_its_twin(min_error):
         means[row] += gains * row_count * (label - probability)
         twin_variances[row] *= 1 - gains * curvature
     arguments = indexes, codes, snapshot, 0.6, weights, variances, min_error, 0
+    arguments += np.zeros(30, np.float32), (indexes.shape[1] - 1, 0.25, 0.5, 1)
+    assert drop_count > 0
     assert _local_model.filter_rows(*arguments) == pytest.approx(skipped_error, abs=1e-4)
     np.testing.assert_allclose([weights, variances], [means, twin_variances], atol=1e-4)
 

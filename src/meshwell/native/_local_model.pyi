@@ -9,7 +9,7 @@ def pack_rows(
     indexes: IndexArray | bytes,
     labels: ByteArray | bytes,
     id_hashes: NDArray[np.uint64] | bytes,
-    transaction_times: Float64Array | bytes,
+    transaction_times: Float64Array | bytes,  # minus its arrival for a joined row without a time
     report_times: Float64Array | bytes,
     arrival_s: float,
     rate: float,  # the share of the other rows that is sampled
@@ -45,6 +45,10 @@ def filter_rows(
     variances: Float32Array,
     min_error: float,
     skipped_error: float,
+    drop_evidence: Float32Array,  # by parameter, the log likelihood ratio of a drop of its rate
+    # The tested field (0 for none), the ratio of a drop, the evidence that applies it, and the
+    # parameter's variance afterwards.
+    drop_test: tuple[int, float, float, float],
     /,
 ) -> float: ...
 

@@ -1,0 +1,55 @@
+"""Scores follow the end of a campaign at a busy merchant within a few dozen expected frauds."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.local_model.member import TRUTH, Member, create_history
+from tests.local_model.support import START_S, TERMINAL
+
+ROW_COUNT, CAMPAIGN_TERM = 200_000, 3.5
+
+
+def create_campaign(seed, later_row_count):
+    """A tenth of the rows are at `TERMINAL`. Its campaign ends `later_row_count` rows ago."""
+    rng, rows = np.random.default_rng(seed), create_history(ROW_COUNT, seed=seed + 20)
+    rows.indexes[is_terminal := rng.random(ROW_COUNT) < 0.1, -1] = TERMINAL
+    is_campaign = is_terminal & (np.arange(ROW_COUNT) < ROW_COUNT - later_row_count)
+    logits = TRUTH[rows.indexes].sum(1) + CAMPAIGN_TERM * is_campaign
+    rows.labels[:] = rng.random(ROW_COUNT) < expit(logits)
+    return rows
+
+
+def measure_level(member, rows, term=0.0):
+    indexes = rows.indexes[-20_000:]
+    true_logits = TRUTH[indexes].sum(1) + term * (indexes[:, -1] == TERMINAL)
+    return expit(member.compute_logits(indexes)).mean() / expit(true_logits).mean()
+
+
+def send_feed(rows, is_refitted):
+    """The last 10,000 rows come live, without a refit."""
+    member = Member().send_rows(rows.select_rows(slice(-10_000)), arrival_s=START_S + ROW_COUNT)
+    for start in range(ROW_COUNT - 10_000, ROW_COUNT, 250):
+        member.send_batch(rows.select_rows(slice(start, start + 250)), START_S + ROW_COUNT)
+    return member.load_state(member.model.encode_state()) if is_refitted else member
+
+
+@pytest.mark.parametrize("is_refitted", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_scores_fall_when_a_campaign_ends(seed, is_refitted):
+    rows = create_campaign(seed, 6_000)
+    assert 0.6 < measure_level(send_feed(rows, is_refitted), rows) < 1.5
+
+
+@pytest.mark.parametrize("is_refitted", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_scores_stay_while_a_campaign_lasts(seed, is_refitted):
+    rows = create_campaign(seed, 0)
+    level = measure_level(send_feed(rows, is_refitted), rows, CAMPAIGN_TERM)
+    assert level == pytest.approx(1, abs=0.25)
+
+
+def test_labels_that_are_missing_at_all_merchants_are_no_end_of_a_campaign():
+    rows = create_campaign(0, 0)
+    rows.labels[-6_000:] = 0
+    assert measure_level(Member().send_rows(rows), rows, CAMPAIGN_TERM) > 0.6
