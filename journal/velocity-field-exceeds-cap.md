@@ -27,3 +27,28 @@ contain the field, and are output once.
 
 **Test.** `tests/core/test_withheld_fields.py`: two streams that differ in the field in every row give
 identical releases and identical inputs to the mechanism.
+
+## The member declares, and no name decides
+
+Two rounds of name patterns ([velocity-names](velocity-names.md)) still shared `declines_on_card` and `v17`, and withheld
+`pin_attempts`. The patterns are deleted. A column is shared if it is in the default specification, by its exact name, or if
+the member file says `"shared"`.
+
+| Option | Verdict |
+| --- | --- |
+| A flag in the feature specification | Rejected. Others write the alliance file, and one name can mean different things at two members. |
+| Undecided columns are always local | Rejected for upgrades. A field that the earlier release shared would be withheld silently, which [deflates the snapshot](withheld-field-calibration.md). |
+| Every undecided column pauses sharing | Rejected for new members, who would share nothing after following the guide with their own specification. |
+| `init` writes `undecided_columns = "local"`, and a file without the key waits | Chosen. It needs no stored state, and a decision applies without a restart, so the waiting rows survive. |
+
+A waiting learner releases nothing, as a suspended one does. Releasing noise while only the rows wait would have been one line,
+but it would output the windows that the earlier release summed with the column.
+
+The label was a second way in: an alliance file can name any column as `label_column`. No random value can replace a label, so
+another name than `is_fraud` pauses sharing until it is declared.
+
+**Limits.** Rows wait for half the drift horizon (12 hours by default), and then the oldest are skipped and counted. Choosing
+`"local"` for a trained field still causes the transient in the entry above. A member whose neighbors all wait is `isolated`,
+and its rows wait too.
+
+**Tests.** `tests/core/test_withheld_fields.py`, `tests/features/test_default_privacy.py`.

@@ -5,21 +5,21 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from meshwell.config import load_member_config
-from meshwell.core import LearnerSettings
+from meshwell.core import LearnerState, PauseReason
 from meshwell.features import BENCHMARK_FEATURES, FeatureSpec, Field
-from meshwell.features.cardholders import is_velocity_column
+from meshwell.features.column_policy import ColumnPolicy
 from meshwell.learning import CYCLE_ROUND_COUNT
 from meshwell.privacy import RowWeighting
-from meshwell.privacy.withheld_fields import list_velocity_fields, randomize_fields
-from tests.config.support import create_alliance, get_config_path
+from meshwell.privacy.withheld_fields import list_withheld_fields, randomize_fields
 from tests.core.network import Network, SeededSource
 from tests.learning import lockstep
 
+WAITING_POLICY = ColumnPolicy(undecided="wait")
 
-def read_outputs(directory, field_name, value):
+
+def read_outputs(directory, policy, field_name, value):
     network = Network(directory, 3)
-    mechanism = network.restart_learner(0, is_velocity_withheld=True)._gate._mechanism
+    mechanism = network.restart_learner(0, column_policy=policy)._gate._mechanism
     add_rows = mechanism.add_rows = Mock(wraps=mechanism.add_rows)
     network.run_rounds(30)
     rows = network.create_rows(range(1, 2_001), label=1)
@@ -31,16 +31,82 @@ def read_outputs(directory, field_name, value):
     return network.releases[0], [call.args[1].tobytes() for call in add_rows.call_args_list]
 
 
-@pytest.mark.parametrize(("field_name", "is_withheld"), [("txn_count_1h", True), ("amount", False)])
-def test_releases_do_not_depend_on_a_velocity_field(tmp_path, field_name, is_withheld):
-    first, second = (read_outputs(tmp_path / str(value), field_name, value) for value in (1, 5))
+@pytest.mark.parametrize(
+    ("decisions", "field_name", "is_withheld"),
+    [
+        ({}, "txn_count_1h", True),
+        ({"txn_count_1h": "local"}, "txn_count_1h", True),
+        ({"txn_count_1h": "shared"}, "txn_count_1h", False),
+        ({}, "amount", False),
+        ({"distance_km": "local"}, "distance_km", True),
+        ({"mcc": "local"}, "mcc*amount", True),
+    ],
+)
+def test_releases_do_not_depend_on_a_local_column(tmp_path, decisions, field_name, is_withheld):
+    policy = ColumnPolicy(decisions)
+    first, second = (read_outputs(tmp_path / str(x), policy, field_name, x) for x in (1, 5))
     assert (first == second) == is_withheld
 
 
-def test_default_member_file_withholds_velocity_fields(tmp_path):
-    member_id = create_alliance(tmp_path).members[0].id
-    config = load_member_config(get_config_path(tmp_path, member_id))
-    assert LearnerSettings.from_config(config).is_velocity_withheld
+def decide_count_column(network, slot, decision):
+    policy = ColumnPolicy({"txn_count_1h": decision}, "wait")
+    settings = network.create_settings(slot, column_policy=policy)
+    network.learners[slot].apply_settings(settings, network.alliance)
+
+
+@pytest.mark.parametrize(
+    ("waiting_count", "round_count", "decision"),
+    [(1, 100, "local"), (2, 100, "shared"), (4, 100, "local"), (1, 2_200, "local")],
+)
+def test_rows_wait_for_the_decision(tmp_path, waiting_count, round_count, decision):
+    network = Network(tmp_path, 4)
+    network.run_rounds(60)
+    for slot in range(waiting_count):
+        network.restart_learner(slot, column_policy=WAITING_POLICY)
+    network.run_rounds(60)
+    for first_id in (1, 101):
+        network.send_rows(network.create_rows(range(first_id, first_id + 100)))
+        network.run_rounds(round_count // 2)
+    statuses = [network.learners[slot].get_status() for slot in range(4)]
+    assert [item.pause_reason for item in statuses] == [
+        PauseReason.COLUMNS_UNDECIDED if slot < waiting_count else None for slot in range(4)
+    ]
+    assert (statuses[0].release_count, network.shared_rows) == (0, [])
+    assert (statuses[0].undecided_columns, statuses[0].waiting_row_count) == (["txn_count_1h"], 200)
+    assert network.learners[0].is_ready
+    for slot in range(waiting_count):
+        decide_count_column(network, slot, decision)
+    network.run_rounds(100 + round_count // 2)
+    status = network.learners[0].get_status()
+    assert (status.state, status.pause_reason) == (LearnerState.ACTIVE, None)
+    assert sorted(network.shared_rows) == [(row_id, 0) for row_id in range(1, 201)]
+    assert status.local_columns == ["txn_count_1h"] * (decision == "local")
+
+
+def test_running_learner_stops_releasing_in_the_round_after_its_label_becomes_local(tmp_path):
+    network = Network(tmp_path, 3)
+    network.run_rounds(60)
+    network.send_rows(network.create_rows(range(1, 101)))
+    settings = network.create_settings(0, column_policy=ColumnPolicy({"is_fraud": "local"}))
+    network.learners[0].apply_settings(settings, network.alliance)
+    release_count = network.learners[0].get_status().release_count
+    network.run_rounds(60)
+    assert network.learners[0].get_status().release_count == release_count
+    assert network.shared_rows == []
+
+
+def test_stop_keeps_the_rows_that_wait_for_a_decision(tmp_path):
+    network = Network(tmp_path, 3)
+    network.restart_learner(0, column_policy=WAITING_POLICY, delay_s=20)
+    network.run_rounds(150)
+    network.send_rows(network.create_rows(range(1, 101)))
+    network.run_rounds(130)
+    network.learners[0].stop_sharing()
+    network.execute_writes(0)
+    assert network.shared_rows == []
+    network.restart_learner(0, column_policy=ColumnPolicy({"txn_count_1h": "local"}), delay_s=20)
+    network.run_rounds(200)
+    assert len(network.shared_rows) == 100
 
 
 def test_every_parameter_of_a_withheld_field_or_cross_keeps_training():
@@ -48,7 +114,9 @@ def test_every_parameter_of_a_withheld_field_or_cross_keeps_training():
     indexes = np.tile(np.array([0, 1, 4, 6], np.uint16), (200, 1))
     spec = FeatureSpec("is_fraud", fields)
     weighting = RowWeighting(*np.zeros((5, 11), np.float32))
-    randomize_fields(indexes, list_velocity_fields(spec), weighting, SeededSource(0))
+    randomize_fields(
+        indexes, list_withheld_fields(spec, ["card_velocity"]), weighting, SeededSource(0)
+    )
     assert list(map(set, indexes.T.tolist())) == [{0}, {1, 2, 3}, {4}, {6, 7, 8, 9}]
 
 
@@ -95,21 +163,3 @@ def test_snapshot_stays_calibrated_once_a_trained_field_is_withheld(monkeypatch,
         model.rule.state.log_exposures[5:15] += np.log(error)
     levels = alliance.measure_levels(300)
     assert levels == pytest.approx([1] * 300, abs=0.2)
-
-
-VELOCITY_NAMES = """txn_count_1hr txn_count_24hrs txn_count_1w txn_count_10_minutes txn_count_today
-txn_count_1h_bucket txns_1h txns_last_hour daily_transaction_count amount_sum_24h avg_amount_30d
-seconds_since_last distance_from_last_transaction CUSTOMER_ID_AVG_AMOUNT_7DAY_WINDOW amount_ratio
-ratio_to_median_purchase_price prevAmount spend_mtd rolling_spend amount_zscore distinct_merchants
-txn_count num_declines is_new_merchant repeat_retailer txns_per_day TERMINAL_ID_RISK_1DAY_WINDOW
-daily_spend hourly_count spend_this_month days_since_txn time_delta unique_merchants failed_attempts
-consecutive_declines count_1y txncount spend_3d SPEND_24H_USD spend24hUsd spend_3d_authorized"""
-ORDINARY_NAMES = """item_count account_age_days days_since_account_open hour txn_hour day_of_week
-installment_count total_amount is_3ds 3d_secure IS_3DS distance_from_home card_expiry_month
-daily_limit is_weekend transaction_month txn_type number_of_items hour_24 CVV2_MATCH CVV2_STATUS
-TRACK2_DATA_PRESENT MCC2DIGIT Cvv2Match secure_3d is_3d 3d_auth p2m_flag recurring_frequency"""
-
-
-@pytest.mark.parametrize("name", VELOCITY_NAMES.split() + ORDINARY_NAMES.split())
-def test_aggregates_and_references_to_earlier_rows_are_velocity_columns(name):
-    assert is_velocity_column(name) == (name in VELOCITY_NAMES.split())

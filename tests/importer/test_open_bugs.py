@@ -6,7 +6,6 @@ import pytest
 
 from meshwell.client import ApiError
 from meshwell.features import InvalidInputError
-from meshwell.features.cardholders import is_velocity_column
 from meshwell.importer.cursor import ResumeError
 from tests.features.samples import ENCODER, ROW, assert_batch_matches, format_csv
 from tests.importer.support import read_batch
@@ -58,12 +57,6 @@ def test_feature_under_another_key_is_not_scored_as_missing():
     row = {"amt" if name == "amount" else name: value for name, value in ROW.items()}
     with suppress(InvalidInputError):
         assert_batch_matches(ENCODER.encode_rows([row]), [ROW])
-
-
-@expect_failure("only a column's name is known; see journal/velocity-names.md")
-@pytest.mark.parametrize(("name", "is_velocity"), [("v17", True), ("pin_attempts", False)])
-def test_velocity_column_is_recognized_whatever_its_name(name, is_velocity):
-    assert is_velocity_column(name) == is_velocity
 
 
 @expect_failure("a few negative purchases have the bytes of refunds")

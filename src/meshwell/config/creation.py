@@ -54,6 +54,13 @@ certificate_path = {certificate_path}
 # Edited by `meshwell block` and `meshwell unblock`.
 blocked_members = []
 
+# A column outside the default specification is shared only once you declare it under [columns].
+# Until then, "local" shares rows without it, and "wait" shares no row.
+undecided_columns = "local"
+
+# Column name = "shared" if no other row affects its value, or else "local".
+[columns]
+
 # A row is shared this many seconds after its time. One that arrives later stays local.
 [share_delay_s]
 {share_delays}

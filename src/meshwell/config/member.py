@@ -4,6 +4,7 @@ import os
 import re
 import tomllib
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -18,6 +19,7 @@ from meshwell.config.validation import (
     create_setting_error,
     parse_address,
 )
+from meshwell.features.column_policy import ColumnDecision, ColumnPolicy
 from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA, is_delta_deliverable
 
@@ -81,9 +83,12 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     has_late_reports: bool = True
     # For synthetic data only: shares rows without a time, again each time that they are submitted.
     is_test_member: bool = False
-    # For the benchmark only: shares velocity fields, which exceeds the cap unless each row's value
-    # is drawn independently. See journal/velocity-field-exceeds-cap.md.
+    # For the benchmark only: shares undecided columns, which exceeds the cap unless each row's
+    # value is drawn independently. See journal/velocity-field-exceeds-cap.md.
     has_synthetic_rows: bool = False
+    columns: dict[str, ColumnDecision] = msgspec.field(default_factory=dict)
+    # `init` writes "local". A file without the key is from a release that shared those columns.
+    undecided_columns: Literal["local", "wait"] = "wait"
     peer_listen_address: str = DEFAULT_PEER_LISTEN_ADDRESS
     api_listen_address: str = DEFAULT_API_LISTEN_ADDRESS
     api_certificate_path: Path | None = None  # None: the API uses plain HTTP.
@@ -115,6 +120,11 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         for member_id, address in self.peer_address_overrides.items():
             check_member_id("peer_address_overrides", member_id)
             parse_address(address, f"peer_address_overrides.{member_id}")
+
+    @property
+    def column_policy(self) -> ColumnPolicy:
+        is_synthetic = self.is_test_member or self.has_synthetic_rows
+        return ColumnPolicy(self.columns, "shared" if is_synthetic else self.undecided_columns)
 
     @property
     def api_url(self) -> str:

@@ -7,7 +7,10 @@ from typing import Self
 from meshwell.config import MemberConfig, ShareDelays
 from meshwell.config.member import DEFAULT_SHARE_DELAYS
 from meshwell.features import RowKind
+from meshwell.features.column_policy import ColumnPolicy
 from meshwell.privacy import LedgerRecord, calibrate_noise_multiplier, compute_mu_limit
+
+SYNTHETIC_COLUMN_POLICY = ColumnPolicy(undecided="shared")
 
 
 @dataclass(frozen=True)
@@ -20,7 +23,7 @@ class LearnerSettings:
     share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS
     is_test_member: bool = False  # is unfenced at each start, unless its disk was ever lost
     has_late_reports: bool = True
-    is_velocity_withheld: bool = False  # True for every member file, except for synthetic data
+    column_policy: ColumnPolicy = SYNTHETIC_COLUMN_POLICY
 
     @classmethod
     def from_config(cls, config: MemberConfig) -> Self:
@@ -33,7 +36,7 @@ class LearnerSettings:
             config.share_delay_s,
             config.is_test_member,
             config.has_late_reports,
-            not (config.is_test_member or config.has_synthetic_rows),
+            config.column_policy,
         )
 
     def list_share_delays(self) -> tuple[float, ...]:

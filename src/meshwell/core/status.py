@@ -27,6 +27,7 @@ class PauseReason(StrEnum):
     CLOCK_DISAGREES = "clock_disagrees"  # the difference is being waited out
     CLOCK_BEHIND_LEDGER = "clock_behind_ledger"  # after a restart or a raised delay
     NO_QUORUM = "no_quorum"  # Most members have become unreachable. Due rows wait.
+    COLUMNS_UNDECIDED = "columns_undecided"  # See `ColumnPolicy`. Due rows wait.
 
 
 class LogEvent(NamedTuple):
@@ -94,4 +95,6 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     report_silence_s: float = 0.0  # since a fraud report was last scheduled, or since the fence
     share_delay_s: dict[str, float] = {}  # by kind
     down_neighbor_ids: list[str] = []  # unreachable, or sharing nothing; others replace them
+    local_columns: list[str] = []  # which train only the local model
+    undecided_columns: list[str] = []  # those of them that the member file does not name
     pause_reason: PauseReason | None = None  # why rows that fall due now are not shared

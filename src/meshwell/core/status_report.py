@@ -20,6 +20,8 @@ def create_status(
     schedule_round: int,
     wall_clock_error_s: float,
     fenced_producers: list[str],
+    local_columns: list[str],
+    undecided_columns: list[str],
     is_batch_log_failing: bool,
 ) -> LearnerStatus:
     losses, draft = logged.local_model.get_losses(), ledger.draft
@@ -85,4 +87,6 @@ def create_status(
             if slot in peers.member_ids
         ],
         pause_reason=pause_reason,
+        local_columns=local_columns,
+        undecided_columns=undecided_columns,
     )

@@ -43,22 +43,6 @@ _MERCHANT_NAME_PATTERN = re.compile(
     r"|mid|tid)\b"
 )
 _PUBLIC_CODE_NAME_PATTERN = re.compile(r"\b(?:mcc|sic|bin|category|country|region|currency)\b")
-_COUNT = r"(?:count|cnt|nb|num|number|n)"
-_EVENTS = r"(?:tx|txn|trx|trans|transaction|purchase|auth|decline|attempt|swipe)"
-_TIME_UNIT = r"(?:[smhdwy]|(?:sec|second|min|minute|hr|hour|day|wk|week|mo|month|yr|year)s?)"
-# A statistic, a reference to earlier rows, or a count of rows.
-_VELOCITY_PATTERN = re.compile(
-    r"\b(?:velocity|freq|frequency|recency|avg|average|mean|median|std|stddev|z ?score|ratio"
-    r"|distinct|rolling|moving|running|cum|cumulative|window|lag|today|[wmy]td"
-    r"|unique|consecutive|attempts|delta|(?:hour|dai|week|month)ly(?! limit)"
-    rf"|this {_TIME_UNIT}|since {_EVENTS}"
-    r"|last|prev|previous|prior|past|recent|repeat|(?:new|first time) (?:merchant|country|device)"
-    rf"|{_COUNT} (?:of )?{_EVENTS}s?|{_EVENTS}s? ?(?:count|cnt|per)|{_COUNT}\b.*\b{_TIME_UNIT})\b"
-)
-_DURATION_PATTERN = re.compile(rf"\d[ _]?(?i:{_TIME_UNIT})(?![a-z]|(?<![a-z])[A-Z])")
-_PAYMENT_TERM_PATTERN = re.compile(
-    r"(?i)3d.?secure|^3d.?auth|(?:secure|\bis).?3d|p2m|recurring.?freq"
-)
 _VALUE_PATTERNS = {
     "Social Security numbers": re.compile(r"\d{3}[- ]\d\d[- ]\d{4}"),
     "masked card numbers": re.compile(r"(?i)[-\d ]{0,10}(?:[*x][- ]?){4,}\d{4}"),
@@ -87,12 +71,6 @@ def is_public_column(name: str) -> bool:
 def is_cardholder_key(name: str) -> bool:
     """Return whether `name` is that of a card's, an account's or a customer's identifier."""
     return not is_merchant_column(name) and _KEY_NAME_PATTERN.search(split_words(name)) is not None
-
-
-def is_velocity_column(name: str) -> bool:
-    """Return whether `name` is that of a value computed from the card's earlier transactions."""
-    name = _PAYMENT_TERM_PATTERN.sub(" ", name)
-    return bool(_VELOCITY_PATTERN.search(split_words(name)) or _DURATION_PATTERN.search(name))
 
 
 def has_card_number(text: str) -> bool:

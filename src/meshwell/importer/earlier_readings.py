@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshwell.features import ColumnRule, DecimalMark, EncodedBatch
-from meshwell.features.cardholders import is_velocity_column
+from meshwell.features.column_policy import ColumnPolicy
 from meshwell.features.rules import Codes
 from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import ValidRows, list_rows
@@ -50,15 +50,19 @@ def list_encodings(reader: FileReader, rows: ValidRows) -> dict[str, EncodedBatc
         for name in reader.blank_names
         if (key := normalize_column_name(name)) in keys
     }
-    velocity_codes = {  # The manual of 0.4.0 required these to be blank.
-        name: np.full(rows.batch.row_count, reader.rules[name].compute_code(None), np.uint64)
-        for name in filter(is_velocity_column, reader.spec.column_names)
-        if name not in reader.blank_names
-    }
     variants = {"": {}, **dict(_list_hours(reader, rows))}
-    for suffix, changes in {"unblanked": blanked_codes, "blanked": velocity_codes}.items():
-        if changes:
-            variants |= {f"{name} {suffix}": x | changes for name, x in variants.items()}
+    if blanked_codes:
+        variants |= {f"{name} unblanked": x | blanked_codes for name, x in variants.items()}
+    # The manual of 0.4.0 required a column that is computed from other rows to be blank.
+    custom_codes = {
+        name: np.full(rows.batch.row_count, reader.rules[name].compute_code(None), np.uint64)
+        for name in ColumnPolicy().list_local_columns(reader.spec)
+        if name in reader.spec.column_names and name not in reader.blank_names
+    }
+    if len(custom_codes) == 1:
+        variants |= {f"{name} blanked": x | custom_codes for name, x in variants.items()}
+    else:
+        variants |= {f"{name} blanked": {name: x} for name, x in custom_codes.items()}
     return {
         name: rows.batch
         if all(np.array_equal(codes.get(column, ()), x) for column, x in changes.items())

@@ -33,7 +33,6 @@ from meshwell.features.cardholders import (
     MAX_ANONYMOUS_CATEGORY_COUNT,
     is_cardholder_key,
     is_public_column,
-    is_velocity_column,
     split_words,
 )
 from meshwell.features.errors import HeaderNotFoundError
@@ -152,8 +151,6 @@ class _Sample:
             return "its name may be a card or account number; check that the file has a header"
         if len(set(cells)) < 2:
             return "it is constant"
-        if is_velocity_column(name):
-            return "it seems computed from other transactions, which would weaken their privacy"
         if _HOUR_PATTERN.search(words) and self.fits_default_column(name, "hour"):
             return replace(_DEFAULT_FIELDS["hour"], columns=(name,))
         if "country" in words and self.fits_default_column(name, "merchant_country"):

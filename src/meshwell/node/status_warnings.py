@@ -8,6 +8,7 @@ import msgspec
 from meshwell.config.certificate_expiry import describe_expiry
 from meshwell.config.member import DAY_S, FEED_SHARE_DELAYS_S
 from meshwell.core import LearnerState, LearnerStatus, PauseReason
+from meshwell.features.column_policy import describe_undecided_columns
 from meshwell.privacy import RecentRows, RowOutcome, compute_mu_limit
 from meshwell.privacy.id_retention import LONG_RETENTION_S
 from meshwell.privacy.ledger_record import MAX_FUTURE_S
@@ -24,6 +25,9 @@ PAUSE_CAUSES = {
     PauseReason.SETTINGS_UNREADABLE: (
         "the member file or the alliance file is unreadable or refused; "
         "see reload_failed in the learner's log"
+    ),
+    PauseReason.COLUMNS_UNDECIDED: (
+        "[columns] in the member file lacks a decision, or does not share the label; rows wait"
     ),
     PauseReason.LEDGER_BEHIND: "ledger writes are too slow; use a faster disk",
     PauseReason.CLOCK_DISAGREES: (
@@ -75,6 +79,10 @@ def list_warnings(
     if status.pause_reason not in (None, PauseReason.NOT_ACTIVE):
         message = f"sharing is paused: {PAUSE_CAUSES[status.pause_reason]}"
         warnings.append(StatusWarning("sharing", message))
+    if status.undecided_columns:
+        is_paused = status.pause_reason is PauseReason.COLUMNS_UNDECIDED
+        message = describe_undecided_columns(status.undecided_columns, is_paused)
+        warnings.append(StatusWarning("columns", message))
     if _is_exhausted_by_lost_cap(status):
         message = (
             "nothing is shared, because epsilon_cap was lower before the disk went back, and that "

@@ -26,7 +26,6 @@ from meshwell.config.description import format_time
 from meshwell.config.validation import is_loopback_host, parse_address
 from meshwell.errors import MeshwellError
 from meshwell.features import check_cardholder_columns
-from meshwell.features.cardholders import is_velocity_column
 from meshwell.node.sockets import create_listener
 from meshwell.operations.data_checks import (
     FILE_SYSTEM,
@@ -83,7 +82,8 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
         yield Finding(FAILURE, "learner", str(error))
     else:
         linked_ids = [neighbor["id"] for neighbor in status["neighbors"]]
-        yield from check_running_learner(config, alliance, status)
+        findings = check_running_learner(config, alliance, status)
+        yield from (item for item in findings if item.subject != "columns")  # reported above
         if "row_counts" in status:  # absent in release 0.2.0
             yield from _check_running_noise(config, status)
             yield check_disk_forecast(config, alliance, status)
@@ -124,14 +124,17 @@ def _check_alliance(
         check_cardholder_columns(alliance.features)
     except MeshwellError as error:
         yield Finding(FAILURE, "alliance", f"{error}; found a new alliance without that column")
-    is_synthetic = config.is_test_member or config.has_synthetic_rows
-    column_names = () if is_synthetic else alliance.features.column_names
-    for name in filter(is_velocity_column, column_names):
-        message = (
-            f"{name} trains only your local model, because one transaction can change it in "
-            "several rows"
-        )
-        yield Finding(OK, "privacy", message)
+    policy = config.column_policy
+    if open_decisions := policy.describe_open_decisions(alliance.features):
+        severity = FAILURE if policy.is_sharing_paused(alliance.features) else WARNING
+        yield Finding(severity, "columns", open_decisions)
+    for name in policy.list_local_columns(alliance.features):
+        if name in config.columns:
+            yield Finding(OK, "columns", f"{name} trains only your local model")
+    spec_names = {*alliance.features.column_names, alliance.features.label_column}
+    for name in sorted(config.columns.keys() - spec_names):
+        message = f"[columns] names {name!r}, which the alliance lacks; correct or remove it"
+        yield Finding(WARNING, "columns", message)
     member_ids = {entry.id for entry in alliance.members}
     for member_id in sorted({*config.blocked_members, *config.peer_address_overrides} - member_ids):
         message = f"{config_path} names {member_id}, which is not a member; correct or remove it"

@@ -1,30 +1,29 @@
-"""Keeps the fields that one transaction changes in other rows out of the mechanism.
+"""Keeps the fields of a member's local columns out of the mechanism.
 
 Each such value is replaced by a random one, with the frequencies that the shared model expects. The
 field's weights thus train toward one value, and the mean score of the true values stays calibrated.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import accumulate, pairwise
 
 import numpy as np
 
 from meshwell.arrays import IndexArray
 from meshwell.features import FeatureSpec
-from meshwell.features.cardholders import is_velocity_column
 from meshwell.privacy.mechanism import RowWeighting
 from meshwell.privacy.random_source import RandomSource
 
 WithheldFields = Sequence[tuple[int, slice]]  # each field's index and parameter indexes
 
 
-def list_velocity_fields(spec: FeatureSpec) -> WithheldFields:
-    """Return the fields, including crosses, with a column that is computed from other rows."""
+def list_withheld_fields(spec: FeatureSpec, local_columns: Collection[str]) -> WithheldFields:
+    """Return the fields, including crosses, that have one of `local_columns`."""
     pairs = zip(spec.fields, pairwise(accumulate(spec.field_sizes)), strict=True)
     return [
         (field_index, slice(*limits))
         for field_index, (field, limits) in enumerate(pairs, start=1)
-        if any(map(is_velocity_column, field.columns))
+        if any(name in local_columns for name in field.columns)
     ]
 
 

@@ -22,6 +22,7 @@ from meshwell.features import (
     load_feature_spec,
 )
 from meshwell.features.cardholders import is_cardholder_key
+from meshwell.features.column_policy import ColumnPolicy
 from meshwell.features.spelling import normalize_number
 from meshwell.importer import FileRows, ReadOptions, read_file
 from meshwell.importer.inference import LABEL_NAMES, infer_feature_spec
@@ -130,6 +131,12 @@ def read_history(files: HistoryFiles, seed: int) -> History:
         if features != first_features:
             rows = read_file(files.path, features, feed_options, kind, extra_columns)
     transactions, notes = rows.batch.select_rows(order), list(rows.notes)
+    custom_names = set(ColumnPolicy().list_local_columns(features)) - {features.label_column}
+    if custom_names:
+        notes.append(
+            f"The replay shares {', '.join(sorted(custom_names))}. A member can share only columns "
+            "that no other row affects, so --exclude the others."
+        )
     if repeat_count := rows.batch.row_count - len(order):
         notes.append(f"{repeat_count:,} rows repeat a transaction, which counts once.")
     reports = cards = scores = None

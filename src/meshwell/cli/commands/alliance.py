@@ -205,6 +205,8 @@ def apply_file(
         return
     install_alliance(config_path, proposed)
     click.echo(f"Installed version {proposed.version} as {config.alliance_path}")
+    if open_decisions := config.column_policy.describe_open_decisions(proposed.features):
+        click.echo(f"Warning: {open_decisions}.", err=True)
 
 
 def resolve_founding_options(

@@ -29,6 +29,7 @@ from meshwell.features import (
     format_value,
     load_feature_spec,
 )
+from meshwell.features.column_policy import ColumnPolicy
 from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.inference import infer_feature_spec
 from meshwell.importer.profile import FileProfile, profile_file
@@ -115,6 +116,8 @@ def infer_features(
         fraud_ids=fraud_ids,
     )
     click.echo(format_feature_spec(spec), nl=False)
+    if open_decisions := ColumnPolicy().describe_open_decisions(spec):
+        click.echo(f"For each member, {open_decisions}.", err=True)
 
 
 def _load_spec(config_path: Path, features_path: Path | None) -> tuple[FeatureSpec, str]:

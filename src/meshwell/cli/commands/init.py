@@ -17,6 +17,8 @@ from meshwell.config import (
 from meshwell.config.creation import create_member
 from meshwell.config.keys import compute_key_id
 from meshwell.config.member import DEFAULT_API_LISTEN_ADDRESS, FEED_SHARE_DELAYS_S
+from meshwell.features import DEFAULT_FEATURES
+from meshwell.features.column_policy import DECISION_ADVICE
 from meshwell.privacy import DEFAULT_DELTA
 
 FEED_CHOICE = click.Choice(list(FEED_SHARE_DELAYS_S), case_sensitive=False)
@@ -121,6 +123,11 @@ def command(
     if certificate_path := load_member_config(directory / MEMBER_FILE_NAME).api_certificate_path:
         click.echo(f"API certificate:       {certificate_path}")
     click.echo(f"Key id:                {compute_key_id(card.certificates[0])}")
+    click.echo(
+        f"Shared columns:        {', '.join(DEFAULT_FEATURES.column_names)}\n"
+        "Any other column needs a decision, and `meshwell alliance apply` lists those; "
+        f"{DECISION_ADVICE}."
+    )
     click.echo("Next: exchange cards with the other members and run `meshwell alliance build`.")
 
 

@@ -1,0 +1,56 @@
+"""Which columns a member shares. Only its own file decides, never a name or the alliance file.
+
+The privacy bound holds all other rows fixed. It fails for a column that one transaction changes in
+other rows, such as a count of the card's purchases, and no learner can recognize such a column.
+"""
+
+import json
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Literal
+
+from meshwell.features.spec import DEFAULT_FEATURES, FeatureSpec
+
+ColumnDecision = Literal["shared", "local"]
+
+_DEFAULT_DECISIONS: Mapping[str, ColumnDecision] = dict.fromkeys(
+    (*DEFAULT_FEATURES.column_names, DEFAULT_FEATURES.label_column), "shared"
+)
+DECISION_ADVICE = (
+    'under [columns] in the member file, set each to "shared" if no other row affects its value, '
+    'and to "local" if one does, as in a count, sum or average over the card\'s transactions'
+)
+
+
+@dataclass(frozen=True)
+class ColumnPolicy:
+    decisions: Mapping[str, ColumnDecision] = field(default_factory=dict)
+    undecided: ColumnDecision | Literal["wait"] = "local"  # "shared" is for synthetic rows only.
+
+    def list_local_columns(self, spec: FeatureSpec) -> list[str]:
+        """Return the columns on which nothing that the member sends may depend."""
+        decisions = {**_DEFAULT_DECISIONS, **self.decisions}
+        names = (*spec.column_names, spec.label_column)
+        return [name for name in names if decisions.get(name, self.undecided) != "shared"]
+
+    def list_undecided_columns(self, spec: FeatureSpec) -> list[str]:
+        return [name for name in self.list_local_columns(spec) if name not in self.decisions]
+
+    def is_sharing_paused(self, spec: FeatureSpec) -> bool:
+        """Every sum depends on the label, so no row can be shared without it."""
+        is_waiting = self.undecided == "wait" and bool(self.list_undecided_columns(spec))
+        return is_waiting or spec.label_column in self.list_local_columns(spec)
+
+    def describe_open_decisions(self, spec: FeatureSpec) -> str | None:
+        """Return what the operator has yet to state, and the effect until then."""
+        if names := self.list_undecided_columns(spec):
+            return describe_undecided_columns(names, self.is_sharing_paused(spec))
+        if self.is_sharing_paused(spec):
+            return f'no row is shared while the label column {spec.label_column!r} is "local"'
+        return None
+
+
+def describe_undecided_columns(names: list[str], is_sharing_paused: bool) -> str:
+    effect = "no row is shared" if is_sharing_paused else "they train only the local model"
+    quoted_names = ", ".join(json.dumps(name, ensure_ascii=False) for name in names)
+    return f"these columns need a decision: {quoted_names}. Until then {effect}; {DECISION_ADVICE}"
