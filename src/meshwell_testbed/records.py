@@ -37,6 +37,7 @@ class BatchSent(Entry, frozen=True):
     row_count: int
     is_new: bool | None
     due_s: float
+    merged_due_times_s: list[float] = []  # of the further batches in this request
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True):

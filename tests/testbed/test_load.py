@@ -1,5 +1,10 @@
 """The feed's batches, as the load generator encodes them and the learner reads them."""
 
+import asyncio
+import json
+import time
+from types import SimpleNamespace
+
 import msgspec
 import numpy as np
 import pytest
@@ -10,8 +15,9 @@ from meshwell.features import (
     RowKind,
     concatenate_batches,
 )
-from meshwell_testbed import faults
+from meshwell_testbed import faults, load, records
 from meshwell_testbed.feed import Feed
+from meshwell_testbed.http_connection import LoadResponse
 from meshwell_testbed.job import JobSettings
 from meshwell_testbed.load import RawRows, encode_columns
 from meshwell_testbed.native._json_arrays import encode_array
@@ -164,3 +170,42 @@ def test_the_simulator_submits_what_a_learner_reads_from_the_load(workload, labe
         np.testing.assert_array_equal(getattr(actual, name), getattr(expected, name))
     id_pairs = set(zip(actual.id_hashes, expected.id_hashes, strict=True))
     assert len(id_pairs) == len(set(actual.id_hashes)) == len(set(expected.id_hashes))
+
+
+class ForgetfulLearner:
+    """Loses its last three requests once, as after a rollback, and can end the generator."""
+
+    def __init__(self):
+        self.bodies, self.first_bodies, self.max_request_count = [], {}, 6
+        self._has_lost_requests = False
+
+    async def send_request(self, method, target, token, body):
+        if method == "PUT":
+            sequence = int(target.split("/")[-1].split("?")[0])
+            if len(self.bodies) == 4 and not self._has_lost_requests:
+                self._has_lost_requests, self.bodies = True, self.bodies[:1]
+            if sequence != len(self.bodies):
+                return LoadResponse(409, b"sequence_gap")
+            assert self.first_bodies.setdefault(sequence, body) == body
+            self.bodies.append(body)
+            if len(self.bodies) == self.max_request_count:
+                raise InterruptedError
+        values = dict.fromkeys(records.Receipt.__struct_fields__, 0)
+        return LoadResponse(200, json.dumps(values | {"next_sequence": len(self.bodies)}).encode())
+
+
+def test_backlog_merges_and_is_repeated_equally_after_a_loss_and_a_resume(
+    workload, tmp_path, monkeypatch
+):
+    learner, job = ForgetfulLearner(), JobSettings(2, 200)
+    monkeypatch.setattr(load, "LoadConnection", lambda port: learner)
+    member = SimpleNamespace(id="a", index=0, ports=SimpleNamespace(api=0))
+    member.tokens = SimpleNamespace(ingest="")
+    settings = load.LoadSettings(job, time.time() - 100, tmp_path)
+    with pytest.raises(InterruptedError):
+        asyncio.run(load._MemberLoad(member, workload, [], settings).send_load())
+    asyncio.run(load._MemberLoad(member, workload, [], settings).send_load())
+    ids = [item for body in learner.bodies for item in json.loads(body)["transaction_id"]]
+    batches = take_batches(create_feed(workload), 200)
+    assert ids == [item for batch in batches for item in batch.columns["transaction_id"]]
+    assert 6 < len(learner.bodies) < 20

@@ -47,21 +47,22 @@ class MemberCosts(msgspec.Struct, frozen=True):
 
 
 def summarize_costs(entries: Sequence[records.Entry]) -> MemberCosts:
-    totals, start_s, due_s, start_time_s, ack_time_s = _sum_counters(entries), None, 0.0, 0.0, 0.0
+    totals, start_s, start_time_s, ack_time_s = _sum_counters(entries), None, 0.0, 0.0
+    sent_due_times_s = [0.0]
     restart_times_s, due_times_ms, latencies_s, lags_s, score_latencies_s = [], [0], [], [], []
     totals["starts"] = 0
     for entry in entries:
         match entry:
             case records.BatchSent():
-                due_s = entry.due_s
+                sent_due_times_s = [entry.due_s, *entry.merged_due_times_s]
                 # The producer is busy until the previous acknowledgement.
-                lags_s.append(entry.time_s - max(due_s, ack_time_s))
+                lags_s.append(entry.time_s - max(entry.due_s, ack_time_s))
             case records.BatchAcknowledged():
                 if totals["starts"] > 1 and ack_time_s < start_time_s:
                     restart_times_s.append(entry.time_s - start_time_s)
                 ack_time_s = entry.time_s
-                due_times_ms.append(round(1_000 * due_s))
-                latencies_s.append(ack_time_s - due_s)
+                due_times_ms += [round(1_000 * due_s) for due_s in sent_due_times_s]
+                latencies_s += [ack_time_s - due_s for due_s in sent_due_times_s]
                 totals["retries"] += entry.retry_count
             case records.ScoreReturned():
                 score_latencies_s.append(entry.time_s - entry.due_s)

@@ -36,6 +36,12 @@ def compute_run_figures(*member_entries, **settings):
     return compute_figures(run, [summarize_costs(start + entries) for entries in member_entries])
 
 
+def test_each_merged_batch_has_its_own_latency():
+    sent = records.BatchSent(2.0, 0, 0, 30, True, 0.0, [1.0, 2.0])
+    costs = summarize_costs([sent, records.BatchAcknowledged(2.5, 0, 0, 0, records.Receipt(30))])
+    assert costs.acknowledgements.tolist() == [[0.0, 2.5], [1.0, 1.5], [2.0, 0.5]]
+
+
 def test_latency_counts_from_the_due_time_and_skipped_rounds_count_as_late():
     survivor = [records.CpuSampled(0.0, 5.0), records.CpuSampled(2.0, 5.03)]
     for step in range(3):
