@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from meshwell.core import LearnerStore, Write, WriteQueue
 from meshwell.learning import CYCLE_ROUND_COUNT
 from meshwell.learning.information import ASSUMED_INFORMATION, Information
-from meshwell.learning.legacy_state import estimate_summary
+from meshwell.migrations.version_2 import estimate_summary
 from meshwell.storage import LocalFileSystem
 from meshwell.storage.records import encode_record
 from meshwell_testbed.simulation import Simulation, SimulationSettings

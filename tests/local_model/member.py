@@ -7,6 +7,7 @@ from scipy.special import expit, logit
 
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.local_model import LocalModel
+from meshwell.migrations import migrate_local_model
 from tests.local_model.irregular_feeds import ADDED_FLAGS, send_batch
 from tests.local_model.support import (
     SIZES,
@@ -67,7 +68,8 @@ class Member:
 
     def load_state(self, state, wall_s=NOW_S):
         """Replace the model, and keep the known ids."""
-        self.model = LocalModel(self.snapshot, SIZES, 0.003, state, wall_s, self.missing_indexes)
+        state = state and migrate_local_model(state, self.snapshot, SIZES, wall_s)
+        self.model = LocalModel(self.snapshot, SIZES, 0.003, state, self.missing_indexes)
         self.model.refit_model(self.snapshot)
         return self
 

@@ -36,6 +36,7 @@ def send_products(value_count, period, id_offset=0):
 def reload_as_version_3(member):
     member.model._sample["flags"] &= RESTATED | LABELLED_FRAUD
     state = msgspec.msgpack.decode(member.model.encode_state())
+    del state["upgrade_time_s"]
     return member.load_state(msgspec.msgpack.encode(state | {"version": 3}))
 
 

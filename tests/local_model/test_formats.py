@@ -8,6 +8,7 @@ import pytest
 from meshwell.core import LearnerStore
 from meshwell.features import RowEncoder, compute_probabilities
 from meshwell.local_model import LocalModel
+from meshwell.migrations import migrate_local_model
 from meshwell.storage import LocalFileSystem
 from meshwell.storage.records import RecordError
 from tests.formats.generate import FEATURES, PROBE_ROWS, SAMPLE_DIRECTORY
@@ -28,7 +29,12 @@ def test_version_1_state_keeps_its_scores_until_new_frauds_replace_it():
     state = np.vstack([np.hstack([means, np.full_like(means, 0.01)]), [*blend, 0.1, 0.1]])
     snapshot_logits, sums = snapshot[rows.indexes].sum(1), means[rows.indexes].sum(1)
     sums[:, 1] += snapshot[0] - snapshot_logits
-    model = LocalModel(snapshot, SIZES, 0.003, state.astype("<f4").tobytes())
+    model = LocalModel(
+        snapshot,
+        SIZES,
+        0.003,
+        migrate_local_model(state.astype("<f4").tobytes(), snapshot, SIZES, 0),
+    )
     model = LocalModel(snapshot, SIZES, 0.003, model.encode_state())
     expected = snapshot_logits + sums @ blend
     np.testing.assert_allclose(model.compute_logits(snapshot, rows.indexes), expected, atol=1e-4)
@@ -45,14 +51,15 @@ def test_version_2_checkpoint_keeps_the_scores_of_release_0_3_0(tmp_path):
     with closing(LearnerStore(LocalFileSystem(), directory)) as store:
         checkpoint = store.recover_state().checkpoint
     snapshot = np.frombuffer(checkpoint.snapshot, "<f4")
-    model = LocalModel(snapshot, FEATURES.field_sizes, 0.1, checkpoint.local_model)
+    state = migrate_local_model(checkpoint.local_model, snapshot, FEATURES.field_sizes, 0)
+    model = LocalModel(snapshot, FEATURES.field_sizes, 0.1, state)
     indexes = RowEncoder(FEATURES).encode_rows(PROBE_ROWS, kind=None).indexes
     scores = compute_probabilities(model.compute_logits(snapshot, indexes))
     assert scores == pytest.approx([0.00973618, 0.60243907], rel=1e-4)
 
 
 @pytest.mark.parametrize(
-    "change", [{"version": 5}, {"sample": b"x"}, {"new_rows": b"x"}, {"row_counts": b""}]
+    "change", [{"version": 99}, {"sample": b"x"}, {"new_rows": b"x"}, {"row_counts": b""}]
 )
 def test_invalid_state_is_refused(change):
     snapshot = create_truth(np.random.default_rng(0))

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from meshwell.local_model import LocalModel
-from tests.local_model.member import NOW_S, Member, remove_labels, remove_times
+from tests.local_model.member import Member, remove_labels, remove_times
 from tests.local_model.support import OFFSETS, SIZES, create_prior
 from tests.local_model.test_mixed_feeds import create_quarter
 
@@ -21,7 +21,7 @@ def test_older_reports_do_not_count_for_an_untimed_start(timed_start, has_older_
     timed_rows = remove_labels(rows.select_rows(slice(timed_start, None)))
     base_rate = 2 * rows.labels.mean()  # At 0.003, `_is_rate_plausible` rejects the reports.
     member = Member(create_prior(base_rate))
-    member.model = LocalModel(member.snapshot, SIZES, base_rate, None, NOW_S, ())
+    member.model = LocalModel(member.snapshot, SIZES, base_rate)
     member.send_rows(untimed_rows, timed_rows, remove_times(reports))
     assert member.measure_quality().level < 1.3
 

@@ -48,9 +48,6 @@ def test_upgrade_keeps_the_scores(release, names):
     check_quality(upgrade_member(release, names).measure_quality(), expected, 0.05)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/upgraded-reviewed-labels.md"
-)
 @pytest.mark.parametrize("names", PARTLY_LABELLED_NAMES[:2])
 def test_labels_for_reviewed_rows_count_as_without_an_upgrade(names):
     expected = Member().send_rows(*get_batches(names)).measure_quality()
@@ -105,9 +102,10 @@ def test_corrected_labels_of_lost_rows_raise_the_level_to_the_fraud_rate(release
 
 @pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 @pytest.mark.parametrize("name", ["reports", "untimed-reports", "labels"])
-def test_frauds_that_are_resent_without_their_transactions_keep_the_model(release, name):
+@pytest.mark.parametrize("lag_s", [0, 500])
+def test_frauds_that_are_resent_without_their_transactions_keep_the_model(release, name, lag_s):
     member, (rows,) = upgrade_member(release, "labelled"), get_batches("labelled")
-    member.send_rows(create_history(1_000, NOW_S, seed=3), arrival_s=NOW_S + 1_000)
+    member.send_rows(create_history(1_000, NOW_S - lag_s, seed=3), arrival_s=NOW_S + 1_000)
     expected = member.measure_quality()
     frauds = [rows.select_rows(rows.labels == 1)] if name == "labels" else get_batches(name)
     member.send_rows(*frauds, arrival_s=NOW_S + 1_000)
@@ -207,7 +205,6 @@ def test_resent_reports_do_not_undo_retractions_from_before_the_upgrade():
     assert member.measure_terminal_factor() < 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 stored no ids")
 def test_resent_frauds_count_once_although_their_ids_are_unknown():
     names = "transactions reports false-reports"
     member = Member().load_state(load_states()["0.3.0"][names][0]).send_rows(*get_batches(names))

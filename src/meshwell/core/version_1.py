@@ -16,7 +16,7 @@ from meshwell.config import Alliance
 from meshwell.core.records import BatchRecord, Checkpoint, Identity, ProducerEntry
 from meshwell.features import EncodedBatch
 from meshwell.learning import CYCLE_ROUND_COUNT
-from meshwell.learning.legacy_state import encode_dating_summary
+from meshwell.migrations.version_2 import encode_dating_summary
 from meshwell.privacy import LedgerRecord
 
 MAX_ROUNDS_PER_S = 1_000  # Release 0.2.0's restore continued from this multiple of the Unix time.
