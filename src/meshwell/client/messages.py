@@ -12,7 +12,7 @@ import numpy as np
 from meshwell.arrays import Float64Array
 from meshwell.client.errors import InvalidBatchError
 from meshwell.features import InvalidInputError, convert_column
-from meshwell.features.columns import has_rounded_integers
+from meshwell.features.columns import convert_scalar, has_rounded_integers
 
 ModelName = Literal["local", "snapshot"]
 Row = Mapping[str, Any]
@@ -92,7 +92,9 @@ def _convert_value(value: object) -> object:
     if isinstance(value, np.ndarray | np.generic):
         if has_rounded_integers(value):
             raise ValueError(f"{value.dtype} has rounded a value; use integers, float64 or text")
-        return value.tolist()
+        if isinstance(value, np.generic):
+            return convert_scalar(value)
+        return list(value) if value.ndim else value[()]
     if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
         return None
     if isinstance(value, datetime):  # msgspec refuses a subclass, such as pandas.Timestamp.

@@ -14,7 +14,7 @@ from uuid import UUID
 
 import numpy as np
 
-from meshwell.features.columns import has_rounded_integers
+from meshwell.features.columns import convert_scalar, has_rounded_integers
 
 CanonicalValue = int | float | str | None
 
@@ -151,7 +151,7 @@ def normalize_scalar(value: object) -> CanonicalValue:
     if isinstance(value, UUID):
         value = str(value)
     if isinstance(value, np.generic):
-        value = value.item()
+        value = convert_scalar(value)
     if isinstance(value, Decimal):
         value = int(value) if value.is_finite() and value == int(value) else float(value)
     if isinstance(value, str):

@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 
 from meshwell.features import InputTooLargeError, InvalidInputError
+from meshwell.features.columns import format_rounded_floats, widen_floats
 from meshwell.features.limits import MAX_COLUMN_COUNT
 from meshwell.importer.chunk import UNSUPPORTED_CELL, TableChunk
 from meshwell.importer.text_input import MAX_ROW_LENGTH
@@ -129,6 +130,8 @@ def _format_floats(column: pa.Array) -> pa.Array:
     is_rounded = np.abs(numbers) >= 2.0 ** (type_info.nmant + 1)
     is_integer = (numbers == np.floor(numbers)) & ~is_rounded
     integers = pa.array(numbers[is_integer].astype(np.int64)).cast(pa.string())
-    rounded = [f"{x:.{type_info.precision - 1}e}" for x in numbers[is_rounded].tolist()]
+    rounded = format_rounded_floats(numbers[is_rounded])
+    if column.type == pa.float16():  # Arrow would write its binary value.
+        column = pa.array(widen_floats(numbers), mask=column.is_null().to_numpy(False))
     text = pc.replace_with_mask(column.cast(pa.string()), is_integer, integers)
     return pc.replace_with_mask(text, is_rounded, pa.array(rounded, pa.string()))
