@@ -13,6 +13,14 @@ seconds in the text; a second tester showed that it missed dropped milliseconds 
 
 **Test.** `tests/importer/test_coarse_retractions.py`.
 
-**Still open.** A report with only a date is spread over its day, so it can follow an exact retraction of that day. The learner
-cannot tell it from a report that was reopened at that instant. Dating such reports at their day's start fixed this, and was undone: with an
-hourly feed, a tester found all of them late, against a quarter before. Moving the retraction instead would override an exact reopening.
+**A date against an exact time.** A report with only a date is spread over its day, so it could follow an exact retraction of that day.
+
+| Option | Result |
+| --- | --- |
+| Date such reports at their day's start | Right order. With an hourly feed all of them were late, against a quarter before, so it was undone. |
+| Move the retraction behind the report's spread | It overrides an exact reopening. |
+| Refuse the retraction | The importer does not know how an earlier file dated the report. |
+| **Share at the spread time, and order by the day's start** | The spread is a function of the id, so `remove_date_spread` recognizes it exactly. Overlapping intervals are a tie, which the retraction wins. |
+
+Reports with a finer resolution than a day are no longer spread. An exact retraction under `--time-resolution` was moved behind the
+report that 0.4.0 had spread, and so overrode reopenings of the next 24 hours. Both readings are possible, so that row is refused.

@@ -5,10 +5,11 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
-from meshwell.features import concatenate_batches
-from meshwell.features.transactions import spread_times
+from meshwell.features import EncodedBatch, InvalidInputError, concatenate_batches
 from meshwell.importer import ReadOptions
 from meshwell.importer.report_statements import find_fraud_ids, read_statements
+from meshwell.local_model import LocalModel
+from meshwell.local_model.sample import find_frauds
 from tests.features.samples import format_csv
 
 
@@ -48,21 +49,15 @@ def test_declared_resolution_moves_no_exact_report_time(write_input, resolution_
 
 
 @pytest.mark.parametrize("resolution_s", [60, 3_600, 86_400])
-def test_retraction_follows_a_report_that_0_4_0_has_spread(write_input, resolution_s):
-    reports = read_disputes(write_input, "%FT%T.%fZ")
-    reports.event_times = spread_times(reports.event_times, reports.id_hashes, resolution_s)
-    retractions = read_disputes(write_input, "%FT%T.%fZ", range(1, 101), resolution_s=resolution_s)
-    assert find_fraud_ids(concatenate_batches([reports, retractions])) == set()
+def test_exact_retraction_under_a_declared_resolution_is_refused(write_input, resolution_s):
+    with pytest.raises(InvalidInputError, match=r"line 2.*finer than --time-resolution"):
+        read_disputes(write_input, "%FT%T.%fZ", range(1, 101), resolution_s=resolution_s)
 
 
-@pytest.mark.parametrize(
-    "min_count",
-    [90, pytest.param(100, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
-def test_report_follows_an_exact_retraction_of_23_hours_ago(write_input, min_count):
-    retractions = read_disputes(write_input, "%FT%T.%fZ", range(1, 101), resolution_s=86_400)
+def test_report_follows_an_exact_retraction_of_23_hours_ago(write_input):
+    retractions = read_disputes(write_input, "%FT%T.%fZ", range(1, 101))
     reports = read_disputes(write_input, "%FT%T.%fZ", delay_days=23 / 24, resolution_s=86_400)
-    assert len(find_fraud_ids(concatenate_batches([retractions, reports]))) >= min_count
+    assert len(find_fraud_ids(concatenate_batches([retractions, reports]))) == 100
 
 
 @pytest.mark.parametrize("offset", ["Z", "-06:00", "+05:45"])
@@ -74,8 +69,30 @@ def test_declared_resolution_spreads_truncated_report_times(write_input, offset)
     assert 0 <= fractions.min() < 0.1 and 0.9 < fractions.max() < 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a date is spread over its whole day")
-def test_exact_retraction_follows_its_report_that_had_only_a_date(write_input):
-    reports = read_disputes(write_input, "%F")
-    retractions = read_disputes(write_input, "%FT%TZ", retracted_ids=range(1, 101))
+def count_frauds(*batches):
+    """Return the frauds that stand in a local model."""
+    model = LocalModel(np.zeros(2, np.float32), [1, 1], 0.01)
+    for batch in batches:
+        indexes, times = np.tile(np.uint16([0, 1]), (100, 1)), np.full(100, 1.77e9)
+        model.learn_rows(
+            EncodedBatch(indexes, batch.labels, batch.id_hashes, batch.event_times, times)
+        )
+    model.refit_model(np.zeros(2, np.float32))
+    return find_frauds(model._sample["code"]).sum()
+
+
+TIME_FORMATS = ["%FT%T.%fZ", "%FT%TZ", "%F %R", "%F"]
+
+
+@pytest.mark.parametrize("retraction_format", TIME_FORMATS)
+@pytest.mark.parametrize("report_format", TIME_FORMATS)
+def test_statements_keep_their_order_at_any_two_resolutions(
+    write_input, report_format, retraction_format
+):
+    reports = read_disputes(write_input, report_format)
+    retractions = read_disputes(write_input, retraction_format, retracted_ids=range(1, 101))
     assert find_fraud_ids(concatenate_batches([reports, retractions])) == set()
+    reopened = read_disputes(write_input, report_format, delay_days=1)
+    assert len(find_fraud_ids(concatenate_batches([reports, retractions, reopened]))) == 100
+    assert count_frauds(reports, retractions) == count_frauds(retractions, reports) == 0
+    assert count_frauds(reopened, retractions, reports) == 100

@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 import pytest
 
 from meshwell.features import DEFAULT_FEATURES, FeatureSpec, InvalidInputError, RowKind
-from meshwell.importer import ReadOptions, read_file
+from meshwell.importer import ReadOptions, open_file_reader, read_file
 from meshwell.importer.report_statements import read_statements
 from tests.features.samples import (
     ROW,
@@ -68,5 +68,6 @@ def test_key_that_every_row_omits_is_missing_unless_another_key_may_hold_it(writ
     with pytest.raises(InvalidInputError, match="absent: 'mcc'"):
         read_batch(write_input(format_json_lines([row | {"category": 5411}])))
     report = row | {"transaction_id": "a", "reported_at": 1_800_000_000, "is_fraud": 1}
-    with pytest.raises(InvalidInputError, match="absent: 'mcc'"):
-        read_file(write_input(format_json_lines([report])), SPEC, OPTIONS, RowKind.FRAUD_REPORTS)
+    path = write_input(format_json_lines([report]))
+    with open_file_reader(path, SPEC, OPTIONS, RowKind.FRAUD_REPORTS) as reader:
+        assert not reader.has_features

@@ -6,7 +6,7 @@ import pytest
 
 from meshwell.features import InvalidInputError, RowKind
 from meshwell.features.schema import get_row_schema
-from meshwell.importer import ReadOptions, read_file
+from meshwell.importer import ReadOptions, open_file_reader, read_file
 from tests.features.samples import SPEC, format_csv, format_json_lines, generate_rows
 from tests.importer.support import format_parquet, run_command
 
@@ -60,10 +60,13 @@ def test_backtest_maps_the_columns_that_only_reports_have(tmp_path, monkeypatch)
     assert "local model" in result.output and "defect" not in result.output
 
 
-def test_error_for_reports_without_features_says_to_join(write_input):
-    path = write_input("transaction_id,reported_at\nt1,2026-03-01T09:15Z\n")
-    with pytest.raises(InvalidInputError, match="join each report with its transaction"):
-        count_rows(path, RowKind.FRAUD_REPORTS)
+@pytest.mark.parametrize(("header", "cells"), [("", ""), (",amount,Txn Date", ",n/a,1/2/03")])
+def test_reports_need_only_an_id_and_a_date(write_input, header, cells):
+    path = write_input(f"transaction_id,Dispute Date{header}\nt1,2026-03-01{cells}\n")
+    with open_file_reader(path, SPEC, ReadOptions(), RowKind.FRAUD_REPORTS) as reader:
+        (chunk,) = reader.read_chunks()
+    assert (list(chunk.columns), chunk.rejections) == (["transaction_id", "reported_at"], {})
+    assert chunk.batch.event_times // 86_400 == [20_513]
 
 
 def test_error_for_a_body_without_a_label_names_the_other_kinds():

@@ -18,6 +18,8 @@ from meshwell.features.spelling import DecimalMark
 from meshwell.native import _encoder
 
 # 1973 to 2286, which excludes milliseconds, spreadsheet day numbers and dates written as 20260301.
+DATE_SPREAD_S = 86_400.0
+UTC_OFFSET_UNIT_S = 900  # Every zone's offset is a multiple.
 MIN_UNIX_TIME_S = 1e8
 MAX_UNIX_TIME_S = 1e10
 
@@ -146,3 +148,13 @@ def spread_times(
     """
     fractions = (id_hashes >> np.uint64(44)).astype(np.float64) / 2**20
     return times + fractions * resolution_s
+
+
+def remove_date_spread(times: Float64Array, id_hashes: NDArray[np.uint64]) -> Float64Array:
+    """Return the start of the day for each time that `spread_times` has spread over a date.
+
+    It is 5 s later, so that a rounding error cannot make it a tie with the previous day's end.
+    """
+    starts = spread_times(times, id_hashes, -DATE_SPREAD_S) / UTC_OFFSET_UNIT_S
+    starts = starts.round() * UTC_OFFSET_UNIT_S
+    return np.where(spread_times(starts, id_hashes, DATE_SPREAD_S) == times, starts + 5, times)

@@ -22,7 +22,7 @@ from meshwell.features import (
 )
 from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN
 from meshwell.features.rules import DEFERRED_CODE
-from meshwell.features.transactions import is_rounded_float
+from meshwell.features.transactions import DATE_SPREAD_S, UTC_OFFSET_UNIT_S, is_rounded_float
 from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL, ConvertedColumn
 from meshwell.importer.digit_times import (
     MIN_PLAIN_TIME_S,
@@ -45,7 +45,11 @@ MIN_ROUNDED_ID_COUNT = 6
 MAX_TESTED_ID_COUNT = 64
 MIN_ROUNDING_ODDS = 1e9  # An integer is a float64 by chance once in the spacing of floats near it.
 MIN_SUMMED_ROW_COUNT = 8  # Fewer amounts can add up to the next one by chance.
-UTC_OFFSET_UNIT_S = 900  # Every zone's offset is a multiple.
+EXACT_RETRACTION_DEFECT = (
+    "a retraction's time is finer than --time-resolution, so its order against a report is "
+    "ambiguous; omit the option, and date the retraction that much later if release 0.4.0 "
+    "ingested its report"
+)
 _PLACEHOLDER_REASONS = {
     UNSUPPORTED_CELL: "expected a number, text or null",
     REDACTED_CELL: "copy the value from the original file",
@@ -109,9 +113,11 @@ class ColumnConverter:
         ids: ConvertedColumn | None = None,
         retraction_flags: ConvertedColumn | None = None,
     ) -> ConvertedColumn:
-        """Return Unix seconds. A coarse time is spread over its interval by the row's id.
+        """Return Unix seconds. A coarse event time is spread over its interval by the row's id.
 
-        That of a retraction is the interval's end, which follows its report at any resolution.
+        A coarse report is ordered by the start of its interval, and a retraction by the end. So
+        overlapping intervals are a tie, which the retraction wins. `remove_date_spread` gives that
+        start for a report with only a date, which is spread so that it is shared evenly.
         """
         rule, errors = self._rules[name], {}
         expanded_cells = expand_digit_times(cells, self._options)
@@ -123,17 +129,20 @@ class ColumnConverter:
             times[rows], lengths_s, row_errors = parse_times(expanded_cells.take(rows), zone, order)
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
-        instants = times if ids is None else spread_times(times, ids.codes, resolutions_s)
-        starts = times
+        spreads_s = resolutions_s
+        is_exact = times % np.clip(resolutions_s, 1, UTC_OFFSET_UNIT_S) > 0
         if name == REPORT_TIME_COLUMN:  # It can be exact in a file whose event times are coarse.
-            is_exact = times % np.clip(resolutions_s, 1, UTC_OFFSET_UNIT_S) > 0
-            # Release 0.4.0 spread such a report, and its retraction must follow it.
-            starts = np.where(is_exact, instants, times)
-            instants, resolutions_s[is_exact] = np.where(is_exact, times, instants), 0
+            spreads_s = np.where(
+                ~is_exact & (resolutions_s > DATE_SPREAD_S / 2), DATE_SPREAD_S, 0.0
+            )
+        instants = times if ids is None else spread_times(times, ids.codes, spreads_s)
         if retraction_flags is not None:
+            is_retraction = retraction_flags.codes == 1
+            for row in np.flatnonzero(is_retraction & is_exact & (resolutions_s > 1)).tolist():
+                errors[row] = ValueError(EXACT_RETRACTION_DEFECT)
             lengths_s = np.max([resolutions_s, 60 * (times % 60 == 0), times % 1 == 0], axis=0)
-            ends = np.nextafter(starts + lengths_s, starts)
-            instants = np.where(retraction_flags.codes == 1, ends, instants)
+            instants = np.where(is_retraction, np.nextafter(times + lengths_s, times), instants)
+            instants[list(errors)] = np.nan
         return _convert_floats(rule, cells, instants, errors)
 
     def _derive_hours(self, name: str, cells: pa.Array) -> ConvertedColumn:

@@ -69,7 +69,9 @@ class FileReader:
         self.rules = _create_file_rules(spec, kind)
         self._chunks = read_complete_rows(table, self.rules, options)
         self.head = next(self._chunks)
-        self.options = options = add_recorded_options(options, self.head.header)
+        options = add_recorded_options(options, self.head.header)
+        self.has_features = kind is not RowKind.FRAUD_REPORTS or self._has_all_features(options)
+        self.options = options = options if self.has_features else self._omit_features(options)
         self._schema = get_row_schema(spec, kind)
         self._converter = ColumnConverter(self.rules, options)
         self._detector = DecimalMarkDetector(
@@ -137,6 +139,25 @@ class FileReader:
             f"{'it' if len(names) == 1 else 'them'}, or pass --column {names[0]}=FILE_COLUMN."
         )
 
+    def _has_all_features(self, options: ReadOptions) -> bool:
+        """A column that is mapped to "" is present but empty, and an hour comes from the time."""
+        indexes = options.find_column_indexes(self.head.header, list(self.rules))
+        return bool(indexes.keys() & self.spec.column_names) and all(
+            name in indexes
+            or name in self.spec.optional_columns
+            or options.column_mapping.get(name) == ""
+            or (self.rules[name].format == "hour" and EVENT_TIME_COLUMN in indexes)
+            for name in self.spec.column_names
+        )
+
+    def _omit_features(self, options: ReadOptions) -> ReadOptions:
+        """The learner takes a report's features and event time from its transaction."""
+        if options.time_zone is None:
+            self.table.notes.append("A report time without a UTC offset is read as UTC.")
+        omitted = dict.fromkeys([*self.spec.column_names, EVENT_TIME_COLUMN], "")
+        mapping = {**options.column_mapping, **omitted}
+        return replace(options, column_mapping=mapping, time_zone=options.time_zone or UTC)
+
     def _check_kind(self) -> None:
         """Refuse fraud reports as transactions, which would make every fraud legitimate."""
         if self.kind is not RowKind.TRANSACTIONS or not len(self.head.cells):
@@ -172,7 +193,6 @@ class FileReader:
         ]
         # A JSON row may omit a null. An unused key could be that feature under another name.
         may_omit = not self.table.has_header and len(set(indexes.values())) == len(header)
-        may_omit &= self.kind is not RowKind.FRAUD_REPORTS  # A join adds their features.
         may_omit &= bool((indexes.keys() - self._derived_hour_names) & {*self.spec.column_names})
         self.omitted_names = [x for x in absent_names if may_omit and x in self.spec.column_names]
         if absent_names := [name for name in absent_names if name not in self.omitted_names]:
@@ -180,8 +200,6 @@ class FileReader:
             advice = "map a column with --column NAME=FILE_COLUMN"
             if self.spec.label_column in absent_names:
                 advice += ", or pass --kind for rows without a label"
-            if self.kind is RowKind.FRAUD_REPORTS and absent_names[0] in self.spec.column_names:
-                advice += ", or join each report with its transaction: ingest --transactions FILE"
             raise InvalidInputError(
                 f"required columns are absent: {', '.join(map(repr, absent_names))}. The file has "
                 f"{file_columns}; {advice}"
@@ -226,7 +244,7 @@ class FileReader:
         unread_columns = {
             name: source.cells[i] for i, name in enumerate(source.header) if i not in used_indexes
         }
-        # The learner compares the amounts of fraud reports with its feed.
+        # The amounts of fraud reports are those of their transactions.
         is_sign_known = self.options.has_signed_amounts or self.kind is RowKind.FRAUD_REPORTS
         for name, index in self.column_indexes.items():
             rule = self.rules[name]
@@ -243,9 +261,9 @@ class FileReader:
         for name in self.rules.keys() & {EVENT_TIME_COLUMN, REPORT_TIME_COLUMN}:
             check_time_aliases(name, original, source, self.options)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
-        cells |= dict.fromkeys(
-            self.blank_names + self.omitted_names, pa.repeat("", len(source.cells))
-        )
+        if self.has_features:
+            empty_cells = pa.repeat("", len(source.cells))
+            cells |= dict.fromkeys(self.blank_names + self.omitted_names, empty_cells)
         if source.header[0] == REJECT_COLUMNS[0]:
             cells = {name: unescape_cells(column) for name, column in cells.items()}
         self._detector.scan_chunk(cells, source.line_numbers)
@@ -271,10 +289,7 @@ class FileReader:
         for number, row in zip(source.line_numbers[~is_valid].tolist(), invalid_rows, strict=True):
             if is_repeated_header(row, source.header, number):
                 del rejections[number]
-        # If no feature is read, a join adds them.
-        if self.kind is RowKind.FRAUD_REPORTS and len(self.blank_names) < len(
-            self.spec.column_names
-        ):
+        if self.kind is RowKind.FRAUD_REPORTS and self.has_features:
             is_featureless = is_valid & self.find_featureless_rows(converted)
             rejections |= dict.fromkeys(
                 source.line_numbers[is_featureless].tolist(), FEATURELESS_REPORT_DEFECT

@@ -15,6 +15,7 @@ from meshwell.features import (
     RowKind,
 )
 from meshwell.features.batch import ROW_COLUMNS
+from meshwell.features.transactions import remove_date_spread
 from meshwell.importer.options import ReadOptions
 from meshwell.importer.reader import read_file
 
@@ -31,8 +32,9 @@ def read_statements(path: Path, options: ReadOptions) -> EncodedBatch:
 
 
 def sort_statements(statements: EncodedBatch) -> EncodedBatch:
-    """Sort by time. A retraction follows a report that has the same time."""
-    return statements.select_rows(np.lexsort((statements.labels, statements.event_times)))
+    """Sort by time. A retraction follows a report that has the same time or date."""
+    times = remove_date_spread(statements.event_times, statements.id_hashes)
+    return statements.select_rows(np.lexsort((statements.labels, times)))
 
 
 def find_fraud_ids(statements: EncodedBatch) -> set[int]:
