@@ -286,6 +286,25 @@ def _restore_older_then_newer(window: FaultWindow, share: float) -> list[Fault]:
     ]
 
 
+def _roll_back_late_rows(window: FaultWindow) -> list[Fault]:
+    """Rows get later instants. The process after the rollback gets them again, once it shares."""
+    members, parts = window.draw_members(0.3), window.split_evenly(4)
+    return [
+        parts[0].create_fault(ProducerStall, members),
+        parts[2].create_fault(
+            DiskRollback,
+            members,
+            duration_rounds=1,
+            age_rounds=window.rng.randint(0, parts[2].start_round - window.start_round),
+        ),
+        ProducerStall(
+            members=members,
+            start_round=parts[2].start_round,
+            duration_rounds=window.end_round - parts[2].start_round,
+        ),
+    ]
+
+
 def _roll_back_spend(window: FaultWindow) -> list[Fault]:
     """The data directory returns to before a higher spend, and the cap is as it was then."""
     members, parts = window.draw_members(0.1), window.split_evenly(3)
@@ -458,6 +477,7 @@ SCENARIOS: dict[str, Scenario] = {
     **{name: _extend_to_whole_run(scenario) for name, scenario in _LASTING_SCENARIOS.items()},
     **_DATA_SCENARIOS,
     "read-failure": _fail_reads,
+    "disk-rollback-late": _roll_back_late_rows,
 }
 SCENARIO_ALIASES = {
     "partition": "partition-half",

@@ -1,6 +1,7 @@
 """The doctor names the reason for which a real learner's rows are not shared."""
 
 import contextlib
+import signal
 import time
 
 import msgspec
@@ -22,8 +23,11 @@ def test_late_rows_and_absent_fraud_reports_are_diagnosed(tmp_path):
         update_member_file(alder.config_path, {"share_delay_s": {"labelled": 0, "transactions": 9}})
         wait_until(lambda: alder.get_status()["share_delay_s"]["labelled"] == 0)
         event_times = np.full(50, time.time())
+        alder.process.send_signal(signal.SIGSTOP)  # Rows from a pause get no later instant.
+        time.sleep(4)
+        alder.process.send_signal(signal.SIGCONT)
         schedule_round = alder.get_status()["schedule_round"]
-        wait_until(lambda: alder.get_status()["schedule_round"] > schedule_round + 12)
+        wait_until(lambda: alder.get_status()["schedule_round"] > schedule_round + 40)
         rows = generate_batch(0) | {"transaction_id": np.arange(50), "event_time": event_times}
         alder.call_api("put_batch", "feed", 0, rows)
         del rows["is_fraud"]

@@ -217,9 +217,7 @@ def test_slow_clock_during_an_isolation_keeps_the_waiting_rows(network, drift_ra
     assert len(network.shared_rows) == 1
 
 
-@pytest.mark.parametrize(
-    "round_count", [10, pytest.param(30, marks=mark_open_bug("no watermark waits for a batch"))]
-)
+@pytest.mark.parametrize("round_count", [10, 30])
 def test_row_that_an_overloaded_disk_delays_is_shared(network, round_count):
     network.run_rounds(30)
     network.stalled_queues.add((0, WriteQueue.BATCH_LOG))

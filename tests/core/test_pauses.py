@@ -66,9 +66,11 @@ def test_one_member_that_claims_absent_members_causes_no_pause(
     assert {learner.get_status().pause_reason for learner in network.learners.values()} == {None}
 
 
-@pytest.mark.parametrize("age_s", [DELAY_S + 3, DELAY_S + 20])
+@pytest.mark.parametrize("age_s", [DELAY_S + 43, DELAY_S + 60])
 def test_crash_with_a_backlog_does_not_count_late_rows_as_skipped(tmp_path, age_s):
     network = Network(tmp_path, 3)
+    network.run_rounds(20)
+    network.time_s += 30  # Rows from this pause are late.
     network.run_rounds(100)
     for slot in (1, 2):
         network.kill_learner(slot)

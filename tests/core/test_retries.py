@@ -7,6 +7,7 @@ from msgspec.structs import astuple
 from meshwell.core import BatchRequest, Outcome
 from meshwell.features import LabelCode
 from tests.core.network import DELAY_S
+from tests.core.test_sharing import skip_time
 
 
 @pytest.mark.parametrize("is_written", [False, True])
@@ -29,8 +30,8 @@ def test_any_change_under_a_used_sequence_is_a_conflict(network, change, is_writ
 
 @pytest.mark.parametrize("event", ["none", "crash", "checkpoint and crash"])
 def test_retry_gets_the_counts_of_the_first_receipt(network, event):
-    network.run_rounds(100)
-    rng, offsets_s = np.random.default_rng(0), [0, -DELAY_S - 10, np.nan]
+    skip_time(network, 100)
+    rng, offsets_s = np.random.default_rng(0), [0, -DELAY_S - 5, -50, np.nan]
     batches = [
         network.create_rows(rng.integers(0, 100, row_count), rng.choice(offsets_s, row_count))
         for row_count in rng.integers(1, 40, 8)

@@ -39,9 +39,9 @@ def skip_time(network, duration_s):
 
 
 def test_receipt_and_status_classify_every_row(network):
-    network.run_rounds(50)
+    skip_time(network, 50)
     rows = network.create_rows(
-        [1, 1, 2, 3, 4, 0, 5], [0, 1, -DELAY_S - 2, -DAY_S, np.nan, 0, 2 * DAY_S]
+        [1, 1, 2, 3, 4, 0, 5], [0, 1, -DELAY_S - 20, -DAY_S, np.nan, 0, 2 * DAY_S]
     )
     assert network.send_rows(rows) == (1, 1, 4, 1)
     assert network.send_rows(network.create_rows([6]), is_local_only=True) == (0, 0, 1, 0)
@@ -51,7 +51,7 @@ def test_receipt_and_status_classify_every_row(network):
     status = get_status(network)
     assert msgspec.structs.astuple(status.row_counts["labelled"])[:6] == (1, 1, 5, 1, 1, 0)
     assert (status.transaction_count, status.fenced_producers) == (7, ["producer"])
-    assert status.max_lateness_s["labelled"] == pytest.approx(2, abs=0.5)
+    assert status.max_lateness_s["labelled"] == pytest.approx(20, abs=0.5)
     assert list_shared_ids(network) == [1]
 
 
@@ -205,10 +205,10 @@ def test_unfenced_row_keeps_its_random_time_through_a_rollback(network):
 
 
 def test_raised_delay_does_not_move_the_watermark_back(network):
-    network.run_rounds(100)
+    skip_time(network, 50)
     network.learners[0].apply_settings(network.create_settings(0, delay_s=15), network.alliance)
     network.run_rounds(5)
-    assert network.send_rows(network.create_rows([1, 2], [-10, 0])) == (1, 1, 0, 0)
+    assert network.send_rows(network.create_rows([1, 2], [-14.5, 0])) == (1, 1, 0, 0)
     assert get_status(network).pause_reason is PauseReason.CLOCK_BEHIND_LEDGER
     network.run_rounds(70)
     assert network.shared_rows == []

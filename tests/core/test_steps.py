@@ -11,6 +11,7 @@ from meshwell.features import MAX_ROW_COUNT, LabelCode
 from meshwell.node.disk_writer import TRAINED_ROWS_PER_STEP
 from meshwell.privacy import id_memory
 from tests.core.network import DELAY_S, ROUND_INTERVAL_S, Network
+from tests.core.test_sharing import skip_time
 
 
 def apply_batch(network, rows, step_row_count):
@@ -45,8 +46,9 @@ def test_steps_give_the_same_answers_and_model(tmp_path, monkeypatch, step_row_c
 
     def apply_batches(name, max_row_count):
         network, rng, results = start_network(tmp_path / name), np.random.default_rng(7), []
+        skip_time(network, 100)  # Rows from this pause are late.
         for labels in 2 * [[0, 1], [LabelCode.TRANSACTION], [LabelCode.FRAUD_REPORT, 4]]:
-            offsets_s = rng.choice([np.nan, -1e4, -2 * DELAY_S, 1], 300)
+            offsets_s = rng.choice([np.nan, -1e4, -50, -2 * DELAY_S, 1], 300)
             rows = network.create_rows(rng.integers(900, size=300), offsets_s)
             rows.labels[:] = rng.choice(labels, 300)
             results.append(astuple(apply_batch(network, rows.pack_columns(), max_row_count)[0]))

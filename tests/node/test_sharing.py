@@ -56,7 +56,7 @@ def test_receipts_status_and_metrics_account_for_every_row(client):
         *({**row, "event_time": past_s - 86_400} for row in rows[27:]),
     ]
     assert send_rows(producer, transactions, kind="transactions") == RowCounts(
-        scheduled_row_count=20, duplicate_row_count=4, late_row_count=7, fenced_row_count=13
+        scheduled_row_count=27, duplicate_row_count=4, fenced_row_count=13
     )
     assert send_rows(producer, reports, kind="fraud_reports") == RowCounts(scheduled_row_count=3)
     assert send_rows(producer, reports, kind="fraud_reports") == RowCounts(duplicate_row_count=3)
@@ -64,9 +64,9 @@ def test_receipts_status_and_metrics_account_for_every_row(client):
     retractions = [{**reports[0], "is_retracted": True}]
     assert send_rows(producer, retractions, kind="fraud_reports") == RowCounts(fenced_row_count=1)
     status, metrics = client.get_status(), client.get_metrics()
-    expected_counts = {"scheduled": 23, "late": 7, "fenced": 14, "duplicate": 7, "shared": 23}
+    expected_counts = {"scheduled": 30, "late": 0, "fenced": 14, "duplicate": 7, "shared": 30}
     assert {name: status[f"{name}_row_count"] for name in expected_counts} == expected_counts
-    assert 'meshwell_rows_total{kind="transactions",outcome="late"} 7.0' in metrics
+    assert 'meshwell_rows_total{kind="transactions",outcome="shared"} 27.0' in metrics
     assert 'meshwell_rows_total{kind="fraud_reports",outcome="shared"} 3.0' in metrics
 
 

@@ -14,7 +14,9 @@ from tests.core.test_ledger_summaries import restore_disk
 @pytest.fixture
 def network(tmp_path):
     network = Network(tmp_path, 3)
-    network.run_rounds(250)
+    network.run_rounds(50)
+    network.time_s += 40  # Rows from this pause are late.
+    network.run_rounds(50)
     return network
 
 

@@ -16,7 +16,7 @@ from meshwell.learning import SharedModel, served_model
 from meshwell.learning.state_exchange import StateExchange
 from meshwell.learning.update import StateUpdater
 from meshwell.local_model import LocalModel
-from meshwell.privacy import WindowMechanism, id_rules
+from meshwell.privacy import WindowMechanism, id_rules, scheduler
 from meshwell.privacy.ledger import SpendLedger
 from meshwell.privacy.scheduler import RowScheduler
 from meshwell.privacy.watermark import Watermark
@@ -111,6 +111,23 @@ def test_watermark_that_trusts_the_disk(expect_violation):
 
     message = "transaction entered the mechanism again"
     expect_violation("P1", message, Watermark, "take_interval", continue_from_the_ledger, ROLLBACK)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_later_instant_for_a_time_that_another_process_passed(expect_violation, seed):
+    def ignore_other_processes(select_instants, times_s, id_hashes, after_s, until_s):
+        return select_instants(times_s, id_hashes, 0.0, until_s)
+
+    settings = SimulationSettings(
+        4, seed=seed, faults="disk-rollback-late", fault_start_round=20, fault_round_count=120
+    )
+    expect_violation(
+        "P1",
+        "transaction entered the mechanism again",
+        *(scheduler, "select_instants", ignore_other_processes),
+        *settings.create_faults(),
+        round_count=200,
+    )
 
 
 @pytest.mark.parametrize(

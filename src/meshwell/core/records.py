@@ -31,7 +31,8 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     # What `IdMemory`'s reader found, so that a replay reads no segment. Set just before the write.
     stored_id_values: bytes = b""
     report_times: bytes = b""  # `reported_at`, in a batch of reports
-    id_times: bytes = b""  # as in `TimedBatch`
+    id_times: bytes = b""  # This and `passed_times_s` are as in `TimedBatch`.
+    passed_times_s: tuple[UnixTime, UnixTime] = (0.0, 0.0)
 
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""
@@ -94,6 +95,7 @@ def encode_log_record(record: msgspec.Struct) -> bytes:
         record.stored_id_values,
         record.report_times and pack_table(record.report_times, b"\x08"),
         record.id_times,
+        record.passed_times_s,
     )
     return encode_record(packed)
 

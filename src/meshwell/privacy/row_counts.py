@@ -50,7 +50,7 @@ class SharingCounts(msgspec.Struct):
     """Each accepted row is in one of the first four counts."""
 
     scheduled: int = 0  # put in the buffer, to be shared when the watermark passes
-    late: int = 0  # arrived behind the watermark
+    late: int = 0  # arrived behind the watermark, and got no later instant
     fenced: int = 0  # for one of FENCED_OUTCOMES
     duplicate: int = 0  # its id is already known
     shared: int = 0  # entered the mechanism
@@ -64,7 +64,7 @@ class SharingCounts(msgspec.Struct):
 
 class RecentRows(msgspec.Struct, frozen=True):
     counts: dict[str, int] = {}  # by COUNT_NAMES
-    max_lateness_s: float = 0.0  # by which a late row's age exceeded the present share delay
+    max_lateness_s: float = 0.0  # by which a row's age on arrival exceeded the present share delay
     age_s: float = 0.0  # of the newest arrival
     pause_s: float = 0.0  # until rows fall due again, after a raised share delay
 
@@ -126,15 +126,20 @@ class RowCounter:
         totals.late += late_count
         totals.fenced += fenced_count
         totals.duplicate += duplicate_count
-        bucket = self._arrivals.get_bucket(time_s)
         if late_count:
-            bucket.max_late_age_s = max(bucket.max_late_age_s, arrival_s - earliest_late_s)
+            self.record_age(arrival_s - earliest_late_s, time_s)
+        bucket = self._arrivals.get_bucket(time_s)
         for outcome, row_count in zip(ROW_OUTCOMES, outcome_counts, strict=True):
             if row_count:
                 bucket.counts[outcome] += row_count
                 if outcome in FENCED_OUTCOMES:
                     self.fenced_totals[outcome] += row_count
         return SharingCounts(scheduled_count, late_count, fenced_count, duplicate_count)
+
+    def record_age(self, age_s: float, time_s: float) -> None:
+        """Record the age on arrival of a row that is late, or has got a later instant."""
+        bucket = self._arrivals.get_bucket(time_s)
+        bucket.max_late_age_s = max(bucket.max_late_age_s, float(age_s))
 
     def count_changed(self, row_count: int, time_s: float) -> None:
         self.totals.changed += row_count

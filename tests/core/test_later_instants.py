@@ -1,0 +1,164 @@
+"""A row that misses its instant gets a later one, but only from the process that passed it."""
+
+import numpy as np
+import pytest
+
+from meshwell.core import BatchRequest, WriteQueue
+from meshwell.features import LabelCode
+from meshwell.privacy.id_retention import SHORT_RETENTION_S
+from meshwell.privacy.later_instants import GROWTH, MAX_LATENESS_S, select_instants
+from tests.core.network import DELAY_S, Network
+from tests.core.test_ledger_summaries import restore_disk
+from tests.core.test_outages import stop_learner
+from tests.core.test_sharing import get_status, list_shared_ids, skip_time
+
+IDS = sorted(np.random.default_rng(0).integers(1, 2**64, 200, np.uint64).tolist())
+
+
+def create_old_rows(network, min_lateness_s, max_lateness_s, label=0):
+    offsets_s = -DELAY_S - np.linspace(min_lateness_s, max_lateness_s, len(IDS))
+    return network.create_rows(IDS, offsets_s, label)
+
+
+def assert_shared_once(network):
+    shared_ids = list_shared_ids(network)
+    assert shared_ids == sorted(set(shared_ids))
+
+
+@pytest.mark.parametrize("lateness_s", [0, 0.3, 7, 600, MAX_LATENESS_S - 1])
+def test_row_takes_the_first_instant_of_a_fixed_series_that_is_ahead(lateness_s):
+    times_s, ids = np.full(len(IDS), 1.8e9), np.array(IDS, np.uint64)
+    until_s = 1.8e9 + lateness_s
+    instants_s = select_instants(times_s, ids, 0, until_s)
+    assert until_s < instants_s.min() < instants_s.max() < until_s + (GROWTH - 1) * (lateness_s + 2)
+    assert instants_s.max() < 1.8e9 + SHORT_RETENTION_S / 2
+    for later_s in np.quantile(instants_s, [0.1, 0.5, 0.9]):
+        later_instants_s = select_instants(times_s, ids, 0, later_s)
+        is_ahead = instants_s > later_s
+        assert lateness_s > 600 or (later_instants_s == instants_s)[is_ahead].all()
+
+
+def test_only_rows_in_the_passed_range_get_an_instant():
+    times_s = np.array([np.nan, 1e6 - MAX_LATENESS_S, 1e6 - 50, 1e6, 1e6 + 1])
+    for after_s, expected in (0, [2, 3]), (1e6 - 50, [3]), (1e6, []):
+        instants_s = select_instants(times_s, np.ones(5, np.uint64), after_s, 1e6)
+        assert np.flatnonzero(instants_s > times_s).tolist() == expected
+
+
+@pytest.mark.parametrize("label", [LabelCode.FRAUD, LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT])
+def test_rows_behind_the_watermark_are_shared_once(network, label):
+    network.run_rounds(150)
+    rows = create_old_rows(network, 0, 20, label)
+    assert network.send_rows(rows) == (len(IDS), 0, 0, 0)
+    for _ in range(4):
+        network.run_rounds(20)
+        assert network.send_rows(rows) == (0, 0, 0, len(IDS))
+    assert list_shared_ids(network) == IDS
+
+
+def test_producer_that_is_ten_minutes_behind_shares_its_rows(tmp_path):
+    network = Network(tmp_path, 2)
+    network.run_rounds(3_100)
+    assert network.send_rows(create_old_rows(network, 600, 600)) == (len(IDS), 0, 0, 0)
+    assert get_status(network).max_lateness_s["labelled"] == pytest.approx(600, abs=1)
+    network.run_rounds(750)
+    assert 0.4 < len(network.shared_rows) / len(IDS) < 0.7  # They have one time, but are spread.
+    network.run_rounds(770)
+    assert list_shared_ids(network) == IDS
+
+
+@pytest.mark.parametrize("event", ["crash", "checkpoint and crash", "stop", "image"])
+def test_later_instants_survive_a_restart(tmp_path, event):
+    network = Network(tmp_path, 2)
+    network.run_rounds(600)
+    network.send_rows(create_old_rows(network, 100, 110))
+    if "checkpoint" in event:
+        network.learners[0].request_checkpoint()
+        network.execute_writes(0)
+    if event == "image":
+        image = network.copy_disk(0)
+        network.run_rounds(100)
+        network.replace_disk(0, image)
+    elif event == "stop":
+        stop_learner(network)
+        network.start_learner(0)
+    else:
+        network.restart_learner(0)
+    network.run_rounds(300)
+    assert_shared_once(network)
+    assert len(network.shared_rows) > 0.75 * len(IDS)
+    assert event == "image" or len(network.shared_rows) + get_status(
+        network
+    ).skipped_row_count == len(IDS)
+
+
+@pytest.mark.parametrize("is_shared_late", [False, True])
+@pytest.mark.parametrize("loss", ["image", "proved image", "raised delay", "lowered delay"])
+def test_rows_that_a_lost_process_has_passed_get_no_instant(network, loss, is_shared_late):
+    network.run_rounds(30)
+    image, rows = network.copy_disk(0), network.create_rows(IDS, np.linspace(0, 5, len(IDS)))
+    network.run_rounds(60 * is_shared_late)
+    network.send_rows(rows)
+    network.run_rounds(60)
+    assert list_shared_ids(network) == IDS
+    if loss == "proved image":
+        restore_disk(network, image)
+    else:
+        delay_s = {"raised delay": 30, "lowered delay": 0}.get(loss, DELAY_S)
+        network.replace_disk(0, image, delay_s=delay_s)
+    network.run_rounds(60)
+    assert network.send_rows(rows) == (0, len(IDS), 0, 0)
+    network.run_rounds(200)
+    assert list_shared_ids(network) == IDS
+
+
+@pytest.mark.parametrize("event", ["pause", "clock jump"])
+def test_rows_from_before_a_possible_memory_image_get_no_instant(network, event):
+    network.run_rounds(100)
+    rows = create_old_rows(network, 2, 10)
+    if event == "pause":
+        skip_time(network, 10)
+    else:
+        network.wall_errors_s = dict.fromkeys(network.learners, 10)
+        network.run_rounds(150)
+    assert network.send_rows(rows) == (0, len(IDS), 0, 0)
+
+
+@pytest.mark.parametrize("round_count", [5, 20, 60])
+def test_image_with_an_unapplied_batch_shares_no_row_again(network, round_count):
+    """The logged instants pass during a slow write, so a replay has earlier ones."""
+    network.run_rounds(150)
+    learner, rows = network.learners[0], create_old_rows(network, 0, 20)
+    network.stalled_queues.add((0, WriteQueue.BATCH_LOG))
+    learner.submit_batch(BatchRequest("producer", 0, None, rows), lambda _: None)
+    write = learner.take_write(WriteQueue.BATCH_LOG)
+    network.stores[0].execute_write(write)
+    image = network.copy_disk(0)
+    network.run_rounds(round_count)
+    learner.complete_write(write, None)
+    network.stalled_queues.clear()
+    network.run_rounds(15)
+    assert network.shared_rows
+    network.replace_disk(0, image)
+    network.run_rounds(150)
+    assert_shared_once(network)
+
+
+def test_retraction_withdraws_a_report_with_a_later_instant(network):
+    network.run_rounds(150)
+    network.send_rows(network.create_rows([1, 2], -20, LabelCode.FRAUD_REPORT))
+    network.send_rows(network.create_rows([1], label=LabelCode.RETRACTION))
+    network.run_rounds(100)
+    assert list_shared_ids(network) == [2]
+
+
+def test_report_of_a_lost_transaction_gets_no_later_instant(network):
+    network.run_rounds(30)
+    image, rows = network.copy_disk(0), network.create_rows([1], 5, LabelCode.FRAUD)
+    network.send_rows(rows)
+    network.run_rounds(100)
+    restore_disk(network, image)
+    network.run_rounds(150)
+    report = network.create_rows([1], -10, LabelCode.FRAUD_REPORT)
+    report.transaction_times = rows.event_times
+    assert network.send_rows(report) == (0, 0, 1, 0)
