@@ -11,6 +11,7 @@ from meshwell.core import LearnerStore, Write, WriteQueue
 from meshwell.learning import CYCLE_ROUND_COUNT
 from meshwell.learning.information import ASSUMED_INFORMATION, Information
 from meshwell.migrations.version_2 import estimate_summary
+from meshwell.node.status_warnings import list_warnings
 from meshwell.storage import LocalFileSystem
 from meshwell.storage.records import encode_record
 from meshwell_testbed.simulation import Simulation, SimulationSettings
@@ -86,7 +87,7 @@ def test_first_member_to_upgrade_shares_the_rows_that_fell_due_meanwhile(network
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only rows show that a snapshot has diverged"
+    strict=True, raises=AssertionError, reason="only own rows show that a snapshot has diverged"
 )
 def test_diverged_snapshot_of_0_2_0_is_not_served(network):
     snapshot = network.learners[0].get_snapshot().parameters + np.float32(0.5)
@@ -157,14 +158,56 @@ def test_majority_keeps_its_model_after_an_idle_period_before_its_upgrade(
     check_model_spreads(network, served_logits, progress, range(3))
 
 
-def stop_as_release_0_2_0(network, slot, parameters, schedule_round):
+def stop_as_release_0_2_0(network, slot, parameters, schedule_round, local_model=None):
     """Leave a checkpoint of version 1, whose snapshot has `parameters` of `schedule_round`."""
     stop_as_earlier_release(network, slot)
     with closing(LearnerStore(LocalFileSystem(), network.directory / f"{slot}/data")) as store:
         stored = store.recover_state().checkpoint
-        fields = stored.identity, ({}, 0), stored.local_model, parameters.tobytes(), schedule_round
+        fields = (
+            stored.identity,
+            ({}, 0),
+            local_model or stored.local_model,
+            parameters.tobytes(),
+            schedule_round,
+        )
         data = bytes([1]) + msgspec.msgpack.encode((*fields, {}))
         store.execute_write(Write(WriteQueue.BATCH_LOG, [], lambda: data))
+
+
+def encode_version_1_filters(parameter_count, fraud_count):
+    """Return filters that have seen `fraud_count` frauds per value, and learned no weight."""
+    state = np.zeros((parameter_count + 1, 4), "<f4")
+    state[:, 2:] = 1 / (1 / 0.3 + fraud_count)
+    return state.tobytes()
+
+
+@pytest.mark.parametrize("fault", [None, "killed", "diverged"])
+def test_wrong_snapshot_of_0_2_0_is_served_only_once_a_neighbor_has_replaced_it(network, fault):
+    feed_base_rate(network, 100)
+    parameters, schedule_round = (
+        network.learners[0].get_snapshot().parameters,
+        network.learners[0].schedule_round,
+    )
+    feed_base_rate(network, 200 if fault == "killed" else 0)
+    parameters[1:] += 0.5 * (fault == "diverged")
+    filters = encode_version_1_filters(len(parameters), 20)
+    stop_as_release_0_2_0(network, 0, parameters, schedule_round, filters)
+    feed_base_rate(network, 200)
+    for slot in range(1, 5):
+        network.learners[slot].stop_sharing()
+        network.execute_writes(slot)
+        network.kill_learner(slot)
+    for _ in range(2):  # The second start reads version 5.
+        learner = network.restart_learner(0) if 0 in network.learners else network.start_learner(0)
+        network.run_rounds(100)
+        assert learner.is_ready
+        assert (learner.get_snapshot() is None) == bool(fault)
+        assert ("0.2.0" in str(list_warnings(learner.get_status()))) == bool(fault)
+    for slot in range(1, 5):
+        network.start_learner(slot)
+    network.run_rounds(200)
+    assert learner.get_snapshot() and not learner.get_status().is_snapshot_rejected
+    assert learner.score_rows(INDEXES, use_snapshot=True).mean() < 0.01
 
 
 @pytest.mark.parametrize("slots", [(0, 1), (1, 0), (0, 1, 2), (1, 0, 2), (0, 2, 1)], ids=str)

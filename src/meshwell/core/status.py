@@ -97,4 +97,6 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     down_neighbor_ids: list[str] = []  # unreachable, or sharing nothing; others replace them
     local_columns: list[str] = []  # which train only the local model
     undecided_columns: list[str] = []  # those of them that the member file does not name
+    is_history_incomplete: bool = False  # An earlier release did not store all that scores need.
+    is_snapshot_rejected: bool = False  # It is release 0.2.0's, and stale or diverged.
     pause_reason: PauseReason | None = None  # why rows that fall due now are not shared

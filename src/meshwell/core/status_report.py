@@ -86,6 +86,8 @@ def create_status(
             for slot in peers.overlay.list_failed_slots()
             if slot in peers.member_ids
         ],
+        is_history_incomplete=logged.local_model.is_history_incomplete,
+        is_snapshot_rejected=logged.local_model.is_snapshot_rejected,
         pause_reason=pause_reason,
         local_columns=local_columns,
         undecided_columns=undecided_columns,

@@ -64,6 +64,16 @@ UNSHARED_CAUSES = {
         "or raise share_delay_s.{kind} above {age_s}"
     ),
 }
+INCOMPLETE_HISTORY_MESSAGE = (
+    "local scores are approximate, because an earlier release did not store all that they need; "
+    "resend the transactions, labels and reports from before the upgrade with `meshwell ingest "
+    "--local-only` and a new --producer-id"
+)
+REJECTED_SNAPSHOT_MESSAGE = (
+    "the snapshot of release 0.2.0 is not served, because it is older than one that was, or scores "
+    "your rows far too high; score with the local model until upgraded neighbors or shared rows "
+    "have replaced it"
+)
 
 
 class StatusWarning(msgspec.Struct, frozen=True):
@@ -90,6 +100,10 @@ def list_warnings(
             "shows the lower value"
         )
         warnings.append(StatusWarning("privacy", message))
+    if status.is_history_incomplete:
+        warnings.append(StatusWarning("upgrade", INCOMPLETE_HISTORY_MESSAGE))
+    if status.is_snapshot_rejected:
+        warnings.append(StatusWarning("upgrade", REJECTED_SNAPSHOT_MESSAGE))
     for kind, rows in status.recent_rows.items():
         warnings += (StatusWarning("sharing", text) for text in _check_rows(kind, rows, status))
     if _have_reports_stopped(status):

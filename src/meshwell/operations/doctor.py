@@ -35,7 +35,7 @@ from meshwell.operations.data_checks import (
 )
 from meshwell.operations.disk_forecast import check_disk_forecast
 from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
-from meshwell.operations.learner_checks import check_running_learner
+from meshwell.operations.learner_checks import check_running_learner, is_current_release
 from meshwell.operations.peer_checks import check_peers, select_neighbors
 from meshwell.paths import is_present
 from meshwell.privacy import calibrate_noise_multiplier
@@ -84,7 +84,7 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
         linked_ids = [neighbor["id"] for neighbor in status["neighbors"]]
         findings = check_running_learner(config, alliance, status)
         yield from (item for item in findings if item.subject != "columns")  # reported above
-        if "row_counts" in status:  # absent in release 0.2.0
+        if is_current_release(status):
             yield from _check_running_noise(config, status)
             yield check_disk_forecast(config, alliance, status)
     entries = select_neighbors(config, alliance, linked_ids, include_all_members)
