@@ -35,7 +35,7 @@ class RowCounts(msgspec.Struct, frozen=True, kw_only=True):
     """What became of acknowledged rows. Only the scheduled ones will train the shared model."""
 
     scheduled_row_count: int = 0
-    late_row_count: int = 0  # They arrived over `share_delay_s` after their time.
+    late_row_count: int = 0  # They were overdue on arrival, and got no later instant.
     fenced_row_count: int = 0  # No id or time, history from before joining, or `local_only`.
     duplicate_row_count: int = 0  # Their ids were known, so they train no model.
     # Among all of these, rows whose id came earlier with other features: the id was reused, or a
