@@ -27,3 +27,22 @@ The same tester's `Txn Tm`, in digits, is not joined with `Txn Date`, so those r
 hours of files that 0.4.0 had ingested, so their disputes were refused, and it took a column of codes named `TM` for a time.
 
 The tests are `tests/importer/test_layout_refusals.py` and, for AM/PM, `test_ambiguous_times.py`.
+
+## Refusals replaced the thresholds
+
+Each threshold above left inputs that were misread. Where the bytes allow two readings, the file is now refused, and the message names
+the option that states the answer.
+
+| Layout | Deleted | Refused if | Option |
+| --- | --- | --- | --- |
+| Negative amounts | The count of 3, the majority and the fifth | Any is not marked by `CR` or a debit/credit column | `--signed-amounts` |
+| Rows wider than the header | The count and share of narrower rows | The first rows are | `--trailing-delimiters` |
+| An AM/PM column | The patterns of names and of unzoned hours | It would change an hour as parsed. For A and P: unless an hour of 0 or over 12 has occurred. | `--ignore-column` |
+| Dates beside `Txn Tm` | The warning, which knew only colons | An unread column can be times of day in the first 100 rows | `--column event_time=DATE+TIME`, or `DATE+` |
+| A JSON line that omits a feature | The test on the first rows' keys | That line has an unread key | `--column`, or `--ignore-column` |
+
+**Cost.** Nearly every real export has refunds, so it needs `--signed-amounts` once. A file whose convention changes under that option is
+still misread, because the statement is then false.
+
+**Wrong at first.** Unix times matched the pattern of a date alone, and the merchant category 5411 passed for 00:54:11. At least one value
+must now have an hour.

@@ -146,7 +146,6 @@ def test_am_or_pm_column_is_refused_in_every_spelling(source, words, read_times)
         read_times(rows)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/refused-layouts.md")
 @pytest.mark.parametrize("time_format", ["%Y%m%d%I%M%S", "%F %I:%M:%S UTC"])
 def test_am_or_pm_column_is_refused_beside_digits_or_a_zone(time_format, read_times):
     rows = [format_columns({"event_time": time_format, "AM/PM": "%p"}, time) for time in TIMES]
@@ -160,10 +159,22 @@ def test_status_letters_are_not_am_or_pm(status, read_times):
     assert read_times(rows) == EXPECTED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/refused-layouts.md")
-def test_time_of_day_under_an_unknown_name_is_joined(read_times):
-    source = {"Txn Date": "%Y%m%d", "Txn Tm": "%H%M%S"}
-    assert read_times([format_columns(source, time) for time in TIMES]) == EXPECTED
+@pytest.mark.parametrize("name", ["Half", "Status"])
+def test_letters_beside_a_12_hour_clock_are_refused_under_any_name(name, read_times):
+    rows = [format_columns({"Date": "%F %I:%M:%S"}, x) | {name: "AP"[x.hour // 12]} for x in TIMES]
+    with pytest.raises(InvalidInputError, match=f"has the AM or PM.*--ignore-column '{name}'"):
+        read_times(rows)
+    assert len(read_times(rows, ignored_columns=[name])) == len(TIMES)
+
+
+@pytest.mark.parametrize("name", ["Txn Tm", "c7"])
+@pytest.mark.parametrize("time_format", ["%H%M%S", "%-H%M%S", "%T", "%I:%M:%S %p"])
+def test_time_of_day_under_an_unknown_name_is_refused(name, time_format, read_times):
+    rows = [format_columns({"Txn Date": "%Y%m%d", name: time_format}, time) for time in TIMES]
+    with pytest.raises(InvalidInputError, match=f"--column 'event_time=Txn Date\\+{name}'"):
+        read_times(rows)
+    assert read_times(rows, column_mapping={"event_time": f"Txn Date+{name}"}) == EXPECTED
+    assert len(read_times(rows, column_mapping={"event_time": "Txn Date+"})) == len(TIMES)
 
 
 def test_mapped_date_is_joined_with_its_time_of_day_and_not_a_load_time(read_times):

@@ -65,7 +65,7 @@ def test_sparse_rows_that_repeat_their_page_number_are_read(write_input):
 def test_key_that_every_row_omits_is_missing_unless_another_key_may_hold_it(write_input):
     row = {name: value for name, value in ROW.items() if name != "mcc"}
     assert_batch_matches(read_batch(write_input(format_json_lines([row]))), [row])
-    with pytest.raises(InvalidInputError, match="absent: 'mcc'"):
+    with pytest.raises(InvalidInputError, match=r"no 'mcc'.*'category'.*--column"):
         read_batch(write_input(format_json_lines([row | {"category": 5411}])))
     report = row | {"transaction_id": "a", "reported_at": 1_800_000_000, "is_fraud": 1}
     path = write_input(format_json_lines([report]))

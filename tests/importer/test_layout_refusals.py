@@ -9,7 +9,7 @@ import pytest
 from meshwell.features import DEFAULT_FEATURES, FeatureSpec, Field, InvalidInputError
 from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.identity import read_anonymous_chunks
-from tests.features.samples import SPEC, format_csv, generate_rows
+from tests.features.samples import ROW, SPEC, format_csv, format_json_lines, generate_rows
 from tests.importer.test_time_spellings import FORMATS
 
 AMOUNT_SPEC = FeatureSpec(
@@ -41,7 +41,8 @@ def test_sign_in_its_own_column_is_refused(markers, format_rows, write_input):
 
     with pytest.raises(InvalidInputError, match="'Type' marks a positive 'amount' as a credit"):
         count_valid_rows(write_rows("Type", abs))
-    assert count_valid_rows(write_rows("Type", float)) == len(AMOUNTS)
+    assert count_valid_rows(write_rows("Type", float), has_signed_amounts=True) == len(AMOUNTS)
+    assert count_valid_rows(write_rows("Type", abs), ignored_columns=["type"]) == len(AMOUNTS)
     assert count_valid_rows(write_rows("Card Type", abs)) == len(AMOUNTS)
 
 
@@ -66,12 +67,35 @@ def test_other_codes_are_no_signs(name, codes, write_input):
     assert count_valid_rows(write_input(format_csv(rows))) == len(rows)
 
 
-def test_adjacent_refunds_are_told_from_a_change_of_the_sign_convention(write_input):
+@pytest.mark.parametrize(("positive_count", "negative_count"), [(90, 10), (0, 2), (100_000, 1)])
+def test_late_change_of_the_sign_convention_is_refused(write_input, positive_count, negative_count):
     purchase, refund = (f"{amount},0,{'x' * 100}\n" for amount in (12.5, -2.5))
-    text = "amount,is_fraud,memo\n" + purchase * 500_000 + refund * 100_000
-    assert count_valid_rows(write_input(text)) == 600_000
-    with pytest.raises(InvalidInputError, match="amounts are negative"):
-        count_valid_rows(write_input(text + refund * 100_000))
+    text = "amount,is_fraud,memo\n" + purchase * positive_count + refund * negative_count
+    with pytest.raises(InvalidInputError, match=r"amounts are negative.*--signed-amounts"):
+        count_valid_rows(write_input(text))
+    row_count = positive_count + negative_count
+    assert count_valid_rows(write_input(text), has_signed_amounts=True) == row_count
+    assert count_valid_rows(write_input(text.replace("-2.5", "2.5 CR"))) == row_count
+
+
+@pytest.mark.parametrize("row_count", [1, 3, 500])
+def test_rows_that_are_shifted_into_an_empty_last_column_are_refused(write_input, row_count):
+    path = write_input("is_fraud,amount,mcc,merchant_id,memo\n" + "0,2,50,5411,shop,\n" * row_count)
+    with pytest.raises(InvalidInputError, match=r"6 cells.*header has 5.*--trailing-delimiters"):
+        count_valid_rows(path, SPEC)
+    assert count_valid_rows(path, SPEC, has_trailing_delimiters=True) == row_count
+
+
+@pytest.mark.parametrize("complete_count", [0, 1, 100_000])
+def test_json_line_with_a_feature_under_another_key_is_refused(write_input, complete_count):
+    row = {"amt" if name == "amount" else name: value for name, value in ROW.items()}
+    path = write_input(format_json_lines([ROW] * complete_count + [row]))
+    message = f"line {complete_count + 1} has no 'amount', but has the unread keys 'amt'"
+    with pytest.raises(InvalidInputError, match=f"{message}.*--ignore-column"):
+        count_valid_rows(path, SPEC)
+    assert count_valid_rows(path, SPEC, ignored_columns=["amt"]) == complete_count + 1
+    path = write_input(format_json_lines([ROW, row | {"amount": None}]))
+    assert count_valid_rows(path, SPEC) == 2
 
 
 @pytest.mark.parametrize("second", range(10))  # One of these is a valid check digit.

@@ -76,8 +76,8 @@ def list_encoded_rows(batch):
 def read_rows(text, path):
     """Return each row before any refusal as `meshwell ingest` sends it, or None if rejected."""
     path.write_bytes(text.encode())
-    results = []
-    with suppress(InvalidInputError), open_file_reader(path, SPEC, ReadOptions()) as reader:
+    results, options = [], ReadOptions(has_trailing_delimiters=True)
+    with suppress(InvalidInputError), open_file_reader(path, SPEC, options) as reader:
         for chunk in reader.read_chunks():
             encoded_rows = list_encoded_rows(encode_body(format_json_columns(chunk.columns)))
             line_numbers = chunk.source.line_numbers[chunk.is_valid]
@@ -149,7 +149,7 @@ def test_rows_that_are_all_shifted_do_not_set_the_width(trailing_delimiters, tmp
 def test_shifted_first_rows_do_not_outvote_intact_ones(shifted_row_count, memo, tmp_path):
     text = "is_fraud,amount,mcc,merchant_id,memo\n" + "0,2,50,5411,shop,\n" * shifted_row_count
     text += f"0,2,5411,shop,{memo}\n" * (1 + shifted_row_count // 200)
-    assert_refused(text, "5 and 6 cells; quote the cells", tmp_path / "input")
+    assert_refused(text, "6 cells.*; quote the cells", tmp_path / "input")
 
 
 def test_short_row_among_rows_with_trailing_delimiters_is_rejected_alone(tmp_path):

@@ -8,7 +8,6 @@ from meshwell.client import ApiError
 from meshwell.features import InvalidInputError
 from meshwell.importer.cursor import ResumeError
 from tests.features.samples import ENCODER, ROW, assert_batch_matches, format_csv
-from tests.importer.support import read_batch
 from tests.importer.test_ingest_with_ids import create_rows
 
 
@@ -44,23 +43,8 @@ def test_overlap_of_three_rows_counts_once(driver):
     assert driver.count_transactions() <= 200
 
 
-@expect_failure("shifted rows with an empty last cell have the bytes of trailing delimiters")
-def test_rows_that_are_all_shifted_into_an_empty_last_column_are_not_misread(write_input):
-    path = write_input("is_fraud,amount,mcc,merchant_id,memo\n" + "0,2,50,5411,shop,\n" * 3)
-    expected = {"is_fraud": 0, "amount": 2.5, "mcc": 5411, "merchant_id": "shop"}
-    with suppress(InvalidInputError):
-        assert_batch_matches(read_batch(path), [expected] * 3)
-
-
 @expect_failure("a key with another name has the bytes of an unused one; journal/absent-keys.md")
 def test_feature_under_another_key_is_not_scored_as_missing():
     row = {"amt" if name == "amount" else name: value for name, value in ROW.items()}
     with suppress(InvalidInputError):
         assert_batch_matches(ENCODER.encode_rows([row]), [ROW])
-
-
-@expect_failure("a few negative purchases have the bytes of refunds")
-def test_late_change_of_the_sign_convention_is_not_misread(write_input):
-    path = write_input(format_csv([ROW] * 90 + [ROW | {"amount": -ROW["amount"]}] * 10))
-    with suppress(InvalidInputError):
-        assert_batch_matches(read_batch(path), [ROW] * 100)

@@ -151,10 +151,10 @@ def test_ambiguous_time_names_the_cause(columns, options, message, write_input):
         read_file(path, SPEC, ReadOptions(time_zone=CHICAGO, **options))
 
 
-def test_unjoined_time_of_day_is_reported(write_input):
+def test_unjoined_time_of_day_is_refused(write_input):
     path = write_input(format_csv([ROW | {"Date": "2026-12-15", "Uhrzeit": "09:15"}]))
-    [note] = read_file(path, SPEC, ReadOptions(time_zone=UTC)).notes
-    assert "event_time=Date+Uhrzeit" in note
+    with pytest.raises(InvalidInputError, match=r"event_time=Date\+Uhrzeit"):
+        read_file(path, SPEC, ReadOptions(time_zone=UTC))
 
 
 def test_check_shows_the_first_times_as_read(write_input):

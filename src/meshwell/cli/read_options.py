@@ -151,6 +151,19 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
         is_flag=True,
         help="State that negative amounts are refunds and all others purchases.",
     )
+    @click.option(
+        "--trailing-delimiters",
+        "has_trailing_delimiters",
+        is_flag=True,
+        help="State that every row ends with delimiters that the header lacks.",
+    )
+    @click.option(
+        "--ignore-column",
+        "ignored_columns",
+        metavar="FILE_COLUMN",
+        multiple=True,
+        help="State that this unread column neither replaces nor qualifies another. Repeatable.",
+    )
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
         decimal_mark = arguments.pop("decimal_mark")
@@ -167,6 +180,8 @@ def add_read_options(command: Callable[..., None]) -> Callable[..., None]:
             anonymous_columns=arguments.pop("anonymous_columns"),
             is_complete=arguments.pop("is_complete"),
             has_signed_amounts=arguments.pop("has_signed_amounts"),
+            has_trailing_delimiters=arguments.pop("has_trailing_delimiters"),
+            ignored_columns=arguments.pop("ignored_columns"),
         )
         command(read_options=read_options, **arguments)
 

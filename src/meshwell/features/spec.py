@@ -217,6 +217,14 @@ def _require_distinct_names(kind: str, names: tuple[str, ...]) -> None:
         seen_names.add(normalized_name)
 
 
+def list_standard_keys(spec: FeatureSpec) -> set[str]:
+    """Return the keys that have a meaning of their own, and so are no feature under another name.
+
+    Producers that follow the default specification of releases up to 0.3.0 send `txn_count_1h`.
+    """
+    return {*spec.column_names, spec.label_column, *ROW_COLUMNS, "txn_count_1h"}
+
+
 def load_feature_spec(path: Path) -> FeatureSpec:
     """Read a specification from a TOML file. One that states no `version` has version 2."""
     try:

@@ -43,6 +43,7 @@ class TableChunk:
     summary_line_numbers: list[int] = field(default_factory=list)
     joined_index: int | None = None
     unterminated_line: UnterminatedLine | None = None
+    key_lists: dict[tuple[str, ...], int] = field(default_factory=dict)  # of JSON, by first line
 
     @property
     def header(self) -> list[str]:

@@ -21,8 +21,6 @@ from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.options import ReadOptions
 
 MAX_HEADER_LENGTH = 65_536
-# So many rows may lack a cell, or be cut by the end of the text.
-MAX_SHORT_ROW_COUNT, MAX_SHORT_ROW_SHARE = 3, 0.01
 
 
 class CsvLayout(NamedTuple):
@@ -55,9 +53,15 @@ def find_layout(text: str, names: Sequence[str], options: ReadOptions) -> CsvLay
             header.pop()
         check_quoted_line_breaks(lines[index:line_count], index + 1, delimiter, len(header))
         check_title_rows([split_line(line, delimiter) for line in lines[:index]], header)
-        widths = _find_deciding_widths(_list_row_widths(reader, header, header_width), header_width)
+        widths = set(islice(_list_row_widths(reader, header, header_width), 2))
     except csv.Error as error:
         raise InvalidInputError(f"malformed CSV ({error}); check the quotation marks") from None
+    if min(widths, default=0) > header_width and not options.has_trailing_delimiters:
+        raise InvalidInputError(
+            f"the first rows have {min(widths)} cells, and the header has {header_width}; quote "
+            "the cells that contain a delimiter, or pass --trailing-delimiters if every row ends "
+            "with one"
+        )
     if len(widths) > 1:
         raise InvalidInputError(
             f"the first rows have {min(widths)} and {max(widths)} cells; quote the cells that "
@@ -109,21 +113,6 @@ def _find_header_line(
             "first line is not a JSON object"
         )
     return max(ratings, key=ratings.__getitem__)
-
-
-def _find_deciding_widths(widths: Iterator[int], header_width: int) -> set[int]:
-    """Return the first two of `widths`, and if they exceed the header's, the narrower ones.
-
-    Trailing delimiters count only if every row has them. In some rows alone they can be the last,
-    empty cell after an unquoted delimiter has shifted the others.
-    """
-    first_widths = set(islice(widths, 2))
-    if min(first_widths, default=header_width) <= header_width:
-        return first_widths
-    other_widths = list(widths)
-    narrow_widths = [width for width in other_widths if width < min(first_widths)]
-    max_count = min(MAX_SHORT_ROW_COUNT, MAX_SHORT_ROW_SHARE * len(other_widths))
-    return first_widths.union(narrow_widths) if len(narrow_widths) > max_count else first_widths
 
 
 def _list_row_widths(

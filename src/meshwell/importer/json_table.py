@@ -1,7 +1,7 @@
 """JSON Lines. Arrow's reader is not used, because one invalid line or mixed type fails a block."""
 
 import json
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import replace
 from itertools import chain
 from operator import methodcaller
@@ -18,6 +18,7 @@ from meshwell.importer.chunk import UNSUPPORTED_CELL, TableChunk, UnterminatedLi
 from meshwell.importer.options import ReadOptions
 
 MAX_CHUNK_CELL_COUNT = 2**23
+MAX_LISTED_KEY_COUNT = 40
 _CONSTANT_CELLS = {None: "", True: "true", False: "false"}
 
 
@@ -29,6 +30,7 @@ class _SparseRows:
         self.column_indexes: list[int] = []
         self.widths: dict[int, int] = {}
         self.defects: dict[int, str] = {}
+        self.key_lists: dict[tuple[str, ...], int] = {}
 
     def create_chunk(self, names: list[str]) -> TableChunk:
         values, row_count = self.values, len(self.widths)
@@ -43,7 +45,8 @@ class _SparseRows:
         for index in np.flatnonzero(np.bincount(column_indexes)):
             columns[index] = cells.take(value_indexes[index])
         line_numbers = np.fromiter(self.widths, np.int64)
-        return TableChunk(pa.record_batch(columns, names), line_numbers, self.defects)
+        batch = pa.record_batch(columns, names)
+        return TableChunk(batch, line_numbers, self.defects, key_lists=self.key_lists)
 
 
 def read_json_chunks(blocks: Iterable[str], mark_character: str) -> Iterator[TableChunk]:
@@ -55,7 +58,7 @@ def read_json_chunks(blocks: Iterable[str], mark_character: str) -> Iterator[Tab
         object_pairs_hook=tuple,
     )
     indexes_by_name: dict[str, int] = {}
-    keys: list[str] = []  # Those of the latest row, whose columns are `key_indexes`.
+    keys: tuple[str, ...] = ()  # Those of the latest row, whose columns are `key_indexes`.
     key_indexes: list[int] = []
     line_count = 0
     for block in blocks:
@@ -69,8 +72,8 @@ def read_json_chunks(blocks: Iterable[str], mark_character: str) -> Iterator[Tab
                 continue
             if not row:
                 continue
-            if list(row) != keys:
-                keys = list(row)
+            if tuple(row) != keys:
+                keys = tuple(row)
                 key_indexes = [indexes_by_name.setdefault(x, len(indexes_by_name)) for x in keys]
                 if len(indexes_by_name) > MAX_COLUMN_COUNT:
                     raise InputTooLargeError(f"the file has more than {MAX_COLUMN_COUNT} columns")
@@ -80,6 +83,7 @@ def read_json_chunks(blocks: Iterable[str], mark_character: str) -> Iterator[Tab
             rows.values += row.values()
             rows.column_indexes += key_indexes
             rows.widths[line_number] = len(row)
+            rows.key_lists.setdefault(keys, line_number)
         line_count += block.count("\n")
         if indexes_by_name:
             last_line = None if block.endswith("\n") else UnterminatedLine(line_count + 1)
@@ -102,6 +106,28 @@ def check_alias_keys(chunk: TableChunk, names: list[str], options: ReadOptions) 
                     f"line {chunk.line_numbers[row_index]} has {format_value(key)}, but no "
                     f"{format_value(chunk.header[index])}; choose one with --column {name}=KEY"
                 )
+
+
+def check_omitted_keys(
+    chunk: TableChunk,
+    required_keys: Mapping[str, str | None],
+    unread_keys: Collection[str],
+    label_key: str | None,
+) -> None:
+    """Refuse a row in which an unread key could be an omitted feature under another name.
+
+    `required_keys` has each feature's key, or None if no row has had it. A row without
+    `label_key` is invalid anyway.
+    """
+    for keys, line_number in chunk.key_lists.items() if unread_keys else ():
+        absent_names = [name for name, key in required_keys.items() if key not in keys]
+        other_keys = [key for key in keys if key in unread_keys]
+        if absent_names and other_keys and (label_key is None or label_key in keys):
+            raise InvalidInputError(
+                f"line {line_number} has no {absent_names[0]!r}, but has the unread keys "
+                f"{', '.join(map(format_value, other_keys[:MAX_LISTED_KEY_COUNT]))}; map it with "
+                "--column, write nulls, or pass --ignore-column KEY for each that is no feature"
+            )
 
 
 def _decode_row(decoder: json.JSONDecoder, line: str) -> dict[str, Any]:

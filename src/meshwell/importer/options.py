@@ -68,6 +68,8 @@ class ReadOptions:
     `time_zone` applies to the times that state none. `anonymous_columns` identify no cardholder,
     however many categories they have. `is_complete` states that the last line is not truncated.
     `has_signed_amounts` states that exactly the negative amounts are refunds.
+    `has_trailing_delimiters` states that rows are wider than the header for that reason alone.
+    `ignored_columns` are unread file columns that neither replace nor qualify any other.
     `optional_columns` may be absent, or have their own names, although `column_mapping` names them.
     """
 
@@ -83,6 +85,8 @@ class ReadOptions:
     time_digits: str | None = None
     is_complete: bool = False
     has_signed_amounts: bool = False
+    has_trailing_delimiters: bool = False
+    ignored_columns: Sequence[str] = ()
     optional_columns: Sequence[str] = ()
 
     def remove_report_mapping(self) -> "ReadOptions":

@@ -1,26 +1,24 @@
 """Refuses a file in which an unread column, or a sign convention, changes what values mean."""
 
 import re
-from collections import Counter
 from collections.abc import Iterator, Mapping
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from meshwell.arrays import Float64Array
 from meshwell.features import InvalidInputError, format_value
 from meshwell.importer.chunk import ConvertedColumn
+from meshwell.importer.options import ReadOptions
+from meshwell.importer.time_agreement import list_wall_times
 from meshwell.importer.times import normalize_separators
 
 PREVIEW_ROW_COUNT = 100
-MIN_NEGATIVE_COUNT = 3  # A small file of an ordinary feed can have fewer refunds and nothing else.
-MAX_REFUND_SHARE = 0.2  # Of the rows up to a chunk that is mostly negative.
 MIN_MIDNIGHT_COUNT = 8
 
 _MERIDIEM_PATTERN = r"(?i)^\s*([ap]\.?( ?m\.?)?)?\s*$"
-_MERIDIEM_NAME_PATTERN = re.compile(r"(?i)am(.?or)?.?pm|meridi|^a.?p$")
-# The hours, without a zone or a suffix, that each half of the day would change.
-_HOURS_BY_MERIDIEM = {"a": "12", "p": "(0?[1-9]|1[01])"}
+_HALF_PATTERN = r"(?i)\d\W*[ap]\.? ?m\b"  # A time that has its own AM or PM.
 _MIDNIGHT_PATTERN = (
     r"(?i)\d[ t](0?0:00(:00(\.0+)?)?|12:00(:00(\.0+)?)? ?am) ?(z|utc|[-+][\d:]+)?\s*$"
 )
@@ -38,19 +36,45 @@ _OTHER_NAME_PATTERN = re.compile(
 )
 
 
-def check_meridiems(name: str, cells: pa.Array, unread_columns: Mapping[str, pa.Array]) -> None:
+def check_meridiems(
+    name: str,
+    cells: pa.Array,
+    unread_columns: Mapping[str, pa.Array],
+    options: ReadOptions,
+    is_24_hour_clock: bool,
+) -> bool:
+    """Refuse a column that would change an hour as its AM or PM. Return `is_24_hour_clock`.
+
+    A and P can also be statuses, such as approved and pending. An hour that no 12-hour clock has,
+    in this chunk or an earlier one, proves that.
+    """
     for column_name, meridiems in _find_columns(unread_columns, _MERIDIEM_PATTERN):
-        # Under another name, A and P can be statuses, such as approved and pending.
-        suffix = "m?" if _MERIDIEM_NAME_PATTERN.search(column_name) else "m"
-        for letter, hour in _HOURS_BY_MERIDIEM.items():
-            is_marked = pc.match_substring_regex(meridiems, rf"(?i)^\s*{letter}\.? ?{suffix}\b")
-            marked_cells = normalize_separators(cells.filter(is_marked))
-            pattern = rf"(^|[ T]){hour}[:.]\d\d([:.,]\d+)*\s*$|^{hour}$"
-            if pc.match_substring_regex(marked_cells, pattern).true_count:
-                raise InvalidInputError(
-                    f"column {format_value(column_name)} has the AM or PM of {name!r}; write it in "
-                    "the same cell or export 24-hour times, or remove the column if it is unrelated"
-                )
+        is_morning, is_afternoon, is_word = (
+            np.asarray(pc.match_substring_regex(meridiems, f"(?i){letter}")) for letter in "apm"
+        )
+        if not (is_morning | is_afternoon).any():
+            continue
+        hours = _read_written_hours(cells, options)
+        is_24_hour_clock |= bool(((hours == 0) | (hours > 12)).any())
+        is_changed = (is_morning & (hours == 12)) | (is_afternoon & (hours >= 1) & (hours < 12))
+        if (is_changed & (is_word | (not is_24_hour_clock))).any():
+            raise InvalidInputError(
+                f"column {format_value(column_name)} has the AM or PM of {name!r}; write it in the "
+                "same cell or export 24-hour times, or pass --ignore-column "
+                f"{format_value(column_name)} if it is unrelated"
+            )
+    return is_24_hour_clock
+
+
+def _read_written_hours(cells: pa.Array, options: ReadOptions) -> Float64Array:
+    """Return the hour of each timestamp, time of day or hour without an AM or PM, or else NaN."""
+    texts = pc.extract_regex(cells, r"^\s*(?P<hour>\d\d?)(?:[:.]\d\d|\s*$)")
+    hours = np.array(texts.flatten()[0].cast(pa.float64()).to_numpy(zero_copy_only=False))
+    for times in list_wall_times(cells, options):
+        is_parsed = np.isfinite(times.written)
+        hours[is_parsed] = np.where(times.is_date, np.nan, times.written // 3_600 % 24)[is_parsed]
+    hours[np.asarray(pc.match_substring_regex(cells, _HALF_PATTERN))] = np.nan
+    return hours
 
 
 def check_midnights(name: str, file_column: str, cells: pa.Array) -> None:
@@ -67,28 +91,15 @@ def check_midnights(name: str, file_column: str, cells: pa.Array) -> None:
         )
 
 
-def check_signs(
-    name: str,
-    column: ConvertedColumn,
-    unread_columns: Mapping[str, pa.Array],
-    counts: Counter[str],
-) -> None:
-    """Refuse amounts whose sign may not tell a refund from a purchase.
-
-    `counts` accumulates the signs of the file's chunks, because its refunds may be adjacent.
-    """
+def check_signs(name: str, column: ConvertedColumn, unread_columns: Mapping[str, pa.Array]) -> None:
+    """Refuse amounts whose sign may not tell a refund from a purchase."""
     amounts = column.distinct_values.astype(float)[column.indexes]
     advice = (
         "export purchases as positive and refunds as negative amounts, or pass --signed-amounts if "
         "they already are"
     )
-    negative_count, positive_count = int(np.sum(amounts < 0)), int(np.sum(amounts > 0))
-    counts.update(negative=negative_count, all=negative_count + positive_count)
-    is_negative = negative_count >= MIN_NEGATIVE_COUNT and negative_count > positive_count
-    if is_negative and counts["negative"] > MAX_REFUND_SHARE * counts["all"]:
-        raise InvalidInputError(
-            f"column {name!r}: {negative_count} of {len(amounts)} amounts are negative; {advice}"
-        )
+    is_credit_cell = np.asarray(pc.match_substring_regex(column.distinct_cells, r"(?i)cr\W*$"))
+    is_unexplained = (amounts < 0) & ~is_credit_cell[column.indexes]
     for other_name, directions in _find_columns(unread_columns, _DIRECTION_PATTERN):
         is_credit = pc.match_substring_regex(directions, _CREDIT_PATTERN)
         if pc.equal(directions, "+").true_count:  # Otherwise "-" is a missing value.
@@ -101,6 +112,13 @@ def check_signs(
             raise InvalidInputError(
                 f"column {format_value(other_name)} marks a positive {name!r} as a credit; {advice}"
             )
+        if is_direction:
+            is_unexplained &= ~np.asarray(is_credit)
+    if negative_count := np.count_nonzero(is_unexplained):
+        raise InvalidInputError(
+            f"column {name!r}: {negative_count} of {len(amounts)} amounts are negative, which can "
+            f"mean a refund or a debit; {advice}"
+        )
 
 
 def _find_columns(columns: Mapping[str, pa.Array], pattern: str) -> Iterator[tuple[str, pa.Array]]:

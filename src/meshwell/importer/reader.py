@@ -1,7 +1,6 @@
 """The file reader behind `ingest`, `data check`, `data infer` and `backtest`."""
 
 import time
-from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -31,19 +30,20 @@ from meshwell.features import (
 )
 from meshwell.features.rules import Codes
 from meshwell.features.schema import get_row_schema
+from meshwell.features.spec import list_standard_keys
 from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import ConvertedColumn, FileChunk, TableChunk, list_rows
 from meshwell.importer.columns import ColumnConverter
 from meshwell.importer.csv_table import is_repeated_header
 from meshwell.importer.decimal_mark import DecimalMarkDetector
-from meshwell.importer.json_table import check_alias_keys
+from meshwell.importer.json_table import check_alias_keys, check_omitted_keys
 from meshwell.importer.options import DateOrder, ReadOptions
 from meshwell.importer.qualifiers import check_meridiems, check_midnights, check_signs
 from meshwell.importer.rejects import REJECT_COLUMNS, add_recorded_options, unescape_cells
 from meshwell.importer.tables import FileTable, open_table
 from meshwell.importer.time_columns import (
     check_time_aliases,
-    describe_unjoined_time,
+    check_unjoined_time,
     find_instant_column,
     join_time_columns,
 )
@@ -78,13 +78,13 @@ class FileReader:
             self.rules, options.decimal_mark or table.decimal_mark, table.delimiter
         )
         self._is_time_ignored = False
-        self._sign_counts = {name: Counter[str]() for name in self.rules}
+        self._has_24_hour_clock = dict.fromkeys(self.rules, False)
         self.blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
         self._check_kind()
         self._locate_columns(self.head.header)
         joined_head = join_time_columns(self.head, options)
         self._drop_unreadable_time_alias(joined_head)
-        self._add_time_notes(joined_head)
+        self._check_event_time(joined_head)
         for name in self._derived_hour_names:
             index = self.column_indexes[name]
             check_midnights(name, joined_head.header[index], joined_head.cells[index])
@@ -191,8 +191,7 @@ class FileReader:
             for name, rule in self.rules.items()
             if rule.is_required and name not in (*indexes, *self.blank_names)
         ]
-        # A JSON row may omit a null. An unused key could be that feature under another name.
-        may_omit = not self.table.has_header and len(set(indexes.values())) == len(header)
+        may_omit = not self.table.has_header  # See `check_omitted_keys`.
         may_omit &= bool((indexes.keys() - self._derived_hour_names) & {*self.spec.column_names})
         self.omitted_names = [x for x in absent_names if may_omit and x in self.spec.column_names]
         if absent_names := [name for name in absent_names if name not in self.omitted_names]:
@@ -228,36 +227,61 @@ class FileReader:
                 f"{errors[min(errors)]}."
             )
 
-    def _add_time_notes(self, head: TableChunk) -> None:
+    def _check_event_time(self, head: TableChunk) -> None:
         if (index := self.column_indexes.get(EVENT_TIME_COLUMN)) is None:
             return
-        if warning := describe_unjoined_time(head, index, set(self.column_indexes.values())):
-            self.table.notes.append(warning)
+        if self.kind is not RowKind.FRAUD_REPORTS:
+            check_unjoined_time(head, index, self._get_unread_columns(head), self.options)
         if self._derived_hour_names and self.options.time_zone is None:
             self.table.notes.append(
                 f"Column {self._derived_hour_names[0]!r} is the hour of {EVENT_TIME_COLUMN} in "
                 "UTC; pass --time-zone for the local hour."
             )
 
-    def _check_qualifiers(self, source: TableChunk, converted: dict[str, ConvertedColumn]) -> None:
+    def _get_unread_columns(self, source: TableChunk) -> dict[str, pa.Array]:
         used_indexes = {*self.column_indexes.values(), source.joined_index}
-        unread_columns = {
-            name: source.cells[i] for i, name in enumerate(source.header) if i not in used_indexes
+        ignored_keys = set(map(normalize_column_name, self.options.ignored_columns))
+        return {
+            name: source.cells[index]
+            for index, name in enumerate(source.header)
+            if index not in used_indexes and normalize_column_name(name) not in ignored_keys
         }
+
+    def _check_omitted_keys(self, source: TableChunk) -> None:
+        keys = {name: source.header[index] for name, index in self.column_indexes.items()}
+        required_keys = {
+            name: keys.get(name)
+            for name in self.spec.column_names
+            if self.rules[name].is_required
+            and name not in (*self.blank_names, *self._derived_hour_names)
+        }
+        unread_keys = self._get_unread_columns(source).keys() - list_standard_keys(self.spec)
+        label_key = keys.get(self.spec.label_column) if self.kind is RowKind.LABELLED else None
+        check_omitted_keys(source, required_keys, unread_keys, label_key)
+
+    def _check_qualifiers(self, source: TableChunk, converted: dict[str, ConvertedColumn]) -> None:
+        unread_columns = self._get_unread_columns(source)
         # The amounts of fraud reports are those of their transactions.
         is_sign_known = self.options.has_signed_amounts or self.kind is RowKind.FRAUD_REPORTS
         for name, index in self.column_indexes.items():
             rule = self.rules[name]
             if rule.role is Role.TIME or rule.format == "hour":
-                check_meridiems(name, source.cells[index], unread_columns)
+                clocks, options = (
+                    self._has_24_hour_clock,
+                    replace(self.options, date_order=self.date_order),
+                )
+                clocks[name] = check_meridiems(
+                    name, source.cells[index], unread_columns, options, clocks[name]
+                )
             elif rule.format == "amount" and not is_sign_known:
-                check_signs(name, converted[name], unread_columns, self._sign_counts[name])
+                check_signs(name, converted[name], unread_columns)
 
     def _encode_chunk(self, original: TableChunk) -> FileChunk:
         self._locate_columns(original.header)
         source = join_time_columns(original, self.options)
         if not self.table.has_header:
             check_alias_keys(source, list(self.rules), self.options)
+            self._check_omitted_keys(source)
         for name in self.rules.keys() & {EVENT_TIME_COLUMN, REPORT_TIME_COLUMN}:
             check_time_aliases(name, original, source, self.options)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}

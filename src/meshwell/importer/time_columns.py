@@ -1,6 +1,7 @@
 """Joins the two columns of an event time that a file splits into a date and a time of day."""
 
 import re
+from collections.abc import Mapping
 from dataclasses import replace
 
 import numpy as np
@@ -45,7 +46,7 @@ _DATED_PATTERN = (
 )
 # An instant that is midnight in some zone.
 _ROUND_TIME_PATTERN = r"(?i)[t ]\d\d:(00|15|30|45)(:00([.,]0+)?)? ?(z|utc|[-+][\d:]+)\s*$"
-_CLOCK_PATTERN = r"(?i)^\s*\d\d?(:\d\d.*| ?[ap]\.?m\.?\s*)$"
+_CLOCK_PATTERN = r"(?i)^\s*(\d\d?(:\d\d.*| ?[ap]\.?m\.?)|([01]?\d|2[0-3])(\.?[0-5]\d){1,2})\s*$"
 
 
 def join_time_columns(chunk: TableChunk, options: ReadOptions) -> TableChunk:
@@ -100,20 +101,27 @@ def list_time_indexes(header: list[str], options: ReadOptions) -> set[int]:
     return indexes.union(*(_find_time_columns(header, index, options) or () for index in indexes))
 
 
-def describe_unjoined_time(chunk: TableChunk, index: int, used_indexes: set[int]) -> str | None:
-    """Return a warning if column `index` has only dates, and an unused one has times of day."""
-    cells = chunk.cells[:PREVIEW_ROW_COUNT]
-    dates = normalize_time_cells(cells[index])
-    if chunk.joined_index is not None or not _has_pattern(dates, _DATE_PATTERN):
-        return None
-    for other_index, name in enumerate(chunk.header):
-        if other_index not in used_indexes and _has_pattern(cells[other_index], _CLOCK_PATTERN):
-            option = f"{EVENT_TIME_COLUMN}={chunk.header[index]}+{name}"
-            return (
-                f"Warning: {EVENT_TIME_COLUMN} has only dates. If column {format_value(name)} is "
-                f"its time of day, pass --column {format_value(option)}."
+def check_unjoined_time(
+    chunk: TableChunk, index: int, unread_columns: Mapping[str, pa.Array], options: ReadOptions
+) -> None:
+    """Refuse dates alone in column `index`, if an unread column can be their times of day."""
+    is_declared = "+" in options.column_mapping.get(EVENT_TIME_COLUMN, "")
+    if chunk.joined_index is not None or is_declared or options.time_resolution_s == DAY_S:
+        return
+    dates = normalize_time_cells(chunk.cells[index][:PREVIEW_ROW_COUNT])
+    if not _has_pattern(dates, _DATE_PATTERN) or _has_pattern(dates, r"\d{9}"):
+        return
+    for name, column in unread_columns.items():
+        cells = column[:PREVIEW_ROW_COUNT]
+        # A numeric column has lost its leading zeros, but not in every time of day.
+        has_hour = pc.match_substring_regex(cells, _CLOCK_PATTERN).true_count
+        if has_hour and _has_pattern(cells, rf"{_CLOCK_PATTERN}|^[0-5]?\d([0-5]\d)?$"):
+            option = f"{EVENT_TIME_COLUMN}={chunk.header[index]}+"
+            raise InvalidInputError(
+                f"{EVENT_TIME_COLUMN} has only dates. If column {format_value(name)} is its time "
+                f"of day, pass --column {format_value(option + name)}. If it is not, or these rows "
+                f"were already ingested without it, pass --column {format_value(option)}"
             )
-    return None
 
 
 def _find_time_columns(
