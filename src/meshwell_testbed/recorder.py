@@ -28,9 +28,9 @@ from meshwell.storage.frames import FrameReader
 from meshwell.storage.ledger import get_ledger_record, select_renewals
 from meshwell.storage.log_file import LogFormat
 from meshwell_testbed import records
+from meshwell_testbed.canaries import FrameCanaries
 
 MAX_RECORDED_ID_COUNT = 30_000_000  # per run, at 9 bytes each
-ROW_CANARY_INDEX_COUNT = 8
 
 
 def compute_id_stride(row_count: float) -> int:
@@ -83,6 +83,7 @@ class Recorder:
     noised_value_count: int = 0
     mechanism_row_count: int = 0
     loaded_digest: int = 0  # of the snapshot from which the shared model starts
+    rule_payload: bytes = b""  # of the shared model's last round
 
     def record_shared_rows(self, id_hashes: NDArray[np.uint64], labels: ByteArray) -> None:
         is_sampled = id_hashes % self.id_stride == 0
@@ -191,6 +192,11 @@ class _RecordingSharedModel(SharedModel):
     def __init__(self, recorder: Recorder, *arguments: Any) -> None:
         super().__init__(*arguments)
         recorder.loaded_digest = zlib.crc32(self.parameters.data)
+        self._recorder = recorder
+
+    def run_round(self, *arguments: Any, **keywords: Any) -> bytes:
+        self._recorder.rule_payload = super().run_round(*arguments, **keywords)
+        return self._recorder.rule_payload
 
 
 def _compute_digest(state: State) -> int:
@@ -229,7 +235,7 @@ class RecordingLearner(Learner):
             on_rows_shared=recorder.record_shared_rows,
         )
         self._recorder = recorder
-        self._row_canaries: list[bytes] = []
+        self._canaries = FrameCanaries()
         recorder.add_entry(records.SnapshotLoaded(recorder.get_time(), recorder.loaded_digest))
 
     def complete_write(self, *arguments: Any, **keywords: Any) -> bool:
@@ -241,12 +247,10 @@ class RecordingLearner(Learner):
         return is_complete
 
     def submit_batch(self, request: BatchRequest, on_done: ResultCallback) -> None:
-        """The newest batch's first indexes and id hash are canaries too."""
         batch = request.batch
-        batch = batch.unpack_columns() if isinstance(batch, PackedBatch) else batch
-        if batch.indexes.size >= ROW_CANARY_INDEX_COUNT and batch.id_hashes[0]:
-            indexes = batch.indexes.ravel()[:ROW_CANARY_INDEX_COUNT]
-            self._row_canaries = [indexes.tobytes(), batch.id_hashes[:1].tobytes()]
+        self._canaries.record_batch(
+            batch.unpack_columns() if isinstance(batch, PackedBatch) else batch
+        )
         super().submit_batch(request, on_done)
 
     def run_round(self, now: Instant) -> RoundOutput:
@@ -258,7 +262,7 @@ class RecordingLearner(Learner):
             releases[release] = None
             other_parts.append(frame.removesuffix(release))
         sent_bytes = b"".join([*releases, *other_parts])
-        if any(map(sent_bytes.__contains__, (records.CANARY_TEXT.encode(), *self._row_canaries))):
+        if self._canaries.has_match(sent_bytes, recorder.rule_payload):
             recorder.add_entry(records.CanaryFound(recorder.get_time(), "a frame"))
         for release in filter(None, releases):
             recorder.record_release(release)
