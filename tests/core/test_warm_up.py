@@ -5,8 +5,9 @@ import shutil
 
 import numpy as np
 import pytest
+from msgspec.structs import astuple
 
-from meshwell.core import WriteQueue
+from meshwell.core import Instant, WriteQueue
 from meshwell.privacy.ledger import RESERVED_ROUND_COUNT
 from meshwell.privacy.warm_up import MAX_WARM_UP_S, WarmUp
 from meshwell.privacy.watermark import RoundTime
@@ -108,6 +109,62 @@ def test_image_from_a_stop_without_a_neighbor_repeats_no_row(tmp_path, is_clean)
     network.replace_disk(0, image, delay_s=DELAY_S)
     network.run_rounds(200)
     assert len(set(list_shared_ids(network))) == len(network.shared_rows)
+
+
+@pytest.mark.parametrize(
+    "downtime_round_counts", [[40, 40], [70, 10, 70], [10, 70, 70, 50, 60], [60, 80]]
+)
+def test_each_downtime_without_a_neighbor_counts_alone(tmp_path, downtime_round_counts):
+    network, ids = start_network(tmp_path, 60)
+    network.kill_learner(1)
+    network.run_rounds(50)
+    for round_count in downtime_round_counts:
+        restart_learner(network, True, round_count, 100)
+    network.start_learner(1)
+    network.run_rounds(600)
+    is_quick = max(downtime_round_counts) * ROUND_INTERVAL_S < MAX_WARM_UP_S
+    assert (list_shared_ids(network) == ids) == is_quick
+
+
+@pytest.mark.parametrize("fault", ["none", "fast_wall_clock", "other_machine", "stopped_clocks"])
+def test_process_in_the_second_downtime_repeats_no_row(tmp_path, fault):
+    """The own clocks move 12 s of the second downtime to the first, or miss them."""
+    network, _ = start_network(tmp_path, 120)
+    errors_s = np.zeros(2)  # of the monotonic and wall clocks
+
+    def read_clock(slot):
+        return Instant(*(astuple(network.now) + errors_s * (slot == 0)).tolist())
+
+    network.read_clock = read_clock
+    network.kill_learner(1)
+    stop_learner(network)
+    network.run_rounds(5)
+    errors_s[:] = {"fast_wall_clock": (0, 12), "other_machine": (1e4, 12)}.get(fault, 0)
+    network.start_learner(0, delay_s=DELAY_S)
+    network.run_rounds(100)
+    stop_learner(network)
+    image, shared_count = network.copy_disk(0), len(network.shared_rows)
+    errors_s[:] = 0
+    network.start_learner(1)
+    network.start_learner(0, delay_s=DELAY_S)
+    while len(network.shared_rows) == shared_count:
+        network.run_rounds(1)
+    errors_s[:] = -12 * (fault == "stopped_clocks")
+    network.restart_learner(1)  # It forgets the ledger's summary.
+    network.replace_disk(0, image, delay_s=DELAY_S)
+    network.run_rounds(300)
+    assert len(set(list_shared_ids(network))) == len(network.shared_rows) > shared_count
+
+
+@pytest.mark.parametrize("fault", ["failing_queues", "stalled_queues"])
+@pytest.mark.parametrize("queues", [[WriteQueue.LEDGER], [WriteQueue.LEDGER, WriteQueue.BATCH_LOG]])
+def test_rows_wait_while_the_ledger_cannot_be_written(tmp_path, fault, queues):
+    network, ids = start_network(tmp_path, 90)
+    getattr(network, fault).update((0, queue) for queue in queues)
+    network.run_rounds(350)
+    getattr(network, fault).clear()
+    network.run_rounds(400)
+    assert list_shared_ids(network) == ids
 
 
 def test_warm_up_lasts_while_a_start_could_continue_from_the_ledger(tmp_path):

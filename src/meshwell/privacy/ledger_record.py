@@ -36,6 +36,14 @@ class RoundAnchor(msgspec.Struct, frozen=True, array_like=True):
     monotonic_s: UnixTime
 
 
+class StopClocks(msgspec.Struct, frozen=True, array_like=True):
+    """The machine's clocks at a clean stop, from which `WarmUp` measures the next downtime."""
+
+    wall_s: UnixTime
+    monotonic_s: UnixTime
+    max_downtime_s: Magnitude  # the longest one since `agreed_time_s`; not in `idle_duration_s`
+
+
 class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     """A reservation. Each record restates the whole state, so recovery reads only the last."""
 
@@ -87,6 +95,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     idle_duration_s: Magnitude | None = None  # of the processes that stopped since `agreed_time_s`
     first_start_age_s: Magnitude | None = None  # has surely passed since `first_start_times_s`
     lost_until_s: UnixTime | None = None  # A lost process may have claimed ids up to this time.
+    stop_clocks: StopClocks | None = None
 
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2

@@ -3,12 +3,14 @@
 A start cannot see what a process with another disk did during the downtime, so it normally gives up
 the rows and the windows of that time. But no process uses a row or a stored window during its
 warm-up. If a start follows a clean stop, or another start, by less than a warm-up, nothing can have
-happened since. Time in which a process ran without using any row does not count.
+happened since. Time in which a process ran without using any row does not count, and of the
+downtimes around such processes, only the longest does.
 """
 
 import math
 from typing import NamedTuple
 
+from meshwell.privacy.ledger_record import StopClocks
 from meshwell.privacy.watermark import RoundTime
 
 MAX_WARM_UP_S = 15.0
@@ -29,6 +31,7 @@ class WarmUp:
         max_lag_s: float = math.inf,
         last_agreed_s: float = -math.inf,
         idle_duration_s: float = 0.0,
+        stop_clocks: StopClocks | None = None,
     ) -> None:
         """No process that the ledger shows got beyond `earlier_end_s`.
 
@@ -44,6 +47,8 @@ class WarmUp:
             self._idle_start_s = -math.inf
         self._last_agreed_s = last_agreed_s if last_agreed_s >= first_stop_s else -math.inf
         self._idle_duration_s, self._uptime_s = idle_duration_s, 0.0
+        self._stop_clocks, self._max_downtime_s = stop_clocks, 0.0
+        self._start_monotonic_s = self._wall_s = 0.0
         self._earlier_end_s, self._first_stop_s = earlier_end_s, first_stop_s
         self._duration_s = self._latest_s = self._row_s = 0.0
         self._min_duration_s, self._max_lag_s = MAX_WARM_UP_S, max_lag_s
@@ -60,17 +65,36 @@ class WarmUp:
         """The `idle_duration_s` that a clean stop logs."""
         return 0.0 if self._latest_s else self._idle_duration_s + self._uptime_s
 
+    def create_stop_clocks(self, elapsed_s: float) -> StopClocks:
+        """The stop is `elapsed_s` after the last `record_uptime`."""
+        monotonic_s = self._start_monotonic_s + self._uptime_s + elapsed_s
+        max_downtime_s = 0.0 if self._latest_s else self._max_downtime_s
+        return StopClocks(self._wall_s + elapsed_s, monotonic_s, max_downtime_s)
+
+    def record_start(self, wall_s: float, monotonic_s: float, tolerance_s: float) -> None:
+        """Call whenever the uptime is 0. Counts all downtimes but the longest as idle.
+
+        The agreed time gives their sum, so whatever the own clocks miss adds to the longest.
+        """
+        stop, self._stop_clocks, self._start_monotonic_s = self._stop_clocks, None, monotonic_s
+        if stop is not None:
+            durations_s = wall_s - stop.wall_s, monotonic_s - stop.monotonic_s
+            is_same_boot = max(durations_s) - min(durations_s) <= tolerance_s
+            downtime_s = max(0.0, min(durations_s)) * is_same_boot
+            self._idle_duration_s += min(downtime_s, stop.max_downtime_s)
+            self._max_downtime_s = max(downtime_s, stop.max_downtime_s)
+
     def discard_stop(self) -> None:
         """Another process has used rows or windows since, perhaps after a shorter warm-up."""
         self._idle_start_s = self._last_agreed_s = -math.inf
         self.logged_times_s = None, None
 
-    def record_uptime(self, uptime_s: float, is_resumed: bool) -> None:
+    def record_uptime(self, uptime_s: float, wall_s: float, is_resumed: bool) -> None:
         """`uptime_s` restarts after a pause or a clock jump, when `RoundTime.start_s` moves."""
         if uptime_s < self._uptime_s:
             is_idle = not (self._is_over or is_resumed)
             self._idle_duration_s = (self._idle_duration_s + self._uptime_s) * is_idle
-        self._uptime_s = uptime_s
+        self._uptime_s, self._wall_s = uptime_s, wall_s
 
     def set_share_delay(self, min_share_delay_s: float, tolerance_s: float) -> None:
         """The warm-up ends before any row from after the start is due."""
@@ -92,7 +116,9 @@ class WarmUp:
             step_s = 0.0 if self.is_blocked else now.tolerance_s
             row_s = max(self._row_s, min(self._row_s + step_s, reserved_s))
             row_s = max(row_s, row_start_s, now.time_s - self._max_lag_s)
-            self.is_lagging = (self.is_lagging or self.is_blocked) and row_s < now.time_s
+            # Rows that fall due while ledger writes fail wait for the reservation.
+            self.is_lagging |= self.is_blocked or reserved_s < now.time_s
+            self.is_lagging &= row_s < now.time_s
         self._latest_s = max(self._latest_s, now.time_s)
         self._row_s = min(row_s, self._latest_s) if self.is_lagging else self._latest_s
         start_s = max(self._subtract_idle_duration(now), self._earlier_end_s)
