@@ -50,8 +50,7 @@ def test_higher_spend_waits_for_a_writable_marker(network, monkeypatch, error_nu
         for _ in range(2):
             network.restart_learner(0, epsilon_cap=8.0)
             network.run_rounds(60)
-            is_read_only = error_number in (errno.EROFS, errno.EACCES)
-            assert (get_status(network).release_count > 0) == is_read_only
+            assert get_status(network).release_count == 0
     network.run_rounds(60)
     assert get_status(network).release_count > 0
 

@@ -10,6 +10,7 @@ from meshwell.config.alliance import (
     save_alliance,
 )
 from meshwell.config.card import MemberCard
+from meshwell.config.marker_location import get_start_marker_name, get_start_marker_path
 from meshwell.config.member import (
     DEFAULT_EPSILON_CAP,
     MEMBER_FILE_NAME,
@@ -17,8 +18,6 @@ from meshwell.config.member import (
     ShareDelays,
     Tokens,
     get_card_path,
-    get_start_marker_name,
-    get_start_marker_path,
     load_member_alliance,
     load_member_config,
 )

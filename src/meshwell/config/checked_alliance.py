@@ -11,7 +11,8 @@ import msgspec
 
 from meshwell.config.alliance import Alliance, save_alliance
 from meshwell.config.files import PUBLIC_MODE, read_file, write_file
-from meshwell.config.member import MemberConfig, get_start_marker_path
+from meshwell.config.marker_location import get_start_marker_path
+from meshwell.config.member import MemberConfig
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.paths import is_present
 
@@ -23,7 +24,7 @@ def get_applied_copy_path(alliance_path: Path) -> Path:
 
 
 def list_accepted_copy_paths(config_path: Path, config: MemberConfig) -> list[Path]:
-    marker_path = get_start_marker_path(config_path)
+    marker_path = get_start_marker_path(config_path, config)
     return [
         marker_path.with_name(f"{marker_path.name}.alliance"),
         config.data_directory / "accepted-alliance.json",

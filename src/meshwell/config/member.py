@@ -1,6 +1,5 @@
 """The member file: one member's private settings."""
 
-import os
 import re
 import tomllib
 from pathlib import Path
@@ -96,6 +95,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     alliance_path: Path
     minimum_alliance_version: int = 1
     data_directory: Path
+    start_marker_path: Path | None = None  # None: beside the member file.
     key_path: Path
     certificate_path: Path
     blocked_members: tuple[str, ...] = ()
@@ -158,18 +158,6 @@ def check_listen_addresses(peer_listen_address: str, api_listen_address: str) ->
         raise create_setting_error(
             "api_listen_address", api_listen_address, "must differ from peer_listen_address"
         )
-
-
-def get_start_marker_name(config_path: Path) -> str:
-    return f".{config_path.name}.started"
-
-
-def get_start_marker_path(config_path: Path) -> Path:
-    """Return the file whose existence shows that this member's learner has run before.
-
-    It is replaced by renaming, so a link is followed: the member directory can then be read-only.
-    """
-    return Path(os.path.realpath(config_path.with_name(get_start_marker_name(config_path))))
 
 
 def get_card_path(directory: Path, member_id: str) -> Path:

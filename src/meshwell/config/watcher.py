@@ -22,6 +22,7 @@ from meshwell.config.validation import ConfigError, create_setting_error, prefix
 RESTART_ONLY_KEYS = (
     "member_id",
     "data_directory",
+    "start_marker_path",
     "peer_listen_address",
     "api_listen_address",
     "api_certificate_path",

@@ -102,7 +102,7 @@ def create_backup(
         raise BackupError(f"{config.data_directory} contains no logs: the learner has never run")
     check_owner(config, config.data_directory)
     verify_batch_log(FILE_SYSTEM, config.data_directory)
-    file_system, marker_path = SalvageFileSystem(), get_start_marker_path(config_path)
+    file_system, marker_path = SalvageFileSystem(), get_start_marker_path(config_path, config)
     check_read_errors(file_system, config.data_directory, marker_path)
     markers = salvage_start_marker(marker_path, file_system)
     newest_records = read_newest_records(config.data_directory, file_system) or markers or []

@@ -90,7 +90,7 @@ def restore_backup(
         warnings.append(str(error))
     file_system = SalvageFileSystem()
     _check_target(file_system, config_path, config, manifest, backup_directory)
-    data_directory, marker_path = config.data_directory, get_start_marker_path(config_path)
+    data_directory, marker_path = config.data_directory, get_start_marker_path(config_path, config)
     epsilon_cap, markers = request_cap(), salvage_start_marker(marker_path, file_system)
     check_privacy_settings(epsilon_cap, config.delta, config.noise_multiplier)
     with contextlib.closing(lock_directory(FILE_SYSTEM, data_directory)):
@@ -192,7 +192,9 @@ def _check_target(
                 f"{error}, and the ledger beside it does not continue the backup's; if it is not "
                 f"another member's, move {config.data_directory} away and restore again"
             ) from None
-    check_read_errors(file_system, config.data_directory, get_start_marker_path(config_path))
+    check_read_errors(
+        file_system, config.data_directory, get_start_marker_path(config_path, config)
+    )
 
 
 def _has_other_origin(

@@ -28,12 +28,6 @@ class CorruptionError(StorageError):
         return f"{self.path} is corrupt: {self.reason}"
 
 
-def is_write_protected(error: StorageError) -> bool:
-    """Return whether permissions or a read-only mount caused `error`, and not a fault."""
-    cause = error.__cause__
-    return isinstance(cause, OSError) and cause.errno in (errno.EACCES, errno.EPERM, errno.EROFS)
-
-
 def is_disk_full(error: StorageError) -> bool:
     cause = error.__cause__
     return isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT)

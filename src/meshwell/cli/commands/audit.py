@@ -32,7 +32,7 @@ def command(config_path: Path, directory: Path | None, anchor: str | None, is_js
     if directory is None:
         config = load_member_config(config_path)
         directory, subject = config.data_directory, f"member {config.member_id}"
-        marker_path = get_start_marker_path(config_path)
+        marker_path = get_start_marker_path(config_path, config)
         with suppress(StorageError, ConfigError):  # A ledger can be audited without other files.
             check_owner(config, directory)
     result = audit_ledger(directory, anchor, marker_path)
