@@ -160,7 +160,6 @@ def test_recorded_spend_survives_an_image(network):
     assert restored_ledger.durable.mu_squared >= ledger.durable.mu_squared
 
 
-@mark_open_bug("a process that cannot write leaves no record of the rows that it has counted")
 def test_restart_after_failing_writes_counts_no_row_twice(network):
     network.send_rows(network.create_rows([1], 10))
     network.failing_queues = {(0, queue) for queue in (WriteQueue.LEDGER, WriteQueue.BATCH_LOG)}

@@ -23,6 +23,7 @@ from meshwell.config.card_signing import load_card, verify_alliance
 from meshwell.config.certificate_expiry import describe_expiry, read_expiry_time_s
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.description import format_time
+from meshwell.config.marker_location import check_start_marker_location
 from meshwell.config.validation import is_loopback_host, parse_address
 from meshwell.errors import MeshwellError
 from meshwell.features import check_cardholder_columns
@@ -68,7 +69,7 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
     yield from _check_alliance(config_path, config, alliance)
     yield from _check_disk(config.data_directory)
     yield from _check_logs(config)
-    yield from _check_start_marker(get_start_marker_path(config_path))
+    yield from _check_start_marker(config_path, config)
     linked_ids = []
     try:
         with Client.from_config(config) as client:
@@ -205,10 +206,11 @@ def _check_logs(config: MemberConfig) -> Iterator[Finding]:
         yield Finding(FAILURE, "data", f"{error}{suffix}")
 
 
-def _check_start_marker(marker_path: Path) -> Iterator[Finding]:
+def _check_start_marker(config_path: Path, config: MemberConfig) -> Iterator[Finding]:
     """A start replaces a damaged marker, but fails on an unreadable one."""
     try:
-        salvage_start_marker(marker_path)
+        check_start_marker_location(config_path, config)
+        salvage_start_marker(get_start_marker_path(config_path, config))
     except MeshwellError as error:
         advice = "; if the error is permanent, move the file away"
         yield Finding(FAILURE, "data", f"{error}{advice * is_medium_error(error.__cause__)}")
