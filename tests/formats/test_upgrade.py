@@ -7,6 +7,7 @@ from contextlib import closing
 
 import pytest
 
+from meshwell.config.member_edits import update_member_file
 from tests.cli.members import MESHWELL, MemberGroup, wait_for_full_mesh, wait_until
 from tests.formats.previous_release import (
     PREVIOUS_PROGRAM,
@@ -19,6 +20,7 @@ from tests.formats.previous_release import (
 
 def start_and_check_state(member, expected, tolerance):
     """`tolerance` bounds the change of a probability. The untrained model gives 0.2."""
+    update_member_file(member.config_path, {"columns": {"channel": "shared"}})
     member.start()
     state = read_state(member)
     assert state["transaction_count"] == expected["transaction_count"] > 0
@@ -77,11 +79,13 @@ def test_running_alliance_upgrades_one_member_at_a_time(tmp_path):
 
         transaction_count = birch.get_status()["transaction_count"]
         birch.stop()
+        shutil.copy(tmp_path / "birch-backup/member/member.toml", birch.config_path)
         birch.start([PREVIOUS_PROGRAM])
         assert birch.process.wait() == 1
         assert "format version 2" in birch.log_path.read_text()
         shutil.rmtree(birch.config.data_directory)
         birch.run("restore", tmp_path / "birch-backup", "--epsilon", 4)
+        update_member_file(birch.config_path, {"columns": {"channel": "shared"}})
         birch.start()
         check_model_stays_trained(members)
         assert birch.get_status()["transaction_count"] == transaction_count
