@@ -75,7 +75,7 @@ class Scores(msgspec.Struct, frozen=True):
     """Fraud probabilities in row order, and the round of the snapshot behind them."""
 
     probabilities: list[float]
-    round: int
+    round: int | None  # None while a restarted learner cannot confirm its clock
 
 
 class Snapshot(msgspec.Struct, frozen=True, eq=False):

@@ -167,7 +167,8 @@ def _collect_fields(status: LearnerStatus, counters: TransportCounters) -> Itera
         (CounterMetricFamily, counters, _TRANSPORT_COUNTERS),
     ):
         for name, field_name, help_text in definitions:
-            yield family_type(f"meshwell_{name}", help_text, getattr(source, field_name))
+            if (value := getattr(source, field_name)) is not None:
+                yield family_type(f"meshwell_{name}", help_text, value)
 
 
 def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:

@@ -217,7 +217,7 @@ function showStatus(status) {
   showLosses(status);
   showSpend(status);
   showRows(status);
-  setText("round", `Round ${formatInteger(status.round)}, ` +
+  setText("round", `Round ${status.round === null ? "unknown" : formatInteger(status.round)}, ` +
     `${formatPercent(transport.on_time_round_count / (dueRoundCount || 1))} on time. ` +
     `Alliance file version ${status.alliance_version}.`);
   setText("reachable", `${status.reachable_member_count} of ${status.member_count}`);
