@@ -41,3 +41,27 @@ the old. The code lists were written by a model from memory, not taken from a ca
 Text outside those lists, regions and countries can still collide: 50 two-letter states cannot be
 expected to hash into 65 parameters without. `meshwell data check` shows it. In `merchant_id` and the
 crosses, a missing value is hashed like any other.
+
+## Declared codes, and a message for the rest
+
+Searched sizes protected only the lists that were searched. `match` and `mismatch` shared a parameter of `avs_result`, as did `ecommerce` and
+`atm`, and 34 of 51 states. Nothing said so.
+
+| Option | Verdict |
+| --- | --- |
+| Closed `codes` in the default | Rejected. A processor's new code would fail a live score, and regions cannot be listed for every country. |
+| Larger hashed fields | Rejected. It makes a collision rarer, and leaves it silent. |
+| `codes` with a `size`: declared values have their own parameters, and others share the rest | Chosen. The combination was invalid before, so no existing specification changes its hash or mapping. |
+
+`merchant_id` shrinks from 14,671 to 14,197 parameters, so that the default has 20,000. The benchmark keeps
+its specification. The lists are again from memory, not from a network's manual.
+
+For what can still collide, the encoder records two codes per parameter of each small field. That is exact, and costs one comparison per value.
+Deferring each new value to Python would have given its text, but would have sent every integer through the table of known values, and put text
+from rows in the status. The status therefore names only standard codes and short integers, and the importer, which has the cells, names all.
+
+## One bucket for a float32
+
+The importer read a float32 as its shortest decimal, and the client and the scorer widened its binary value. At an edge of 19.99 a row trained one
+bucket and scored another. All paths now use the decimal, which is also what a CSV export of the column has. The binary value everywhere would have
+changed the fingerprints of rows that the importer had sent. `tests/features/test_one_bucket.py` compares the containers of NumPy, pandas and Arrow.

@@ -95,7 +95,7 @@ def test_edited_card_is_refused_alone_and_in_an_alliance_file(tmp_path, alliance
         ('"slot": 1', '"slot": "1"', 'members[1].slot = "1": expected `int`'),
         ('"id": "birch"', '"id": "Birch"', 'members[1].id = "Birch": expected 1 to 63'),
         ('"round_interval_s": 0.2', '"round_interval_s": 0', "schedule.round_interval_s = 0: "),
-        ('"size": 24', '"size": 1', "device_type"),
+        ('"size": 54', '"size": 1', "device_type"),
         ("alliance/1", "card/1", 'format = "meshwell-card/1": expected "meshwell-alliance/1"'),
         ("}\n", "", "not a meshwell-alliance/1 file"),
     ],

@@ -35,7 +35,6 @@ VARIANTS = {
     "line break in a cell": format_variant("id", lambda _: "1 Main St, 2\r\nA, B, C, D, E\nBend"),
     "blank rows": CLEAN_TEXT.replace("\r\n", "\r\n\r\n , ,,,\r\n"),
     "trailing delimiters": CLEAN_TEXT.replace("\r\n", ",,\r\n"),
-    "trailing delimiters in rows": CLEAN_TEXT.replace("\r\n", ",\r\n").replace(",\r\n", "\n", 1),
     "concatenated": format_csv(ROWS[:90]) + "\ufeff" + format_csv(ROWS[90:]),
     "totals": CLEAN_TEXT + "Total,1234.5,,,1\r\n,,,Grand Total:,1\r\nTotal records: 500\r\n\x1a",
     "decimal commas": format_variant("amount", format_german, delimiter=";"),
@@ -48,6 +47,15 @@ VARIANTS = {
 @pytest.mark.parametrize("variant", VARIANTS)
 def test_variant_gives_the_clean_result(variant):
     assert_batch_matches(encode_body(VARIANTS[variant], "text/csv"), ROWS)
+
+
+def test_rows_that_are_wider_than_the_header_need_a_declaration():
+    text = CLEAN_TEXT.replace("\r\n", ",\r\n").replace(",\r\n", "\n", 1)
+    with pytest.raises(
+        InvalidInputError, match=r"row 1 .*6 cells, expected 5.*trailing=delimiters"
+    ):
+        encode_body(text, "text/csv")
+    assert_batch_matches(encode_body(text, "text/csv; trailing=delimiters"), ROWS)
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from meshwell.features import (
     BENCHMARK_FEATURES,
+    DEFAULT_FEATURES,
     DecimalMark,
     FeatureSpecError,
     Field,
@@ -73,7 +74,7 @@ def test_usual_codes_have_distinct_default_parameters(name, values):
     assert len(set(encode_default_field(name, list(values)))) == len(values)
 
 
-@pytest.mark.parametrize("spec", [SPEC, BENCHMARK_FEATURES])
+@pytest.mark.parametrize("spec", [SPEC, BENCHMARK_FEATURES, DEFAULT_FEATURES])
 def test_file_round_trip(spec, tmp_path):
     path = tmp_path / "features.toml"
     path.write_text(format_feature_spec(spec))
@@ -94,6 +95,7 @@ def test_hash_changes_with_the_mapping():
                 {"size": 3, "format": "hour"},
                 {"codes": ("a", "b")},
                 {"codes": ("b", "a")},
+                {"codes": ("b", "a"), "size": 4},
             )
         ),
         replace(SPEC, fields=SPEC.fields[::-1]),
@@ -121,7 +123,10 @@ def test_hash_changes_with_the_mapping():
         ('{columns = ["a"], edges = [1], has_missing_parameter = true}', "one categorical"),
         ('{columns = ["a"], codes = [1, ["x", "01"]]}', "'01' of 'a' is used twice"),
         ('{columns = ["a"], codes = ["n/a"]}', "marks a missing value"),
-        ('{columns = ["a"], codes = [1], size = 5}', "cannot have a size"),
+        ('{columns = ["a"], codes = [1], size = 2}', "must be at least 3"),
+        ('{columns = ["a"], codes = [7], size = 5, range = [0, 5]}', "integers from 0 to 5"),
+        ('{columns = ["a"], codes = ["US"], size = 5, format = "country"}', "must be integers"),
+        ('{columns = ["a"], codes = [1], size = 30, format = "hour"}', "only one of"),
         ('{columns = ["a"], codes = [1], edges = [5]}', "only one of"),
         ('{columns = ["a"], size = 4, range = [2, 1]}', "finite and increasing"),
         ('{columns = ["a"], size = 4, format = "amount"}', "needs edges"),

@@ -36,7 +36,7 @@ def compute_code(rule, value, decimal_mark):
     value = rule.parse_value(value, decimal_mark)
     if isinstance(value, str) and rule.role is Role.ID:
         return compute_id_hash(value)
-    if isinstance(value, str) and not rule.is_closed:
+    if isinstance(value, str) and not rule.is_closed and value not in rule._listed_codes:
         code = compute_fnv(value.encode())
         return code ^ code >> 32
     return rule.compute_code(value)
@@ -57,6 +57,10 @@ def map_codes(spec, codes):
                 code = (((code + codes[name]) * MULTIPLIER & MASK) >> 24) * 1_009
         elif codes[field.name] == MISSING_CODE:
             code = size - 1
+        elif field.codes and field.size:
+            other_count, index = size - 1 - len(field.codes), codes[field.name] - MISSING_CODE - 2
+            is_declared = 0 <= index < len(field.codes)
+            code = other_count + index if is_declared else codes[field.name] % other_count
         else:
             code = codes[field.name] % (size - field.has_missing_parameter)
         indexes.append(offset + code % size)

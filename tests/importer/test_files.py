@@ -182,7 +182,8 @@ def test_totals_and_footers_are_skipped_and_reported(line, row_count, write_inpu
     text = format_csv(ROWS[:row_count]) + f"{line}\n" + format_csv(ROWS[50:55]) + f"{line}\n"
     result = read_file(write_input(text), SPEC, ReadOptions())
     assert_batch_matches(result.batch, ROWS[:row_count] + ROWS[50:55])
-    assert result.notes == [f"Skipped 2 lines of totals or footers, first line {row_count + 2}."]
+    notes = [note for note in result.notes if "share a parameter" not in note]  # of random mccs
+    assert notes == [f"Skipped 2 lines of totals or footers, first line {row_count + 2}."]
 
 
 @pytest.mark.parametrize("other_cells", [{}, {"mcc": "", "posted": "2026-03-01"}])

@@ -5,16 +5,18 @@ import functools
 import math
 import re
 import struct
-from pathlib import Path
 
 from meshwell.features import spelling
-from meshwell.features.rules import CODE_MASK, MISSING_CODE, ColumnRule, Role
+from meshwell.features.rules import CODE_MASK, FIRST_DECLARED_CODE, MISSING_CODE, ColumnRule, Role
 from meshwell.features.spelling import CanonicalValue, DecimalMark
+from meshwell.features.standard_codes import read_countries
 from meshwell.native import _encoder
 
 # The first countries of countries.tsv have a parameter each, and all other numbers share the rest.
 MAJOR_COUNTRY_COUNT = 64
 COUNTRY_PARAMETER_COUNT = 126
+# Beside declared codes, the native encoder converts only these other integers without a callback.
+PLAIN_UNDECLARED_INTEGERS = range(1_000)
 
 _DAMAGED_CELL_PATTERN = re.compile(r"#{3,}|#(spill|calc)!|[0-9][.,][0-9]{1,9}e\+?[1-9][0-9]")
 # With a decimal comma this would be no integer, so it has only one valid reading.
@@ -38,6 +40,8 @@ class Version1CategoryRule(ColumnRule):
     def compute_code(self, value: CanonicalValue) -> int:
         if value is None:
             return MISSING_CODE
+        if value in self._listed_codes:
+            return self._listed_codes[value]
         if isinstance(value, str):
             return _encoder.compute_text_code(value)
         if value == int(value):
@@ -61,6 +65,15 @@ class CategoryRule(Version1CategoryRule):
             return self.parse_value(category.lstrip("' "), decimal_mark)
         return None if category in spelling.MISSING_WORDS else category
 
+    def declare_codes(self, indexes: dict[CanonicalValue, int]) -> None:
+        """Reserve a parameter for each index. Call it before the first conversion."""
+        new_codes = {self.compute_code(x): FIRST_DECLARED_CODE + i for x, i in indexes.items()}
+        low, high = self._plain_range
+        integers = (number for number in PLAIN_UNDECLARED_INTEGERS if low <= number <= high)
+        codes = {x: self.compute_code(x) for x in (*indexes, *self._listed_codes, *integers)}
+        self._listed_codes = {value: new_codes.get(code, code) for value, code in codes.items()}
+        self._plain_range = (math.inf, -math.inf)
+
 
 class IntegerRule(CategoryRule):
     """Integer codes in a range."""
@@ -69,13 +82,13 @@ class IntegerRule(CategoryRule):
 
     def __init__(self, name: str, is_required: bool, code_range: tuple[float, float]) -> None:
         super().__init__(name, is_required)
-        self._plain_range = code_range
+        self._plain_range = self._code_range = code_range
 
     def parse_value(self, value: object, decimal_mark: DecimalMark) -> int | None:
         is_grouped = isinstance(value, str) and _GROUPED_CODE_PATTERN.fullmatch(value)
         if is_grouped and decimal_mark is not DecimalMark.COMMA:
             decimal_mark = DecimalMark.POINT
-        code, (low, high) = super().parse_value(value, decimal_mark), self._plain_range
+        code, (low, high) = super().parse_value(value, decimal_mark), self._code_range
         if code is None:
             return None
         if isinstance(code, str) or code != int(code) or not low <= code <= high:
@@ -128,9 +141,6 @@ class CodeListRule(CategoryRule):
             raise ValueError(f"expected {self._expectation}; leave a missing value empty or null")
         return category
 
-    def compute_code(self, value: CanonicalValue) -> int:
-        return MISSING_CODE if value is None else self._listed_codes[value]
-
 
 class CountryRule(CodeListRule):
     """A country of ISO 3166-1. Unassigned numbers are valid, so that new countries can be sent."""
@@ -156,10 +166,8 @@ def _load_country_codes() -> dict[CanonicalValue, int]:
     for number in range(1_000):
         cycle, index = divmod(number, COUNTRY_PARAMETER_COUNT - MAJOR_COUNTRY_COUNT)
         codes[number] = cycle * COUNTRY_PARAMETER_COUNT + MAJOR_COUNTRY_COUNT + index
-    table = Path(__file__).with_name("countries.tsv").read_text("utf-8")
-    for index, line in enumerate(table.splitlines()):
-        digits, *names = line.split("\t")
+    for index, (number, names) in enumerate(read_countries()):
         if index < MAJOR_COUNTRY_COUNT:
-            codes[int(digits)] = index
-        codes.update(dict.fromkeys(map(spelling.normalize_text, names), codes[int(digits)]))
+            codes[number] = index
+        codes.update(dict.fromkeys(map(spelling.normalize_text, names), codes[number]))
     return codes

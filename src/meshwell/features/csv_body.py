@@ -116,10 +116,12 @@ def _find_line_number(body: bytes, offset: int) -> int:
 class _RecordChecker:
     """Judges the records that the native scan finds irregular, starting with the first."""
 
-    def __init__(self, schema: RowSchema, body: bytes, header: _Header, header_width: int) -> None:
+    def __init__(
+        self, schema: RowSchema, body: bytes, header: _Header, header_width: int, is_padded: bool
+    ) -> None:
         self._schema, self._body, self._header = schema, body, header
         self._header_width = header_width  # Includes trailing columns without a name.
-        self._skipped_row_count = 0
+        self._is_padded, self._skipped_row_count = is_padded, 0
         self.row_width = 0  # That of the first data row.
 
     def is_data_record(self, row_index: int, offset: int, record: list[bytes]) -> bool:
@@ -145,6 +147,12 @@ class _RecordChecker:
             expected_width = self.row_width if fits_header else len(header.cells)
             defect = f"{len(record)} cells, expected {expected_width}"
             defect += "; check the quotation marks" if len(lines) > 1 else ""
+        elif len(record) > self._header_width and not self._is_padded:
+            defect = (
+                f"{len(record)} cells, expected {self._header_width}; quote the cells that contain "
+                "a delimiter, or if every row ends with one, state Content-Type: text/csv; "
+                "trailing=delimiters"
+            )
         if defect is None:
             self.row_width = len(record)
             return True
@@ -164,12 +172,12 @@ def _convert_to_utf8(body: bytes, charset: str) -> Generator[None, None, bytes]:
 
 
 def encode_csv_body(
-    schema: RowSchema, body: bytes, charset: str, decimal_mark: DecimalMark | None
+    schema: RowSchema, body: bytes, charset: str, decimal_mark: DecimalMark | None, is_padded: bool
 ) -> Generator[None, None, PackedBatch]:
-    """Encode `body` in steps, yielding between them."""
+    """Encode `body` in steps. `is_padded` states that rows end with extra delimiters."""
     try:
         body = yield from _convert_to_utf8(body, charset)
-        return (yield from _encode_records(schema, body, decimal_mark))
+        return (yield from _encode_records(schema, body, decimal_mark, is_padded))
     except UnicodeError:
         raise InvalidInputError(
             f"the body is not {charset} text; send UTF-8, or state the charset in Content-Type"
@@ -182,11 +190,11 @@ def encode_csv_body(
 
 
 def _encode_records(
-    schema: RowSchema, body: bytes, declared_mark: DecimalMark | None
+    schema: RowSchema, body: bytes, declared_mark: DecimalMark | None, is_padded: bool
 ) -> Generator[None, None, PackedBatch]:
     header, offset = yield from _find_header(schema, body)
     header_record, offset = _encoder.read_csv_record(body, offset, header.delimiter)
-    checker = _RecordChecker(schema, body, header, len(header_record))
+    checker = _RecordChecker(schema, body, header, len(header_record), is_padded)
     checker.is_data_record(0, offset, _encoder.read_csv_record(body, offset, header.delimiter)[0])
     decimal_mark = declared_mark or (
         DecimalMark.UNKNOWN if header.delimiter == ";" else DecimalMark.ASSUMED_POINT

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from meshwell.features.batch import EncodedBatch, PackedBatch, RowKind, concatenate_batches
+from meshwell.features.collisions import CollisionTracker
 from meshwell.features.columns import Columns, ColumnValues, convert_column
 from meshwell.features.csv_body import encode_csv_body
 from meshwell.features.errors import (
@@ -40,9 +41,12 @@ class RowEncoder:
     raises InvalidInputError.
     """
 
-    def __init__(self, spec: FeatureSpec) -> None:
+    def __init__(self, spec: FeatureSpec, collisions: CollisionTracker | None = None) -> None:
         self.spec = spec
         self._schemas = {kind: get_row_schema(spec, kind) for kind in (None, *RowKind)}
+        if collisions:
+            for kind, schema in self._schemas.items():
+                self._schemas[kind] = schema.track_collisions(collisions.table)
         self._json_encoders = {kind: JsonEncoder(item) for kind, item in self._schemas.items()}
 
     def encode_columns(
@@ -117,8 +121,9 @@ def _encode_csv(
         charset = "utf-16" if is_utf16 else "utf-8"
     mark_name = _get_parameter(parameters, "decimal", ("point", "comma"))
     decimal_mark = DecimalMark(mark_name) if mark_name else None
+    is_padded = _get_parameter(parameters, "trailing", ("delimiters",)) is not None
     try:
-        return (yield from encode_csv_body(schema, body, charset, decimal_mark))
+        return (yield from encode_csv_body(schema, body, charset, decimal_mark, is_padded))
     except OverflowError as error:
         raise InputTooLargeError(str(error)) from None
 

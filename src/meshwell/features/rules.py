@@ -27,6 +27,7 @@ from meshwell.native import _encoder
 CODE_MASK = 2**64 - 1
 MISSING_CODE = 2**63
 DEFERRED_CODE = MISSING_CODE + 1  # Makes the native encoder call the rule.
+FIRST_DECLARED_CODE = MISSING_CODE + 2  # Its successors follow a field's modulus, in order.
 NATIVE_DECIMAL_MARKS = {
     DecimalMark.POINT: ord("."),
     DecimalMark.ASSUMED_POINT: ord("."),
@@ -68,6 +69,10 @@ class ColumnRule(ABC):
     @abstractmethod
     def compute_code(self, value: Any) -> int:
         """Return the code of a canonical value."""
+
+    def list_spellings(self) -> dict[int, CanonicalValue]:
+        """Return the first value that the rule lists for each code."""
+        return {code: value for value, code in reversed(list(self._listed_codes.items()))}
 
     def _check_missing_value(self) -> None:
         if self.is_required:

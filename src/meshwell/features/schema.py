@@ -1,5 +1,6 @@
 """The columns that one kind of row has, and the step from their codes to a batch."""
 
+import copy
 import functools
 from array import array
 from collections.abc import Collection, Container, Generator, Sequence
@@ -21,7 +22,7 @@ from meshwell.features.batch import (
 from meshwell.features.errors import InvalidInputError, InvalidValueError
 from meshwell.features.limits import MAX_ROW_COUNT, check_name_lengths, check_row_count
 from meshwell.features.rules import Codes, ColumnRule, LabelRule, NumberRule
-from meshwell.features.spec import FeatureSpec
+from meshwell.features.spec import FeatureSpec, Field
 from meshwell.features.spelling import DecimalMark, normalize_column_name
 from meshwell.features.transactions import IdRule, TimeRule, compute_earlier_id_hash
 from meshwell.native import _encoder
@@ -39,16 +40,25 @@ def _create_feature_rule(spec: FeatureSpec, name: str) -> ColumnRule:
     field = next((field for field in spec.fields if field.columns == (name,)), None)
     if field and field.edges:
         return NumberRule(field, is_required)
-    if field and field.codes:
+    if field and field.codes and not field.size:
         return categories.CodeListRule(name, is_required, field.index_codes())
+    if spec.version == 1:
+        return categories.Version1CategoryRule(name, is_required)
+    rule = _create_category_rule(name, is_required, field)
+    if field and field.codes:
+        rule.declare_codes(field.index_codes())
+    return rule
+
+
+def _create_category_rule(
+    name: str, is_required: bool, field: Field | None
+) -> categories.CategoryRule:
     if field and field.range:
         return categories.IntegerRule(name, is_required, field.range)
     if field and field.format == "hour":
         return categories.HourRule(name, is_required)
     if field and field.format == "country":
         return categories.CountryRule(name, is_required)
-    if spec.version == 1:
-        return categories.Version1CategoryRule(name, is_required)
     return categories.CategoryRule(name, is_required)
 
 
@@ -131,7 +141,8 @@ class RowSchema:
             tuple(
                 (
                     field.parameter_count,
-                    0 if field.is_hashed else field.parameter_count - field.has_missing_parameter,
+                    field.modulus,
+                    field.is_small,
                     array("H", map(feature_names.index, field.columns)).tobytes(),
                 )
                 for field in spec.fields
@@ -139,7 +150,14 @@ class RowSchema:
             len(feature_names),
             kind or "",
         )
+        self._collision_table: Codes = np.empty(0, np.uint64)
         self._field_count, self._row_bytes = len(spec.fields) + 1, CODE_BYTES * len(self.rules)
+
+    def track_collisions(self, table: Codes) -> "RowSchema":
+        """Return a schema that records its rows' codes in the `table` of a `CollisionTracker`."""
+        schema = copy.copy(self)
+        schema._collision_table = table
+        return schema
 
     def require_columns(self, present_columns: Container[str]) -> None:
         """Raise an error that names every required column that is not in `present_columns`."""
@@ -205,7 +223,9 @@ class RowSchema:
 
     def create_batch(self, codes: Codes, start: int, stop: int) -> EncodedBatch:
         """Return the rows from `start` to `stop`. The batch shares no memory with `codes`."""
-        columns = _encoder.pack_codes(self._layout, codes, len(codes), start, stop)
+        columns = _encoder.pack_codes(
+            self._layout, codes, len(codes), start, stop, self._collision_table
+        )
         writable_columns = cast(_PackedColumns, map(bytearray, columns))
         return PackedBatch(stop - start, self._field_count, *writable_columns).unpack_columns()
 
@@ -215,16 +235,16 @@ class RowSchema:
         """Return the first `row_count` rows, in steps."""
         if self.kind == RowKind.FRAUD_REPORTS:
             self.check_report_features(self.view_codes(codes)[:, :row_count], 0)
-        layout, column_count = self._layout, len(self.rules)
+        layout, column_count, table = self._layout, len(self.rules), self._collision_table
         stop = row_count if row_count < STEP_ROW_COUNT else STEP_ROW_COUNT
-        columns = _encoder.pack_codes(layout, codes, column_count, 0, stop)
+        columns = _encoder.pack_codes(layout, codes, column_count, 0, stop, table)
         if row_count > STEP_ROW_COUNT:
             check_row_count(row_count)
             parts = [columns]
             for start in range(STEP_ROW_COUNT, row_count, STEP_ROW_COUNT):
                 yield
                 stop = min(row_count, start + STEP_ROW_COUNT)
-                parts.append(_encoder.pack_codes(layout, codes, column_count, start, stop))
+                parts.append(_encoder.pack_codes(layout, codes, column_count, start, stop, table))
             columns = tuple(map(b"".join, zip(*parts, strict=True)))
         return PackedBatch(
             row_count, self._field_count, *cast(_PackedColumns, columns), earlier_id_hashes

@@ -4,10 +4,11 @@ import hashlib
 import math
 from itertools import pairwise
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
+from meshwell.features import standard_codes
 from meshwell.features.batch import ROW_COLUMNS
 from meshwell.features.errors import FeatureSpecError
 from meshwell.features.spelling import (
@@ -41,7 +42,8 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
     Version 2 can declare the values of a single column, which also holds in crosses. `range` has
     the inclusive limits of a number or an integer code. `codes` has each category, as one spelling
-    or several, and gives it a parameter. `format` selects built-in rules.
+    or several, and gives it a parameter. Other values are refused, unless a `size` leaves
+    parameters for them. `format` selects built-in rules.
     """
 
     columns: tuple[str, ...]
@@ -60,7 +62,7 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         if self.edges:
             self._validate_numeric()
         elif self.codes:
-            self.index_codes()
+            self._validate_codes()
         elif self.size is None or self.size < 2 or self.size % HASH_STRIDE == 0:
             raise FeatureSpecError(
                 f"field {self.name!r} needs edges, or a size that is at least 2 and not a "
@@ -78,14 +80,29 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         if self.range and not -math.inf < self.range[0] <= self.range[1] < math.inf:
             raise FeatureSpecError(f"range of {self.name!r} must be finite and increasing")
         is_code_list = bool(self.codes) or self.format in ("hour", "country")
-        if is_code_list and sum(map(bool, (self.edges, self.range, self.codes, self.format))) > 1:
+        # With a size, `codes` only assigns parameters, and a range or a format decides validity.
+        is_refined = bool(self.size and self.codes and (self.range or self.format == "country"))
+        declaration_count = sum(map(bool, (self.edges, self.range, self.codes, self.format)))
+        if is_code_list and declaration_count > 1 + is_refined:
             raise FeatureSpecError(
                 f"field {self.name!r} can have only one of edges, range, codes and format"
             )
         if self.format == "amount" and (self.size or not self.edges):
             raise FeatureSpecError(f"the amount {self.name!r} needs edges and no size")
-        if self.codes and self.size:
-            raise FeatureSpecError(f"field {self.name!r} has codes and cannot have a size")
+
+    def _validate_codes(self) -> None:
+        values = self.index_codes()
+        if self.size is not None and self.size < len(self.codes) + 2:
+            raise FeatureSpecError(
+                f"size of {self.name!r} must be at least {len(self.codes) + 2}: its codes, one "
+                "other value and a missing value"
+            )
+        if self.range or self.format:
+            low, high = self.range or (0, 999)
+            if not all(isinstance(value, int) and low <= value <= high for value in values):
+                raise FeatureSpecError(
+                    f"codes of {self.name!r} must be integers from {low:g} to {high:g}"
+                )
 
     def index_codes(self) -> dict[CanonicalValue, int]:
         """Map the canonical value of each spelling in `codes` to the index of its entry."""
@@ -131,8 +148,21 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     @property
     def parameter_count(self) -> int:
         if self.codes:
-            return len(self.codes) + 1
+            return self.size or len(self.codes) + 1
         return self.size or len(self.edges) + 2 + (self.format == "amount")
+
+    @property
+    def modulus(self) -> int:
+        """Undeclared values share this many first parameters. It is 0 in a hashed field."""
+        if self.codes and self.size:
+            return self.size - len(self.codes) - 1
+        return 0 if self.is_hashed else self.parameter_count - self.has_missing_parameter
+
+    @property
+    def is_small(self) -> bool:
+        """Whether it is meant for a short list of categories, of which two can still collide."""
+        is_closed = bool(self.edges or (self.codes and not self.size))
+        return not is_closed and 0 < self.modulus <= MAX_UNHASHED_SIZE
 
 
 class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -250,7 +280,6 @@ def format_feature_spec(spec: FeatureSpec) -> str:
 
 # The fields of the synthetic workloads, and of alliance files without a `features` table.
 # The edges are literals, because computed ones could differ between machines in the last bit.
-# The small sizes keep the usual code lists free of collisions: see tests/features/test_spec.py.
 # fmt: off
 BENCHMARK_FEATURES = FeatureSpec(
     version=2,
@@ -285,9 +314,35 @@ BENCHMARK_FEATURES = FeatureSpec(
 )
 # fmt: on
 
-# The fields of a new alliance. One real transaction changes `txn_count_1h` in its card's later
-# rows, which the privacy bound holds fixed. The synthetic workloads draw that column per row.
-DEFAULT_FEATURES = msgspec.structs.replace(
-    BENCHMARK_FEATURES,
-    fields=tuple(field for field in BENCHMARK_FEATURES.fields if field.name != "txn_count_1h"),
-)
+
+def _declare_codes(
+    name: str, codes: tuple[int | tuple[int | str, ...], ...], other_count: int, **options: Any
+) -> Field:
+    return Field((name,), len(codes) + other_count + 1, codes=codes, **options)
+
+
+def _create_default_features() -> FeatureSpec:
+    """Return the fields of a new alliance, with as many parameters as the benchmark's.
+
+    One real transaction changes `txn_count_1h` in its card's later rows, which the privacy bound
+    holds fixed. The synthetic workloads draw that column per row.
+    """
+    countries = tuple(number for number, _ in standard_codes.read_countries())
+    fields = {field.name: field for field in BENCHMARK_FEATURES.fields}
+    del fields["txn_count_1h"]
+    for field in (
+        _declare_codes("entry_mode", standard_codes.ENTRY_MODES, 37),
+        _declare_codes("card_product", standard_codes.CARD_PRODUCTS, 31),
+        _declare_codes("cvv_result", standard_codes.CVV_RESULTS, 13),
+        _declare_codes("avs_result", standard_codes.AVS_RESULTS, 13),
+        _declare_codes("device_type", standard_codes.DEVICE_TYPES, 31),
+        _declare_codes("merchant_region", standard_codes.REGIONS, 101),
+        _declare_codes("merchant_country", countries, 61, format="country"),
+        _declare_codes("mcc", standard_codes.MERCHANT_CATEGORIES, 211, range=(0, 9_999)),
+        Field(("merchant_id",), 14_197),
+    ):
+        fields[field.name] = field
+    return msgspec.structs.replace(BENCHMARK_FEATURES, fields=tuple(fields.values()))
+
+
+DEFAULT_FEATURES = _create_default_features()

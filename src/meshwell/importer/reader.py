@@ -28,6 +28,7 @@ from meshwell.features import (
     create_column_rules,
     format_value,
 )
+from meshwell.features.collisions import CollisionTracker
 from meshwell.features.rules import Codes
 from meshwell.features.schema import get_row_schema
 from meshwell.features.spec import list_standard_keys
@@ -72,7 +73,7 @@ class FileReader:
         options = add_recorded_options(options, self.head.header)
         self.has_features = kind is not RowKind.FRAUD_REPORTS or self._has_all_features(options)
         self.options = options = options if self.has_features else self._omit_features(options)
-        self._schema = get_row_schema(spec, kind)
+        self._schema, self._collisions = get_row_schema(spec, kind), CollisionTracker(spec)
         self._converter = ColumnConverter(self.rules, options)
         self._detector = DecimalMarkDetector(
             self.rules, options.decimal_mark or table.decimal_mark, table.delimiter
@@ -105,6 +106,7 @@ class FileReader:
             summary_row_count += len(source.summary_line_numbers)
             first_line_numbers = first_line_numbers or source.summary_line_numbers
             yield self._encode_chunk(source)
+        self.table.notes += (f"Warning: {x}." for x in self._collisions.describe_collisions())
         if first_line_numbers:
             self.table.notes.append(
                 f"Skipped {summary_row_count} lines of totals or footers, first line "
@@ -112,10 +114,13 @@ class FileReader:
             )
 
     def create_batch(self, codes_by_name: Mapping[str, Codes], row_count: int) -> EncodedBatch:
+        return self._schema.create_batch(self._stack_codes(codes_by_name, row_count), 0, row_count)
+
+    def _stack_codes(self, codes_by_name: Mapping[str, Codes], row_count: int) -> Codes:
         codes = np.empty((len(self.rules), row_count), np.uint64)
         for index, (name, rule) in enumerate(self.rules.items()):
             codes[index] = codes_by_name.get(name, rule.compute_code(None))
-        return self._schema.create_batch(codes, 0, row_count)
+        return codes
 
     def find_featureless_rows(self, columns: Mapping[str, ConvertedColumn]) -> NDArray[np.bool_]:
         is_featureless = np.ones(len(next(iter(columns.values())).indexes), bool)
@@ -325,9 +330,11 @@ class FileReader:
             )
             is_valid[-1] = False
         columns = {name: column.select_rows(is_valid) for name, column in converted.items()}
-        batch = self.create_batch(
-            {name: x.codes for name, x in columns.items()}, int(is_valid.sum())
-        )
+        codes = self._stack_codes({x: y.codes for x, y in columns.items()}, int(is_valid.sum()))
+        schema = self._schema.track_collisions(self._collisions.table)
+        batch = schema.create_batch(codes, 0, codes.shape[1])
+        for name, column in columns.items():
+            self._collisions.add_spellings(name, column.distinct_codes, column.distinct_cells)
         rejections = dict(sorted(rejections.items()))
         return FileChunk(
             source, original.cells, rejections, invalid_cells, is_valid, columns, batch

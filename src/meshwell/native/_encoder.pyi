@@ -90,9 +90,9 @@ def scan_csv(
     """
 
 def compile_layout(
-    fields: tuple[tuple[int, int, bytes], ...], feature_count: int, kind: str, /
+    fields: tuple[tuple[int, int, bool, bytes], ...], feature_count: int, kind: str, /
 ) -> object:
-    """A field is (size, modulus or 0 if it is hashed, uint16 column indexes).
+    """A field is (size, `Field.modulus`, `Field.is_small`, uint16 column indexes).
 
     `kind` is a `RowKind`, or empty for scoring.
     """
@@ -103,9 +103,13 @@ def pack_codes(
     column_count: int,
     start: int,
     stop: int,
+    collision_table: bytearray | NDArray[np.uint64],
     /,
 ) -> tuple[bytes, ...]:
-    """Return the five columns of a `PackedBatch` for the rows from `start` to `stop`."""
+    """Return the five columns of a `PackedBatch` for the rows from `start` to `stop`.
+
+    Record the codes of the small fields in `collision_table`, unless it is empty.
+    """
 
 def allocate_bytes(size: int, /) -> bytearray:
     """The memory is not initialized, so the part that stays unused costs nothing."""

@@ -1,0 +1,118 @@
+"""Two values never share a parameter of a small field without a message."""
+
+import json
+import random
+import string
+
+import pytest
+
+from meshwell.features import BENCHMARK_FEATURES, DEFAULT_FEATURES, InvalidInputError, RowEncoder
+from meshwell.features.collisions import CollisionTracker
+from meshwell.features.standard_codes import REGIONS, read_countries
+from meshwell.importer import ReadOptions, open_file_reader
+from meshwell.importer.profile import profile_file
+from tests.features import twin
+from tests.features.samples import create_body, format_csv, run_to_completion
+from tests.features.test_spec import CODE_LISTS
+
+SMALL_NAMES = "entry_mode card_product cvv_result avs_result device_type merchant_region"
+DISTINCT_VALUES = [
+    *CODE_LISTS,
+    ("avs_result", ["match", "mismatch", "partial", "zip", "address", "unavailable"]),
+    ("cvv_result", ["match", "mismatch", "not processed", True, False]),
+    ("entry_mode", ["ecommerce", "atm", "chip", "swipe", "contactless", "moto", "fallback"]),
+    ("merchant_region", [entry[0] for entry in REGIONS] + list(range(100))),
+    ("merchant_country", [names[0] for _, names in read_countries()]),
+]
+
+
+def create_rows(spec, name, values):
+    return [dict.fromkeys(spec.column_names) | {name: value, "is_fraud": 0} for value in values]
+
+
+def encode_values(spec, name, values, body_format="rows", tracker=None):
+    encoder = RowEncoder(spec, tracker)
+    steps = encoder.encode_body(*create_body(create_rows(spec, name, values), body_format))
+    return run_to_completion(steps).view_indexes()[:, spec.field_names.index(name)].tolist()
+
+
+def test_specification_of_existing_alliances_and_the_benchmark_is_unchanged():
+    assert (
+        BENCHMARK_FEATURES.compute_hash()
+        == "5a96db40b042bf8b06405c7aac94a176a444a8dc6340358cd7b691c935d73cc6"
+    )
+    assert DEFAULT_FEATURES.parameter_count == BENCHMARK_FEATURES.parameter_count == 20_000
+
+
+@pytest.mark.parametrize(("name", "values"), DISTINCT_VALUES)
+def test_usual_codes_have_distinct_parameters_in_a_new_alliance(name, values):
+    assert len(set(encode_values(DEFAULT_FEATURES, name, [None, *values]))) == len(values) + 1
+
+
+@pytest.mark.parametrize(
+    ("name", "spellings"),
+    [
+        ("entry_mode", ["05", 5, 5.0, "Chip", "EMV"]),
+        ("entry_mode", ["ecommerce", "E-Commerce", "e_commerce", "online", "81"]),
+        ("avs_result", ["N", "mismatch", "NO_MATCH", "no match"]),
+        ("merchant_region", ["NY", "us-ny", "New York"]),
+        ("merchant_country", ["NO", "Norway", "NOR", 578]),
+        ("mcc", ["0742", 742]),
+    ],
+)
+def test_spellings_of_one_code_have_one_parameter_and_no_message(name, spellings):
+    tracker = CollisionTracker(DEFAULT_FEATURES)
+    assert len(set(encode_values(DEFAULT_FEATURES, name, spellings, tracker=tracker))) == 1
+    assert list(tracker.describe_collisions()) == []
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("mcc", "food"), ("mcc", 10_000), ("merchant_country", "XY")]
+)
+def test_range_and_format_still_refuse_values_beside_codes(name, value):
+    with pytest.raises(InvalidInputError, match=name):
+        encode_values(DEFAULT_FEATURES, name, [value])
+
+
+def draw_values(name, rng):
+    """Return different values, none of which is another spelling of a standard code."""
+    if name in ("mcc", "merchant_country"):
+        return rng.sample(range(3_000 if name == "mcc" else 1_000), rng.randrange(2, 40))
+    words = [f"code {rng.random()}" for _ in range(9)] + list(string.ascii_uppercase)
+    return rng.sample([*words, *range(2_000), 0.5, 2**70][:: rng.choice([1, 50])], 9)
+
+
+@pytest.mark.parametrize("spec", [DEFAULT_FEATURES, BENCHMARK_FEATURES], ids=["new", "existing"])
+@pytest.mark.parametrize("name", [*SMALL_NAMES.split(), "mcc", "merchant_country"])
+def test_message_appears_exactly_if_two_values_collide(spec, name):
+    rng = random.Random(name)
+    for body_format in ("rows", "columns", "csv") * 5:
+        values, tracker = draw_values(name, rng), CollisionTracker(spec)
+        indexes = encode_values(spec, name, values[:1] * 2, body_format, tracker)[:1]
+        indexes += encode_values(spec, name, values[1:], body_format, tracker)
+        expected_rows = [twin.encode_row(spec, row) for row in create_rows(spec, name, values)]
+        assert indexes == [row[spec.field_names.index(name)] for row in expected_rows]
+        messages = list(tracker.describe_collisions())
+        assert [repr(name) in x for x in messages] == [True] * (len(set(indexes)) < len(values))
+
+
+def test_learner_names_standard_codes_and_no_other_text():
+    tracker, names = CollisionTracker(BENCHMARK_FEATURES), [f"Person {i}" for i in range(99)]
+    encode_values(BENCHMARK_FEATURES, "avs_result", ["match", "mismatch"], tracker=tracker)
+    encode_values(BENCHMARK_FEATURES, "device_type", names, tracker=tracker)
+    encode_values(BENCHMARK_FEATURES, "card_product", range(10**7, 10**7 + 99), tracker=tracker)
+    text = " ".join(tracker.describe_collisions())
+    assert "'match' and 'mismatch'" in text and "device_type" in text and "card_product" in text
+    assert "Person" not in text and "10000" not in text
+
+
+def test_check_names_values_that_collide_in_different_chunks(tmp_path):
+    values = [f"kind {index}" for index in range(40)]
+    indexes = encode_values(BENCHMARK_FEATURES, "card_product", values)
+    other_value = values[indexes.index(indexes[0], 1)]
+    rows = create_rows(BENCHMARK_FEATURES, "card_product", [values[0]] * 30_000 + [other_value])
+    (path := tmp_path / "rows.csv").write_text(format_csv([x | {"memo": "x" * 99} for x in rows]))
+    with open_file_reader(path, BENCHMARK_FEATURES, ReadOptions()) as reader:
+        assert len(reader.head.cells) < 30_000
+        notes = profile_file(reader).notes
+    assert f"'kind 0' and '{other_value}'" in json.dumps(notes)
