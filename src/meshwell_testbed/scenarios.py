@@ -478,6 +478,7 @@ SCENARIOS: dict[str, Scenario] = {
     **_DATA_SCENARIOS,
     "read-failure": _fail_reads,
     "disk-rollback-late": _roll_back_late_rows,
+    "producer-stall": _define_scenario(ProducerStall, 1),
 }
 SCENARIO_ALIASES = {
     "partition": "partition-half",

@@ -162,3 +162,23 @@ def test_report_of_a_lost_transaction_gets_no_later_instant(network):
     report = network.create_rows([1], -10, LabelCode.FRAUD_REPORT)
     report.transaction_times = rows.event_times
     assert network.send_rows(report) == (0, 0, 1, 0)
+
+
+@pytest.mark.parametrize("is_clean", [False, True])
+@pytest.mark.parametrize("round_count", [0, 2, 30])
+def test_receipt_calls_the_rows_of_a_downtime_late(network, is_clean, round_count):
+    network.run_rounds(100)
+    stop_learner(network) if is_clean else network.kill_learner(0)
+    rows = network.create_rows(IDS, np.linspace(0, 50, len(IDS)))
+    network.run_rounds(300)
+    network.start_learner(0)
+    network.run_rounds(round_count)
+    assert network.send_rows(rows) == (0, len(IDS), 0, 0)
+
+
+@pytest.mark.parametrize("clock_error_s", [0, 3_600])
+def test_wrong_clock_at_a_start_makes_no_row_late(network, clock_error_s):
+    network.run_rounds(100)
+    network.wall_errors_s[0] = clock_error_s
+    network.restart_learner(0)
+    assert network.send_rows(network.create_rows([1], 10)) == (1, 0, 0, 0)

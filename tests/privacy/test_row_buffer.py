@@ -33,6 +33,7 @@ def test_each_row_is_returned_in_its_interval_or_counted_as_skipped(
     """Tasks end some intervals after they began. Only a slow read may lose a row."""
     monkeypatch.setattr(row_buffer, "FLUSH_ROW_COUNT", 300)
     monkeypatch.setattr(row_buffer, "BLOCK_ROW_COUNT", 16)
+    monkeypatch.setattr(row_buffer, "STEP_ROW_COUNT", 20)
     rng, buffer = np.random.default_rng(seed), create_buffer(tmp_path)
     times, taken_count, task, task_end = np.zeros(0), 0, None, 0
     for time_s in range(200):
@@ -41,7 +42,9 @@ def test_each_row_is_returned_in_its_interval_or_counted_as_skipped(
             buffer.add_rows(create_rows(len(times), new_times))
             times = np.append(times, new_times)
         after_s = time_s + (60 <= time_s < 70)
-        ids = sorted(np.frombuffer(buffer.take_rows(after_s, time_s + 1), DTYPE)["id"])
+        arrays = buffer.take_rows(after_s, time_s + 1)
+        assert all(0 < len(rows) < 40 for rows in arrays)
+        ids = sorted(row_id for rows in arrays for row_id in rows["id"])
         expected = np.flatnonzero((after_s < times) & (times <= time_s + 1)).tolist()
         assert ids == (expected if max_task_duration == 1 else sorted({*ids} & {*expected}))
         taken_count += len(ids)

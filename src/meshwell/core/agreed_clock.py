@@ -52,6 +52,11 @@ class AgreedClock:
     def read_wall_round(self, now: Instant) -> int:
         return math.ceil((now.wall_s - self._genesis_time_s) / self.round_interval_s)
 
+    def record_start_round(self, schedule_round: int, now: Instant) -> None:
+        """The monotonic clock shows this round, so the rows due in the downtime are late at once."""
+        time_s = self._genesis_time_s + (schedule_round - 1) * self.round_interval_s
+        self._stored_offset_s = max(self._stored_offset_s, time_s - now.monotonic_s)
+
     def has_jumped(self, now: Instant, votes_s: Sequence[float]) -> bool:
         """Return whether the later clock has stepped forward since the last `read_time`."""
         return max(self._read_offsets_s(now, votes_s)) - self._later_offset_s > self.tolerance_s

@@ -26,7 +26,7 @@ class AnchoredClock:
 
     def record_start(self, stored: LedgerRecord, schedule_round: int, now: Instant) -> None:
         """Advance the anchor to `now`, if the clock counts."""
-        clock_round, start_round = schedule_round + stored.round_offset, self._predict_round(now)
+        clock_round, start_round = schedule_round + stored.round_offset, self.predict_round(now)
         if self.anchor is None and RESERVED_ROUND_COUNT < stored.reserved_round < clock_round:
             start_round = clock_round  # An earlier release, which followed the clock, used rounds.
         if start_round:
@@ -34,7 +34,7 @@ class AnchoredClock:
 
     def record_round(self, round_number: int, now: Instant, is_confirmed: bool) -> bool:
         """Return whether the anchor was replaced, because it does not predict `round_number`."""
-        expected_round = self._predict_round(now)
+        expected_round = self.predict_round(now)
         is_replaced = round_number > 0 and (
             expected_round is None
             or round_number > expected_round + self._margin_rounds
@@ -45,7 +45,7 @@ class AnchoredClock:
             self.anchor = RoundAnchor(round_number, now.wall_s, now.monotonic_s)
         return is_replaced
 
-    def _predict_round(self, now: Instant) -> int | None:
+    def predict_round(self, now: Instant) -> int | None:
         if (anchor := self.anchor) is None:
             return None
         elapsed_s = now.monotonic_s - anchor.monotonic_s
