@@ -32,3 +32,15 @@ def test_members_that_wait_for_genesis_count_as_reachable(tmp_path):
         network.run_rounds(60)
         assert network.learners[0].get_status().reachable_member_count == expected_count
         network.kill_learner(expected_count - 1)
+
+
+def test_receipt_schedules_no_row_that_is_overdue_at_genesis(tmp_path):
+    network = Network(tmp_path, 3)
+    network.time_s = -60.0
+    for slot in range(3):
+        network.replace_disk(slot)
+    network.run_rounds(30)
+    rows = network.create_rows([1, 2, 3], [0, 45, 52])
+    assert network.send_rows(rows) == (1, 0, 2, 0)
+    network.run_rounds(400)
+    assert (len(network.shared_rows), network.learners[0].get_status().skipped_row_count) == (1, 0)

@@ -6,7 +6,7 @@ import pytest
 from meshwell.core import BatchRequest, WriteQueue
 from meshwell.features import LabelCode
 from meshwell.privacy.id_retention import SHORT_RETENTION_S
-from meshwell.privacy.later_instants import GROWTH, MAX_LATENESS_S, select_instants
+from meshwell.privacy.later_instants import FIRST_STEP_S, GROWTH, MAX_LATENESS_S, select_instants
 from tests.core.network import DELAY_S, Network
 from tests.core.test_ledger_summaries import restore_disk
 from tests.core.test_outages import stop_learner
@@ -30,7 +30,8 @@ def test_row_takes_the_first_instant_of_a_fixed_series_that_is_ahead(lateness_s)
     times_s, ids = np.full(len(IDS), 1.8e9), np.array(IDS, np.uint64)
     until_s = 1.8e9 + lateness_s
     instants_s = select_instants(times_s, ids, 0, until_s)
-    assert until_s < instants_s.min() < instants_s.max() < until_s + (GROWTH - 1) * (lateness_s + 2)
+    max_wait_s = (GROWTH - 1) * (lateness_s + FIRST_STEP_S)
+    assert until_s < instants_s.min() < instants_s.max() < until_s + max_wait_s
     assert instants_s.max() < 1.8e9 + SHORT_RETENTION_S / 2
     for later_s in np.quantile(instants_s, [0.1, 0.5, 0.9]):
         later_instants_s = select_instants(times_s, ids, 0, later_s)
@@ -61,9 +62,9 @@ def test_producer_that_is_ten_minutes_behind_shares_its_rows(tmp_path):
     network.run_rounds(3_100)
     assert network.send_rows(create_old_rows(network, 600, 600)) == (len(IDS), 0, 0, 0)
     assert get_status(network).max_lateness_s["labelled"] == pytest.approx(600, abs=1)
-    network.run_rounds(750)
+    network.run_rounds(375)
     assert 0.4 < len(network.shared_rows) / len(IDS) < 0.7  # They have one time, but are spread.
-    network.run_rounds(770)
+    network.run_rounds(395)
     assert list_shared_ids(network) == IDS
 
 
@@ -86,7 +87,7 @@ def test_later_instants_survive_a_restart(tmp_path, event):
         network.restart_learner(0)
     network.run_rounds(300)
     assert_shared_once(network)
-    assert len(network.shared_rows) > 0.75 * len(IDS)
+    assert len(network.shared_rows) > 0.5 * len(IDS)
     assert event == "image" or len(network.shared_rows) + get_status(
         network
     ).skipped_row_count == len(IDS)

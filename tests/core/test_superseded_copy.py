@@ -28,3 +28,8 @@ def test_copy_that_gets_no_model_leaves_after_the_timeout(network):
     network.run_rounds(SUPERSEDED_JOIN_TIMEOUT_TICKS + 1)
     assert learner.has_left_network and learner.scoring_round is None
     assert network.restart_learner(0).has_left_network
+
+
+def test_superseded_copy_schedules_no_row(network):
+    network.learners[0].record_overlap(network.now.wall_s)
+    assert network.send_rows(network.create_rows([1], 10)) == (0, 0, 1, 0)

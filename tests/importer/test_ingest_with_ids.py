@@ -149,13 +149,16 @@ def test_corrected_rejects_file_keeps_ids_and_escaped_values(driver):
     assert driver.ingest_text(format_csv(rows).replace("maybe", "0")) == (0, 3, 0)
 
 
-def test_last_line_counts_the_rows_and_says_what_to_change(driver):
+def test_last_line_counts_the_rows_and_says_what_to_change(driver, cluster):
     rows, late_time_s = create_rows(driver, 9), time.time()
     for row in rows[:2]:
         row["event_time"] = late_time_s
     for row in rows[2:5]:
         row["event_time"] += 3 * 86_400
+    cluster.pause([0])  # Rows that fall due meanwhile get no later instant.
     wait_until(lambda: time.time() > late_time_s + 8)  # The share delay is 5 s.
+    cluster.resume([0])
+    wait_until(lambda: time.time() > late_time_s + 11)
     driver.ingest_text(format_csv(rows + rows[-1:]))
     assert get_sharing_counts(driver) == (4, 2, 3, 1)
     assert re.search(r"raise share_delay_s\.labelled.*--unfence", driver.output_lines[-1])

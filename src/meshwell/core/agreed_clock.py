@@ -53,7 +53,7 @@ class AgreedClock:
         return math.ceil((now.wall_s - self._genesis_time_s) / self.round_interval_s)
 
     def record_start_round(self, schedule_round: int, now: Instant) -> None:
-        """The monotonic clock shows this round, so the rows due in the downtime are late at once."""
+        """The monotonic clock shows this round, so the downtime's rows are late at once."""
         time_s = self._genesis_time_s + (schedule_round - 1) * self.round_interval_s
         self._stored_offset_s = max(self._stored_offset_s, time_s - now.monotonic_s)
 

@@ -47,8 +47,8 @@ UNSHARED_CAUSES = {
     RowOutcome.NO_ID: "they have no id; send transaction_id",
     RowOutcome.NO_TIME: "they have no time; send event_time",
     RowOutcome.BEFORE_FENCE: (
-        "they are too old, from before the first start or the last restore, or from the 26 hours "
-        "after an upgrade from 0.2.0; check event_time, "
+        "they are too old, from before genesis, the first start or the last restore, or from the "
+        "26 hours after an upgrade from 0.2.0; check event_time, "
         "and send history with --local-only or see `meshwell unfence --help`"
     ),
     RowOutcome.FUTURE_TIME: (

@@ -13,7 +13,7 @@ from meshwell.arrays import Float64Array
 
 # Instant k is FIRST_STEP_S * (GROWTH ** (k + phase) - 1) after the row's time. A denser series
 # admits a backlog sooner, but at a higher rate; see journal/later-instants.md.
-FIRST_STEP_S, GROWTH = 2.0, 1.5
+FIRST_STEP_S, GROWTH = 4.0, 1.25
 MAX_LATENESS_S = 26 * 3_600  # The last instant is then days before the id can expire.
 
 
