@@ -78,6 +78,10 @@ def test_late_change_of_the_sign_convention_is_refused(write_input, positive_cou
     assert count_valid_rows(write_input(text.replace("-2.5", "2.5 CR"))) == row_count
 
 
+def test_negative_amount_of_an_invalid_row_does_not_refuse_the_others(write_input):
+    assert count_valid_rows(write_input("amount,is_fraud\n5,0\n-$12.00,pending\n")) == 1
+
+
 @pytest.mark.parametrize("row_count", [1, 3, 500])
 def test_rows_that_are_shifted_into_an_empty_last_column_are_refused(write_input, row_count):
     path = write_input("is_fraud,amount,mcc,merchant_id,memo\n" + "0,2,50,5411,shop,\n" * row_count)

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from meshwell.arrays import Float64Array
+from meshwell.arrays import BoolArray, Float64Array
 from meshwell.features import InvalidInputError, format_value
 from meshwell.importer.chunk import ConvertedColumn
 from meshwell.importer.options import ReadOptions
@@ -91,9 +91,11 @@ def check_midnights(name: str, file_column: str, cells: pa.Array) -> None:
         )
 
 
-def check_signs(name: str, column: ConvertedColumn, unread_columns: Mapping[str, pa.Array]) -> None:
-    """Refuse amounts whose sign may not tell a refund from a purchase."""
-    amounts = column.distinct_values.astype(float)[column.indexes]
+def check_signs(
+    name: str, column: ConvertedColumn, unread_columns: Mapping[str, pa.Array], is_valid: BoolArray
+) -> None:
+    """Refuse valid rows whose amount's sign may not tell a refund from a purchase."""
+    amounts = np.where(is_valid, column.distinct_values.astype(float)[column.indexes], np.nan)
     advice = (
         "export purchases as positive and refunds as negative amounts, or pass --signed-amounts if "
         "they already are"

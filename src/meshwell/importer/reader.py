@@ -264,7 +264,9 @@ class FileReader:
         label_key = keys.get(self.spec.label_column) if self.kind is RowKind.LABELLED else None
         check_omitted_keys(source, required_keys, unread_keys, label_key)
 
-    def _check_qualifiers(self, source: TableChunk, converted: dict[str, ConvertedColumn]) -> None:
+    def _check_qualifiers(
+        self, source: TableChunk, converted: dict[str, ConvertedColumn], is_valid: NDArray[np.bool_]
+    ) -> None:
         unread_columns = self._get_unread_columns(source)
         # The amounts of fraud reports are those of their transactions.
         is_sign_known = self.options.has_signed_amounts or self.kind is RowKind.FRAUD_REPORTS
@@ -279,7 +281,7 @@ class FileReader:
                     name, source.cells[index], unread_columns, options, clocks[name]
                 )
             elif rule.format == "amount" and not is_sign_known:
-                check_signs(name, converted[name], unread_columns)
+                check_signs(name, converted[name], unread_columns, is_valid)
 
     def _encode_chunk(self, original: TableChunk) -> FileChunk:
         self._locate_columns(original.header)
@@ -299,7 +301,6 @@ class FileReader:
         converted = self._converter.convert_columns(
             cells, self._detector.mark, self._derived_hour_names
         )
-        self._check_qualifiers(source, converted)
         rejections, is_valid = dict(source.defects), np.ones(len(source.cells), bool)
         invalid_cells: set[str] = set()
         for name, column in converted.items():
@@ -314,6 +315,7 @@ class FileReader:
                     raise InvalidInputError(f"{self.table.location_unit} {line_number}, {defect}")
                 rejections.setdefault(line_number, defect)
                 is_valid[row_index] = False
+        self._check_qualifiers(source, converted, is_valid)
         invalid_rows = list_rows(original.cells.filter(~is_valid))
         for number, row in zip(source.line_numbers[~is_valid].tolist(), invalid_rows, strict=True):
             if is_repeated_header(row, source.header, number):
