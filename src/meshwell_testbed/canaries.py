@@ -16,7 +16,9 @@ class FrameCanaries:
         self._index_prefix: bytes | None = None
 
     def record_batch(self, batch: EncodedBatch) -> None:
-        if batch.indexes.size >= PREFIX_INDEX_COUNT and batch.id_hashes[0]:
+        if batch.row_count and not batch.indexes[0].any():  # a report without features
+            self._patterns[1:2] = [batch.id_hashes[:1].tobytes()]
+        elif batch.indexes.size >= PREFIX_INDEX_COUNT and batch.id_hashes[0]:
             indexes = batch.indexes.ravel()
             self._index_prefix = indexes[:PREFIX_INDEX_COUNT].tobytes()
             row = indexes[: max(PREFIX_INDEX_COUNT, batch.indexes.shape[1])]

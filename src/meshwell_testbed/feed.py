@@ -75,6 +75,10 @@ class Feed:
         self._position = (first_round, 0)  # The producer index and sequence of the next batch.
         self._restart_generation()
 
+    @property
+    def has_late_reports(self) -> bool:
+        return self._settings.label_delay_s > 0
+
     def add_faults(self, new_faults: Sequence[Fault]) -> None:
         feed_faults = faults.select_faults(new_faults, faults.FeedFault)
         self._faults += [fault for fault in feed_faults if self._member_index in fault.members]

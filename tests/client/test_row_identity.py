@@ -27,8 +27,9 @@ def create_transactions(prefix, row_count=20):
     ]
 
 
-@pytest.mark.parametrize("kind", ["transactions", "fraud_reports"])
-def test_a_known_id_with_other_features_is_reported(client, kind, caplog):
+@pytest.mark.parametrize(("kind", "changed_count"), [("transactions", 5), ("fraud_reports", 0)])
+def test_a_known_id_with_other_features_is_reported(client, kind, changed_count, caplog):
+    """A report takes the features of its transaction."""
     producer, rows = client.create_producer(kind), create_transactions(kind)
     assert producer.send(rows, kind="transactions").changed_row_count == 0
     if kind == "fraud_reports":
@@ -36,8 +37,8 @@ def test_a_known_id_with_other_features_is_reported(client, kind, caplog):
     assert producer.send(rows[:10], kind=kind).changed_row_count == 0
     assert not caplog.records
     rows[15:] = [row | {"amount": 500} for row in rows[15:]]
-    assert producer.send(rows, kind=kind).changed_row_count == 5
-    assert "5 rows have a known transaction_id" in caplog.text
+    assert producer.send(rows, kind=kind).changed_row_count == changed_count
+    assert ("5 rows have a known transaction_id" in caplog.text) == bool(changed_count)
 
 
 def test_a_report_time_is_refused_in_transactions(client):

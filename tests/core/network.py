@@ -4,10 +4,12 @@ import random
 import shutil
 
 import numpy as np
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from meshwell.config import Alliance, RosterEntry, ShareDelays
 from meshwell.core import BatchRequest, Instant, Learner, LearnerSettings, LearnerStore, WriteQueue
+from meshwell.core.records import Checkpoint
+from meshwell.core.recovery import get_identity
 from meshwell.features import BENCHMARK_FEATURES, EncodedBatch
 from meshwell.gossip import decode_frame
 from meshwell.learning import ScheduleSettings
@@ -38,7 +40,13 @@ def create_batch(seed, row_count=20):
 
 
 class Network:
-    def __init__(self, directory, member_count):
+    """With `has_gap`, as after an upgrade, a report with features needs no stored transaction.
+
+    The scheduler's own rules for reports are then all that protects them.
+    """
+
+    def __init__(self, directory, member_count, has_gap=True):
+        self._has_gap = has_gap
         self.directory = directory
         self.alliance = Alliance(
             alliance_id="0" * 32,
@@ -100,11 +108,17 @@ class Network:
         store = self.stores[slot] = LearnerStore(LocalFileSystem(), directory / "data")
         learner_settings = self.create_settings(slot, **settings)
         store.detect_disk_loss(directory / "started", learner_settings, self.now.wall_s)
-        shared_rows = self.shared_rows
+        shared_rows, stored = self.shared_rows, store.recover_state()
+        if self._has_gap:
+            checkpoint = stored.checkpoint or Checkpoint(
+                get_identity(learner_settings, self.alliance)
+            )
+            join = replace(checkpoint.join, gap_end_s=1e20)
+            stored = stored._replace(checkpoint=replace(checkpoint, join=join))
         self.learners[slot] = Learner(
             learner_settings,
             self.alliance,
-            store.recover_state(),
+            stored,
             SeededSource(self._start_count),
             self.read_clock(slot),
             on_rows_shared=lambda ids, labels: shared_rows.extend(
@@ -136,7 +150,7 @@ class Network:
         return self.start_learner(slot, **settings)
 
     def execute_writes(self, slot):
-        for queue in WriteQueue:
+        for queue in (*WriteQueue, WriteQueue.BATCH_LOG):  # A search can release a batch.
             while (slot, queue) not in self.stalled_queues and (
                 write := self.learners[slot].take_write(queue)
             ):

@@ -37,7 +37,7 @@ def test_retry_gets_the_counts_of_the_first_receipt(network, event):
         for row_count in rng.integers(1, 40, 8)
     ]
     expected = [astuple(network.submit_batch(0, *item))[3:] for item in enumerate(batches)]
-    assert np.sum(expected, axis=0).all()
+    assert np.sum(expected, axis=0)[:5].all()
     if "checkpoint" in event:
         network.learners[0].request_checkpoint()
         network.execute_writes(0)

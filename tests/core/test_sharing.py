@@ -10,7 +10,7 @@ from meshwell.core import LearnerState, Outcome, PauseReason, WriteQueue, decode
 from meshwell.features import LabelCode
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import id_memory, row_buffer
-from meshwell.storage import LocalFileSystem, read_ledger
+from meshwell.storage import LocalFileSystem, read_ledger, transaction_store
 from tests.core.network import DELAY_S, ROUND_INTERVAL_S, create_batch
 
 DAY_S = 86_400
@@ -77,6 +77,7 @@ def test_restart_loses_only_the_rows_that_fall_due_meanwhile(
         monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 1_000)
     else:  # The first table is frozen after a random share of this count, of at least 1/64.
         monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 2**20)
+        monkeypatch.setattr(transaction_store, "MAX_CHECKPOINT_ROW_COUNT", 2**20)
     ids, offsets_s = np.arange(1, 10_001), np.random.default_rng(0).uniform(0, 40, 10_000)
     rows = network.create_rows(ids, offsets_s)
     for part in np.array_split(ids - 1, 7):

@@ -57,7 +57,7 @@ def test_steps_give_the_same_answers_and_model(tmp_path, monkeypatch, step_row_c
         return results, status.transaction_count, status.fraud_report_count, model_state
 
     expected = apply_batches("whole", 300)
-    assert all(map(any, list(zip(*expected[0], strict=True))[3:]))
+    assert all(map(any, list(zip(*expected[0], strict=True))[3:8]))
     assert apply_batches("steps", step_row_count) == expected
 
 

@@ -125,8 +125,7 @@ def test_one_report_that_differs_from_a_known_transaction_is_refused(member):
     assert "1 of 60 compared reports, first line 5" in result.output
     assert "'txn_count_1h'" in result.output
     result, report_count = member.ingest_rows(reports, "fraud_reports", "--allow-differences")
-    assert (result.exit_code, report_count) == (1, 60)
-    assert "1 rows have a transaction_id" in result.output
+    assert (result.exit_code, report_count) == (0, 60)  # They take their transactions' features.
 
 
 @pytest.mark.parametrize("is_known", [True, False])

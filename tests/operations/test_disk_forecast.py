@@ -10,15 +10,18 @@ from meshwell.operations.findings import OK, WARNING
 @pytest.mark.parametrize(
     ("kind", "has_late_reports", "severity", "text"),
     [
-        ("transactions", True, OK, "17.0 GB of disk and 1.5 GB of memory"),
+        ("transactions", True, WARNING, "1044.7 GB of disk and 1.5 GB of memory"),
         ("labelled", False, OK, "17.0 GB of disk and 1.5 GB of memory"),
-        ("labelled", True, WARNING, "129.7 GB of disk"),
+        ("labelled", True, WARNING, "1157.4 GB of disk"),
     ],
 )
 def test_forecast_follows_the_feed(tmp_path, monkeypatch, kind, has_late_reports, severity, text):
     monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=20e9))
     config = SimpleNamespace(
-        member_id="a", has_late_reports=has_late_reports, data_directory=tmp_path
+        member_id="a",
+        has_late_reports=has_late_reports,
+        dispute_horizon_days=120,
+        data_directory=tmp_path,
     )
     member = SimpleNamespace(declared_rate=1_500.0)
     alliance = SimpleNamespace(get_member=lambda _: member, features=BENCHMARK_FEATURES)

@@ -15,6 +15,7 @@ from unittest.mock import patch
 import click
 
 from meshwell.privacy import id_memory, row_buffer
+from meshwell.storage import transaction_store
 from meshwell_testbed.assessment import RECOVERY_ROUNDS
 from meshwell_testbed.checker import Violation
 from meshwell_testbed.cores import count_usable_cores
@@ -40,10 +41,12 @@ def create_settings(seed):
 
 
 def run_seed(seed, faults=None, **changes):
-    """The limits are scaled down, so that ids and waiting rows move to segment files."""
+    """The limits are scaled down, so that all stored ids and rows move to segment files."""
     with (
         patch.object(id_memory, "FREEZE_ENTRY_COUNT", 500),
         patch.object(row_buffer, "FLUSH_ROW_COUNT", 200),
+        patch.object(transaction_store, "FLUSH_ROW_COUNT", 1_000),
+        patch.object(transaction_store, "FAN_IN", 4),
     ):
         return run_simulation(replace(create_settings(seed), **changes), faults=faults)
 

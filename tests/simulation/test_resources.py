@@ -1,4 +1,4 @@
-"""Nothing but the ledger and the stored ids grows with the length of a run."""
+"""Nothing but the ledger and the stored ids grows with a run without late reports."""
 
 import gc
 import multiprocessing
@@ -6,6 +6,7 @@ import os
 import pickle
 import tracemalloc
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -62,6 +63,12 @@ def measure_periods():
     The limits are scaled down for the rest of the process, so that one period reaches each of them.
     """
     monkeypatch = pytest.MonkeyPatch()
+    create_settings = SimulationSettings.create_learner_settings
+    monkeypatch.setattr(
+        SimulationSettings,
+        "create_learner_settings",
+        lambda *arguments: replace(create_settings(*arguments), has_late_reports=False),
+    )
     monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_TICKS", 50)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)

@@ -30,6 +30,7 @@ DEFAULT_PEER_LISTEN_ADDRESS = "0.0.0.0:7400"
 DEFAULT_API_LISTEN_ADDRESS = "127.0.0.1:7401"
 TOKEN_PATTERN = re.compile(r"[A-Za-z0-9._~+/=-]{16,256}")
 DAY_S = 86_400
+DEFAULT_DISPUTE_HORIZON_DAYS, MAX_DISPUTE_HORIZON_DAYS = 120, 1_000
 MAX_SHARE_DELAY_S = 180 * DAY_S
 # The age of the oldest row that a feed delivers. A nightly export may skip a three-day weekend.
 FEED_SHARE_DELAYS_S = {"live": 60, "hourly": 3 * 3_600, "nightly": 5 * DAY_S, "weekly": 10 * DAY_S}
@@ -76,10 +77,12 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     delta: float = DEFAULT_DELTA
     noise_multiplier: float | None = None  # None: the learner calibrates it from epsilon_cap.
     share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS
-    # False remembers labelled rows for 7 days instead of 60, which takes a seventh of the disk and
-    # memory, but fences reports that arrive later. Set it for a large feed of labelled rows alone.
-    # See journal/id-store.md.
+    # False stores no labelled row for a later report, and remembers its id for 7 days instead of
+    # 60. That takes a fiftieth of the disk, but a report on such a row then needs its features. Set
+    # it for a large feed of labelled rows alone. See journal/id-store.md.
     has_late_reports: bool = True
+    # How long after its arrival a transaction is stored for reports, and a report waits for one.
+    dispute_horizon_days: int = DEFAULT_DISPUTE_HORIZON_DAYS
     # For synthetic data only: shares rows without a time, again each time that they are submitted.
     is_test_member: bool = False
     # For the benchmark only: shares undecided columns, which exceeds the cap unless each row's
@@ -110,6 +113,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         check_listen_addresses(self.peer_listen_address, self.api_listen_address)
         if (self.api_certificate_path is None) != (self.api_key_path is None):
             raise ConfigError("api_certificate_path and api_key_path: set both or neither")
+        check_range("dispute_horizon_days", self.dispute_horizon_days, 1, MAX_DISPUTE_HORIZON_DAYS)
         check_range("minimum_alliance_version", self.minimum_alliance_version, 1, 1e9)
         for member_id in self.blocked_members:
             check_member_id("blocked_members", member_id)

@@ -1,12 +1,13 @@
 """The contents of the batch log and its checkpoint. Arrays are little-endian bytes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from meshwell.core.report_join import JoinState, Report
 from meshwell.features import EncodedBatch, LabelCode, RowKind
 from meshwell.local_model.formats import State, pack_state
 from meshwell.native._storage import pack_table, unpack_table
@@ -14,6 +15,7 @@ from meshwell.privacy import SchedulerState, StoredWindows
 from meshwell.storage.records import Count, RecordError, UnixTime, encode_record
 
 MAP_32_CODE = b"\xdf"  # MessagePack: a map, whose big-endian entry count follows
+JOIN_PRODUCER_ID = ""  # of a batch of reports whose transactions arrived after them
 
 
 class BatchRecord(msgspec.Struct, array_like=True, tag=0):
@@ -33,6 +35,9 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     report_times: bytes = b""  # `reported_at`, in a batch of reports
     id_times: bytes = b""  # This and `passed_times_s` are as in `TimedBatch`.
     passed_times_s: tuple[UnixTime, UnixTime] = (0.0, 0.0)
+    # As in `JoinResult`. The rows above are the joined ones, so that a replay reads no segment.
+    waiting_reports: Sequence[Report] = ()
+    gap_row_indexes: Sequence[int] = ()
 
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""
@@ -96,6 +101,8 @@ def encode_log_record(record: msgspec.Struct) -> bytes:
         record.report_times and pack_table(record.report_times, b"\x08"),
         record.id_times,
         record.passed_times_s,
+        record.waiting_reports,
+        record.gap_row_indexes,
     )
     return encode_record(packed)
 
@@ -134,6 +141,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     window_plan: bytes = b""  # from `SharedModel.encode_windows`
     snapshot_summary: bytes = b""
     feed_profile: bytes = b""
+    join: JoinState = JoinState()
 
 
 def encode_checkpoint(

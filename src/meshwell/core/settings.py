@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from meshwell.config import MemberConfig, ShareDelays
-from meshwell.config.member import DEFAULT_SHARE_DELAYS
+from meshwell.config.member import DEFAULT_DISPUTE_HORIZON_DAYS, DEFAULT_SHARE_DELAYS
 from meshwell.features import RowKind
 from meshwell.features.column_policy import ColumnPolicy
 from meshwell.privacy import LedgerRecord, calibrate_noise_multiplier, compute_mu_limit
@@ -24,6 +24,7 @@ class LearnerSettings:
     is_test_member: bool = False  # is unfenced at each start, unless its disk was ever lost
     has_late_reports: bool = True
     column_policy: ColumnPolicy = SYNTHETIC_COLUMN_POLICY
+    dispute_horizon_days: int = DEFAULT_DISPUTE_HORIZON_DAYS
 
     @classmethod
     def from_config(cls, config: MemberConfig) -> Self:
@@ -37,6 +38,7 @@ class LearnerSettings:
             config.is_test_member,
             config.has_late_reports,
             config.column_policy,
+            dispute_horizon_days=config.dispute_horizon_days,
         )
 
     def list_share_delays(self) -> tuple[float, ...]:

@@ -80,6 +80,7 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     loss_fraud_count: float = 0.0  # among those rows
     loss_age_s: float | None = None  # since the newest of them arrived, if that is known
     fraud_report_count: int = 0  # reports and retractions in the local model
+    unmatched_report_count: int = 0  # ids whose reports or retractions wait for their transaction
     # Totals of `row_counts` over the kinds.
     scheduled_row_count: int = 0
     late_row_count: int = 0

@@ -16,7 +16,7 @@ from meshwell.features.csv_layout import (
     describe_joined_rows,
     is_summary_row,
 )
-from meshwell.features.errors import InputTooLargeError, InvalidInputError
+from meshwell.features.errors import AbsentColumnsError, InputTooLargeError, InvalidInputError
 from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_ROW_COUNT, check_name_lengths
 from meshwell.features.rules import NATIVE_DECIMAL_MARKS
 from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value
@@ -103,7 +103,7 @@ def _find_header(schema: RowSchema, body: bytes) -> Generator[None, None, tuple[
         yield
     if most_positions:
         schema.require_columns(most_positions)
-    raise InvalidInputError(
+    raise AbsentColumnsError(
         f"the CSV body has no header with the columns {', '.join(sorted(required_names))}, "
         "separated by commas, semicolons, tabs or bars"
     )

@@ -4,6 +4,7 @@ import codecs
 import re
 from collections.abc import Collection, Generator, Mapping, Sequence
 from contextlib import suppress
+from functools import cached_property
 from operator import itemgetter
 from typing import Any
 
@@ -14,6 +15,7 @@ from meshwell.features.collisions import CollisionTracker
 from meshwell.features.columns import Columns, ColumnValues, convert_column
 from meshwell.features.csv_body import encode_csv_body
 from meshwell.features.errors import (
+    AbsentColumnsError,
     InputTooLargeError,
     InvalidInputError,
     UnsupportedMediaTypeError,
@@ -38,7 +40,7 @@ class RowEncoder:
     """Maps rows to one parameter index per field, as `spec` prescribes.
 
     With `kind` None, for scoring, only features are read. Other columns are ignored. Bad input
-    raises InvalidInputError.
+    raises InvalidInputError. Fraud reports have no features if their table lacks a required one.
     """
 
     def __init__(self, spec: FeatureSpec, collisions: CollisionTracker | None = None) -> None:
@@ -49,11 +51,19 @@ class RowEncoder:
                 self._schemas[kind] = schema.track_collisions(collisions.table)
         self._json_encoders = {kind: JsonEncoder(item) for kind, item in self._schemas.items()}
 
+    @cached_property
+    def _featureless_schema(self) -> RowSchema:
+        return RowSchema(self.spec, RowKind.FRAUD_REPORTS, has_features=False)
+
     def encode_columns(
         self, columns: Columns, kind: RowKind | None = RowKind.LABELLED
     ) -> EncodedBatch:
         """Encode a mapping from column name to values."""
         schema = self._schemas[kind]
+        if kind == RowKind.FRAUD_REPORTS and not all(
+            map(columns.__contains__, schema.required_names)
+        ):
+            schema = self._featureless_schema
         sources = [
             convert_column(rule.name, columns[rule.name], rule.role is not Role.NUMBER)
             if rule.name in columns
@@ -95,9 +105,27 @@ class RowEncoder:
             raise UnsupportedMediaTypeError(
                 f"the body is a {file_format} file: send uncompressed JSON or CSV"
             )
-        if content_type == "application/json" or _is_json(body, content_type):
-            return self._json_encoders[kind].encode_body(body)
-        return _encode_csv(self._schemas[kind], body, content_type)
+        if is_json := content_type == "application/json" or _is_json(body, content_type):
+            steps = self._json_encoders[kind].encode_body(body)
+        else:
+            steps = _encode_csv(self._schemas[kind], body, content_type)
+        if kind == RowKind.FRAUD_REPORTS:
+            return self._encode_reports(steps, body, content_type, is_json)
+        return steps
+
+    def _encode_reports(
+        self,
+        steps: Generator[None, None, PackedBatch],
+        body: bytes,
+        content_type: str,
+        is_json: bool,
+    ) -> Generator[None, None, PackedBatch]:
+        """Repeat `steps` without the features if a required column is absent."""
+        with suppress(AbsentColumnsError):
+            return (yield from steps)
+        if is_json:
+            return (yield from JsonEncoder(self._featureless_schema).encode_body(body))
+        return (yield from _encode_csv(self._featureless_schema, body, content_type))
 
 
 def _is_json(body: bytes, content_type: str) -> bool:
@@ -148,7 +176,5 @@ def _encode_sources(schema: RowSchema, sources: Sequence[ColumnValues]) -> Encod
         block = tuple([values[start : start + ROWS_PER_CONVERSION] for values in sources])
         codes = np.empty((len(block), len(block[0])), np.uint64)
         _encoder.convert_columns(schema.native_columns, codes, convert_deferred, block, ord("."))
-        if schema.kind == RowKind.FRAUD_REPORTS:
-            schema.check_report_features(codes, start)
         batches.append(schema.create_batch(codes, 0, codes.shape[1]))
     return concatenate_batches(batches)

@@ -44,6 +44,10 @@ class InvalidValueError(InvalidInputError):
         super().__init__(f"row {row_index + 1}, column {column!r}: {reason}")
 
 
+class AbsentColumnsError(InvalidInputError):
+    """A header or an object of columns lacks required columns. No single row causes this."""
+
+
 class HeaderNotFoundError(InvalidInputError):
     """No line near the start of CSV input has any of the expected column names."""
 

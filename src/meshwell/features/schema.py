@@ -19,7 +19,7 @@ from meshwell.features.batch import (
     PackedBatch,
     RowKind,
 )
-from meshwell.features.errors import InvalidInputError, InvalidValueError
+from meshwell.features.errors import AbsentColumnsError, InvalidInputError, InvalidValueError
 from meshwell.features.limits import MAX_ROW_COUNT, check_name_lengths, check_row_count
 from meshwell.features.rules import Codes, ColumnRule, LabelRule, NumberRule
 from meshwell.features.spec import FeatureSpec, Field
@@ -121,17 +121,18 @@ _PackedColumns = tuple[bytes, bytes, bytes, bytes, bytes]
 class RowSchema:
     """A specification compiled for one kind of row, or for scoring if `kind` is None.
 
-    Its codes are uint64, indexed by column and then by row.
+    Its codes are uint64, indexed by column and then by row. Without `has_features`, which only
+    fraud reports may lack, it reads no feature column.
     """
 
-    def __init__(self, spec: FeatureSpec, kind: RowKind | None) -> None:
+    def __init__(self, spec: FeatureSpec, kind: RowKind | None, has_features: bool = True) -> None:
         self.kind = kind
-        feature_names = spec.column_names
+        feature_names, fields = (spec.column_names, spec.fields) if has_features else ((), ())
         self.rules = [_create_feature_rule(spec, name) for name in feature_names]
         self.feature_keys = {rule.name: _list_source_keys(rule) for rule in self.rules}
-        self._missing_codes = np.array([[x.compute_code(None)] for x in self.rules], np.uint64)
+        self._missing_codes = np.array([x.compute_code(None) for x in self.rules], np.uint64)
         for rule in _create_kind_rules(spec.label_column, RowKind(kind)) if kind else ():
-            if rule.name in feature_names:  # Version 1 did not reserve these names.
+            if rule.name in spec.column_names:  # Version 1 did not reserve these names.
                 rule.name = f"row_{rule.name}"
             self.rules.append(rule)
         self.column_names = tuple(rule.name for rule in self.rules)
@@ -145,7 +146,7 @@ class RowSchema:
                     field.is_small,
                     array("H", map(feature_names.index, field.columns)).tobytes(),
                 )
-                for field in spec.fields
+                for field in fields
             ),
             len(feature_names),
             kind or "",
@@ -161,15 +162,25 @@ class RowSchema:
 
     def require_columns(self, present_columns: Container[str]) -> None:
         """Raise an error that names every required column that is not in `present_columns`."""
-        self.check_absent_columns([rule for rule in self.rules if rule.name not in present_columns])
+        absent_rules = [rule for rule in self.rules if rule.name not in present_columns]
+        if self.kind == RowKind.FRAUD_REPORTS:  # An error in a report's own columns is final.
+            own_rules = [rule for rule in absent_rules if rule.name not in self.feature_keys]
+            self.check_absent_columns(own_rules, "in a fraud report, ")
+        self.check_absent_columns(absent_rules)
 
     def check_row_keys(self, row_index: int, keys: Collection[str]) -> None:
-        """An absent feature is missing, unless an unused key may hold it or all the features."""
+        """An absent feature is missing, unless an unused key may hold it or all the features.
+
+        A fraud report needs no feature.
+        """
         absent_rules = [rule for rule in self.rules if rule.name not in keys]
         unused_names = [str(key) for key in keys if key not in self.column_names]
         check_name_lengths(unused_names)
         unused_keys = set(map(normalize_column_name, unused_names))
-        if not unused_keys or any(name in keys for name in self.feature_keys):
+        has_features = any(name in keys for name in self.feature_keys)
+        if self.kind == RowKind.FRAUD_REPORTS and not has_features:
+            unused_keys.clear()
+        if not unused_keys or has_features:
             absent_rules = [
                 rule
                 for rule in absent_rules
@@ -183,7 +194,7 @@ class RowSchema:
             message = f"{prefix}required columns are absent: {', '.join(names)}"
             if self.kind == RowKind.LABELLED and isinstance(absent_rules[-1], LabelRule):
                 message += "; rows without a label need kind 'transactions' or 'fraud_reports'"
-            raise InvalidInputError(message)
+            raise InvalidInputError(message) if prefix else AbsentColumnsError(message)
         if len(absent_rules) == len(self.rules):
             raise InvalidInputError("the input has no column of the feature specification")
 
@@ -226,6 +237,8 @@ class RowSchema:
         columns = _encoder.pack_codes(
             self._layout, codes, len(codes), start, stop, self._collision_table
         )
+        if self.kind == RowKind.FRAUD_REPORTS:
+            columns = self._clear_absent_features(columns, codes[:, start:stop])
         writable_columns = cast(_PackedColumns, map(bytearray, columns))
         return PackedBatch(stop - start, self._field_count, *writable_columns).unpack_columns()
 
@@ -233,8 +246,6 @@ class RowSchema:
         self, codes: bytearray, row_count: int, earlier_id_hashes: dict[int, EarlierIdHash]
     ) -> Generator[None, None, PackedBatch]:
         """Return the first `row_count` rows, in steps."""
-        if self.kind == RowKind.FRAUD_REPORTS:
-            self.check_report_features(self.view_codes(codes)[:, :row_count], 0)
         layout, column_count, table = self._layout, len(self.rules), self._collision_table
         stop = row_count if row_count < STEP_ROW_COUNT else STEP_ROW_COUNT
         columns = _encoder.pack_codes(layout, codes, column_count, 0, stop, table)
@@ -246,18 +257,19 @@ class RowSchema:
                 stop = min(row_count, start + STEP_ROW_COUNT)
                 parts.append(_encoder.pack_codes(layout, codes, column_count, start, stop, table))
             columns = tuple(map(b"".join, zip(*parts, strict=True)))
+        if self.kind == RowKind.FRAUD_REPORTS:
+            columns = self._clear_absent_features(columns, self.view_codes(codes)[:, :row_count])
         return PackedBatch(
             row_count, self._field_count, *cast(_PackedColumns, columns), earlier_id_hashes
         )
 
-    def check_report_features(self, codes: Codes, first_row_index: int) -> None:
-        """Refuse a report without features, which would add a fraud to every missing value."""
-        is_empty = (codes[: len(self._missing_codes)] == self._missing_codes).all(axis=0)
-        if is_empty.any():
-            raise InvalidInputError(
-                f"row {first_row_index + is_empty.argmax() + 1}: every feature is missing; "
-                "a fraud report must repeat the features of its transaction"
-            )
+    def _clear_absent_features(self, columns: Sequence[bytes], codes: Codes) -> tuple[bytes, ...]:
+        """Set to 0 all indexes of each report in which every feature is missing."""
+        has_features = (self._missing_codes != codes[: len(self._missing_codes)].T).any(axis=1)
+        indexes = np.zeros((len(has_features), self._field_count), np.uint16)
+        if has_features.any():
+            indexes = np.ndarray(indexes.shape, np.uint16, columns[0]) * has_features[:, None]
+        return indexes.tobytes(), *columns[1:]
 
 
 get_row_schema = functools.lru_cache(maxsize=32)(RowSchema)

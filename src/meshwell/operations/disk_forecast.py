@@ -1,4 +1,4 @@
-"""Predicts the disk and memory that a member's ids and waiting rows need at its declared rate."""
+"""Predicts the disk and memory that a member's stored rows and ids need at its declared rate."""
 
 import shutil
 from contextlib import suppress
@@ -11,6 +11,7 @@ from meshwell.operations.findings import OK, WARNING, Finding
 from meshwell.privacy.id_retention import IdRetention
 from meshwell.privacy.row_buffer import create_row_dtype
 from meshwell.storage.segments import SEGMENT_PATTERN
+from meshwell.storage.transaction_segments import MAX_DATA_FILE_COUNT, create_transaction_dtype
 
 # From `benchmarks/id_store.py replay`, per id of the retention period and one more day.
 DISK_BYTES_PER_ID, MEMORY_BYTES_PER_ID = 16.4, 1.42
@@ -28,14 +29,22 @@ def check_disk_forecast(
     )
     retention_s = IdRetention(not config.has_late_reports).get_retention_s(kind)
     id_count = rate * (retention_s + DAY_S + delay_s)
-    row_bytes = create_row_dtype(len(alliance.features.field_sizes)).itemsize
-    disk_bytes = DISK_BYTES_PER_ID * id_count + row_bytes * rate * delay_s
+    field_count = len(alliance.features.field_sizes)
+    disk_bytes = (
+        DISK_BYTES_PER_ID * id_count + create_row_dtype(field_count).itemsize * rate * delay_s
+    )
+    if is_stored := config.has_late_reports or kind is RowKind.TRANSACTIONS:
+        row_bytes = create_transaction_dtype(field_count).itemsize * (1 + 1 / MAX_DATA_FILE_COUNT)
+        # The horizon ends with a day, and a merge copies up to one more.
+        disk_bytes += row_bytes * rate * ((config.dispute_horizon_days + 2) * DAY_S + delay_s)
     message = (
         f"{rate:g} rows/s of kind {kind} will need {disk_bytes / 1e9:.1f} GB of disk and "
         f"{MEMORY_BYTES_PER_ID * id_count / 1e9:.1f} GB of memory"
     )
+    if is_stored:
+        message += f" with dispute_horizon_days = {config.dispute_horizon_days}"
     if kind is RowKind.LABELLED and config.has_late_reports:
-        message += ", or a seventh with has_late_reports = false"
+        message += "; a feed without fraud reports needs far less with has_late_reports = false"
     available_bytes = shutil.disk_usage(config.data_directory).free
     for path in config.data_directory.glob(SEGMENT_PATTERN):
         with suppress(FileNotFoundError):  # The learner has removed it meanwhile.

@@ -122,7 +122,11 @@ class SimulatedProducer:
         self._remaining_batch_count -= 1
         self._add_entry(batch.create_entry(self._get_time(), self.feed.get_due_time(batch.round)))
         cursor = f"{records.CANARY_TEXT}-{batch.round}"
-        request = BatchRequest(batch.producer_id, batch.sequence, cursor, convert_batch(batch))
+        rows = convert_batch(batch)
+        if batch.kind is RowKind.FRAUD_REPORTS and self.feed.has_late_reports:  # two fields only
+            rows = EncodedBatch(0 * rows.indexes, rows.labels, rows.id_hashes, rows.event_times)
+            rows.transaction_times = np.full(rows.row_count, np.nan)
+        request = BatchRequest(batch.producer_id, batch.sequence, cursor, rows)
         learner.submit_batch(request, partial(self._finish_batch, batch))
         return True
 

@@ -128,6 +128,8 @@ class SimulationSettings(JobSettings):
             DEFAULT_DELTA,
             member.noise_multiplier,
             share_delay_s=ShareDelays(*[self.get_share_delay_s()] * 3),
+            # As in the benchmark. The simulated disks of a large alliance would not fit in memory.
+            has_late_reports=self.is_small or self.label_delay_s > 0,
         )
 
     def create_alliance(self, workload: RowSource) -> Alliance:

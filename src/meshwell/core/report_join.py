@@ -1,0 +1,286 @@
+"""Joins each fraud report and retraction with the transaction that has its id.
+
+A report that has no transaction waits here. Like the store, the waiting reports follow from the
+batch log. What happens to a report depends only on rows with its id, the clocks and the settings.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from itertools import compress
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from meshwell.features import EncodedBatch, LabelCode, PackedBatch
+from meshwell.features.batch import EarlierIdHash
+from meshwell.privacy.id_memory import DAY_S, MAX_DAY
+from meshwell.storage.records import Count, UnixTime
+from meshwell.storage.segments import SegmentDirectory, SegmentTask
+from meshwell.storage.transaction_segments import Rows
+from meshwell.storage.transaction_store import Search, TransactionStore, TransactionStoreState
+
+MAX_WAITING_REPORT_COUNT = 200_000  # Beyond it, batches are refused. No report is evicted.
+MAX_TIME_LEAD_S = DAY_S  # As in the local model, a time further after its arrival is missing.
+TRANSACTION = LabelCode.TRANSACTION.value
+TRANSACTION_CODES = bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD, TRANSACTION])
+
+
+class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A report or retraction, without the columns that its transaction supplies."""
+
+    id_hash: int
+    reported_at_s: UnixTime | None
+    label: int
+    is_local_only: bool
+    arrival_day: Count
+    earlier_id_hash: int = 0  # as in `EarlierIdHash`
+    declaration_id: str = ""  # that covered it on arrival. It ends with the process.
+
+    @property
+    def content(self) -> tuple[float | None, int, bool]:
+        """Equal for a report and its resent copy."""
+        return self.reported_at_s, self.label, self.is_local_only
+
+
+class JoinState(msgspec.Struct, frozen=True, array_like=True):
+    # The learner may have trained on transactions until this time without storing them. None means
+    # until now, as in the checkpoint of a release that had no store.
+    gap_end_s: UnixTime | None = None
+    store: TransactionStoreState = TransactionStoreState()
+    waiting_reports: list[Report] = []
+    arrived_transactions: dict[int, bytes] = {}  # by id hash, stored rows that reports wait for
+
+
+class JoinResult(NamedTuple):
+    """`rows` has the indexes and times of its transactions. An untimed one's is -`arrival_s`."""
+
+    rows: PackedBatch
+    own_times: bytes  # the transactions' times for the scheduler, in which a missing one is NaN
+    # For a producer's batch, the reports that have no transaction. Otherwise, those of `rows`.
+    reports: list[Report]
+    gap_row_indexes: list[int]  # in `rows`, of the reports that have their own features
+
+
+def _get_day(time_s: float) -> int:
+    return int(min(max(time_s / DAY_S, 1), MAX_DAY))
+
+
+def _pack_rows(rows: EncodedBatch, earlier_id_hashes: Sequence[int]) -> PackedBatch:
+    hashes = {i: EarlierIdHash(value, False) for i, value in enumerate(earlier_id_hashes) if value}
+    return replace(rows.pack_columns(), earlier_id_hashes=hashes)
+
+
+def _list_earlier_id_hashes(reports: PackedBatch) -> list[int]:
+    hashes = reports.earlier_id_hashes or {}
+    return [hashes[index].value if index in hashes else 0 for index in range(reports.row_count)]
+
+
+class ReportJoin:
+    def __init__(
+        self,
+        state: JoinState,
+        directory: SegmentDirectory,
+        field_count: int,
+        create_segment_id: Callable[[], int],
+        horizon_day_count: int,
+        has_late_reports: bool,
+        wall_s: float,
+    ) -> None:
+        self.store = TransactionStore(state.store, directory, field_count, create_segment_id)
+        self._horizon_day_count, self._has_late_reports = horizon_day_count, has_late_reports
+        self._gap_end_s = wall_s if state.gap_end_s is None else state.gap_end_s
+        if not has_late_reports:
+            self._gap_end_s = math.inf
+        self._first_day = 1  # Rows that arrived earlier have expired.
+        self._waiting: dict[int, dict[object, Report]] = {}  # by id hash and by content
+        self._waiting_count = 0
+        self._arrived_transactions = dict(state.arrived_transactions)
+        self.add_waiting_reports(state.waiting_reports)
+
+    @property
+    def unmatched_id_count(self) -> int:
+        return len(self._waiting)
+
+    @property
+    def has_released_reports(self) -> bool:
+        return bool(self._arrived_transactions)
+
+    def advance_time(self, expiry_limit_s: float) -> None:
+        """Expire the transactions and reports that arrived a horizon before `expiry_limit_s`."""
+        if (first_day := _get_day(expiry_limit_s) - self._horizon_day_count) > self._first_day:
+            self._first_day = first_day
+            self.remove_waiting_reports(
+                [
+                    report
+                    for report in self._list_waiting_reports()
+                    if report.arrival_day < first_day
+                    and report.id_hash not in self._arrived_transactions
+                ]
+            )
+
+    def add_transactions(self, rows: PackedBatch, training_labels: bytes, arrival_s: float) -> None:
+        """Store the rows of a durable batch of transactions or labelled rows.
+
+        `training_labels` shows which ids are new. The others are in the store, except after a gap.
+        """
+        is_stored = self._has_late_reports or rows.labels[0] == TRANSACTION
+        if not (is_stored or self._waiting):
+            return
+        batch = rows.unpack_columns()
+        times_s = batch.transaction_times
+        times_s = np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
+        stored_rows = self.store.create_rows(
+            batch.id_hashes, times_s, batch.indexes, _get_day(arrival_s)
+        )
+        is_kept = batch.id_hashes != 0 if is_stored else np.zeros(rows.row_count, bool)
+        has_duplicates = training_labels.translate(None, TRANSACTION_CODES)
+        if has_duplicates and arrival_s - self._horizon_day_count * DAY_S > self._gap_end_s:
+            is_kept &= np.frombuffer(training_labels, np.uint8) <= TRANSACTION
+        if self._waiting:
+            is_kept[self._release_reports(batch.id_hashes.tolist(), stored_rows)] = True
+        self.store.add_rows(stored_rows if is_kept.all() else stored_rows.compress(is_kept))
+
+    def add_gap_rows(self, reports: EncodedBatch, arrival_s: float) -> None:
+        """Store reports that have their own features in place of their transactions."""
+        stored_rows = self.store.create_rows(
+            reports.id_hashes, reports.transaction_times, reports.indexes, _get_day(arrival_s)
+        )
+        self._release_reports(reports.id_hashes.tolist(), stored_rows)
+        self.store.add_rows(stored_rows)
+
+    def add_waiting_reports(self, reports: Sequence[Report]) -> None:
+        for report in reports:
+            id_reports = self._waiting.setdefault(report.id_hash, {})
+            self._waiting_count += report.content not in id_reports
+            id_reports[report.content] = report
+
+    def remove_waiting_reports(self, reports: Sequence[Report]) -> None:
+        for report in reports:
+            id_reports = self._waiting.get(report.id_hash, {})
+            self._waiting_count -= id_reports.pop(report.content, None) is not None
+            if not id_reports:
+                self._waiting.pop(report.id_hash, None)
+                self._arrived_transactions.pop(report.id_hash, None)
+
+    def end_declarations(self) -> None:
+        """Call after the replay."""
+        reports = [report for report in self._list_waiting_reports() if report.declaration_id]
+        self.add_waiting_reports([replace(report, declaration_id="") for report in reports])
+
+    def count_free_entries(self) -> int:
+        return MAX_WAITING_REPORT_COUNT - self._waiting_count
+
+    def count_new_entries(self, reports: Sequence[Report]) -> int:
+        return sum(item.content not in self._waiting.get(item.id_hash, ()) for item in reports)
+
+    def start_search(self, reports: PackedBatch) -> Search:
+        """A transaction may be stored under the hash that an earlier release gave to its id."""
+        earlier_hashes = [item.value for item in (reports.earlier_id_hashes or {}).values()]
+        id_hashes = np.frombuffer(reports.id_hashes, np.uint64)
+        return self.store.start_search(np.append(id_hashes, np.array(earlier_hashes, np.uint64)))
+
+    def join_reports(
+        self,
+        reports: PackedBatch,
+        search: Search,
+        is_local_only: bool,
+        declaration_id: str,
+        arrival_s: float,
+    ) -> JoinResult:
+        """Call with a complete `search`. No transaction may be logged before the result is."""
+        batch, row_count = reports.unpack_columns(), reports.row_count
+        found_rows, earlier_hashes = (
+            self.store.finish_search(search),
+            _list_earlier_id_hashes(reports),
+        )
+        for offset, index in enumerate(reports.earlier_id_hashes or (), row_count):
+            if found_rows["day"][offset] > found_rows["day"][index]:
+                found_rows[index] = found_rows[offset]
+        found_rows = found_rows[:row_count]
+        is_found = found_rows["day"] >= self._first_day
+        first_times_s = batch.transaction_times
+        first_times_s = np.where(
+            np.isnan(first_times_s), arrival_s - self._horizon_day_count * DAY_S, first_times_s
+        )
+        has_id = batch.id_hashes != 0
+        is_in_gap = ~is_found & batch.indexes.any(axis=1) & (first_times_s <= self._gap_end_s)
+        is_joined = is_found | is_in_gap | ~has_id
+        times_s = np.where(is_found, found_rows["time_s"], batch.transaction_times)
+        rows = EncodedBatch(
+            np.where(is_found[:, None], found_rows["indexes"], batch.indexes),
+            batch.labels,
+            batch.id_hashes,
+            batch.event_times,
+            times_s,
+        )
+        unmatched_reports = [
+            Report(
+                batch.id_hashes.item(index),
+                None if math.isnan(time_s := batch.event_times.item(index)) else time_s,
+                batch.labels.item(index),
+                is_local_only,
+                _get_day(arrival_s),
+                earlier_hashes[index],
+                declaration_id,
+            )
+            for index in np.flatnonzero(~is_joined).tolist()
+        ]
+        return JoinResult(
+            _pack_rows(rows.select_rows(is_joined), list(compress(earlier_hashes, is_joined))),
+            np.where(times_s >= 0, times_s, batch.transaction_times)[is_joined].tobytes(),
+            unmatched_reports,
+            np.flatnonzero((is_in_gap & has_id)[is_joined]).tolist(),
+        )
+
+    def list_released_reports(self) -> list[JoinResult]:
+        """Return the waiting reports whose transactions have arrived.
+
+        The reports of one result have the same `is_local_only` and `declaration_id`.
+        """
+        groups: dict[tuple[bool, str], list[Report]] = {}
+        for id_hash in self._arrived_transactions:
+            for report in self._waiting[id_hash].values():
+                groups.setdefault((report.is_local_only, report.declaration_id), []).append(report)
+        return list(map(self._join_released_reports, groups.values()))
+
+    def create_write_task(self) -> SegmentTask | None:
+        return self.store.create_write_task(self._first_day)
+
+    def create_checkpoint(self) -> tuple[JoinState, list[int]]:
+        """Return the state, and the ids of the segments that only earlier states refer to."""
+        store, obsolete_ids = self.store.create_checkpoint()
+        gap_end_s = self._gap_end_s if self._has_late_reports else None
+        reports, transactions = self._list_waiting_reports(), self._arrived_transactions.copy()
+        return JoinState(gap_end_s, store, reports, transactions), obsolete_ids
+
+    def _list_waiting_reports(self) -> list[Report]:
+        return [report for reports in self._waiting.values() for report in reports.values()]
+
+    def _release_reports(self, id_hashes: list[int], stored_rows: Rows) -> list[int]:
+        """Return the indexes of the rows that reports wait for."""
+        if self._waiting.keys().isdisjoint(id_hashes):
+            return []
+        indexes = [index for index, id_hash in enumerate(id_hashes) if id_hash in self._waiting]
+        for index in indexes:
+            self._arrived_transactions.setdefault(id_hashes[index], stored_rows[index].tobytes())
+        return indexes
+
+    def _join_released_reports(self, reports: list[Report]) -> JoinResult:
+        data = b"".join(self._arrived_transactions[report.id_hash] for report in reports)
+        transactions = np.frombuffer(data, self.store.dtype)
+        times_s = transactions["time_s"]
+        rows = EncodedBatch(
+            transactions["indexes"],
+            np.array([report.label for report in reports], np.uint8),
+            np.array([report.id_hash for report in reports], np.uint64),
+            np.array([report.reported_at_s for report in reports], np.float64),  # None is NaN.
+            times_s,
+        )
+        return JoinResult(
+            _pack_rows(rows, [report.earlier_id_hash for report in reports]),
+            np.where(times_s >= 0, times_s, np.nan).tobytes(),
+            reports,
+            [],
+        )

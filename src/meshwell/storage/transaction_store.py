@@ -1,0 +1,240 @@
+"""A map from id hashes to the time and parameter indexes of transactions, which expire by day.
+
+New rows are in memory, where the batch log and its checkpoint make them durable, until they are
+written to a segment. Segments of one day are merged. Of several rows with one id, a lookup returns
+the last among those with the largest day, whichever segments have them.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import groupby, islice
+from weakref import WeakSet
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from meshwell.storage.errors import StorageError
+from meshwell.storage.key_lookup import KEY_MULTIPLIER
+from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
+from meshwell.storage.transaction_segments import (
+    Rows,
+    TransactionSegment,
+    count_data_files,
+    create_transaction_dtype,
+    merge_rows,
+    read_rows,
+    search_segment,
+    sort_rows,
+    write_rows,
+)
+
+FLUSH_ROW_COUNT = 48_000
+MAX_CHECKPOINT_ROW_COUNT = 2_048  # More are flushed, so that only one checkpoint copies them.
+MAX_MEMORY_ROW_COUNT = 20 * FLUSH_ROW_COUNT  # reached if segment writes hang or fail
+FAN_IN, FINAL_TIER = 48, 2
+STEPS_PER_TASK = 32  # of a merge, which can take minutes and must not delay a lookup
+MERGE_RETRY_FLUSH_COUNT = 16  # after a failed merge
+
+
+class TransactionStoreState(msgspec.Struct, frozen=True, array_like=True):
+    segments: list[TransactionSegment] = []  # oldest first
+    new_rows: bytes = b""  # of `create_transaction_dtype`, in the order of arrival
+
+    def list_segments(self) -> list[SegmentShape]:
+        return [shape for segment in self.segments for shape in segment.list_shapes()]
+
+
+class Search:
+    """A lookup of some ids in the segments."""
+
+    def __init__(self, id_hashes: NDArray[np.uint64], dtype: np.dtype[np.void]) -> None:
+        keys, self.row_indexes = np.unique(_compute_keys(id_hashes), return_inverse=True)
+        self.rows = np.zeros(len(keys), dtype)
+        self.rows["key"] = keys
+        self.is_complete = self.has_failed = False
+
+    def add_newer_rows(self, rows: Rows) -> None:
+        """`rows` is in the order of arrival, or sorted."""
+        keys, all_keys = self.rows["key"].copy(), rows["key"].copy()
+        if len(keys):
+            matches = rows.compress(keys.take(keys.searchsorted(all_keys), mode="clip") == all_keys)
+            self.rows = sort_rows(np.append(self.rows, matches))
+
+
+def _compute_keys(id_hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    return id_hashes * np.uint64(KEY_MULTIPLIER)
+
+
+class TransactionStore:
+    def __init__(
+        self,
+        state: TransactionStoreState,
+        directory: SegmentDirectory,
+        field_count: int,
+        create_segment_id: Callable[[], int],
+    ) -> None:
+        self._directory, self._create_segment_id = directory, create_segment_id
+        self.dtype = create_transaction_dtype(field_count)
+        self._segments, self._new_rows = list(state.segments), bytearray(state.new_rows)
+        self._flush_row_count = FLUSH_ROW_COUNT
+        self._obsolete_segment_ids: list[int] = []
+        self._searches: WeakSet[Search] = WeakSet()  # complete ones, which a flush updates
+        self._merge_task: SegmentTask | None = None
+        self._is_merging, self._flushes_until_merge = False, 0
+        # The first day and the number of damaged files at which these segments needed no task.
+        self._idle_state: tuple[int, int] | None = None
+
+    @property
+    def is_full(self) -> bool:
+        return len(self._new_rows) >= MAX_MEMORY_ROW_COUNT * self.dtype.itemsize
+
+    def create_rows(
+        self,
+        id_hashes: NDArray[np.uint64],
+        times_s: NDArray[np.float64],
+        indexes: NDArray[np.uint16],
+        day: int,
+    ) -> Rows:
+        rows = np.empty(len(id_hashes), self.dtype)
+        rows["key"], rows["time_s"] = _compute_keys(id_hashes), times_s
+        rows["day"], rows["indexes"] = day, indexes
+        return rows
+
+    def add_rows(self, rows: Rows) -> None:
+        self._new_rows += rows.tobytes()
+
+    def start_search(self, id_hashes: NDArray[np.uint64]) -> Search:
+        """Unless the result is complete, it needs `create_search_task`."""
+        search = Search(id_hashes, self.dtype)
+        if not self._segments:
+            self._complete_search(search)
+        return search
+
+    def create_search_task(self, search: Search) -> SegmentTask:
+        """Run it in sequence with the results of `create_write_task`."""
+        return partial(self._run_search, search, self._segments.copy())
+
+    def finish_search(self, search: Search) -> Rows:
+        """Return the present row of each id of a complete `search`. An absent id's day is 0."""
+        self._searches.discard(search)
+        search.add_newer_rows(np.frombuffer(self._new_rows, self.dtype))
+        return search.rows.take(search.row_indexes)
+
+    def create_write_task(self, first_day: int) -> SegmentTask | None:
+        """Return a flush or the next steps of a merge. Call only while no other task is running.
+
+        Segments whose rows are all from before `first_day` are removed.
+        """
+        if len(self._new_rows) >= self._flush_row_count * self.dtype.itemsize:
+            return partial(self._flush_rows, bytes(self._new_rows), self._create_segment_id())
+        if (task := self._merge_task) is not None:
+            self._merge_task = None
+            return task
+        if self._is_merging:  # The merge failed, perhaps for lack of space.
+            self._is_merging, self._flushes_until_merge = False, MERGE_RETRY_FLUSH_COUNT
+        if (state := (first_day, self._directory.count_faulty_files())) == self._idle_state:
+            return None
+        if expired := [item for item in self._segments if item.last_day < first_day]:
+            self._replace_segments(expired, [])
+            shapes = (shape for segment in expired for shape in segment.list_shapes())
+            self._directory.redundant_segment_ids.update(shape.segment_id for shape in shapes)
+        if self._flushes_until_merge > 0 or not (sources := self._select_merge_sources()):
+            self._idle_state = state
+            return None
+        tier = max(item.tier for item in sources) + (len(sources) > 1)
+        row_count = sum(item.row_count for item in sources)
+        merged = self._create_segment(
+            self._create_segment_id(), sources[0].last_day, tier, row_count
+        )
+        readers = [read_rows(self._directory, item, self.dtype) for item in sources]
+        steps = write_rows(self._directory, merged, merge_rows(readers, self.dtype))
+        self._is_merging = True
+        return partial(self._run_merge_steps, steps, sources, merged)
+
+    def create_checkpoint(self) -> tuple[TransactionStoreState, list[int]]:
+        """Return the state, and the ids of the segments that only earlier states refer to."""
+        if len(self._new_rows) >= MAX_CHECKPOINT_ROW_COUNT * self.dtype.itemsize:
+            self._flush_row_count = MAX_CHECKPOINT_ROW_COUNT
+        obsolete_ids, self._obsolete_segment_ids = self._obsolete_segment_ids, []
+        return TransactionStoreState(self._segments.copy(), bytes(self._new_rows)), obsolete_ids
+
+    def _complete_search(self, search: Search) -> None:
+        search.is_complete = True
+        self._searches.add(search)
+
+    def _run_search(self, search: Search, segments: list[TransactionSegment]) -> Callable[[], None]:
+        try:
+            for segment in reversed(segments):
+                search_segment(self._directory, segment, search.rows)
+        except StorageError:
+            search.has_failed = True
+        return partial(self._complete_search, search)
+
+    def _create_segment(
+        self, segment_id: int, last_day: int, tier: int, max_row_count: int
+    ) -> TransactionSegment:
+        file_count = count_data_files(max_row_count)
+        return TransactionSegment(segment_id, last_day, tier, self.dtype.itemsize, file_count)
+
+    def _flush_rows(self, data: bytes, segment_id: int) -> Callable[[], None]:
+        rows = sort_rows(np.frombuffer(data, self.dtype))
+        segment = self._create_segment(segment_id, int(rows["day"].max()), 0, len(rows))
+        list(write_rows(self._directory, segment, [rows]))
+
+        def add_segment() -> None:
+            for search in self._searches:
+                search.add_newer_rows(rows)
+            del self._new_rows[: len(data)]
+            self._segments.append(segment)
+            self._flush_row_count, self._idle_state = FLUSH_ROW_COUNT, None
+            self._flushes_until_merge -= 1
+
+        return add_segment
+
+    def _select_merge_sources(self) -> list[TransactionSegment]:
+        """Only adjacent segments merge, which keeps the order of the rows with one id.
+
+        While a day's rows arrive, FAN_IN segments of one tier merge. Afterwards, the rest does.
+        """
+        segments = self._segments
+        for (day, is_final), group in groupby(
+            segments, lambda item: (item.last_day, item.tier >= FINAL_TIER)
+        ):
+            if is_final:
+                continue
+            run = list(group)
+            if day != segments[-1].last_day and len(run) > 1:
+                return run[-2 * FAN_IN :]
+            for _, tier_group in groupby(run, lambda item: item.tier):
+                if len(sources := list(tier_group)) >= FAN_IN:
+                    return sources[:FAN_IN]
+        return list(islice(filter(self._is_faulty, segments), 1))
+
+    def _is_faulty(self, segment: TransactionSegment) -> bool:
+        """A segment with a faulty file is rewritten, because a second fault would lose rows."""
+        return bool(self._directory.count_faulty_files()) and any(
+            self._directory.is_faulty(shape.segment_id) for shape in segment.list_shapes()
+        )
+
+    def _run_merge_steps(
+        self, steps: Iterator[None], sources: list[TransactionSegment], merged: TransactionSegment
+    ) -> Callable[[], None]:
+        is_complete = len(list(islice(steps, STEPS_PER_TASK))) < STEPS_PER_TASK
+
+        def apply_result() -> None:
+            if is_complete:
+                self._replace_segments(sources, [merged])
+                self._is_merging = False
+            else:
+                self._merge_task = partial(self._run_merge_steps, steps, sources, merged)
+
+        return apply_result
+
+    def _replace_segments(
+        self, old: list[TransactionSegment], new: list[TransactionSegment]
+    ) -> None:
+        index = self._segments.index(old[0])
+        self._segments[index:] = new + [item for item in self._segments[index:] if item not in old]
+        shapes = (shape for segment in old for shape in segment.list_shapes())
+        self._obsolete_segment_ids += [shape.segment_id for shape in shapes]
