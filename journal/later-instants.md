@@ -1,0 +1,82 @@
+# Rows that missed their instant were never shared
+
+## Problem
+
+A row had one instant: its time plus the share delay. A producer that was 10 minutes behind shared nothing. On an overloaded host,
+whose acknowledgements took tens of seconds against a delay of 0.4 s, 1,000 learners shared 12 to 76% of their rows.
+
+The single instant is what protects a row after an undetected rollback. A new process cannot know which rows a lost one has shared,
+so it gives up all times before its start.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Admit a late row on arrival, if this process passed its time | The arrival depends on [batch boundaries](batch-boundaries.md), so one row moves others by a draw each. A logged row would have no time that a replay could use. |
+| A random later time, chosen by the process that passed the row's time | Safe only while that process remembers its choice. A failed write that is recovered later, or a memory image, gives the row two live times. |
+| A fixed series, for any process | After a rollback, a resent row takes its next instant and enters twice. `test_later_instant_for_a_time_that_another_process_passed` shows that the checker reports it. |
+| A fixed series, if this process passed all earlier instants | Chosen. [The proof](../docs/privacy.md#proof) has the argument, in step 2. |
+
+Three details were not obvious.
+
+- **The series is added to the row's time, and is not a multiple of the delay.** Otherwise a changed delay would give a copy another series.
+- **The instant is selected once the batch is durable,** because the write is what an overload delays. So the log cannot hold it. It holds the ranges
+  that the process had passed on arrival. A replay selects the same instant, or an earlier one that has passed, and the row survives a crash.
+- **A pause leaves a gap in those ranges.** A first version forgot everything before a pause, so a host that stalled for 4 s made its producer's
+  whole backlog late. Only rows with an instant in the gap can have been shared by a memory image's original.
+
+The first version also derived the index of the instant from a logarithm alone. Rounding made 1 row of 9.6 million late on real processes.
+
+## The density of the series
+
+A backlog that arrives at once first enters at the usual rate times the number of instants within its length. A row waits for up to
+`GROWTH - 1` times its lateness. A phase from the id spreads rows that have one time.
+
+`experiments/later-instants/stall_study.py` stalls the producers of all 16 simulated members. These are the worst member's shares of the true model's
+gain, 30, 100 and 300 rounds after the stall. Each is one run, with a first step of 2 s. Runs of one row differ by up to 0.14 without any order, so only the first column differs clearly.
+
+| Stall | No later instant | Growth 1.1 | 1.25 | 1.5 | 2 |
+| --- | --- | --- | --- | --- | --- |
+| 60 s from round 10, seed 11 | 0.01, 0.01, 0.44 | 0.14, 0.22, 0.54 | | 0.01, 0.11, 0.55 | 0.01, 0.16, 0.55 |
+| 60 s from round 300, seed 11 | 0.49, 0.50, 0.55 | 0.50, 0.54, 0.63 | | 0.50, 0.53, 0.61 | 0.49, 0.54, 0.63 |
+| 60 s from round 600, labels 10 s late, seed 12 | 0.46, 0.46, 0.50 | 0.46, 0.47, 0.66 | 0.46, 0.45, 0.52 | 0.46, 0.45, 0.66 | |
+| 300 s from round 600, seed 12 | 0.45, 0.62, 0.68 | 0.43, 0.72, 0.77 | 0.44, 0.72, 0.73 | 0.44, 0.72, 0.71 | |
+
+I expected the dense series to overshoot, as [a backlog in one round](ingest-bursts.md) does. No snapshot fell by more than 0.02 below its value
+at the end of the stall. The product has 1.25 and a first step of 4 s: a minute's backlog enters within 16 s, at up to 13 times the usual rate.
+Stalls of hours were not measured. The series ends at 26 hours of lateness, so that a nightly file is shared whole or not at all.
+
+## Millions of rows with one time
+
+5.4 million rows with one time blocked scores for 2 s, in one call.
+
+| Option | Verdict |
+| --- | --- |
+| At most so many rows per round | A count would decide other rows' windows. |
+| Spread every row by its id, over a part of the delay | A raised delay would move every row's instant, and repeat rows after a rollback. It bounds nothing if the delay is short. |
+| Sum in steps of 50,000 rows, and finish them before any sum is read | Chosen. The windows are those of a single step. Requests run between the steps, and the next round waits. |
+
+Blocks are now also unpacked on the reading thread, and due rows are no longer joined into one array. Rounds still wait for the steps,
+and the rows of one time are still in memory together.
+
+## Why the series does not replace the deferral
+
+While a learner cannot share, its due rows wait, and enter [in order](catch-up.md#old-rows-entered-last) soon after the cause ends. A crash or a long stop skips them.
+
+Both cannot be had. Take an image of a learner with a backlog. In one run it starts a minute later. In another, a process started from it at
+once, met a neighbor and shared the backlog, and then the image is started again. The two starts look the same. So rows survive a downtime only if no process
+may share them during it, which means that they wait for fixed instants after a heal as well. The same argument covers a crash in the warm-up, a crash without a neighbor,
+and a clock step or drift that looks like a downtime.
+
+Moving waiting rows along the series would do that, and would lose only the rows with an instant in the downtime. It was not built. Old rows would enter beside and after new ones,
+which cost 0.005 of gain share against a bound of 0.02, and each row would be rewritten at each of its instants.
+A hold on the backlog, like that on a stored window, keeps the order. With a hold of a tenth of the wait, a reboot of a minute would keep a 5-hour backlog with
+probability 0.97, and the catch-up would take up to twice as long. It helps no wait of a few minutes, and was not built either.
+
+What leaks nothing is done: rows also wait while the settings are unreadable, where they used to be skipped.
+
+## Receipts that promised too much
+
+Until its first neighbor, a restarted learner assumed that it had not been down. It called the rows of the downtime scheduled, and then skipped them. The
+own clock alone cannot decide that: if it is ahead, live rows would be late. The ledger's round anchor can, because the monotonic clock confirms it. After a reboot
+nothing does, so the receipt stays `scheduled`. Rows that are due before genesis, or sent to a superseded copy, are fenced.
