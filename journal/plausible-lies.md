@@ -38,6 +38,4 @@ The test is `test_one_member_barely_moves_any_rare_weight`. The cost of a false 
 
 ## Six attackers of 64
 
-**Open, and not traced.** Found while the manual's figures were measured again: `benchmarks/attacks.py --members 64 --rounds 1000 oscillate:6` gave a gain share of
--0.83 for the worst 1%, and -0.29 at the median. Release 0.4.0 had -0.03 to -1.28 in three rounds of that run. No fix was tried.
-`test_oscillation_of_a_tenth_of_the_members_leaves_a_useful_model` is the expected failure.
+Fixed by [muted links](muted-links.md), which has the cause.

@@ -13,6 +13,7 @@ from meshwell.gossip import (
     encode_frame,
     encode_release,
 )
+from meshwell.learning.link_mutes import LinkMutes
 
 ROUND_INTERVAL_S = 0.2
 GENESIS_TIME_S = 1.8e9
@@ -25,6 +26,7 @@ class RecordingModel:
     def __init__(self):
         self.needs_state, self.state = False, b"state"
         self.payloads, self.states, self.answered_slots = [], [], set()
+        self.averager = SimpleNamespace(mutes=LinkMutes())
 
     def set_roster(self, *_):
         pass

@@ -196,3 +196,19 @@ def test_a_learner_with_enough_neighbors_has_one_dial_in_flight_across_a_partiti
     network.sides[:20] = 1
     network.run_ticks(75)
     assert sorted(slot for _, slot, _ in network.lost_dials if slot < 20) == list(range(20))
+
+
+@pytest.mark.parametrize("member_count", [7, 16, 200])
+def test_muted_member_is_replaced_and_stays_a_subscriber(member_count):
+    network = OverlayNetwork(member_count)
+    network.run_ticks(40)
+    original_edges, overlay = network.get_edges(), network.overlays[0]
+    muted_slot = min(overlay.selected_slots & {a for a, b in original_edges if b == 0})
+    overlay.set_muted_slots([muted_slot])
+    network.run_ticks(40)
+    assert muted_slot not in overlay.neighbor_slots
+    assert muted_slot in overlay.subscriber_slots
+    assert len(overlay.neighbor_slots) >= 4
+    overlay.set_muted_slots([])
+    network.run_ticks(40)
+    assert network.get_edges() == original_edges

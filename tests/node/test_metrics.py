@@ -58,6 +58,15 @@ def test_each_scrape_counts_every_observation_once(count):
         assert samples["meshwell_round_duration_seconds_count",] == expected_count
 
 
+def test_muted_member_is_exported_and_does_not_count_as_a_neighbor():
+    neighbors = [NEIGHBOR, replace(NEIGHBOR, id="muted", is_muted=True)]
+    text = Metrics().render_text(replace(STATUS, neighbors=neighbors), TransportCounters())
+    samples = parse_samples(text)
+    assert samples["meshwell_neighbors",] == 1
+    assert samples["meshwell_neighbor_muted", ("neighbor", "muted")] == 1
+    assert samples["meshwell_neighbor_muted", ("neighbor", NEIGHBOR.id)] == 0
+
+
 def test_exposition_passes_promtool_and_keeps_labels_as_text():
     neighbor_id = 'a"} 1\nmeshwell_members 9\\'
     neighbors = [replace(NEIGHBOR, id=neighbor_id)]

@@ -45,6 +45,7 @@ class NeighborStatus(msgspec.Struct, frozen=True):
     is_limited: bool  # its releases deviate from the other neighbors' beyond honest noise
     limited_share: float  # of the parameters
     delay_rounds: float
+    is_muted: bool = False  # its releases kept biasing the sums, so another member replaces it
 
 
 class LearnerStatus(msgspec.Struct, frozen=True):

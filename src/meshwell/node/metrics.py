@@ -172,7 +172,8 @@ def _collect_fields(status: LearnerStatus, counters: TransportCounters) -> Itera
 
 
 def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:
-    yield GaugeMetricFamily("meshwell_neighbors", "Current neighbors.", len(status.neighbors))
+    neighbor_count = sum(not neighbor.is_muted for neighbor in status.neighbors)
+    yield GaugeMetricFamily("meshwell_neighbors", "Neighbors that are not muted.", neighbor_count)
     yield GaugeMetricFamily(
         "meshwell_fenced_producers",
         "Producers whose last batch had fenced rows.",
@@ -207,6 +208,12 @@ def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:
         "1 while the neighbor's influence is being limited.",
         "neighbor",
         {neighbor.id: neighbor.is_limited for neighbor in status.neighbors},
+    )
+    yield _create_labelled_gauge(
+        "meshwell_neighbor_muted",
+        "1 while the neighbor's releases are ignored.",
+        "neighbor",
+        {neighbor.id: neighbor.is_muted for neighbor in status.neighbors},
     )
     yield _create_labelled_gauge(
         "meshwell_neighbor_limited_share",

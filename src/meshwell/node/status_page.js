@@ -226,7 +226,7 @@ function showStatus(status) {
   setText("transactions", `${formatInteger(status.transaction_count)} acknowledged in total`);
   drawLines(samples, { "ingest-line": (sample) => sample.ingestRate }, 0, "ingest-range", formatNumber);
   getElement("neighbors").replaceChildren(...status.neighbors.map((neighbor) =>
-    createRow([neighbor.id, neighbor.is_limited ? "limited" : neighbor.is_mixed ? "mixed" : "no release"])),
+    createRow([neighbor.id, neighbor.is_muted ? "muted" : neighbor.is_limited ? "limited" : neighbor.is_mixed ? "mixed" : "no release"])),
     ...status.down_neighbor_ids.map((id) => Object.assign(createRow([id, "down, or sharing nothing"]), { className: "bad" })));
   setText("traffic", sentRate === null ? "" :
     `Sending ${formatInteger(sentRate / 1000)} kB/s, receiving ${formatInteger(receivedRate / 1000)} kB/s`);
