@@ -5,7 +5,26 @@ import pytest
 from meshwell.core.status import LearnerState, PauseReason
 from meshwell.gossip.link import SILENCE_TIMEOUT_TICKS
 from meshwell.gossip.wire import REACHABILITY_BYTES
+from meshwell.learning import quorum
 from tests.core.network import DELAY_S, Network
+
+
+def test_rows_of_an_upgraded_minority_wait_beyond_the_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(quorum, "PAUSE_TIMEOUT_CYCLES", 30)
+    network = Network(tmp_path, 5)
+    network.run_rounds(100)
+    for slot in range(2, 5):  # Like another release, they neither link nor refuse connections.
+        network.kill_learner(slot, is_machine_on=False)
+    network.run_rounds(100)
+    network.send_rows(network.create_rows(range(1, 101)))
+    for _ in range(10):
+        for learner in network.learners.values():
+            learner.record_other_release()
+        network.run_rounds(50)
+    assert not network.shared_rows
+    network.start_learner(2)
+    network.run_rounds(500)
+    assert len(network.shared_rows) == 100
 
 
 def test_paused_learner_with_a_neighbor_is_active(tmp_path):

@@ -6,7 +6,10 @@ import socket
 import socketserver
 import threading
 
+import pytest
+
 from meshwell.config import ConfigWatcher
+from meshwell.core import Learner
 from tests.node.support import get_status, read_events, run_cluster
 from tests.waiting import wait_until
 
@@ -43,9 +46,17 @@ def send_version_3_hello(member, slot):
         return stream.recv(4096)
 
 
+def mark_other_releases(member):
+    Learner.record_other_release = lambda _: member.config.with_name("other-release").touch()
+
+
+@pytest.mark.usefixtures("export_test_modules")
 def test_upgraded_learners_link_past_old_ones_and_refuse_their_hello(tmp_path):
     hellos = set()
-    with run_cluster(tmp_path, MEMBER_COUNT, []) as cluster, contextlib.ExitStack() as servers:
+    with (
+        run_cluster(tmp_path, MEMBER_COUNT, [], mark_other_releases) as cluster,
+        contextlib.ExitStack() as servers,
+    ):
         upgraded, old = cluster.members[:UPGRADED_COUNT], cluster.members[UPGRADED_COUNT:]
         for member in old:
             servers.enter_context(serve_version_3(member, hellos))
@@ -60,6 +71,7 @@ def test_upgraded_learners_link_past_old_ones_and_refuse_their_hello(tmp_path):
         assert send_version_3_hello(old[0], 0) == b""
         expected = f"{old[0].id} does not use wire version 4"
         wait_until(lambda: expected in str(read_events(upgraded[0], "connection_rejected")))
+        assert upgraded[0].config.with_name("other-release").exists()
         servers.close()
         cluster.start()
         wait_until(lambda: get_reachable_counts() == {MEMBER_COUNT})

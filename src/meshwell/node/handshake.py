@@ -30,6 +30,10 @@ HELLO_PREFIX = f"meshwell-link/{WIRE_VERSION} ".encode()
 MAX_HELLO_BYTES = 1024
 
 
+class WireVersionError(PeerProtocolError):
+    """An authenticated member runs another release."""
+
+
 class PeerConnection(NamedTuple):
     stream: FrameStream
     peer: RosterEntry
@@ -89,7 +93,7 @@ class Authenticator:
         hello = await stream.wait_for_first_frame(MAX_HELLO_BYTES)
         peer = self.tls.identify_peer(stream.tls)  # The roster may change during a handshake.
         if not hello.startswith(HELLO_PREFIX):
-            raise PeerProtocolError(f"{peer.id} does not use wire version {WIRE_VERSION}")
+            raise WireVersionError(f"{peer.id} does not use wire version {WIRE_VERSION}")
         if not hello.startswith(expected := encode_hello(self.alliance)):
             raise PeerIdentityError(f"{peer.id} connected on behalf of another alliance")
         has_foreign_claim = self.detector.receive_message(peer.slot, hello.removeprefix(expected))

@@ -15,7 +15,7 @@ from meshwell.gossip.link import MAX_TRANSFER_FRAMES
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 from meshwell.node.frame_stream import StreamState, read_streams, write_streams
-from meshwell.node.handshake import Authenticator, PeerConnection
+from meshwell.node.handshake import Authenticator, PeerConnection, WireVersionError
 from meshwell.node.rate_limit import TokenBucket
 from meshwell.node.sockets import (
     are_sockets_connected,
@@ -167,6 +167,8 @@ class PeerNetwork:
                     cleanup.pop_all()
                 self._authenticator.send_hello(connection.stream)
             except (OSError, MeshwellError) as error:
+                if isinstance(error, WireVersionError):
+                    self._learner.record_other_release()
                 self._counters.rejected_connection_count += 1
                 reason = str(error)
                 self._log.write_event("warning", "connection_rejected", host=host, reason=reason)
