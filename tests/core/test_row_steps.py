@@ -26,9 +26,9 @@ def start_network(directory, monkeypatch, step_row_count):
 def test_each_step_is_bounded(tmp_path, monkeypatch):
     network = start_network(tmp_path, monkeypatch, STEP_ROW_COUNT)
     learner, row_counts = network.learners[0], [0, len(network.shared_rows)]
-    while learner._gate.row_steps.is_pending:
+    while learner.row_steps.is_pending:
         assert learner.get_status().waiting_row_count == ROW_COUNT - row_counts[-1]
-        learner._gate.row_steps.run_step()
+        learner.row_steps.run_step()
         row_counts.append(len(network.shared_rows))
     assert row_counts[-1] == ROW_COUNT and np.diff(row_counts).max() < 3 * STEP_ROW_COUNT
 

@@ -24,6 +24,7 @@ class ManualDriver:
         self.has_current_settings = True
         self.counters, self.log = TransportCounters(), mock.Mock()
         self.learner = mock.Mock(run_round=self._run_round)
+        self.learner.row_steps.is_pending = False
         self._run_round(None)
         network, loop = mock.Mock(), mock.Mock()
         clock = SimpleNamespace(monotonic=lambda: self.time_s, time=lambda: self.time_s)
@@ -83,3 +84,15 @@ def test_a_postponed_round_runs_as_soon_as_the_settings_are_current(monkeypatch)
     driver.has_current_settings = True
     driver.advance_clock(MAX_RETRY_DELAY_S)
     assert driver.counters == TransportCounters(round_count=1, skipped_round_count=10)
+
+
+def test_round_waits_for_the_steps_of_an_admission(monkeypatch):
+    driver = ManualDriver(monkeypatch)
+    row_steps = driver.learner.row_steps
+    row_steps.is_pending = True
+    for step_count in range(1, 30):
+        driver.advance_clock(0.02)
+        assert (row_steps.run_step.call_count, driver.counters.round_count) == (step_count, 0)
+    row_steps.is_pending = False
+    driver.advance_clock(0)
+    assert driver.counters.round_count == 1
