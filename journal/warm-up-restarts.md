@@ -20,8 +20,26 @@ and clocks. Skipping the rows is safe in both, and they are counted.
 
 **A second restart, or a pause, without a neighbor** skipped all waiting rows. Two later testers found these. A process that has
 heard no neighbor has no agreed time to log, but it knows for how long it has used no row, and no other process ran meanwhile. A
-clean stop logs that uptime, a pause keeps it, and the next start counts as that much earlier. The downtimes of one outage must total
-under 15 s. Comparing wall and monotonic times instead would lift that limit, but is unsafe if both go back with an image. A crash
+clean stop logs that uptime, a pause keeps it, and the next start counts as that much earlier. A crash
 logs nothing, because the process of such an image may have heard a neighbor, and shared its rows, in the next round.
 
 **Cost.** Two more permanent ledger records per start. A warm-up does not end while ledger writes fail.
+
+## Two downtimes of one isolation
+
+Two restarts of 8 s each skipped all waiting rows, because only their sum was known from agreed times. But an unseen process
+needs its whole warm-up inside one downtime, so only the longest matters.
+
+| Option | Verdict |
+| --- | --- |
+| Measure each downtime on the own clocks | Unsafe if they stop or go back with an image. |
+| Split the agreed sum by the own wall clock | Unsafe. A clock that is 12 s ahead in the middle process turns 1 s and 18 s into 13 s and 6 s. |
+| Subtract all but the longest measured downtime from the agreed sum (chosen) | Whatever the own clocks miss adds to the longest. A downtime counts as measured only if the wall and monotonic clocks agree on it. |
+
+After a reboot the clocks do not agree, so those downtimes still add up. The test has a case for each unsafe option.
+
+## Rows that fell due while the ledger failed
+
+They were skipped, and since no record could say so, the next process counted them again. Nothing requires the skip: the
+row time can stand at the reservation, as it does in a warm-up. The rows now wait on disk and are shared once a write
+succeeds, and after a restart only the new process counts them. After the 12 hours that any row may wait, both still do.
