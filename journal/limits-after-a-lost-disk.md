@@ -15,6 +15,27 @@ An independent tester of this fix found that an image from before the first neig
 code assumed one at the new start, although [that fence is now dated back](fence-time.md). Test:
 `test_image_from_before_the_first_neighbor_keeps_its_delay`.
 
+## Fixed: a lost row that returns as another kind
+
+A labelled row includes its report. After an image that nothing revealed, a report for the lost row's id was shared too.
+
+| Option | Verdict |
+| --- | --- |
+| Keep every downtime for 60 days, and fence the reports about it | Reasoned only. With later instants, a lost process can have shared labelled rows up to 26 hours older than the image, so each crash would fence a day of reports. |
+| Require the transaction's claim in the id memory | It expires after 7 days, and reports come for 60. |
+| Require a stored transaction | The join does that by itself. 8 of 12 orders of resent rows still leaked, because a late transaction is stored too. |
+| Also store whether the transaction came after another process's instant, and fence its reports then (chosen) | None of the 12 leaks. It costs one byte per stored row, and the reports of transactions that were not shared either. |
+
+The reverse needs a report that enters before its transaction, as with a nightly feed and live reports. A report now waits
+for its id's instant as a labelled row. A member with `has_late_reports = false` shares no report without its transaction
+either. Test: `tests/core/test_changed_kinds.py`.
+
+## Fixed with a marker outside the image: a lower spend, and a lowered delay
+
+`start_marker_path` can name a volume that no image includes. The marker already had the spend. It also had the delays, but
+no start compared them. One that is shorter than the disk's, or a watermark that only a shorter one explains, now makes the
+loss a known one. The marker is written before any row enters under the new delay. Test: `tests/core/test_external_marker.py`.
+
 ## Open
 
 [One honest neighbor](ledger-summaries.md) now reveals an image. The limits below remain if none does, and the first two in any case.
@@ -32,10 +53,12 @@ threat model the other members choose them, and can replay those of the other ru
 No answer serves both runs. Refusing serves A, but B is every ordinary start. Honest neighbors cannot store the ids either, because
 whatever they receive must be almost independent of any one row.
 
-Two more need an image that no neighbor reveals, and do have an answer that is safe in both runs. They are open bugs, not impossibilities. Neither answer is built, because run B is again an
-ordinary crash, in which the answer would break the limits on skipped and fenced rows.
+These need an image that neither a marker nor a neighbor reveals. They have an answer that is safe in both runs, so they are open bugs, not
+impossibilities. No answer is built, because run B is again an ordinary crash.
 
-| Limit | The safe answer |
-| --- | --- |
-| A lost process had a shorter delay than both the image and the present settings, or a resent report is spread over a longer delay. | At every start, skip one delay of rows, which is days of reports. |
-| A lost labelled row returns as a transaction or report, or the reverse. | After every downtime, fence all later rows and reports about the transactions that fell due in it. |
+| Limit | The safe answer | Its cost |
+| --- | --- | --- |
+| A lost process had a shorter delay than both the image and the present settings, or a resent report is spread over a longer delay. | At every start, skip one delay of rows. | Days of reports per crash |
+| | Lower a delay by at most `r` seconds per second, and skip `1 + r` times each downtime. | With `r` = 1, twice the skipped rows, and 5 days to lower a nightly delay. It is the best lead, and lowering would then skip no row. |
+| A lost labelled row returns as a transaction with a longer delay, or the reverse. `init` sets the two alike. | One delay for both kinds | A setting that members have is ignored. |
+| A lost labelled row from before the upgrade that added the store returns as a report with features. | Share no report without its transaction. | Up to 60 days of frauds, whose transactions were shared |

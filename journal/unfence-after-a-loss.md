@@ -14,7 +14,7 @@ fenced between that count and the declaration.
 
 **Test.** `test_unfence_covers_no_report_of_a_lost_time_in_any_batch`.
 
-## Open: a true declaration about reports
+## Fixed by the join: a true declaration about reports
 
 After a wipe, the operator unfences a dispute feed whose rows were never submitted. If their transactions were shared as labelled rows,
 each now costs twice. The reverse holds for labelled history whose transactions were streamed. The learner has lost the ids, so both look like
@@ -25,5 +25,6 @@ history that it has never seen.
 | After a loss, share an old report only if this disk has its transaction's claim | History whose reports come first, or have other ids, would be shared without its frauds. The reverse case remains. |
 | After a loss, let no declaration cover old rows | Safe, but a member that has ever been restored could never share its history. |
 
-The command's question and the manual now name this case. That is no fix, and
-`test_unfenced_report_of_a_lost_labelled_row_is_not_shared` is an expected failure.
+Once reports waited for their stored transaction, the first option cost nothing, and
+[it is built](limits-after-a-lost-disk.md#fixed-a-lost-row-that-returns-as-another-kind). Declaring labelled rows or transactions new, whose
+ids were submitted as the other kind, is a false declaration.

@@ -17,6 +17,18 @@ def mark_open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
+gap_mark = mark_open_bug("a report about a time before the upgrade needs no stored transaction")
+with_and_without_gap = pytest.mark.parametrize(
+    "has_gap", [False, pytest.param(True, marks=gap_mark)]
+)
+
+
+def start_network(tmp_path, has_gap):
+    network = Network(tmp_path, 5, has_gap)
+    network.run_rounds(30)
+    return network
+
+
 @mark_open_bug("a lost disk takes the claims of the ids with it")
 def test_id_with_a_new_time_is_shared_once_across_a_wipe(network):
     network.send_rows(network.create_rows([1]))
@@ -28,8 +40,9 @@ def test_id_with_a_new_time_is_shared_once_across_a_wipe(network):
     assert len(network.shared_rows) <= 1
 
 
-@mark_open_bug("without a neighbor's summary, an old image looks like a crash")
-def test_report_of_a_lost_labelled_row_is_not_shared(network):
+@with_and_without_gap
+def test_report_of_a_lost_labelled_row_is_not_shared(tmp_path, has_gap):
+    network = start_network(tmp_path, has_gap)
     image, rows = network.copy_disk(0), network.create_rows([1], 10)
     network.send_rows(rows)
     network.run_rounds(100)
@@ -41,8 +54,11 @@ def test_report_of_a_lost_labelled_row_is_not_shared(network):
     assert len(network.shared_rows) <= 1
 
 
-@mark_open_bug("within the disk's reservation, the summary of an image equals that of a crash")
-def test_report_of_a_labelled_row_from_the_last_seconds_before_a_loss_is_not_shared(network):
+@with_and_without_gap
+def test_report_of_a_labelled_row_from_the_last_seconds_before_a_loss_is_not_shared(
+    tmp_path, has_gap
+):
+    network = start_network(tmp_path, has_gap)
     network.run_rounds(30)
     reserved_round = network.learners[0]._gate.ledger.durable.reserved_round
     while network.learners[0]._gate.ledger.durable.reserved_round == reserved_round:
@@ -59,8 +75,9 @@ def test_report_of_a_labelled_row_from_the_last_seconds_before_a_loss_is_not_sha
     assert len(network.shared_rows) <= 1
 
 
-@mark_open_bug("after a wipe, the report of a lost labelled row looks like one of new history")
-def test_unfenced_report_of_a_lost_labelled_row_is_not_shared(network):
+@with_and_without_gap
+def test_unfenced_report_of_a_lost_labelled_row_is_not_shared(tmp_path, has_gap):
+    network = start_network(tmp_path, has_gap)
     rows = network.create_rows([1])
     network.send_rows(rows)
     network.run_rounds(50)

@@ -226,6 +226,7 @@ def test_declaration_covers_a_waiting_report_until_the_process_ends(network, has
     if has_restarted:
         restart_learner(network)
         remove_fence("reports")
+    remove_fence("producer")
     send_batch(network, create_transactions([1], time_s))
     counts = network.learners[0].get_status().row_counts["fraud_reports"]
     assert (counts.scheduled, counts.fenced) == (not has_restarted, has_restarted)

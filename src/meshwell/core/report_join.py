@@ -13,9 +13,11 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.features.batch import EarlierIdHash
 from meshwell.privacy.id_memory import DAY_S, MAX_DAY
+from meshwell.privacy.scheduler import TimedBatch
 from meshwell.storage.records import Count, UnixTime
 from meshwell.storage.segments import SegmentDirectory, SegmentTask
 from meshwell.storage.transaction_segments import Rows
@@ -23,6 +25,7 @@ from meshwell.storage.transaction_store import Search, TransactionStore, Transac
 
 MAX_WAITING_REPORT_COUNT = 200_000  # Beyond it, batches are refused. No report is evicted.
 MAX_TIME_LEAD_S = DAY_S  # As in the local model, a time further after its arrival is missing.
+MISSED_TIME_S = 1.0  # The scheduler fences a report of so old a transaction, even if unfenced.
 TRANSACTION = LabelCode.TRANSACTION.value
 TRANSACTION_CODES = bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD, TRANSACTION])
 
@@ -51,6 +54,8 @@ class JoinState(msgspec.Struct, frozen=True, array_like=True):
     store: TransactionStoreState = TransactionStoreState()
     waiting_reports: list[Report] = []
     arrived_transactions: dict[int, bytes] = {}  # by id hash, stored rows that reports wait for
+    # The first `gap_end_s`. Only a report about an earlier time is shared without its transaction.
+    store_start_s: UnixTime | None = None
 
 
 class JoinResult(NamedTuple):
@@ -91,6 +96,8 @@ class ReportJoin:
         self.store = TransactionStore(state.store, directory, field_count, create_segment_id)
         self._horizon_day_count, self._has_late_reports = horizon_day_count, has_late_reports
         self._gap_end_s = wall_s if state.gap_end_s is None else state.gap_end_s
+        start_s = state.store_start_s
+        self._store_start_s = self._gap_end_s if start_s is None else start_s
         if not has_late_reports:
             self._gap_end_s = math.inf
         self._first_day = 1  # Rows that arrived earlier have expired.
@@ -120,7 +127,9 @@ class ReportJoin:
                 ]
             )
 
-    def add_transactions(self, rows: PackedBatch, training_labels: bytes, arrival_s: float) -> None:
+    def add_transactions(
+        self, rows: PackedBatch, training_labels: bytes, record: TimedBatch
+    ) -> None:
         """Store the rows of a durable batch of transactions or labelled rows.
 
         `training_labels` shows which ids are new. The others are in the store, except after a gap.
@@ -128,16 +137,21 @@ class ReportJoin:
         is_stored = self._has_late_reports or rows.labels[0] == TRANSACTION
         if not (is_stored or self._waiting):
             return
-        batch = rows.unpack_columns()
+        batch, arrival_s = rows.unpack_columns(), record.arrival_s
         times_s = batch.transaction_times
         times_s = np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
         stored_rows = self.store.create_rows(
             batch.id_hashes, times_s, batch.indexes, _get_day(arrival_s)
         )
+        # A process with another disk may have shared the id as a labelled row, with its report.
+        is_old = (self._store_start_s < times_s) & (times_s <= record.passed_times_s[0])
+        is_unfenced = is_old & (np.frombuffer(record.share_times) > record.passed_times_s[0])
+        stored_rows["is_missed"] = is_old & ~is_unfenced
         is_kept = batch.id_hashes != 0 if is_stored else np.zeros(rows.row_count, bool)
-        has_duplicates = training_labels.translate(None, TRANSACTION_CODES)
-        if has_duplicates and arrival_s - self._horizon_day_count * DAY_S > self._gap_end_s:
-            is_kept &= np.frombuffer(training_labels, np.uint8) <= TRANSACTION
+        if training_labels.translate(None, TRANSACTION_CODES):
+            is_new = np.frombuffer(training_labels, np.uint8) <= TRANSACTION
+            has_gap = arrival_s - self._horizon_day_count * DAY_S <= self._gap_end_s
+            is_kept &= is_new | is_unfenced | (has_gap & ~is_old)
         if self._waiting:
             is_kept[self._release_reports(batch.id_hashes.tolist(), stored_rows)] = True
         self.store.add_rows(stored_rows if is_kept.all() else stored_rows.compress(is_kept))
@@ -147,6 +161,7 @@ class ReportJoin:
         stored_rows = self.store.create_rows(
             reports.id_hashes, reports.transaction_times, reports.indexes, _get_day(arrival_s)
         )
+        stored_rows["is_missed"] = self._fill_times(reports, arrival_s) > self._store_start_s
         self._release_reports(reports.id_hashes.tolist(), stored_rows)
         self.store.add_rows(stored_rows)
 
@@ -200,10 +215,7 @@ class ReportJoin:
                 found_rows[index] = found_rows[offset]
         found_rows = found_rows[:row_count]
         is_found = found_rows["day"] >= self._first_day
-        first_times_s = batch.transaction_times
-        first_times_s = np.where(
-            np.isnan(first_times_s), arrival_s - self._horizon_day_count * DAY_S, first_times_s
-        )
+        first_times_s = self._fill_times(batch, arrival_s)
         has_id = batch.id_hashes != 0
         is_in_gap = ~is_found & batch.indexes.any(axis=1) & (first_times_s <= self._gap_end_s)
         is_joined = is_found | is_in_gap | ~has_id
@@ -215,6 +227,9 @@ class ReportJoin:
             batch.event_times,
             times_s,
         )
+        own_times_s = np.where(times_s >= 0, times_s, batch.transaction_times)
+        is_unstored = is_in_gap & has_id & (first_times_s > self._store_start_s)
+        own_times_s[is_unstored | (is_found & found_rows["is_missed"])] = MISSED_TIME_S
         unmatched_reports = [
             Report(
                 batch.id_hashes.item(index),
@@ -229,7 +244,7 @@ class ReportJoin:
         ]
         return JoinResult(
             _pack_rows(rows.select_rows(is_joined), list(compress(earlier_hashes, is_joined))),
-            np.where(times_s >= 0, times_s, batch.transaction_times)[is_joined].tobytes(),
+            own_times_s[is_joined].tobytes(),
             unmatched_reports,
             np.flatnonzero((is_in_gap & has_id)[is_joined]).tolist(),
         )
@@ -253,7 +268,12 @@ class ReportJoin:
         store, obsolete_ids = self.store.create_checkpoint()
         gap_end_s = self._gap_end_s if self._has_late_reports else None
         reports, transactions = self._list_waiting_reports(), self._arrived_transactions.copy()
-        return JoinState(gap_end_s, store, reports, transactions), obsolete_ids
+        return JoinState(gap_end_s, store, reports, transactions, self._store_start_s), obsolete_ids
+
+    def _fill_times(self, reports: EncodedBatch, arrival_s: float) -> Float64Array:
+        """Return the transactions' times, with the start of the horizon for a missing one."""
+        times_s = reports.transaction_times
+        return np.where(np.isnan(times_s), arrival_s - self._horizon_day_count * DAY_S, times_s)
 
     def _list_waiting_reports(self) -> list[Report]:
         return [report for reports in self._waiting.values() for report in reports.values()]
@@ -280,7 +300,9 @@ class ReportJoin:
         )
         return JoinResult(
             _pack_rows(rows, [report.earlier_id_hash for report in reports]),
-            np.where(times_s >= 0, times_s, np.nan).tobytes(),
+            np.select(
+                [transactions["is_missed"], times_s >= 0], [MISSED_TIME_S, times_s], np.nan
+            ).tobytes(),
             reports,
             [],
         )

@@ -96,7 +96,7 @@ class TransactionStore:
         indexes: NDArray[np.uint16],
         day: int,
     ) -> Rows:
-        rows = np.empty(len(id_hashes), self.dtype)
+        rows = np.zeros(len(id_hashes), self.dtype)
         rows["key"], rows["time_s"] = _compute_keys(id_hashes), times_s
         rows["day"], rows["indexes"] = day, indexes
         return rows

@@ -1,0 +1,137 @@
+"""After a loss that nothing reveals, an id that returns as another kind of row costs no more."""
+
+from dataclasses import replace
+from itertools import permutations
+
+import pytest
+
+from meshwell.config import ShareDelays
+from meshwell.features import LabelCode
+from tests.core.network import Network
+from tests.core.test_sharing import remove_fence
+
+LABELLED, TRANSACTION, REPORT = LabelCode.FRAUD, LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT
+
+
+@pytest.fixture
+def network(tmp_path):
+    network = Network(tmp_path, 2, has_gap=False)
+    network.run_rounds(60)
+    return network
+
+
+def send_row(network, label, time_s, row_id=1, **options):
+    rows = network.create_rows([row_id], 0, label)
+    rows.transaction_times = rows.event_times * 0 + time_s
+    if label is not REPORT:
+        rows.event_times = rows.transaction_times
+    return network.send_rows(rows, **options)
+
+
+def list_shared_labels(network, row_id=1):
+    return sorted(label for shared_id, label in network.shared_rows if shared_id == row_id)
+
+
+@pytest.mark.parametrize("wait_round_count", [0, 50])
+@pytest.mark.parametrize("age_s", [-1, 10], ids=["first_instant", "later_instant"])
+@pytest.mark.parametrize("labels", [[REPORT], *permutations([TRANSACTION, REPORT])], ids=str)
+def test_report_of_a_lost_labelled_row_is_not_shared(network, labels, age_s, wait_round_count):
+    network.run_rounds(60)
+    image, time_s = network.copy_disk(0), network.now.wall_s - age_s
+    send_row(network, LABELLED, time_s)
+    network.run_rounds(70)
+    network.replace_disk(0, image)
+    network.run_rounds(wait_round_count)
+    for label in labels:
+        send_row(network, label, time_s)
+    network.run_rounds(90)
+    assert list_shared_labels(network) == [LABELLED]
+
+
+@pytest.mark.parametrize("labels", [[REPORT, REPORT], [TRANSACTION, REPORT]], ids=str)
+def test_member_without_late_reports_shares_no_report_of_a_lost_row(network, labels):
+    network.restart_learner(0, has_late_reports=False)
+    network.run_rounds(60)
+    image, time_s = network.copy_disk(0), network.now.wall_s
+    send_row(network, LABELLED, time_s)
+    network.run_rounds(70)
+    network.replace_disk(0, image, has_late_reports=False)
+    for label in labels:
+        network.run_rounds(40)
+        send_row(network, label, time_s)
+    network.run_rounds(40)
+    assert list_shared_labels(network) == [LABELLED]
+
+
+def test_local_only_transaction_does_not_admit_the_report(network):
+    image, time_s = network.copy_disk(0), network.now.wall_s
+    send_row(network, LABELLED, time_s)
+    network.run_rounds(70)
+    network.replace_disk(0, image)
+    network.run_rounds(50)
+    send_row(network, TRANSACTION, time_s, is_local_only=True)
+    assert send_row(network, REPORT, time_s) == (0, 0, 1, 0)
+
+
+@pytest.mark.parametrize("has_transaction", [False, True])
+def test_unfenced_report_of_a_lost_labelled_row_is_not_shared(network, has_transaction):
+    send_row(network, LABELLED, time_s := network.now.wall_s)
+    network.run_rounds(50)
+    network.replace_disk(0)
+    network.run_rounds(100)
+    remove_fence(network, "disputes")
+    if has_transaction:
+        send_row(network, TRANSACTION, time_s)
+    assert send_row(network, REPORT, time_s, producer_id="disputes")[0] == 0
+
+
+def test_labelled_row_of_a_lost_report_is_not_shared(network):
+    settings = replace(network.create_settings(0), share_delay_s=ShareDelays(30, 30, 3))
+    network.learners[0].apply_settings(settings, network.alliance)
+    network.create_settings = lambda slot: settings
+    network.run_rounds(30)
+    image, time_s = network.copy_disk(0), network.now.wall_s
+    for row_id in 1, 2:
+        send_row(network, TRANSACTION, time_s, row_id)
+    send_row(network, REPORT, time_s)
+    network.run_rounds(60)
+    network.replace_disk(0, image)
+    send_row(network, LABELLED, time_s)
+    for label in TRANSACTION, REPORT:
+        send_row(network, label, time_s, 2)
+    network.run_rounds(200)
+    assert list_shared_labels(network) == [LABELLED]
+    assert list_shared_labels(network, 2) == [TRANSACTION, REPORT]
+
+
+def test_crash_keeps_the_reports_of_transactions_that_came_in_time(network):
+    send_row(network, TRANSACTION, time_s := network.now.wall_s)
+    network.run_rounds(40)
+    network.restart_learner(0)
+    network.run_rounds(60)
+    send_row(network, TRANSACTION, time_s)  # a resent copy
+    network.restart_learner(0)
+    network.run_rounds(60)
+    assert send_row(network, REPORT, time_s) == (1, 0, 0, 0)
+
+
+def test_history_that_is_resent_unfenced_admits_its_reports(network):
+    send_row(network, TRANSACTION, time_s := network.now.wall_s - 86_400)
+    remove_fence(network, "producer")
+    for label in TRANSACTION, REPORT:
+        assert send_row(network, label, time_s) == (1, 0, 0, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each kind has its own instant")
+def test_lost_labelled_row_is_not_shared_as_a_transaction_with_a_longer_delay(network):
+    settings = replace(network.create_settings(0), share_delay_s=ShareDelays(3, 30, 30))
+    network.learners[0].apply_settings(settings, network.alliance)
+    network.create_settings = lambda slot: settings
+    network.run_rounds(30)
+    image, time_s = network.copy_disk(0), network.now.wall_s + 5
+    send_row(network, LABELLED, time_s)
+    network.run_rounds(70)
+    network.replace_disk(0, image)
+    send_row(network, TRANSACTION, time_s)
+    network.run_rounds(200)
+    assert list_shared_labels(network) == [LABELLED]
