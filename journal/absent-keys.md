@@ -20,3 +20,17 @@ stop feeds that follow the manual, and judging by the batch was this bug.
 
 **Test.** `tests/features/test_row_independence.py`. Two existing tests expected the refusal of a row with an
 absent feature, and now use a misspelled key.
+
+## The member lists its other keys
+
+The open case is now refused: a row that omits a required feature and has an unknown key. The member states the answer in `unused_keys`
+(`--ignore-column` for a file). Each row is still judged alone.
+
+| Option | Verdict |
+| --- | --- |
+| One switch, "an absent key is null" | Rejected. Every producer that omits nulls would set it, and a later rename to `amt` would be silent again. |
+| A parameter of the request | Rejected. Every producer and both clients would have to change. |
+| A list in the member file | Chosen. One edit covers all producers. |
+
+The id, the times, the label and `txn_count_1h` of the first default specification need no entry. **Cost:** a feed that omits nulls and has other keys
+gets 400 after the upgrade until they are listed. Fraud reports are exempt, because their features come from the transaction.

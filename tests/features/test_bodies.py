@@ -87,7 +87,7 @@ def test_scoring_ignores_labels_and_unused_columns(body_format):
 def test_key_absent_from_some_rows_is_missing():
     rows = generate_rows(5_000)
     for row in rows[:-1]:
-        del row["mcc"]
+        del row["mcc"], row["id"]
     assert_batch_matches(encode_body(json.dumps(rows)), [{"mcc": None, **row} for row in rows])
 
 

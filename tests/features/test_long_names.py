@@ -7,17 +7,26 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshwell.features import InputTooLargeError
+from meshwell.features import InputTooLargeError, RowEncoder
 from meshwell.features.limits import MAX_NON_ASCII_NAME_LENGTH
 from meshwell.features.spelling import MAX_TEXT_LENGTH
-from tests.features.samples import ROW, assert_batch_matches, encode_body, format_csv
+from tests.features.samples import ROW, SPEC, assert_batch_matches, format_csv, run_to_completion
 
-SPARSE_ROW = {"amount": 1, "is_fraud": 0}
+SPARSE_ROW = {"amount": 1, "is_fraud": 0}  # Its omitted features make the encoder examine each key.
 BODIES = {
     "title": lambda names: (",".join(names) + "\n" + format_csv([ROW]), "text/csv"),
     "header": lambda names: (format_csv([ROW | dict.fromkeys(names, "")]), "text/csv"),
-    "keys": lambda names: (json.dumps([SPARSE_ROW | dict.fromkeys(names)], ensure_ascii=False),),
+    "keys": lambda names: (
+        json.dumps([SPARSE_ROW | dict.fromkeys(names)], ensure_ascii=False),
+        "application/json",
+    ),
 }
+
+
+def encode_names(location, names):
+    text, content_type = BODIES[location](names)
+    steps = RowEncoder(SPEC, unused_keys=names).encode_body(text.encode(), content_type)
+    return run_to_completion(steps).unpack_columns()
 
 
 @pytest.mark.parametrize("location", BODIES)
@@ -27,7 +36,7 @@ def test_normalized_text_is_bounded(monkeypatch, location, name_count, pair_coun
     monkeypatch.setattr(unicodedata, "normalize", normalize)
     names = [f"a{index}" + "\u0301\u0316" * pair_count for index in range(name_count)]
     with suppress(InputTooLargeError):
-        encode_body(*BODIES[location](names))
+        encode_names(location, names)
     lengths = [len(call.args[1]) for call in normalize.call_args_list]
     assert max(lengths, default=0) <= MAX_TEXT_LENGTH
     assert sum(lengths) <= MAX_NON_ASCII_NAME_LENGTH
@@ -36,5 +45,5 @@ def test_normalized_text_is_bounded(monkeypatch, location, name_count, pair_coun
 @pytest.mark.parametrize("location", BODIES)
 @pytest.mark.parametrize("prefix", ["取引の追加項目", "additional_transaction_attribute_"])
 def test_wide_row_with_non_ascii_names_is_read(location, prefix):
-    body = BODIES[location](["Café", *(f"{prefix}{index}" for index in range(990))])
-    assert_batch_matches(encode_body(*body), [SPARSE_ROW if location == "keys" else ROW])
+    batch = encode_names(location, ["Café", *(f"{prefix}{index}" for index in range(990))])
+    assert_batch_matches(batch, [SPARSE_ROW if location == "keys" else ROW])

@@ -58,7 +58,7 @@ def test_row_with_absent_keys_has_one_result_in_any_batch(kind):
 @pytest.mark.parametrize("kind", ROWS_BY_KIND)
 @pytest.mark.parametrize("name", FEATURES)
 def test_absent_feature_is_missing(kind, name):
-    row = ROWS_BY_KIND[kind] | {name: None, "note": "unused"}
+    row = ROWS_BY_KIND[kind] | {name: None, "is_retracted": None}  # an unused key
     expected = encode_last_row([row], kind, "csv")
     del row[name]
     assert encode_last_row([row], kind, "rows") == expected is not None
@@ -132,10 +132,27 @@ def test_rounded_float32_category_is_refused_in_a_row():
 
 
 def test_row_with_a_time_is_not_scored_without_its_hour():
-    encoder = RowEncoder(DEFAULT_FEATURES)
+    encoder = RowEncoder(DEFAULT_FEATURES, unused_keys=["note"])
     row = {"amount": 12.5, "event_time": "2026-03-01T02:15:00Z"}
     rows = [row | {"hour": 2}, row | {"hour": None}, {"amount": 12.5, "note": "unused"}, row]
     with pytest.raises(InvalidInputError, match=r"row 4: .*absent: 'hour'$"):
         encoder.encode_rows(rows, None)
     with pytest.raises(InvalidInputError, match=r"row 4: .*absent: 'hour'$"):
         list(encoder.encode_body(json.dumps(rows).encode(), "application/json", kind=None))
+
+
+@pytest.mark.parametrize("kind", [None, RowKind.LABELLED])
+@pytest.mark.parametrize(("name", "key"), [("amount", "amt"), ("mcc", "category"), ("mcc", "v7")])
+def test_feature_under_another_key_is_refused_until_the_key_is_declared(name, key, kind):
+    row = {key if other_name == name else other_name: value for other_name, value in ROW.items()}
+    rows = [ROW | {key: 1}, row | {name: None}, row]
+    body = json.dumps(rows).encode()
+    message = f"row 3: it has the unknown key '{key}'.*unused_keys.*absent: '{name}'$"
+    with pytest.raises(InvalidInputError, match=message):
+        ENCODER.encode_rows(rows, kind)
+    with pytest.raises(InvalidInputError, match=message):
+        list(ENCODER.encode_body(body, "application/json", kind))
+    encoder = RowEncoder(ENCODER.spec, unused_keys=[key])
+    _, null_indexes, omitted_indexes = encoder.encode_rows(rows, kind).indexes.tolist()
+    assert null_indexes == omitted_indexes
+    list(encoder.encode_body(body, "application/json", kind))

@@ -7,7 +7,7 @@ import pytest
 from meshwell.client import ApiError
 from meshwell.features import InvalidInputError
 from meshwell.importer.cursor import ResumeError
-from tests.features.samples import ENCODER, ROW, assert_batch_matches, format_csv
+from tests.features.samples import format_csv
 from tests.importer.test_ingest_with_ids import create_rows
 
 
@@ -41,10 +41,3 @@ def test_overlap_of_three_rows_counts_once(driver):
     with suppress(ResumeError):
         driver.ingest_text(format_csv(driver.rows[97:200]))
     assert driver.count_transactions() <= 200
-
-
-@expect_failure("a key with another name has the bytes of an unused one; journal/absent-keys.md")
-def test_feature_under_another_key_is_not_scored_as_missing():
-    row = {"amt" if name == "amount" else name: value for name, value in ROW.items()}
-    with suppress(InvalidInputError):
-        assert_batch_matches(ENCODER.encode_rows([row]), [ROW])

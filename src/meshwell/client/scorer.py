@@ -5,7 +5,7 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -114,10 +114,16 @@ class Scorer:
     It never contacts a learner. At most once per `reload_interval_s`, a call checks whether the
     file was replaced and loads it. If the new file is missing, invalid or older, the scorer logs a
     warning and keeps its model. An invalid row raises `meshwell.features.InvalidInputError`.
+    A row that omits a feature may have no unknown key other than `unused_keys`.
     """
 
-    def __init__(self, path: str | os.PathLike[str], reload_interval_s: float = 1.0) -> None:
-        self._path = Path(path).absolute()
+    def __init__(
+        self,
+        path: str | os.PathLike[str],
+        reload_interval_s: float = 1.0,
+        unused_keys: Collection[str] = (),
+    ) -> None:
+        self._path, self._unused_keys = Path(path).absolute(), tuple(unused_keys)
         self._reload_interval_s = reload_interval_s
         self._reload_lock = threading.Lock()
         self._next_check_s = time.monotonic() + reload_interval_s
@@ -174,5 +180,5 @@ class Scorer:
     def _load_model(self, encoder: RowEncoder | None) -> _Model:
         content = read_json_file(self._path, SnapshotFile, SNAPSHOT_FORMAT, LOCAL_MODEL_FORMAT)
         if encoder is None or encoder.spec != content.features:
-            encoder = RowEncoder(content.features)
+            encoder = RowEncoder(content.features, unused_keys=self._unused_keys)
         return _Model(content.round, np.array(content.parameters), encoder)

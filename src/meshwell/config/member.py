@@ -91,6 +91,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     columns: dict[str, ColumnDecision] = msgspec.field(default_factory=dict)
     # `init` writes "local". A file without the key is from a release that shared those columns.
     undecided_columns: Literal["local", "wait"] = "wait"
+    unused_keys: tuple[str, ...] = ()  # of JSON rows; none is a feature under another name
     peer_listen_address: str = DEFAULT_PEER_LISTEN_ADDRESS
     api_listen_address: str = DEFAULT_API_LISTEN_ADDRESS
     api_certificate_path: Path | None = None  # None: the API uses plain HTTP.

@@ -31,6 +31,7 @@ RESTART_ONLY_KEYS = (
     "is_test_member",
     "has_synthetic_rows",
     "has_late_reports",
+    "unused_keys",
     "dispute_horizon_days",
 )
 

@@ -41,11 +41,20 @@ class RowEncoder:
 
     With `kind` None, for scoring, only features are read. Other columns are ignored. Bad input
     raises InvalidInputError. Fraud reports have no features if their table lacks a required one.
+    A row that omits a feature may have no unknown key other than `unused_keys`.
     """
 
-    def __init__(self, spec: FeatureSpec, collisions: CollisionTracker | None = None) -> None:
+    def __init__(
+        self,
+        spec: FeatureSpec,
+        collisions: CollisionTracker | None = None,
+        unused_keys: Collection[str] = (),
+    ) -> None:
         self.spec = spec
-        self._schemas = {kind: get_row_schema(spec, kind) for kind in (None, *RowKind)}
+        self._schemas = {
+            kind: get_row_schema(spec, kind).declare_unused_keys(unused_keys)
+            for kind in (None, *RowKind)
+        }
         if collisions:
             for kind, schema in self._schemas.items():
                 self._schemas[kind] = schema.track_collisions(collisions.table)

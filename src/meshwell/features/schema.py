@@ -19,10 +19,15 @@ from meshwell.features.batch import (
     PackedBatch,
     RowKind,
 )
-from meshwell.features.errors import AbsentColumnsError, InvalidInputError, InvalidValueError
+from meshwell.features.errors import (
+    AbsentColumnsError,
+    InvalidInputError,
+    InvalidValueError,
+    format_value,
+)
 from meshwell.features.limits import MAX_ROW_COUNT, check_name_lengths, check_row_count
 from meshwell.features.rules import Codes, ColumnRule, LabelRule, NumberRule
-from meshwell.features.spec import FeatureSpec, Field
+from meshwell.features.spec import FeatureSpec, Field, list_standard_keys
 from meshwell.features.spelling import DecimalMark, normalize_column_name
 from meshwell.features.transactions import IdRule, TimeRule, compute_earlier_id_hash
 from meshwell.native import _encoder
@@ -151,6 +156,7 @@ class RowSchema:
             len(feature_names),
             kind or "",
         )
+        self._known_keys = list_standard_keys(spec)
         self._collision_table: Codes = np.empty(0, np.uint64)
         self._field_count, self._row_bytes = len(spec.fields) + 1, CODE_BYTES * len(self.rules)
 
@@ -158,6 +164,12 @@ class RowSchema:
         """Return a schema that records its rows' codes in the `table` of a `CollisionTracker`."""
         schema = copy.copy(self)
         schema._collision_table = table
+        return schema
+
+    def declare_unused_keys(self, keys: Collection[str]) -> "RowSchema":
+        """Return a schema that takes none of `keys` for a feature under another name."""
+        schema = copy.copy(self)
+        schema._known_keys = self._known_keys.union(keys)
         return schema
 
     def require_columns(self, present_columns: Container[str]) -> None:
@@ -169,7 +181,7 @@ class RowSchema:
         self.check_absent_columns(absent_rules)
 
     def check_row_keys(self, row_index: int, keys: Collection[str]) -> None:
-        """An absent feature is missing, unless an unused key may hold it or all the features.
+        """An absent feature is missing, unless an unknown key may hold it or all the features.
 
         A fraud report needs no feature.
         """
@@ -180,6 +192,15 @@ class RowSchema:
         has_features = any(name in keys for name in self.feature_keys)
         if self.kind == RowKind.FRAUD_REPORTS and not has_features:
             unused_keys.clear()
+        unknown_names = [name for name in unused_names if name not in self._known_keys]
+        if unknown_names and has_features and self.kind != RowKind.FRAUD_REPORTS:
+            prefix = (
+                f"row {row_index + 1}: it has the unknown key {format_value(unknown_names[0])} "
+                "(write nulls, or list it in unused_keys if it is no feature), and "
+            )
+            self.check_absent_columns(
+                [x for x in absent_rules if x.name in self.feature_keys], prefix
+            )
         if not unused_keys or has_features:
             absent_rules = [
                 rule
