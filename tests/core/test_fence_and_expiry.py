@@ -9,7 +9,8 @@ import pytest
 from meshwell.core.start_marker import read_start_marker
 from meshwell.core.store import create_restore_record
 from meshwell.features import LabelCode
-from meshwell.privacy import decode_ledger_record, id_memory
+from meshwell.migrations import decode_ledger_record
+from meshwell.privacy import id_memory
 from meshwell.storage import Ledger, LocalFileSystem
 from tests.core.network import Network
 from tests.core.test_outages import stop_learner

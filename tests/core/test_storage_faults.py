@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from meshwell.core import LearnerStore, Outcome, WriteQueue, copy_rows, version_1
+from meshwell.core import LearnerStore, Outcome, WriteQueue, copy_rows
+from meshwell.migrations import version_1
 from meshwell.privacy import id_memory, row_buffer
 from meshwell.storage import BatchLog, LocalFileSystem, StorageError, key_segments
 from meshwell.storage.key_segments import KeySegment

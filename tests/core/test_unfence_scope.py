@@ -2,7 +2,8 @@
 
 import pytest
 
-from meshwell.privacy.ledger_record import ALL_PRODUCERS, LedgerRecord, decode_ledger_record
+from meshwell.migrations import decode_ledger_record
+from meshwell.privacy.ledger_record import ALL_PRODUCERS, LedgerRecord
 from meshwell.storage.records import encode_record
 from tests.core.network import create_batch
 from tests.core.test_sharing import remove_fence

@@ -9,9 +9,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from meshwell.migrations import version_2, version_2_ids
 from meshwell.native._filters import add_to_bloom_filter, find_filter_matches
 from meshwell.native._hash_table import list_entries, merge_values
-from meshwell.privacy import id_memory
+from meshwell.privacy import LedgerRecord, id_memory
 from meshwell.privacy.id_memory import DAY_S, IdMemory, IdMemoryState
 from meshwell.privacy.id_rules import CLAIMS_LOST, CONTENT_CHANGED
 from meshwell.storage import (
@@ -25,7 +26,6 @@ from meshwell.storage import (
     stripes,
 )
 from meshwell.storage.key_lookup import KEY_MULTIPLIER
-from meshwell.storage.key_segments_version_2 import Version2Layout
 from meshwell.storage.segments import SegmentDirectory
 
 INVERSE_MULTIPLIER = np.uint64(pow(KEY_MULTIPLIER, -1, 2**64))
@@ -301,16 +301,21 @@ def test_version_2_entries_keep_their_flags_and_expiry(tmp_path, is_damaged):
     if is_damaged:
         os.truncate(next(tmp_path.iterdir()), 1_024 * 199)
     table = np.uint64(KEY_MULTIPLIER).tobytes(), np.uint32(400 << 8 | 5).tobytes()
+    payload = msgspec.msgpack.encode([None] * 7 + [[([(1, 200, len(keys), 200)], [table])]])
+    fields = msgspec.msgpack.decode(version_2.convert_checkpoint(payload))[7][0]
+    state = msgspec.convert(fields, IdMemoryState)
+    directory = SegmentDirectory(LocalFileSystem(), tmp_path)
     memory = create_memory(
-        tmp_path, IdMemoryState([Version2Layout(1, 200, len(keys), 200)], [table])
+        tmp_path, version_2_ids.rewrite_segments(state, directory, LedgerRecord())
     )
-    assert memory.store.obsolete_segment_ids == [1]
+    memory.remove_expired_ids(5 * DAY_S)
     assert [item.expiry_day for item in memory.store.list_layouts()] == list(range(6, 22))
     run_tasks(memory, 5 * DAY_S)
     assert all(item.data_file_count for item in memory.store.list_layouts())
     memory = create_memory(tmp_path, memory.get_state())
-    logged_value = np.uint32(240 << 8 | 6).tobytes()
-    assert add_ids(memory, [1, 2], 10 * DAY_S, stored_values=bytes(4) + logged_value) == b"\5\6"
+    payload = msgspec.msgpack.encode([0] * 12 + [np.uint32([0, 240 << 8 | 6]).tobytes()])
+    stored_values = msgspec.msgpack.decode(version_2.convert_log_record(payload))[-1]
+    assert add_ids(memory, [1, 2], 10 * DAY_S, stored_values=stored_values) == b"\5\6"
     flags = np.frombuffer(add_ids(memory, keys * INVERSE_MULTIPLIER, 10 * DAY_S), "u1")
     end = len(keys) - 68 * is_damaged
     assert (flags[:end] == np.where(hours >= 240, values & 255, 0)[:end]).all()

@@ -18,7 +18,8 @@ from meshwell.core.store import (
     copy_rows,
 )
 from meshwell.gossip import Instant
-from meshwell.privacy import LedgerRecord, SharingCounts, decode_ledger_record
+from meshwell.migrations import decode_ledger_record
+from meshwell.privacy import LedgerRecord, SharingCounts
 
 __all__ = [
     "BatchRequest",

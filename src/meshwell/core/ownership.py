@@ -6,6 +6,7 @@ import msgspec
 
 from meshwell.core.logged_state import check_identity
 from meshwell.core.records import Identity
+from meshwell.migrations import migrate_checkpoint
 from meshwell.storage import BATCH_LOG_FORMAT, FileSystem
 from meshwell.storage.batch_log import read_checkpoint
 from meshwell.storage.log_file import LogFile
@@ -13,7 +14,7 @@ from meshwell.storage.records import decode_record
 
 
 class _CheckpointPrefix(msgspec.Struct, array_like=True):
-    identity: Identity  # the first field in every version
+    identity: Identity
 
 
 _DECODER = msgspec.msgpack.Decoder(_CheckpointPrefix)
@@ -24,4 +25,4 @@ def check_stored_identity(file_system: FileSystem, directory: Path, identity: Id
     if not LogFile(file_system, directory, BATCH_LOG_FORMAT).was_created():
         return
     if (data := read_checkpoint(file_system, directory)) is not None:
-        check_identity(decode_record(data, _DECODER, _DECODER.decode).identity, identity)
+        check_identity(decode_record(migrate_checkpoint(data), _DECODER).identity, identity)

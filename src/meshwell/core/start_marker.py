@@ -7,7 +7,8 @@ an image of the machine omits it, it also shows the settings of the process that
 import operator
 from pathlib import Path
 
-from meshwell.privacy import LedgerRecord, decode_ledger_record
+from meshwell.migrations import decode_ledger_record
+from meshwell.privacy import LedgerRecord
 from meshwell.storage import CorruptionError, FileSystem
 from meshwell.storage.record_file import read_record_file, salvage_record_file, write_record_file
 from meshwell.storage.records import encode_record

@@ -5,7 +5,8 @@ one and its batch log atomically, so a crash or a full disk only repeats the con
 is a hash chain that is never rewritten, so its records are converted whenever they are read.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -14,11 +15,46 @@ from meshwell.arrays import Float32Array
 from meshwell.features import LabelCode
 from meshwell.local_model.upgrade_checks import IncompleteHistory
 from meshwell.migrations import version_1, version_2, version_3, version_4
-from meshwell.storage.records import RecordError
+from meshwell.privacy.ledger_record import LedgerRecord, decode_current_record
+from meshwell.storage.records import RECORD_VERSION, RecordError
 
 
 class _Header(msgspec.Struct):
     version: int
+
+
+def _apply_steps(data: bytes, steps: Mapping[int, Callable[[bytes], bytes]]) -> bytes:
+    """Each of `steps` converts a payload from its version to the next, or returns none to drop it.
+
+    A version without a step only appended fields. An unknown version is left for the decoder.
+    """
+    if not (data and 1 <= data[0] < RECORD_VERSION):
+        return data
+    payload = data[1:]
+    try:
+        for version, convert in steps.items():
+            if version >= data[0] and not (payload := convert(payload)):
+                return b""
+    except (msgspec.DecodeError, IndexError, TypeError, ValueError) as error:
+        raise RecordError(f"a stored record of version {data[0]} is malformed: {error}") from error
+    return bytes([RECORD_VERSION]) + payload
+
+
+def decode_ledger_record(data: bytes) -> LedgerRecord:
+    steps = {1: version_1.convert_ledger_record, 3: version_3.convert_ledger_record}
+    return decode_current_record(_apply_steps(data, steps))
+
+
+def migrate_checkpoint(data: bytes) -> bytes:
+    """Its local model needs the features, so `migrate_local_model` converts that."""
+    return _apply_steps(data, {1: version_1.convert_checkpoint, 2: version_2.convert_checkpoint})
+
+
+def migrate_log_record(data: bytes, ledger_time_s: float) -> bytes:
+    """Return no bytes if the record has no counterpart."""
+    convert_version_3 = partial(version_3.convert_log_record, ledger_time_s=ledger_time_s)
+    steps = {1: version_1.convert_log_record, 2: version_2.convert_log_record}
+    return _apply_steps(data, {**steps, 3: convert_version_3})
 
 
 def migrate_local_model(

@@ -30,8 +30,11 @@ from meshwell.local_model.sample import (
     find_controls,
     get_merchants,
 )
+from meshwell.migrations.version_2_ids import convert_values
 from meshwell.migrations.version_4 import LocalState
+from meshwell.privacy.id_memory import STORED_VALUES_SUFFIX
 
+SCHEDULER_FIELD_INDEX, ID_VALUES_FIELD_INDEX = 7, 12  # in a checkpoint; in a batch, after its tag
 JUMP_FACTORS = (13.0, 4_000.0)
 JUMP_SWEEP_COUNT = 3
 GAIN_PER_EXPOSURE = 1 / 2
@@ -56,6 +59,29 @@ class _LocalState(msgspec.Struct):
     arrays: dict[str, bytes]
     fraud_count: float
     sample: _Sample | None
+
+
+def convert_checkpoint(payload: bytes) -> bytes:
+    """Convert the tables of ids. `version_2_ids.rewrite_segments` converts their segments."""
+    fields = msgspec.msgpack.decode(payload, type=list)
+    if not (scheduler := fields[SCHEDULER_FIELD_INDEX]):  # in a checkpoint of version 1
+        return payload
+    segments, tables = scheduler[0]
+    tables = [(keys, _convert_id_values(values)) for keys, values in tables]
+    scheduler[0] = segments, [], [], tables
+    return msgspec.msgpack.encode(fields)
+
+
+def convert_log_record(payload: bytes) -> bytes:
+    fields = msgspec.msgpack.decode(payload, type=list)
+    if len(fields) <= ID_VALUES_FIELD_INDEX or not (values := fields[ID_VALUES_FIELD_INDEX]):
+        return payload
+    fields[ID_VALUES_FIELD_INDEX] = _convert_id_values(values) + STORED_VALUES_SUFFIX
+    return msgspec.msgpack.encode(fields)
+
+
+def _convert_id_values(data: bytes) -> bytes:
+    return convert_values(np.frombuffer(data, "<u4")).tobytes()
 
 
 def convert_local_state(

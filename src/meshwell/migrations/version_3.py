@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -21,11 +22,30 @@ from meshwell.local_model.sample import (
     merge_rows,
 )
 from meshwell.migrations.version_4 import LocalState
+from meshwell.privacy import ALL_PRODUCERS, LedgerRecord
 
 MAX_ROUNDING_S = 86_400  # by which a `reported_at` can precede its real `event_time`
 MIN_STORED_FRAUD_COUNT = 300.0  # It stored this for an inherited model with fewer frauds.
 # An inherited weight changed by over this if a row had its value, and if a fraud had.
 MIN_ROW_CHANGE, MIN_FRAUD_CHANGE = 1e-5, 0.005
+MAX_ARRIVAL_S = 1e12  # A later one is from false neighbors.
+BATCH_TAGS, ARRIVAL_FIELD_INDEX = (0, 2), 10
+
+
+def convert_ledger_record(payload: bytes) -> bytes:
+    """The id "*" stood for all producers."""
+    record = msgspec.msgpack.decode(payload, type=LedgerRecord)
+    ids = tuple(ALL_PRODUCERS if item == "*" else item for item in record.unfenced_producers)
+    return msgspec.msgpack.encode(replace(record, unfenced_producers=ids))
+
+
+def convert_log_record(payload: bytes, ledger_time_s: float) -> bytes:
+    fields = msgspec.msgpack.decode(payload, type=list)
+    has_arrival = len(fields) > ARRIVAL_FIELD_INDEX and fields[0] in BATCH_TAGS
+    if not has_arrival or fields[ARRIVAL_FIELD_INDEX] <= MAX_ARRIVAL_S:
+        return payload
+    fields[ARRIVAL_FIELD_INDEX] = ledger_time_s
+    return msgspec.msgpack.encode(fields)
 
 
 def convert_local_state(state: LocalState, field_sizes: Sequence[int]) -> LocalState:

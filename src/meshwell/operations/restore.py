@@ -25,7 +25,7 @@ from meshwell.config.member_edits import update_member_file
 from meshwell.core import LearnerSettings, LedgerRecord, copy_rows, decode_ledger_record
 from meshwell.core.start_marker import is_marker_ahead, write_start_marker
 from meshwell.core.store import create_restore_record
-from meshwell.core.version_1 import add_round_offset, list_lost_records
+from meshwell.migrations.version_1 import add_round_offset, list_lost_records
 from meshwell.operations.backup import (
     LOG_DIRECTORY_NAME,
     BackupError,

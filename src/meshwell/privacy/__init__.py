@@ -15,7 +15,6 @@ from meshwell.privacy.ledger import ReservationError
 from meshwell.privacy.ledger_record import (
     ALL_PRODUCERS,
     LedgerRecord,
-    decode_ledger_record,
     merge_records,
 )
 from meshwell.privacy.mechanism import (
@@ -66,7 +65,6 @@ __all__ = [
     "calibrate_noise_multiplier",
     "compute_epsilon",
     "compute_mu_limit",
-    "decode_ledger_record",
     "draw_integer",
     "is_delta_deliverable",
     "merge_records",

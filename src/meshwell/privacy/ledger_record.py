@@ -119,37 +119,12 @@ def is_renewal(previous: LedgerRecord, record: LedgerRecord) -> bool:
     )
 
 
-class _Version1Record(msgspec.Struct, array_like=True):
-    epoch: Count
-    reserved_round: Count
-    mu_squared: Magnitude
-    exhausted_mu_squared: Magnitude
-    rollback_id: int
-    last_release_round: int | None
-    release_digest: bytes
-    wall_s: int
-    epsilon_cap: Magnitude
-    delta: Magnitude
-    noise_multiplier: Magnitude
-
-
 _DECODER = msgspec.msgpack.Decoder(LedgerRecord)
-_VERSION_1_DECODER = msgspec.msgpack.Decoder(_Version1Record)
 
 
-def _decode_version_1(payload: memoryview) -> LedgerRecord:
-    fields = msgspec.structs.asdict(_VERSION_1_DECODER.decode(payload))
-    del fields["epoch"]
-    if fields["mu_squared"]:
-        fields["min_fence_s"] = fields["wall_s"] + VERSION_1_FENCE_LEAD_S
-    return LedgerRecord(is_exhausted=fields.pop("exhausted_mu_squared") > 0, **fields)
-
-
-def decode_ledger_record(data: bytes) -> LedgerRecord:
-    record = decode_record(data, _DECODER, _decode_version_1)
-    if data[0] < 4 and "*" in record.unfenced_producers:  # ALL_PRODUCERS before version 4
-        ids = (ALL_PRODUCERS if item == "*" else item for item in record.unfenced_producers)
-        record = replace(record, unfenced_producers=tuple(ids))
+def decode_current_record(data: bytes) -> LedgerRecord:
+    """A record from a disk may be older, and needs `meshwell.migrations.decode_ledger_record`."""
+    record = decode_record(data, _DECODER)
     # Only the record of a restore onto an empty ledger has no settings.
     if record.noise_multiplier and not (
         record.noise_multiplier > 1e-6 and record.epsilon_cap > 1e-6 and 0 < record.delta < 1

@@ -10,7 +10,6 @@ import numpy as np
 from meshwell.errors import MeshwellError
 from meshwell.storage.errors import StorageError
 
-# Versions 3 to 5 only append fields to version 2, so one decoder reads all four.
 RECORD_VERSION = 5
 
 Record = TypeVar("Record")
@@ -47,18 +46,14 @@ def get_column_sizes(dtype: np.dtype[np.void]) -> bytes:
     return b"".join(bytes([field.base.itemsize]) * math.prod(field.shape) for field in fields)
 
 
-def decode_record(
-    data: bytes,
-    decoder: "msgspec.msgpack.Decoder[Record]",
-    decode_version_1: Callable[[memoryview], Record],
-) -> Record:
-    version, payload = data[0] if data else RECORD_VERSION, memoryview(data)[1:]
-    if version not in range(1, RECORD_VERSION + 1):
+def decode_record(data: bytes, decoder: "msgspec.msgpack.Decoder[Record]") -> Record:
+    """`meshwell.migrations` converts the earlier versions."""
+    if data and data[0] != RECORD_VERSION:
         raise RecordError(
-            f"a stored record has format version {version}, "
+            f"a stored record has format version {data[0]}, "
             f"but this release reads versions 1 to {RECORD_VERSION}"
         )
     try:
-        return decode_version_1(payload) if version == 1 else decoder.decode(payload)
+        return decoder.decode(memoryview(data)[1:])
     except (msgspec.DecodeError, ValueError) as error:
         raise RecordError(f"a stored record is malformed: {error}") from error
