@@ -84,19 +84,24 @@ class LearnerProcess:
     def run_writes(self, delay_ticks: float, rng: random.Random) -> None:
         """A new write completes after `delay_ticks` on average, and is executed by then."""
         for queue in _QUEUES:
-            while pending := self._pending_writes.get(queue) or self._take_write(
-                queue, delay_ticks, rng
-            ):
-                if pending.execution_tick is not None and pending.execution_tick <= self._tick:
-                    pending.execution_tick = None
-                    try:
-                        self.store.execute_write(pending.write)
-                    except StorageError as error:
-                        pending.error = error
-                if pending.completion_tick > self._tick:
-                    break
-                del self._pending_writes[queue]
-                self.learner.complete_write(pending.write, pending.error)
+            self._run_queue(queue, delay_ticks, rng)
+
+    def _run_queue(self, queue: WriteQueue, delay_ticks: float, rng: random.Random) -> None:
+        while pending := self._pending_writes.get(queue) or self._take_write(
+            queue, delay_ticks, rng
+        ):
+            if pending.execution_tick is not None and pending.execution_tick <= self._tick:
+                pending.execution_tick = None
+                try:
+                    self.store.execute_write(pending.write)
+                except StorageError as error:
+                    pending.error = error
+            if pending.completion_tick > self._tick:
+                break
+            del self._pending_writes[queue]
+            self.learner.complete_write(pending.write, pending.error)
+            if pending.write.is_search:  # Its batch can now be written.
+                self._run_queue(WriteQueue.BATCH_LOG, delay_ticks, rng)
 
     def _take_write(
         self, queue: WriteQueue, delay_ticks: float, rng: random.Random
