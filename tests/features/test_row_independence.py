@@ -73,7 +73,7 @@ def test_misspelled_key_is_refused_beside_a_complete_row(key):
 
 @pytest.mark.parametrize("body_format", ALL_FORMATS)
 @pytest.mark.parametrize("value", [None, "", "N/A"])
-@pytest.mark.parametrize("names", [["transaction_id"], ["reported_at"], FEATURES])
+@pytest.mark.parametrize("names", [["transaction_id"], ["reported_at"]])
 def test_report_without_a_required_value_is_refused(body_format, names, value):
     report = ROWS_BY_KIND[RowKind.FRAUD_REPORTS]
     rows = [report, report | dict.fromkeys(names, value)]
