@@ -83,7 +83,7 @@ class ObservedStatus(msgspec.Struct, frozen=True):
     """The keys of a learner's status that the record keeps."""
 
     state: str
-    round: int
+    round: int | None
     transaction_count: int
     fraud_report_count: int
     shared_row_count: int

@@ -51,10 +51,11 @@ def test_learner_without_a_safe_round_scores_and_waits_for_a_neighbor(network, c
         assert list_served_rounds(network, 30) == []
         assert learner.is_ready
         assert learner.get_status().state is LearnerState.ISOLATED
+        assert learner.can_score
         if cause == "outage":  # An old image looks the same, and has served up to `start_round`.
             assert previous_round < start_round <= learner.scoring_round < start_round + 30
-        else:
-            assert previous_round <= learner.scoring_round < previous_round + 30
+        else:  # So does an image that is a year old, after a reboot.
+            assert learner.scoring_round is None
     for slot in range(1, 5):
         network.start_learner(slot)
     expected_round = network.time_s / ROUND_INTERVAL_S

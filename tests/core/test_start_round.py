@@ -23,14 +23,7 @@ def list_reported_rounds(network, round_count):
     return [round_number for round_number in rounds if round_number is not None]
 
 
-REBOOT_MARK = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="after a reboot, an image looks like a clock that is ahead",
-)
-
-
-@pytest.mark.parametrize("has_reboot", [False, pytest.param(True, marks=REBOOT_MARK)])
+@pytest.mark.parametrize("has_reboot", [False, True])
 @pytest.mark.parametrize(
     ("kind", "is_isolated"),
     [("image", False), ("image", True), ("wipe", False), ("restore", False)],
@@ -42,7 +35,7 @@ def test_reported_round_does_not_fall_after_a_lost_disk(network, kind, is_isolat
         stop_others(network)
     if has_reboot:
         reboot_machine(network)
-    lose_disk(network, kind, copy)
+    assert (lose_disk(network, kind, copy).get_status().round is None) == has_reboot
     rounds += list_reported_rounds(network, 50)
     assert rounds == sorted(rounds)
     assert network.learners[0].published_round

@@ -33,6 +33,7 @@ from tests.formats.generate import (
     generate_rows,
     send_timed_batch,
 )
+from tests.operations.ledgers import read_records
 
 BATCHES = CHECKPOINT_BATCHES + LOG_BATCHES
 
@@ -112,7 +113,11 @@ def test_learner_continues_from_the_data_directory(member, sample_directory, exp
     status = member.get_status()
     assert status["transaction_count"] == expected["transaction_count"]
     assert status["epsilon_spent"] == pytest.approx(expected["audit"]["epsilon_spent"])
-    assert status["round"] > max(expected["last_release_round"], expected["snapshot_round"])
+    used_round = max(expected["last_release_round"], expected["snapshot_round"])
+    assert read_records(member.config.data_directory)[-1].reserved_round > used_round
+    # From version 4 on, a ledger shows that this is another boot, whose clock is not confirmed.
+    is_unknown = sample_directory.name >= "v4" and status["round"] is None
+    assert is_unknown or status["round"] > used_round
     assert not status["is_rollback_unresolved"]
     member.run("audit", "--anchor", expected["audit"]["anchor"])
 

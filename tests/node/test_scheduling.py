@@ -51,7 +51,7 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
     events = []
     learner = SimpleNamespace(
         scoring_round=1,
-        is_ready=True,
+        can_score=True,
         score_rows=lambda *_: np.zeros(1),
         submit_batch=lambda *_: events.append("batch"),
     )

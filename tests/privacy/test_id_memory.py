@@ -42,7 +42,7 @@ def create_memory(tmp_path, state=None):
     data = msgspec.msgpack.encode(state or IdMemoryState())
     directory = SegmentDirectory(LocalFileSystem(), tmp_path)
     state = msgspec.msgpack.decode(data, type=IdMemoryState)
-    return IdMemory(state, directory, SEGMENT_IDS.__next__, 5 * DAY_S, 90 * DAY_S)
+    return IdMemory(state, directory, SEGMENT_IDS.__next__)
 
 
 def add_ids(memory, ids, time_s=0, flags=None, content=0, times=None, stored_values=None):

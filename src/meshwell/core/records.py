@@ -168,7 +168,7 @@ def encode_checkpoint(
 
 
 LogRecord = BatchRecord | SnapshotRecord | BacklogRecord
-LOG_DECODER: msgspec.msgpack.Decoder[LogRecord | None] = msgspec.msgpack.Decoder(
+LOG_DECODER: msgspec.msgpack.Decoder[LogRecord] = msgspec.msgpack.Decoder(
     LogRecord | PackedBatchRecord
 )
 CHECKPOINT_DECODER = msgspec.msgpack.Decoder(Checkpoint)

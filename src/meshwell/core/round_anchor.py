@@ -24,13 +24,17 @@ class AnchoredClock:
         """No process had served a later round at the time of the anchor."""
         return self.anchor.round + self._margin_rounds if self.anchor else 0
 
-    def record_start(self, stored: LedgerRecord, schedule_round: int, now: Instant) -> None:
-        """Advance the anchor to `now`, if the clock counts."""
+    def record_start(self, stored: LedgerRecord, schedule_round: int, now: Instant) -> bool:
+        """Return whether `max_round` or the reservation bounds all rounds served before `now`."""
         clock_round, start_round = schedule_round + stored.round_offset, self.predict_round(now)
-        if self.anchor is None and RESERVED_ROUND_COUNT < stored.reserved_round < clock_round:
-            start_round = clock_round  # An earlier release, which followed the clock, used rounds.
+        if start_round is None and clock_round <= max(stored.reserved_round, self.max_round):
+            return True
+        if self.anchor is None:
+            # Either no round was used, or an earlier release, which followed the clock, used them.
+            start_round = clock_round if stored.reserved_round > RESERVED_ROUND_COUNT else 0
         if start_round:
             self.anchor = RoundAnchor(start_round, now.wall_s, now.monotonic_s)
+        return start_round is not None
 
     def record_round(self, round_number: int, now: Instant, is_confirmed: bool) -> bool:
         """Return whether the anchor was replaced, because it does not predict `round_number`."""

@@ -51,7 +51,7 @@ class NeighborStatus(msgspec.Struct, frozen=True):
 class LearnerStatus(msgspec.Struct, frozen=True):
     member_id: str
     state: LearnerState
-    round: int
+    round: int | None  # None until the first snapshot, if the clock is not known to be right
     schedule_round: int
     last_release_round: int | None
     release_count: int  # since the process started

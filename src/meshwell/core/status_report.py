@@ -16,7 +16,7 @@ def create_status(
     *,
     state: LearnerState,
     pause_reason: PauseReason | None,
-    round_number: int,
+    round_number: int | None,
     schedule_round: int,
     wall_clock_error_s: float,
     fenced_producers: list[str],

@@ -85,8 +85,9 @@ class Observer:
         if not is_published:
             self.add_entry(records.SnapshotRefused(self.time_s))
         round_number = learner.published_round if is_published else learner.scoring_round
-        if round_number is None:
+        if round_number is None and not learner.can_score:
             return
+        round_number = round_number or 0
         scores = learner.score_rows(self._probe_indexes, use_snapshot=True)
         if (content := (scores.tobytes(), is_published)) != self._content:
             self._content = content
