@@ -129,4 +129,4 @@ def test_wiped_learner_on_a_full_disk_does_not_score(network):
     learner = lose_disk(network, "wipe")
     network.failing_queues.update((0, queue) for queue in WriteQueue)
     network.run_rounds(100)
-    assert learner.scoring_round is None
+    assert not learner.can_score

@@ -100,7 +100,7 @@ def test_old_image_waits_briefly_for_the_neighbors_before_it_scores(network, has
         network.kill_learner(slot)
     learner = network.replace_disk(0, copy)
     for _ in range(40):
-        if learner.scoring_round is None:
+        if not learner.can_score:
             network.run_rounds(1)
     assert learner.scoring_round is not None
     distance = np.abs(compute_logits(network) - served_logits).mean()

@@ -177,7 +177,7 @@ def test_known_loss_serves_nothing_until_the_learner_has_caught_up(network, kind
     for _ in range(2):
         network.run_rounds(60)
         learner = network.learners[0]
-        assert (learner.get_snapshot(), learner.scoring_round) == (None, None)
+        assert (learner.get_snapshot(), learner.can_score) == (None, False)
         assert learner.get_status().is_rollback_unresolved
         assert network.send_rows(create_batch(0)) == (0, 0, 20, 0)
         network.restart_learner(0)

@@ -76,7 +76,7 @@ def test_state_that_never_arrives_stops_scores_only_after_a_disk_loss(network, i
     learner.receive_frame = receive_until_state
     network.run_rounds(60)
     assert learner.get_status().neighbors and learner.get_snapshot() is None
-    assert (learner.scoring_round is None) == is_wiped
+    assert learner.can_score != is_wiped
 
 
 @pytest.mark.parametrize("delay_s", [1, 1.5])
