@@ -28,8 +28,8 @@ def run_and_kill(cluster):
 @pytest.mark.parametrize(
     ("setting", "problem"),
     [
-        (None, "absent or not writable"),
-        ("/absent/started", "absent or not writable"),
+        (None, r"mode 0700\) is read-only for user \d+"),
+        ("/absent/started", "is no directory"),
         ("data/started", "lost with data_directory"),
         ("..", "is a directory"),
     ],

@@ -1,10 +1,12 @@
 """Where the start marker is: the file that shows that this member's learner has run before."""
 
 import os
+import stat
 from pathlib import Path
 
 from meshwell.config.member import MemberConfig
 from meshwell.config.validation import ConfigError
+from meshwell.paths import is_directory
 
 
 def get_start_marker_name(config_path: Path) -> str:
@@ -22,10 +24,16 @@ def check_start_marker_location(config_path: Path, config: MemberConfig) -> None
     path = get_start_marker_path(config_path, config)
     if config.start_marker_path and path.is_relative_to(os.path.realpath(config.data_directory)):
         problem = "it would be lost with data_directory"
-    elif os.path.isdir(path):
+    elif is_directory(path):
         problem = "it is a directory"
+    elif not is_directory(path.parent):
+        problem = f"{path.parent} is no directory"
     elif not os.access(path.parent, os.W_OK | os.X_OK, effective_ids=True):
-        problem = f"{path.parent} is absent or not writable"
+        status = path.parent.stat()
+        problem = (
+            f"{path.parent} (owner {status.st_uid}, mode {stat.S_IMODE(status.st_mode):04o}) is "
+            f"read-only for user {os.geteuid()}"
+        )
     else:
         return
     raise ConfigError(
