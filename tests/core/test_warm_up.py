@@ -167,6 +167,14 @@ def test_rows_wait_while_the_ledger_cannot_be_written(tmp_path, fault, queues):
     assert list_shared_ids(network) == ids
 
 
+def test_rows_wait_from_the_first_round_without_a_neighbor(tmp_path):
+    network, _ = start_network(tmp_path, 60)
+    network.kill_learner(1)
+    shared_count = len(network.shared_rows)
+    network.run_rounds(50)
+    assert len(network.shared_rows) == shared_count > 0
+
+
 def test_warm_up_lasts_while_a_start_could_continue_from_the_ledger(tmp_path):
     network, _ = start_network(tmp_path, 30)
     restart_learner(network, True, 0, 73)
