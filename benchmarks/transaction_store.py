@@ -14,6 +14,7 @@ from pathlib import Path
 
 import numpy as np
 
+from meshwell.core.records import BatchRecord
 from meshwell.core.report_join import JoinState, ReportJoin
 from meshwell.features import BENCHMARK_FEATURES, EncodedBatch, LabelCode
 from meshwell.storage import LocalFileSystem
@@ -54,8 +55,9 @@ def run_benchmark(path, rate, hour_count):
     for offset_s in np.arange(0, 3_600 * hour_count, interval_s).tolist():
         id_hashes = rng.integers(1, 2**64, batch_row_count, np.uint64)
         rows = create_rows(id_hashes, LabelCode.TRANSACTION, START_S + offset_s)
-        start_s = time.process_time()
-        join.add_transactions(rows, rows.labels, START_S + offset_s)
+        record = BatchRecord("", 0, None, b"", b"", b"", b"", rows.event_times)
+        record.arrival_s, start_s = START_S + offset_s, time.process_time()
+        join.add_transactions(rows, rows.labels, record)
         add_s, start_s = add_s + time.process_time() - start_s, time.process_time()
         row_count += batch_row_count
         if offset_s >= checkpoint_s:

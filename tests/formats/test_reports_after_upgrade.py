@@ -26,6 +26,7 @@ def test_dispute_of_an_earlier_transaction_waits_for_either_remedy(member, remed
         member.call_api("put_batch", *arguments)
 
     member.start()
+    wait_until(member.get_status)
     old_status = member.get_status()
     reports = [{"transaction_id": f"t{index}", "reported_at": time.time()} for index in OLD_IDS]
     send_reports(0, reports)

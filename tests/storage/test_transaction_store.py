@@ -156,11 +156,14 @@ def test_damage_to_two_files_loses_one_stripe(rig, position):
         data = bytearray(path.read_bytes())
         data[int(position * len(data))] ^= 1
         path.write_bytes(data)
-    found = rig.find_rows(id_hashes)
-    assert found.items() <= rig.expected.items()
-    assert len(found) == len(id_hashes) - 2 * BLOCK_ROW_COUNT
+    found = {}
+    for start in range(0, len(id_hashes), 32):  # So few ids are found without a scan.
+        found |= rig.find_rows([*id_hashes[start : start + 32], 10**9 + start])
+    scanned = rig.find_rows(id_hashes)
+    assert len(scanned) == len(id_hashes) - 4 * BLOCK_ROW_COUNT
+    assert scanned.items() <= found.items() <= rig.expected.items()
     rig.run_tasks()
-    assert len(rig.find_rows(id_hashes)) == len(id_hashes) - 4 * BLOCK_ROW_COUNT
+    assert rig.find_rows(id_hashes) == scanned
 
 
 def test_failed_read_fails_the_search(rig, monkeypatch):

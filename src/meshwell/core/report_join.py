@@ -6,7 +6,7 @@ batch log. What happens to a report depends only on rows with its id, the clocks
 
 import math
 from collections.abc import Callable, Sequence
-from itertools import compress
+from itertools import compress, repeat
 from typing import NamedTuple
 
 import msgspec
@@ -168,8 +168,8 @@ class ReportJoin:
     def add_waiting_reports(self, reports: Sequence[Report]) -> None:
         for report in reports:
             id_reports = self._waiting.setdefault(report.id_hash, {})
-            self._waiting_count += report.content not in id_reports
-            id_reports[report.content] = report
+            self._waiting_count += (content := report.content) not in id_reports
+            id_reports[content] = report
 
     def remove_waiting_reports(self, reports: Sequence[Report]) -> None:
         for report in reports:
@@ -188,7 +188,10 @@ class ReportJoin:
         return MAX_WAITING_REPORT_COUNT - self._waiting_count
 
     def count_new_entries(self, reports: Sequence[Report]) -> int:
-        return sum(item.content not in self._waiting.get(item.id_hash, ()) for item in reports)
+        waiting = self._waiting
+        return len(reports) - sum(
+            item.content in waiting[item.id_hash] for item in reports if item.id_hash in waiting
+        )
 
     def start_search(self, reports: PackedBatch) -> Search:
         """A transaction may be stored under the hash that an earlier release gave to its id."""
@@ -230,22 +233,21 @@ class ReportJoin:
         own_times_s = np.where(times_s >= 0, times_s, batch.transaction_times)
         is_unstored = is_in_gap & has_id & (first_times_s > self._store_start_s)
         own_times_s[is_unstored | (is_found & found_rows["is_missed"])] = MISSED_TIME_S
-        unmatched_reports = [
-            Report(
-                batch.id_hashes.item(index),
-                None if math.isnan(time_s := batch.event_times.item(index)) else time_s,
-                batch.labels.item(index),
-                is_local_only,
-                _get_day(arrival_s),
-                earlier_hashes[index],
-                declaration_id,
-            )
-            for index in np.flatnonzero(~is_joined).tolist()
-        ]
+        unmatched = batch.select_rows(~is_joined)
+        unmatched_reports = map(
+            Report,
+            unmatched.id_hashes.tolist(),
+            [None if math.isnan(time_s) else time_s for time_s in unmatched.event_times.tolist()],
+            unmatched.labels.tolist(),
+            repeat(is_local_only),
+            repeat(_get_day(arrival_s)),
+            compress(earlier_hashes, ~is_joined),
+            repeat(declaration_id),
+        )
         return JoinResult(
             _pack_rows(rows.select_rows(is_joined), list(compress(earlier_hashes, is_joined))),
             own_times_s[is_joined].tobytes(),
-            unmatched_reports,
+            list(unmatched_reports),
             np.flatnonzero((is_in_gap & has_id)[is_joined]).tolist(),
         )
 

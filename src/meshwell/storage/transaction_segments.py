@@ -133,7 +133,16 @@ def search_segment(
     Blocks. Raises StorageError if a block can be neither read nor repaired.
     """
     indexes = np.flatnonzero(found_rows["day"] < segment.last_day)
-    for start in range(0, len(indexes) if segment.row_count else 0, LOOKUP_KEY_COUNT):
+    if len(indexes) >= segment.count_blocks():  # Most blocks are needed, so a scan is faster.
+        keys = found_rows["key"].copy()
+        for rows in read_rows(directory, segment, found_rows.dtype):
+            start, end = (
+                keys.searchsorted(rows["key"][0]),
+                keys.searchsorted(rows["key"][-1], "right"),
+            )
+            _update_found_rows(found_rows[start:end], rows)
+        return
+    for start in range(0, len(indexes), LOOKUP_KEY_COUNT):
         selected = indexes[start : start + LOOKUP_KEY_COUNT]
         rows = found_rows.take(selected)
         _search_blocks(directory, segment, rows)
