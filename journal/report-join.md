@@ -1,0 +1,82 @@
+# Joining fraud reports with their transactions
+
+## Problem
+
+A dispute file has ids and dates, but a report had to repeat every feature of its transaction. The
+local model then guessed how reports lined up with its sample. A column that only one feed had made
+scores 355 times too high, and each new guess fixed one case and broke another.
+
+## The store
+
+Prototypes were compared on 120 days at 2 rows/s, and on 4 hours at 1,500 (20 minutes for the
+B-trees), on a busy machine. Pairs are slow; fast.
+
+| Store | Disk B/row | Written B/row | CPU µs/row | Cached hit, ms |
+| --- | --- | --- | --- | --- |
+| Sorted daily segments | 47; 47 | 94; 92 | 0.6; 0.6 | 1.7; 0.8 |
+| The id store, widened | 60; 62 | 121; 167 | 2.3; 1.1 | 0.12; 0.05 |
+| RocksDB | 58; 58 | 225; 184 | 3.4; 2.6 | 0.02; 0.03 |
+| SQLite | 59; 112 | 299; 2,200 | 3.4; 9.1 | 1.4; 0.02 |
+| LMDB | 199; 204 | 216; 3,042 | 0.9; 3.2 | 0.15; 0.01 |
+| Parquet, unmerged | 28; 29 | 28; 29 | 1.1; 1.2 | 267; 250 |
+
+Only disputed ids are looked up, so a slow lookup is cheap and a filter is not worth its memory: the
+id store's would need 22 GB at 1,500 rows/s. The product's segments differ from the prototype's:
+
+- **No index.** One first key per 128 rows is 1 GB at 1,500 rows/s. Keys are uniform, so
+  interpolation finds the block in at most three reads on average. A segment costs a checkpoint six
+  numbers, and the start reads none of it. The price is a lookup of 0.13 ms per segment.
+- **A scan for large searches.** It took 1,000 absent ids in 56 segments from 467 ms to 294.
+- **Parity**, from the id store's stripes, adds a quarter. A day per row makes a row's expiry
+  independent of the other rows in its segment, which the privacy proof needs.
+
+`benchmarks/transaction_store.py`, one run each on a busy machine, the slow one with 52-byte rows:
+
+| Feed | Disk B/row | Written to segments | Copied by checkpoints | CPU µs/row: add; flush and merge |
+| --- | --- | --- | --- | --- |
+| 1,500 rows/s, 4 hours | 66 | 126 | 11 | 0.11; 0.79 |
+| 2 rows/s, 48 hours, one row per batch | 67 | 145 | 260 | 11.8; 3.4 |
+
+Writing each row once was not reached. It would leave 2,700 segments a day at 1,500 rows/s, and
+every absent id probes all of them. With a fan-in of 48, a row is written three times by the end of
+its day. A checkpoint copies the rows in memory, so one that has over 2,048 causes a flush.
+
+## Where the join runs
+
+Three designs were considered, and one was built.
+
+- *In the batch log's write, like the lookup of ids.* A search of seconds would delay every other
+  producer and the snapshots. The fences also need the transaction's time before the record exists.
+- *Log every report as waiting, and join later.* It has one path, but a receipt could not say what
+  became of the rows, and a retry would get other counts than the first response.
+- *Hold the batch until its search completes* (built). The search shares the thread of the segments,
+  so no merge removes a file under it and a member without reports has no further thread. Only that
+  producer waits. Rows that arrive meanwhile are still in memory, or a flush passes them to the search.
+
+A report whose transaction arrives later is logged again, joined, as a batch without a producer. It
+passes through the same scheduler call as any report, so the join adds no second way to the mechanism.
+
+## Reports with features
+
+Counting them without a transaction would keep the error that the join removes. Making all wait
+would stall every dispute of a transaction from before the upgrade. So they count by themselves only
+in a gap, which the settings and the time of the upgrade define. Opening a gap when a row without an
+id or a first report arrives was rejected: one row would decide whether others are shared.
+
+Resending transactions whose ids have expired trains them again. On 300,000 rows sent twice, the
+mean score stayed at the fraud rate (0.00302 and 0.00300), so a resend is a usable upgrade step.
+
+## Wrong guesses
+
+- The encoder first read a whole body again without features if any JSON row lacked them. The test
+  of row independence caught it: one row changed the features of the others. Only a header or an
+  object of columns now decides for a body.
+- A report without features has zero indexes, which the checker then searched for in the frames.
+- The simulator did not poll the batch log after a search, as the daemon does. Each batch of reports
+  took a round, and producers missed the liveness limit while they caught up after a rollback.
+
+## Open
+
+- A batch of 50,000 unmatched reports holds the event loop for up to 90 ms, and 200,000 waiting ones
+  add 20 ms to it per checkpoint. They are Python objects; arrays would fix both.
+- A feed that cannot afford 1 TB could store a hash share of its ids.
