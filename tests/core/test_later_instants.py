@@ -29,20 +29,22 @@ def assert_shared_once(network):
 def test_row_takes_the_first_instant_of_a_fixed_series_that_is_ahead(lateness_s):
     times_s, ids = np.full(len(IDS), 1.8e9), np.array(IDS, np.uint64)
     until_s = 1.8e9 + lateness_s
-    instants_s = select_instants(times_s, ids, 0, until_s)
+    instants_s = select_instants(times_s, ids, (0, until_s))
     max_wait_s = (GROWTH - 1) * (lateness_s + FIRST_STEP_S)
     assert until_s < instants_s.min() < instants_s.max() < until_s + max_wait_s
     assert instants_s.max() < 1.8e9 + SHORT_RETENTION_S / 2
     for later_s in np.quantile(instants_s, [0.1, 0.5, 0.9]):
-        later_instants_s = select_instants(times_s, ids, 0, later_s)
+        later_instants_s = select_instants(times_s, ids, (0, later_s))
         is_ahead = instants_s > later_s
         assert lateness_s > 600 or (later_instants_s == instants_s)[is_ahead].all()
+    for instant_s in instants_s[: 20 * (lateness_s <= 600)]:  # whatever the rounding
+        assert select_instants(times_s, ids, (0, instant_s)).min() > instant_s
 
 
 def test_only_rows_in_the_passed_range_get_an_instant():
     times_s = np.array([np.nan, 1e6 - MAX_LATENESS_S, 1e6 - 50, 1e6, 1e6 + 1])
     for after_s, expected in (0, [2, 3]), (1e6 - 50, [3]), (1e6, []):
-        instants_s = select_instants(times_s, np.ones(5, np.uint64), after_s, 1e6)
+        instants_s = select_instants(times_s, np.ones(5, np.uint64), (after_s, 1e6))
         assert np.flatnonzero(instants_s > times_s).tolist() == expected
 
 
@@ -123,6 +125,27 @@ def test_rows_from_before_a_possible_memory_image_get_no_instant(network, event)
         network.wall_errors_s = dict.fromkeys(network.learners, 10)
         network.run_rounds(150)
     assert network.send_rows(rows) == (0, len(IDS), 0, 0)
+
+
+@pytest.mark.parametrize("twin_round_count", [1, 20, 40])
+def test_pause_makes_only_the_rows_late_that_a_memory_image_may_have_shared(
+    tmp_path, twin_round_count
+):
+    """One copy runs on for 8 s, and gets the rows. The other is paused then, and gets them next."""
+    original, image = networks = [Network(tmp_path / name, 2) for name in ("original", "image")]
+    for network in networks:
+        network.run_rounds(700)
+    rows = create_old_rows(original, 130, 130)
+    original.run_rounds(twin_round_count - 1)
+    original.send_rows(rows)
+    original.run_rounds(41 - twin_round_count)
+    image.time_s += 8
+    image.run_rounds(20)
+    scheduled_count, late_count, _, _ = image.send_rows(rows)
+    image.run_rounds(250)
+    assert late_count < len(IDS) / 2 < scheduled_count == len(image.shared_rows)
+    assert twin_round_count == 40 or original.shared_rows
+    assert not set(original.shared_rows) & set(image.shared_rows)
 
 
 @pytest.mark.parametrize("round_count", [5, 20, 60])

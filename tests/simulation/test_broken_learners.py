@@ -115,8 +115,8 @@ def test_watermark_that_trusts_the_disk(expect_violation):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_later_instant_for_a_time_that_another_process_passed(expect_violation, seed):
-    def ignore_other_processes(select_instants, times_s, id_hashes, after_s, until_s):
-        return select_instants(times_s, id_hashes, 0.0, until_s)
+    def ignore_other_processes(select_instants, times_s, id_hashes, passed_times_s):
+        return select_instants(times_s, id_hashes, (0.0, max(passed_times_s)))
 
     settings = SimulationSettings(
         4, seed=seed, faults="disk-rollback-late", fault_start_round=20, fault_round_count=120

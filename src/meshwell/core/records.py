@@ -34,7 +34,7 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     stored_id_values: bytes = b""
     report_times: bytes = b""  # `reported_at`, in a batch of reports
     id_times: bytes = b""  # This and `passed_times_s` are as in `TimedBatch`.
-    passed_times_s: tuple[UnixTime, UnixTime] = (0.0, 0.0)
+    passed_times_s: tuple[UnixTime, ...] = (0.0, 0.0)
     # As in `JoinResult`. The rows above are the joined ones, so that a replay reads no segment.
     waiting_reports: Sequence[Report] = ()
     gap_row_indexes: Sequence[int] = ()

@@ -5,6 +5,7 @@ process computes the same one. Step 2 of the proof in docs/privacy.md relies on 
 """
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,17 +19,23 @@ MAX_LATENESS_S = 26 * 3_600  # The last instant is then days before the id can e
 
 
 def select_instants(
-    times_s: Float64Array, id_hashes: NDArray[np.uint64], after_s: float, until_s: float
+    times_s: Float64Array, id_hashes: NDArray[np.uint64], passed_times_s: Sequence[float]
 ) -> Float64Array:
-    """Replace each time in (`after_s`, `until_s`] by its first instant after `until_s`.
+    """Return each row's first instant that is in none of the ranges of `passed_times_s`.
 
-    One process must have passed that whole range, so that no other can have shared those rows.
+    One process must have passed those ranges, so that no other can have shared a row in them.
     """
-    is_missed = (max(after_s, until_s - MAX_LATENESS_S) < times_s) & (times_s <= until_s)
-    missed_times_s = times_s[is_missed]
-    phases = (id_hashes[is_missed] >> 32) / 2**32  # They spread the rows that have one time.
-    exponents = np.log1p((until_s - missed_times_s) / FIRST_STEP_S) / math.log(GROWTH)
-    exponents = np.floor(exponents - phases) + 1 + phases
     instants_s = times_s.copy()
-    instants_s[is_missed] += FIRST_STEP_S * (GROWTH**exponents - 1)
+    for after_s, until_s in zip(passed_times_s[-2::-2], passed_times_s[::-2], strict=True):
+        is_missed = (after_s < instants_s) & (instants_s <= until_s)
+        is_missed &= times_s > until_s - MAX_LATENESS_S
+        missed_times_s = times_s[is_missed]
+        phases = (id_hashes[is_missed] >> 32) / 2**32  # They spread the rows that have one time.
+        exponents = np.log1p((until_s - missed_times_s) / FIRST_STEP_S) / math.log(GROWTH)
+        indexes = np.maximum(0, np.round(exponents - phases))
+        nearest_s, next_s = (
+            missed_times_s + FIRST_STEP_S * (GROWTH ** (item + phases) - 1)
+            for item in (indexes, indexes + 1)
+        )
+        instants_s[is_missed] = np.where(nearest_s > until_s, nearest_s, next_s)
     return instants_s
