@@ -46,6 +46,18 @@ I expected the dense series to overshoot, as [a backlog in one round](ingest-bur
 at the end of the stall. The product has 1.25 and a first step of 4 s: a minute's backlog enters within 16 s, at up to 13 times the usual rate.
 Stalls of hours were not measured. The series ends at 26 hours of lateness, so that a nightly file is shared whole or not at all.
 
+## Results
+
+Each is one run of the standard workload, with its share delay of 0.4 s, on cores of a busy shared host.
+
+| Run | Rows shared, of those due | Gain share |
+| --- | --- | --- |
+| 100 simulated learners whose producers stall for 60 s (seed 22) | All | 0.83, 500 rounds later |
+| 80 real learners on four cores, the same stall (seed 21) | All but the one above | 0.46, 50 rounds later |
+| 100 real learners on two cores for 300 rounds, with 84% of the rounds on time and 1% of the acknowledgements over 3.6 s late (seed 23) | All | 0.69 |
+
+The last run also has the rounds' priority under overload, so it does not show this change alone.
+
 ## Millions of rows with one time
 
 5.4 million rows with one time blocked scores for 2 s, in one call.
@@ -56,7 +68,7 @@ Stalls of hours were not measured. The series ends at 26 hours of lateness, so t
 | Spread every row by its id, over a part of the delay | A raised delay would move every row's instant, and repeat rows after a rollback. It bounds nothing if the delay is short. |
 | Sum in steps of 50,000 rows, and finish them before any sum is read | Chosen. The windows are those of a single step. Requests run between the steps, and the next round waits. |
 
-Blocks are now also unpacked on the reading thread, and due rows are no longer joined into one array. Rounds still wait for the steps,
+The longest score then took 0.25 s, four rounds were skipped, and the process had 470 MB instead of 830. Blocks are now also unpacked on the reading thread, and due rows are no longer joined into one array. Rounds still wait for the steps,
 and the rows of one time are still in memory together.
 
 ## Why the series does not replace the deferral

@@ -258,9 +258,10 @@ def test_suspended_learner_releases_nothing(network):
     network.run_rounds(40)
     assert network.releases[0] == []
     assert get_status(network).pause_reason is PauseReason.SETTINGS_UNREADABLE
+    assert network.shared_rows == []
     network.learners[0].is_suspended = False
-    network.run_rounds(60)
-    assert list_shared_ids(network) == [2]
+    network.run_rounds(90)
+    assert list_shared_ids(network) == [1, 2]
 
 
 @pytest.mark.parametrize(("write_round_count", "is_too_slow"), [(11, False), (40, True)])
