@@ -43,15 +43,9 @@ def test_scores_stay_calibrated(seed, change_cycle, delay_cycles, declared_ratio
     assert 1 / 1.5 < ratios.min() < ratios.max() < 1.5
 
 
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/change-of-feed.md")
-
-
 @pytest.mark.parametrize("delay_cycles", [4, 20])
 @pytest.mark.parametrize("declared_cycles", [150, 740_000])
-@pytest.mark.parametrize(
-    ("seed", "change_cycle"),
-    [(10, 100), pytest.param(11, 130, marks=OPEN_BUG), pytest.param(12, 200, marks=OPEN_BUG)],
-)
+@pytest.mark.parametrize(("seed", "change_cycle"), [(10, 100), (11, 130), (12, 200)])
 def test_scores_stay_calibrated_if_reports_are_much_faster_than_declared(
     seed, change_cycle, declared_cycles, delay_cycles
 ):

@@ -76,7 +76,7 @@ def compute_weighted_sums(count_sums, noised, windows, noise_multiplier, min_wei
 
 
 def estimate_counts(count_sums, counts, windows, noise_multiplier):
-    volumes = windows.allocation_sums
+    volumes = windows.volumes
     sums = constants.COUNT_RETENTION * count_sums.take(windows.indexes, axis=1)
     sums += volumes * counts, volumes * volumes + 1e-30
     count_sums[:, windows.indexes] = sums

@@ -2,7 +2,7 @@
  * tests/learning/update_twin.py states the arithmetic. */
 #include "float_math.h"
 
-enum { GRADIENT, CURVATURE, COUNT_SUM, ALLOCATION_SUM, PROBABILITY, CURVATURE_UNIT, MIN_WEIGHT, INPUT_COUNT };
+enum { GRADIENT, CURVATURE, COUNT_SUM, VOLUME, PROBABILITY, CURVATURE_UNIT, MIN_WEIGHT, INPUT_COUNT };
 
 typedef struct { float noise_multiplier, count_gain, count_retention, count_shrinkage, label_variance; } Settings;
 
@@ -33,7 +33,7 @@ static PyObject *compute_weighted_sums(PyObject *self, PyObject *args) {
         /* A row with an unexpected label adds almost nothing to the count. */
         float error = select_max(fabsf(in[GRADIENT][i]) - 3 * s.noise_multiplier, 0);
         float row_count =
-            estimate_count(count_sums[indexes[i]], in[COUNT_SUM][i] / s.count_gain + error, in[ALLOCATION_SUM][i], s);
+            estimate_count(count_sums[indexes[i]], in[COUNT_SUM][i] / s.count_gain + error, in[VOLUME][i], s);
         float expected = row_count * in[PROBABILITY][i] * (1 - in[PROBABILITY][i]);
         float weight = select_max(expected / (noise_variance + s.label_variance * expected), in[MIN_WEIGHT][i]);
         float curvature = in[CURVATURE][i] * in[CURVATURE_UNIT][i];
