@@ -36,7 +36,9 @@ class TwoEffectsWorkload(IntervalWorkload):
 def measure_gain_share(workload, active_rounds, end_round, faults=()):
     workload.active_rounds = active_rounds
     schedule = ScheduleSettings()
-    settings = SimulationSettings(workload.member_count, end_round, workload.seed, schedule=schedule)
+    settings = SimulationSettings(
+        workload.member_count, end_round, workload.seed, schedule=schedule
+    )
     with Simulation(settings, workload, faults=faults) as simulation:
         snapshots = collect_snapshots(simulation, [end_round])
     workload.active_rounds = range(end_round + 1)
