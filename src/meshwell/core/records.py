@@ -63,9 +63,10 @@ class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
 
 class BacklogRecord(msgspec.Struct, frozen=True, array_like=True, tag=3):
-    """The due rows that were only in memory at a ledger record, which may have no exact count."""
+    """Counts the rows and sums that were only in memory at a ledger record, which has no count."""
 
     deferred_counts: dict[RowKind, Count]
+    open_entry_count: Count = 0  # as in `StoredWindows`
 
 
 class PackedBatchRecord(BatchRecord, tag=2):

@@ -89,6 +89,7 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     duplicate_row_count: int = 0
     shared_row_count: int = 0
     skipped_row_count: int = 0
+    discarded_row_count: int = 0  # shared rows whose open windows were lost, also by the last crash
     waiting_row_count: int = 0  # yet to be shared or skipped, including earlier processes' rows
     row_counts: dict[str, SharingCounts] = {}  # by kind
     fenced_counts: dict[str, dict[str, int]] = {}  # by kind and by `RowOutcome`

@@ -22,6 +22,7 @@ def create_status(
     fenced_producers: list[str],
     local_columns: list[str],
     undecided_columns: list[str],
+    discarded_row_count: int,
     is_batch_log_failing: bool,
 ) -> LearnerStatus:
     losses, draft = logged.local_model.get_losses(), ledger.draft
@@ -73,6 +74,7 @@ def create_status(
         duplicate_row_count=sum(item.duplicate for item in counts.values()),
         shared_row_count=sum(item.shared for item in counts.values()),
         skipped_row_count=sum(item.skipped for item in counts.values()),
+        discarded_row_count=discarded_row_count,
         waiting_row_count=logged.scheduler.count_waiting_rows(),
         row_counts=counts,
         fenced_counts={kind: dict(counter.fenced_totals) for kind, counter in counters.items()},

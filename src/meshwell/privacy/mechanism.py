@@ -11,7 +11,7 @@ from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, In
 from meshwell.native import _mechanism
 from meshwell.privacy.groups import GROUP_COUNT, GROUP_SHARE, assign_groups
 from meshwell.privacy.random_source import RandomSource
-from meshwell.storage.records import RecordError
+from meshwell.storage.records import Count, RecordError
 
 # The count's part of the norm that a row's gradient leaves. The curvature has the rest.
 COUNT_GAIN = 0.5
@@ -52,6 +52,8 @@ class StoredWindows(msgspec.Struct, frozen=True, array_like=True):
     indexes: bytes = b""  # uint32
     hold_times_s: bytes = b""  # float64
     sums: bytes = b""  # float64, exact
+    row_counts: bytes = b""  # int64; empty before version 5
+    open_entry_count: Count = 0  # `count_open_entries`, which includes the windows not stored
 
     def decode_indexes(self) -> IntArray:
         return np.frombuffer(self.indexes, "<u4").astype(np.int64)
@@ -91,6 +93,8 @@ class WindowMechanism:
         self._groups = assign_groups(field_sizes).astype(np.int16)
         self._group_sums = np.zeros(GROUP_COUNT)  # never stored, so they need no hold
         self.time_s = 0.0  # not after the true time, nor after the ledger's reservation
+        # For the status alone. An entry is one row in one window other than an intercept's.
+        self._row_counts, self._discarded_entry_count = np.zeros(len(self._sums), np.int64), 0
 
     def add_rows(self, weighting: RowWeighting, indexes: IndexArray, labels: ByteArray) -> None:
         """Add each row to the open windows of its parameters.
@@ -115,9 +119,21 @@ class WindowMechanism:
             PROBABILITY_CLIP,
             TRANSACTION_SIDE_NORM,
         )
+        self._row_counts += np.bincount(indexes.ravel(), minlength=len(self._row_counts))
+        self._row_counts[0] = 0
+
+    def count_open_entries(self) -> int:
+        """Loaded windows that an earlier process has closed do not count."""
+        return max(0, int(self._row_counts.sum()) + min(0, self._discarded_entry_count))
+
+    def count_discarded_rows(self) -> int:
+        """A row counts by the share of its windows that were discarded."""
+        field_count = max(1, len(self._field_offsets) - 2)
+        return max(0, math.ceil(self._discarded_entry_count / field_count))
 
     def discard_rows(self, parameters: IntArray | slice = slice(None)) -> None:
-        self._sums[parameters] = 0
+        self._discarded_entry_count += int(self._row_counts[parameters].sum())
+        self._sums[parameters] = self._row_counts[parameters] = 0
 
     def store_windows(self, durations_s: Float64Array) -> StoredWindows:
         """Hold each window for its duration, if that is positive, and return all that are held.
@@ -128,8 +144,13 @@ class WindowMechanism:
         is_replaced = (self._hold_times_s <= self.time_s) & (durations_s > 0)
         self._hold_times_s[is_replaced] = self.time_s + durations_s[is_replaced]
         indexes = np.flatnonzero(self._hold_times_s > self.time_s)
-        columns = indexes.astype("<u4"), self._hold_times_s[indexes], self._sums.take(indexes, 0)
-        return StoredWindows(*(column.tobytes() for column in columns))
+        return StoredWindows(
+            indexes.astype("<u4").tobytes(),
+            self._hold_times_s[indexes].tobytes(),
+            self._sums.take(indexes, 0).tobytes(),
+            self._row_counts[indexes].tobytes(),
+            self.count_open_entries(),
+        )
 
     def load_windows(self, windows: StoredWindows) -> None:
         try:
@@ -138,8 +159,14 @@ class WindowMechanism:
             self._sums[indexes] = np.frombuffer(windows.sums, "<f8").reshape(
                 -1, self._sums.shape[1]
             )
+            if windows.row_counts:
+                self._row_counts[indexes] = np.frombuffer(windows.row_counts, "<i8")
         except (ValueError, IndexError) as error:
             raise RecordError(f"the stored windows are malformed: {error}") from error
+
+    def count_lost_entries(self, open_entry_count: int) -> None:
+        """Call after `load_windows`, with the last count that the previous process logged."""
+        self._discarded_entry_count = open_entry_count - int(self._row_counts.sum())
 
     def retain_windows(self, start_s: float) -> IntArray:
         """Discard the windows that a process may have closed by `start_s`, and return them."""
@@ -153,7 +180,8 @@ class WindowMechanism:
 
     def _discard_windows(self, is_discarded: BoolArray) -> IntArray:
         indexes = np.flatnonzero(is_discarded)
-        self._sums[indexes] = self._hold_times_s[indexes] = 0
+        self.discard_rows(indexes)
+        self._hold_times_s[indexes] = 0
         return indexes
 
     def find_closable(self, parameter_indexes: IntArray) -> BoolArray:
@@ -168,7 +196,9 @@ class WindowMechanism:
             raise ValueError(
                 "parameter_indexes has a held window, which a restart would release too"
             )
-        return NoisedSums(*self._release_sums(self._sums, parameter_indexes))
+        sums = NoisedSums(*self._release_sums(self._sums, parameter_indexes))
+        self._row_counts[parameter_indexes] = 0
+        return sums
 
     def close_groups(self, groups: IntArray) -> Float32Array:
         """Return the noised gradient sums of `groups`, and reset them to zero."""
