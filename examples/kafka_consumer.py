@@ -1,7 +1,8 @@
 """Feed a learner from a Kafka topic of transactions and one of fraud reports.
 
-Requires `pip install confluent-kafka`. Each message is one row as a JSON object. A report repeats
-its transaction's columns and adds `reported_at`. With `"is_retracted": true`, it is a retraction.
+Requires `pip install confluent-kafka`. Each message is one row as a JSON object. A report has
+`transaction_id` and `reported_at`, and may precede its transaction. With `"is_retracted": true`, it
+is a retraction.
 
 The learner counts each `transaction_id` once, so rereading a recent message is harmless, and
 skipping one is not. Wherever the position is in doubt, this consumer therefore goes back:

@@ -135,6 +135,17 @@ groups:
         annotations:
           summary: Transactions arrive without fraud reports. Check the job that loads the reports.
 
+      # Reports may be loaded shortly before their transactions.
+      - alert: MeshwellReportsUnmatched
+        expr: meshwell_unmatched_reports
+          > 0.1 * (meshwell_unmatched_reports + meshwell_fraud_reports_total)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Over 10% of the fraud reports have no transaction, so scores may be too low. Ingest those
+            transactions, and check that both feeds have the same transaction_id.
+
       - alert: MeshwellStateLost
         expr: meshwell_rollback_unresolved == 1
         for: 5m

@@ -77,7 +77,8 @@ def _draw_reports(
     row_times = np.concatenate([report_times[reported], retraction_times[retracted]])
     order = np.argsort(row_times)
     row_indexes = np.concatenate([reported, retracted])[order]
-    return {name: values[row_indexes] for name, values in transactions.items()} | {
+    return {
+        ID_COLUMN: transactions[ID_COLUMN][row_indexes],
         REPORT_TIME_COLUMN: _format_times(row_times[order]),
         RETRACTION_COLUMN: np.where(order >= len(reported), "true", "false"),
     }

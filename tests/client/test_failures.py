@@ -171,8 +171,15 @@ def test_cancellation_at_any_step_frees_the_connection():
     assert asyncio.run(cancel_calls()) == {}
 
 
+def test_full_list_of_unmatched_reports_is_no_sequence_error(client, server, get_result):
+    server.script = [(409, {"error": "too_many_unmatched_reports", "next_sequence": 0})]
+    with pytest.raises(ApiError) as error:
+        get_result(client.put_batch("reports", 0, [], kind="fraud_reports"))
+    assert type(error.value) is ApiError
+
+
 def test_check_reports_retries_only_on_request(client, server, get_result):
-    check = 200, {"known_row_count": 1, "changed_rows": {}, "differences": {}}
+    check = 200, {"known_row_count": 1, "changed_rows": {}}
     server.script = [(503, {}), (503, {}), check]
     with pytest.raises(ApiError):
         get_result(client.check_reports([]))

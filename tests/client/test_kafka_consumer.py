@@ -101,7 +101,10 @@ def wait_for_count(member, name, expected_count):
 def test_both_kinds_count_once_across_crashes_and_a_wipe(cluster):
     member, broker = cluster.members[0], Broker()
     transactions = generate_transactions(5_000, seed=1)
-    reports = [{**row, "reported_at": time.time()} for row in transactions[:10]]
+    reports = [
+        {"transaction_id": row["transaction_id"], "reported_at": time.time()}
+        for row in transactions[:10]
+    ]
     broker.publish_values([*transactions, None])
     with start_consumer(member, broker):
         wait_until(lambda: get_status(member)["transaction_count"])

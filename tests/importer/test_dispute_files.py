@@ -1,4 +1,4 @@
-"""A dispute file is joined to the transactions, or is refused unless it describes them."""
+"""A dispute file is joined to the transactions in the learner, whichever columns it has."""
 
 import csv
 import random
@@ -9,10 +9,9 @@ import pytest
 from click.testing import CliRunner
 
 from meshwell.cli import root_command
-from meshwell.features import BENCHMARK_FEATURES, InvalidInputError, RowEncoder, RowKind
-from meshwell.features.feed_profile import MAX_ROW_COUNT, FeedProfile
-from meshwell.importer import join
+from meshwell.features import InvalidInputError
 from meshwell_testbed.cluster import Cluster, ClusterSettings
+from tests.waiting import wait_until
 
 FILE_NUMBERS = count()
 REPORT_TIME = "2026-12-20T10:11:12Z"
@@ -87,7 +86,9 @@ class Member:
 @pytest.fixture(scope="module")
 def member(tmp_path_factory):
     directory = tmp_path_factory.mktemp("disputes")
-    with Cluster(directory / "cluster", ClusterSettings(declared_rates=(1500.0,))) as cluster:
+    with Cluster(
+        directory / "cluster", ClusterSettings(declared_rates=(1500.0,), has_late_reports=True)
+    ) as cluster:
         cluster.start()
         cluster.wait_until_ready()
         member = Member(cluster, directory)
@@ -95,85 +96,59 @@ def member(tmp_path_factory):
         yield member
 
 
-@pytest.mark.parametrize("prefix", ["known", "expired"])
 @pytest.mark.parametrize(
-    ("column", "convert_value", "expected_text"),
+    ("column", "convert_value"),
     [
-        ("event_time", lambda value: value[:10], "is a date without a time of day"),
-        ("event_time", lambda value: "", "is missing"),
-        ("amount", lambda value: -value, "is negative"),
-        ("amount", lambda value: round(value * 100), "seems to have another unit"),
-        ("account_age_days", lambda value: "", "is missing"),
-        ("mcc", lambda value: "", "is missing"),
-        ("merchant_id", lambda value: "", "is missing"),
-        ("merchant_region", {"TX": "48", "CA": "06", "NY": "36"}.get, "has a value that the feed"),
+        ("event_time", lambda value: value[:10]),
+        ("event_time", lambda value: ""),
+        ("amount", lambda value: -value),
+        ("amount", lambda value: round(value * 100)),
+        ("account_age_days", lambda value: ""),
+        ("merchant_id", lambda value: 8),
+        ("merchant_region", {"TX": "48", "CA": "06", "NY": "36"}.get),
     ],
 )
-def test_another_format_is_refused_by_column(member, prefix, column, convert_value, expected_text):
-    reports = create_reports(create_transactions(3_000, prefix))
-    reports = [row | {column: convert_value(row[column])} for row in reports]
+def test_reports_in_another_format_count_for_their_transactions(member, column, convert_value):
+    rows = member.feed_transactions(f"format{next(FILE_NUMBERS)}-")
+    reports = [row | {column: convert_value(row[column])} for row in create_reports(rows)]
     result, report_count = member.ingest_rows(reports, "fraud_reports", "--time-zone", "UTC")
-    assert (result.exit_code, report_count) == (1, 0)
-    assert f"column {column!r} {expected_text}" in result.output
+    assert (result.exit_code, report_count) == (0, 60), result.output
+    others = [row | {"hour": 0} for row in (rows[1], rows[1] | {"merchant_id": 8})]
+    with member.cluster.members[0].create_client() as client:
+        wait_until(lambda: client.score([rows[0] | {"hour": 0}]).probabilities[0] > 0.1)
+        assert max(client.score(others).probabilities) < 0.01
 
 
-def test_one_report_that_differs_from_a_known_transaction_is_refused(member):
-    reports = create_reports(member.feed_transactions("single"))
-    reports[3]["txn_count_1h"] = 500
-    result, report_count = member.ingest_rows(reports, "fraud_reports")
-    assert (result.exit_code, report_count) == (1, 0)
-    assert "1 of 60 compared reports, first line 5" in result.output
-    assert "'txn_count_1h'" in result.output
-    result, report_count = member.ingest_rows(reports, "fraud_reports", "--allow-differences")
-    assert (result.exit_code, report_count) == (0, 60)  # They take their transactions' features.
-
-
-@pytest.mark.parametrize("is_known", [True, False])
-@pytest.mark.parametrize("row_count", [1, 5, 60])
-def test_true_reports_are_accepted(member, is_known, row_count):
-    prefix = f"true-{is_known}-{row_count}-"
-    rows = member.feed_transactions(prefix) if is_known else create_transactions(3_000, prefix)
-    result, report_count = member.ingest_rows(create_reports(rows)[:row_count], "fraud_reports")
-    assert (result.exit_code, report_count) == (0, row_count), result.output
-
-
-@pytest.mark.parametrize("block_row_count", [1, join.BLOCK_ROW_COUNT])
-def test_ids_and_dates_are_joined(member, monkeypatch, block_row_count):
-    monkeypatch.setattr(join, "BLOCK_ROW_COUNT", block_row_count)
-    rows = member.feed_transactions(f"join-{block_row_count}-")
-    paths = member.write_file(rows[:2_000]), member.write_file(rows[1_000:])
+def test_ids_and_dates_are_joined(member):
+    rows = member.feed_transactions("join")
     reports = [  # The amount is not read, and its length gives the file several chunks.
         {"Ref": row["transaction_id"], "Dispute Date": "2026-12-20", "amount": "n" * 12_000}
-        for row in rows[::-7]
+        for row in rows[::-50]
     ]
-    options = "--transactions", *paths, "--report-id-column", "Ref"
+    options = "--column", "transaction_id=Ref"
     result, report_count = member.ingest_rows(reports, "fraud_reports", *options)
     assert (result.exit_code, report_count) == (0, len(reports)), result.output
 
 
-def test_unmatched_and_ambiguous_ids_are_reported(member):
-    rows = member.feed_transactions("unmatched")
-    path = member.write_file([*rows[1:], rows[1] | {"amount": 90_000}])
+@pytest.mark.parametrize("has_features", [False, True])
+def test_reports_wait_for_their_transactions_with_a_warning(member, has_features):
+    rows = create_transactions(3_000, f"unmatched{has_features}")
     reports = [
-        {"transaction_id": row["transaction_id"], "reported_at": REPORT_TIME} for row in rows[:9]
+        (row if has_features else {"transaction_id": row["transaction_id"]})
+        | {"reported_at": REPORT_TIME}
+        for row in rows[::10]
     ]
-    result, report_count = member.ingest_rows(reports, "fraud_reports", "--transactions", path)
-    assert (result.exit_code, report_count) == (1, 7)
-    assert "'unmatched0': the transaction files have no valid row" in result.output
-    assert "'unmatched1': the transaction files have rows that differ" in result.output
-    rejects_path = member.directory / "rejects.csv"
-    options = "--transactions", path, "--rejects", rejects_path
-    assert member.ingest_rows(reports, "fraud_reports", *options)[0].exit_code == 0
-    rejects = csv.DictReader(rejects_path.read_text("utf-8-sig").splitlines())
-    assert [row["transaction_id"] for row in rejects] == ["unmatched0", "unmatched1"]
-
-
-def test_a_join_with_other_options_than_the_feed_is_refused(member):
-    rows = create_transactions(3_000, "known")
-    options = "--transactions", member.write_file(rows), "--time-zone", "Asia/Tokyo"
-    result, report_count = member.ingest_rows(create_reports(rows), "fraud_reports", *options)
-    assert (result.exit_code, report_count) == (1, 0)
-    assert "probably in column 'hour'." in result.output
+    result, report_count = member.ingest_rows(reports, "fraud_reports")
+    assert (result.exit_code, report_count) == (0, 0)
+    assert "300 rows have no transaction in the learner" in result.output
+    with member.cluster.members[0].create_client() as client:
+        status = client.get_status()
+        assert status["unmatched_report_count"] == 300
+        assert "reports have no transaction" in str(status["warnings"])
+        member.ingest_rows(rows, "transactions")
+        expected_count = status["fraud_report_count"] + 300
+        wait_until(lambda: client.get_status()["fraud_report_count"] == expected_count)
+        assert "reports have no transaction" not in str(client.get_status()["warnings"])
 
 
 def test_reused_ids_fail_the_command_and_a_resend_does_not(member):
@@ -184,31 +159,7 @@ def test_reused_ids_fail_the_command_and_a_resend_does_not(member):
     assert "10 rows have a transaction_id" in result.output
 
 
-def test_the_profile_is_bounded_follows_the_feed_and_survives_a_restart():
-    spec, rows = BENCHMARK_FEATURES, [x | {"hour": 1} for x in create_transactions(3_000, "")]
-    old_rows, new_rows = (
-        RowEncoder(spec).encode_rows([row | changes for row in rows], RowKind.TRANSACTIONS)
-        for changes in ({"mcc": None}, {})
-    )
-    profile = FeedProfile(spec.parameter_count)
-    profile.add_rows(old_rows.pack_columns(), 0)
-    assert "mcc" in profile.compare_features(spec, new_rows)
-    for seed in range(1_000):
-        profile.add_rows(new_rows.pack_columns(), seed)
-        assert 0 < profile.row_count <= MAX_ROW_COUNT
-    profile = FeedProfile(spec.parameter_count, profile.encode_state())
-    assert not profile.compare_features(spec, new_rows)
-    assert "mcc" in profile.compare_features(spec, old_rows)
-
-
-@pytest.mark.parametrize("labels", [{}, {"Fraud Flag": 1}, {"Fraud Flag": 0}, {"is_fraud": 0}])
-def test_join_accepts_the_label_mapping_of_the_transactions(member, labels):
-    prefix = f"mapped{next(FILE_NUMBERS)}-"
-    rows = [row | {"Fraud Flag": 0} for row in create_transactions(500, prefix)]
-    reports = [
-        {"transaction_id": row["transaction_id"], "reported_at": REPORT_TIME, **labels}
-        for row in rows[::50]
-    ]
-    options = ["--transactions", member.write_file(rows), "--column", "is_fraud=Fraud Flag"]
-    result, report_count = member.ingest_rows(reports, "fraud_reports", *options)
-    assert (result.exit_code, report_count) == ((0, 10) if all(labels.values()) else (1, 0))
+def test_report_with_the_label_0_is_refused(member):
+    reports = [{"transaction_id": "known0", "reported_at": REPORT_TIME, "is_fraud": 0}]
+    result, report_count = member.ingest_rows(reports, "fraud_reports")
+    assert (result.exit_code, report_count) == (1, 0)

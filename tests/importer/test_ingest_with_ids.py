@@ -217,19 +217,14 @@ def test_report_time_may_have_the_name_of_the_transactions_time(driver, write_in
     read_options = ReadOptions(column_mapping={"reported_at": "Date"})
     result = read_file(write_input(format_csv(reports)), SPEC, read_options, RowKind.FRAUD_REPORTS)
     assert np.isnan(result.batch.transaction_times).all()
-    options += ("--transactions", write_input(format_csv(rows)))
     assert driver.ingest_text(format_csv(reports), *options) == (5, 0, 0)
 
 
-@pytest.mark.parametrize("is_joined", [False, True])
-def test_report_without_features_is_rejected_alone(driver, is_joined, write_input):
+def test_report_without_features_is_ingested_with_the_others(driver):
     rows = [row | {"is_fraud": None} for row in create_rows(driver, 3)]
     rows[1] |= dict.fromkeys(("amount", "mcc", "merchant_id"))
-    options = ["--kind", "fraud_reports", "--allow-differences", "--rejects", driver.rejects_path]
-    options += ["--transactions", write_input(format_csv(rows))] * is_joined
     reports = [row | {"reported_at": row["event_time"]} for row in rows]
-    assert driver.ingest_text(format_csv(reports), *options) == (2, 0, 1)
-    assert "every feature is missing" in driver.rejects_path.read_text()
+    assert driver.ingest_text(format_csv(reports), "--kind", "fraud_reports") == (3, 0, 0)
 
 
 @pytest.mark.parametrize("export", ["re-sorted", "other names", "json lines", "parquet"])

@@ -87,14 +87,3 @@ def test_ingest_sends_the_last_line_once_it_is_declared_complete(driver):
     assert driver.ingest_text(text, "--complete") == (1, 4, 0)
     with pytest.raises(ResumeError, match=r"line 6.*--complete"):
         driver.ingest_text(text)
-
-
-def test_join_reports_the_unread_line_of_a_transaction_file(driver, write_input):
-    rows = [row | {"txn_id": row["id"]} for row in driver.rows[:3]]
-    reports = [{"txn_id": row["id"], "reported_at": "2026-03-01T09:15:00Z"} for row in rows]
-    path = write_input(format_csv(rows).rstrip())
-    options = ("--kind", "fraud_reports", "--allow-differences", "--transactions", path)
-    assert driver.ingest_text(format_csv(reports), *options)[0] == 2
-    assert any(
-        line.startswith(f"{path}: ") and "--complete" in line for line in driver.output_lines
-    )

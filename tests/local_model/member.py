@@ -2,13 +2,15 @@
 
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from scipy.special import expit, logit
 
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.local_model import LocalModel
 from meshwell.migrations import migrate_local_model
-from tests.local_model.irregular_feeds import ADDED_FLAGS, send_batch
+from meshwell.migrations.matching import match_stored_reports
+from tests.local_model.irregular_feeds import ADDED_FLAGS, create_join, join_batch, send_batch
 from tests.local_model.support import (
     SIZES,
     START_S,
@@ -64,20 +66,27 @@ def measure_logits(logits):
 class Member:
     def __init__(self, snapshot=PRIOR, missing_indexes=()):
         self.snapshot, self.id_flags, self.missing_indexes = snapshot, {}, missing_indexes
+        self.join = create_join(len(SIZES))
         self.load_state(None)
 
     def load_state(self, state, wall_s=NOW_S):
         """Replace the model, and keep the known ids."""
-        state = state and migrate_local_model(state, self.snapshot, SIZES, wall_s)
-        self.model = LocalModel(self.snapshot, SIZES, 0.003, state, self.missing_indexes)
+        migrated = state and migrate_local_model(state, self.snapshot, SIZES, wall_s)
+        self.model = LocalModel(self.snapshot, SIZES, 0.003, migrated, self.missing_indexes)
         self.model.refit_model(self.snapshot)
+        if migrated != state:  # An earlier release stored no transactions.
+            self.join, state = create_join(len(SIZES), wall_s), self.model.encode_state()
+            self.load_state(match_stored_reports(state, SIZES, 0.003, self.missing_indexes))
         return self
 
     def send_batch(self, batch, arrival_s):
+        join_batch(self.join, batch, arrival_s, self.train_rows)
+
+    def train_rows(self, batch, arrival_s):
         ids = batch.id_hashes.tolist()
         flags = np.uint8([self.id_flags.get(item, 0) for item in ids])
         self.id_flags.update(zip(ids, (flags | ADDED_FLAGS[batch.labels]).tolist(), strict=True))
-        send_batch(self.model, batch.select_rows(slice(None)), flags, arrival_s)
+        return send_batch(self.model, batch.select_rows(slice(None)), flags, arrival_s)
 
     def send_rows(self, *batches, arrival_s=NOW_S):
         """Send the batches, and run the refits of the pause that follows."""
@@ -100,3 +109,18 @@ class Member:
         indexes = PROBES.copy()
         indexes[:, -1] = TERMINAL
         return expit(self.compute_logits(indexes)).mean() / expit(self.compute_logits()).mean()
+
+
+class MemberWithoutJoin(Member):
+    """Passes each report to the model as it came, like release 0.5.0."""
+
+    def send_batch(self, batch, arrival_s):
+        self.train_rows(batch, arrival_s)
+
+    def upgrade_model(self, version=4):
+        state = msgspec.msgpack.decode(self.model.encode_state()) | {"version": version}
+        if version == 3:
+            del state["upgrade_time_s"]
+        member = Member(self.snapshot, self.missing_indexes)
+        member.id_flags = self.id_flags
+        return member.load_state(msgspec.msgpack.encode(state))

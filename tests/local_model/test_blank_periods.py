@@ -6,7 +6,8 @@ from scipy.special import expit
 
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.local_model import LocalModel
-from tests.local_model.irregular_feeds import OFFSETS, SIZES, draw_indexes
+from meshwell.migrations.matching import match_stored_reports
+from tests.local_model.irregular_feeds import OFFSETS, SIZES, create_join, draw_indexes, join_batch
 from tests.local_model.support import START_S, change_code, create_prior
 from tests.local_model.test_mixed_feeds import create_late_reports
 
@@ -21,16 +22,32 @@ def create_history():
     return EncodedBatch(indexes, labels, np.uint64(numbers + 1), START_S + numbers)
 
 
-def compute_mean_score(indexes, *batches):
-    model = LocalModel(PRIOR, SIZES, FRAUD_RATE, missing_indexes=[MISSING_INDEX])
+def compute_mean_score(indexes, is_upgraded, *batches):
+    model, join = (
+        LocalModel(PRIOR, SIZES, FRAUD_RATE, None, [MISSING_INDEX]),
+        create_join(len(SIZES)),
+    )
+
+    def train_rows(batch, arrival_s):
+        model.learn_rows(batch, arrival_s)
+        return batch.labels
+
     for batch in batches:
-        model.learn_rows(batch)
+        if is_upgraded:
+            model.learn_rows(batch)
+        else:
+            join_batch(join, batch, START_S + ROW_COUNT, train_rows)
+    if is_upgraded:
+        model.refit_model(PRIOR)
+        state = match_stored_reports(model.encode_state(), SIZES, FRAUD_RATE, [MISSING_INDEX])
+        model = LocalModel(PRIOR, SIZES, FRAUD_RATE, state, [MISSING_INDEX])
     return expit(model.compute_logits(PRIOR, indexes)).mean()
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
 @pytest.mark.parametrize("column", ["many-values", "one-value", "crossed"])
 @pytest.mark.parametrize("period", [(0, 0.95), (0.5, 1)], ids=["begins", "ends"])
-def test_column_that_only_the_reports_of_a_period_have_keeps_the_level(period, column):
+def test_column_that_only_the_reports_of_a_period_have_keeps_the_level(period, column, is_upgraded):
     rows = create_history()
     if column == "one-value":
         rows.indexes[:, -2] = MISSING_INDEX - 1
@@ -40,15 +57,16 @@ def test_column_that_only_the_reports_of_a_period_have_keeps_the_level(period, c
     if column == "crossed":
         rows.indexes[blank, -1] = OFFSETS[-1] - rows.indexes[blank, 1]
     score = compute_mean_score(
-        rows.indexes[-5_000:], change_code(rows, LabelCode.TRANSACTION), reports
+        rows.indexes[-5_000:], is_upgraded, change_code(rows, LabelCode.TRANSACTION), reports
     )
     assert 0.5 < score / FRAUD_RATE < 2
 
 
-def test_column_that_only_frauds_fill_raises_their_scores():
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_column_that_only_frauds_fill_raises_their_scores(is_upgraded):
     rows = create_history()
     rows.indexes[:, -2] = MISSING_INDEX
     frauds = np.flatnonzero(rows.labels)[::2]
     rows.indexes[frauds, -2] = MISSING_INDEX - 1
     batches = change_code(rows, LabelCode.TRANSACTION), create_late_reports(rows, 600)
-    assert compute_mean_score(rows.indexes[frauds], *batches) > 0.3
+    assert compute_mean_score(rows.indexes[frauds], is_upgraded, *batches) > 0.3

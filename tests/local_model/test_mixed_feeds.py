@@ -15,6 +15,7 @@ from tests.local_model.member import (
     ROW_COUNT,
     TRUTH,
     Member,
+    MemberWithoutJoin,
     create_history,
     remove_labels,
     remove_times,
@@ -227,24 +228,21 @@ def test_too_many_reports_without_any_transaction_keep_the_declared_rate():
     assert level == pytest.approx(expected, rel=0.02)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="they look like reports of unsent transactions"
-)
-def test_reports_under_other_ids_count_above_three_times_the_declared_rate():
+def test_reports_count_above_three_times_the_declared_rate():
     rows = create_rows(
         np.random.default_rng(0), TRUTH + np.float32(np.log(6)) * (PRIOR != 0), ROW_COUNT
     )
-    reports = create_reports(rows, 600)
-    reports.id_hashes += np.uint64(1)
-    assert Member().send_rows(remove_labels(rows), reports).measure_quality().level > 6 / 2
+    member = Member().send_rows(create_reports(rows, 600), remove_labels(rows))
+    assert member.measure_quality().level > 6 / 2
 
 
-def test_reports_under_other_ids_count_beside_a_flood():
+def test_reports_under_other_ids_count_beside_a_flood_after_an_upgrade():
     flood = create_burst(3_000, TERMINAL)
     batches = select_period(REPORTS, 0, 1), create_reports(flood, 600)
     for reports in batches:
         reports.id_hashes += np.uint64(1)
-    check_quality(member := Member().send_rows(TRANSACTIONS, remove_labels(flood), *batches))
+    member = MemberWithoutJoin().send_rows(TRANSACTIONS, remove_labels(flood), *batches)
+    check_quality(member := member.upgrade_model())
     assert member.measure_terminal_factor() > 20
 
 
@@ -266,18 +264,20 @@ def test_young_feed_refutes_a_declared_rate_that_is_far_too_high():
     assert member.measure_quality().level < 2
 
 
-def test_history_without_ids_is_no_gap_before_a_denser_feed():
+def test_history_without_ids_is_no_gap_before_a_denser_feed_after_an_upgrade():
     history, rows = select_period(TRANSACTIONS, 0, 1), create_burst(2 * ROW_COUNT, end_share=1.005)
     history.id_hashes[:] = rows.id_hashes[:] = 0
-    check_quality(Member().send_rows(history, REPORTS, remove_labels(rows)))
+    check_quality(
+        MemberWithoutJoin().send_rows(history, REPORTS, remove_labels(rows)).upgrade_model()
+    )
 
 
 def test_backlog_that_an_upgrade_marked_as_joined_does_not_add_to_untimed_labels():
     history = remove_times(create_history(8_000, seed=6))
-    member = Member().send_rows(history, select_period(TRANSACTIONS, 0.8, 1), REPORTS)
+    member = MemberWithoutJoin().send_rows(history, select_period(TRANSACTIONS, 0.8, 1), REPORTS)
     sample = member.model._sample
     sample["flags"][sample["code"] == LabelCode.FRAUD_REPORT] |= JOINED
-    assert member.load_state(member.model.encode_state()).measure_quality().level < 1.5
+    assert member.upgrade_model().measure_quality().level < 1.5
 
 
 def test_separate_frauds_are_not_spread_over_unlabelled_transactions():
@@ -332,11 +332,11 @@ def test_reports_that_are_repeated_with_a_later_date_change_no_score(order, has_
 
 
 @pytest.mark.parametrize("matching", [slice(-8, None), slice(-30, None), slice(30)])
-def test_first_reports_with_matching_ids_keep_those_with_other_ids(matching):
+def test_some_matching_ids_keep_the_other_reports_after_an_upgrade(matching):
     rows, reports = create_quarter()
     reports.id_hashes += np.uint64(1)
     reports.id_hashes[matching] -= np.uint64(1)
-    check_quality(Member().send_rows(remove_labels(rows), reports))
+    check_quality(MemberWithoutJoin().send_rows(remove_labels(rows), reports).upgrade_model())
 
 
 @pytest.mark.parametrize("is_labelled", [False, True])
@@ -419,10 +419,9 @@ def test_regular_files_that_gain_times_keep_the_level(
     assert member.send_rows().measure_quality().level == pytest.approx(1, abs=0.2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no run without joins has most reports"
-)
-def test_third_of_the_reports_with_matching_ids_keeps_those_with_other_ids():
-    rows, reports = create_quarter()
-    reports.id_hashes[reports.event_times.argsort()[:-120]] += np.uint64(1)
-    check_quality(Member().send_rows(remove_labels(rows), reports))
+def test_reports_under_other_ids_are_counted_and_train_once_they_are_corrected():
+    (rows, reports), (_, wrong_reports) = create_quarter(), create_quarter()
+    wrong_reports.id_hashes[reports.event_times.argsort()[:-120]] += np.uint64(1)
+    member = Member().send_rows(remove_labels(rows), wrong_reports)
+    assert member.join.unmatched_id_count == reports.row_count - 120
+    check_quality(member.send_rows(reports))

@@ -152,7 +152,6 @@ def test_member_that_begins_to_fill_the_merchant_keeps_its_gain(blank_share):
     check_quality(member.send_rows(remove_labels(rows), create_late_reports(rows, 10_000)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/one-sided-merchants.md")
 @pytest.mark.parametrize("blank_feed", ["reports", "transactions"])
 def test_merchant_that_only_one_feed_has_inflates_no_score(blank_feed):
     rows = create_history()
@@ -162,14 +161,7 @@ def test_merchant_that_only_one_feed_has_inflates_no_score(blank_feed):
     assert 0.5 < member.measure_terminal_factor() < 2
 
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/local-missing-merchant.md"
-)
-
-
-@pytest.mark.parametrize(
-    "missing_share", [0, pytest.param(0.6, marks=OPEN_BUG), pytest.param(0.7, marks=OPEN_BUG), 1]
-)
+@pytest.mark.parametrize("missing_share", [0, 0.6, 0.7, 1])
 def test_member_whose_riskier_rows_lack_a_merchant_keeps_its_gain(missing_share):
     rows, probes = create_history(), PROBES.copy()
     limit = np.quantile(TRUTH[PROBES].sum(1), 1 - missing_share)
@@ -177,3 +169,16 @@ def test_member_whose_riskier_rows_lack_a_merchant_keeps_its_gain(missing_share)
         indexes[TRUTH[indexes].sum(1) > limit, -1] = TERMINAL
     member = Member(PRIOR, missing_indexes=[TERMINAL]).send_rows(rows)
     assert measure_logits(member.compute_logits(probes)).gain_share > 0.65
+
+
+@pytest.mark.parametrize("fraud_share", [0.02, 0.1])
+def test_campaign_in_a_channel_without_merchants_keeps_the_level_of_the_others(fraud_share):
+    rows, shares = create_history(), np.linspace(0, 1, ROW_COUNT)
+    is_channel, is_channel_probe = (
+        np.isin(item[:, 1], 1 + TRUTH[1:11].argsort()[-3:]) for item in (rows.indexes, PROBES)
+    )
+    rows.indexes[is_channel, -1], others = TERMINAL, PROBES[~is_channel_probe]
+    is_selected = np.random.default_rng(0).random(ROW_COUNT) < fraud_share
+    rows.labels[is_channel & is_selected & (shares > 0.3) & (shares < 0.6)] = 1
+    scores = expit(Member(PRIOR, [TERMINAL]).send_rows(rows).compute_logits(others))
+    assert scores.mean() == pytest.approx(expit(TRUTH[others].sum(1)).mean(), rel=0.3)

@@ -136,6 +136,10 @@ LIMITED_NEIGHBOR = {"neighbors": [replace(NEIGHBOR, is_limited=True)]}
 NO_REPORTS = {"report_silence_s": 6 * 86_400}
 FAULTS = [
     ("MeshwellFraudReportsStopped", {"status": NO_REPORTS}),
+    (
+        "MeshwellReportsUnmatched",
+        {"status": {"unmatched_report_count": 2, "fraud_report_count": 9}},
+    ),
     ("MeshwellLearnerDown", {"up": 0}),
     ("MeshwellLearnerRestarting", {"restarts": 1}),
     ("MeshwellStorageFailing", {"status": {"is_ledger_failing": True}}),
@@ -169,6 +173,7 @@ HARMLESS_SCENARIOS = {
     "spend just under the cap": {"status": {"epsilon_spent": 3.999_999}},
     "labelled rows need no reports": {"kind": "labelled", "status": NO_REPORTS},
     "weekly reports": {"status": {**NO_REPORTS, "share_delay_s": {"fraud_reports": 864_000}}},
+    "few unmatched reports": {"status": {"unmatched_report_count": 5, "fraud_report_count": 95}},
     "long weekend": {"status": {"report_silence_s": 4 * 86_400}},
     "local-only rows": {"rows": {"local_only": 10**6}},
     "local-only duplicates": {"rows": {"local_only": 999, "fenced": -999, "duplicate": 999}},

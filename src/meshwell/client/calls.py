@@ -79,7 +79,8 @@ def _create_api_error(response: httpx.Response) -> ApiError:
     except (msgspec.DecodeError, UnicodeDecodeError):  # A reverse proxy has its own format.
         details = _ErrorBody(message=repr(response.content[:200]))
     message = f"HTTP {status}: {details.message}"
-    if status == 409 and details.next_sequence is not None:
+    is_full = details.error == "too_many_unmatched_reports"  # Resuming would not change that.
+    if status == 409 and details.next_sequence is not None and not is_full:
         return SequenceError(message, status, details.error, details.next_sequence)
     retry_after_s = float(retry_after) if retry_after.isdecimal() else None
     return ApiError(message, status, details.error, retry_after_s)

@@ -38,8 +38,8 @@ class RowCounts(msgspec.Struct, frozen=True, kw_only=True):
     late_row_count: int = 0  # They were overdue on arrival, and got no later instant.
     fenced_row_count: int = 0  # No id or time, history from before joining, or `local_only`.
     duplicate_row_count: int = 0  # Their ids were known, so they train no model.
-    # Among all of these, rows whose id came earlier with other features: the id was reused, or a
-    # fraud report misdescribes its transaction.
+    unmatched_row_count: int = 0  # Reports and retractions that wait for their transactions.
+    # Among all of these, rows whose id came earlier with other features, as when an id is reused.
     changed_row_count: int = 0
 
     def __add__(self, other: "RowCounts") -> "RowCounts":
@@ -56,11 +56,10 @@ class BatchReceipt(RowCounts, frozen=True):
 
 
 class ReportCheck(msgspec.Struct, frozen=True):
-    """How fraud reports compare with the feed. Send them only if both mappings are empty."""
+    """Which of the rows' ids the learner remembers."""
 
     known_row_count: int  # among a sample, the reports whose transaction the learner remembers
     changed_rows: dict[int, int]  # by row index, the fingerprint of a transaction that differs
-    differences: dict[str, str]  # by column
 
 
 class ProducerStatus(msgspec.Struct, frozen=True):

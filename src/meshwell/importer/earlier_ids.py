@@ -70,9 +70,7 @@ def _look_up_ids(
     client: Client, reader: FileReader, rows: ValidRows, ids: Mapping[int, str]
 ) -> Iterator[tuple[str, ReportCheck]]:
     """Yield the location and the result of each part of `ids`, whose keys are row indexes."""
-    is_featureless = reader.find_featureless_rows(rows.columns)
-    row_indexes = [index for index in sorted(ids) if not is_featureless[index]]
-    names = rows.columns.keys() & reader.spec.column_names
+    row_indexes, names = sorted(ids), rows.columns.keys() & reader.spec.column_names
     for start in range(0, len(row_indexes), LOOKUP_ROW_COUNT):
         part = row_indexes[start : start + LOOKUP_ROW_COUNT]
         columns = {

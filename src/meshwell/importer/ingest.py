@@ -13,7 +13,6 @@ from multiprocessing.pool import ThreadPool
 from uuid import uuid4
 
 from meshwell.client import BatchReceipt, Body, Client, Producer, SequenceError
-from meshwell.client.calls import DEFAULT_RETRY_TIMEOUT_S
 from meshwell.features import (
     ID_COLUMN,
     FeatureSpecError,
@@ -21,7 +20,6 @@ from meshwell.features import (
     RowKind,
     concatenate_batches,
 )
-from meshwell.importer.changed_columns import find_changed_columns
 from meshwell.importer.chunk import (
     FileChunk,
     ValidRows,
@@ -41,7 +39,6 @@ from meshwell.importer.earlier_ids import check_earlier_ids, check_ignored_ids
 from meshwell.importer.earlier_readings import list_earlier_rows, list_encodings
 from meshwell.importer.history import IngestHistory
 from meshwell.importer.identity import read_anonymous_chunks
-from meshwell.importer.join import ReportJoin
 from meshwell.importer.overlap import (
     Overlap,
     compute_first_digest,
@@ -52,7 +49,7 @@ from meshwell.importer.overlap import (
 )
 from meshwell.importer.reader import FileReader
 from meshwell.importer.rejects import RejectsWriter
-from meshwell.importer.summary import IngestSummary, describe_report_check
+from meshwell.importer.summary import IngestSummary
 
 SHARED_PRODUCER_ID = "meshwell-ingest"  # Of all files with ids.
 BATCH_ROW_COUNT = 5_000
@@ -73,8 +70,6 @@ class FileIngest:
     is_local_only: bool = False
     is_overlap_allowed: bool = False
     is_unfenced: bool = False
-    join: ReportJoin | None = None  # of `reader`
-    is_difference_allowed: bool = False
     summary: IngestSummary = field(default_factory=IngestSummary)
 
     def __post_init__(self) -> None:
@@ -126,8 +121,6 @@ class FileIngest:
             on_progress(self.summary)
             if chunk.batch.row_count:
                 rows = chunk.select_valid_rows()
-                if self.reader.kind is RowKind.FRAUD_REPORTS and not self.is_difference_allowed:
-                    self._check_reports(rows)
                 if self.has_ids:
                     check_earlier_ids(self.client, self.reader, rows)
                 elif not self.is_overlap_allowed:
@@ -135,24 +128,9 @@ class FileIngest:
                 yield rows
 
     def _read_chunks(self) -> Iterator[FileChunk]:
-        if self.join:
-            return self.join.read_chunks(not self.is_local_only, self.rejects is not None)
         return (
             self.reader.read_chunks() if self.is_local_only else read_anonymous_chunks(self.reader)
         )
-
-    def _check_reports(self, rows: ValidRows) -> None:
-        """Refuse reports that do not describe their transactions as the feed did."""
-        for start in range(0, rows.batch.row_count, BATCH_ROW_COUNT):
-            columns = rows.slice_rows(start, start + BATCH_ROW_COUNT).columns
-            body = Body(format_json_columns(columns))
-            check = self.client.check_reports(body, DEFAULT_RETRY_TIMEOUT_S)
-            if check.changed_rows or (check.differences and not self.join):
-                names = find_changed_columns(self.reader.spec, columns, check.changed_rows)
-                line_number = rows.line_numbers[start + min(check.changed_rows, default=0)]
-                location = f"{self.reader.table.location_unit} {line_number}"
-                message = describe_report_check(check, names, location, self.join is not None)
-                raise InvalidInputError(message)
 
     def _find_producer(self, first_rows: ValidRows) -> Producer:
         """Return the producer of an earlier run over this file, or else a suitable one."""
@@ -215,7 +193,8 @@ class FileIngest:
             batch_rows = rows.slice_rows(start, start + BATCH_ROW_COUNT)
             if self.has_ids:
                 receipt = self._send_batch(batch_rows, producer, tracker.get_cursor().format_text())
-                if receipt.duplicate_row_count < batch_rows.batch.row_count:
+                is_new = receipt.duplicate_row_count < batch_rows.batch.row_count
+                if is_new and self.reader.has_features:
                     record_batch_with_ids(
                         self.history, self.reader.spec, SHARED_PRODUCER_ID, batch_rows.batch
                     )

@@ -70,7 +70,6 @@ class ReadOptions:
     `has_signed_amounts` states that exactly the negative amounts are refunds.
     `has_trailing_delimiters` states that rows are wider than the header for that reason alone.
     `ignored_columns` are unread file columns that neither replace nor qualify any other.
-    `optional_columns` may be absent, or have their own names, although `column_mapping` names them.
     """
 
     file_format: FileFormat | None = None
@@ -87,7 +86,6 @@ class ReadOptions:
     has_signed_amounts: bool = False
     has_trailing_delimiters: bool = False
     ignored_columns: Sequence[str] = ()
-    optional_columns: Sequence[str] = ()
 
     def remove_report_mapping(self) -> "ReadOptions":
         """Return the options for a file of transactions, if these also describe a dispute file."""
@@ -105,8 +103,7 @@ class ReadOptions:
         for name in names:
             key = next((key for key in self.list_column_keys([name]) if key in keys), None)
             if key is None:
-                file_column = self.column_mapping.get(name)
-                if file_column and name not in self.optional_columns:
+                if file_column := self.column_mapping.get(name):
                     raise InvalidInputError(
                         f"the file has no column {file_column!r} to map to {name!r}"
                     )
@@ -126,7 +123,6 @@ class ReadOptions:
                 file_columns.append(self.column_mapping[name])
                 if name == EVENT_TIME_COLUMN and "+" in self.column_mapping[name]:
                     file_columns.append(self.column_mapping[name].partition("+")[0])
-            is_optional = name in self.optional_columns and self.column_mapping.get(name)
-            if name not in self.column_mapping or is_optional:
+            else:
                 file_columns += [name, *COLUMN_ALIASES.get(name, ())]
         return [normalize_column_name(name) for name in file_columns if name]

@@ -102,6 +102,9 @@ def profile_file(reader: FileReader) -> FileProfile:
         FieldProfile(name, len(activity), int(activity.sum()))
         for name, activity in zip(spec.field_names[1:], field_activity[1:], strict=True)
     ]
+    if not reader.has_features:
+        profile.columns = [column for column in profile.columns if column.file_column]
+        profile.fields = []
     profile.notes = list(filter(None, [*reader.table.notes, reader.describe_absent_columns()]))
     for column in profile.columns:
         is_utc_hour = reader.rules[column.name].format == "hour" and (

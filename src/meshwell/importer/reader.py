@@ -52,7 +52,6 @@ from meshwell.importer.times import UndeclaredTimeError, parse_times
 from meshwell.importer.unterminated_line import read_complete_rows
 
 MAX_LISTED_COLUMN_COUNT = 40
-FEATURELESS_REPORT_DEFECT = "every feature is missing, and a fraud report needs its transaction's"
 # Further from the present, a date such as 1970-01-01 or 9999-12-31 means "not reported".
 MAX_REPORT_AGE_S = 20 * 365 * 86_400
 
@@ -122,12 +121,6 @@ class FileReader:
             codes[index] = codes_by_name.get(name, rule.compute_code(None))
         return codes
 
-    def find_featureless_rows(self, columns: Mapping[str, ConvertedColumn]) -> NDArray[np.bool_]:
-        is_featureless = np.ones(len(next(iter(columns.values())).indexes), bool)
-        for name in columns.keys() & self.spec.column_names:
-            is_featureless &= columns[name].is_missing
-        return is_featureless
-
     def describe_rejection(self, chunk: FileChunk, line_number: int) -> str:
         return f"{self.table.location_unit} {line_number}, {chunk.rejections[line_number]}"
 
@@ -137,7 +130,7 @@ class FileReader:
     def describe_absent_columns(self) -> str | None:
         """Return why the file's rows are fenced, if it lacks the id or the time."""
         names = [name for name in (ID_COLUMN, EVENT_TIME_COLUMN) if name not in self.column_indexes]
-        if not names:
+        if not names or self.kind is RowKind.FRAUD_REPORTS:
             return None
         return (
             f"Rows without {' and '.join(names)} are not shared: export "
@@ -158,7 +151,11 @@ class FileReader:
     def _omit_features(self, options: ReadOptions) -> ReadOptions:
         """The learner takes a report's features and event time from its transaction."""
         if options.time_zone is None:
-            self.table.notes.append("A report time without a UTC offset is read as UTC.")
+            for index in options.find_column_indexes(
+                self.head.header, [REPORT_TIME_COLUMN]
+            ).values():
+                if parse_times(self.head.cells[index], None, options.date_order or "mdy")[2]:
+                    self.table.notes.append("A report time without a UTC offset is read as UTC.")
         omitted = dict.fromkeys([*self.spec.column_names, EVENT_TIME_COLUMN], "")
         mapping = {**options.column_mapping, **omitted}
         return replace(options, column_mapping=mapping, time_zone=options.time_zone or UTC)
@@ -320,12 +317,6 @@ class FileReader:
         for number, row in zip(source.line_numbers[~is_valid].tolist(), invalid_rows, strict=True):
             if is_repeated_header(row, source.header, number):
                 del rejections[number]
-        if self.kind is RowKind.FRAUD_REPORTS and self.has_features:
-            is_featureless = is_valid & self.find_featureless_rows(converted)
-            rejections |= dict.fromkeys(
-                source.line_numbers[is_featureless].tolist(), FEATURELESS_REPORT_DEFECT
-            )
-            is_valid &= ~is_featureless
         if ID_COLUMN not in cells and self._converter.ends_with_totals(converted):
             rejections[int(source.line_numbers[-1])] = (
                 "the sum of the rows above; remove the totals"

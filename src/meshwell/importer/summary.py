@@ -6,31 +6,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from meshwell.client import BatchReceipt, ReportCheck
+from meshwell.client import BatchReceipt
 from meshwell.features import ID_COLUMN, EncodedBatch, LabelCode, RowKind
 from meshwell.importer.reader import FileReader
-
-
-def describe_report_check(
-    check: ReportCheck, changed_names: list[str], location: str, is_joined: bool
-) -> str:
-    """`changed_names` explain `check.changed_rows`, and `location` is that of the first."""
-    findings = [f"column {name!r} {reason}" for name, reason in check.differences.items()]
-    if check.changed_rows:
-        cause = f", probably in column {' or '.join(map(repr, changed_names))}"
-        findings.append(
-            f"{len(check.changed_rows)} of {check.known_row_count} compared reports, first "
-            f"{location}, differ from their transactions{cause if changed_names else ''}"
-        )
-    advice = (
-        "Pass the transaction files and the options with which the feed was ingested"
-        if is_joined
-        else "Pass --transactions FILE... to take these columns from your transactions"
-    )
-    return (
-        f"the fraud reports differ from the feed: {'; '.join(findings)}. {advice}, or "
-        "--allow-differences if the reports are right"
-    )
 
 
 def _describe_fence(kind: RowKind, is_unfenced: bool) -> str:
@@ -57,12 +35,14 @@ class IngestSummary:
     duplicate_row_count: int = 0
     rejected_row_count: int = 0
     changed_row_count: int = 0
+    unmatched_row_count: int = 0
     retraction_count: int = 0  # Among the fenced rows.
     max_late_age_s: float = 0.0
 
     @property
     def new_row_count(self) -> int:
-        return self.scheduled_row_count + self.late_row_count + self.fenced_row_count
+        trained_count = self.scheduled_row_count + self.late_row_count + self.fenced_row_count
+        return trained_count + self.unmatched_row_count
 
     @property
     def durable_row_count(self) -> int:
@@ -74,28 +54,28 @@ class IngestSummary:
         self.fenced_row_count += receipt.fenced_row_count
         self.duplicate_row_count += receipt.duplicate_row_count
         self.changed_row_count += receipt.changed_row_count
+        self.unmatched_row_count += receipt.unmatched_row_count
         retraction_count = int(np.count_nonzero(batch.labels == LabelCode.RETRACTION))
         self.retraction_count += min(retraction_count, receipt.fenced_row_count)
         if receipt.late_row_count:
             age_s = np.nanmax(time.time() - batch.event_times, initial=self.max_late_age_s)
             self.max_late_age_s = float(age_s)
 
-    def describe_changes(self, kind: RowKind) -> str:
+    def describe_changes(self) -> str:
         """Return the error message for a nonzero `changed_row_count`."""
-        advice = (
-            "They do not describe their transactions as the feed did; pass --transactions FILE."
-            if kind is RowKind.FRAUD_REPORTS
-            else "The earlier features stand. If these are new transactions, export ids that are "
-            "unique across days and terminals, and ingest them again."
-        )
         return (
             f"{self.changed_row_count} rows have a {ID_COLUMN} that the learner first received "
-            f"with other features. {advice}"
+            "with other features. The earlier features stand. If these are new transactions, "
+            "export ids that are unique across days and terminals, and ingest them again."
         )
 
-    def describe_sharing(
-        self, reader: FileReader, is_local_only: bool, is_unfenced: bool, is_joined: bool
-    ) -> str:
+    def describe_unmatched(self) -> str:
+        return (
+            f"{self.unmatched_row_count} rows have no transaction in the learner. They are stored, "
+            f"and count once a transaction with the same {ID_COLUMN} is ingested."
+        )
+
+    def describe_sharing(self, reader: FileReader, is_local_only: bool, is_unfenced: bool) -> str:
         """Return one line with the four counts and the advice that applies."""
         sentences = [
             f"Sharing: {self.scheduled_row_count} scheduled, {self.late_row_count} late, "
@@ -109,7 +89,7 @@ class IngestSummary:
                 f"raise share_delay_s.{reader.kind} in the member file."
             )
         if self.fenced_row_count > self.retraction_count and not is_local_only:
-            absent_columns = None if is_joined or is_unfenced else reader.describe_absent_columns()
+            absent_columns = None if is_unfenced else reader.describe_absent_columns()
             sentences.append(absent_columns or _describe_fence(reader.kind, is_unfenced))
             if absent_columns:
                 sentences.append("That helps later rows only; these stay local.")

@@ -33,6 +33,8 @@ class State(msgspec.Struct, frozen=True):
     upgrade_time_s: float = -math.inf  # from a version before 4
     incomplete_history: IncompleteHistory | None = None
     snapshot_check: SnapshotCheck | None = None
+    # uint64, of the sampled frauds and retractions whose transactions an earlier release lacked
+    unjoined_keys: bytes = b""
 
 
 def pack_state(state: State, field_count: int) -> bytes:

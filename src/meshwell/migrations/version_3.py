@@ -8,7 +8,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshwell.features import LabelCode
-from meshwell.local_model.absences import find_reports_of_absent_values
 from meshwell.local_model.inherited import MAX_INHERITED_FRAUD_COUNT, InheritedModel
 from meshwell.local_model.sample import (
     JOINED,
@@ -21,6 +20,7 @@ from meshwell.local_model.sample import (
     find_controls,
     merge_rows,
 )
+from meshwell.migrations.matching.absences import find_reports_of_absent_values
 from meshwell.migrations.version_4 import LocalState
 from meshwell.privacy import ALL_PRODUCERS, LedgerRecord
 

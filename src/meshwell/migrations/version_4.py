@@ -9,11 +9,11 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from meshwell.features import LabelCode
-from meshwell.local_model.absences import find_reports_of_absent_values
 from meshwell.local_model.formats import NO_ARRIVALS, VERSION, State
 from meshwell.local_model.inherited import InheritedModel
 from meshwell.local_model.sample import Rows, create_row_dtype, merge_rows
 from meshwell.local_model.upgrade_checks import IncompleteHistory
+from meshwell.migrations.matching.absences import find_reports_of_absent_values
 from meshwell.native._storage import unpack_table
 
 

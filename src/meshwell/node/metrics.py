@@ -27,6 +27,7 @@ _STATUS_GAUGES = (
     ("reachable_members", "reachable_member_count", "Members heard recently, with this one."),
     ("waiting_rows", "waiting_row_count", "Scheduled rows yet to be shared or skipped."),
     ("report_silence_seconds", "report_silence_s", "Time since a fraud report was scheduled."),
+    ("unmatched_reports", "unmatched_report_count", "Reports that wait for their transactions."),
     ("members", "member_count", "Members in the alliance file."),
     ("alliance_version", "alliance_version", "Version of the alliance file in use."),
     ("wall_clock_error_seconds", "wall_clock_error_s", "Wall clock error against the alliance."),
@@ -36,6 +37,7 @@ _STATUS_GAUGES = (
 )
 _STATUS_COUNTERS = (
     ("transactions", "transaction_count", "Acknowledged transactions, across restarts."),
+    ("fraud_reports", "fraud_report_count", "Joined reports and retractions, across restarts."),
     ("releases", "release_count", "Noised releases."),
 )
 _TRANSPORT_COUNTERS = (

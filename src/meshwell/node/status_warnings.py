@@ -17,6 +17,7 @@ from meshwell.privacy.row_counts import MAX_CLOCK_LEAD_S
 MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office hours.
 MAX_DUPLICATE_SHARE = 0.9  # A daily export of the last week has 86%.
 MAX_CHANGED_SHARE = 0.1  # Some amounts change between authorization and posting.
+MAX_UNMATCHED_SHARE = 0.1  # as in MeshwellReportsUnmatched
 MAX_MALFORMED_SHARE = 0.1  # Unlike old rows, these are in no correct export.
 MALFORMED_OUTCOMES = RowOutcome.NO_ID, RowOutcome.NO_TIME, RowOutcome.FUTURE_TIME
 PAUSE_CAUSES = {
@@ -112,6 +113,16 @@ def list_warnings(
             f"{_format_duration(status.report_silence_s)}; check the job that loads them"
         )
         warnings.append(StatusWarning("fraud reports", message))
+    unmatched_count = status.unmatched_report_count
+    if unmatched_count > MAX_UNMATCHED_SHARE * (
+        count := unmatched_count + status.fraud_report_count
+    ):
+        message = (
+            f"{unmatched_count:,} of {count:,} reports have no transaction, so scores may be too "
+            "low; ingest those transactions (history with --local-only), and check that both feeds "
+            "have the same transaction_id, and dispute_horizon_days in the member file"
+        )
+        warnings.append(StatusWarning("fraud reports", message))
     if certificate_expiry_s is not None and (text := describe_expiry(certificate_expiry_s)):
         warnings.append(StatusWarning("certificate", f"the API certificate in use {text}"))
     return warnings
@@ -156,7 +167,7 @@ def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[
     if changed_count > MAX_CHANGED_SHARE * row_count:
         yield (
             f"{format_share(changed_count, row_count)} have a known id with other features; check "
-            "that ids are not reused, and that reports repeat their transactions' columns"
+            "that ids are not reused"
         )
     elif duplicate_count > MAX_DUPLICATE_SHARE * row_count:
         yield (

@@ -17,47 +17,17 @@ from meshwell.features import ID_COLUMN, RowKind
 from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.history import HISTORY_FILE_NAME, open_history
 from meshwell.importer.ingest import SHARED_PRODUCER_ID, FileIngest
-from meshwell.importer.join import open_report_join
 from meshwell.importer.rejects import open_rejects
 from meshwell.importer.summary import IngestSummary
-from meshwell.paths import is_present, is_regular_file
+from meshwell.paths import is_present
 
 # Shorter than the retry timeout of a batch, so that a wrong address is reported soon.
 CONNECT_TIMEOUT_S = 10.0
 
 
-class IngestCommand(click.Command):
-    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
-        """Give --transactions all values up to the next option, as a shell pattern yields them."""
-        expanded_args: list[str] = []
-        for argument in args:
-            if expanded_args[-2:-1] == ["--transactions"] and not argument.startswith("-"):
-                expanded_args.append("--transactions")
-            expanded_args.append(argument)
-        return super().parse_args(ctx, expanded_args)
-
-
-@click.command(cls=IngestCommand)
+@click.command()
 @input_argument
 @kind_option
-@click.option(
-    "--transactions",
-    "transaction_paths",
-    metavar="FILE...",
-    multiple=True,
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
-    help="Take each fraud report's features and event_time from these files, by transaction_id.",
-)
-@click.option(
-    "--report-id-column",
-    metavar="FILE_COLUMN",
-    help="With --transactions, the id's column in the reports, if it has another name there.",
-)
-@click.option(
-    "--allow-differences",
-    is_flag=True,
-    help="Send fraud reports even if they seem to differ from the learner's transactions.",
-)
 @click.option(
     "--rejects",
     "rejects_path",
@@ -90,9 +60,6 @@ class IngestCommand(click.Command):
 def command(
     input_path: Path | None,
     kind: RowKind,
-    transaction_paths: tuple[Path, ...],
-    report_id_column: str | None,
-    allow_differences: bool,
     rejects_path: Path | None,
     local_only: bool,
     unfence: bool,
@@ -105,17 +72,12 @@ def command(
 
     FILE is CSV, JSON Lines or Parquet, or - for standard input. Each row counts once, so run the
     command again after an interruption or after appending rows. A row is shared if it has a
-    transaction_id and an event_time, and arrives within the member's share delay.
+    transaction_id and an event_time, and arrives within the member's share delay. A fraud report
+    needs only its transaction_id and reported_at.
     """
-    input_paths = (input_path or Path("/dev/stdin"), *transaction_paths)
-    if rejects_path and is_present(rejects_path) and any(map(rejects_path.samefile, input_paths)):
+    input_file = input_path or Path("/dev/stdin")
+    if rejects_path and is_present(rejects_path) and rejects_path.samefile(input_file):
         raise click.UsageError("--rejects would overwrite FILE; choose another path.")
-    if transaction_paths and kind is not RowKind.FRAUD_REPORTS:
-        raise click.UsageError("--transactions requires --kind fraud_reports.")
-    if not all(map(is_regular_file, transaction_paths)):
-        raise click.UsageError("--transactions requires regular files, which may be read twice.")
-    if report_id_column and not transaction_paths:
-        raise click.UsageError("--report-id-column requires --transactions.")
     if local_only and unfence:
         raise click.UsageError("--local-only and --unfence exclude each other.")
     client.create_producer(SHARED_PRODUCER_ID, CONNECT_TIMEOUT_S)  # Waits for the learner.
@@ -125,16 +87,7 @@ def command(
         client_logger = logging.getLogger("meshwell.client")
         stack.callback(client_logger.setLevel, client_logger.level)
         client_logger.setLevel(logging.ERROR)  # The summary totals its warnings.
-        if transaction_paths:
-            join = stack.enter_context(
-                open_report_join(
-                    input_path, transaction_paths, spec, read_options, report_id_column
-                )
-            )
-            reader = join.reports
-        else:
-            join = None
-            reader = stack.enter_context(open_file_reader(input_path, spec, read_options, kind))
+        reader = stack.enter_context(open_file_reader(input_path, spec, read_options, kind))
         has_ids = ID_COLUMN in reader.column_indexes
         history = stack.enter_context(open_history(_get_history_path(), input_path, has_ids))
         rejects, table = None, reader.table
@@ -152,16 +105,7 @@ def command(
             progress.update(task, description=description, completed=fraction, total=total)
 
         ingest = FileIngest(
-            client,
-            reader,
-            history,
-            rejects,
-            producer_id,
-            local_only,
-            allow_overlap,
-            unfence,
-            join,
-            allow_differences,
+            client, reader, history, rejects, producer_id, local_only, allow_overlap, unfence
         )
         summary = ingest.send_rows(show_progress)
     click.echo(
@@ -172,12 +116,11 @@ def command(
         click.echo(f"The rejected rows are in {rejects_path}.")
     for note in reader.table.notes:
         click.echo(note)
-    click.echo(summary.describe_sharing(reader, local_only, unfence, bool(join)))
-    errors = [summary.describe_changes(kind)] if summary.changed_row_count else []
-    if join and join.unmatched_row_count and not rejects_path:
-        errors.append(f"{join.describe_unmatched()} Pass --rejects FILE to list them all.")
-    if errors:
-        raise click.ClickException(" ".join(errors))
+    if summary.unmatched_row_count:
+        click.echo(summary.describe_unmatched())
+    click.echo(summary.describe_sharing(reader, local_only, unfence))
+    if summary.changed_row_count:
+        raise click.ClickException(summary.describe_changes())
 
 
 def _get_history_path() -> Path:

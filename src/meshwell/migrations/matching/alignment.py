@@ -1,52 +1,52 @@
 """Places each report among the transactions that it came from, or drops it if they are unknown.
 
-Each random choice uses its own bits of a row's key: 0 to 15 order the reports of one file, 16 to 23
-thin them, 24 to 31 spread equal times, 32 to 39 break ties, and the others sample.
+Bits 16 to 23 of a row's key thin the reports.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.arrays import BoolArray, Float64Array, IndexArray, IntArray
+from meshwell.arrays import BoolArray, IndexArray, IntArray
 from meshwell.features import LabelCode
-from meshwell.local_model.absences import drop_reports_of_absent_values
-from meshwell.local_model.blank_periods import replace_values_in_blank_periods
 from meshwell.local_model.exposure import estimate_risks
+from meshwell.local_model.lost_rows import (
+    MAX_UNJOINED_RATE_FACTOR,
+    drop_frauds_without_controls,
+    has_control_ids,
+    is_rate_plausible,
+)
+from meshwell.local_model.ordering import (
+    date_separate_frauds,
+    sort_sample,
+    spread_rounded_times,
+    spread_statements,
+)
 from meshwell.local_model.replaced import find_untimed_transactions, restore_first_reports
 from meshwell.local_model.sample import (
     JOINED,
     LABELLED_FRAUD,
     MIN_LARGE_FIELD_SIZE,
-    RESTATED,
     TIME_COPIED,
-    TIME_FLAGS,
     UNMATCHED,
     UNTIMED,
     Rows,
-    compute_flood_factors,
-    compute_spreads,
     compute_uniforms,
-    count_sampled_frauds,
     find_controls,
     find_frauds,
     get_merchants,
 )
+from meshwell.migrations.matching.absences import drop_reports_of_absent_values
+from meshwell.migrations.matching.blank_periods import replace_values_in_blank_periods
 
-MAX_REPORT_LEAD_S = 60.0
-FILE_S = 60.0  # Reports that are this close in time came together.
-MIN_UNSAMPLED_COUNT = 0.01  # per control, for reports whose transactions were never sent
 # The period of the timed controls excludes this share of them. Statements from outside it belong to
 # untimed controls if they are over this share of all statements.
 LATE_POSTING_SHARE, MIN_OUTSIDE_SHARE = 0.01, 0.05
 # A value is new if, at its later share, this many earlier controls would have had it, and if
 # its field's new values have this share of the later controls.
 MIN_MISSING_CONTROL_COUNT, MIN_NEW_VALUE_SHARE = 30, 0.2
-MIN_TIED_ROW_COUNT, MIN_ID_SHARE = 4, 0.8
 # Over this range of the share of nearby reports that have a transaction, the others begin to count.
 NEARBY_REPORT_COUNT, JOINED_SHARE_RANGE = 10, (0.3, 0.6)
-# If no report meets a transaction, up to this multiple of the declared rate may have other ids.
-MAX_UNJOINED_RATE_FACTOR = 3.0
 # A block of controls spans a gap if it has this multiple of the median's duration and reports,
 # and of that rate.
 GAP_BLOCK_COUNT, MIN_GAP_FACTOR = 64, 10
@@ -68,88 +68,14 @@ def align_reports(
     """An upgrade has lost transactions from before `lost_until_s`, unless that is None."""
     max_unjoined_rate = MAX_UNJOINED_RATE_FACTOR * base_rate
     if len(replaced_rows):
-        sample = _sort_sample(restore_first_reports(sample, replaced_rows))
-    sample = _date_separate_frauds(sample)
-    sample = _drop_frauds_without_controls(sample, max_unjoined_rate, lost_until_s)
-    sample = _drop_unjoined_reports(_spread_rounded_times(sample), field_sizes, max_unjoined_rate)
+        sample = sort_sample(restore_first_reports(sample, replaced_rows))
+    sample = date_separate_frauds(sample)
+    sample = drop_frauds_without_controls(sample, max_unjoined_rate, lost_until_s)
+    sample = _drop_unjoined_reports(spread_rounded_times(sample), field_sizes, max_unjoined_rate)
     sample = _replace_later_values(sample, field_sizes)
     sample = replace_values_in_blank_periods(sample, field_sizes, missing_indexes)
     sample = _impute_times(sample, replaced_rows, field_sizes, max_unjoined_rate, missing_indexes)
     return drop_reports_of_absent_values(sample, field_sizes)
-
-
-def _has_ids(sample: Rows) -> bool:
-    """Return whether nearly all controls can be joined with their reports."""
-    has_id = sample["key"][find_controls(sample["code"])] & 1
-    return bool(has_id.sum() >= MIN_ID_SHARE * len(has_id))
-
-
-def _is_rate_plausible(
-    sample: Rows, is_report: BoolArray, is_control: BoolArray, max_rate: float
-) -> bool:
-    counts = 1 / sample["rate"]
-    return bool(counts @ is_report - 1 <= max_rate * (counts @ is_control))
-
-
-def _sort_sample(sample: Rows) -> Rows:
-    return sample.take(np.lexsort((sample["key"] & np.uint64(2**40 - 1), sample["time_s"])))
-
-
-def _date_separate_frauds(sample: Rows) -> Rows:
-    """Date a labelled fraud that came without a time and without controls as if it came with some.
-
-    The nearest arrival of a control is a fraud's anchor, and each control has the nearest anchor.
-    """
-    is_control, is_fraud = find_controls(sample["code"]), find_frauds(sample["code"])
-    if (is_legitimate := sample["code"] == LabelCode.LEGITIMATE.value).any():
-        is_control = is_legitimate
-    is_separate = sample["flags"][is_fraud] & TIME_FLAGS == UNTIMED
-    if not (is_separate.any() and is_control.any()):
-        return sample
-    spreads, is_untimed = compute_spreads(sample), sample["flags"] & UNTIMED > 0
-    arrivals = (sample["time_s"] + spreads * is_untimed).round(3)
-    controls = np.flatnonzero(is_control)[arrivals[is_control].argsort(kind="stable")]
-    anchors = _find_nearest_values(arrivals[controls], arrivals[is_fraud])
-    if not (is_separate := is_separate & (anchors != arrivals[is_fraud])).any():
-        return sample
-    control_anchors = _find_nearest_values(np.sort(anchors), arrivals[controls])
-    sums = np.append(0, np.cumsum(1 / sample["rate"][controls], dtype=float))
-    starts = sums[control_anchors.searchsorted(anchors[is_separate])]
-    stops = sums[control_anchors.searchsorted(anchors[is_separate], "right")]
-    sample, rows = sample.copy(), np.flatnonzero(is_fraud)[is_separate]
-    positions = stops - (stops - starts) * sample["key"][rows].astype(np.uint16) / 2**16
-    peers = controls[sums[1:].searchsorted(positions)]
-    sample["time_s"][rows] = arrivals[peers] - spreads[rows] * is_untimed[peers]
-    return _sort_sample(sample)
-
-
-def _find_nearest_values(sorted_values: Float64Array, queries: Float64Array) -> Float64Array:
-    middles = (sorted_values[1:] + sorted_values[:-1]) / 2
-    return np.asarray(sorted_values[middles.searchsorted(queries)])
-
-
-def _spread_rounded_times(sample: Rows) -> Rows:
-    """Spread equal times up to the next. Reports and transactions may differ in resolution."""
-    is_statement, is_timed = (
-        sample["code"] > LabelCode.TRANSACTION.value,
-        sample["flags"] & UNTIMED == 0,
-    )
-    if not (is_statement & is_timed).any():
-        return sample
-    spans = np.zeros(len(sample))
-    for is_member in (is_timed & is_statement, is_timed & ~is_statement):
-        times, counts = np.unique(sample["time_s"][is_member], return_counts=True)
-        gaps = np.diff(times, append=sample["time_s"][is_timed][-1]) * (
-            counts >= MIN_TIED_ROW_COUNT
-        )
-        if len(steps := np.sort(gaps[gaps > 0])):
-            spans[is_member] = gaps.clip(max=steps[len(steps) // 2]).repeat(counts)
-    if not spans.any():
-        return sample
-    sample, offsets = sample.copy(), spans * sample["key"].astype(np.uint32) / 2**32
-    sample["time_s"] += offsets
-    sample["delay_s"] -= offsets
-    return _sort_sample(sample)
 
 
 def _drop_unjoined_reports(
@@ -163,7 +89,7 @@ def _drop_unjoined_reports(
     is_report = (sample["code"] == LabelCode.FRAUD_REPORT.value) & (sample["key"] & 1 > 0)
     is_report &= flags & (UNTIMED | TIME_COPIED | LABELLED_FRAUD) == 0
     rates, indexes = sample["rate"][is_control], np.flatnonzero(is_report)
-    if not (len(rates) and len(indexes) and _has_ids(sample)):
+    if not (len(rates) and len(indexes) and has_control_ids(sample)):
         return _drop_reports_in_gaps(sample, max_unjoined_rate)
     reports, has_untimed_controls = sample.take(indexes), (flags[is_control] & UNTIMED).any()
     limits = (
@@ -231,7 +157,7 @@ def _find_reports_in_period(
         is_report & (positions > 0) & (positions < positions[-1]),
         is_control & ~is_timed,
     )
-    is_explained = _is_rate_plausible(sample, is_report & ~is_inside, is_peer, max_unjoined_rate)
+    is_explained = is_rate_plausible(sample, is_report & ~is_inside, is_peer, max_unjoined_rate)
     return is_report if is_peer.any() and (is_explained or not is_inside.any()) else is_inside
 
 
@@ -266,44 +192,6 @@ def _drop_reports_in_gaps(sample: Rows, max_unjoined_rate: float) -> Rows:
     for sizes in (np.diff(times[bounds]), fraud_counts + 1):
         is_report &= sizes[blocks] > MIN_GAP_FACTOR * np.sort(sizes)[len(sizes) // 2]
     return sample.compress(~is_report)
-
-
-def _drop_frauds_without_controls(
-    sample: Rows, max_unjoined_rate: float, lost_until_s: float | None
-) -> Rows:
-    """Drop the frauds of transactions that were never sent, or that an upgrade has lost.
-
-    Below the lowest rate of the controls, such a report is one that has not met its transaction.
-    The others are thinned to the same share. This is for reports whose time cannot tell.
-    """
-    codes, flags, times = sample["code"], sample["flags"], sample["time_s"]
-    is_control, is_dropped = find_controls(codes), np.zeros(len(sample), bool)
-    first_s = times[is_control].min(initial=np.inf) - MAX_REPORT_LEAD_S
-    has_untimed_frauds = (flags & TIME_FLAGS == UNTIMED | TIME_COPIED).any()
-    if is_control.any() and not (flags[is_control.argmax()] & UNTIMED or has_untimed_frauds):
-        is_dropped = (flags & UNMATCHED > 0) & (codes > LabelCode.TRANSACTION.value)
-        is_dropped &= times + sample["delay_s"] < first_s
-    is_uncertain = (flags & (UNMATCHED | TIME_COPIED) > 0) & ~is_dropped
-    if lost_until_s is not None:
-        is_dropped |= find_frauds(codes) & (times < first_s) & ~(is_uncertain & is_control.any())
-        is_uncertain |= ~is_dropped & (times < lost_until_s)
-        # In a labelled file that is resent, a corrected label is its own transaction.
-        is_labelled = is_uncertain & (codes == LabelCode.LEGITIMATE.value)
-        if 2 * (flags[codes == LabelCode.LEGITIMATE.value] & RESTATED).sum() > is_labelled.sum():
-            is_uncertain &= flags & LABELLED_FRAUD == 0
-    is_uncertain &= (codes == LabelCode.FRAUD_REPORT.value) & (sample["key"] & 1 > 0)
-    if is_uncertain.any() and _has_ids(sample):
-        is_joined = flags & JOINED > 0
-        is_decided = compute_uniforms(sample) < sample["rate"][is_control].min(initial=1)
-        outcomes = is_joined[is_uncertain & is_decided]
-        has_excess = not _is_rate_plausible(sample, is_uncertain, is_control, max_unjoined_rate)
-        if lost_until_s is not None or outcomes.any() or has_excess:
-            is_thinned = (sample["key"] >> 16 & 255) >= 256 * (outcomes.sum() + 1) / (
-                len(outcomes) + 1
-            )
-            is_thinned &= flags & TIME_COPIED == 0
-            is_dropped |= is_uncertain & np.where(is_decided, ~is_joined, is_thinned)
-    return sample[~is_dropped] if is_dropped.any() else sample
 
 
 def _replace_later_values(sample: Rows, field_sizes: Sequence[int]) -> Rows:
@@ -347,7 +235,7 @@ def _impute_times(
     is_copied = flags & TIME_COPIED > 0
     has_merchant = get_merchants(sample, field_sizes, missing_indexes) > 0
 
-    def spread_statements(is_moved: BoolArray, is_peer: BoolArray) -> None:
+    def spread_by_merchant(is_moved: BoolArray, is_peer: BoolArray) -> None:
         """Rows without a merchant may be from another period than the others."""
         is_split = (
             MIN_OUTSIDE_SHARE
@@ -355,7 +243,7 @@ def _impute_times(
             < 1 - MIN_OUTSIDE_SHARE
         )
         for part in (has_merchant, ~has_merchant) if is_split else (True,):
-            _spread_statements(sample, is_moved & part, is_peer & part, field_sizes)
+            spread_statements(sample, is_moved & part, is_peer & part, field_sizes)
 
     is_candidate = is_unmatched | is_copied
     is_early = _find_early_statements(
@@ -366,10 +254,10 @@ def _impute_times(
         sample, replaced_rows, is_candidate & ~is_early, field_sizes, early_share
     )
     if (is_copied | is_found).any() and 0 < is_timed[is_control].sum() < is_control.sum():
-        spread_statements(is_unmatched & is_found, is_control & ~is_timed)
-        spread_statements(is_unmatched & ~is_found, is_control & is_timed)
+        spread_by_merchant(is_unmatched & is_found, is_control & ~is_timed)
+        spread_by_merchant(is_unmatched & ~is_found, is_control & is_timed)
     else:
-        spread_statements(is_unmatched, is_control)
+        spread_by_merchant(is_unmatched, is_control)
         if not is_copied.any():  # Nothing tells which belong to untimed rows.
             sample["flags"][is_unmatched] &= ~np.uint8(UNTIMED)
 
@@ -388,12 +276,12 @@ def _impute_times(
         is_outside &= has_open_peers or not (codes[~is_timed] == LabelCode.FRAUD.value).any()
     # JOINED alone is no proof, because every report that release 0.4.0 stored has it.
     if len(control_times) or not has_open_peers:
-        is_outside &= _is_rate_plausible(sample, is_outside, is_peer, max_unjoined_rate)
+        is_outside &= is_rate_plausible(sample, is_outside, is_peer, max_unjoined_rate)
     is_outside |= _find_statements_of_untimed_rows(
         sample, replaced_rows, is_statement & ~is_outside, field_sizes
     )
-    spread_statements(is_outside, is_peer)
-    return _sort_sample(sample)
+    spread_by_merchant(is_outside, is_peer)
+    return sort_sample(sample)
 
 
 def _find_early_statements(
@@ -418,7 +306,7 @@ def _find_early_statements(
     columns = sample["indexes"].T[np.array(field_sizes) < MIN_LARGE_FIELD_SIZE]
     is_early &= estimate_risks(columns, ~is_timed, is_control.astype(float)) > 1 / MIN_UNTIMED_ODDS
     is_early &= is_early.sum() > MIN_OUTSIDE_SHARE * is_candidate.sum()
-    is_early &= _is_rate_plausible(sample, is_early, is_control & ~is_timed, max_unjoined_rate)
+    is_early &= is_rate_plausible(sample, is_early, is_control & ~is_timed, max_unjoined_rate)
     return np.asarray(is_early)
 
 
@@ -462,35 +350,3 @@ def _find_statements_of_untimed_rows(
         scale = untimed_count / timed_count
     uniforms = sample["key"].astype(np.uint32) / 2**32
     return np.asarray(is_found | (is_open & (uniforms > 1 / (1 + scale * odds))))
-
-
-def _spread_statements(
-    sample: Rows, is_moved: BoolArray, is_control: BoolArray, field_sizes: Sequence[int]
-) -> None:
-    """Give statements the times and UNTIMED flags of the unsampled rows behind `is_control`.
-
-    They are spread at a constant rate and in order of `reported_at`, which is also the latest time.
-    """
-    if not (is_moved.any() and is_control.any()):
-        return
-    controls, rows = sample[is_control], np.flatnonzero(is_moved)
-    report_times = sample["time_s"][rows] + sample["delay_s"][rows]
-    low_bits = sample["key"][rows].astype(np.uint16)
-    order = np.lexsort((low_bits, np.round(report_times / FILE_S)))
-    rows, report_times = rows[order], report_times[order]
-    is_fraud, rates = find_frauds(sample["code"]), sample["rate"]
-    flood_factors = compute_flood_factors(
-        get_merchants(sample, field_sizes), count_sampled_frauds(rates, is_fraud), ~is_fraud / rates
-    )
-    sums = np.cumsum(((1 / rates - 1 + MIN_UNSAMPLED_COUNT) * flood_factors)[is_control])
-    counts = (flood_factors / rates)[rows]
-    quantiles = (counts.cumsum() - counts / 2) / counts.sum()
-    timed = np.flatnonzero(controls["flags"] & UNTIMED == 0)
-    limits = np.append(sums[timed], sums[-1])[controls["time_s"][timed].searchsorted(report_times)]
-    # A report that must be earlier moves all that precede it, so they do not pile up at its time.
-    scales = np.minimum.accumulate((limits / quantiles)[::-1])[::-1].clip(max=sums[-1])
-    peers = controls.take(sums.searchsorted(quantiles * scales))
-    sample["time_s"][rows] = times = peers["time_s"]
-    sample["flags"][rows] = sample["flags"][rows] & ~np.uint8(UNTIMED) | peers["flags"] & UNTIMED
-    is_label = sample["code"][rows] == LabelCode.FRAUD.value
-    sample["delay_s"][rows] = np.where(is_label, 0, report_times - times)
