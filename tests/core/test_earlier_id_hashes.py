@@ -89,7 +89,7 @@ def test_report_check_knows_an_id_that_0_4_0_stored(network):
     network.send_rows(replace_last_hash(encode_ids(["zürich"], is_fraud=0), "zürich"))
     reports, checks = encode_ids(["zürich"], kind=RowKind.FRAUD_REPORTS, reported_at=1.8e9), []
     network.learners[0].check_reports(
-        BENCHMARK_FEATURES, reports.unpack_columns(), checks.append, reports.earlier_id_hashes
+        reports.unpack_columns(), checks.append, reports.earlier_id_hashes
     )
     network.execute_writes(0)
     assert checks[0].known_row_count == 1

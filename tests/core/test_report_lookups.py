@@ -3,14 +3,14 @@
 import pytest
 
 from meshwell.core import BatchRequest, WriteQueue
-from meshwell.features import BENCHMARK_FEATURES, LabelCode
+from meshwell.features import LabelCode
 from tests.core.test_read_errors import fail_reads
 from tests.core.test_storage_faults import send_batches, use_small_segments  # noqa: F401
 
 
 def submit_check(network, on_done):
     reports = network.create_rows(range(1, 101), label=LabelCode.FRAUD_REPORT)
-    network.learners[0].check_reports(BENCHMARK_FEATURES, reports, on_done)
+    network.learners[0].check_reports(reports, on_done)
 
 
 def test_report_check_reads_no_segment_on_the_calling_thread(network):

@@ -53,7 +53,7 @@ def test_steps_give_the_same_answers_and_model(tmp_path, monkeypatch, step_row_c
             rows.labels[:] = rng.choice(labels, 300)
             results.append(astuple(apply_batch(network, rows.pack_columns(), max_row_count)[0]))
         state, status = network.learners[0]._logged, network.learners[0].get_status()
-        model_state = state.local_model.encode_state(), state.feed.encode_state()
+        model_state = state.local_model.encode_state()
         return results, status.transaction_count, status.fraud_report_count, model_state
 
     expected = apply_batches("whole", 300)

@@ -141,7 +141,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     windows: StoredWindows = StoredWindows()  # as old as `shared_model`
     window_plan: bytes = b""  # from `SharedModel.encode_windows`
     snapshot_summary: bytes = b""
-    feed_profile: bytes = b""
+    feed_profile: bytes = b""  # unused; it keeps the position that version 4 gave it
     join: JoinState = JoinState()
 
 

@@ -294,3 +294,10 @@ class RowSchema:
 
 
 get_row_schema = functools.lru_cache(maxsize=32)(RowSchema)
+
+
+def compute_missing_indexes(spec: FeatureSpec) -> tuple[int, ...]:
+    """Return the parameters of a row in which every value is missing, without the bias."""
+    schema = get_row_schema(spec, None)
+    codes = np.array([[rule.compute_code(None)] for rule in schema.rules], np.uint64)
+    return tuple(schema.create_batch(codes, 0, 1).indexes[0, 1:].tolist())

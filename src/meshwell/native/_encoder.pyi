@@ -114,12 +114,6 @@ def pack_codes(
 def allocate_bytes(size: int, /) -> bytearray:
     """The memory is not initialized, so the part that stays unused costs nothing."""
 
-def count_indexes(counts: memoryview, indexes: bytes, /) -> None:
-    """Add 1 to `counts[index]` for each index. Both are uint16."""
-
-def count_time_defects(times: bytes, id_hashes: bytes, /) -> tuple[int, int, int]:
-    """Return the row count of each of `feed_profile.TIME_DEFECTS`."""
-
 def compute_text_code(text: str, /) -> int: ...
 def compute_id_hash(canonical_id: str, /) -> int: ...
 def sum_terms(
