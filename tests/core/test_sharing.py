@@ -226,8 +226,10 @@ def test_wrong_clocks_pause_sharing_only_while_they_last(network, wrong_slots, e
     assert get_status(network).pause_reason is not None
     network.wall_errors_s.clear()
     network.run_rounds(100)
-    assert list_shared_ids(network) == [2]
-    assert (get_status(network).skipped_row_count, get_status(network).pause_reason) == (1, None)
+    # Behind a slow clock, no reservation covers row 1, so it waits. A forward step skips it.
+    expected_ids, status = [1, 2] if error_s < 0 else [2], get_status(network)
+    assert list_shared_ids(network) == expected_ids
+    assert (status.skipped_row_count, status.pause_reason) == (2 - len(expected_ids), None)
 
 
 @pytest.mark.parametrize("step", range(CYCLE_ROUND_COUNT))
