@@ -58,3 +58,16 @@ they may have been shared. Version 1 entries have no position, and count if thei
 The history has version 2, which earlier releases refuse, and takes 5.1 bytes per row instead of 1.1.
 Two files of 150,000 rows took 8.4, 8.2 and 7.3 s, against 4.6, 4.8 and 5.1 s, in alternated runs on two
 cores of a loaded machine. The cursor's format is unchanged.
+
+## Rows from the API, repeated without their ids
+
+The importer's history has only what the importer sent. A file without ids that repeated a stream's rows therefore counted again.
+
+| Option | Verdict |
+| --- | --- |
+| Look each row up by its time and features | Not built. The transaction store is sorted by id, so it needs a second index or a full scan. |
+| Refuse every file without ids once any row had an id | Rejected. History from before the stream began is not ambiguous. |
+| The learner keeps the first and last time of the streamed rows with ids, and `ingest` refuses rows within a day of that period, or without a time | Chosen. `--allow-overlap` states that they are different. |
+
+**Limits.** Rows that an earlier release received are not in the period. A run with `--producer-id` counts as a stream, because the learner
+recognizes the importer by its default producer id. **Test.** `tests/importer/test_streamed_period.py`.

@@ -2,7 +2,6 @@
 
 import os
 import random
-from contextlib import suppress
 from functools import partial
 from resource import RLIMIT_FSIZE, setrlimit
 
@@ -41,16 +40,6 @@ def test_other_rows_without_ids_are_accepted_after_rows_with_ids(driver):
     rows = create_rows(driver, 2_000)
     driver.ingest_text(format_csv(rows[::2]))
     assert driver.ingest_text(format_without_ids(rows[1::2])) == (1_000, 0, 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the importer keeps a history")
-def test_rows_from_the_api_count_once_if_a_file_repeats_them_without_ids(driver):
-    rows = create_rows(driver, 300)
-    with driver.member.create_client() as client:
-        client.create_producer("deleted-ids").send(rows)
-    with suppress(ResumeError):
-        driver.ingest_text(format_without_ids(rows))
-    assert driver.count_transactions() == 300
 
 
 @pytest.mark.parametrize("has_history", [False, True])

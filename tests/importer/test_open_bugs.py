@@ -15,14 +15,6 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@expect_failure("a fraud report without reported_at has the bytes of a transaction")
-def test_reports_without_a_report_time_are_not_taken_for_transactions(driver):
-    reports = [row | {"is_fraud": None} for row in create_rows(driver, 20)]
-    with driver.member.create_client() as client, suppress(ApiError):
-        client.create_producer("disputes").send(reports, kind="transactions")
-    assert driver.count_transactions() == 0
-
-
 @expect_failure("without known ids, a similar unit cannot be told from the nature of fraud")
 def test_unjoined_reports_in_a_similar_unit_are_refused(driver):
     rows = [row | {"is_fraud": None} for row in create_rows(driver, 2_100, offset_s=-30 * 86_400)]
@@ -41,3 +33,12 @@ def test_overlap_of_three_rows_counts_once(driver):
     with suppress(ResumeError):
         driver.ingest_text(format_csv(driver.rows[97:200]))
     assert driver.count_transactions() <= 200
+
+
+# Last, because its rows make the shared learner refuse files without ids.
+@expect_failure("a fraud report without reported_at has the bytes of a transaction")
+def test_reports_without_a_report_time_are_not_taken_for_transactions(driver):
+    reports = [row | {"is_fraud": None} for row in create_rows(driver, 20)]
+    with driver.member.create_client() as client, suppress(ApiError):
+        client.create_producer("disputes").send(reports, kind="transactions")
+    assert driver.count_transactions() == 0

@@ -10,6 +10,8 @@ from meshwell.importer.cursor import ResumeError
 from tests.features.samples import format_csv
 from tests.importer.test_ingest_with_ids import create_rows, get_sharing_counts
 
+OPTIONS = "--unfence", "--allow-overlap"  # The tests' learner has other producers' rows with ids.
+
 
 @pytest.mark.parametrize("has_ids", [False, True])
 @pytest.mark.parametrize("is_producer_named", [False, True])
@@ -27,7 +29,7 @@ def test_declarations_for_one_file_have_independent_ids(driver):
 
     earlier_ids = list_declaration_ids()
     for row_count in (10, 20, 30):
-        driver.ingest_text(format_csv(driver.rows[:row_count]), "--unfence")
+        driver.ingest_text(format_csv(driver.rows[:row_count]), *OPTIONS)
     assert len(list_declaration_ids() - earlier_ids) == 3
 
 
@@ -45,8 +47,8 @@ def test_restart_stops_the_run_instead_of_fencing_its_other_rows(driver, cluster
     monkeypatch.setattr(ingest, "BATCH_ROW_COUNT", 100)
     monkeypatch.setattr(Producer, "send", send_and_restart)
     with pytest.raises(ResumeError, match=r"restarted.*--unfence"):
-        driver.ingest_text(text, "--unfence")
-    driver.ingest_text(text, "--unfence")
+        driver.ingest_text(text, *OPTIONS)
+    driver.ingest_text(text, *OPTIONS)
     assert get_sharing_counts(driver) == (200, 0, 0, 100)
 
 

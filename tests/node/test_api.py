@@ -9,6 +9,7 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from unittest.mock import ANY
 
 import numpy as np
 import pytest
@@ -38,6 +39,7 @@ from tests.programs import find_program
 from tests.waiting import wait_until
 
 UNUSED_BATCH = "/v1/producers/unused/batches/0"
+OTHER_FIELDS = {"is_fenced": False, "streamed_period_s": ANY}
 
 
 @pytest.fixture(scope="module")
@@ -53,7 +55,7 @@ def unchanged_member(member):
     yield member
     assert get_status(member)["transaction_count"] == count
     producer = send_request(member, "GET", "/v1/producers/unused", member.tokens.ingest)
-    assert producer.decode_json() == {"next_sequence": 0, "cursor": None, "is_fenced": False}
+    assert producer.decode_json() == {"next_sequence": 0, "cursor": None, **OTHER_FIELDS}
 
 
 def put_batch(member, target, body, **headers):
@@ -81,7 +83,7 @@ def test_batch_is_applied_once_in_every_format(member):
     assert [receipt["is_duplicate"] for receipt in receipts] == [False, True, True]
     assert get_status(member)["transaction_count"] == count + 50
     producer = send_request(member, "GET", "/v1/producers/a%2Fb", member.tokens.ingest)
-    assert producer.decode_json() == {"next_sequence": 1, "cursor": "offset=7", "is_fenced": False}
+    assert producer.decode_json() == {"next_sequence": 1, "cursor": "offset=7", **OTHER_FIELDS}
 
 
 def test_gap_and_conflict_are_distinct(member):

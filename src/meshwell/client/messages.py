@@ -63,11 +63,15 @@ class ReportCheck(msgspec.Struct, frozen=True):
 
 
 class ProducerStatus(msgspec.Struct, frozen=True):
-    """`cursor` is the last one stored with an accepted batch."""
+    """`cursor` is the last one stored with an accepted batch.
+
+    `streamed_period_s` spans the transactions with ids from all producers other than `ingest`.
+    """
 
     next_sequence: int
     cursor: str | None
     is_fenced: bool
+    streamed_period_s: tuple[float, float] | None = None
 
 
 class Scores(msgspec.Struct, frozen=True):

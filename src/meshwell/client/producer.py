@@ -45,6 +45,7 @@ class ProducerCalls:
         self.next_sequence = 0
         self.cursor: str | None = None
         self.is_fenced = True
+        self.streamed_period_s: tuple[float, float] | None = None  # as in `ProducerStatus`
         self.declaration_id: str | None = None
         self.retry_count = 0
         # Unacknowledged batches in order, each with the caller that may skip it, if there is one.
@@ -62,7 +63,7 @@ class ProducerCalls:
             partial(self._endpoints._get_producer, self.producer_id)
         )
         self.next_sequence, self.cursor = status.next_sequence, status.cursor
-        self.is_fenced = status.is_fenced
+        self.is_fenced, self.streamed_period_s = status.is_fenced, status.streamed_period_s
         self._failed_batches.clear()
 
     def _send(

@@ -1,14 +1,22 @@
 """What the batch log says about each producer: its position and its recent content."""
 
+import math
 import struct
+from functools import reduce
+
+import numpy as np
 
 from meshwell.core.records import BatchRecord, ProducerEntry
+from meshwell.features.batch import IMPORTER_PRODUCER_ID, LabelCode
 from meshwell.privacy import SharingCounts
 
 DIGEST_BYTES = 8
 COUNTS_FORMAT = struct.Struct("<5H")  # A batch has at most MAX_ROW_COUNT rows.
 DIGEST_WINDOW = 4_096  # the newest batches of a producer whose retries can be verified
 MAX_PRODUCER_COUNT = 100_000  # Beyond this, the least recently used producer is forgotten.
+
+Period = tuple[float, float]  # the first and the last Unix time
+ANY_PERIOD = 0.0, 1e10
 
 
 def _get_item(items: bytearray, item_bytes: int, age: int) -> bytes | None:
@@ -17,11 +25,29 @@ def _get_item(items: bytearray, item_bytes: int, age: int) -> bytes | None:
     return bytes(items[offset : offset + item_bytes]) if offset >= 0 else None
 
 
+def _join_periods(first: Period | None, second: Period | None) -> Period | None:
+    if first is None or second is None:
+        return first or second
+    return min(first[0], second[0]), max(first[1], second[1])
+
+
+def _find_streamed_period(record: BatchRecord) -> Period | None:
+    """Return the period of a batch of transactions with ids. The importer has its own history."""
+    is_streamed = record.producer_id != IMPORTER_PRODUCER_ID and any(record.id_hashes)
+    if not is_streamed or record.labels[0] >= LabelCode.FRAUD_REPORT:
+        return None
+    times_s = np.frombuffer(record.transaction_times or record.share_times)
+    first_s, last_s = float(times_s[times_s.argmin()]), float(times_s[times_s.argmax()])
+    return ANY_PERIOD if math.isnan(first_s) else (first_s, last_s)
+
+
 class ProducerTable:
     """A pure function of the checkpoint and the records after it."""
 
     def __init__(self, entries: dict[str, ProducerEntry]) -> None:
         self.entries = entries
+        periods_s = (entry.streamed_period_s for entry in entries.values())
+        self.streamed_period_s = reduce(_join_periods, periods_s, None)
 
     def get_producer(self, producer_id: str) -> ProducerEntry:
         return self.entries.get(producer_id) or ProducerEntry()
@@ -48,6 +74,9 @@ class ProducerTable:
         producer.next_sequence = record.sequence + 1
         if record.cursor is not None:
             producer.cursor = record.cursor
+        if period_s := _find_streamed_period(record):
+            producer.streamed_period_s = _join_periods(producer.streamed_period_s, period_s)
+            self.streamed_period_s = _join_periods(self.streamed_period_s, period_s)
         producer.digests += record.digest
         del producer.digests[: -DIGEST_WINDOW * DIGEST_BYTES]
         producer.counts += COUNTS_FORMAT.pack(

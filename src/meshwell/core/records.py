@@ -113,6 +113,7 @@ class ProducerEntry(msgspec.Struct, array_like=True):
     cursor: str | None = None
     digests: bytearray = msgspec.field(default_factory=bytearray)  # of the newest batches, in order
     counts: bytearray = msgspec.field(default_factory=bytearray)  # likewise, since version 4
+    streamed_period_s: tuple[float, float] | None = None  # of transactions with ids; version 5
 
 
 class Identity(msgspec.Struct, frozen=True, array_like=True):

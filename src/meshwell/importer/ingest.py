@@ -13,6 +13,7 @@ from multiprocessing.pool import ThreadPool
 from uuid import uuid4
 
 from meshwell.client import BatchReceipt, Body, Client, Producer, SequenceError
+from meshwell.config.member import DAY_S
 from meshwell.features import (
     ID_COLUMN,
     FeatureSpecError,
@@ -20,6 +21,7 @@ from meshwell.features import (
     RowKind,
     concatenate_batches,
 )
+from meshwell.features.batch import IMPORTER_PRODUCER_ID
 from meshwell.importer.chunk import (
     FileChunk,
     ValidRows,
@@ -51,7 +53,6 @@ from meshwell.importer.reader import FileReader
 from meshwell.importer.rejects import RejectsWriter
 from meshwell.importer.summary import IngestSummary
 
-SHARED_PRODUCER_ID = "meshwell-ingest"  # Of all files with ids.
 BATCH_ROW_COUNT = 5_000
 # How many rows may be corrected, inserted or reordered before the row that named the producer.
 CANDIDATE_ROW_COUNT = 16
@@ -140,7 +141,9 @@ class FileIngest:
         for producer in map(self.client.create_producer, producer_ids):
             if producer.next_sequence > 0:
                 return producer
-        return self.client.create_producer(SHARED_PRODUCER_ID if self.has_ids else producer_ids[0])
+        return self.client.create_producer(
+            IMPORTER_PRODUCER_ID if self.has_ids else producer_ids[0]
+        )
 
     def _list_producer_ids(self, first_rows: ValidRows) -> Iterator[str]:
         """Yield the file's own producer id, and then those that an earlier run may have used."""
@@ -189,6 +192,8 @@ class FileIngest:
         self, rows: ValidRows, next_rows: ValidRows, producer: Producer, tracker: CursorTracker
     ) -> None:
         self._check_overlap(rows, next_rows, producer.producer_id)
+        if producer.streamed_period_s:
+            self._check_streamed_period(rows, *producer.streamed_period_s)
         for start in range(0, rows.batch.row_count, BATCH_ROW_COUNT):
             batch_rows = rows.slice_rows(start, start + BATCH_ROW_COUNT)
             if self.has_ids:
@@ -196,23 +201,38 @@ class FileIngest:
                 is_new = receipt.duplicate_row_count < batch_rows.batch.row_count
                 if is_new and self.reader.has_features:
                     record_batch_with_ids(
-                        self.history, self.reader.spec, SHARED_PRODUCER_ID, batch_rows.batch
+                        self.history, self.reader.spec, IMPORTER_PRODUCER_ID, batch_rows.batch
                     )
             else:
                 receipt = self._send_recorded_batch(batch_rows, producer, tracker)
             self.summary.add_receipt(receipt, batch_rows.batch)
 
+    def _check_streamed_period(self, rows: ValidRows, first_s: float, last_s: float) -> None:
+        """Refuse rows without ids that may repeat rows which another program sent with ids."""
+        if self.has_ids or self.is_local_only or self.is_overlap_allowed:
+            return
+        times_s = rows.batch.event_times  # A file may have only their dates, or another zone.
+        is_outside = (times_s < first_s - DAY_S) | (times_s > last_s + DAY_S)
+        for line_number in rows.line_numbers[~is_outside][:1]:
+            raise ResumeError(
+                f"{self.reader.table.location_unit} {line_number} has no {ID_COLUMN}, and may be "
+                "from a period for which the learner has received rows with ids, so it could count "
+                f"twice. {self.summary.durable_row_count} rows of this file are ingested; export "
+                f"or map the column {ID_COLUMN} and run again, or pass --allow-overlap if they are "
+                "different transactions"
+            )
+
     def _check_overlap(self, rows: ValidRows, next_rows: ValidRows, producer_id: str) -> None:
         """Refuse rows that the learner has from another producer, or could share again."""
         is_exempt = self.is_local_only or self.reader.kind is RowKind.FRAUD_REPORTS
-        own_ids = (producer_id, SHARED_PRODUCER_ID if self.has_ids else producer_id)
+        own_ids = (producer_id, IMPORTER_PRODUCER_ID if self.has_ids else producer_id)
         if is_exempt or self.is_overlap_allowed or not self.history.has_other_producers(own_ids):
             return
         get_row_count = cache(self._get_cursor_row_count)
         for row_index, sent in self._list_overlaps(rows, next_rows):
             if sent.producer_id in own_ids:
                 continue
-            if sent.producer_id == SHARED_PRODUCER_ID:
+            if sent.producer_id == IMPORTER_PRODUCER_ID:
                 effect = "with ids, and would count twice"
                 advice = f"export or map the column {ID_COLUMN} and run again"
             elif sent.is_covered(get_row_count(sent.producer_id)):

@@ -14,9 +14,10 @@ from meshwell.cli.options import FILE_PATH, check_output_path
 from meshwell.cli.read_options import add_read_options, input_argument, kind_option
 from meshwell.client import Client
 from meshwell.features import ID_COLUMN, RowKind
+from meshwell.features.batch import IMPORTER_PRODUCER_ID
 from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.history import HISTORY_FILE_NAME, open_history
-from meshwell.importer.ingest import SHARED_PRODUCER_ID, FileIngest
+from meshwell.importer.ingest import FileIngest
 from meshwell.importer.rejects import open_rejects
 from meshwell.importer.summary import IngestSummary
 from meshwell.paths import is_present
@@ -80,7 +81,7 @@ def command(
         raise click.UsageError("--rejects would overwrite FILE; choose another path.")
     if local_only and unfence:
         raise click.UsageError("--local-only and --unfence exclude each other.")
-    client.create_producer(SHARED_PRODUCER_ID, CONNECT_TIMEOUT_S)  # Waits for the learner.
+    client.create_producer(IMPORTER_PRODUCER_ID, CONNECT_TIMEOUT_S)  # Waits for the learner.
     spec = client.get_features()
     console = Console(stderr=True)
     with ExitStack() as stack:
