@@ -16,7 +16,7 @@ A member accepts one that it would have relayed anyway. Plans take effect as
 early as before and relaying is unchanged, so no limit had to change. Release 0.4.0 ignores the new field.
 
 At first an alarm also waited for one cycle, in which its windows were flooded. An independent tester then ran three of six members on 0.4.0, which closes
-them at once. Each half spent its rows in another cycle, and no flood was learned. **That part was undone.** Without it, 1 of 24 runs (seeds 24 to 47) has an undone step, and 13 weights per run are over 0.5 from the median.
+them at once. Each half spent its rows in another cycle, and no flood was learned. That part was undone for as long as 0.4.0 had to link. Without it, 1 of 24 runs (seeds 24 to 47) has an undone step, and 13 weights per run are over 0.5 from the median.
 `legacy-distance.patch` keeps the delay unless a member of 0.4.0 is within 16 hops, but lets a dishonest member switch it off in a region.
 
 | The alliance of `test_agreed_steps.py`, exact | Before | With flooded alarms too |
@@ -25,10 +25,22 @@ them at once. Each half spent its rows in another cycle, and no flood was learne
 | Runs with an undone step | 2 of 12 (seeds 24 to 35) | 1 of 48 (seeds 24 to 71) |
 | Published weights over 0.5 from the median, per run | 128 | 12 |
 
+Wire version 4 links with no earlier release, so **alarms are flooded again**. The cycle of delay could cost gain share, so
+`meshwell simulate --members 32` compared both on fresh seeds (the worst 1%; one run each):
+
+| Workload, rounds | Seeds | Immediate | Flooded |
+| --- | --- | --- | --- |
+| Card testing, 1,000 | 7101, 7102 | 0.723, 0.888 | 0.747, 0.877 |
+| Standard, 1,000 | 7101 to 7106 | 0.811, 0.919, 0.833, 0.798, 0.829, 0.768 | 0.808, 0.898, 0.826, 0.793, 0.828, 0.779 |
+| Standard, 3,000 | 7201, 7202 | 0.911, 0.918 | 0.920, 0.914 |
+
+The first five standard seeds all fell, which looked like a cost. Over all ten pairs the mean change is -0.001, with a standard
+error of 0.004. Card testing on seed 7102 had a peak disagreement of 0.19 against 0.09, which was not traced.
+
 The tests are in `tests/learning/test_closings.py`. A dishonest member can close a window whose coupling is
 within 12% of being due.
 
-**Still open.** Members can disagree on an alarm. A few neighbors can share an exposure that is a quarter below the others', since the trimmed mean keeps such a cluster. They then
+**Still open.** A few neighbors can share an exposure that is a quarter below the others', since the trimmed mean keeps such a cluster. They then
 find a window not even nearly due. Lost frames also split the sums themselves. `test_no_step_is_undone_on_any_of_many_seeds` is an expected failure.
 
 ## The first design

@@ -1,6 +1,6 @@
-# A snapshot that diverged under 0.2.0 survives the upgrade
+# A snapshot that diverged under 0.2.0 is not served
 
-Found by [a new user's check](new-user-check.md). Open: `test_diverged_snapshot_of_0_2_0_is_not_served` is an expected failure.
+Found by [a new user's check](new-user-check.md).
 
 **Cause.** Release 0.2.0 scaled its steps by the declared rate, so a large file overshot. The upgrade continues from that snapshot,
 and only shared rows repair it.
@@ -18,7 +18,7 @@ The diverged snapshot scores a typical uniform row at 0.02. It is wrong only bec
 and 0.2.0 published no frequencies. A threshold between these rows would also discard the right model of an alliance that declared
 too low a base rate.
 
-**Why it stays.** In run A the snapshot has diverged. In run B the same weights are right, because the values with high weights are
+**Why it cannot be discarded.** In run A the snapshot has diverged. In run B the same weights are right, because the values with high weights are
 rare. The two differ only in un-noised rows, on which nothing that is published may depend.
 
 | Answer | Result |
@@ -26,3 +26,9 @@ rare. The two differ only in un-noised rows, on which nothing that is published 
 | Keep the snapshot | Wrong in A, until shared rows repair it. It is the answer that 0.2.0 was already giving. |
 | Discard it | Rolls back a right model in B. |
 | Refuse until shared rows confirm it | Gives no wrong score, but every member that upgrades from 0.2.0 would have no snapshot for over 26 hours, in which [its rows are fenced](fence-time.md). Models must carry over. Not built. |
+
+**Fix: refuse it on the member's own evidence.** The table's third answer needs no wait, because only what is *published* must not depend on rows.
+Release 0.2.0 also stored a filter that trained alone. Its precisions give each value's share of the member's expected frauds, and a mean logit is
+linear in those shares. If the snapshot's mean is over log 4 above that filter's, the member's API refuses the snapshot until it is within that bound.
+Nothing that peers receive changes. A member with fewer than ten frauds has no such evidence, so `test_diverged_snapshot_of_0_2_0_is_not_served`, which has no rows,
+stays an expected failure.

@@ -10,7 +10,10 @@ too: in two runs of the tester's script without a feed, the lowest shares were 0
 **Fix.** The checkpoint has the round in which its snapshot last mixed, which now dates it. A restored backup gets that date too. No format changes.
 In two runs of the same script, no member's share then fell.
 
-**Limit.** Until a neighbor with a newer state has upgraded, a killed member serves the only snapshot that it has stored. States that are under about 30 s apart
+**Until a neighbor has replaced it,** a killed member used to serve that old snapshot. A clean stop wrote the checkpoint and a ledger record together, so
+dates over 5 s apart show a kill. The API then refuses the snapshot until it changes. The local model, which replays the log, scores meanwhile.
+
+**Limit.** States that are under about 30 s apart
 have no clear lead in so young an alliance, and are merged.
 
 **Test.** `test_old_checkpoints_of_killed_members_of_0_2_0_yield_to_a_newer_one`, in five orders of upgrade. All five fail without the fix.

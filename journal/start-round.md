@@ -11,10 +11,10 @@ ahead would make the round fall later.
 since, the start knows the present round, reports it and uses only later ones. The first start after an upgrade follows the clock.
 A tester of this fix found that the lagging rounds of an isolated process replaced that record. Only confirmed rounds now lower it.
 
-**Undone: a null round after a reboot or a clock step.** It was built, and no round fell in any of the tests. But the client of
-0.4.0 requires an integer, so its scores raised an error after every ordinary reboot, and `/v1/local-model` answered 503, for as long
-as the learner was isolated. That was worse than the bug. Such a start reports the stored round again, which is the true label of its
-model, and is lower than an earlier one if the disk went back too. That is a choice, not an impossibility, and those cases are expected failures.
+**A null round after a reboot or a clock step.** No round fell in any of the tests. It was undone once, because the client of
+0.4.0 requires an integer, so its scores raised an error after every ordinary reboot while the learner was isolated. The start then reported the
+stored round, which falls if the disk went back too. The null is restored, and [clients upgrade with the learner](migrations.md). Scores continue, but
+`/v1/local-model`, whose export needs a round, answers 503 until the first snapshot. A disk without any round still reports 0.
 
 | Option, reasoned but not built | Why not |
 | --- | --- |

@@ -6,8 +6,9 @@ import time
 import msgspec
 
 from meshwell.core import Learner
-from meshwell.gossip import decode_frame, encode_frame
+from meshwell.gossip import encode_frame
 from meshwell.node.peer_network import PeerNetwork
+from meshwell_testbed.audit.observer import decode_observed_frame
 
 CHANGED_ROUND_COUNT = 2  # after each batch
 
@@ -34,7 +35,12 @@ def omit_frames_after_ingest(_member):
 def append_to_frames_after_ingest(get_suffix):
     def append_suffix(frames):
         yield [
-            (slot, encode_frame(msgspec.structs.replace(decode_frame(data), state=get_suffix())))
+            (
+                slot,
+                encode_frame(
+                    msgspec.structs.replace(decode_observed_frame(data), state=get_suffix())
+                ),
+            )
             for slot, data in frames
         ]
 

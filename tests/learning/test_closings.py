@@ -43,7 +43,6 @@ def test_members_with_nearly_equal_plans_close_the_same_windows(monkeypatch, due
     assert set(counts.tolist()) == {0, MEMBER_COUNT}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/agreed-closings.md")
 @pytest.mark.parametrize("due_count", [1, 8, 15])
 @pytest.mark.parametrize("other_coupling", [0.019, 0.021], ids=["long", "nearly-long"])
 def test_alarm_of_some_members_closes_the_windows_of_all(monkeypatch, due_count, other_coupling):
@@ -61,19 +60,6 @@ def test_alarm_of_some_members_closes_the_windows_of_all(monkeypatch, due_count,
     counts = count_closing_members(alliance)
     assert set(counts.tolist()) == {0, MEMBER_COUNT}
     assert np.count_nonzero(counts) > len(counts) / 64 + 10
-
-
-def test_alarm_closes_its_windows_in_the_same_cycle_as_release_0_4_0(monkeypatch):
-    alliance, end_batch = start_alliance(monkeypatch, [1e-6] * MEMBER_COUNT), GroupAlarms.end_batch
-    levels = np.zeros(BATCH_SIZE, np.float32)
-    monkeypatch.setattr(
-        GroupAlarms, "end_batch", lambda alarms, _, mask: end_batch(alarms, levels, mask)
-    )
-    alliance.run_cycles(2)
-    levels[3] = 9
-    assert count_closing_members(alliance).max() == MEMBER_COUNT
-    levels[3] = 0
-    assert count_closing_members(alliance).max() == 0
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -36,8 +36,8 @@ PAUSE_CAUSES = {
         "out the difference; if a clock is still ahead, correct it to end the wait"
     ),
     PauseReason.NO_QUORUM: (
-        "half or more of the members have become unreachable; rows wait until they return or "
-        "leave the alliance file, for at most 256 cycles"
+        "half or more of the members are unreachable or run another release; rows wait until they "
+        "return, upgrade or leave the alliance file, and at most 256 cycles for silent hosts"
     ),
     PauseReason.CLOCK_BEHIND_LEDGER: (
         "the ledger has reserved the present time, as after a restart or a raised share_delay_s; "

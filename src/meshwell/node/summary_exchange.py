@@ -40,10 +40,17 @@ class SummaryExchange:
 
     def remove_summary(self, slot: int, frame: bytes) -> bytes:
         """Keep the summary of `frame`, if it has one, and return the rest."""
-        if len(frame) < SUMMARY_BYTES + 2 or not frame[1] & SUMMARY_FLAG:
-            return frame
-        self._peer_summaries[slot] = frame[-SUMMARY_BYTES:]
-        return _toggle_flag(frame[:-SUMMARY_BYTES])
+        frame, summary = split_summary(frame)
+        if summary:
+            self._peer_summaries[slot] = summary
+        return frame
+
+
+def split_summary(frame: bytes) -> tuple[bytes, bytes]:
+    """Return `frame` without its summary, and that summary, which may be empty."""
+    if len(frame) < SUMMARY_BYTES + 2 or not frame[1] & SUMMARY_FLAG:
+        return frame, b""
+    return _toggle_flag(frame[:-SUMMARY_BYTES]), frame[-SUMMARY_BYTES:]
 
 
 def _toggle_flag(frame: bytes) -> bytes:

@@ -32,7 +32,7 @@ from meshwell.features import (
     RowEncoder,
     RowKind,
 )
-from meshwell.gossip import Frame, decode_frame, decode_release
+from meshwell.gossip import Frame, decode_release
 from meshwell.learning import CYCLE_ROUND_COUNT, ScheduleSettings, payload
 from meshwell.learning.alarms import GroupAlarms
 from meshwell.learning.averaging import FIXED_COLUMN_COUNT, PROBE_COLUMN_COUNT
@@ -45,7 +45,12 @@ from meshwell.privacy import (
 )
 from meshwell.privacy.mechanism import TRANSACTION_SIDE_NORM
 from meshwell.privacy.report_spread import MAX_DELAY_SHARE, compute_report_spreads_s
-from meshwell_testbed.audit.observer import DECLARED_RATES, ObservationError, ObservedLearner
+from meshwell_testbed.audit.observer import (
+    DECLARED_RATES,
+    ObservationError,
+    ObservedLearner,
+    decode_observed_frame,
+)
 from meshwell_testbed.cluster import ClusterSettings
 from meshwell_testbed.cluster.fork_server import LearnerHook
 
@@ -177,7 +182,9 @@ def _observe_canaries(
             _send_rows(producer, rows, labels, settings.has_fraud_reports)
             learner.wait_for_releases(int(cycle_count * CYCLE_ROUND_COUNT))
         learner.wait_for_releases(settings.release_count)
-        frames = [decode_frame(observation.data) for observation in learner.take_observations()]
+        frames = [
+            decode_observed_frame(observation.data) for observation in learner.take_observations()
+        ]
         return frames, due_times_s, learner.client.get_status()
 
 

@@ -23,6 +23,7 @@ from meshwell.node.counters import TransportCounters
 from meshwell.node.frame_stream import FrameStream
 from meshwell.node.handshake import Authenticator
 from meshwell.node.sockets import connect_socket, wait_until_readable
+from meshwell.node.summary_exchange import split_summary
 from meshwell_testbed.cluster import Cluster, ClusterSettings
 from meshwell_testbed.cluster.fork_server import LearnerHook
 from meshwell_testbed.worker_process import WorkerProcess, run_event_loop
@@ -44,6 +45,10 @@ class ObservationError(MeshwellError):
 class Observation(NamedTuple):
     arrival_s: float  # on the wall clock, which the learner shares
     data: bytes
+
+
+def decode_observed_frame(data: bytes) -> Frame:
+    return decode_frame(split_summary(data)[0])
 
 
 class ObservedLearner:
@@ -151,7 +156,7 @@ async def _answer_frames(
         arrival_s = _read_arrival_time_s(stream.socket)
         for data in stream.read_frames(MAX_FRAME_BYTES):
             record(Observation(arrival_s, data))
-            frame = decode_frame(data)
+            frame = decode_observed_frame(data)
             # An echo of the learner's round would let its phase correction drift without bound.
             elapsed_s = arrival_s - alliance.genesis_time_s
             reply = Frame(

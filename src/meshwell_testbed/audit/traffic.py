@@ -20,7 +20,6 @@ import psutil
 from meshwell.arrays import BoolArray, Float64Array
 from meshwell.client import encode_body
 from meshwell.features import EVENT_TIME_COLUMN, ID_COLUMN
-from meshwell.gossip import decode_frame
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT, ScheduleSettings
 from meshwell_testbed.audit.observer import (
     DECLARED_RATES,
@@ -28,6 +27,7 @@ from meshwell_testbed.audit.observer import (
     REQUEST_TIMEOUT_S,
     ObservationError,
     ObservedLearner,
+    decode_observed_frame,
 )
 from meshwell_testbed.cluster import ClusterMember, ClusterSettings
 from meshwell_testbed.cluster.fork_server import LearnerHook
@@ -112,7 +112,7 @@ def record_trials(settings: TrafficSettings, learner_hook: LearnerHook | None) -
         time.sleep(max(0.0, first_start_s + (round_count + 1) * interval_s - time.time()))
         for observer_index in range(OBSERVER_COUNT):
             for arrival_s, data in learner.take_observations(observer_index):
-                frame = decode_frame(data)
+                frame = decode_observed_frame(data)
                 if 0 <= (round_index := frame.schedule_round - first_round) < round_count:
                     frames[round_index, observer_index] = (
                         arrival_s - first_start_s - round_index * interval_s,
