@@ -7,16 +7,17 @@ the last among those with the largest day, whichever segments have them.
 
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import groupby, islice
+from itertools import count, groupby, islice
 from weakref import WeakSet
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 from meshwell.storage.errors import StorageError
 from meshwell.storage.key_lookup import KEY_MULTIPLIER
-from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
+from meshwell.storage.segments import PART_SHIFT, SegmentDirectory, SegmentShape, SegmentTask
 from meshwell.storage.transaction_segments import (
     Rows,
     TransactionSegment,
@@ -43,6 +44,15 @@ class TransactionStoreState(msgspec.Struct, frozen=True, array_like=True):
 
     def list_segments(self) -> list[SegmentShape]:
         return [shape for segment in self.segments for shape in segment.list_shapes()]
+
+    def generate_segment_ids(self, start_s: float) -> Iterator[int]:
+        """Yield ids for a process that starts on this state at `start_s`.
+
+        Rows decide how many are needed, so they do not come from the source of the noise.
+        """
+        seed = xxh3_64_intdigest(msgspec.msgpack.encode((start_s, self.segments)))
+        for number in count():
+            yield xxh3_64_intdigest(number.to_bytes(8), seed) % 2**PART_SHIFT
 
 
 class Search:
