@@ -32,3 +32,7 @@ Release 0.2.0 also stored a filter that trained alone. Its precisions give each 
 linear in those shares. If the snapshot's mean is over log 4 above that filter's, the member's API refuses the snapshot until it is within that bound.
 Nothing that peers receive changes. A member with fewer than ten frauds has no such evidence, so `test_diverged_snapshot_of_0_2_0_is_not_served`, which has no rows,
 stays an expected failure.
+
+Three real members of 0.2.0 with 3% fraud got one or four files of 20,000 rows. Their snapshots scored 0.44 and 0.999, and were refused. Three alliances
+at the declared rate were accepted. Those runs also showed that **the local model had diverged too** (0.40 and 0.99), because its stored blend followed the snapshot.
+A member whose snapshot is refused as diverged therefore inherits only the filter that trained alone. In a second pair of runs it scored 0.040 and 0.059.

@@ -19,6 +19,8 @@ from meshwell_testbed.simulation.disk import SimulatedCrash, SimulatedDisk
 from meshwell_testbed.simulation.process import DATA_DIRECTORY, LearnerProcess, SeededRandomSource
 from tests.formats.generate import PROBE_ROWS, SAMPLE_DIRECTORY
 
+VERSION_2_ID_FILE_NAME = "segment-efc670487e3f03.bin"
+
 
 def start_learner(directory, disk):
     settings = LearnerSettings.from_config(load_member_config(directory / "member.toml"))
@@ -80,6 +82,7 @@ def test_interrupted_migration_gives_the_same_state(name, fault):
         disk.lose_power()
         values, scores = read_contents(directory, disk)
         assert values == expected_values
+        assert name != "v2" or not disk.has_file(DATA_DIRECTORY / VERSION_2_ID_FILE_NAME)
         np.testing.assert_allclose(scores, expected_scores, rtol=0.01)
         if next(operation_indexes) <= fault_index:
             break

@@ -9,7 +9,16 @@ from meshwell.local_model import LocalModel
 from meshwell.local_model.sample import LABELLED_FRAUD, RESTATED
 from meshwell.migrations import migrate_local_model
 from tests.local_model.earlier_states import PARTLY_LABELLED_NAMES, get_batches, load_states
-from tests.local_model.member import NOW_S, PRIOR, TRUTH, Member, create_history, remove_labels
+from tests.local_model.member import (
+    NOW_S,
+    PRIOR,
+    PROBES,
+    TRUTH,
+    Member,
+    create_history,
+    measure_logits,
+    remove_labels,
+)
 from tests.local_model.support import SIZES, create_prior, create_reports
 from tests.local_model.test_upgrade_scores import upgrade_member
 
@@ -120,6 +129,8 @@ def test_diverged_snapshot_is_rejected_until_shared_rows_repair_it():
     shares = np.bincount(rows.indexes[:, 1:].ravel(), minlength=len(PRIOR)) / rows.row_count
     errors = np.float32(4 * shares / (shares @ shares))  # 4 logits, at the frequent values only
     model = load_version_1_model(PRIOR + errors)
+    level = measure_logits(model.compute_logits(PRIOR + errors, PROBES)).level
+    assert level == pytest.approx(1, abs=0.4)
     for error_share, is_rejected in (1, True), (0.8, True), (0.1, False), (1, False):
         model.follow_snapshot(PRIOR + error_share * errors)
         assert model.is_snapshot_rejected == is_rejected

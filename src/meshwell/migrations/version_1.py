@@ -27,6 +27,7 @@ from meshwell.storage.records import Count, Magnitude
 
 INITIAL_VARIANCE = 0.3  # of a parameter of the filter that trains alone
 MAX_SNAPSHOT_ODDS_RATIO = 4.0  # to that filter, on the member's frauds
+ALONE_BLEND = np.array([0, 1], np.float32)  # scores with that filter only
 MAX_STOP_DURATION_S = 5.0  # from the last mixed round to the ledger's last record
 MAX_ROUNDS_PER_S = 1_000  # Release 0.2.0's restore continued from this multiple of the Unix time.
 _FIELD_HEADER = struct.Struct("<HB")
@@ -181,10 +182,10 @@ def convert_local_state(
     fraud_counts = np.add.reduceat(precisions, np.cumsum(field_sizes) - field_sizes)
     shares = (precisions / fraud_counts.clip(1e-9).repeat(field_sizes)).astype("<f4")
     max_logit = float(shares @ means[:-1, 1]) + math.log(MAX_SNAPSHOT_ODDS_RATIO)
-    check = SnapshotCheck(
-        snapshot.astype("<f4").tobytes() if is_stale else None,
-        shares.tobytes(),
-        max_logit if fraud_counts.min() >= MIN_REFUTING_COUNT else math.inf,
-    )
-    state = inherit_filters(snapshot, means[:-1], means[-1], float(fraud_counts.max()))
+    max_logit = max_logit if fraud_counts.min() >= MIN_REFUTING_COUNT else math.inf
+    stale_snapshot = snapshot.astype("<f4").tobytes() if is_stale else None
+    check = SnapshotCheck(stale_snapshot, shares.tobytes(), max_logit)
+    # The stored blend of the two filters followed a diverged snapshot.
+    blend = ALONE_BLEND if shares @ snapshot > max_logit else means[-1]
+    state = inherit_filters(snapshot, means[:-1], blend, float(fraud_counts.max()))
     return state, None if check.accepts_snapshot(snapshot) else check
