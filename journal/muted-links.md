@@ -31,3 +31,29 @@ Runs have 1,000 rounds with 64 members, or 1,500 with 32 and a partition in roun
 | Also divide by the link's own deviation, if above the nominal one (**chosen**) | 3.5. The remaining evidence had come from single windows. A lie about one weight is now left to the limits. Attackers that add noise to hide their bias were still muted on 81% to 88% of their links. |
 | Test only the links of the last step | An attacker that omits its last codes is never tested. All links of the cycle are. |
 | Count only neighbors as reachable | A muted member that releases looked absent, which affects the quorum. Its neighbors now add its own bit, and ignore its bitmap. |
+
+## Attackers that know the tests
+
+Each pushes the directions of `oscillate-split`, with a tenth of the members. They were tuned on the surrogate in `experiments/muted-links`,
+which runs the product's filter and averagers on one state. It replaces no muted link and applies one learner's estimate, so it overstates
+the harm of attacks that mute honest links. Without attackers it gave 0.854 with 64 members (0.836 to 0.861 on three other noise seeds), and 0.933 with 600.
+
+| Attack | Against the first design | Change | After it |
+| --- | --- | --- | --- |
+| `withdraw`: a push that the last step takes back | 0.64 at 64. In the simulator it cost 0.036, and muted 10 honest links. The last step reversed the victim's own result, so its honest links correlated with it. | Correlate with the median of the values that the last step mixed | 0.85 at 64, and no honest link muted |
+| The same | | Also test the flows after step 2, or after steps 1 and 4 | 0.58; 0.41. It was a wrong guess that the attacker's flow was hidden. |
+| A strong push in one cycle of 8 | 0.870 at 600, with 24% of its links muted. Outliers pass the heavy-tailed prior, so they do more harm than their mean. | A positive correlation c adds c + c²/2 | 0.930, with 96% muted |
+| `burst`: one cycle of 24 | | None | 0.915 at 600, with 4% muted |
+| `quiet`: 0.35 deviations in every cycle | | None | 0.933 at 600; 0.927 with 0.2 deviations |
+| Noise on top of a bias; shrinking the result in late steps to cancel the correlation | 0.835 to 0.841 at 64 | None | |
+| `withdraw-late`: a push in step 3 that the last step takes back | | **Open** | **0.82 to 0.91 at 600**, with 7% to 9% of the honest links muted |
+
+The convex evidence first muted one or two honest links after two of three heals. All of them belonged to a few learners, most of whose links correlated:
+every flow contains the learner's own values. Subtracting the median link's positive correlation lowered the highest honest evidence on the
+recorded runs from 37 to 12, with lower drifts. Subtracting a negative median too made `withdraw` accuse honest links more. The surrogate's figures at 600 are from before
+the cap went from 5 to 4.6 and the threshold from 35 to 30.
+
+**What is left.** The limits of a late step allow for the largest member's worst case, which is far above that step's honest noise. A victim
+relays such a push, and its neighbors mute it as fast as they would the source. So the fix is a limit, not another test.
+`late-step-limit.patch` bounds a link's energy from step 3 on to four times the median link's. The surrogate then gave 0.927 at 600, with 0.5% of the honest links muted.
+It also limits honest members that have missed steps, and has not been measured with lost frames, slow links or restarts.
