@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 from meshwell.client import Client
+from meshwell_testbed.commands.cluster import _resolve_settings
 from meshwell_testbed.workload import StandardWorkload
 from tests.testbed.ports import reserve_consecutive_ports
 from tests.waiting import wait_until
@@ -95,3 +96,7 @@ def test_an_invalid_epsilon_is_named_and_the_directory_stays_usable(tmp_path):
     assert "epsilon_cap" in get_error(tmp_path, "--members", "2", "--epsilon", "-1")
     with run_cluster(tmp_path, "--members", "2") as (_, members):
         assert len(members) == 2
+
+
+def test_new_cluster_stores_labelled_rows_for_their_reports(tmp_path):
+    assert _resolve_settings(tmp_path, 1, {}).has_late_reports
