@@ -57,3 +57,9 @@ the cap went from 5 to 4.6 and the threshold from 35 to 30.
 relays such a push, and its neighbors mute it as fast as they would the source. So the fix is a limit, not another test.
 `late-step-limit.patch` bounds a link's energy from step 3 on to four times the median link's. The surrogate then gave 0.927 at 600, with 0.5% of the honest links muted.
 It also limits honest members that have missed steps, and has not been measured with lost frames, slow links or restarts.
+
+## The final design on fresh seeds
+
+`experiments/muted-links/run_cases.py`, one run each, with the real learners. The manual has the attacks on seed 401. On seed 404, the heals of halves, islands and singles
+muted no link, and neither did seed 401 without faults. Before the median was subtracted, seed 301 had costs of 0.017 (`oscillate`), 0.005 (`quiet`),
+-0.005 (`burst`), 0.026 (`withdraw`) and 0.018 (`withdraw-late`). No run had 600 real learners.
