@@ -157,7 +157,6 @@ def test_complete_reports_overrule_a_trained_snapshot_that_is_too_high():
     assert Member(snapshot).send_rows(TRANSACTIONS, REPORTS).measure_quality().level < 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the floor follows the snapshot")
 def test_snapshot_that_expects_an_ended_campaign_costs_under_two_percent_of_the_loss():
     snapshot = TRUTH.copy()
     snapshot[np.unique(PROBES[:, -1])[::50]] += 4
