@@ -1,0 +1,53 @@
+"""A file's reports enter evenly, and the longer spread shares none that release 0.5.0 has shared."""
+
+import numpy as np
+import pytest
+
+from meshwell.features import LabelCode
+from meshwell.privacy import report_spread
+from meshwell.privacy.report_spread import DAY_S, compute_report_spreads_s, select_report_spreads_s
+from tests.core.network import Network
+from tests.core.test_later_instants import IDS
+from tests.core.test_sharing import list_shared_ids
+
+DELAY_S = 16.0  # With a file interval of as much, the spread is four times that of 0.5.0.
+
+
+@pytest.mark.parametrize(
+    ("delay_days", "expected_days"), [(0.125, 1 / 32), (26 / 24, 1), (5, 1), (10, 7), (180, 7)]
+)
+def test_spread_covers_the_longest_file_interval_that_the_delay_allows(delay_days, expected_days):
+    spreads_s = compute_report_spreads_s(np.array(IDS, np.uint64), delay_days * DAY_S)
+    quantiles = np.quantile(spreads_s, [0, 0.5, 1]) / (expected_days * DAY_S)
+    assert quantiles == pytest.approx([0, 0.5, 1], abs=0.1)
+
+
+def test_report_is_late_if_its_earlier_instant_precedes_the_end_of_a_pause():
+    ids, passed_times_s = np.array(IDS, np.uint64), (DAY_S / 2, DAY_S, -DAY_S, DAY_S / 4)
+    times_s = select_report_spreads_s(np.zeros(len(ids)), ids, 10 * DAY_S, passed_times_s)
+    is_late = compute_report_spreads_s(ids, 5 * DAY_S) <= DAY_S / 2
+    assert times_s[is_late].max() < -DAY_S
+    assert times_s[~is_late].min() > 3.5 * DAY_S
+
+
+@pytest.mark.parametrize("resend_round_count", [0, 3, 90])
+@pytest.mark.parametrize("is_upgraded_first", [False, True])
+def test_report_is_not_shared_again_after_a_rollback_and_an_upgrade(
+    tmp_path, monkeypatch, is_upgraded_first, resend_round_count
+):
+    monkeypatch.setattr(report_spread, "FILE_INTERVALS_S", (DELAY_S,) * is_upgraded_first)
+    network = Network(tmp_path, 2)
+    network.run_rounds(30)
+    network.restart_learner(0, delay_s=DELAY_S)
+    network.run_rounds(200)
+    image, rows = network.copy_disk(0), network.create_rows(IDS, 0, LabelCode.FRAUD_REPORT)
+    network.send_rows(rows)
+    network.run_rounds(110)
+    shared_share = len(list_shared_ids(network)) / len(IDS)
+    assert 0.2 < shared_share < 0.5 if is_upgraded_first else shared_share == 1
+    monkeypatch.setattr(report_spread, "FILE_INTERVALS_S", (DELAY_S,))
+    network.replace_disk(0, image, delay_s=DELAY_S)
+    network.run_rounds(resend_round_count)
+    network.send_rows(rows)
+    network.run_rounds(200)
+    assert list_shared_ids(network) == sorted(set(list_shared_ids(network)))

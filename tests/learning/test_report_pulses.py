@@ -1,0 +1,46 @@
+"""Reports that all members send in the same hours teach as much as reports that arrive evenly."""
+
+import numpy as np
+import pytest
+
+from meshwell.learning import ScheduleSettings
+from meshwell.learning.rule import InformationFilter
+from tests.learning.test_late_labels import CYCLE_S
+from tests.learning.test_rule import BASE_RATE, end_cycle
+
+FIELD_COUNT, FIELD_SIZE, FRAUDS_PER_CYCLE, DELAY_DAYS = 16, 8, 30, 8
+
+
+def measure_logit_errors(seed, day_cycles, pulse_cycles):
+    """Return the RMS errors of the weights' sum and of the level in the last 20 days."""
+    schedule = ScheduleSettings(0.2, None, BASE_RATE, DELAY_DAYS * day_cycles * CYCLE_S)
+    rule = InformationFilter(schedule, (1, *[FIELD_SIZE] * FIELD_COUNT))
+    rule.set_declared_snr(FRAUDS_PER_CYCLE / BASE_RATE / CYCLE_S)
+    rng, sums, errors = np.random.default_rng(seed), np.zeros((2, len(rule.state.weights))), []
+    true_odds = np.exp(rng.normal(0, 0.3, (FIELD_COUNT, FIELD_SIZE)))
+    true_odds /= true_odds.mean(1, keepdims=True)
+    for cycle in range(1, 60 * day_cycles):
+        odds = np.exp(rule.state.weights[1:-1]).reshape(FIELD_COUNT, -1)
+        ratio = np.exp(rule.state.weights[-1]) * odds.mean(1).prod() / BASE_RATE
+        arrival_ratio = (cycle % day_cycles < pulse_cycles) * day_cycles / pulse_cycles
+        report_count = rng.poisson(FRAUDS_PER_CYCLE * arrival_ratio)
+        sums[:, -1] += FRAUDS_PER_CYCLE * ratio, report_count
+        sums[0, 1:-1] += FRAUDS_PER_CYCLE * ratio * (odds / odds.sum(1, keepdims=True)).ravel()
+        sums[1, 1:-1] += rng.multinomial(report_count, true_odds / FIELD_SIZE).ravel()
+        end_cycle(rule, cycle, sums, rng)
+        snapshot = np.exp(rule.compute_snapshot())
+        odds = snapshot[1:].reshape(FIELD_COUNT, -1)
+        level_error = np.log(snapshot[0] * odds.mean(1).prod() / BASE_RATE)
+        errors.append((np.sqrt(np.log(odds / true_odds).var(1).sum()), abs(level_error)))
+    return np.sqrt(np.square(errors[-20 * day_cycles :]).mean(0))
+
+
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/report-pulses.md")
+
+
+@pytest.mark.parametrize("day_cycles", [24, 48])
+@pytest.mark.parametrize("pulse_hours", [pytest.param(1, marks=OPEN_BUG), 6, 9, 24])
+def test_pulses_harm_neither_the_weights_nor_the_level(day_cycles, pulse_hours):
+    """The true logits have a deviation of 1.1, so each error may cost 3% of the gain."""
+    errors = measure_logit_errors(pulse_hours, day_cycles, pulse_hours * day_cycles // 24)
+    assert errors.max() < 0.2
