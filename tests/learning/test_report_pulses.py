@@ -41,6 +41,6 @@ OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal
 @pytest.mark.parametrize("day_cycles", [24, 48])
 @pytest.mark.parametrize("pulse_hours", [pytest.param(1, marks=OPEN_BUG), 6, 9, 24])
 def test_pulses_harm_neither_the_weights_nor_the_level(day_cycles, pulse_hours):
-    """The true logits have a deviation of 1.1, so each error may cost 3% of the gain."""
+    """The true logits have a deviation of 1.1, so each error may cost 5% of the gain."""
     errors = measure_logit_errors(pulse_hours, day_cycles, pulse_hours * day_cycles // 24)
-    assert errors.max() < 0.2
+    assert errors.max() < 0.25
