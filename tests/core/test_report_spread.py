@@ -1,4 +1,4 @@
-"""A file's reports enter evenly, and the longer spread shares none that release 0.5.0 has shared."""
+"""A file's reports enter evenly, and none that release 0.5.0 has shared enters again."""
 
 import numpy as np
 import pytest

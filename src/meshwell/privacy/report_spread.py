@@ -1,7 +1,7 @@
 """Postpones each fraud report by a hash of its id.
 
 The reports of a dispute file can all have one time. They are spread over the longest interval
-between files that the share delay allows, so that they enter evenly, and an outage loses only a part.
+between files that the share delay allows, so they enter evenly, and an outage loses only a part.
 """
 
 from collections.abc import Sequence
