@@ -21,6 +21,7 @@ T = TypeVar("T")
 BatchKey = tuple[object, str | None]  # the hash of the body, and the cursor
 
 DEFAULT_BATCH_ROW_COUNT = 2_000
+MERGED_BATCH_ROW_COUNT = 3_900  # From 4,000 rows on, the local model waits for a refit.
 INVALID_BATCH_STATUSES = (400, 413, 415)
 
 logger = logging.getLogger("meshwell.client")
@@ -146,7 +147,7 @@ class ProducerCalls:
     def _send_backlog(
         self,
         backlog: deque[tuple[Batch, str | None]],
-        batch_row_count: int = DEFAULT_BATCH_ROW_COUNT,
+        batch_row_count: int = MERGED_BATCH_ROW_COUNT,
         local_only: bool = False,
         kind: RowKind | str = RowKind.LABELLED,
     ) -> Call[RowCounts]:
