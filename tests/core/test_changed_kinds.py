@@ -1,5 +1,6 @@
 """After a loss that nothing reveals, an id that returns as another kind of row costs no more."""
 
+import math
 from dataclasses import replace
 from itertools import permutations
 
@@ -8,6 +9,7 @@ import pytest
 from meshwell.config import ShareDelays
 from meshwell.features import LabelCode
 from tests.core.network import Network
+from tests.core.test_later_instants import IDS
 from tests.core.test_sharing import remove_fence
 
 LABELLED, TRANSACTION, REPORT = LabelCode.FRAUD, LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT
@@ -135,3 +137,71 @@ def test_lost_labelled_row_is_not_shared_as_a_transaction_with_a_longer_delay(ne
     send_row(network, TRANSACTION, time_s)
     network.run_rounds(200)
     assert list_shared_labels(network) == [LABELLED]
+
+
+@pytest.mark.parametrize("report_age_s", [0, 2 * 86_400])
+@pytest.mark.parametrize("extra_delay_s", [0, 5])
+def test_report_dated_before_its_transaction_waits_for_it(network, extra_delay_s, report_age_s):
+    delays = ShareDelays(3, 3, 3 + extra_delay_s + report_age_s)
+    settings = replace(network.create_settings(0), share_delay_s=delays)
+    network.create_settings = lambda slot: settings
+    network.learners[0].apply_settings(settings, network.alliance)
+    network.run_rounds(30)
+    image, time_s = network.copy_disk(0), network.now.wall_s + 25
+    send_row(network, TRANSACTION, time_s)
+    network.send_rows(network.create_rows([1], -min(report_age_s, 1), REPORT))
+    network.run_rounds(80)
+    network.replace_disk(0, image)
+    send_row(network, LABELLED, time_s)
+    network.run_rounds(100)
+    assert list_shared_labels(network) == [LABELLED]
+
+
+@pytest.mark.parametrize("is_report_first", [False, True])
+@pytest.mark.parametrize("cause", ["local_only", "no_time", "future_time"])
+def test_report_of_a_fenced_transaction_is_fenced(network, cause, is_report_first):
+    time_s = network.now.wall_s
+    if is_report_first:
+        send_row(network, REPORT, time_s)
+    lead_s = {"local_only": 0, "no_time": math.nan, "future_time": 2 * 86_400}[cause]
+    send_row(network, TRANSACTION, time_s + lead_s, is_local_only=cause == "local_only")
+    send_row(network, REPORT, time_s)
+    network.run_rounds(60)
+    assert network.learners[0].get_status().fraud_report_count == 1
+    assert network.learners[0].get_status().waiting_row_count == 0
+    assert not network.shared_rows
+
+
+def test_local_only_copy_in_an_image_does_not_admit_the_report(network):
+    send_row(network, TRANSACTION, time_s := network.now.wall_s, is_local_only=True)
+    image = network.copy_disk(0)
+    send_row(network, LABELLED, time_s)
+    network.run_rounds(70)
+    network.replace_disk(0, image)
+    network.run_rounds(50)
+    assert send_row(network, REPORT, time_s) == (0, 0, 1, 0)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("local_only_flags", [(False, True), (True, False)], ids=str)
+def test_local_only_copy_of_a_shared_row_keeps_its_report(network, local_only_flags, is_restarted):
+    time_s = network.now.wall_s
+    for is_local_only in local_only_flags:
+        send_row(network, TRANSACTION, time_s, is_local_only=is_local_only)
+    network.run_rounds(40)
+    if is_restarted:
+        network.restart_learner(0)
+        network.run_rounds(60)
+    assert send_row(network, REPORT, time_s) == (1, 0, 0, 0)
+
+
+def test_reports_of_a_backlog_are_shared_with_it_after_a_pause(network):
+    rows = network.create_rows(IDS, 0, TRANSACTION)
+    network.run_rounds(300)
+    learner = network.learners.pop(0)
+    network.run_rounds(20)
+    network.learners[0] = learner
+    network.run_rounds(40)
+    scheduled_count = network.send_rows(rows)[0]
+    assert 0 < scheduled_count < len(IDS)
+    assert network.send_rows(network.create_rows(IDS, 0, REPORT))[0] == scheduled_count

@@ -17,6 +17,8 @@ from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.features.batch import EarlierIdHash
 from meshwell.privacy.id_memory import DAY_S, MAX_DAY
+from meshwell.privacy.id_rules import RowGroup
+from meshwell.privacy.later_instants import select_instants
 from meshwell.privacy.scheduler import TimedBatch
 from meshwell.storage.records import Count, UnixTime
 from meshwell.storage.segments import SegmentDirectory, SegmentTask
@@ -128,11 +130,12 @@ class ReportJoin:
             )
 
     def add_transactions(
-        self, rows: PackedBatch, training_labels: bytes, record: TimedBatch
+        self, rows: PackedBatch, training_labels: bytes, groups: bytes, record: TimedBatch
     ) -> None:
         """Store the rows of a durable batch of transactions or labelled rows.
 
         `training_labels` shows which ids are new. The others are in the store, except after a gap.
+        `groups` has each row's `RowGroup`.
         """
         is_stored = self._has_late_reports or rows.labels[0] == TRANSACTION
         if not (is_stored or self._waiting):
@@ -143,15 +146,20 @@ class ReportJoin:
         stored_rows = self.store.create_rows(
             batch.id_hashes, times_s, batch.indexes, _get_day(arrival_s)
         )
-        # A process with another disk may have shared the id as a labelled row, with its report.
-        is_old = (self._store_start_s < times_s) & (times_s <= record.passed_times_s[0])
-        is_unfenced = is_old & (np.frombuffer(record.share_times) > record.passed_times_s[0])
-        stored_rows["is_missed"] = is_old & ~is_unfenced
+        # Unless this disk schedules the id, another disk may share it as a labelled row.
+        share_times_s, passed_times_s = np.frombuffer(record.share_times), record.passed_times_s
+        is_timely = share_times_s > passed_times_s[1]
+        if not is_timely.all():
+            instants_s = select_instants(share_times_s, batch.id_hashes, passed_times_s)
+            is_timely = instants_s > passed_times_s[1]
+        is_before_store = times_s <= self._store_start_s
+        stored_rows["is_missed"] = ~(is_timely | (is_before_store & (times_s >= 0)))
         is_kept = batch.id_hashes != 0 if is_stored else np.zeros(rows.row_count, bool)
         if training_labels.translate(None, TRANSACTION_CODES):
             is_new = np.frombuffer(training_labels, np.uint8) <= TRANSACTION
+            is_first_claim = is_timely & (np.frombuffer(groups, np.uint8) <= RowGroup.LATE)
             has_gap = arrival_s - self._horizon_day_count * DAY_S <= self._gap_end_s
-            is_kept &= is_new | is_unfenced | (has_gap & ~is_old)
+            is_kept &= is_new | is_first_claim | (has_gap & (is_timely | is_before_store))
         if self._waiting:
             is_kept[self._release_reports(batch.id_hashes.tolist(), stored_rows)] = True
         self.store.add_rows(stored_rows if is_kept.all() else stored_rows.compress(is_kept))
