@@ -37,3 +37,5 @@ file was available.
   sample of the batches takes 3 µs (both on a busy machine).
 - Requiring `--time-zone` for dispute dates invited a zone that the feed had not used, which shifts
   the derived hours. A join now reads such dates as UTC, and says so.
+
+The learner's [join](report-join.md) has since replaced the importer's, and the comparison with the feed.

@@ -41,3 +41,9 @@ New recordings of seeds 10 to 19, with the snapshots of release 0.4.0, have 22 o
 
 Thread CPU time of these replays, from one run each on a loaded machine, rose from 13.7 to 18.5 s with prompt labels, and
 from 35.7 to 52.7 s with reports.
+
+## The floor without the snapshot's campaigns
+
+The floor now leaves out the rows at which the snapshot's large fields are over 1.5 above their median, so an ended campaign no longer raises the
+other scores (`test_snapshot_that_expects_an_ended_campaign_costs_under_two_percent_of_the_loss`). On recordings of seeds 0 to 2 it changed nothing, and neither did
+removing the floor: 7 of 31 members stayed over 2% behind. A fresh fit for every score gave 3, so the age of the fit is now the largest cause.

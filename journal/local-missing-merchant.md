@@ -18,10 +18,12 @@ if at most 1.5% of the rows have it. Reports without times are spread separately
 | A second pass at any fraud rate | A second retester left the column blank in all rows, or in the oldest 95%. With rows that awaited labels, the whole history passed for one flood: gain shares of -0.01 and 0.13. | 0.58 and 0.65 |
 | A second pass without bursts if most rows lack a merchant | The 0.13 stayed, and 60% of the rows with lasting fraud gave a gain share of -0.69. | 0.63 |
 
-**Still open, and worse than 0.4.0.** A third retester left the column blank in all e-commerce rows and up to half of the others, with an ordinary fraud rate. The second
+**Riskier rows without a merchant.** A third retester left the column blank in all e-commerce rows and up to half of the others, with an ordinary fraud rate. The second
 pass then limits most frauds as one merchant's: gain shares of 0.26 to 0.56, against 0.66. `experiments/missing-merchant` also requires three times the declared rate, and gave 0.66.
 It was undone: after a campaign among such rows, a fourth retester's other rows scored up to 4.2 times their rate, with gain shares down to -1.67, against 0.35 to 0.53.
-Variation between blocks was not tried as the condition. `test_member_whose_riskier_rows_lack_a_merchant_keeps_its_gain` has the expected failures.
+The second pass now needs an excess that is unsteady over nine blocks, or that remains between rows with the same risk by their small fields.
+With the riskiest 60% of the rows blank, the gain share went from 0.48 to 0.88, and to 0.86 on other seeds. The risk alone gave that too, but a feature
+then explained campaigns, and the other rows scored up to 3.0 times their rate. With both conditions it is at most 1.55, as before.
 
 **Limit.** If 85% of the rows lack a merchant and lastingly have 10% fraud, the others score 5.8 times their rate, as with a risky merchant
 ([local-risky-merchant.md](local-risky-merchant.md)).

@@ -7,7 +7,6 @@
 
 **Cause.** Frauds are compared with transactions by their values, so a value that only frauds have looks certain.
 
-**Still open.** No fix was tried. `meshwell ingest` compares a dispute file with the feed and refuses such a difference, and `--transactions` removes it.
-The API and `--allow-differences` accept it.
+**Fix.** A report now takes its transaction's features: [local-joined-reports.md](local-joined-reports.md).
 
-**Test.** `test_merchant_that_only_one_feed_has_inflates_no_score` in `tests/local_model/test_risky_merchant.py` is the expected failure.
+**Test.** `test_merchant_that_only_one_feed_has_inflates_no_score` in `tests/local_model/test_risky_merchant.py`.

@@ -1,6 +1,6 @@
 # Feeds whose first transactions have no time
 
-**Found by** an independent tester of the local model. Both feeds need `--allow-differences` or the API. No fix was tried.
+**Found by** an independent tester of the local model. Both feeds need `--allow-differences` or the API.
 
 | Feed | Mean score over the fraud rate | Likely cause, from the code |
 | --- | --- | --- |
@@ -9,4 +9,4 @@
 
 The first feed gave 0.7 to 0.9 before the [fix for files that gain times](local-untimed-product.md). That fix stays, because it removed an error of up to 20 times.
 
-The expected failures are in `tests/local_model/test_untimed_starts.py`.
+[The join](local-joined-reports.md) removed both. The tests are in `tests/local_model/test_untimed_starts.py`.
