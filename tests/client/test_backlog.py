@@ -52,21 +52,25 @@ def test_failed_request_is_repeated_without_later_batches(client, server, get_re
     assert list_requests(server) == [([0, 1], "1"), ([0, 1], "1"), ([2], "2")]
 
 
-def test_invalid_batch_is_left_first_and_may_be_skipped(client, server, get_result):
+@pytest.mark.parametrize("outage_count", [0, 1, 2])
+def test_only_the_invalid_batch_is_left_to_skip(client, server, get_result, outage_count):
     async def send_batches():
-        producer = await await_result(client.create_producer("p"))
-        with pytest.raises(ApiError):
-            await await_result(producer.send_backlog(backlog))
+        producer = await await_result(client.create_producer("p", 0))
+        for _ in range(outage_count + 1):
+            with pytest.raises(ApiError):
+                await await_result(producer.send_backlog(backlog))
         assert backlog.popleft() == ([{"x": 1}], "1")
         await await_result(producer.send_backlog(backlog))
 
     async def await_result(value):
         return await value if hasattr(value, "__await__") else value
 
-    server.script = [NEW_PRODUCER, (400, {}), create_receipt(1), (400, {}), create_receipt(2)]
+    server.script = [NEW_PRODUCER, *[(503, {})] * outage_count]
+    server.script += [(400, {}), create_receipt(1), (400, {}), create_receipt(2)]
     backlog = create_backlog(4)
     get_result(send_batches())
-    assert list_requests(server) == [([0, 1, 2, 3], "3"), ([0], "0"), ([1], "1"), ([2, 3], "3")]
+    expected = [([0, 1, 2, 3], "3")] * (outage_count + 1) + [([0], "0"), ([1], "1"), ([2, 3], "3")]
+    assert list_requests(server) == expected
 
 
 def test_merging_changes_no_value():

@@ -1,3 +1,4 @@
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -18,14 +19,27 @@ def write_input(tmp_path):
     return write_content
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+@contextmanager
+def run_cluster(directory):
     settings = ClusterSettings(declared_rates=(1_500.0,) * 2, features=SPEC)
-    with Cluster(tmp_path_factory.mktemp("cluster"), settings) as running_cluster:
+    with Cluster(directory, settings) as running_cluster:
         update_member_file(Path(running_cluster.members[0].config), {"is_test_member": False})
         running_cluster.start()
         running_cluster.wait_until_ready()
         yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster")) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def isolated_driver(tmp_path, request):
+    """For tests that stream rows with ids, after which a learner refuses files without ids."""
+    with run_cluster(tmp_path / "cluster") as running_cluster:
+        yield IngestDriver(running_cluster.members[0], tmp_path, request.node.name)
 
 
 @pytest.fixture

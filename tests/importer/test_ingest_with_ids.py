@@ -64,7 +64,8 @@ def test_id_counts_once_within_a_file(driver):
     assert driver.ingest_text(format_csv(create_rows(driver, 3_000) * 2)) == (3_000, 3_000, 0)
 
 
-def test_id_counts_once_under_a_new_producer_id(driver):
+def test_id_counts_once_under_a_new_producer_id(isolated_driver):
+    driver = isolated_driver
     text = format_csv(create_rows(driver, 50))
     driver.ingest_text(text)
     assert driver.ingest_text(text, "--producer-id", "other-producer") == (0, 50, 0)

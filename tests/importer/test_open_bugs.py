@@ -35,9 +35,9 @@ def test_overlap_of_three_rows_counts_once(driver):
     assert driver.count_transactions() <= 200
 
 
-# Last, because its rows make the shared learner refuse files without ids.
 @expect_failure("a fraud report without reported_at has the bytes of a transaction")
-def test_reports_without_a_report_time_are_not_taken_for_transactions(driver):
+def test_reports_without_a_report_time_are_not_taken_for_transactions(isolated_driver):
+    driver = isolated_driver
     reports = [row | {"is_fraud": None} for row in create_rows(driver, 20)]
     with driver.member.create_client() as client, suppress(ApiError):
         client.create_producer("disputes").send(reports, kind="transactions")

@@ -10,12 +10,11 @@ from meshwell.importer.cursor import ResumeError
 from tests.features.samples import format_csv
 from tests.importer.test_ingest_with_ids import create_rows, get_sharing_counts
 
-OPTIONS = "--unfence", "--allow-overlap"  # The tests' learner has other producers' rows with ids.
-
 
 @pytest.mark.parametrize("has_ids", [False, True])
 @pytest.mark.parametrize("is_producer_named", [False, True])
-def test_only_runs_with_the_option_are_unfenced(driver, has_ids, is_producer_named):
+def test_only_runs_with_the_option_are_unfenced(isolated_driver, has_ids, is_producer_named):
+    driver = isolated_driver
     rows = create_rows(driver, 40, offset_s=-86_400) if has_ids else driver.rows
     options = ["--producer-id", f"loader-{driver.seed}"] * is_producer_named
     for index, is_unfenced in enumerate([True, True, False, False], 1):
@@ -29,7 +28,7 @@ def test_declarations_for_one_file_have_independent_ids(driver):
 
     earlier_ids = list_declaration_ids()
     for row_count in (10, 20, 30):
-        driver.ingest_text(format_csv(driver.rows[:row_count]), *OPTIONS)
+        driver.ingest_text(format_csv(driver.rows[:row_count]), "--unfence")
     assert len(list_declaration_ids() - earlier_ids) == 3
 
 
@@ -47,8 +46,8 @@ def test_restart_stops_the_run_instead_of_fencing_its_other_rows(driver, cluster
     monkeypatch.setattr(ingest, "BATCH_ROW_COUNT", 100)
     monkeypatch.setattr(Producer, "send", send_and_restart)
     with pytest.raises(ResumeError, match=r"restarted.*--unfence"):
-        driver.ingest_text(text, *OPTIONS)
-    driver.ingest_text(text, *OPTIONS)
+        driver.ingest_text(text, "--unfence")
+    driver.ingest_text(text, "--unfence")
     assert get_sharing_counts(driver) == (200, 0, 0, 100)
 
 

@@ -6,7 +6,15 @@ from typing import Any
 
 import numpy as np
 
-from meshwell.client.messages import Batch
+from meshwell.client.messages import Batch, Body
+
+BacklogItem = tuple[Batch, str | None]  # a batch, and the cursor after it
+
+
+class MergedBody(Body, frozen=True, kw_only=True):
+    """A request that may be durable, so its retry must be equal. A `Body` never merges."""
+
+    parts: list[BacklogItem]
 
 
 def merge_batches(batches: Iterable[Batch], max_row_count: int) -> tuple[Batch, int]:

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from xxhash import xxh3_64_intdigest
 
-from meshwell.client.backlog import merge_batches
+from meshwell.client.backlog import BacklogItem, MergedBody, merge_batches
 from meshwell.client.calls import Call, retry_call
 from meshwell.client.endpoints import Endpoints
 from meshwell.client.errors import ApiError, ClientError, InvalidBatchError
@@ -146,7 +146,7 @@ class ProducerCalls:
 
     def _send_backlog(
         self,
-        backlog: deque[tuple[Batch, str | None]],
+        backlog: deque[BacklogItem],
         batch_row_count: int = MERGED_BATCH_ROW_COUNT,
         local_only: bool = False,
         kind: RowKind | str = RowKind.LABELLED,
@@ -166,14 +166,15 @@ class ProducerCalls:
             try:
                 totals += yield from self._send(batch, cursor, local_only, kind)
             except BaseException as error:
-                if _is_invalid_batch(error):
-                    backlog.extendleft(reversed(parts))
-                    if count > 1:
-                        unmerged_count = count
-                        continue
-                else:  # It may be durable, so its retry must be equal. A `Body` never merges.
-                    backlog.appendleft((encode_body(batch), cursor))
-                raise
+                parts = batch.parts if isinstance(batch, MergedBody) else parts
+                if not _is_invalid_batch(error):
+                    body = encode_body(batch)
+                    parts = [(MergedBody(body.data, body.content_type, parts=parts), cursor)]
+                backlog.extendleft(reversed(parts))
+                if len(parts) == 1:
+                    raise
+                unmerged_count = len(parts)
+                continue
             unmerged_count = max(0, unmerged_count - 1)
         return totals
 
