@@ -202,7 +202,7 @@ class Feed:
         start_s = self.get_due_time(max(stream_round - 1, self._first_round))
         step_s = (self.get_due_time(stream_round) - start_s) / max(1, len(numbers))
         return columns | {
-            ID_COLUMN: stream_round * IDS_PER_ROUND + numbers,
+            ID_COLUMN: columns.get(ID_COLUMN, stream_round * IDS_PER_ROUND + numbers),
             EVENT_TIME_COLUMN: np.floor(1_000 * start_s + 1_000 * step_s * numbers) / 1_000,
         }
 

@@ -70,7 +70,12 @@ class SplitHistory:
         spreads_s = compute_report_spreads_s(self._batch.id_hashes[reports], report_delay_s)
         times[reports] += report_delay_s + spreads_s
         rounds = clock.compute_rounds(times)
-        return RowSchedule(self._batch, self._row_members, rounds, clock.round_count)
+        # The file may have no ids, and a learner shares a report only under its transaction's.
+        ids = np.zeros(len(times), np.uint64)
+        if history_reports := self._history.reports:
+            ids[:] = 1 + np.append(np.arange(len(self.members)), history_reports.rows)
+        batch = EncodedBatch(self._batch.indexes, self._batch.labels, ids, self._batch.event_times)
+        return RowSchedule(batch, self._row_members, rounds, clock.round_count)
 
 
 class SharedRows:

@@ -54,7 +54,10 @@ class EncodedRows:
 
     def get_round(self, round_index: int) -> Columns:
         batch = self.stream.get_batch(self.slot, round_index)
-        return {INDEXES_COLUMN: batch.indexes, LABEL_COLUMN: batch.labels}
+        columns: Columns = {INDEXES_COLUMN: batch.indexes, LABEL_COLUMN: batch.labels}
+        if batch.labels.max(initial=0) > LabelCode.FRAUD:  # Replayed reports need their own ids.
+            return columns | {ID_COLUMN: batch.id_hashes.view(np.int64)}
+        return columns
 
     def draw_rows(self, round_index: int, row_count: int, rng: np.random.Generator) -> Columns:
         if not isinstance(workload := self.stream.workload, StandardWorkload):
