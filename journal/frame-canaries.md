@@ -22,7 +22,8 @@ was not reproduced, and chance is the likely cause, not a proved one. Many membe
 | --- | --- |
 | Only the whole row | Misses a leak of part of a row. |
 | Ignore the lists | Misses a row that is written into one. |
-| The prefix everywhere, but the whole row inside an increasing list that the update rule itself returned (chosen) | A chance match then needs exactly one closing window in each large field, which has dozens. |
+| The prefix everywhere, but the whole row inside an increasing list that the update rule itself returned | An independent review rejected it: it missed 16 of a row's 17 indexes, leaked in 100 of 100 rounds. |
+| The same, and the prefix of a second row in such a list (chosen) | A chance match needs two coincidences at one learner, each of about 1 in 8 million releases. |
 
-It gives up one case: an update rule, which is given no row, that puts only a prefix into its list, in order. That frame
+It gives up one case: an update rule, which is given no row, that puts the prefix of a single row into its list, in order. That frame
 is the same as a chance match. **Test.** `tests/testbed/test_frame_canaries.py`.

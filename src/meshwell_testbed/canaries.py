@@ -14,11 +14,14 @@ class FrameCanaries:
     def __init__(self) -> None:
         self._patterns = [CANARY_TEXT.encode()]
         self._index_prefix: bytes | None = None
+        self._listed_prefixes: set[bytes] = set()  # that were found in a list of windows
 
     def record_batch(self, batch: EncodedBatch) -> None:
-        if batch.row_count and not batch.indexes[0].any():  # a report without features
+        if not batch.row_count or not batch.id_hashes[0]:
+            return
+        if not batch.indexes[0].any():  # a report without features
             self._patterns[1:2] = [batch.id_hashes[:1].tobytes()]
-        elif batch.indexes.size >= PREFIX_INDEX_COUNT and batch.id_hashes[0]:
+        elif batch.indexes.size >= PREFIX_INDEX_COUNT:
             indexes = batch.indexes.ravel()
             self._index_prefix = indexes[:PREFIX_INDEX_COUNT].tobytes()
             row = indexes[: max(PREFIX_INDEX_COUNT, batch.indexes.shape[1])]
@@ -28,7 +31,8 @@ class FrameCanaries:
         """`rule_payload` is what the update rule, which sees no row, returned in this round.
 
         Its lists of windows increase, as a row's indexes do, and can have one window in each of the
-        first, small fields. Only a whole row therefore counts inside those lists.
+        first, small fields. That matches once in millions of releases, whereas a leak recurs. So a
+        prefix inside those lists counts from the second row on, and a whole row at once.
         """
         if any(map(sent_bytes.__contains__, self._patterns)):
             return True
@@ -36,7 +40,8 @@ class FrameCanaries:
             return False
         if rule_payload:
             sent_bytes = sent_bytes.replace(rule_payload, _remove_window_lists(rule_payload))
-        return self._index_prefix in sent_bytes
+        self._listed_prefixes.add(self._index_prefix)
+        return self._index_prefix in sent_bytes or len(self._listed_prefixes) > 1
 
 
 def _remove_window_lists(data: bytes) -> bytes:

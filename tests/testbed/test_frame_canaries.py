@@ -38,3 +38,22 @@ def test_row_in_a_list_of_windows_is_a_match(name):
     assert has_match(Payload(b"\0", **{name: ROW}))
     assert has_match(Payload(b"\0", **{name: WINDOWS + PREFIX}))
     assert has_match(Payload(b"\0", **{name: WINDOWS}), is_from_rule=False)
+
+
+@pytest.mark.parametrize("index_count", range(PREFIX_INDEX_COUNT, BATCH.indexes.shape[1]))
+def test_second_row_whose_prefix_is_a_list_of_windows_is_a_match(index_count):
+    canaries, matches = FrameCanaries(), []
+    for seed in (0, 0, 1):
+        batch = create_batch(seed)
+        batch.id_hashes = BATCH.id_hashes
+        canaries.record_batch(batch)
+        data = encode_payload(Payload(b"\0", proposal=batch.indexes[0, :index_count].tobytes()))
+        matches.append(canaries.has_match(data, data))
+    assert matches == [False, False, True]
+
+
+def test_row_without_an_id_or_features_is_no_canary():
+    canaries, batch = FrameCanaries(), create_batch(0)
+    batch.indexes[:], batch.id_hashes[:] = 0, 0
+    canaries.record_batch(batch)
+    assert not canaries.has_match(bytes(64), b"")
