@@ -17,13 +17,16 @@ so it gives up all times before its start.
 | A fixed series, for any process | After a rollback, a resent row takes its next instant and enters twice. `test_later_instant_for_a_time_that_another_process_passed` shows that the checker reports it. |
 | A fixed series, if this process passed all earlier instants | Chosen. [The proof](../docs/privacy.md#proof) has the argument, in step 2. |
 
-Three details were not obvious.
+Four details were not obvious.
 
 - **The series is added to the row's time, and is not a multiple of the delay.** Otherwise a changed delay would give a copy another series.
 - **The instant is selected once the batch is durable,** because the write is what an overload delays. So the log cannot hold it. It holds the ranges
   that the process had passed on arrival. A replay selects the same instant, or an earlier one that has passed, and the row survives a crash.
 - **A pause leaves a gap in those ranges.** A first version forgot everything before a pause, so a host that stalled for 4 s made its producer's
   whole backlog late. Only rows with an instant in the gap can have been shared by a memory image's original.
+- **A clean stop is such a gap too.** At first every restart made a lagging producer's backlog late. The checkpoint now has the ranges. In the ledger they
+  would be unsafe, because a ledger can outlive the claims that justify them. Only a start after a clean stop reads them: rows decide when the other checkpoints
+  are made, and when a batch is logged. A quick restart leaves no gap. `disk-rollback-stop` restores the image of a stop, and the checker reports a learner that ignores the gap.
 
 The first version also derived the index of the instant from a logarithm alone. Rounding made 1 row of 9.6 million late on real processes.
 

@@ -26,9 +26,19 @@ A labelled row includes its report. After an image that nothing revealed, a repo
 | Require a stored transaction | The join does that by itself. 8 of 12 orders of resent rows still leaked, because a late transaction is stored too. |
 | Also store whether the transaction came after another process's instant, and fence its reports then (chosen) | None of the 12 leaks. It costs one byte per stored row, and the reports of transactions that were not shared either. |
 
-The reverse needs a report that enters before its transaction, as with a nightly feed and live reports. A report now waits
-for its id's instant as a labelled row. A member with `has_late_reports = false` shares no report without its transaction
-either. Test: `tests/core/test_changed_kinds.py`.
+That flag first compared only the transaction's time with the process's start. Testers showed both errors: a `local_only` copy, which claims nothing,
+admitted the report, and a pause fenced the reports of a backlog that was shared. It now says whether the transaction claimed its id with an instant ahead.
+
+The reverse needs a report that enters before its transaction, and a labelled row can also return as a transaction with a longer delay.
+
+| Option | Verdict |
+| --- | --- |
+| Add the difference of the delays to the report's time | Built first. It missed a report dated before its transaction. Worse, the instant then depended on the labelled delay, so raising that gave a lost report a second one. |
+| Add it only to a report that is not yet late | Reasoned only. With a nightly feed and live reports, every crash would make the reports late that wait for their transactions. |
+| The shorter delay for both kinds | Rows that arrive within their configured delay could be late. |
+| The longer delay for both kinds, at least that for reports, and a report's time at least its transaction's (chosen) | No instant depends on another kind's setting, and no row is lost. Live reports beside a nightly feed are shared up to 5 days later. |
+
+A member with `has_late_reports = false` shares no report without its transaction either. Test: `tests/core/test_changed_kinds.py`.
 
 ## Fixed with a marker outside the image: a lower spend, and a lowered delay
 
@@ -39,7 +49,7 @@ loss a known one. The marker is written before any row enters under the new dela
 ## Open
 
 [One honest neighbor](ledger-summaries.md) now reveals an image. The limits below remain if none does, and the first two in any case.
-`tests/core/test_open_sharing_bugs.py` shows each of these.
+`tests/core/test_open_sharing_bugs.py` and `test_changed_kinds.py` show each of these.
 
 In each pair of runs, the learner has the same disk, settings, clocks and input. It also receives the same frames, because in the
 threat model the other members choose them, and can replay those of the other run.
@@ -59,6 +69,7 @@ impossibilities. No answer is built, because run B is again an ordinary crash.
 | Limit | The safe answer | Its cost |
 | --- | --- | --- |
 | A lost process had a shorter delay than both the image and the present settings, or a resent report is spread over a longer delay. | At every start, skip one delay of rows. | Days of reports per crash |
-| | Lower a delay by at most `r` seconds per second, and skip `1 + r` times each downtime. | With `r` = 1, twice the skipped rows, and 5 days to lower a nightly delay. It is the best lead, and lowering would then skip no row. |
-| A lost labelled row returns as a transaction with a longer delay, or the reverse. `init` sets the two alike. | One delay for both kinds | A setting that members have is ignored. |
+| | Lower a delay by at most `r` seconds per second, and skip `1 + r` times each downtime. | With `r` = 1, twice the skipped rows, and 5 days to lower a nightly delay. Lowering would then skip no row, but every ordinary crash would skip more. |
+| | Apply a lowered delay only after a notice period, and skip one delay of rows after a longer downtime. | Nothing for a short downtime, and at most twice the rows for a long one. It needs the pending delay and its time in the ledger. |
+| A lost labelled row returns as a report, whose transaction is on a second restored disk, or came before the first neighbor while the own clock was behind. | Keep each skipped range for 60 days, and fence a report whose transaction's instant is in one, also when it falls due. | The instant in each stored and waiting row, and a list without a bound |
 | A lost labelled row from before the upgrade that added the store returns as a report with features. | Share no report without its transaction. | Up to 60 days of frauds, whose transactions were shared |

@@ -305,6 +305,23 @@ def _roll_back_late_rows(window: FaultWindow) -> list[Fault]:
     ]
 
 
+def _roll_back_to_stop(window: FaultWindow) -> list[Fault]:
+    """A backlog gets later instants after a clean stop, and again on the image of that stop."""
+    members, parts = window.draw_members(0.3), window.split_evenly(4)
+    stop_round, rollback_round = parts[1].start_round, parts[2].start_round
+    return [
+        ProducerStall(
+            members=members,
+            start_round=window.start_round,
+            duration_rounds=stop_round - window.start_round + window.rng.randint(3, 10),
+        ),
+        parts[1].create_fault(Shutdown, members, duration_rounds=3),
+        parts[2].create_fault(
+            DiskRollback, members, duration_rounds=1, age_rounds=rollback_round - stop_round - 2
+        ),
+    ]
+
+
 def _roll_back_spend(window: FaultWindow) -> list[Fault]:
     """The data directory returns to before a higher spend, and the cap is as it was then."""
     members, parts = window.draw_members(0.1), window.split_evenly(3)
@@ -478,6 +495,7 @@ SCENARIOS: dict[str, Scenario] = {
     **_DATA_SCENARIOS,
     "read-failure": _fail_reads,
     "disk-rollback-late": _roll_back_late_rows,
+    "disk-rollback-stop": _roll_back_to_stop,
     "producer-stall": _define_scenario(ProducerStall, 1),
 }
 SCENARIO_ALIASES = {

@@ -20,7 +20,7 @@ from tests.cli.members import MemberGroup, generate_batch, wait_until
 def test_late_rows_and_absent_fraud_reports_are_diagnosed(tmp_path):
     with contextlib.closing(MemberGroup(tmp_path)) as group:
         alder, _ = group.start_alliance("alder", "birch")
-        update_member_file(alder.config_path, {"share_delay_s": {"labelled": 0, "transactions": 9}})
+        update_member_file(alder.config_path, {"share_delay_s": {"labelled": 0, "transactions": 0}})
         wait_until(lambda: alder.get_status()["share_delay_s"]["labelled"] == 0)
         event_times = np.full(50, time.time())
         alder.process.send_signal(signal.SIGSTOP)  # Rows from a pause get no later instant.
@@ -54,7 +54,9 @@ def test_alliance_with_a_cardholder_feature_ingests_and_scores_but_shares_nothin
         alliance = build_alliance([load_card(m.card_path) for m in members], features=features)
         for member in members:
             save_alliance(alliance, member.config.alliance_path)
-            update_member_file(member.config_path, {"share_delay_s": {"labelled": 2}})
+            update_member_file(
+                member.config_path, {"share_delay_s": {"labelled": 2, "transactions": 2}}
+            )
             member.start()
         wait_until(lambda: alder.call_api("is_ready"))
         for sequence in range(2):  # Before and after a reload.

@@ -206,3 +206,47 @@ def test_wrong_clock_at_a_start_makes_no_row_late(network, clock_error_s):
     network.wall_errors_s[0] = clock_error_s
     network.restart_learner(0)
     assert network.send_rows(network.create_rows([1], 10)) == (1, 0, 0, 0)
+
+
+@pytest.mark.parametrize("start_round_count", [0, 40])
+@pytest.mark.parametrize("restart_count", [1, 3])
+def test_backlog_of_a_producer_is_shared_after_quick_restarts(
+    tmp_path, restart_count, start_round_count
+):
+    network = Network(tmp_path, 2)
+    network.restart_learner(0, delay_s=20)
+    network.run_rounds(700)
+    rows = network.create_rows(IDS, -np.linspace(20, 120, len(IDS)))
+    for _ in range(restart_count):
+        network.run_rounds(90)
+        stop_learner(network)
+        network.run_rounds(25)
+        network.start_learner(0, delay_s=20)
+    network.run_rounds(start_round_count)
+    assert network.send_rows(rows) == (len(IDS), 0, 0, 0)
+    network.run_rounds(350)
+    assert list_shared_ids(network) == IDS
+
+
+@pytest.mark.parametrize("start_round_count", [0, 40])
+@pytest.mark.parametrize("lost_round_count", [20, 60])
+@pytest.mark.parametrize("delay_s", [DELAY_S, 0, 10])
+def test_image_of_a_stopped_learner_repeats_no_row_of_a_backlog(
+    tmp_path, delay_s, lost_round_count, start_round_count
+):
+    network = Network(tmp_path, 2)
+    network.run_rounds(600)
+    rows = create_old_rows(network, 0, 110)
+    network.send_rows(rows.select_rows(np.arange(0, len(IDS), 2)))
+    network.run_rounds(30)
+    stop_learner(network)
+    image = network.copy_disk(0)
+    network.start_learner(0)
+    network.send_rows(rows)
+    network.run_rounds(lost_round_count)
+    network.replace_disk(0, image, delay_s=delay_s)
+    network.run_rounds(start_round_count)
+    scheduled_count = network.send_rows(rows)[0]
+    network.run_rounds(250)
+    assert_shared_once(network)
+    assert scheduled_count or delay_s != DELAY_S

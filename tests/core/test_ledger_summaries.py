@@ -62,8 +62,7 @@ def test_lost_row_is_not_shared_as_another_kind(
     network.start_learner(0)
     network.send_rows(network.create_rows([3], 3, second_label))
     network.run_rounds(190)
-    lost_ids = [1] * (first_label is not LabelCode.FRAUD_REPORT)  # It awaits the labelled instant.
-    assert list_shared_ids(network) in ([*lost_ids, 3], [*lost_ids, 2, 3])
+    assert list_shared_ids(network) in ([1, 3], [1, 2, 3])
 
 
 @pytest.mark.parametrize("kind", ["image", "restore"])

@@ -158,7 +158,7 @@ def export_snapshot(member, path):
 def generate_samples(group, directory):
     member, neighbor = group.create_member("test-alder"), group.create_member("test-birch")
     mark_secrets(member)
-    update_member_file(neighbor.config_path, {"share_delay_s": {"labelled": 1}})
+    update_member_file(neighbor.config_path, {"share_delay_s": {"labelled": 1, "transactions": 1}})
     (directory / "features.toml").write_text(format_feature_spec(FEATURES))
     cards = (member.card_path, neighbor.card_path)
     options = "--features", directory / "features.toml", "--base-rate", 0.1, "--label-delay", 3_600
