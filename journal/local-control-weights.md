@@ -31,6 +31,10 @@ the validation rows cannot show that it needs its correction. So the bound stays
 | 0.5.0 | 0.652 | 0.602 | 0.428 | 0.647 |
 | Now | 0.652 | 0.666 | 0.486 | 0.647 |
 
+On the recorded alliances of 12 (seeds 10 to 19, 300 s each, so little thinning), the loss over the true model's went from 1.1503 to 1.1493, and
+with reports from 1.1861 to 1.1850. With reports, 28 of 110 members were over 1% behind their better alternative, against 24, and 18 over 2%, against 19.
+With all changes to the local model, the replay's CPU time went from 22 to 26 s with prompt labels, and stayed at 72 s with reports (one run each, on a busy machine).
+
 **Cost.** Without a snapshot, the mean score is 0.71 times the rate in these runs, against 0.80: the noise had raised it.
 
 **Still open.** Alone, the model is far behind the plain learner, which sees every row and has a drift per parameter. Eight times the
