@@ -28,6 +28,9 @@ alone has a merchant's rows, and the merchant has twice the usual fraud rate. Th
 a dozen small steps add up. A bound of 0.5 for this attacker would also keep the alliance from learning that merchant.
 The test is `test_one_member_barely_moves_any_rare_weight`. The cost of a false declaration was not measured again.
 
+**With [muted links](muted-links.md) the test passes,** because that attacker asks for more than its limits and is muted: on seed 1, six targets moved by at most 0.20.
+The argument above still holds for `quiet-campaign`, which stays within them. It was not muted, and moved three of eight targets by 0.41 to 0.47, also with twice its values.
+
 **Two attempts met the bound, but cost honest members.** Both are in `experiments/floor-limits/switches.patch`.
 
 | Attempt | Largest shift of 13 targets | Cost without an attacker |
