@@ -163,7 +163,7 @@ def test_only_neighbors_wrong_clock_delays_scores_until_the_ballots_timeout(netw
     network.start_learner(1)
     learner = network.restart_learner(0)
     network.run_rounds(100)
-    assert learner.scoring_round is None
+    assert not learner.can_score
     network.run_rounds(100)
     assert learner.scoring_round is not None
 

@@ -98,3 +98,21 @@ def test_crash_with_a_backlog_does_not_count_late_rows_as_skipped(tmp_path, age_
     network.restart_learner(0)
     network.run_rounds(60)
     assert network.learners[0].get_status().skipped_row_count == 0
+
+
+@pytest.mark.parametrize("age_s", [DELAY_S + 3, DELAY_S + 20])
+def test_crash_with_a_backlog_accounts_once_for_each_row_that_missed_its_instant(tmp_path, age_s):
+    network = Network(tmp_path, 3)
+    network.run_rounds(100)
+    for slot in (1, 2):
+        network.kill_learner(slot)
+    network.run_rounds(100)
+    scheduled_count, late_count, *_ = network.send_rows(network.create_rows(range(1, 101), -age_s))
+    assert scheduled_count + late_count == 100
+    network.restart_learner(0)
+    for slot in (1, 2):
+        network.start_learner(slot)
+    network.run_rounds(400)
+    status = network.learners[0].get_status()
+    assert status.waiting_row_count == 0
+    assert status.skipped_row_count + len(network.shared_rows) == scheduled_count

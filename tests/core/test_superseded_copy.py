@@ -26,7 +26,7 @@ def test_copy_that_gets_no_model_leaves_after_the_timeout(network):
     stop_others(network)
     (learner := lose_disk(network, "wipe")).record_overlap(network.now.wall_s)
     network.run_rounds(SUPERSEDED_JOIN_TIMEOUT_TICKS + 1)
-    assert learner.has_left_network and learner.scoring_round is None
+    assert learner.has_left_network and not learner.can_score
     assert network.restart_learner(0).has_left_network
 
 

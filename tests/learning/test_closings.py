@@ -62,6 +62,20 @@ def test_alarm_of_some_members_closes_the_windows_of_all(monkeypatch, due_count,
     assert np.count_nonzero(counts) > len(counts) / 64 + 10
 
 
+def test_alarm_closes_its_windows_once_in_the_next_cycle(monkeypatch):
+    alliance, end_batch = start_alliance(monkeypatch, [1e-6] * MEMBER_COUNT), GroupAlarms.end_batch
+    levels = np.zeros(BATCH_SIZE, np.float32)
+    monkeypatch.setattr(
+        GroupAlarms, "end_batch", lambda alarms, _, mask: end_batch(alarms, levels, mask)
+    )
+    alliance.run_cycles(2)
+    levels[3] = 9
+    counts = [count_closing_members(alliance).max()]
+    levels[3] = 0
+    counts += [count_closing_members(alliance).max() for _ in range(3)]
+    assert counts == [0, MEMBER_COUNT, 0, 0]
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_hardly_any_window_is_closed_by_only_some_members(seed):
     alliance = LockstepAlliance(24, seed)

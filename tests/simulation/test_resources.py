@@ -1,4 +1,4 @@
-"""Nothing but the ledger and the stored ids grows with a run without late reports."""
+"""Nothing but the ledger, the stored ids and the stored transactions grows with a run."""
 
 import gc
 import multiprocessing
@@ -16,7 +16,7 @@ from meshwell.core import checkpoints, producers
 from meshwell.features import RowEncoder
 from meshwell.local_model import sample
 from meshwell.privacy import id_memory
-from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT
+from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT, transaction_store
 from meshwell_testbed import checker
 from meshwell_testbed.faults import Crash
 from meshwell_testbed.simulation import SimulationSettings
@@ -25,6 +25,7 @@ from tests.simulation.support import start_simulation
 
 PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
+MAX_BYTES_PER_TRANSACTION = 4 * 66  # with the same copies
 MAX_MEMORY_BYTES_PER_ID = 3.3  # the filters of the segments
 MAX_MEMORY_BYTES_PER_SEGMENT = 4_500  # 2.1 kB of padding, and as much in objects
 SEGMENT_FILE_NAMES = "segments.py", "key_store.py", "key_filters.py", "key_lookup.py", "stripes.py"
@@ -57,7 +58,7 @@ def sum_log_bytes(bytes_by_path):
     return sum(count for path, count in bytes_by_path.items() if path.match("*.log"))
 
 
-def measure_periods():
+def measure_periods(has_late_reports):
     """Return each period's memory and first report, and all final reports.
 
     The limits are scaled down for the rest of the process, so that one period reaches each of them.
@@ -67,11 +68,13 @@ def measure_periods():
     monkeypatch.setattr(
         SimulationSettings,
         "create_learner_settings",
-        lambda *arguments: replace(create_settings(*arguments), has_late_reports=False),
+        lambda *arguments: replace(create_settings(*arguments), has_late_reports=has_late_reports),
     )
     monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_TICKS", 50)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
+    monkeypatch.setattr(transaction_store, "FLUSH_ROW_COUNT", 200)
+    monkeypatch.setattr(transaction_store, "FAN_IN", 4)
     for name in ("CONTROL_BYTES", "MIN_CONTROL_COUNT", "FRAUD_COUNT"):
         monkeypatch.setattr(sample, name, 50)
     monkeypatch.setattr(checker, "SNAPSHOT_HISTORY_LENGTH", 10)  # It retains round numbers.
@@ -99,17 +102,22 @@ def measure_periods():
         tracemalloc.stop()
 
 
-def test_disk_memory_and_replay_stay_flat_over_ten_periods():
+@pytest.mark.parametrize("has_late_reports", [False, True])
+def test_disk_memory_and_replay_stay_flat_over_ten_periods(has_late_reports):
     """A new process measures, so that the caches and threads of earlier tests have no effect."""
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-        memory_sizes, reports, final_reports = pool.submit(measure_periods).result()
+        memory_sizes, reports, final_reports = pool.submit(
+            measure_periods, has_late_reports
+        ).result()
     assert [violation for report in final_reports for violation in report.violations] == []
     ledger_path = DATA_DIRECTORY / LEDGER_FORMAT.file_name
     max_log_bytes = 1.1 * BATCH_LOG_FORMAT.growth_bytes + MAX_WINDOW_BYTES
+    max_log_bytes += has_late_reports * 200 * MAX_BYTES_PER_TRANSACTION // 2  # unflushed rows
+    max_row_bytes = MAX_BYTES_PER_ID + has_late_reports * MAX_BYTES_PER_TRANSACTION
     for report in reports:
         sizes = report.file_sizes
         id_bytes = sum(size for path, size in sizes.items() if path.match("*segment-*"))
-        assert 0 < id_bytes < MAX_BYTES_PER_ID * report.row_counts["transaction_count"]
+        assert 0 < id_bytes < max_row_bytes * report.row_counts["transaction_count"]
         # The log is its checkpoint, which has the stored windows, and one step of growth.
         assert sum(sizes.values()) - sizes[ledger_path] - id_bytes < max_log_bytes
         # Recovery passes over a log twice: for its frames, and for a torn tail.
