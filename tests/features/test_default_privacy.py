@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from meshwell.cli import root_command
-from meshwell.config import ConfigError, load_alliance, load_member_config
+from meshwell.config import ConfigError, ConfigWatcher, load_alliance, load_member_config
 from meshwell.config.building import build_alliance
 from meshwell.config.member_edits import update_member_file
 from meshwell.core import LearnerSettings
@@ -82,11 +82,24 @@ def test_alliance_file_cannot_share_a_column_by_making_it_the_label(tmp_path):
         assert load_policy(config_path).is_sharing_paused(spec) == is_paused
 
 
-def test_doctor_names_a_decision_about_an_unknown_column(tmp_path):
+@pytest.mark.parametrize(
+    ("name", "nearest_name"),
+    [("distance", "distance_km"), ("MCC", "mcc"), ("merchant id", "merchant_id"), ("", "")],
+)
+def test_unknown_column_is_refused_at_a_start_and_a_reload(tmp_path, name, nearest_name):
     config_path = create_member(tmp_path, DEFAULT_FEATURES)
-    update_member_file(config_path, {"columns": {"distance": "local"}})
-    [(severity, message)] = list_column_findings(config_path)
-    assert severity is Severity.WARNING and "'distance'" in message
+    update_member_file(config_path, {"columns": {"hour": "local"}})
+    watcher, expected_text = ConfigWatcher(config_path), f"{name!r} (nearest: '{nearest_name}"
+    update_member_file(config_path, {"columns": {name: "local"}})
+    [reason] = watcher.poll_files()
+    assert expected_text in reason and not watcher.is_current
+    assert watcher.config.columns == {"hour": "local"}
+    [finding] = run_checks(config_path)
+    assert finding.severity is Severity.FAILURE and expected_text in finding.message
+    result = CliRunner().invoke(root_command, ["run", "--config", str(config_path)])
+    assert isinstance(result.exception, ConfigError) and expected_text in str(result.exception)
+    update_member_file(config_path, {"columns": {"mcc": "local"}})
+    assert watcher.poll_files() == [] and watcher.is_current
 
 
 @pytest.mark.parametrize("changes", [{"columns": {"v17": True}}, {"undecided_columns": "shared"}])
@@ -110,3 +123,6 @@ def test_init_infer_and_apply_name_the_columns_that_need_a_decision(tmp_path):
     options = "--config", tmp_path / "member.toml", "--fingerprint", fingerprint
     result = run_command("alliance", "apply", alliance_path, *options)
     assert 'need a decision: "txn_count_1h". ' in result.stderr
+    update_member_file(tmp_path / "member.toml", {"columns": {"txn_count": "local"}})
+    result = run_command("alliance", "apply", alliance_path, *options)
+    assert "'txn_count' (nearest: 'txn_count_1h')" in result.stderr

@@ -90,6 +90,29 @@ def test_setting_is_diagnosed(tmp_path, watchers, changes, severity, subject, ex
     assert expected_text in find_message(tmp_path, severity, subject)
 
 
+@pytest.mark.parametrize(
+    ("key", "mode", "is_valid"),
+    [
+        ("data_directory", 0o2770, True),
+        ("data_directory", 0o2775, True),
+        ("data_directory", 0o777, False),
+        ("key_path", 0o440, True),
+        ("key_path", 0o444, False),
+    ],
+)
+def test_path_of_another_owner_may_be_open_to_its_group(
+    tmp_path, watchers, monkeypatch, key, mode, is_valid
+):
+    watchers["alder"].config.data_directory.mkdir(0o700, exist_ok=True)
+    (path := getattr(watchers["alder"].config, key)).chmod(mode)
+    assert f"run `chmod go= {path}`" in find_message(tmp_path, Severity.FAILURE, "permissions")
+    monkeypatch.setattr("os.geteuid", lambda: path.stat().st_uid + 1)
+    findings = run_checks(get_config_path(tmp_path, "alder"))
+    messages = [item.message for item in findings if item.subject == "permissions"]
+    advice = f"its owner, user {path.stat().st_uid}, to run `chmod o= {path}`"
+    assert [advice in message for message in messages] == [True] * (not is_valid)
+
+
 def test_readable_key_and_occupied_port_are_diagnosed(tmp_path, watchers):
     config = watchers["alder"].config
     config.key_path.chmod(0o644)

@@ -51,6 +51,7 @@ class ConfigWatcher:
         self.config = self._load_config()
         self._unsaved_copies: dict[Path, Alliance] = {}
         self.alliance = self._load_successor(self.config, None)
+        self._check_columns(self.config)
         self.tls = PeerTls(self.config, self.alliance)
 
     @property
@@ -83,7 +84,9 @@ class ConfigWatcher:
     def _reload_files(self) -> bool:
         """Append each failure to `_errors`, and return whether the values are current."""
         try:
-            self.config = self._keep_restart_only_values(self._load_config())
+            config = self._load_config()
+            self._check_columns(config)  # A later version cannot change the specification.
+            self.config = self._keep_restart_only_values(config)
             try:
                 alliance = self._load_successor(self.config, self.alliance)
             except UnreadableFileError:
@@ -96,6 +99,10 @@ class ConfigWatcher:
             self._errors.append(str(error))
             return False
         return True
+
+    def _check_columns(self, config: MemberConfig) -> None:
+        if message := config.column_policy.describe_unknown_columns(self.alliance.features):
+            raise ConfigError(f"{self._config_path}: {message}")
 
     def _keep_restart_only_values(self, config: MemberConfig) -> MemberConfig:
         current_values = {key: getattr(self.config, key) for key in RESTART_ONLY_KEYS}

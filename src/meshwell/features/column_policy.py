@@ -4,6 +4,7 @@ The privacy bound holds all other rows fixed. It fails for a column that one tra
 other rows, such as a count of the card's purchases, and no learner can recognize such a column.
 """
 
+import difflib
 import json
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -40,6 +41,21 @@ class ColumnPolicy:
         """Every sum depends on the label, so no row can be shared without it."""
         is_waiting = self.undecided == "wait" and bool(self.list_undecided_columns(spec))
         return is_waiting or spec.label_column in self.list_local_columns(spec)
+
+    def describe_unknown_columns(self, spec: FeatureSpec) -> str | None:
+        """A misspelled "local" decision would leave a default column shared."""
+        names = (*spec.column_names, spec.label_column)
+        descriptions = [
+            f"{name!r} (nearest: {difflib.get_close_matches(name.lower(), names, 1, 0)[0]!r})"
+            for name in self.decisions
+            if name not in names
+        ]
+        if not descriptions:
+            return None
+        return (
+            f"[columns] names {', '.join(descriptions)}, which the feature specification lacks; "
+            "correct or remove each"
+        )
 
     def describe_open_decisions(self, spec: FeatureSpec) -> str | None:
         """Return what the operator has yet to state, and the effect until then."""

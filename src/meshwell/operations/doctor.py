@@ -93,9 +93,18 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
 
 
 def _check_secret_modes(config_path: Path, config: MemberConfig) -> Iterator[Finding]:
+    """The learner reaches a path of another owner, such as a container's volume, by its group."""
     for path in (config_path, config.key_path, config.api_key_path, config.data_directory):
-        if path and is_present(path) and path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
-            message = f"other users have access to {path}; run `chmod go= {shlex.quote(str(path))}`"
+        if not (path and is_present(path)):
+            continue
+        metadata = path.stat()
+        if os.geteuid() in (0, metadata.st_uid):
+            mask, advice = stat.S_IRWXG | stat.S_IRWXO, "run `chmod go="
+        else:  # Each file in the data directory has mode 0600, so others may list it.
+            mask = stat.S_IWOTH if path == config.data_directory else stat.S_IRWXO
+            advice = f"ask its owner, user {metadata.st_uid}, to run `chmod o="
+        if metadata.st_mode & mask:
+            message = f"other users have access to {path}; {advice} {shlex.quote(str(path))}`"
             yield Finding(FAILURE, "permissions", message)
 
 
@@ -132,10 +141,6 @@ def _check_alliance(
     for name in policy.list_local_columns(alliance.features):
         if name in config.columns:
             yield Finding(OK, "columns", f"{name} trains only your local model")
-    spec_names = {*alliance.features.column_names, alliance.features.label_column}
-    for name in sorted(config.columns.keys() - spec_names):
-        message = f"[columns] names {name!r}, which the alliance lacks; correct or remove it"
-        yield Finding(WARNING, "columns", message)
     member_ids = {entry.id for entry in alliance.members}
     for member_id in sorted({*config.blocked_members, *config.peer_address_overrides} - member_ids):
         message = f"{config_path} names {member_id}, which is not a member; correct or remove it"

@@ -205,6 +205,8 @@ def apply_file(
         return
     install_alliance(config_path, proposed)
     click.echo(f"Installed version {proposed.version} as {config.alliance_path}")
+    if unknown_columns := config.column_policy.describe_unknown_columns(proposed.features):
+        click.echo(f"Warning: the learner will not start: {unknown_columns}.", err=True)
     if open_decisions := config.column_policy.describe_open_decisions(proposed.features):
         click.echo(f"Warning: {open_decisions}.", err=True)
 
