@@ -53,8 +53,15 @@ Searched sizes protected only the lists that were searched. `match` and `mismatc
 | Larger hashed fields | Rejected. It makes a collision rarer, and leaves it silent. |
 | `codes` with a `size`: declared values have their own parameters, and others share the rest | Chosen. The combination was invalid before, so no existing specification changes its hash or mapping. |
 
-`merchant_id` shrinks from 14,671 to 14,197 parameters, so that the default has 20,000. The benchmark keeps
-its specification. The lists are again from memory, not from a network's manual.
+`merchant_id` shrinks from 14,671 to 14,015 parameters, so that the default has 20,000. The benchmark keeps
+its specification. The lists were written from memory, and then compared with processors' public tables of entry modes, address and
+card verification results, and with Visa's table of product ids. The merchant categories were not compared.
+
+The first lists had only two-digit entry modes, but ISO 8583 sends three digits, and Visa four. With 37 other parameters, 051 (chip) shared one
+with 902 (swipe), and 071 with 811. Making every long spelling equal to its mode would have been wrong: a number loses its leading zeros, so 010
+(keyed) is 10 (card on file), and with 100 as a spelling of 10 one member's keyed and card-on-file rows would merge, without a message. The
+three-digit spellings of 10, 90 and 91 therefore have their own entries, and numbers below 50 stay distinct. A member that sends 010 still
+shares a parameter with another member's 10. Reading the zero would need another version of the spelling rules.
 
 For what can still collide, the encoder records two codes per parameter of each small field. That is exact, and costs one comparison per value.
 Deferring each new value to Python would have given its text, but would have sent every integer through the table of known values, and put text

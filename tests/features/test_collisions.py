@@ -16,11 +16,31 @@ from tests.features.samples import create_body, format_csv, run_to_completion
 from tests.features.test_spec import CODE_LISTS
 
 SMALL_NAMES = "entry_mode card_product cvv_result avs_result device_type merchant_region"
+VISA_PRODUCT_IDS = "A B C D F G G1 G3 G4 G5 I I1 J3 K K1 L N N1 P Q S S1 S2 U V"
+LONG_ENTRY_MODES = (
+    "01",
+    "02",
+    "03",
+    "05",
+    "07",
+    "09",
+    "10",
+    "79",
+    "80",
+    "81",
+    "82",
+    "90",
+    "91",
+    "95",
+)
 DISTINCT_VALUES = [
     *CODE_LISTS,
     ("avs_result", ["match", "mismatch", "partial", "zip", "address", "unavailable"]),
     ("cvv_result", ["match", "mismatch", "not processed", True, False]),
     ("entry_mode", ["ecommerce", "atm", "chip", "swipe", "contactless", "moto", "fallback"]),
+    *((name, string.ascii_uppercase) for name in SMALL_NAMES.split()[:4]),
+    *((name, ["valid", "invalid", "declined", 0, 1, 2, 3]) for name in SMALL_NAMES.split()[2:4]),
+    ("card_product", VISA_PRODUCT_IDS.split()),
     ("merchant_region", [entry[0] for entry in REGIONS] + list(range(100))),
     ("merchant_country", [names[0] for _, names in read_countries()]),
 ]
@@ -49,11 +69,23 @@ def test_usual_codes_have_distinct_parameters_in_a_new_alliance(name, values):
     assert len(set(encode_values(DEFAULT_FEATURES, name, [None, *values]))) == len(values) + 1
 
 
+@pytest.mark.parametrize("filler", ["", "0"], ids=["three digits", "four digits"])
+def test_entry_modes_with_a_pin_digit_share_no_parameter_with_another_mode(filler):
+    modes_by_index = {}
+    for mode in LONG_ENTRY_MODES:
+        values = [f"{mode}{digit}{filler}" for digit in "01238"]
+        for index in encode_values(DEFAULT_FEATURES, "entry_mode", values):
+            assert modes_by_index.setdefault(index, mode) == mode
+
+
 @pytest.mark.parametrize(
     ("name", "spellings"),
     [
         ("entry_mode", ["05", 5, 5.0, "Chip", "EMV"]),
         ("entry_mode", ["ecommerce", "E-Commerce", "e_commerce", "online", "81"]),
+        ("entry_mode", ["chip", "050", "051", "052", "0510"]),
+        ("entry_mode", ["online", "810", "812", "8120"]),
+        ("cvv_result", ["N", "incorrect", "does_not_match"]),
         ("avs_result", ["N", "mismatch", "NO_MATCH", "no match"]),
         ("merchant_region", ["NY", "us-ny", "New York"]),
         ("merchant_country", ["NO", "Norway", "NOR", 578]),
@@ -79,7 +111,10 @@ def draw_values(name, rng):
     if name in ("mcc", "merchant_country"):
         return rng.sample(range(3_000 if name == "mcc" else 1_000), rng.randrange(2, 40))
     words = [f"code {rng.random()}" for _ in range(9)] + list(string.ascii_uppercase)
-    return rng.sample([*words, *range(2_000), 0.5, 2**70][:: rng.choice([1, 50])], 9)
+    field = DEFAULT_FEATURES.fields[DEFAULT_FEATURES.field_names.index(name)]
+    other_spellings = {code for x in field.codes if isinstance(x, tuple) for code in x[1:]}
+    numbers = [number for number in range(2_000) if number not in other_spellings]
+    return rng.sample([*words, *numbers, 0.5, 2**70][:: rng.choice([1, 50])], 9)
 
 
 @pytest.mark.parametrize("spec", [DEFAULT_FEATURES, BENCHMARK_FEATURES], ids=["new", "existing"])

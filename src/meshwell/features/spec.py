@@ -331,7 +331,7 @@ def _create_default_features() -> FeatureSpec:
     fields = {field.name: field for field in BENCHMARK_FEATURES.fields}
     del fields["txn_count_1h"]
     for field in (
-        _declare_codes("entry_mode", standard_codes.ENTRY_MODES, 37),
+        _declare_codes("entry_mode", standard_codes.ENTRY_MODES, 101),
         _declare_codes("card_product", standard_codes.CARD_PRODUCTS, 31),
         _declare_codes("cvv_result", standard_codes.CVV_RESULTS, 13),
         _declare_codes("avs_result", standard_codes.AVS_RESULTS, 13),
@@ -339,7 +339,7 @@ def _create_default_features() -> FeatureSpec:
         _declare_codes("merchant_region", standard_codes.REGIONS, 101),
         _declare_codes("merchant_country", countries, 61, format="country"),
         _declare_codes("mcc", standard_codes.MERCHANT_CATEGORIES, 211, range=(0, 9_999)),
-        Field(("merchant_id",), 14_197),
+        Field(("merchant_id",), 14_015),
     ):
         fields[field.name] = field
     return msgspec.structs.replace(BENCHMARK_FEATURES, fields=tuple(fields.values()))

@@ -5,6 +5,7 @@ their meanings differ between card networks.
 """
 
 from pathlib import Path
+from string import ascii_uppercase
 
 Codes = tuple[tuple[int | str, ...], ...]
 
@@ -19,36 +20,67 @@ def _parse_entries(text: str) -> Codes:
     return tuple(entries)
 
 
-def _list_letters(letters: str) -> Codes:
-    return tuple((letter,) for letter in letters)
+def _add_other_letters(entries: Codes) -> Codes:
+    used_codes = set().union(*entries)
+    return (*entries, *((letter,) for letter in ascii_uppercase if letter not in used_codes))
+
+
+def _add_pin_digits(entries: Codes) -> Codes:
+    """Add each mode with a third digit, the terminal's PIN capability, and with a 0 after that.
+
+    Leading zeros do not count, so 010 and 090 equal the modes 10 and 90. The three-digit spellings
+    of such modes get their own entry, which keeps 010 and 100 apart. Numbers below 50 may be a
+    member's own codes, and stay distinct.
+    """
+    modes = {mode for mode, *_ in entries if isinstance(mode, int)}
+    spellings = {mode: tuple(10 * mode + digit for digit in (0, 1, 2, 3, 8)) for mode in modes}
+    ambiguous_modes = sorted(modes.intersection(set().union(*spellings.values())))
+    own_entries = tuple(spellings[mode] for mode in ambiguous_modes)
+    used_codes = modes.union(range(50), *own_entries)
+
+    def list_new_codes(mode: int | str) -> list[int]:
+        codes = spellings[mode] if isinstance(mode, int) else ()
+        return [code for code in (*codes, *(10 * x for x in codes)) if code not in used_codes]
+
+    return (*((*entry, *list_new_codes(entry[0])) for entry in entries), *own_entries)
 
 
 # The numbers are the point-of-service entry modes of ISO 8583.
-ENTRY_MODES = _parse_entries(
+_ENTRY_MODE_NAMES = _parse_entries(
     """1, manual, manual entry, keyed, key entered; 2; 3, bar code; 4, ocr;
-    5, chip, emv, icc, contact chip, dip; 7, contactless, nfc, tap; 9;
+    5, chip, emv, icc, contact chip, dip; 6; 7, contactless, nfc, tap; 9;
     10, credential on file, card on file, cof; 79; 80, fallback; 81, e commerce, ecom, online,
     internet, web; 82; 90, swipe, swiped, mag stripe, magnetic stripe; 91; 95; recurring;
     moto, mail order, phone order; atm; wallet, digital wallet; in app; qr, qr code;
     card present; card not present, cnp; other"""
 )
-CARD_PRODUCTS = _parse_entries(
+ENTRY_MODES = _add_other_letters(_add_pin_digits(_ENTRY_MODE_NAMES))
+# The codes of two characters are Visa's product ids.
+_CARD_PRODUCT_NAMES = _parse_entries(
     """debit; credit; pre paid; charge; atm; gift; business; corporate; commercial; purchasing;
     fleet; consumer; secured; virtual; classic; standard; gold; platinum; titanium; signature;
-    infinite; world; world elite; rewards; electron; maestro; other"""
+    infinite; world; world elite; rewards; electron; maestro; other; G1; G2; G3; G4; G5; I1; I2; J3;
+    K1; N1; N2; Q1; Q2; Q3; Q4; Q5; Q6; S1; S2; S3; S4; S5; S6; AX; DI; DN; JC"""
 )
-CVV_RESULTS = _list_letters("DIPSUXY") + _parse_entries(
-    """M, match, matched, pass, passed; N, mismatch, no match, not matched, fail, failed;
+CARD_PRODUCTS = _add_other_letters(_CARD_PRODUCT_NAMES)
+_MATCH_WORDS = "match, matched, matches, pass, passed, correct, valid, verified, success"
+_MISMATCH_WORDS = """mismatch, mismatched, no match, not matched, unmatched, does not match, fail,
+    failed, failure, incorrect"""
+_CVV_RESULT_NAMES = _parse_entries(
+    f"""M, {_MATCH_WORDS}; N, {_MISMATCH_WORDS}; invalid; not verified; approved; declined;
     not processed, not checked, unchecked; not provided, not present, absent;
     unavailable, unsupported, not supported; error; other"""
 )
-AVS_RESULTS = _list_letters("BCDEFGIMPSTWX") + _parse_entries(
-    """Y, match, matched, full, full match, pass, passed; N, mismatch, no match, not matched, fail,
-    failed; partial, partial match; Z, zip, zip only, zip match, postal, postal match;
+CVV_RESULTS = _add_other_letters(_CVV_RESULT_NAMES)
+_AVS_RESULT_NAMES = _parse_entries(
+    f"""Y, {_MATCH_WORDS}, full, full match, exact, exact match; N, {_MISMATCH_WORDS}; invalid;
+    not verified; approved; declined;
+    partial, partial match; Z, zip, zip only, zip match, postal, postal match;
     A, address, address only, address match, street; not processed, not checked, unchecked;
     not provided, not present, absent; U, unavailable; unsupported, not supported; R, retry; error;
     other"""
 )
+AVS_RESULTS = _add_other_letters(_AVS_RESULT_NAMES)
 DEVICE_TYPES = _parse_entries(
     """pos, point of sale, terminal; mpos; atm; kiosk; fuel pump, afd; mobile, phone, smart phone;
     tablet; desktop, computer, pc; laptop; web, browser; app, mobile app; wearable, watch; ivr;
@@ -72,7 +104,7 @@ REGIONS = _list_regions(
     OR, Oregon; PA, Pennsylvania; RI, Rhode Island; SC, South Carolina; SD, South Dakota;
     TN, Tennessee; TX, Texas; UT, Utah; VT, Vermont; VA, Virginia; WA, Washington;
     WV, West Virginia; WI, Wisconsin; WY, Wyoming; AS, American Samoa; GU, Guam;
-    MP, Northern Mariana Islands; PR, Puerto Rico; VI, Virgin Islands""",
+    MP, Northern Mariana Islands; PR, Puerto Rico; VI, Virgin Islands; AA; AE; AP""",
 ) + _list_regions(
     "CA",
     """AB, Alberta; BC, British Columbia; MB, Manitoba; NB, New Brunswick;
