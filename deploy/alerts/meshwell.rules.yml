@@ -113,6 +113,18 @@ groups:
             meshwell_sharing_paused has the reason.
             {{ else }}The cause is {{ $labels.cause }}: run meshwell doctor.{{ end }}
 
+      # The recent rows of an idle feed stay the same, so rows must still arrive.
+      - alert: MeshwellFeedLagging
+        expr: meshwell_max_lateness_seconds > 0 and meshwell_delayed_row_share > 0.5
+          and ignoring (outcome) increase(meshwell_rows_total{outcome="scheduled"}[1h]) > 10
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Most recent {{ $labels.kind }} rows miss their share delay, by up to
+            {{ $value | humanizeDuration }}. They get a later instant, which the feed's backlog
+            loses in a crash. Send them sooner, or raise share_delay_s.{{ $labels.kind }}.
+
       # One resent file leaves the range before the alert fires.
       - alert: MeshwellRowsDuplicated
         expr: sum without (cause) (increase(meshwell_unshared_rows_total{cause="duplicate"}[1h]))

@@ -93,6 +93,13 @@ def client(request, server, get_result):
     get_result(client.close())
 
 
+def test_scores_and_status_may_lack_a_round(client, server, get_result):
+    server.script = [(200, {"probabilities": [0.25], "round": None}), (200, {"round": None})]
+    scores = get_result(client.score([{"x": 1}]))
+    assert (scores.probabilities, scores.round) == ([0.25], None)
+    assert get_result(client.get_status()) == {"round": None}
+
+
 def test_requests_use_their_scope_and_share_one_connection(client, server, get_result):
     server.script = [
         create_receipt(4),

@@ -17,7 +17,7 @@ from meshwell.core import LearnerState, SharingCounts
 from meshwell.node.counters import TransportCounters
 from meshwell.node.metrics import MAX_PENDING_COUNT, Metrics
 from meshwell.privacy import FENCED_OUTCOMES
-from tests.node.sample_status import NEIGHBOR, STATUS
+from tests.node.sample_status import NEIGHBOR, STATUS, create_recent_rows
 from tests.node.support import run_cluster
 from tests.programs import find_program
 
@@ -56,6 +56,11 @@ def test_each_scrape_counts_every_observation_once(count):
         assert samples["meshwell_requests_total", route, ("status", "200")] == expected_count
         assert samples["meshwell_request_duration_seconds_count", route] == expected_count
         assert samples["meshwell_round_duration_seconds_count",] == expected_count
+
+
+def test_discarded_rows_are_exported():
+    text = Metrics().render_text(replace(STATUS, discarded_row_count=9), TransportCounters())
+    assert parse_samples(text)["meshwell_discarded_rows_total",] == 9
 
 
 def test_muted_member_is_exported_and_does_not_count_as_a_neighbor():
@@ -134,7 +139,9 @@ def check_alerts(tmp_path, input_series, expected_names, minute, period="2w"):
 ISOLATION = {"state": LearnerState.ISOLATED, "neighbors": [], "reachable_member_count": 1}
 LIMITED_NEIGHBOR = {"neighbors": [replace(NEIGHBOR, is_limited=True)]}
 NO_REPORTS = {"report_silence_s": 6 * 86_400}
+LAGGING_FEED = {"kind": "labelled", "status": create_recent_rows(scheduled=100, delayed=51)}
 FAULTS = [
+    ("MeshwellFeedLagging", LAGGING_FEED),
     ("MeshwellFraudReportsStopped", {"status": NO_REPORTS}),
     (
         "MeshwellReportsUnmatched",
@@ -174,6 +181,8 @@ HARMLESS_SCENARIOS = {
     "labelled rows need no reports": {"kind": "labelled", "status": NO_REPORTS},
     "weekly reports": {"status": {**NO_REPORTS, "share_delay_s": {"fraud_reports": 864_000}}},
     "few unmatched reports": {"status": {"unmatched_report_count": 5, "fraud_report_count": 95}},
+    "producer catches up": {**LAGGING_FEED, "minutes": 10},
+    "few delayed rows": {**LAGGING_FEED, "status": create_recent_rows(scheduled=100, delayed=50)},
     "long weekend": {"status": {"report_silence_s": 4 * 86_400}},
     "local-only rows": {"rows": {"local_only": 10**6}},
     "local-only duplicates": {"rows": {"local_only": 999, "fenced": -999, "duplicate": 999}},

@@ -2,6 +2,7 @@
 
 import re
 
+import numpy as np
 import pytest
 
 from meshwell.core import LearnerState
@@ -63,6 +64,20 @@ def test_each_cause_is_named_with_its_count(network, offset_s, expected_texts):
     network.send_rows(network.create_rows([0] * 45 + list(range(1, 56)), offset_s))
     for text in expected_texts:
         assert text in get_warning_text(network)
+
+
+@pytest.mark.parametrize("delayed_count", [0, 50, 51, 100])
+def test_feed_whose_rows_mostly_need_a_later_instant_is_named(network, delayed_count):
+    network.run_rounds(150)
+    offsets_s = [-20.0] * delayed_count + [0.0] * (100 - delayed_count)
+    assert network.send_rows(network.create_rows(range(1, 101), np.array(offsets_s)))[0] == 100
+    text = get_warning_text(network)
+    if delayed_count <= 50:
+        assert text == ""
+        return
+    assert f"{delayed_count} of 100 recent rows of kind labelled needed a later instant" in text
+    apply_settings(network, delay_s=int(re.search(r"above (\d+)", text)[1]))
+    assert "later instant" not in get_warning_text(network)
 
 
 def test_postponed_reports_and_history_are_not_called_ahead(network):

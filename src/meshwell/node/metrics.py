@@ -38,6 +38,7 @@ _STATUS_GAUGES = (
 _STATUS_COUNTERS = (
     ("transactions", "transaction_count", "Acknowledged transactions, across restarts."),
     ("fraud_reports", "fraud_report_count", "Joined reports and retractions, across restarts."),
+    ("discarded_rows", "discarded_row_count", "Shared rows whose open windows were discarded."),
     ("releases", "release_count", "Noised releases."),
 )
 _TRANSPORT_COUNTERS = (
@@ -198,6 +199,12 @@ def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:
     )
     yield _create_labelled_gauge(
         "meshwell_max_lateness_seconds", "Lateness of recent rows.", "kind", status.max_lateness_s
+    )
+    yield _create_labelled_gauge(
+        "meshwell_delayed_row_share",
+        "The share of recent scheduled rows that needed a later instant.",
+        "kind",
+        {kind: rows.delayed_share for kind, rows in status.recent_rows.items()},
     )
     yield _create_labelled_gauge(
         "meshwell_neighbor_down",

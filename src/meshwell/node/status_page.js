@@ -19,6 +19,7 @@ const MODEL_NAMES = {
 const OUTCOME_NAMES = {
   scheduled: "Scheduled",
   ahead: "Of those, time ahead",
+  delayed: "Of those, at a later instant",
   late: "Late",
   no_id: "No id",
   no_time: "No time",

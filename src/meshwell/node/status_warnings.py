@@ -18,6 +18,7 @@ MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office h
 MAX_DUPLICATE_SHARE = 0.9  # A daily export of the last week has 86%.
 MAX_CHANGED_SHARE = 0.1  # Some amounts change between authorization and posting.
 MAX_UNMATCHED_SHARE = 0.1  # as in MeshwellReportsUnmatched
+MAX_DELAYED_SHARE = 0.5  # as in MeshwellFeedLagging
 MAX_MALFORMED_SHARE = 0.1  # Unlike old rows, these are in no correct export.
 MALFORMED_OUTCOMES = RowOutcome.NO_ID, RowOutcome.NO_TIME, RowOutcome.FUTURE_TIME
 PAUSE_CAUSES = {
@@ -160,6 +161,11 @@ def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[
             f"{format_share(get_count('ahead'), new_count)} have a time over "
             f"{_format_duration(MAX_CLOCK_LEAD_S)} after their arrival, and are shared that much "
             "later; check their time zone and the producer's clock"
+        )
+    if rows.delayed_share > MAX_DELAYED_SHARE and rows.max_lateness_s:
+        yield (
+            f"{format_share(get_count('delayed'), new_count)} needed a later instant, which the "
+            f"feed's backlog loses in a crash: {_describe_cause(RowOutcome.LATE, kind, status)}"
         )
     duplicate_count = get_count(RowOutcome.DUPLICATE)
     row_count = duplicate_count + new_count

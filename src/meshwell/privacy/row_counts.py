@@ -8,6 +8,7 @@ from operator import add
 import msgspec
 from msgspec.structs import astuple
 
+from meshwell.arrays import Float64Array
 from meshwell.native._rows import count_outcomes
 from meshwell.privacy.id_rules import RowGroup
 
@@ -36,7 +37,7 @@ class RowOutcome(StrEnum):
 SCHEDULED_GROUP = RowGroup.SCHEDULED.value
 ROW_OUTCOMES = tuple(RowOutcome)
 FENCED_OUTCOMES = ROW_OUTCOMES[: ROW_OUTCOMES.index(RowOutcome.SCHEDULED)]
-COUNT_NAMES = (*map(str, ROW_OUTCOMES), "changed", "ahead", "shared", "skipped")
+COUNT_NAMES = (*map(str, ROW_OUTCOMES), "changed", "ahead", "delayed", "shared", "skipped")
 
 
 def encode_fenced_time(outcome: RowOutcome) -> float:
@@ -67,6 +68,11 @@ class RecentRows(msgspec.Struct, frozen=True):
     max_lateness_s: float = 0.0  # by which a row's age on arrival exceeded the present share delay
     age_s: float = 0.0  # of the newest arrival
     pause_s: float = 0.0  # until rows fall due again, after a raised share delay
+
+    @property
+    def delayed_share(self) -> float:
+        """The share of the scheduled rows that needed a later instant."""
+        return self.counts.get("delayed", 0) / max(1, self.counts.get("scheduled", 0))
 
 
 class _Bucket(msgspec.Struct):
@@ -127,7 +133,7 @@ class RowCounter:
         totals.fenced += fenced_count
         totals.duplicate += duplicate_count
         if late_count:
-            self.record_age(arrival_s - earliest_late_s, time_s)
+            self._record_age(arrival_s - earliest_late_s, time_s)
         bucket = self._arrivals.get_bucket(time_s)
         for outcome, row_count in zip(ROW_OUTCOMES, outcome_counts, strict=True):
             if row_count:
@@ -136,7 +142,7 @@ class RowCounter:
                     self.fenced_totals[outcome] += row_count
         return SharingCounts(scheduled_count, late_count, fenced_count, duplicate_count)
 
-    def record_age(self, age_s: float, time_s: float) -> None:
+    def _record_age(self, age_s: float, time_s: float) -> None:
         """Record the age on arrival of a row that is late, or has got a later instant."""
         bucket = self._arrivals.get_bucket(time_s)
         bucket.max_late_age_s = max(bucket.max_late_age_s, float(age_s))
@@ -148,6 +154,11 @@ class RowCounter:
     def count_ahead(self, row_count: int, time_s: float) -> None:
         """Count scheduled rows whose own time is clearly after their arrival."""
         self._arrivals.get_bucket(time_s).counts["ahead"] += row_count
+
+    def count_delayed(self, ages_s: Float64Array, time_s: float) -> None:
+        """Count scheduled rows that got a later instant. `ages_s` are their ages on arrival."""
+        self._record_age(ages_s.max(), time_s)
+        self._arrivals.get_bucket(time_s).counts["delayed"] += len(ages_s)
 
     def count_shared(self, row_count: int, time_s: float) -> None:
         self.totals.shared += row_count
