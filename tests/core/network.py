@@ -4,13 +4,11 @@ import random
 import shutil
 
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 from meshwell.config import Alliance, RosterEntry, ShareDelays
 from meshwell.core import BatchRequest, Instant, Learner, LearnerSettings, LearnerStore, WriteQueue
-from meshwell.core.records import Checkpoint
-from meshwell.core.recovery import get_identity
-from meshwell.features import BENCHMARK_FEATURES, EncodedBatch
+from meshwell.features import BENCHMARK_FEATURES, EncodedBatch, LabelCode
 from meshwell.gossip import decode_frame
 from meshwell.learning import ScheduleSettings
 from meshwell.privacy import calibrate_noise_multiplier
@@ -40,13 +38,13 @@ def create_batch(seed, row_count=20):
 
 
 class Network:
-    """With `has_gap`, as after an upgrade, a report with features needs no stored transaction.
+    """With `has_transactions`, a report with features finds a stored transaction that admits it.
 
     The scheduler's own rules for reports are then all that protects them.
     """
 
-    def __init__(self, directory, member_count, has_gap=True):
-        self._has_gap = has_gap
+    def __init__(self, directory, member_count, has_transactions=True):
+        self._has_transactions = has_transactions
         self.directory = directory
         self.alliance = Alliance(
             alliance_id="0" * 32,
@@ -109,12 +107,6 @@ class Network:
         learner_settings = self.create_settings(slot, **settings)
         store.detect_disk_loss(directory / "started", learner_settings, self.now.wall_s)
         shared_rows, stored = self.shared_rows, store.recover_state()
-        if self._has_gap:
-            checkpoint = stored.checkpoint or Checkpoint(
-                get_identity(learner_settings, self.alliance)
-            )
-            join = replace(checkpoint.join, gap_end_s=1e20)
-            stored = stored._replace(checkpoint=replace(checkpoint, join=join))
         self.learners[slot] = Learner(
             learner_settings,
             self.alliance,
@@ -165,8 +157,18 @@ class Network:
             return error
         return None
 
+    def store_transactions(self, slot, reports):
+        join = self.learners[slot]._logged.join
+        rows = reports.pack_columns() if isinstance(reports, EncodedBatch) else reports
+        stored_rows = join.create_rows(rows, self.read_clock(slot).wall_s)
+        join.store.add_rows(stored_rows[stored_rows["indexes"].any(axis=1)])
+
     def submit_batch(self, slot, sequence, batch, producer_id="producer", is_local_only=False):
         results = []
+        if self._has_transactions and any(
+            label >= LabelCode.FRAUD_REPORT for label in batch.labels
+        ):
+            self.store_transactions(slot, batch)
         request = BatchRequest(producer_id, sequence, str(sequence), batch, is_local_only)
         self.learners[slot].submit_batch(request, results.append)
         self.execute_writes(slot)

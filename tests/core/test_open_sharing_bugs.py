@@ -3,7 +3,8 @@
 import pytest
 
 from meshwell.core import BatchRequest, Instant, WriteQueue
-from meshwell.features import LabelCode
+from meshwell.core.report_join import JoinState
+from meshwell.features import EncodedBatch, LabelCode
 from tests.core.network import Network
 from tests.core.test_absent_clocks import cut_links
 from tests.core.test_ledger_summaries import restore_disk
@@ -17,16 +18,28 @@ def mark_open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-gap_mark = mark_open_bug("a report about a time before the upgrade needs no stored transaction")
-with_and_without_gap = pytest.mark.parametrize(
-    "has_gap", [False, pytest.param(True, marks=gap_mark)]
-)
+gap_mark = mark_open_bug("a report about a time before the upgrade needs no timely transaction")
 
 
-def start_network(tmp_path, has_gap):
-    network = Network(tmp_path, 5, has_gap)
+@pytest.fixture(params=["new", "upgraded", pytest.param("resent", marks=gap_mark)])
+def joining_network(request, tmp_path, monkeypatch):
+    """Unless it is "new", all times precede the upgrade. "resent" adds local-only transactions."""
+
+    def send_report(report):
+        if request.param == "resent":
+            labels, times_s = (
+                report.labels * 0 + LabelCode.TRANSACTION.value,
+                report.transaction_times,
+            )
+            rows = EncodedBatch(report.indexes, labels, report.id_hashes, times_s)
+            network.send_rows(rows, is_local_only=True)
+        network.send_rows(report)
+
+    if request.param != "new":
+        monkeypatch.setattr("meshwell.core.learner.NEW_JOIN_STATE", JoinState(1e20))
+    network = Network(tmp_path, 5, has_transactions=False)
     network.run_rounds(30)
-    return network
+    return network, send_report
 
 
 @mark_open_bug("a lost disk takes the claims of the ids with it")
@@ -40,25 +53,23 @@ def test_id_with_a_new_time_is_shared_once_across_a_wipe(network):
     assert len(network.shared_rows) <= 1
 
 
-@with_and_without_gap
-def test_report_of_a_lost_labelled_row_is_not_shared(tmp_path, has_gap):
-    network = start_network(tmp_path, has_gap)
+def test_report_of_a_lost_labelled_row_is_not_shared(joining_network):
+    network, send_report = joining_network
     image, rows = network.copy_disk(0), network.create_rows([1], 10)
     network.send_rows(rows)
     network.run_rounds(100)
     network.replace_disk(0, image)
     report = network.create_rows([1], 5, LabelCode.FRAUD_REPORT)
     report.transaction_times = rows.event_times
-    network.send_rows(report)
+    send_report(report)
     network.run_rounds(60)
     assert len(network.shared_rows) <= 1
 
 
-@with_and_without_gap
 def test_report_of_a_labelled_row_from_the_last_seconds_before_a_loss_is_not_shared(
-    tmp_path, has_gap
+    joining_network,
 ):
-    network = start_network(tmp_path, has_gap)
+    network, send_report = joining_network
     network.run_rounds(30)
     reserved_round = network.learners[0]._gate.ledger.durable.reserved_round
     while network.learners[0]._gate.ledger.durable.reserved_round == reserved_round:
@@ -70,14 +81,13 @@ def test_report_of_a_labelled_row_from_the_last_seconds_before_a_loss_is_not_sha
     network.run_rounds(40)
     report = network.create_rows([1], 0, LabelCode.FRAUD_REPORT)
     report.transaction_times = rows.event_times
-    network.send_rows(report)
+    send_report(report)
     network.run_rounds(60)
     assert len(network.shared_rows) <= 1
 
 
-@with_and_without_gap
-def test_unfenced_report_of_a_lost_labelled_row_is_not_shared(tmp_path, has_gap):
-    network = start_network(tmp_path, has_gap)
+def test_unfenced_report_of_a_lost_labelled_row_is_not_shared(joining_network):
+    network, send_report = joining_network
     rows = network.create_rows([1])
     network.send_rows(rows)
     network.run_rounds(50)
@@ -86,7 +96,7 @@ def test_unfenced_report_of_a_lost_labelled_row_is_not_shared(tmp_path, has_gap)
     remove_fence(network, "producer")
     report = network.create_rows([1], 0, LabelCode.FRAUD_REPORT)
     report.transaction_times = rows.event_times
-    network.send_rows(report)
+    send_report(report)
     network.run_rounds(60)
     assert len(network.shared_rows) + learner.get_status().waiting_row_count <= 1
 

@@ -26,7 +26,7 @@ INDEXES = create_batch(0, 400).indexes  # by id
 def network(tmp_path, monkeypatch):
     monkeypatch.setattr(transaction_store, "FLUSH_ROW_COUNT", 20)
     monkeypatch.setattr(transaction_store, "FAN_IN", 3)
-    network = Network(tmp_path, 2, has_gap=False)
+    network = Network(tmp_path, 2, has_transactions=False)
     network.run_rounds(60)
     return network
 
@@ -301,8 +301,7 @@ def test_member_without_late_reports_stores_only_unlabelled_transactions(network
     assert send_batch(network, create_reports([1, 100], time_s)).unmatched_row_count == 1
 
 
-def test_report_needs_its_features_only_for_a_transaction_in_a_gap(network, trained_reports):
-    """A gap ends with the first start that stores all rows, as after an upgrade."""
+def test_report_with_features_counts_for_a_remembered_transaction(network, trained_reports):
     restart_learner(network, has_late_reports=False)
     old_s = network.now.wall_s
     send_batch(network, create_transactions([1, 2], old_s, LabelCode.LEGITIMATE))

@@ -6,7 +6,7 @@ import pytest
 
 from meshwell.features import RowKind
 from tests.cli.members import MemberGroup, wait_until
-from tests.formats.generate import SAMPLE_DIRECTORY, generate_rows, send_timed_batch
+from tests.formats.generate import SAMPLE_DIRECTORY, TIMED_BATCHES, generate_rows, send_timed_batch
 
 OLD_IDS = range(10)  # of labelled rows in the sample's checkpoint
 
@@ -36,7 +36,7 @@ def test_dispute_of_an_earlier_transaction_waits_for_either_remedy(member, remed
     if remedy == "transactions":
         send_timed_batch(member, "resend", RowKind.TRANSACTIONS, OLD_IDS)
     else:
-        pairs = zip(generate_rows(len(OLD_IDS)), reports, strict=True)
+        pairs = zip(generate_rows(len(TIMED_BATCHES[0][1])), reports, strict=False)
         send_reports(1, [row | report | {"is_fraud": 1} for row, report in pairs])
     wait_until(lambda: member.get_status()["unmatched_report_count"] == 0)
     assert member.get_status()["fraud_report_count"] > old_status["fraud_report_count"]

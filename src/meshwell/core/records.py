@@ -13,6 +13,7 @@ from meshwell.local_model.formats import State, pack_state
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.privacy import SchedulerState, StoredWindows
 from meshwell.storage.records import Count, RecordError, UnixTime, encode_record
+from meshwell.storage.transaction_segments import Rows
 
 MAP_32_CODE = b"\xdf"  # MessagePack: a map, whose big-endian entry count follows
 JOIN_PRODUCER_ID = ""  # of a batch of reports whose transactions arrived after them
@@ -37,7 +38,10 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     passed_times_s: tuple[UnixTime, ...] = (0.0, 0.0)
     # As in `JoinResult`. The rows above are the joined ones, so that a replay reads no segment.
     waiting_reports: Sequence[Report] = ()
-    gap_row_indexes: Sequence[int] = ()
+    verified_row_indexes: Sequence[int] = ()  # of reports whose features are their transactions'
+    # The uint32 indexes of the rows whose ids the transaction store has, and its rows for them.
+    # None if the ids were not looked up. Set just before the write.
+    repeated_rows: tuple[bytes, bytes] | None = None
 
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""
@@ -52,6 +56,17 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
             np.frombuffer(event_times, "<f8").reshape(row_count),
             np.frombuffer(times, "<f8").reshape(row_count),
         )
+
+    def decode_first_rows(self, start: int, count: int, dtype: np.dtype[np.void]) -> Rows | None:
+        """Return the stored row, or one with day 0, for `count` rows from the index `start` on."""
+        if self.repeated_rows is None:
+            return None
+        rows, (index_bytes, row_bytes) = np.zeros(count, dtype), self.repeated_rows
+        if index_bytes:
+            indexes = np.frombuffer(index_bytes, "<u4")
+            part = slice(*indexes.searchsorted([start, start + count]))
+            rows[indexes[part] - start] = np.frombuffer(row_bytes, dtype)[part]
+        return rows
 
 
 class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -103,7 +118,8 @@ def encode_log_record(record: msgspec.Struct) -> bytes:
         record.id_times,
         record.passed_times_s,
         record.waiting_reports,
-        record.gap_row_indexes,
+        record.verified_row_indexes,
+        record.repeated_rows,
     )
     return encode_record(packed)
 

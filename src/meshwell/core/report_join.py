@@ -13,13 +13,15 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from meshwell.arrays import Float64Array
+from meshwell.arrays import BoolArray, Float64Array
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.features.batch import EarlierIdHash
 from meshwell.privacy.id_memory import DAY_S, MAX_DAY
-from meshwell.privacy.id_rules import RowGroup
+from meshwell.privacy.id_retention import SHORT_RETENTION_S
+from meshwell.privacy.id_rules import NOT_TRAINED, RowGroup
 from meshwell.privacy.later_instants import select_instants
 from meshwell.privacy.scheduler import TimedBatch
+from meshwell.storage.key_segments import KeyArray
 from meshwell.storage.records import Count, UnixTime
 from meshwell.storage.segments import SegmentDirectory, SegmentTask
 from meshwell.storage.transaction_segments import Rows
@@ -29,7 +31,6 @@ MAX_WAITING_REPORT_COUNT = 200_000  # Beyond it, batches are refused. No report 
 MAX_TIME_LEAD_S = DAY_S  # As in the local model, a time further after its arrival is missing.
 MISSED_TIME_S = 1.0  # The scheduler fences a report of so old a transaction, even if unfenced.
 TRANSACTION = LabelCode.TRANSACTION.value
-TRANSACTION_CODES = bytes([LabelCode.LEGITIMATE, LabelCode.FRAUD, TRANSACTION])
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -50,14 +51,17 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class JoinState(msgspec.Struct, frozen=True, array_like=True):
-    # The learner may have trained on transactions until this time without storing them. None means
-    # until now, as in the checkpoint of a release that had no store.
-    gap_end_s: UnixTime | None = None
+    # The learner may have trained on rows until this time without storing them. None means until
+    # now, as in the checkpoint of a release that had no store.
+    unstored_until_s: UnixTime | None = None
     store: TransactionStoreState = TransactionStoreState()
     waiting_reports: list[Report] = []
     arrived_transactions: dict[int, bytes] = {}  # by id hash, stored rows that reports wait for
-    # The first `gap_end_s`. Only a report about an earlier time is shared without its transaction.
+    # The first `unstored_until_s`. A report about an earlier time needs no timely transaction.
     store_start_s: UnixTime | None = None
+
+
+NEW_JOIN_STATE = JoinState(unstored_until_s=0.0)
 
 
 class JoinResult(NamedTuple):
@@ -67,10 +71,18 @@ class JoinResult(NamedTuple):
     own_times: bytes  # the transactions' times for the scheduler, in which a missing one is NaN
     # For a producer's batch, the reports that have no transaction. Otherwise, those of `rows`.
     reports: list[Report]
-    gap_row_indexes: list[int]  # in `rows`, of the reports that have their own features
+    # By index in `rows`, those that have their own features. Each waits unless the ids confirm it.
+    unverified_reports: dict[int, Report]
 
 
-def _get_day(time_s: float) -> int:
+class StoredRows(NamedTuple):
+    rows: PackedBatch  # with the features and times that stand for their ids
+    training_labels: bytes  # NOT_TRAINED also for a row that may repeat an expired id
+    # Those that entered the store, and whose ids the local model may have with other features.
+    replacements: EncodedBatch | None
+
+
+def get_day(time_s: float) -> int:
     return int(min(max(time_s / DAY_S, 1), MAX_DAY))
 
 
@@ -82,6 +94,13 @@ def _pack_rows(rows: EncodedBatch, earlier_id_hashes: Sequence[int]) -> PackedBa
 def _list_earlier_id_hashes(reports: PackedBatch) -> list[int]:
     hashes = reports.earlier_id_hashes or {}
     return [hashes[index].value if index in hashes else 0 for index in range(reports.row_count)]
+
+
+def _copy_first_rows(batch: EncodedBatch, first_rows: Rows, is_repeated: BoolArray) -> EncodedBatch:
+    indexes = np.where(is_repeated[:, None], first_rows["indexes"], batch.indexes)
+    is_timed = is_repeated & (first_rows["time_s"] >= 0)
+    times_s = np.where(is_timed, first_rows["time_s"], batch.transaction_times)
+    return EncodedBatch(indexes, batch.labels, batch.id_hashes, times_s, times_s)
 
 
 class ReportJoin:
@@ -97,11 +116,12 @@ class ReportJoin:
     ) -> None:
         self.store = TransactionStore(state.store, directory, field_count, create_segment_id)
         self._horizon_day_count, self._has_late_reports = horizon_day_count, has_late_reports
-        self._gap_end_s = wall_s if state.gap_end_s is None else state.gap_end_s
-        start_s = state.store_start_s
-        self._store_start_s = self._gap_end_s if start_s is None else start_s
+        until_s, start_s = state.unstored_until_s, state.store_start_s
+        self._unstored_until_s = wall_s if until_s is None else until_s
+        self._store_start_s = self._unstored_until_s if start_s is None else start_s
         if not has_late_reports:
-            self._gap_end_s = math.inf
+            self._unstored_until_s = self._store_start_s
+        self.dtype = self.store.dtype
         self._first_day = 1  # Rows that arrived earlier have expired.
         self._waiting: dict[int, dict[object, Report]] = {}  # by id hash and by content
         self._waiting_count = 0
@@ -118,7 +138,7 @@ class ReportJoin:
 
     def advance_time(self, expiry_limit_s: float) -> None:
         """Expire the transactions and reports that arrived a horizon before `expiry_limit_s`."""
-        if (first_day := _get_day(expiry_limit_s) - self._horizon_day_count) > self._first_day:
+        if (first_day := get_day(expiry_limit_s) - self._horizon_day_count) > self._first_day:
             self._first_day = first_day
             self.remove_waiting_reports(
                 [
@@ -129,23 +149,44 @@ class ReportJoin:
                 ]
             )
 
-    def add_transactions(
-        self, rows: PackedBatch, training_labels: bytes, groups: bytes, record: TimedBatch
-    ) -> None:
-        """Store the rows of a durable batch of transactions or labelled rows.
+    def is_stored(self, rows: PackedBatch) -> bool:
+        return self._has_late_reports or rows.labels[0] == TRANSACTION
 
-        `training_labels` shows which ids are new. The others are in the store, except after a gap.
-        `groups` has each row's `RowGroup`.
-        """
-        is_stored = self._has_late_reports or rows.labels[0] == TRANSACTION
-        if not (is_stored or self._waiting):
-            return
-        batch, arrival_s = rows.unpack_columns(), record.arrival_s
+    def is_lookup_needed(self, rows: PackedBatch) -> bool:
+        return self.is_stored(rows) or not self.store.is_empty
+
+    def create_rows(self, rows: PackedBatch, arrival_s: float) -> Rows:
+        """Return transactions or labelled rows in the form of the store."""
+        batch = rows.unpack_columns()
         times_s = batch.transaction_times
         times_s = np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
-        stored_rows = self.store.create_rows(
-            batch.id_hashes, times_s, batch.indexes, _get_day(arrival_s)
-        )
+        return self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
+
+    def find_rows(self, id_hashes: KeyArray, last_day: int) -> Rows:
+        """As `TransactionStore.find_rows`, with the day 0 for an expired row."""
+        rows = self.store.find_rows(id_hashes, last_day)
+        rows["day"] *= rows["day"] >= self._first_day
+        return rows
+
+    def add_transactions(
+        self,
+        rows: PackedBatch,
+        training_labels: bytes,
+        groups: bytes,
+        record: TimedBatch,
+        first_rows: Rows | None,
+        first_arrival_s: float,
+    ) -> StoredRows:
+        """Store the rows of a durable batch of transactions or labelled rows that the store lacks.
+
+        `groups` has each row's `RowGroup`, and `first_rows` the stored row with its id or day 0.
+        Without `first_rows`, only the rows whose `training_labels` show a new id are stored.
+        The local model got its first transaction at `first_arrival_s`.
+        """
+        if first_rows is None and not (self.is_stored(rows) or self._waiting):
+            return StoredRows(rows, training_labels, None)
+        batch, stored_rows = rows.unpack_columns(), self.create_rows(rows, record.arrival_s)
+        times_s = stored_rows["time_s"]
         # Unless this disk schedules the id, another disk may share it as a labelled row.
         share_times_s, passed_times_s = np.frombuffer(record.share_times), record.passed_times_s
         is_timely = share_times_s > passed_times_s[1]
@@ -154,20 +195,35 @@ class ReportJoin:
             is_timely = instants_s > passed_times_s[1]
         is_before_store = times_s <= self._store_start_s
         stored_rows["is_missed"] = ~(is_timely | (is_before_store & (times_s >= 0)))
-        is_kept = batch.id_hashes != 0 if is_stored else np.zeros(rows.row_count, bool)
-        if training_labels.translate(None, TRANSACTION_CODES):
-            is_new = np.frombuffer(training_labels, np.uint8) <= TRANSACTION
-            is_first_claim = is_timely & (np.frombuffer(groups, np.uint8) <= RowGroup.LATE)
-            has_gap = arrival_s - self._horizon_day_count * DAY_S <= self._gap_end_s
-            is_kept &= is_new | is_first_claim | (has_gap & (is_timely | is_before_store))
+        is_new = np.frombuffer(training_labels, np.uint8) <= TRANSACTION
+        is_absent = is_new if first_rows is None else first_rows["day"] == 0
+        # A fenced row gives way to the copy that is shared, whose report is shared too.
+        is_first_claim = is_timely & (np.frombuffer(groups, np.uint8) <= RowGroup.LATE)
+        is_absent = is_absent | (is_first_claim & (batch.labels == TRANSACTION))
+        is_kept = is_absent & (batch.id_hashes != 0) & self.is_stored(rows)
         if self._waiting:
-            is_kept[self._release_reports(batch.id_hashes.tolist(), stored_rows)] = True
+            indexes = self._release_reports(batch.id_hashes.tolist(), stored_rows)
+            is_kept[indexes] = is_absent[indexes] | (first_rows is None)
         self.store.add_rows(stored_rows if is_kept.all() else stored_rows.compress(is_kept))
+        if first_rows is None:
+            return StoredRows(rows, training_labels, None)
+        if not is_absent.all():
+            rows = _copy_first_rows(batch, first_rows, ~is_absent).pack_columns()
+        expiry_s = record.expiry_limit_s - SHORT_RETENTION_S  # Ids of earlier rows may be unknown.
+        is_trained = first_rows["day"] > 0
+        if first_arrival_s < expiry_s:
+            is_trained |= (times_s > 0) & (times_s < min(expiry_s, self._unstored_until_s))
+        if (is_trained := is_trained & is_new & (batch.id_hashes != 0)).any():
+            labels = np.frombuffer(training_labels, np.uint8)
+            training_labels = np.where(is_trained, NOT_TRAINED, labels).tobytes()
+        is_kept &= ~is_new | (times_s < expiry_s)
+        replacements = batch.select_rows(is_kept) if is_kept.any() else None
+        return StoredRows(rows, training_labels, replacements)
 
-    def add_gap_rows(self, reports: EncodedBatch, arrival_s: float) -> None:
-        """Store reports that have their own features in place of their transactions."""
+    def add_verified_reports(self, reports: EncodedBatch, arrival_s: float) -> None:
+        """Store reports in place of their transactions, whose features they have."""
         stored_rows = self.store.create_rows(
-            reports.id_hashes, reports.transaction_times, reports.indexes, _get_day(arrival_s)
+            reports.id_hashes, reports.transaction_times, reports.indexes, get_day(arrival_s)
         )
         stored_rows["is_missed"] = self._fill_times(reports, arrival_s) > self._store_start_s
         self._release_reports(reports.id_hashes.tolist(), stored_rows)
@@ -226,10 +282,9 @@ class ReportJoin:
                 found_rows[index] = found_rows[offset]
         found_rows = found_rows[:row_count]
         is_found = found_rows["day"] >= self._first_day
-        first_times_s = self._fill_times(batch, arrival_s)
-        has_id = batch.id_hashes != 0
-        is_in_gap = ~is_found & batch.indexes.any(axis=1) & (first_times_s <= self._gap_end_s)
-        is_joined = is_found | is_in_gap | ~has_id
+        is_unmatched = ~is_found & (batch.id_hashes != 0)
+        is_unverified = is_unmatched & batch.indexes.any(axis=1)
+        is_joined = ~is_unmatched | is_unverified
         times_s = np.where(is_found, found_rows["time_s"], batch.transaction_times)
         rows = EncodedBatch(
             np.where(is_found[:, None], found_rows["indexes"], batch.indexes),
@@ -239,36 +294,40 @@ class ReportJoin:
             times_s,
         )
         own_times_s = np.where(times_s >= 0, times_s, batch.transaction_times)
-        is_unstored = is_in_gap & has_id & (first_times_s > self._store_start_s)
+        is_unstored = is_unverified & (self._fill_times(batch, arrival_s) > self._store_start_s)
         own_times_s[is_unstored | (is_found & found_rows["is_missed"])] = MISSED_TIME_S
-        unmatched = batch.select_rows(~is_joined)
-        unmatched_reports = map(
+        unmatched = batch.select_rows(is_unmatched)
+        all_reports = map(
             Report,
             unmatched.id_hashes.tolist(),
             [None if math.isnan(time_s) else time_s for time_s in unmatched.event_times.tolist()],
             unmatched.labels.tolist(),
             repeat(is_local_only),
-            repeat(_get_day(arrival_s)),
-            compress(earlier_hashes, ~is_joined),
+            repeat(get_day(arrival_s)),
+            compress(earlier_hashes, is_unmatched),
             repeat(declaration_id),
         )
+        unmatched_reports = list(all_reports)
+        unverified_indexes = np.flatnonzero(is_unverified[is_joined]).tolist()
+        unverified_reports = compress(unmatched_reports, is_unverified[is_unmatched])
         return JoinResult(
             _pack_rows(rows.select_rows(is_joined), list(compress(earlier_hashes, is_joined))),
             own_times_s[is_joined].tobytes(),
-            list(unmatched_reports),
-            np.flatnonzero((is_in_gap & has_id)[is_joined]).tolist(),
+            list(compress(unmatched_reports, ~is_unverified[is_unmatched])),
+            dict(zip(unverified_indexes, unverified_reports, strict=True)),
         )
 
     def list_released_reports(self) -> list[JoinResult]:
         """Return the waiting reports whose transactions have arrived.
 
-        The reports of one result have the same `is_local_only` and `declaration_id`.
+        The reports of one result have the same `is_local_only` and `declaration_id`. The results
+        are sorted by those, because the first copy claims an id, and no other id may decide which.
         """
         groups: dict[tuple[bool, str], list[Report]] = {}
         for id_hash in self._arrived_transactions:
             for report in self._waiting[id_hash].values():
                 groups.setdefault((report.is_local_only, report.declaration_id), []).append(report)
-        return list(map(self._join_released_reports, groups.values()))
+        return [self._join_released_reports(groups[key]) for key in sorted(groups)]
 
     def create_write_task(self) -> SegmentTask | None:
         return self.store.create_write_task(self._first_day)
@@ -276,9 +335,9 @@ class ReportJoin:
     def create_checkpoint(self) -> tuple[JoinState, list[int]]:
         """Return the state, and the ids of the segments that only earlier states refer to."""
         store, obsolete_ids = self.store.create_checkpoint()
-        gap_end_s = self._gap_end_s if self._has_late_reports else None
         reports, transactions = self._list_waiting_reports(), self._arrived_transactions.copy()
-        return JoinState(gap_end_s, store, reports, transactions, self._store_start_s), obsolete_ids
+        until_s = self._unstored_until_s if self._has_late_reports else None
+        return JoinState(until_s, store, reports, transactions, self._store_start_s), obsolete_ids
 
     def _fill_times(self, reports: EncodedBatch, arrival_s: float) -> Float64Array:
         """Return the transactions' times, with the start of the horizon for a missing one."""
@@ -314,5 +373,5 @@ class ReportJoin:
                 [transactions["is_missed"], times_s >= 0], [MISSED_TIME_S, times_s], np.nan
             ).tobytes(),
             reports,
-            [],
+            {},
         )

@@ -63,6 +63,7 @@ class TransactionSegment(msgspec.Struct, array_like=True):
     row_bytes: Count
     data_file_count: Count
     row_count: Count = 0
+    first_day: Count = 0  # a lower bound of the rows' `day`
 
     def count_blocks(self) -> int:
         return math.ceil(self.row_count / BLOCK_ROW_COUNT)

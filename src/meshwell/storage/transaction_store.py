@@ -99,6 +99,10 @@ class TransactionStore:
     def is_full(self) -> bool:
         return len(self._new_rows) >= MAX_MEMORY_ROW_COUNT * self.dtype.itemsize
 
+    @property
+    def is_empty(self) -> bool:
+        return not (self._new_rows or self._segments)
+
     def create_rows(
         self,
         id_hashes: NDArray[np.uint64],
@@ -131,6 +135,18 @@ class TransactionStore:
         search.add_newer_rows(np.frombuffer(self._new_rows, self.dtype))
         return search.rows.take(search.row_indexes)
 
+    def find_rows(self, id_hashes: NDArray[np.uint64], last_day: int) -> Rows:
+        """Return the row of each id, none of which is from after `last_day`, or one with day 0.
+
+        Blocks. Any thread may call it, but not during `add_rows` or the deletion of segments.
+        """
+        search, new_rows = Search(id_hashes, self.dtype), bytes(self._new_rows)
+        for segment in self._segments[::-1]:  # A flush adds its segment before it removes rows.
+            if segment.first_day <= last_day:
+                search_segment(self._directory, segment, search.rows)
+        search.add_newer_rows(np.frombuffer(new_rows, self.dtype))
+        return search.rows.take(search.row_indexes)
+
     def create_write_task(self, first_day: int) -> SegmentTask | None:
         """Return a flush or the next steps of a merge. Call only while no other task is running.
 
@@ -157,6 +173,7 @@ class TransactionStore:
         merged = self._create_segment(
             self._create_segment_id(), sources[0].last_day, tier, row_count
         )
+        merged.first_day = min(item.first_day for item in sources)
         readers = [read_rows(self._directory, item, self.dtype) for item in sources]
         steps = write_rows(self._directory, merged, merge_rows(readers, self.dtype))
         self._is_merging = True
@@ -190,13 +207,14 @@ class TransactionStore:
     def _flush_rows(self, data: bytes, segment_id: int) -> Callable[[], None]:
         rows = sort_rows(np.frombuffer(data, self.dtype))
         segment = self._create_segment(segment_id, int(rows["day"].max()), 0, len(rows))
+        segment.first_day = int(rows["day"].min())
         list(write_rows(self._directory, segment, [rows]))
 
         def add_segment() -> None:
             for search in self._searches:
                 search.add_newer_rows(rows)
-            del self._new_rows[: len(data)]
             self._segments.append(segment)
+            del self._new_rows[: len(data)]
             self._flush_row_count, self._idle_state = FLUSH_ROW_COUNT, None
             self._flushes_until_merge -= 1
 
