@@ -65,7 +65,8 @@ class IngestSummary:
         """Return the error message for a nonzero `changed_row_count`."""
         return (
             f"{self.changed_row_count} rows have a {ID_COLUMN} that the learner first received "
-            "with other features. The earlier features stand. If these are new transactions, "
+            "with other features. The earlier features stand, unless the learner has not stored "
+            "them, as before an upgrade. If these are new transactions, "
             "export ids that are unique across days and terminals, and ingest them again."
         )
 
