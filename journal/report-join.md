@@ -56,15 +56,41 @@ Three designs were considered, and one was built.
 A report whose transaction arrives later is logged again, joined, as a batch without a producer. It
 passes through the same scheduler call as any report, so the join adds no second way to the mechanism.
 
-## Reports with features
+## One version of each transaction
 
-Counting them without a transaction would keep the error that the join removes. Making all wait
-would stall every dispute of a transaction from before the upgrade. So they count by themselves only
-in a gap, which the settings and the time of the upgrade define. Opening a gap when a row without an
-id or a first report arrives was rejected: one row would decide whether others are shared.
+The first design had a *gap*: a report with features counted by itself if its time preceded the
+upgrade, and for one horizon any duplicate overwrote the store. Labels did not use the store at all.
+Scripts that drove real learners then gave these mean scores over the fraud rate:
 
-Resending transactions whose ids have expired trains them again. On 300,000 rows sent twice, the
-mean score stayed at the fraud rate (0.00302 and 0.00300), so a resend is a usable upgrade step.
+| Case | With the gap | Now |
+| --- | --- | --- |
+| After an upgrade, reports with only two of the features, then a resend | 0.003 | 0.88 |
+| After an upgrade, full reports of card products that were never sent | 205 | 0.83 |
+| Labels of reviewed transactions, with one more column | 0.008 and 72 | 0.87 and 0.95 |
+| A resend with one more column, then reports of two fields | 0.003 and 275 | 0.90 and 0.92 |
+| A resend after `has_late_reports` became true | 0.009 | 1.21 |
+
+A pair is for rows without and with the extra column. All cases have one cause: frauds and controls
+got their features from different sources. Three rules replaced the gap.
+
+- **A report without a stored transaction needs evidence.** The id memory must have a transaction
+  with its id and fingerprint. That covers 7 days of transactions and 60 of labelled rows. One changed
+  report in 255 passes. The local sample would cover more days, but other rows decide what it holds,
+  which the proof forbids, and it has too few of the frauds' transactions.
+- **A repeated row takes the stored features.** "The last copy wins" needs no lookup, but a resend or
+  label of only the frauds then changes only them. "The first copy wins" inside the store's merges
+  needs none either, but cannot tell the sample when the store lacked the first copy. So the writing
+  thread looks up the ids that the id memory knows, and the unknown ids of rows from over 7 days ago.
+  The latter read only segments that old, so a live feed and a new member's history read none.
+  Pruning by each segment's range of times was rejected: other rows would decide what is found.
+- **A row that fills the store replaces the sample's copy**, also of a fraud that is already
+  reported. The sample drops most resent rows before a merge, so replacements are separate rows.
+  Refusing a changed copy would be safe for a resend of only the frauds, but would leave every report
+  unmatched after the ordinary resend of a whole export.
+
+The resend was first judged by the mean score alone (0.00302 and 0.00300 on 300,000 rows sent twice).
+It had doubled the exact row counts, which cut a risky merchant's score by a quarter to 43%. A row that
+the store has, or that may repeat an unstored one whose id has expired, now only restates its id.
 
 ## Wrong guesses
 
@@ -77,6 +103,7 @@ mean score stayed at the fraud rate (0.00302 and 0.00300), so a resend is a usab
 
 ## Open
 
+- A resend of only the frauds, with other features, is wrong if the store lacks their first copies.
 - A batch of 50,000 unmatched reports holds the event loop for up to 90 ms, and 200,000 waiting ones
   add 20 ms to it per checkpoint. They are Python objects; arrays would fix both.
 - A feed that cannot afford 1 TB could store a hash share of its ids.

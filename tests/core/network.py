@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 
 from meshwell.config import Alliance, RosterEntry, ShareDelays
 from meshwell.core import BatchRequest, Instant, Learner, LearnerSettings, LearnerStore, WriteQueue
-from meshwell.features import BENCHMARK_FEATURES, EncodedBatch, LabelCode
+from meshwell.features import BENCHMARK_FEATURES, EncodedBatch
 from meshwell.gossip import decode_frame
 from meshwell.learning import ScheduleSettings
 from meshwell.privacy import calibrate_noise_multiplier
@@ -35,6 +35,18 @@ def create_batch(seed, row_count=20):
     sizes = np.array(BENCHMARK_FEATURES.field_sizes)
     indexes = rng.integers(0, sizes, (row_count, len(sizes))) + np.cumsum(sizes) - sizes
     return EncodedBatch(indexes.astype(np.uint16), (rng.random(row_count) < 0.1).astype(np.uint8))
+
+
+def supply_transactions(join):
+    """Make each search of `join` find a report's own features, unless the store has its id."""
+
+    def start_search(reports):
+        search, rows = start_store_search(reports), join.create_rows(reports, 0.0)
+        rows["day"], rows["time_s"] = join._first_day, np.frombuffer(reports.transaction_times)
+        search.add_newer_rows(rows[rows["indexes"].any(axis=1)])
+        return search
+
+    start_store_search, join.start_search = join.start_search, start_search
 
 
 class Network:
@@ -117,6 +129,8 @@ class Network:
                 zip(ids.tolist(), labels.tolist(), strict=True)
             ),
         )
+        if self._has_transactions:
+            supply_transactions(self.learners[slot]._logged.join)
         store.repair_marker()
         return self.learners[slot]
 
@@ -157,18 +171,8 @@ class Network:
             return error
         return None
 
-    def store_transactions(self, slot, reports):
-        join = self.learners[slot]._logged.join
-        rows = reports.pack_columns() if isinstance(reports, EncodedBatch) else reports
-        stored_rows = join.create_rows(rows, self.read_clock(slot).wall_s)
-        join.store.add_rows(stored_rows[stored_rows["indexes"].any(axis=1)])
-
     def submit_batch(self, slot, sequence, batch, producer_id="producer", is_local_only=False):
         results = []
-        if self._has_transactions and any(
-            label >= LabelCode.FRAUD_REPORT for label in batch.labels
-        ):
-            self.store_transactions(slot, batch)
         request = BatchRequest(producer_id, sequence, str(sequence), batch, is_local_only)
         self.learners[slot].submit_batch(request, results.append)
         self.execute_writes(slot)

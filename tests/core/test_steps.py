@@ -70,7 +70,6 @@ def test_each_step_has_its_own_transaction_times_before_the_first_neighbor(
     learner = network.restart_learner(0)
     reports = network.create_rows(range(1, 301), 10, LabelCode.FRAUD_REPORT)
     reports.transaction_times = reports.event_times - np.linspace(1, 10, 300)
-    network.store_transactions(0, reports)
     assert apply_batch(network, reports, step_row_count)[0].scheduled_row_count == 300
     times_s = [first_s for first_s, _ in learner._gate.scheduler._unconfirmed_reports.values()]
     assert times_s == reports.transaction_times.tolist()
