@@ -42,7 +42,8 @@ def supply_transactions(join):
 
     def start_search(reports):
         search, rows = start_store_search(reports), join.create_rows(reports, 0.0)
-        rows["day"], rows["time_s"] = join._first_day, np.frombuffer(reports.transaction_times)
+        rows["day"] = max(join._first_day, GENESIS_TIME_S // 86_400 - 1)
+        rows["time_s"] = np.frombuffer(reports.transaction_times)
         search.add_newer_rows(rows[rows["indexes"].any(axis=1)])
         return search
 
