@@ -42,6 +42,15 @@ class TestEachFormat:
 
 
 @pytest.mark.parametrize("body_format", ["rows", "mappings"])
+@pytest.mark.parametrize("complete_row", [REPORT, FIELDS])
+@pytest.mark.parametrize("name", FIELDS)
+def test_incomplete_report_is_refused_after_a_complete_one(body_format, complete_row, name):
+    row = {key: value for key, value in complete_row.items() if key != name}
+    with pytest.raises(InvalidInputError, match=name):
+        encode_reports([complete_row, row], body_format)
+
+
+@pytest.mark.parametrize("body_format", ["rows", "mappings"])
 def test_report_without_features_changes_no_other_row(body_format):
     batch = encode_reports([REPORT, FIELDS | {"reason_code": "10.4"}], body_format)
     assert batch.indexes.any(axis=1).tolist() == [True, False]

@@ -130,6 +130,14 @@ def test_ids_and_dates_are_joined(member):
     assert (result.exit_code, report_count) == (0, len(reports)), result.output
 
 
+def test_column_with_the_name_of_a_transaction_time_can_date_the_reports(member):
+    rows = member.feed_transactions("date")[::50]
+    reports = [{"transaction_id": row["transaction_id"], "Date": "2026-12-20"} for row in rows]
+    options = "--column", "reported_at=Date"
+    result, report_count = member.ingest_rows(reports, "fraud_reports", *options)
+    assert (result.exit_code, report_count) == (0, len(reports)), result.output
+
+
 @pytest.mark.parametrize("has_features", [False, True])
 def test_reports_wait_for_their_transactions_with_a_warning(member, has_features):
     rows = create_transactions(3_000, f"unmatched{has_features}")

@@ -1,11 +1,16 @@
 import math
+import re
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from scipy.stats import norm
 
+from meshwell.config.description import format_time
 from meshwell.operations import audit_ledger, format_audit_report
 from meshwell.operations.audit import AuditError
+from meshwell.privacy.later_instants import MAX_LATENESS_S, select_instants
+from meshwell.privacy.report_spread import compute_max_spread_s
 from tests.operations.ledgers import NOISE_MULTIPLIER, append_records, create_records, flip_bit
 
 
@@ -120,3 +125,18 @@ def test_overlap_names_the_rows_that_may_have_been_shared_twice(
     overlap = {"overlap_start_s": 1_900_000_004.5, "release_digest": release_digest}
     append_records(tmp_path, create_records(1, first_index=3, **times, **overlap))
     assert expected_text in format_audit_report(audit_ledger(tmp_path), "alder")
+
+
+def test_overlap_covers_the_spread_of_reports_and_later_instants(tmp_path):
+    start_s = 1_900_000_004
+    times = {"share_delays_s": (100,) * 3, "watermarks_s": (start_s - 50,) * 3}
+    append_records(tmp_path, create_records(2, release_digest=b"digest"))
+    overlap = {"overlap_start_s": start_s + 0.5, "release_digest": b"digest"}
+    append_records(tmp_path, create_records(1, first_index=3, **times, **overlap))
+    report = " ".join(format_audit_report(audit_ledger(tmp_path), "alder").split())
+    first_time = re.search("kind fraud_reports that .*? from (.*? UTC)", report)[1]
+    assert first_time <= format_time(start_s - 100 - compute_max_spread_s(100))
+    id_hashes = np.random.default_rng(0).integers(1, 2**64, 1_000, np.uint64)
+    instants_s = select_instants(np.ones(1_000), id_hashes, (0, MAX_LATENESS_S))
+    hour_count = int(re.search(r"up to (\d+) hours before", report)[1])
+    assert MAX_LATENESS_S < instants_s.max() - 1 <= 3_600 * hour_count
