@@ -64,3 +64,11 @@ still reaches the weights. After that they do not train until the reports' inter
 
 **Failed** (`experiments/change-of-feed/variants.patch`). Publishing that intercept as soon as it is measured ended the pause about 100 cycles
 sooner, but scores reached 2.2 times the rate. With shorter windows after the labelled rows end, they reached 3.0. Both runs lacked the last two fixes.
+
+## The end of the labelled rows
+
+[Both intercepts' windows now shorten](uneven-volume.md) when expected rows fail to arrive, so the transactions are noticed within a few cycles if all members change. The eight expected failures
+pass. On four fresh seeds, scores stayed within 0.66 to 1.36 of the fraud rate for seven pairs of true and declared delays, and fell to 0.48 with 150 cycles declared as 4.
+
+The pause remains: 110 cycles in one trace. Ending it once the reports' intercept is measured (`experiments/common-errors/early_change_of_feed.py`) raised the standard workload's gain share from 0.80 to 0.83 with
+a delay of 14 cycles, but lowered it from 0.58 to 0.25 with 143 cycles declared as twice that.

@@ -56,3 +56,30 @@ Three more are switches in `experiments/floor-limits/switches.patch`. On 49 seed
 | The reported rate's mean forgets within about one label delay (reports only) | 16 | -0.94 |
 
 About 40 other estimators of the weights' mean were replayed on recorded states. None had a lower mean error on the family with both kinds of label.
+
+## Evidence from the sums
+
+The sums at the published model give its gain over the constant, so they could replace the guards. `experiments/common-errors/evidence_scale.py` regresses each
+window's error on its weight, with a memory of 20 cycles, and scales the snapshot by the result. These are the runs of 80 below the floor in that
+directory's surrogate: twelve members, seeds from 2000, which were not tuned on, and the family's own `base_rate`, which is wrong by up to ten times.
+
+| Labels | Prompt | After 20 s | Declared as 10 s | As 40 s |
+| --- | --- | --- | --- | --- |
+| Before the fixes for [volume](uneven-volume.md) and [pulses](report-pulses.md) | 19 | 22 | 22 | 23 |
+| After | 17 | 23 | 25 | 26 |
+| With the evidence's scale | 17 | 21 | | |
+
+Wrong guess: that the sums hold evidence which the rule ignores. The filter applies each window as it closes, so a guard on the same windows is no earlier. The traced runs had either
+a campaign that had ended, or a level two or three times too low after a swing of the rate. A few frauds per cycle show neither in time.
+
+A snapshot that gives up gain in advance does better. On seeds 1000 to 1039, with prompt labels and a right `base_rate`, 15 runs were below the floor (`hedged_snapshot.py`):
+
+| Attempt | Runs | Mean final gain share |
+| --- | --- | --- |
+| None | 15 | 0.45 |
+| Eight times the intercept's share of the norm, and twenty times its drift | 15 | 0.45 |
+| Changes of the level below a factor of two are not published | 15 | 0.51 |
+| A weight's part above 1 is published at 0.7 | 9 | 0.45 |
+| All three, and campaigns that end five times as often | 9 | 0.45 |
+
+The third was not kept. By calculation it loses 7% of the gain from a campaign of 3 logits, as the standard workload has, and that was not measured.

@@ -31,3 +31,8 @@ A violation fails the command again, after the report has been written (`test_ba
 The tester also found that the verdict compared the local model with a constant that the report neither showed nor defined.
 The verdict now starts from the comparison with training alone, which the table has. Where the constant decides, it gives that
 constant, the difference and its interval (`test_verdict_requires_a_relevant_gain_over_alone_and_over_a_constant`).
+
+## Two scales
+
+`experiments/common-errors/two_scales.py` measures one slope for the fields of up to 64 values, and one for the others. Where the merchants' weights last three days and all others for ever, the
+gain share went from 0.755 to 0.744, and with slow drift from 0.533 to 0.511 (three seeds each). One scale already serves that stream, so the shared state got no room for a second. The terminals file was not tried.
