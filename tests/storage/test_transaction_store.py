@@ -2,6 +2,7 @@
 
 import errno
 import random
+from contextlib import suppress
 from itertools import count
 
 import msgspec
@@ -189,3 +190,24 @@ def test_rows_stay_in_memory_while_flushes_fail(rig, monkeypatch):
         assert rig.store.is_full and rig.find_rows([7]) == {7: rig.expected[7]}
     rig.run_tasks()
     assert not rig.store.is_full and rig.find_rows([7]) == {7: rig.expected[7]}
+
+
+def test_merge_that_does_not_fit_blocks_no_smaller_merge(rig, monkeypatch):
+    def write_small_segment(directory, segment, rows):
+        if segment.tier > 0 and segment.last_day == DAY:
+            raise StorageError("full disk")
+        yield from write_rows(directory, segment, rows)
+
+    write_rows = transaction_store.write_rows
+    monkeypatch.setattr(transaction_store, "write_rows", write_small_segment)
+    monkeypatch.setattr(transaction_store, "MAX_CHECKPOINT_ROW_COUNT", 1)
+    monkeypatch.setattr(transaction_store, "FAN_IN", 4)
+    monkeypatch.setattr(transaction_store, "MERGE_RETRY_FLUSH_COUNT", 2)
+    for index in range(42):
+        row_count, day = (1_000, DAY) if index < 2 else (5, DAY + 1)
+        rig.add_rows(range(1 + 1_000 * index, 1 + 1_000 * index + row_count), day)
+        rig.write_checkpoint()
+        with suppress(StorageError):
+            rig.run_tasks()
+    assert len(rig.write_checkpoint().segments) < 12
+    assert rig.find_rows(list(rig.expected)) == rig.expected

@@ -76,6 +76,10 @@ def _compute_keys(id_hashes: NDArray[np.uint64]) -> NDArray[np.uint64]:
     return id_hashes * np.uint64(KEY_MULTIPLIER)
 
 
+def _count_rows(segments: list[TransactionSegment]) -> int:
+    return sum(segment.row_count for segment in segments)
+
+
 class TransactionStore:
     def __init__(
         self,
@@ -169,9 +173,8 @@ class TransactionStore:
             self._idle_state = state
             return None
         tier = max(item.tier for item in sources) + (len(sources) > 1)
-        row_count = sum(item.row_count for item in sources)
         merged = self._create_segment(
-            self._create_segment_id(), sources[0].last_day, tier, row_count
+            self._create_segment_id(), sources[0].last_day, tier, _count_rows(sources)
         )
         merged.first_day = min(item.first_day for item in sources)
         readers = [read_rows(self._directory, item, self.dtype) for item in sources]
@@ -221,6 +224,11 @@ class TransactionStore:
         return add_segment
 
     def _select_merge_sources(self) -> list[TransactionSegment]:
+        """The smallest merge is first, so one that does not fit on the disk blocks no other."""
+        faulty_segments = list(islice(filter(self._is_faulty, self._segments), 1))
+        return min(self._list_merges(), key=_count_rows, default=faulty_segments)
+
+    def _list_merges(self) -> Iterator[list[TransactionSegment]]:
         """Only adjacent segments merge, which keeps the order of the rows with one id.
 
         While a day's rows arrive, FAN_IN segments of one tier merge. Afterwards, the rest does.
@@ -233,11 +241,11 @@ class TransactionStore:
                 continue
             run = list(group)
             if day != segments[-1].last_day and len(run) > 1:
-                return run[-2 * FAN_IN :]
+                yield run[-2 * FAN_IN :]
+                continue
             for _, tier_group in groupby(run, lambda item: item.tier):
                 if len(sources := list(tier_group)) >= FAN_IN:
-                    return sources[:FAN_IN]
-        return list(islice(filter(self._is_faulty, segments), 1))
+                    yield sources[:FAN_IN]
 
     def _is_faulty(self, segment: TransactionSegment) -> bool:
         """A segment with a faulty file is rewritten, because a second fault would lose rows."""
