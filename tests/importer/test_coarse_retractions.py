@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from meshwell.features import EncodedBatch, InvalidInputError, concatenate_batches
+from meshwell.features.transactions import spread_times
 from meshwell.importer import ReadOptions
 from meshwell.importer.report_statements import find_fraud_ids, read_statements
 from meshwell.local_model import LocalModel
@@ -52,6 +53,15 @@ def test_declared_resolution_moves_no_exact_report_time(write_input, resolution_
 def test_exact_retraction_under_a_declared_resolution_is_refused(write_input, resolution_s):
     with pytest.raises(InvalidInputError, match=r"line 2.*finer than --time-resolution"):
         read_disputes(write_input, "%FT%T.%fZ", range(1, 101), resolution_s=resolution_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/coarse-retractions.md")
+@pytest.mark.parametrize("resolution_s", [60, 3_600, 86_400])
+def test_retraction_follows_a_report_that_0_4_0_has_spread(write_input, resolution_s):
+    reports = read_disputes(write_input, "%FT%T.%fZ")
+    reports.event_times = spread_times(reports.event_times, reports.id_hashes, resolution_s)
+    retractions = read_disputes(write_input, "%FT%T.%fZ", range(1, 101))
+    assert find_fraud_ids(concatenate_batches([reports, retractions])) == set()
 
 
 def test_report_follows_an_exact_retraction_of_23_hours_ago(write_input):

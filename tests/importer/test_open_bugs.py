@@ -16,11 +16,12 @@ def expect_failure(reason):
 
 
 @expect_failure("without known ids, a similar unit cannot be told from the nature of fraud")
-def test_unjoined_reports_in_a_similar_unit_are_refused(driver):
+@pytest.mark.parametrize("factor", [1.6, 100], ids=["similar", "cents"])  # 0.5.0 refused cents.
+def test_unjoined_reports_in_another_unit_are_refused(driver, factor):
     rows = [row | {"is_fraud": None} for row in create_rows(driver, 2_100, offset_s=-30 * 86_400)]
     driver.ingest_text(format_csv(rows[100:]), "--kind", "transactions")
     reports = [
-        row | {"amount": 1.6 * row["amount"], "reported_at": row["event_time"] + 60}
+        row | {"amount": factor * row["amount"], "reported_at": row["event_time"] + 60}
         for row in rows[:100]
     ]
     with suppress(InvalidInputError):

@@ -1,13 +1,13 @@
 """The reports cover products whose transactions were sent for only a part of the period."""
 
-from itertools import product
-
 import numpy as np
 import pytest
 from scipy.special import expit
 
 from meshwell.local_model.sample import LABELLED_FRAUD, RESTATED
+from tests.local_model.irregular_feeds import create_join
 from tests.local_model.member import (
+    NOW_S,
     ROW_COUNT,
     Member,
     MemberWithoutJoin,
@@ -15,7 +15,7 @@ from tests.local_model.member import (
     remove_labels,
     remove_times,
 )
-from tests.local_model.support import START_S, create_reports
+from tests.local_model.support import SIZES, START_S, create_reports
 from tests.local_model.test_mixed_feeds import check_quality, create_late_reports, create_quarter
 from tests.local_model.test_ordinary_feeds import (
     REPORTS,
@@ -32,6 +32,10 @@ SENT_ROWS = {
     "interrupted": (SHARES < 0.1) | (SHARES > 0.95),
     "new": SHARES > 0.99,
 }
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def send_products(member, value_count, period, id_offset=0):
@@ -54,15 +58,24 @@ def test_ids_show_the_absence(value_count, period):
 
 @pytest.mark.parametrize("value_count", [1, 5])
 @pytest.mark.parametrize("period", SENT_ROWS)
+def test_ids_show_the_absence_for_reports_that_arrive_after_an_upgrade(value_count, period):
+    member = Member()
+    member.join = create_join(len(SIZES), NOW_S)
+    check_quality(send_products(member, value_count, period), 0.5)
+
+
+@pytest.mark.parametrize("value_count", [1, 5])
+@pytest.mark.parametrize("period", SENT_ROWS)
 def test_controls_show_the_absence_in_an_upgrade_from_0_4_0(value_count, period):
     member = send_products(MemberWithoutJoin(), value_count, period)
     check_quality(reload_as_version_3(member), 0.5)
 
 
-@pytest.mark.parametrize(
-    ("value_count", "period"), sorted(set(product([1, 5], SENT_ROWS)) - {(5, "new")})
-)
-def test_controls_show_the_absence_in_an_upgrade_with_other_ids(value_count, period):
+@pytest.mark.parametrize("value_count", [1, 5])
+@pytest.mark.parametrize("period", SENT_ROWS)
+def test_controls_show_the_absence_in_an_upgrade_with_other_ids(value_count, period, request):
+    if (value_count, period) == (5, "new"):
+        request.applymarker(mark_open_bug("it looks like a newly filled column"))
     member = send_products(MemberWithoutJoin(), value_count, period, id_offset=1)
     check_quality(member.upgrade_model(), 0.5)
 
@@ -148,11 +161,19 @@ def test_reports_count_in_the_period_of_the_transactions(periods):
     assert Member().send_rows(*batches, REPORTS).measure_quality().gain_share > 0.3
 
 
-@pytest.mark.parametrize("period", [(0.7, 1), (0, 0.3)])
-def test_reports_under_other_ids_keep_their_period_after_an_upgrade(period):
+@pytest.mark.parametrize(
+    "periods",
+    [
+        [(0.7, 1)],
+        [(0, 0.3)],
+        pytest.param([(0, 0.15), (0.85, 1)], marks=mark_open_bug("most reports are in the gap")),
+    ],
+)
+def test_reports_under_other_ids_keep_their_period_after_an_upgrade(periods):
     reports = select_period(REPORTS, 0, 1)
     reports.id_hashes += np.uint64(1)
-    member = MemberWithoutJoin().send_rows(select_period(TRANSACTIONS, *period), reports)
+    batches = (select_period(TRANSACTIONS, *period) for period in periods)
+    member = MemberWithoutJoin().send_rows(*batches, reports)
     assert member.upgrade_model().measure_quality().gain_share > 0.3
 
 

@@ -425,3 +425,25 @@ def test_reports_under_other_ids_are_counted_and_train_once_they_are_corrected()
     member = Member().send_rows(remove_labels(rows), wrong_reports)
     assert member.join.unmatched_id_count == reports.row_count - 120
     check_quality(member.send_rows(reports))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="they look like reports of unsent transactions"
+)
+def test_reports_under_other_ids_count_above_three_times_the_declared_rate_after_an_upgrade():
+    rows = create_rows(
+        np.random.default_rng(0), TRUTH + np.float32(np.log(6)) * (PRIOR != 0), ROW_COUNT
+    )
+    reports = create_reports(rows, 600)
+    reports.id_hashes += np.uint64(1)
+    member = MemberWithoutJoin().send_rows(remove_labels(rows), reports).upgrade_model()
+    assert member.measure_quality().level > 6 / 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no run without joins has most reports"
+)
+def test_third_of_the_reports_with_matching_ids_keeps_the_others_after_an_upgrade():
+    rows, reports = create_quarter()
+    reports.id_hashes[reports.event_times.argsort()[:-120]] += np.uint64(1)
+    check_quality(MemberWithoutJoin().send_rows(remove_labels(rows), reports).upgrade_model())
