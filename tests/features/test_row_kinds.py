@@ -198,3 +198,11 @@ def test_version_1_feature_may_have_a_reserved_name():
     assert (batch.indexes[0, 1], batch.event_times[0]) == (10, TIME_S)
     with pytest.raises(FeatureSpecError, match="'event_time' is reserved"):
         FeatureSpec("label", fields, version=2)
+
+
+@all_formats
+def test_transaction_without_an_id_is_refused(body_format):
+    """No report could be joined with it, so each fraud would count as legitimate."""
+    body = create_body([TRANSACTION, TRANSACTION | {"transaction_id": None}], body_format)
+    with pytest.raises(InvalidInputError, match=r"transaction_id.*required"):
+        encode_body(*body, kind=RowKind.TRANSACTIONS)

@@ -72,3 +72,11 @@ def test_reports_need_only_an_id_and_a_date(write_input, header, cells):
 def test_error_for_a_body_without_a_label_names_the_other_kinds():
     with pytest.raises(InvalidInputError, match=r"'is_fraud'.*kind 'transactions'"):
         get_row_schema(SPEC, RowKind.LABELLED).require_columns(SPEC.column_names)
+
+
+@pytest.mark.parametrize("format_rows", [format_csv, format_json_lines])
+@pytest.mark.parametrize("missing", ["", "N/A"])
+def test_report_without_a_time_is_an_invalid_row(write_input, format_rows, missing):
+    path = write_input(format_rows(create_rows("reported_at", [time.strftime("%s"), missing])))
+    with pytest.raises(InvalidInputError, match=r"reported_at.*required"):
+        count_rows(path, RowKind.FRAUD_REPORTS)

@@ -69,8 +69,8 @@ def _create_category_rule(
 
 def _create_kind_rules(label_column: str, kind: RowKind) -> list[ColumnRule]:
     """Return the rules in the order in which `_encoder.pack_codes` reads their codes."""
-    is_report = kind == RowKind.FRAUD_REPORTS
-    rules = [IdRule(ID_COLUMN, is_report), TimeRule(EVENT_TIME_COLUMN, is_required=False)]
+    is_joined = kind != RowKind.LABELLED  # Without an id, a fraud would stay legitimate.
+    rules = [IdRule(ID_COLUMN, is_joined), TimeRule(EVENT_TIME_COLUMN, is_required=False)]
     if kind == RowKind.LABELLED:
         reason = "expected a label: 0 or 1, false or true, no or yes"
         return [*rules, LabelRule(label_column, (0, 1), reason)]

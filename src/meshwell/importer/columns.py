@@ -208,11 +208,12 @@ def _convert_floats(
     """Convert one number per row, which is NaN for a missing value and for a row in `errors`."""
     codes, values = rule.convert_plain_values(numbers), numbers.astype(object)
     codes[np.isnan(numbers)], values[np.isnan(numbers)] = rule.compute_code(None), None
-    for index in np.flatnonzero(codes == DEFERRED_CODE).tolist():
+    is_deferred = (codes == DEFERRED_CODE) | (np.isnan(numbers) & rule.is_required)
+    for index in np.flatnonzero(is_deferred).tolist():
         try:
             codes[index] = rule.compute_code(rule.parse_value(values[index], DecimalMark.POINT))
         except ValueError as error:
-            values[index], errors[index] = None, error
+            values[index], errors[index] = None, errors.get(index, error)
     return ConvertedColumn(np.arange(len(cells)), cells, values, codes, errors)
 
 
