@@ -25,6 +25,7 @@ _ADVANCING_FIELDS = (
     *("reserved_round", "renewed_round", "last_release_round", "release_digest"),
     *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s"),
     *("round_anchor", "first_start_age_s"),
+    *("stop_times_s", "idle_start_s", "idle_duration_s", "stop_clocks"),
 )
 
 
@@ -42,6 +43,7 @@ class StopClocks(msgspec.Struct, frozen=True, array_like=True):
     wall_s: UnixTime
     monotonic_s: UnixTime
     max_downtime_s: Magnitude  # the longest one since `agreed_time_s`; not in `idle_duration_s`
+    min_start_s: UnixTime = 0.0  # had passed when `idle_duration_s` began
 
 
 class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -97,6 +99,13 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     lost_until_s: UnixTime | None = None  # A lost process may have claimed ids up to this time.
     stop_clocks: StopClocks | None = None
 
+    def estimate_stop_clocks(self) -> StopClocks | None:
+        """Return the machine's clocks just after this record, if `round_anchor` still holds."""
+        if (anchor := self.round_anchor) is None or self.idle_duration_s:
+            return None
+        wall_s = self.wall_s + 1
+        return StopClocks(wall_s, anchor.monotonic_s + wall_s - anchor.wall_s, 0.0)
+
     def compute_mu_squared_cap(self) -> float:
         return compute_mu_limit(self.epsilon_cap, self.delta) ** 2
 
@@ -113,6 +122,7 @@ def is_renewal(previous: LedgerRecord, record: LedgerRecord) -> bool:
     return (
         replace(previous, **advanced) == record
         and not record.unfenced_producers
+        and bool(record.stop_times_s) == bool(previous.stop_times_s)
         and bool(record.release_digest) == bool(previous.release_digest)
         and (record.last_release_round or 0) <= previous.reserved_round <= record.reserved_round
         and all(map(operator.le, previous.watermarks_s, record.watermarks_s))

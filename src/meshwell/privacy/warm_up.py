@@ -4,7 +4,8 @@ A start cannot see what a process with another disk did during the downtime, so 
 the rows and the windows of that time. But no process uses a row or a stored window during its
 warm-up. If a start follows a clean stop, or another start, by less than a warm-up, nothing can have
 happened since. Time in which a process ran without using any row does not count, and of the
-downtimes around such processes, only the longest does.
+downtimes around such processes, only the longest does. A process whose rows have waited long logs
+what a clean stop would in each record, and takes no row for a warm-up after the last of them.
 """
 
 import math
@@ -14,6 +15,7 @@ from meshwell.privacy.ledger_record import StopClocks
 from meshwell.privacy.watermark import RoundTime
 
 MAX_WARM_UP_S = 15.0
+RESERVED_STEP_COUNT = 30  # of lagging watermarks. A crash skips the rows that are reserved.
 
 
 class WindowTime(NamedTuple):
@@ -45,7 +47,8 @@ class WarmUp:
         self._idle_start_s = self._stop_s if idle_start_s is None else idle_start_s
         if self._idle_start_s < first_stop_s:
             self._idle_start_s = -math.inf
-        self._last_agreed_s = last_agreed_s if last_agreed_s >= first_stop_s else -math.inf
+        min_start_s = max(last_agreed_s, stop_clocks.min_start_s if stop_clocks else 0.0)
+        self._min_start_s = min_start_s if min_start_s >= first_stop_s else -math.inf
         self._idle_duration_s, self._uptime_s = idle_duration_s, 0.0
         self._stop_clocks, self._max_downtime_s = stop_clocks, 0.0
         self._start_monotonic_s = self._wall_s = 0.0
@@ -53,9 +56,10 @@ class WarmUp:
         self._duration_s = self._latest_s = self._row_s = 0.0
         self._min_duration_s, self._max_lag_s = MAX_WARM_UP_S, max_lag_s
         self._is_over = self._is_start_logged = False
+        self._hold_monotonic_s = -math.inf  # until which the last `hold_rows` applies
         self.is_lagging = True  # until the watermarks have caught up, by one step in each round
         self.is_blocked = False  # While the gate sets this, the row time stands still.
-        self.max_reserved_s = math.inf  # A crash would skip the rows that are reserved.
+        self.max_reserved_s = math.inf
         # For a clean stop: the latest time, and the time up to which rows were taken. None while a
         # process before this one may have got further.
         self.stop_times_s: tuple[float, float] | None = None
@@ -69,7 +73,9 @@ class WarmUp:
         """The stop is `elapsed_s` after the last `record_uptime`."""
         monotonic_s = self._start_monotonic_s + self._uptime_s + elapsed_s
         max_downtime_s = 0.0 if self._latest_s else self._max_downtime_s
-        return StopClocks(self._wall_s + elapsed_s, monotonic_s, max_downtime_s)
+        return StopClocks(
+            self._wall_s + elapsed_s, monotonic_s, max_downtime_s, max(0.0, self._min_start_s)
+        )
 
     def record_start(self, wall_s: float, monotonic_s: float, tolerance_s: float) -> None:
         """Call whenever the uptime is 0. Counts all downtimes but the longest as idle.
@@ -83,10 +89,32 @@ class WarmUp:
             downtime_s = max(0.0, min(durations_s)) * is_same_boot
             self._idle_duration_s += min(downtime_s, stop.max_downtime_s)
             self._max_downtime_s = max(downtime_s, stop.max_downtime_s)
+            if downtime_s >= self._min_duration_s > 0:  # Only later downtimes can still be short.
+                elapsed_s = self._idle_duration_s + self._max_downtime_s
+                self._min_start_s = max(self._idle_start_s, self._min_start_s) + elapsed_s
+                self._idle_duration_s = self._max_downtime_s = 0.0
+
+    def hold_rows(self, now: RoundTime, windows_end_s: float) -> bool:
+        """Return whether the next ledger record may let a start continue, as after a clean stop.
+
+        Windows still close meanwhile, but none beyond `windows_end_s` under that record.
+        """
+        is_idle = self._uptime_s > self._duration_s and self._min_start_s > 0
+        is_waiting = self.is_blocked if now.is_agreed else is_idle
+        if not is_waiting or self._duration_s <= 2 * now.tolerance_s:  # too short for a start
+            return False
+        if now.is_agreed:
+            if not (self._is_over and self.stop_times_s):
+                return False
+            start_s = windows_end_s + self._duration_s + now.tolerance_s
+            self.logged_times_s = (start_s, self._row_s), now.time_s
+        monotonic_s = self._start_monotonic_s + self._uptime_s
+        self._hold_monotonic_s = monotonic_s + self._duration_s + now.tolerance_s
+        return True
 
     def discard_stop(self) -> None:
         """Another process has used rows or windows since, perhaps after a shorter warm-up."""
-        self._idle_start_s = self._last_agreed_s = -math.inf
+        self._idle_start_s = self._min_start_s = -math.inf
         self.logged_times_s = None, None
 
     def record_uptime(self, uptime_s: float, wall_s: float, is_resumed: bool) -> None:
@@ -110,7 +138,10 @@ class WarmUp:
         end_s = max(now.start_s, now.early_start_s + now.tolerance_s) + self._duration_s
         if now.start_s < self._first_stop_s:
             end_s = now.start_s
-        row_s = row_start_s = self._select_row_start_s(now)
+        if (hold_s := self._hold_monotonic_s - self._start_monotonic_s - self._uptime_s) > 0:
+            end_s, reserved_s = max(end_s, now.time_s + hold_s), None
+        row_start_s = self._select_row_start_s(now)
+        row_s = max(row_start_s, self._row_s * self._is_over)
         if reserved_s is not None and (self._is_over or now.time_s >= end_s):
             self._is_over = True
             step_s = 0.0 if self.is_blocked else now.tolerance_s
@@ -127,7 +158,8 @@ class WarmUp:
         self.stop_times_s = (self._latest_s, self._row_s) if is_past_bounds else None
         self.max_reserved_s = row_start_s
         if self._is_over or now.time_s >= end_s - now.tolerance_s:
-            self.logged_times_s, self.max_reserved_s = (None, None), math.inf
+            self.logged_times_s = None, None
+            self.max_reserved_s = self._row_s + RESERVED_STEP_COUNT * now.tolerance_s
         elif is_past_bounds and not self._is_start_logged:
             self._is_start_logged = True
             self.logged_times_s = (start_s, row_start_s), now.early_start_s
@@ -145,7 +177,7 @@ class WarmUp:
     def _subtract_idle_duration(self, now: RoundTime) -> float:
         """Return an earlier start, unless a warm-up fits between the idle periods."""
         start_s = now.start_s - self._idle_duration_s
-        end_s = max(self._idle_start_s, self._last_agreed_s) + self._min_duration_s
+        end_s = max(self._idle_start_s, self._min_start_s) + self._min_duration_s
         return start_s if start_s - now.tolerance_s < end_s else now.start_s
 
     def _is_quick(self, now: RoundTime) -> bool:

@@ -1,0 +1,121 @@
+"""Rows that have waited long survive a crash with a quick start, and never enter twice."""
+
+import random
+import shutil
+
+import numpy as np
+import pytest
+
+from meshwell.core import WriteQueue
+from meshwell.privacy import deferred_rows
+from meshwell.privacy.ledger_record import is_renewal
+from tests.core.network import Network
+from tests.core.test_outages import stop_learner
+from tests.core.test_sharing import get_status, list_shared_ids
+
+DELAY_S, IDS = 20, list(range(1, 201))
+
+
+@pytest.fixture
+def network(tmp_path, monkeypatch):
+    monkeypatch.setattr(deferred_rows, "MAX_DEFERRED_CYCLE_COUNT", 5)
+    network = Network(tmp_path, 2)
+    network.restart_learner(0, delay_s=DELAY_S)
+    network.run_rounds(120)
+    network.kill_learner(1)
+    return network
+
+
+def restart_learner(network, is_clean, downtime_round_count):
+    stop_learner(network) if is_clean else network.kill_learner(0)
+    network.run_rounds(downtime_round_count)
+    network.start_learner(0, delay_s=DELAY_S)
+
+
+def send_backlog(network, first_offset_s):
+    """The rows fall due within 40 s, and wait for 15 s more."""
+    rows = network.create_rows(IDS, first_offset_s + np.linspace(0, 40, len(IDS)))
+    assert network.send_rows(rows) == (len(IDS), 0, 0, 0)
+    network.run_rounds(5 * (first_offset_s + DELAY_S + 55))
+    assert not network.shared_rows
+    return rows
+
+
+def count_outcomes(network):
+    network.start_learner(1)
+    network.run_rounds(350)
+    assert len(network.shared_rows) == len(set(network.shared_rows))
+    return len(network.shared_rows), get_status(network).skipped_row_count
+
+
+@pytest.mark.parametrize(("downtime_round_count", "shared_count"), [(0, 200), (50, 200), (80, 0)])
+def test_rows_behind_blocked_watermarks_survive_a_crash(
+    network, downtime_round_count, shared_count
+):
+    send_backlog(network, 60)
+    restart_learner(network, False, downtime_round_count)
+    assert count_outcomes(network) == (shared_count, len(IDS) - shared_count)
+
+
+@pytest.mark.parametrize("is_clean", [False, True])
+@pytest.mark.parametrize("is_first_clean", [False, True])
+@pytest.mark.parametrize("first_round_count", [0, 600])
+def test_rows_that_wait_for_the_first_neighbor_survive_a_restart(
+    network, first_round_count, is_first_clean, is_clean
+):
+    """After an upgrade, the first downtime is long."""
+    restart_learner(network, is_first_clean, first_round_count)
+    for _ in range(2):
+        network.run_rounds(100)
+        restart_learner(network, is_clean, 20)
+    send_backlog(network, 0)
+    restart_learner(network, is_clean, 25)
+    assert count_outcomes(network) == (len(IDS), 0)
+
+
+def test_rows_of_a_long_second_downtime_are_skipped(network):
+    restart_learner(network, True, 600)
+    send_backlog(network, 0)
+    restart_learner(network, False, 80)
+    assert count_outcomes(network) == (0, len(IDS))
+
+
+@pytest.mark.parametrize("downtime_round_count", [None, 0, 600])
+def test_waiting_adds_only_renewals_to_the_ledger(network, downtime_round_count):
+    if downtime_round_count is not None:
+        restart_learner(network, True, downtime_round_count)
+    network.run_rounds(150)
+    previous = network.learners[0]._gate.ledger.durable
+    network.run_rounds(15)
+    record = network.learners[0]._gate.ledger.durable
+    assert record != previous
+    assert is_renewal(previous, record)
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("first_round_count", [None, 0, 300])
+def test_no_image_from_the_wait_repeats_a_row(network, first_round_count, seed):
+    """An image returns as soon as a row has entered, and other images return afterwards."""
+    rng, image_paths = random.Random(seed), []
+    if first_round_count is not None:
+        restart_learner(network, rng.random() < 0.5, first_round_count)
+    send_backlog(network, 60 if first_round_count is None else 0)
+    if seed % 3 == 1:
+        network.stalled_queues.add((0, WriteQueue.LEDGER))
+    for index in range(3):
+        network.run_rounds(rng.randrange(10))
+        path = network.directory / f"image-{index}"
+        image_paths.append(shutil.copytree(network.directory / "0", path))
+    network.stalled_queues.clear()
+    if seed % 3 == 2:
+        network.replace_disk(0, image_paths[0], delay_s=DELAY_S)
+    network.start_learner(1)
+    for _ in range(400):
+        if not network.shared_rows:
+            network.run_rounds(1)
+    assert network.shared_rows
+    for path in reversed(image_paths):
+        network.replace_disk(0, path, delay_s=DELAY_S)
+        network.restart_learner(1)  # It forgets the ledger's summary.
+        network.run_rounds(200)
+    assert list_shared_ids(network) == sorted(set(list_shared_ids(network)))
