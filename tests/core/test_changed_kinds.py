@@ -10,6 +10,7 @@ from meshwell.config import ShareDelays
 from meshwell.features import LabelCode
 from tests.core.network import Network
 from tests.core.test_later_instants import IDS
+from tests.core.test_outages import stop_learner
 from tests.core.test_sharing import remove_fence
 
 LABELLED, TRANSACTION, REPORT = LabelCode.FRAUD, LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT
@@ -205,3 +206,26 @@ def test_reports_of_a_backlog_are_shared_with_it_after_a_pause(network):
     scheduled_count = network.send_rows(rows)[0]
     assert 0 < scheduled_count < len(IDS)
     assert network.send_rows(network.create_rows(IDS, 0, REPORT))[0] == scheduled_count
+
+
+@pytest.mark.parametrize("is_report_first", [False, True])
+@pytest.mark.parametrize("lost_round_count", [25, 60])
+def test_report_waits_for_the_later_instant_of_its_transaction(
+    network, lost_round_count, is_report_first
+):
+    rows = network.create_rows(IDS, 0, TRANSACTION)
+    network.run_rounds(600)
+    stop_learner(network)
+    image = network.copy_disk(0)
+    network.start_learner(0)
+    batches = [rows, network.create_rows(IDS, -1, REPORT)]
+    for batch in batches[:: -1 if is_report_first else 1]:
+        network.send_rows(batch)
+    network.run_rounds(lost_round_count)
+    network.replace_disk(0, image)
+    rows.labels[:] = LABELLED
+    network.send_rows(rows)
+    network.run_rounds(250)
+    labelled_ids = {row_id for row_id, label in network.shared_rows if label == LABELLED}
+    assert labelled_ids
+    assert all(list_shared_labels(network, row_id) == [LABELLED] for row_id in labelled_ids)

@@ -19,7 +19,7 @@ from meshwell.features.batch import EarlierIdHash
 from meshwell.privacy.id_memory import DAY_S, MAX_DAY
 from meshwell.privacy.id_retention import SHORT_RETENTION_S
 from meshwell.privacy.id_rules import NOT_TRAINED, RowGroup
-from meshwell.privacy.later_instants import select_instants
+from meshwell.privacy.later_instants import compute_exponents, compute_offsets_s, select_instants
 from meshwell.privacy.scheduler import TimedBatch
 from meshwell.storage.key_segments import KeyArray
 from meshwell.storage.records import Count, UnixTime
@@ -30,6 +30,7 @@ from meshwell.storage.transaction_store import Search, TransactionStore, Transac
 MAX_WAITING_REPORT_COUNT = 200_000  # Beyond it, batches are refused. No report is evicted.
 MAX_TIME_LEAD_S = DAY_S  # As in the local model, a time further after its arrival is missing.
 MISSED_TIME_S = 1.0  # The scheduler fences a report of so old a transaction, even if unfenced.
+NO_INSTANT = 255  # the `instant_index` of a transaction that was late or fenced
 TRANSACTION = LabelCode.TRANSACTION.value
 
 
@@ -68,7 +69,7 @@ class JoinResult(NamedTuple):
     """`rows` has the indexes and times of its transactions. An untimed one's is -`arrival_s`."""
 
     rows: PackedBatch
-    own_times: bytes  # the transactions' times for the scheduler, in which a missing one is NaN
+    own_times: bytes  # the transactions' instants for the scheduler, in which a missing one is NaN
     # For a producer's batch, the reports that have no transaction. Otherwise, those of `rows`.
     reports: list[Report]
     # By index in `rows`, those that have their own features. Each waits unless the ids confirm it.
@@ -84,6 +85,18 @@ class StoredRows(NamedTuple):
 
 def get_day(time_s: float) -> int:
     return int(min(max(time_s / DAY_S, 1), MAX_DAY))
+
+
+def _compute_scheduler_times(rows: Rows, default_times_s: Float64Array | float) -> Float64Array:
+    """Return a bound of each transaction's instant. No report enters before it.
+
+    Otherwise a restored disk could still give the id that instant as a labelled row.
+    """
+    times_s, indexes = rows["time_s"], rows["instant_index"]
+    instants_s = times_s + compute_offsets_s(indexes.astype(np.float64))
+    return np.select(
+        [indexes == NO_INSTANT, times_s >= 0], [MISSED_TIME_S, instants_s], default_times_s
+    )
 
 
 def _pack_rows(rows: EncodedBatch, earlier_id_hashes: Sequence[int]) -> PackedBatch:
@@ -193,8 +206,11 @@ class ReportJoin:
         if not is_timely.all():
             instants_s = select_instants(share_times_s, batch.id_hashes, passed_times_s)
             is_timely = instants_s > passed_times_s[1]
-        is_before_store = times_s <= self._store_start_s
-        stored_rows["is_missed"] = ~(is_timely | (is_before_store & (times_s >= 0)))
+            exponents = np.ceil(compute_exponents(instants_s - share_times_s))
+            is_before_store = (times_s >= 0) & (times_s <= self._store_start_s)
+            stored_rows["instant_index"] = np.select(
+                [is_before_store, is_timely], [0, exponents], NO_INSTANT
+            )
         is_new = np.frombuffer(training_labels, np.uint8) <= TRANSACTION
         is_absent = is_new if first_rows is None else first_rows["day"] == 0
         # A fenced row gives way to the copy that is shared, whose report is shared too.
@@ -225,7 +241,8 @@ class ReportJoin:
         stored_rows = self.store.create_rows(
             reports.id_hashes, reports.transaction_times, reports.indexes, get_day(arrival_s)
         )
-        stored_rows["is_missed"] = self._fill_times(reports, arrival_s) > self._store_start_s
+        is_unstored = self._fill_times(reports, arrival_s) > self._store_start_s
+        stored_rows["instant_index"][is_unstored] = NO_INSTANT
         self._release_reports(reports.id_hashes.tolist(), stored_rows)
         self.store.add_rows(stored_rows)
 
@@ -293,9 +310,10 @@ class ReportJoin:
             batch.event_times,
             times_s,
         )
-        own_times_s = np.where(times_s >= 0, times_s, batch.transaction_times)
+        stored_times_s = _compute_scheduler_times(found_rows, batch.transaction_times)
+        own_times_s = np.where(is_found, stored_times_s, batch.transaction_times)
         is_unstored = is_unverified & (self._fill_times(batch, arrival_s) > self._store_start_s)
-        own_times_s[is_unstored | (is_found & found_rows["is_missed"])] = MISSED_TIME_S
+        own_times_s[is_unstored] = MISSED_TIME_S
         unmatched = batch.select_rows(is_unmatched)
         all_reports = map(
             Report,
@@ -369,9 +387,7 @@ class ReportJoin:
         )
         return JoinResult(
             _pack_rows(rows, [report.earlier_id_hash for report in reports]),
-            np.select(
-                [transactions["is_missed"], times_s >= 0], [MISSED_TIME_S, times_s], np.nan
-            ).tobytes(),
+            _compute_scheduler_times(transactions, np.nan).tobytes(),
             reports,
             {},
         )

@@ -18,6 +18,14 @@ FIRST_STEP_S, GROWTH = 4.0, 1.25
 MAX_LATENESS_S = 26 * 3_600  # The last instant is then days before the id can expire.
 
 
+def compute_offsets_s(exponents: Float64Array) -> Float64Array:
+    return FIRST_STEP_S * (GROWTH**exponents - 1)
+
+
+def compute_exponents(offsets_s: Float64Array) -> Float64Array:
+    return np.log1p(offsets_s / FIRST_STEP_S) / math.log(GROWTH)
+
+
 def select_instants(
     times_s: Float64Array, id_hashes: NDArray[np.uint64], passed_times_s: Sequence[float]
 ) -> Float64Array:
@@ -31,11 +39,10 @@ def select_instants(
         is_missed &= times_s > until_s - MAX_LATENESS_S
         missed_times_s = times_s[is_missed]
         phases = (id_hashes[is_missed] >> 32) / 2**32  # They spread the rows that have one time.
-        exponents = np.log1p((until_s - missed_times_s) / FIRST_STEP_S) / math.log(GROWTH)
+        exponents = compute_exponents(until_s - missed_times_s)
         indexes = np.maximum(0, np.round(exponents - phases))
         nearest_s, next_s = (
-            missed_times_s + FIRST_STEP_S * (GROWTH ** (item + phases) - 1)
-            for item in (indexes, indexes + 1)
+            missed_times_s + compute_offsets_s(item + phases) for item in (indexes, indexes + 1)
         )
         instants_s[is_missed] = np.where(nearest_s > until_s, nearest_s, next_s)
     return instants_s

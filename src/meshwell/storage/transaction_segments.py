@@ -29,10 +29,10 @@ LOOKUP_KEY_COUNT = 256  # at a time, which bounds the blocks in memory
 def create_transaction_dtype(field_count: int) -> np.dtype[np.void]:
     """`day` is that of the row's arrival, since 1970. It is 0 in a row that was not found.
 
-    With `is_missed`, the row came after an instant that a process with another disk may have used.
+    `instant_index` bounds the instant that the row got, or shows that it got none.
     """
     indexes = "indexes", "<u2", (field_count,)
-    columns = ("key", "<u8"), ("time_s", "<f8"), ("day", "<u2"), ("is_missed", "?")
+    columns = ("key", "<u8"), ("time_s", "<f8"), ("day", "<u2"), ("instant_index", "u1")
     return np.dtype([*columns, indexes])
 
 
