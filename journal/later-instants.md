@@ -28,6 +28,9 @@ Four details were not obvious.
   would be unsafe, because a ledger can outlive the claims that justify them. Only a start after a clean stop reads them: rows decide when the other checkpoints
   are made, and when a batch is logged. A quick restart leaves no gap. `disk-rollback-stop` restores the image of a stop, and the checker reports a learner that ignores the gap.
 
+That change had a leak, which a tester found. A lost process shared a report before its transaction's later instant, and the restored image gave the id that instant
+as a labelled row. Denying labelled rows the earlier ranges would have cost the main job its backlog. The stored transaction now has a one-byte bound of its instant, and its report waits for that.
+
 The first version also derived the index of the instant from a logarithm alone. Rounding made 1 row of 9.6 million late on real processes.
 
 ## The density of the series
@@ -76,17 +79,17 @@ and the rows of one time are still in memory together.
 
 ## Why the series does not replace the deferral
 
-While a learner cannot share, its due rows wait, and enter [in order](catch-up.md#old-rows-entered-last) soon after the cause ends. A crash or a long stop skips them.
+While a learner cannot share, its due rows wait, and enter [in order](catch-up.md#old-rows-entered-last) soon after the cause ends. A downtime longer than the warm-up skips them.
 
 Both cannot be had. Take an image of a learner with a backlog. In one run it starts a minute later. In another, a process started from it at
 once, met a neighbor and shared the backlog, and then the image is started again. The two starts look the same. So rows survive a downtime only if no process
-may share them during it, which means that they wait for fixed instants after a heal as well. The same argument covers a crash in the warm-up, a crash without a neighbor,
+may share them during it, which means that they wait for fixed instants after a heal as well. The same argument covers a late start after a crash in the warm-up,
 and a clock step or drift that looks like a downtime.
 
 Moving waiting rows along the series would do that, and would lose only the rows with an instant in the downtime. It was not built. Old rows would enter beside and after new ones,
 which cost 0.005 of gain share against a bound of 0.02, and each row would be rewritten at each of its instants.
-A hold on the backlog, like that on a stored window, keeps the order. With a hold of a tenth of the wait, a reboot of a minute would keep a 5-hour backlog with
-probability 0.97, and the catch-up would take up to twice as long. It helps no wait of a few minutes, and was not built either.
+A [hold on the backlog](long-waits.md#a-crash-skipped-the-whole-backlog) keeps the order. With a hold of a tenth of the wait, a reboot of a minute would keep most of a 5-hour backlog with
+probability 0.97, and the catch-up would take up to twice as long.
 
 What leaks nothing is done: rows also wait while the settings are unreadable, where they used to be skipped.
 
@@ -94,4 +97,6 @@ What leaks nothing is done: rows also wait while the settings are unreadable, wh
 
 Until its first neighbor, a restarted learner assumed that it had not been down. It called the rows of the downtime scheduled, and then skipped them. The
 own clock alone cannot decide that: if it is ahead, live rows would be late. The ledger's round anchor can, because the monotonic clock confirms it. After a reboot
-nothing does, so the receipt stays `scheduled`. Rows that are due before genesis, or sent to a superseded copy, are fenced.
+nothing does. A machine that was off for an hour looks like one that was off for a second and booted with its clock an hour ahead, until a repair. The same
+row is skipped in the first run and shared in the second, so neither `scheduled` nor `late` is true in both. Only a refusal is, which would stop the ingestion of an isolated member.
+The receipt stays `scheduled`, which loses no row. Rows that are due before genesis, or sent to a superseded copy, are fenced.

@@ -27,6 +27,27 @@ The product allows 45 s beyond the deferred cycles, because a pause lasts slight
 0.81 after 500 rounds. The default horizon's catch-up of hours was not measured.
 
 **Cost.** By default up to 12 hours of rows on disk, at 17 bytes plus 2 per field before packing, also at a member that never finds a neighbor. The catch-up
-takes a ninth of the wait, and new rows queue behind it. A crash, or a stop that outlasts the warm-up, still skips all rows that are overdue.
+takes a ninth of the wait, and new rows queue behind it.
 
 **Tests.** The last three of `tests/core/test_deferred_rows.py`.
+
+## A crash skipped the whole backlog
+
+A clean stop with a quick start kept hours of waiting rows, and a crash kept none. It seemed impossible to do better, because an image's process may meet a
+neighbor and share in its next round. That is true only if it may. A process that has waited long now logs in each renewal what a clean stop would, and waits for
+one warm-up after the last such record. The cost is 17 s at the end of a wait of over 6 minutes, or of over 15 s for the first neighbor.
+
+The reservation also had to follow the lagging watermarks instead of the present, because a crash skips all that is reserved.
+
+A test of the upgrade's sequence showed that even a clean restart lost the backlog there. The first downtime, for the installation, was longer than a warm-up, and the ledger
+did not say which downtime had been the long one. A downtime that the own two clocks confirm now moves the time from which the others count. After a crash, or a stop of 0.5.0, the round anchor
+supplies those clocks. A reboot in that first downtime still leaves nothing to confirm it.
+
+| Option for a downtime longer than the warm-up | Verdict |
+| --- | --- |
+| Keep all waiting rows | [Impossible](later-instants.md#why-the-series-does-not-replace-the-deferral) for any learner that shares them within a bounded time of a heal. |
+| A hold of a tenth of the wait, renewed before it ends | Unsafe. An image with the earlier hold shares at that one, and an image with the later hold shares again. Only the warm-up can be renewed, because every process has one. |
+| The same, renewed only once it has passed | Safe for rows that fell due before the hold began, and the best lead. A process on an older image shares the later ones at once, so each start must skip those, in the middle of its catch-up. That gap would have to enter the receipts, the join and the next stop's record. Not built. |
+| A warm-up of the whole shortest delay, 58 s by default | It would cover most reboots, but every start would share nothing for that long. Not measured. |
+
+**Tests.** `test_held_rows.py` in `tests/core` and `tests/simulation`. The checker reports a process that logs the record and does not wait.

@@ -198,7 +198,7 @@ def test_restart_after_failing_writes_counts_no_row_twice(network):
     assert skipped_count + learner.get_status().skipped_row_count == 1
 
 
-@mark_open_bug("the process of an image may have heard a neighbor, and shared, in its next round")
+@mark_open_bug("no agreed time after the first 4 s shows that all other processes had a warm-up")
 def test_crash_without_a_neighbor_keeps_the_waiting_rows(network):
     network.learners[0].apply_settings(network.create_settings(0, delay_s=20), network.alliance)
     network.send_rows(network.create_rows([1], 10))

@@ -20,7 +20,9 @@ def count_repeated_rows(seed, max_round_count=120):
     faults = [
         *create_partition([[0], SLOTS[1:]], 60, HEAL_ROUND - 60, is_reset=True),
         *[Crash(members=[0], start_round=80, duration_rounds=rng.choice([2, 100]))] * (seed % 2),
-        Crash(members=SLOTS[1:], start_round=rollback_round, duration_rounds=1),  # No summary stays.
+        Crash(
+            members=SLOTS[1:], start_round=rollback_round, duration_rounds=1
+        ),  # No summary stays.
         DiskRollback(
             members=[0], start_round=rollback_round, duration_rounds=1, age_rounds=round_count + 1
         ),
