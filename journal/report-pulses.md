@@ -47,3 +47,6 @@ Nightly files whose reports all have the file's time, under a share delay of a f
 expected failure in `tests/learning/test_report_pulses.py`). Longer windows of a young alliance's intercept raise that to -0.17, but notice the end of history too late.
 
 Weekly files whose reports have their own times needed no spread, and now wait three days longer.
+
+**A possible regression.** With the default delay, the study's snapshot has 0.261 on seed 0, where release 0.5.0 had 0.349. It is one run, on a build with other changes too, and was not traced. The surrogate went from
+0.541 to 0.534 on six seeds. The first suspect is the scale's higher least slope.
