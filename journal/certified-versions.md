@@ -24,7 +24,7 @@ This is not consensus. Two versions of one height can be certified, and the head
 
 ### Absent members
 
-`Quorum` still decides whether a side trains, so stopped, exhausted, silent and unstarted members have the same effect as with the merge. If a learner has a quorum but most of
+`Quorum` still decides whether a side trains, so stopped, exhausted, silent and unstarted members pause it as they do with the merge, and for up to two epochs longer. If a learner has a quorum but most of
 the committee is unreachable, it draws a *reduced* committee and the proposers from the reachable members. Such versions count in `reduced_height`, which the next full update resets.
 Each carries an *anchor*, the full certificate that proves its `height`. A learner refuses them while a full committee trains. Otherwise it accepts one with:
 
@@ -61,7 +61,7 @@ Members stop the old release at different times, so for the first version the to
 
 ## Invariants
 
-The first three are argued and tested in `tests/learning/test_agreement.py`. None is proved.
+They are argued, not proved. `tests/learning/test_agreement.py` has cases of the second and third, and the simulator's checker covers the first.
 
 - With an intact disk, a learner's served header never falls, and equal digests give equal parameters.
 - No reduced version outranks a version that a full committee certified with an update later in the same history, or claims a `height` that no full committee signed.
@@ -71,16 +71,25 @@ The first three are argued and tested in `tests/learning/test_agreement.py`. Non
 ## Measurements
 
 Gain share of the worst 1%, one run per cell, from `experiments/muted-links/run_cases.py`. Both columns have muted links. Single runs vary by about 0.015.
+The patch changed while these ran, and * marks a build that served each version at once.
 
 | Members, rounds, seed | Merge | Certified |
 | --- | --- | --- |
-| 32, 1,500, seeds 404; 502; 503 | 0.892; 0.863; 0.838 | 0.895; 0.858; 0.848 |
-| 32, 1,000, seed 505 | 0.832 | **0.805** |
-| The same with 10% of frames lost | 0.811 | **0.782** |
-| The same with links of 400 ms | 0.414 | 0.793 |
-| 32, 1,500, seed 404, after a partition of 900 rounds: halves; islands; singles | 0.880; 0.882; 0.880 | **0.871; 0.733; 0.725** |
+| 32, 1,500, seeds 404; 502; 503 | 0.892; 0.863; 0.838 | 0.895*; 0.858*; 0.848* |
+| Their kB per round | 11.6; 12.1; 11.4 | 10.7*; 11.1*; 10.6* |
+| 32, 1,000, seed 505 | 0.832 | **0.805*** |
+| The same with 10% of frames lost | 0.811 | **0.782*** |
+| The same with links of 400 ms | 0.414 | 0.793* |
+| The same with links of 1 s | Not run | **-0.01, and P5 is broken** |
+| 64, 1,000, seed 401 | 0.792 | 0.793 |
+| The same with `oscillate:6`; `equivocate-proposals:6` | 0.795; - | 0.773; 0.802 |
+| 32, 1,500, seed 404, split in rounds 300 to 1,000: islands; singles | 0.889; not run | 0.883; 0.880 |
+| The same, split in rounds 100 to 1,000: halves; islands; singles | 0.880; 0.882; 0.880 | 0.873; **0.764; 0.676** |
 
-None of 90 random fault seeds failed.
+- None of 400 random fault seeds failed: 90 from 9300000, 100 from 9400000, 150 from 9500000 and 60 from 9600000, the last 210 with the final design. That cannot show a rate below 1 in 1,000.
+- One liar no longer moves the model of a wiped majority, with inverted, erased or perturbed weights.
+- With 2 of 4, 3 of 5, 6 of 9 and 50 of 80 members stopped, the others train, and the stopped ones return to their version.
+- `experiments/rolling-upgrade/run.py` upgraded five real learners from 0.5.0, one at a time. No row was skipped, and all five served one model with what both releases had learned.
 
 ## What failed
 
@@ -88,7 +97,10 @@ None of 90 random fault seeds failed.
   counting versions without an update as height let a wiped majority win; ordering by epoch froze the model after all clocks went back.
 - **Taking a recent certificate as the sign that neighbors train.** Members that restarted together waited for one, which the others could not make without them. Gossip now says whether its sender has a quorum.
 - **Serving a version as soon as it is certified.** Members then differ by one version for a few rounds, by up to 0.16 in a young alliance.
-- **A constant age share of 0.89 after a heal.** Islands and singles lost 0.16 and 0.17, although every epoch was certified. The merge derives that share from the state's information. It now follows from the height.
+- **A split during the cold start** still costs 0.13 to 0.22, although every epoch after the heal is certified. From round 300, the same split costs 0.012 to 0.015. With one round per step (`STEP_ROUND_COUNT=1`) the islands reach 0.871.
+  The likely cause is that round 100 has three fewer applied cycles, and the pause discards those in flight, which are the first estimates of most weights. Two other guesses were real defects, but not the cause:
+  a constant age share of 0.89 after a heal (0.733; 0.772 with a share from the height), and applying cycles that began in the pause, whose lack of rows cut the total exposure from 10 to 0.25 (0.764 without). `trace_heal.py` shows the latter.
+- **Links of 1 s** train nothing, also with six rounds per step and a higher limit on the delay. The checker also found snapshots that went back by 0.002 to 0.011. Neither is traced.
 
 ## Clocks
 
@@ -107,9 +119,10 @@ In this order:
 1. **Port the tests.** These modules import deleted code: `tests/core/test_{information,label_changes,undated_states,upgraded_states}.py`, `tests/learning/test_{adoptions,assessment_count,known_issues,missing_answers,plausibility,publication,restarts,served_model,state_exchange,step_holds,untrusted_input}.py`
    and `tests/simulation/test_broken_learners.py`. `tests/gossip/test_{link,wire,reachability}.py` have 13 failures from the frame's new field and `receive_version`. Most other modules have not run. Have someone else check the one changed test,
    `test_only_a_majority_trains_during_a_partition`, which now reads the snapshot, because a paused learner resets its working state.
-2. **Recover the lag.** Sums arrive two cycles later and are served about four cycles later. That costs most in a young alliance. Try shorter epochs and one round per step while links are fast, chosen in the certified content.
-3. **Run 10,000 random seeds,** five seeds of each heal, a heal where only the minority had traffic, links of 1 s, and every attack at 64 and 600 members. `height` counts updates without rows too, so an idle majority outranks a busy minority.
-4. **Share the link flows** among the three averagers. Each has its own long flows and limited share, and the status shows only the first. Honest links are muted more often than with the merge.
+2. **Fix the three failures above:** links of 1 s and their P5 violation, the split during the cold start, and the lag. Sums arrive two cycles later and are served about four cycles later, which costs most in a young alliance.
+   Use one round per step while links are fast, chosen in the certified content; payloads must then name their cycle and step. That alone did not help seed 505 (0.790), so also try shorter epochs.
+3. **Run 10,000 random seeds,** five seeds of each heal, a heal where only the minority had traffic, and every attack at 64 and 600 members. `height` counts updates without rows too, so an idle majority outranks a busy minority.
+4. **Share the link flows** among the three averagers. Each has its own long flows and limited share, and the status shows only the first. Honest links are muted more often than with the merge: 6 under `oscillate:6`, and on random seed 9400098 a member with nine times its usual rows.
 5. **Make `--draw-seed` required** once a roster exceeds 64, and document it. Without it, a slot has no ticket. Earlier releases refuse a file with tickets.
 6. **Export and verify.** `GET /v1/snapshot` has `model_id`. The clients, the exported file's certificate, an offline command and the checker's test of equal ids are missing. The parameters follow from the codes, so the export needs those too.
 7. **Upgrades.** An alliance whose upgraded majority has no stored model certifies an empty one. An upgraded alliance starts at height 0, so its age share after a heal is too low. Only five members have been upgraded.
