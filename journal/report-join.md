@@ -75,7 +75,10 @@ got their features from different sources. Three rules replaced the gap.
 
 - **A report without a stored transaction needs evidence.** The id memory must have a transaction
   with its id and fingerprint. That covers 7 days of transactions and 60 of labelled rows. One changed
-  report in 255 passes. The local sample would cover more days, but other rows decide what it holds,
+  report in 255 passes, which I took for harmless. But those are then the only frauds: 7 of 2,021 raised
+  the scores of rows with their extra column 180 times. So the local model also leaves out such a report
+  if one of its values has an exact count of 0, and a resent transaction replaces it in the store.
+  The local sample would cover more days, but other rows decide what it holds,
   which the proof forbids, and it has too few of the frauds' transactions.
 - **A repeated row takes the stored features.** "The last copy wins" needs no lookup, but a resend or
   label of only the frauds then changes only them. "The first copy wins" inside the store's merges

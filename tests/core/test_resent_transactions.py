@@ -9,6 +9,7 @@ from meshwell.core import BatchRequest, WriteQueue
 from meshwell.core.report_join import JoinState
 from meshwell.features import LabelCode
 from meshwell.local_model.sample import compute_keys, find_frauds
+from meshwell.privacy.id_memory import compute_fingerprints
 from meshwell.storage import transaction_store
 from tests.core.network import Network
 from tests.core.test_changed_kinds import send_row
@@ -157,6 +158,30 @@ def test_report_after_an_upgrade_counts_only_with_its_transactions_features(
     send_batch(network, create_transactions(IDS, time_s), is_local_only=True)
     assert count_reports(network)[1] == 2
     check_sample(network, INDEXES, [1, 2, 3])
+
+
+@pytest.mark.parametrize("is_value_new", [False, True])
+def test_report_with_a_false_fingerprint_gives_way_to_its_transaction(network, is_value_new):
+    send_batch(network, create_transactions(IDS, time_s := network.now.wall_s))
+    upgrade_learner(network)
+    candidates = INDEXES[
+        np.random.default_rng(0).choice(IDS, INDEXES.shape * np.array([20, 1])),
+        range(INDEXES.shape[1]),
+    ]
+    if is_value_new:
+        candidates[:, -1] = min(set(INDEXES[:, -1]) - set(INDEXES[IDS, -1]))
+    fingerprints = compute_fingerprints(candidates.tobytes(), len(candidates))
+    report = create_reports([1], time_s + 1, event_time_s=time_s)
+    report.indexes[0] = candidates[
+        fingerprints.index(compute_fingerprints(INDEXES[1].tobytes(), 1))
+    ]
+    send_batch(network, report)
+    for has_checkpoint in (False, True):
+        restart_learner(network, has_checkpoint)
+        assert count_reports(network) == (not is_value_new, is_value_new)
+    send_batch(network, create_transactions(IDS, time_s), is_local_only=True)
+    assert count_reports(network) == (1, 0)
+    check_sample(network, INDEXES, [1])
 
 
 @pytest.mark.parametrize("cause", ["expired_id", "no_late_reports"])

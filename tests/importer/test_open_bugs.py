@@ -15,17 +15,19 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@expect_failure("without known ids, a similar unit cannot be told from the nature of fraud")
-@pytest.mark.parametrize("factor", [1.6, 100], ids=["similar", "cents"])  # 0.5.0 refused cents.
-def test_unjoined_reports_in_another_unit_are_refused(driver, factor):
+@pytest.mark.parametrize("factor", [1.6, 100], ids=["similar", "cents"])
+def test_unjoined_reports_in_another_unit_do_not_count(driver, factor):
     rows = [row | {"is_fraud": None} for row in create_rows(driver, 2_100, offset_s=-30 * 86_400)]
     driver.ingest_text(format_csv(rows[100:]), "--kind", "transactions")
     reports = [
         row | {"amount": factor * row["amount"], "reported_at": row["event_time"] + 60}
         for row in rows[:100]
     ]
-    with suppress(InvalidInputError):
-        assert driver.ingest_text(format_csv(reports), "--kind", "fraud_reports")[0] == 0
+    with driver.member.create_client() as client:
+        expected_count = client.get_status()["fraud_report_count"]
+        with suppress(InvalidInputError):
+            driver.ingest_text(format_csv(reports), "--kind", "fraud_reports")
+        assert client.get_status()["fraud_report_count"] == expected_count
 
 
 @expect_failure("a few repeated rows without ids cannot be told from equal purchases")

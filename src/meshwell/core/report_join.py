@@ -176,9 +176,9 @@ class ReportJoin:
         return self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
 
     def find_rows(self, id_hashes: KeyArray, last_day: int) -> Rows:
-        """As `TransactionStore.find_rows`, with the day 0 for an expired row."""
+        """As `TransactionStore.find_rows`, with the day 0 for an expired row or a report."""
         rows = self.store.find_rows(id_hashes, last_day)
-        rows["day"] *= rows["day"] >= self._first_day
+        rows["day"] *= (rows["day"] >= self._first_day) & ~rows["is_report"]
         return rows
 
     def add_transactions(
@@ -237,12 +237,12 @@ class ReportJoin:
         return StoredRows(rows, training_labels, replacements)
 
     def add_verified_reports(self, reports: EncodedBatch, arrival_s: float) -> None:
-        """Store reports in place of their transactions, whose features they have."""
+        """Store reports that have their transactions' fingerprints, until those are resent."""
         stored_rows = self.store.create_rows(
             reports.id_hashes, reports.transaction_times, reports.indexes, get_day(arrival_s)
         )
         is_unstored = self._fill_times(reports, arrival_s) > self._store_start_s
-        stored_rows["instant_index"][is_unstored] = NO_INSTANT
+        stored_rows["instant_index"][is_unstored], stored_rows["is_report"] = NO_INSTANT, True
         self._release_reports(reports.id_hashes.tolist(), stored_rows)
         self.store.add_rows(stored_rows)
 

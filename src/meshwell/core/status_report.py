@@ -36,6 +36,7 @@ def create_status(
         )
     }
     arrival_s = logged.local_model.get_last_arrival_s()
+    unjoined_count = logged.local_model.unjoined_report_count
     return LearnerStatus(
         member_id=logged.identity.member_id,
         state=state,
@@ -66,9 +67,8 @@ def create_status(
         base_rate_loss=losses.base_rate if losses else None,
         loss_fraud_count=losses.fraud_count if losses else 0.0,
         loss_age_s=arrival_s and max(0.0, ledger.wall_s - arrival_s),
-        fraud_report_count=logged.fraud_report_count,
-        unmatched_report_count=logged.join.unmatched_id_count
-        + logged.local_model.unjoined_report_count,
+        fraud_report_count=max(0, logged.fraud_report_count - unjoined_count),
+        unmatched_report_count=logged.join.unmatched_id_count + unjoined_count,
         scheduled_row_count=sum(item.scheduled for item in counts.values()),
         late_row_count=sum(item.late for item in counts.values()),
         fenced_row_count=sum(item.fenced for item in counts.values()),
