@@ -128,8 +128,21 @@ def test_retractions_clear_a_terminal_that_was_reported_before_the_upgrade(relea
     assert member.send_rows(*get_batches("retractions")).measure_terminal_factor() < 2
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
-@pytest.mark.parametrize("is_new", [False, True], ids=["earlier-rows", "new-rows"])
+def test_reports_of_rows_from_0_2_0_wait_and_then_count_as_without_the_upgrade():
+    """That release stored no ids, so nothing shows that it had their transactions."""
+    member, reports = upgrade_member("0.2.0", "labelled"), get_batches("false-reports")
+    expected = member.measure_quality()
+    check_quality(member.send_rows(*reports).measure_quality(), expected, 0.01)
+    assert member.join.unmatched_id_count == reports[0].row_count
+    assert member.send_rows(*get_batches("labelled")).measure_terminal_factor() > 20
+    expected = Member().send_rows(*get_batches("labelled false-reports")).measure_quality()
+    check_quality(member.measure_quality(), expected, 0.01)
+
+
+@pytest.mark.parametrize(
+    ("release", "is_new"),
+    [("0.2.0", True), ("0.3.0", False), ("0.3.0", True), ("0.4.0", False), ("0.4.0", True)],
+)
 def test_frauds_raise_a_terminal_after_the_upgrade(release, is_new):
     member, rows = upgrade_member(release, "labelled"), create_history(5_000, NOW_S, seed=3)
     expected = member.measure_quality()
