@@ -41,7 +41,7 @@ The reservation also had to follow the lagging watermarks instead of the present
 
 A test of the upgrade's sequence showed that even a clean restart lost the backlog there. The first downtime, for the installation, was longer than a warm-up, and the ledger
 did not say which downtime had been the long one. A downtime that the own two clocks confirm now moves the time from which the others count. After a crash, or a stop of 0.5.0, the round anchor
-supplies those clocks. A reboot in that first downtime still leaves nothing to confirm it.
+supplies those clocks, but only in a record with a confirmed clock: a review showed that one start with a slow clock otherwise passed for an hour of downtime, and an image then repeated rows. A reboot in that first downtime still leaves nothing to confirm it.
 
 | Option for a downtime longer than the warm-up | Verdict |
 | --- | --- |

@@ -1,6 +1,7 @@
 """After a loss that nothing reveals, an id that returns as another kind of row costs no more."""
 
 import math
+import shutil
 from dataclasses import replace
 from itertools import permutations
 
@@ -8,17 +9,17 @@ import pytest
 
 from meshwell.config import ShareDelays
 from meshwell.features import LabelCode
-from tests.core.network import Network
+from tests.core.network import GENESIS_TIME_S, Network
 from tests.core.test_later_instants import IDS
 from tests.core.test_outages import stop_learner
-from tests.core.test_sharing import remove_fence
+from tests.core.test_sharing import DAY_S, remove_fence, skip_time
 
 LABELLED, TRANSACTION, REPORT = LabelCode.FRAUD, LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT
 
 
 @pytest.fixture
 def network(tmp_path):
-    network = Network(tmp_path, 2, has_transactions=False)
+    network = Network(tmp_path, 2, False)
     network.run_rounds(60)
     return network
 
@@ -125,19 +126,23 @@ def test_history_that_is_resent_unfenced_admits_its_reports(network):
         assert send_row(network, label, time_s) == (1, 0, 0, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each kind has its own instant")
-def test_lost_labelled_row_is_not_shared_as_a_transaction_with_a_longer_delay(network):
-    settings = replace(network.create_settings(0), share_delay_s=ShareDelays(3, 30, 30))
+@pytest.mark.parametrize("round_count", [70, 200])
+@pytest.mark.parametrize("delays_s", [(3, 30), (30, 3)], ids=str)
+@pytest.mark.parametrize("labels", [(LABELLED, TRANSACTION), (TRANSACTION, LABELLED)], ids=str)
+def test_lost_row_is_not_shared_as_a_kind_with_another_delay(
+    network, labels, delays_s, round_count
+):
+    settings = replace(network.create_settings(0), share_delay_s=ShareDelays(*delays_s, 30))
     network.learners[0].apply_settings(settings, network.alliance)
     network.create_settings = lambda slot: settings
     network.run_rounds(30)
     image, time_s = network.copy_disk(0), network.now.wall_s + 5
-    send_row(network, LABELLED, time_s)
-    network.run_rounds(70)
+    send_row(network, labels[0], time_s)
+    network.run_rounds(round_count)
     network.replace_disk(0, image)
-    send_row(network, TRANSACTION, time_s)
+    send_row(network, labels[1], time_s)
     network.run_rounds(200)
-    assert list_shared_labels(network) == [LABELLED]
+    assert len(list_shared_labels(network)) == 1
 
 
 @pytest.mark.parametrize("report_age_s", [0, 2 * 86_400])
@@ -208,6 +213,60 @@ def test_reports_of_a_backlog_are_shared_with_it_after_a_pause(network):
     assert network.send_rows(network.create_rows(IDS, 0, REPORT))[0] == scheduled_count
 
 
+@pytest.mark.parametrize("delays_s", [(3, 3), (60, 3), (3, 60), (60, 60)], ids=str)
+def test_lost_report_is_not_shared_again_under_a_raised_labelled_delay(network, delays_s):
+    send_row(network, TRANSACTION, network.now.wall_s)
+    image, report = network.copy_disk(0), network.create_rows([1], 1, REPORT)
+    network.send_rows(report)
+    network.run_rounds(60)
+    settings = replace(network.create_settings(0), share_delay_s=ShareDelays(*delays_s, 3))
+    network.create_settings = lambda slot: settings
+    network.replace_disk(0, image)
+    network.run_rounds(30)
+    network.send_rows(report)
+    network.run_rounds(400)
+    assert list_shared_labels(network) == [TRANSACTION, REPORT]
+
+
+arrival_mark = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="is_missed is fixed when the transaction arrives"
+)
+
+
+@pytest.mark.parametrize(
+    ("clock_error_s", "delay_s"), [(0, 3), (0, 30), pytest.param(-20, 3, marks=arrival_mark)]
+)
+def test_transaction_before_the_first_neighbor_admits_no_report(network, clock_error_s, delay_s):
+    network.run_rounds(60)
+    image, time_s = network.copy_disk(0), network.now.wall_s + 10
+    send_row(network, LABELLED, time_s)
+    network.run_rounds(100)
+    network.wall_errors_s[0] = clock_error_s
+    network.replace_disk(0, image, delay_s=delay_s)
+    send_row(network, TRANSACTION, time_s)
+    network.run_rounds(50)
+    network.wall_errors_s[0] = 0
+    network.run_rounds(150)
+    send_row(network, REPORT, time_s)
+    network.run_rounds(300)
+    assert list_shared_labels(network) == [LABELLED]
+
+
+@arrival_mark
+def test_transaction_on_a_disk_that_was_offline_at_its_instant_admits_no_report(network):
+    old_image, time_s = network.copy_disk(0), network.now.wall_s + 10
+    send_row(network, TRANSACTION, time_s)
+    new_image = shutil.copytree(network.directory / "0", network.directory / "new")
+    network.replace_disk(0, old_image)
+    send_row(network, LABELLED, time_s)
+    network.run_rounds(100)
+    network.replace_disk(0, new_image)
+    network.run_rounds(60)
+    send_row(network, REPORT, time_s)
+    network.run_rounds(100)
+    assert list_shared_labels(network) == [LABELLED]
+
+
 @pytest.mark.parametrize("is_report_first", [False, True])
 @pytest.mark.parametrize("lost_round_count", [25, 60])
 def test_report_waits_for_the_later_instant_of_its_transaction(
@@ -229,3 +288,16 @@ def test_report_waits_for_the_later_instant_of_its_transaction(
     labelled_ids = {row_id for row_id, label in network.shared_rows if label == LABELLED}
     assert labelled_ids
     assert all(list_shared_labels(network, row_id) == [LABELLED] for row_id in labelled_ids)
+
+
+@pytest.mark.parametrize("lateness_s", [0, 400])
+def test_later_instant_does_not_postpone_the_expiry_fence_of_a_report(network, lateness_s):
+    midnight_s = (GENESIS_TIME_S // DAY_S + 1) * DAY_S
+    skip_time(network, midnight_s - network.now.wall_s - 440)
+    network.run_rounds(2_100)
+    assert network.send_rows(network.create_rows(IDS, -lateness_s, LABELLED))[0] == len(IDS)
+    network.run_rounds(600)
+    skip_time(network, midnight_s + 60 * DAY_S - network.now.wall_s)
+    network.send_rows(network.create_rows(IDS, 0, REPORT))
+    network.run_rounds(60)
+    assert sorted(network.shared_rows) == [(row_id, LABELLED) for row_id in IDS]

@@ -12,6 +12,7 @@ from meshwell.privacy.ledger_record import is_renewal
 from tests.core.network import Network
 from tests.core.test_outages import stop_learner
 from tests.core.test_sharing import get_status, list_shared_ids
+from tests.core.test_start_round import reboot_machine
 
 DELAY_S, IDS = 20, list(range(1, 201))
 
@@ -119,3 +120,35 @@ def test_no_image_from_the_wait_repeats_a_row(network, first_round_count, seed):
         network.restart_learner(1)  # It forgets the ledger's summary.
         network.run_rounds(200)
     assert list_shared_ids(network) == sorted(set(list_shared_ids(network)))
+
+
+@pytest.mark.parametrize("errors_s", [(0, -3_600), (3_600, 0)], ids=str)
+def test_clock_error_of_one_start_counts_as_no_downtime(network, errors_s):
+    usual_error_s, start_error_s = errors_s
+    network.wall_errors_s[0] = usual_error_s
+    network.run_rounds(30)
+    for error_s in start_error_s, usual_error_s:
+        network.wall_errors_s[0] = error_s
+        restart_learner(network, False, 0)
+        network.run_rounds(10)
+    network.send_rows(network.create_rows(IDS, np.linspace(0, 150, len(IDS))))
+    network.run_rounds(500)
+    image, network.wall_errors_s[0] = network.copy_disk(0), 0
+    assert count_outcomes(network)[0] or usual_error_s
+    network.kill_learner(1)  # It forgets the ledger's summary.
+    reboot_machine(network)
+    network.replace_disk(0, image, delay_s=DELAY_S)
+    count_outcomes(network)
+
+
+@pytest.mark.parametrize("clock_error_s", [0, -0.5])
+def test_watermarks_stand_still_while_the_ledger_says_so(network, clock_error_s):
+    gate = network.learners[0]._gate
+    while not gate._warm_up.is_blocked:
+        network.run_rounds(1)
+    network.wall_errors_s[0] = clock_error_s  # One round has no later time than the previous one.
+    network.run_rounds(50)
+    assert gate.ledger.durable.stop_times_s
+    watermarks_s = gate.ledger.used_watermarks_s
+    network.run_rounds(50)
+    assert gate.ledger.used_watermarks_s == watermarks_s

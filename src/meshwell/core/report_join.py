@@ -69,7 +69,8 @@ class JoinResult(NamedTuple):
     """`rows` has the indexes and times of its transactions. An untimed one's is -`arrival_s`."""
 
     rows: PackedBatch
-    own_times: bytes  # the transactions' instants for the scheduler, in which a missing one is NaN
+    own_times: bytes  # the transactions' times for the scheduler, in which a missing one is NaN
+    own_report_times: bytes  # the reports' times for the scheduler
     # For a producer's batch, the reports that have no transaction. Otherwise, those of `rows`.
     reports: list[Report]
     # By index in `rows`, those that have their own features. Each waits unless the ids confirm it.
@@ -87,16 +88,14 @@ def get_day(time_s: float) -> int:
     return int(min(max(time_s / DAY_S, 1), MAX_DAY))
 
 
-def _compute_scheduler_times(rows: Rows, default_times_s: Float64Array | float) -> Float64Array:
-    """Return a bound of each transaction's instant. No report enters before it.
+def _postpone_reports(times_s: Float64Array, transactions: Rows) -> Float64Array:
+    """Return times that are not before the later instant of each report's transaction.
 
     Otherwise a restored disk could still give the id that instant as a labelled row.
     """
-    times_s, indexes = rows["time_s"], rows["instant_index"]
-    instants_s = times_s + compute_offsets_s(indexes.astype(np.float64))
-    return np.select(
-        [indexes == NO_INSTANT, times_s >= 0], [MISSED_TIME_S, instants_s], default_times_s
-    )
+    indexes = transactions["instant_index"] % NO_INSTANT
+    instants_s = transactions["time_s"] + compute_offsets_s(indexes.astype(np.float64))
+    return np.where(indexes > 0, np.maximum(times_s, instants_s), times_s)
 
 
 def _pack_rows(rows: EncodedBatch, earlier_id_hashes: Sequence[int]) -> PackedBatch:
@@ -310,10 +309,10 @@ class ReportJoin:
             batch.event_times,
             times_s,
         )
-        stored_times_s = _compute_scheduler_times(found_rows, batch.transaction_times)
-        own_times_s = np.where(is_found, stored_times_s, batch.transaction_times)
+        own_times_s = np.where(times_s >= 0, times_s, batch.transaction_times)
         is_unstored = is_unverified & (self._fill_times(batch, arrival_s) > self._store_start_s)
-        own_times_s[is_unstored] = MISSED_TIME_S
+        found_rows["instant_index"] *= is_found  # An expired row may still be in a segment.
+        own_times_s[is_unstored | (found_rows["instant_index"] == NO_INSTANT)] = MISSED_TIME_S
         unmatched = batch.select_rows(is_unmatched)
         all_reports = map(
             Report,
@@ -331,6 +330,7 @@ class ReportJoin:
         return JoinResult(
             _pack_rows(rows.select_rows(is_joined), list(compress(earlier_hashes, is_joined))),
             own_times_s[is_joined].tobytes(),
+            _postpone_reports(batch.event_times, found_rows)[is_joined].tobytes(),
             list(compress(unmatched_reports, ~is_unverified[is_unmatched])),
             dict(zip(unverified_indexes, unverified_reports, strict=True)),
         )
@@ -377,7 +377,7 @@ class ReportJoin:
     def _join_released_reports(self, reports: list[Report]) -> JoinResult:
         data = b"".join(self._arrived_transactions[report.id_hash] for report in reports)
         transactions = np.frombuffer(data, self.store.dtype)
-        times_s = transactions["time_s"]
+        times_s, is_missed = transactions["time_s"], transactions["instant_index"] == NO_INSTANT
         rows = EncodedBatch(
             transactions["indexes"],
             np.array([report.label for report in reports], np.uint8),
@@ -387,7 +387,8 @@ class ReportJoin:
         )
         return JoinResult(
             _pack_rows(rows, [report.earlier_id_hash for report in reports]),
-            _compute_scheduler_times(transactions, np.nan).tobytes(),
+            np.select([is_missed, times_s >= 0], [MISSED_TIME_S, times_s], np.nan).tobytes(),
+            _postpone_reports(rows.event_times, transactions).tobytes(),
             reports,
             {},
         )

@@ -101,9 +101,10 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
 
     def estimate_stop_clocks(self) -> StopClocks | None:
         """Return the machine's clocks just after this record, if `round_anchor` still holds."""
-        if (anchor := self.round_anchor) is None or self.idle_duration_s:
+        is_confirmed = self.expiry_hold.unconfirmed_arrival_s is None  # or the anchor may be stale
+        if (anchor := self.round_anchor) is None or not is_confirmed:
             return None
-        wall_s = self.wall_s + 1
+        wall_s = max(self.wall_s, self.agreed_time_s) + 1
         return StopClocks(wall_s, anchor.monotonic_s + wall_s - anchor.wall_s, 0.0)
 
     def compute_mu_squared_cap(self) -> float:

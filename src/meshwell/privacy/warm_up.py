@@ -139,7 +139,7 @@ class WarmUp:
         if now.start_s < self._first_stop_s:
             end_s = now.start_s
         if (hold_s := self._hold_monotonic_s - self._start_monotonic_s - self._uptime_s) > 0:
-            end_s, reserved_s = max(end_s, now.time_s + hold_s), None
+            end_s, reserved_s, self.is_lagging = max(end_s, now.time_s + hold_s), None, True
         row_start_s = self._select_row_start_s(now)
         row_s = max(row_start_s, self._row_s * self._is_over)
         if reserved_s is not None and (self._is_over or now.time_s >= end_s):
