@@ -24,11 +24,12 @@ Four details were not obvious.
   that the process had passed on arrival. A replay selects the same instant, or an earlier one that has passed, and the row survives a crash.
 - **A pause leaves a gap in those ranges.** A first version forgot everything before a pause, so a host that stalled for 4 s made its producer's
   whole backlog late. Only rows with an instant in the gap can have been shared by a memory image's original.
-- **A clean stop is such a gap too.** At first every restart made a lagging producer's backlog late. The checkpoint now has the ranges. In the ledger they
+- **A quick clean restart keeps the ranges.** At first every restart made a lagging producer's backlog late. The checkpoint now has the ranges. In the ledger they
   would be unsafe, because a ledger can outlive the claims that justify them. Only a start after a clean stop reads them: rows decide when the other checkpoints
-  are made, and when a batch is logged. A quick restart leaves no gap. `disk-rollback-stop` restores the image of a stop, and the checker reports a learner that ignores the gap.
+  are made, and when a batch is logged. A first version also kept them after a longer downtime, as a gap. A review showed that a lost id with an earlier time
+  then entered again, which 0.5.0 prevented. Only a neighbor shows that a start was quick, so a backlog that arrives before the first one is late. `disk-rollback-stop` restores the image of a stop, and the checker reports a learner that ignores the downtime.
 
-That change had a leak, which a tester found. A lost process shared a report before its transaction's later instant, and the restored image gave the id that instant
+Gaps had another leak, which a tester found. A lost process shared a report before its transaction's later instant, and the restored image gave the id that instant
 as a labelled row. Denying labelled rows the earlier ranges would have cost the main job its backlog. The stored transaction now has a one-byte bound of its instant, and its report waits for that.
 
 The first version also derived the index of the instant from a logarithm alone. Rounding made 1 row of 9.6 million late on real processes.

@@ -11,7 +11,6 @@ from meshwell.config import ShareDelays
 from meshwell.features import LabelCode
 from tests.core.network import GENESIS_TIME_S, Network
 from tests.core.test_later_instants import IDS
-from tests.core.test_outages import stop_learner
 from tests.core.test_sharing import DAY_S, remove_fence, skip_time
 
 LABELLED, TRANSACTION, REPORT = LabelCode.FRAUD, LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT
@@ -270,24 +269,24 @@ def test_transaction_on_a_disk_that_was_offline_at_its_instant_admits_no_report(
 @pytest.mark.parametrize("is_report_first", [False, True])
 @pytest.mark.parametrize("lost_round_count", [25, 60])
 def test_report_waits_for_the_later_instant_of_its_transaction(
-    network, lost_round_count, is_report_first
+    tmp_path, lost_round_count, is_report_first
 ):
-    rows = network.create_rows(IDS, 0, TRANSACTION)
-    network.run_rounds(600)
-    stop_learner(network)
-    image = network.copy_disk(0)
-    network.start_learner(0)
-    batches = [rows, network.create_rows(IDS, -1, REPORT)]
+    """The original runs on, while its memory image is paused."""
+    original, image = networks = [Network(tmp_path / name, 2, False) for name in ("a", "b")]
+    for network in networks:
+        network.run_rounds(660)
+    rows = original.create_rows(IDS, -120, TRANSACTION)
+    batches = [rows, original.create_rows(IDS, -1, REPORT)]
     for batch in batches[:: -1 if is_report_first else 1]:
-        network.send_rows(batch)
-    network.run_rounds(lost_round_count)
-    network.replace_disk(0, image)
+        original.send_rows(batch)
+    original.run_rounds(lost_round_count)
+    image.time_s = original.time_s
+    image.run_rounds(20)
     rows.labels[:] = LABELLED
-    network.send_rows(rows)
-    network.run_rounds(250)
-    labelled_ids = {row_id for row_id, label in network.shared_rows if label == LABELLED}
-    assert labelled_ids
-    assert all(list_shared_labels(network, row_id) == [LABELLED] for row_id in labelled_ids)
+    image.send_rows(rows)
+    image.run_rounds(250)
+    assert image.shared_rows
+    assert not dict(image.shared_rows).keys() & dict(original.shared_rows).keys()
 
 
 @pytest.mark.parametrize("lateness_s", [0, 400])

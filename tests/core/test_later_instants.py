@@ -20,6 +20,11 @@ def create_old_rows(network, min_lateness_s, max_lateness_s, label=0):
     return network.create_rows(IDS, offsets_s, label)
 
 
+def wait_for_agreed_time(network):
+    while not network.learners[0]._control._time.is_agreed:
+        network.run_rounds(1)
+
+
 def assert_shared_once(network):
     shared_ids = list_shared_ids(network)
     assert shared_ids == sorted(set(shared_ids))
@@ -222,6 +227,7 @@ def test_backlog_of_a_producer_is_shared_after_quick_restarts(
         stop_learner(network)
         network.run_rounds(25)
         network.start_learner(0, delay_s=20)
+    wait_for_agreed_time(network)
     network.run_rounds(start_round_count)
     assert network.send_rows(rows) == (len(IDS), 0, 0, 0)
     network.run_rounds(350)
@@ -230,9 +236,9 @@ def test_backlog_of_a_producer_is_shared_after_quick_restarts(
 
 @pytest.mark.parametrize("start_round_count", [0, 40])
 @pytest.mark.parametrize("lost_round_count", [20, 60])
-@pytest.mark.parametrize("delay_s", [DELAY_S, 0, 10])
+@pytest.mark.parametrize(("delay_s", "shift_s"), [(DELAY_S, 0), (DELAY_S, -5), (0, 0), (10, 0)])
 def test_image_of_a_stopped_learner_repeats_no_row_of_a_backlog(
-    tmp_path, delay_s, lost_round_count, start_round_count
+    tmp_path, delay_s, shift_s, lost_round_count, start_round_count
 ):
     network = Network(tmp_path, 2)
     network.run_rounds(600)
@@ -242,11 +248,12 @@ def test_image_of_a_stopped_learner_repeats_no_row_of_a_backlog(
     stop_learner(network)
     image = network.copy_disk(0)
     network.start_learner(0)
-    network.send_rows(rows)
+    wait_for_agreed_time(network)
+    assert network.send_rows(rows)[0] == len(IDS) / 2
     network.run_rounds(lost_round_count)
     network.replace_disk(0, image, delay_s=delay_s)
     network.run_rounds(start_round_count)
-    scheduled_count = network.send_rows(rows)[0]
+    rows.event_times += shift_s
+    network.send_rows(rows)
     network.run_rounds(250)
     assert_shared_once(network)
-    assert scheduled_count or delay_s != DELAY_S

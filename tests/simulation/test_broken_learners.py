@@ -117,8 +117,7 @@ def test_watermark_that_trusts_the_disk(expect_violation):
 @pytest.mark.parametrize("scenario", ["disk-rollback-late", "disk-rollback-stop"])
 def test_later_instant_for_a_time_that_another_process_passed(expect_violation, scenario, seed):
     def ignore_other_processes(select_instants, times_s, id_hashes, passed_times_s):
-        after_s = min(passed_times_s) if scenario == "disk-rollback-stop" else 0.0  # only the gaps
-        return select_instants(times_s, id_hashes, (after_s, max(passed_times_s)))
+        return select_instants(times_s, id_hashes, (0.0, max(passed_times_s)))
 
     settings = SimulationSettings(
         4, seed=seed, faults=scenario, fault_start_round=20, fault_round_count=120
