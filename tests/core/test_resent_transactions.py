@@ -129,6 +129,20 @@ def test_resend_after_an_upgrade_fills_the_store_and_the_sample(
 
 
 @pytest.mark.parametrize("day_count", [0, 10])
+def test_resend_with_ids_replaces_the_transactions_that_had_none(network, day_count):
+    rows = create_transactions(IDS, time_s := network.now.wall_s)
+    rows.id_hashes = np.zeros(len(IDS), np.uint64)
+    send_batch(network, rows)
+    skip_days(network, day_count)
+    upgrade_learner(network)
+    send_batch(network, create_transactions(IDS, time_s), is_local_only=True)
+    state = network.learners[0]._logged
+    state.local_model.refit_model(state.snapshot)
+    expected_keys = compute_keys(np.array(IDS, np.uint64))
+    assert sorted(state.local_model._sample["key"]) == sorted(expected_keys)
+
+
+@pytest.mark.parametrize("day_count", [0, 10])
 def test_resend_fills_the_store_once_late_reports_are_enabled(network, day_count):
     restart_learner(network, has_late_reports=False)
     network.run_rounds(60)

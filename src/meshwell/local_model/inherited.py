@@ -166,7 +166,9 @@ class InheritedRowIndex:
     """Finds the inherited rows that new rows repeat, by their time and features."""
 
     def __init__(self, rows: Rows) -> None:
-        rows = rows[(rows["flags"] & INHERITED > 0) & (rows["key"] & 1 == 0)]
+        # Only earlier releases accepted transactions without ids.
+        is_inherited = (rows["flags"] & INHERITED > 0) | (rows["code"] == LabelCode.TRANSACTION)
+        rows = rows[is_inherited & (rows["key"] & 1 == 0) & (rows["rate"] > 0)]
         times = np.where(rows["flags"] & UNTIMED, 0, rows["time_s"])
         hashes, indexes, counts = np.unique(
             hash_contents(rows["indexes"], times) ^ find_frauds(rows["code"]),
