@@ -53,6 +53,9 @@ def test_restart_stops_the_run_instead_of_fencing_its_other_rows(driver, cluster
 
 def test_advice_omits_the_option_that_was_given(driver):
     [row] = create_rows(driver, 1, offset_s=-90 * 86_400)
+    driver.ingest_text(
+        format_csv([row | {"is_fraud": None}]), "--kind", "transactions", "--unfence"
+    )
     report = row | {"is_fraud": 1, "reported_at": row["event_time"] + 70 * 86_400}
     driver.ingest_text(format_csv([report]), "--kind", "fraud_reports", "--unfence")
     assert get_sharing_counts(driver) == (0, 0, 1, 0)

@@ -10,6 +10,7 @@ from meshwell.core import Learner, LearnerSettings, LearnerStore
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.publisher import SnapshotPublisher
 from meshwell.core.records import BatchRecord
+from meshwell.core.report_join import ReportJoin
 from meshwell.core.round_numbers import RoundNumbers
 from meshwell.gossip import decode_frame, decode_release, encode_frame, encode_release
 from meshwell.learning import SharedModel, served_model
@@ -251,7 +252,8 @@ def test_checkpointed_local_model_is_not_loaded(expect_violation):
     expect_violation("P4", "local model's row", LocalModel, "__init__", drop_state, stop)
 
 
-def test_resent_rows_train_the_local_model_again(expect_violation):
+def test_resent_rows_train_the_local_model_again(expect_violation, monkeypatch):
+    monkeypatch.setattr(ReportJoin, "is_lookup_needed", lambda *_: False)  # It also finds a copy.
     flags = dict.fromkeys(id_rules.SEEN_FLAGS, 0)
     resend = faults.Resend(members=[0], start_round=9, age_rounds=5)
     expect_violation("P4", "local model's row", id_rules, "SEEN_FLAGS", flags, resend)

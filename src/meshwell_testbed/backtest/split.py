@@ -74,7 +74,10 @@ class SplitHistory:
         ids = np.zeros(len(times), np.uint64)
         if history_reports := self._history.reports:
             ids[:] = 1 + np.append(np.arange(len(self.members)), history_reports.rows)
-        batch = EncodedBatch(self._batch.indexes, self._batch.labels, ids, self._batch.event_times)
+        rows = self._batch
+        batch = EncodedBatch(
+            rows.indexes, rows.labels, ids, rows.event_times, rows.transaction_times
+        )
         return RowSchedule(batch, self._row_members, rounds, clock.round_count)
 
 
