@@ -73,13 +73,14 @@ Scripts that drove real learners then gave these mean scores over the fraud rate
 A pair is for rows without and with the extra column. All cases have one cause: frauds and controls
 got their features from different sources. Three rules replaced the gap.
 
-- **A report without a stored transaction needs evidence.** The id memory must have a transaction
-  with its id and fingerprint. That covers 7 days of transactions and 60 of labelled rows. One changed
-  report in 255 passes, which I took for harmless. But those are then the only frauds: 7 of 2,021 raised
-  the scores of rows with their extra column 180 times. So the local model also leaves out such a report
-  if one of its values has an exact count of 0, and a resent transaction replaces it in the store.
-  The local sample would cover more days, but other rows decide what it holds,
-  which the proof forbids, and it has too few of the frauds' transactions.
+- **A report without a stored transaction waits.** I first let it count if the id memory had a transaction
+  with its id and one-byte fingerprint. One changed report in 255 passes, which I took for harmless. But those
+  are then the only frauds: 7 of 2,021 raised the scores of rows with their extra column 180 times.
+  Leaving out reports with a value that no transaction had was not enough. If the feed lacks a column in 1% of its
+  rows and the dispute file in all, 24 of 2,021 pass, and the two kinds of rows score 0.02 and 28 times the rate.
+  Most of the 24 are true matches, so no wider fingerprint helps: any check of features selects the frauds by their features.
+  The check covered only 7 days of transactions, so the resend was needed anyway, and I deleted it.
+  The cost: retractions wait too, and a member of 0.3.0 must resend its earlier reports as well (gain share 0.86; 0.71 to 0.74 without them).
 - **A repeated row takes the stored features.** "The last copy wins" needs no lookup, but a resend or
   label of only the frauds then changes only them. "The first copy wins" inside the store's merges
   needs none either, but cannot tell the sample when the store lacked the first copy. So the writing

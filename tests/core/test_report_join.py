@@ -301,7 +301,7 @@ def test_member_without_late_reports_stores_only_unlabelled_transactions(network
     assert send_batch(network, create_reports([1, 100], time_s)).unmatched_row_count == 1
 
 
-def test_report_with_features_counts_for_a_remembered_transaction(network, trained_reports):
+def test_report_of_an_unstored_labelled_row_waits_for_its_resend(network, trained_reports):
     restart_learner(network, has_late_reports=False)
     old_s = network.now.wall_s
     send_batch(network, create_transactions([1, 2], old_s, LabelCode.LEGITIMATE))
@@ -313,7 +313,9 @@ def test_report_with_features_counts_for_a_remembered_transaction(network, train
     send_batch(network, create_reports([3], new_s, event_time_s=new_s))
     assert count_reports(network) == (0, 3)
     send_batch(network, create_reports([1], new_s, event_time_s=old_s))
-    send_batch(network, create_transactions([2], old_s, LabelCode.LEGITIMATE), is_local_only=True)
+    assert count_reports(network) == (0, 3)
+    rows = create_transactions([1, 2], old_s, LabelCode.LEGITIMATE)
+    send_batch(network, rows, is_local_only=True)
     assert count_reports(network) == (2, 1)
     restart_learner(network)
     assert send_batch(network, create_reports([1, 2], new_s, RETRACTION)).unmatched_row_count == 0

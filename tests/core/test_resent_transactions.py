@@ -9,10 +9,10 @@ from meshwell.core import BatchRequest, WriteQueue
 from meshwell.core.report_join import JoinState
 from meshwell.features import LabelCode
 from meshwell.local_model.sample import compute_keys, find_frauds
-from meshwell.privacy.id_memory import compute_fingerprints
 from meshwell.storage import transaction_store
 from tests.core.network import Network
 from tests.core.test_changed_kinds import send_row
+from tests.core.test_open_sharing_bugs import mark_open_bug
 from tests.core.test_report_join import (
     DAY_S,
     INDEXES,
@@ -157,45 +157,70 @@ def test_resend_fills_the_store_once_late_reports_are_enabled(network, day_count
 
 @pytest.mark.parametrize("lead_s", [0, 3_600])
 @pytest.mark.parametrize("has_time", [False, True])
-def test_report_after_an_upgrade_counts_only_with_its_transactions_features(
-    network, has_time, lead_s
-):
+def test_report_after_an_upgrade_waits_whatever_its_features(network, has_time, lead_s):
     time_s = network.now.wall_s + lead_s
     send_batch(network, create_transactions(IDS, time_s))
     upgrade_learner(network)
     reports = create_reports([1, 2, 3, 4, 301, 302], time_s + 1, event_time_s=time_s)
     reports.indexes[[0, 2]] = OTHER_INDEXES[[1, 3]]
     reports.transaction_times += 0 if has_time else math.nan
-    assert send_batch(network, reports).unmatched_row_count == 4
-    assert send_batch(network, create_reports([4], time_s + 2, RETRACTION)).unmatched_row_count == 0
-    check_sample(network, INDEXES, [2])
+    assert send_batch(network, reports).unmatched_row_count == 6
+    assert send_batch(network, create_reports([4], time_s + 2, RETRACTION)).unmatched_row_count == 1
+    check_sample(network, INDEXES, [])
     send_batch(network, create_transactions(IDS, time_s), is_local_only=True)
     assert count_reports(network)[1] == 2
     check_sample(network, INDEXES, [1, 2, 3])
 
 
-@pytest.mark.parametrize("is_value_new", [False, True])
-def test_report_with_a_false_fingerprint_gives_way_to_its_transaction(network, is_value_new):
+def resend_unstored_rows(network, day_count):
+    """With `has_late_reports` false, assert that reports wait for the resend of their rows."""
+    restart_learner(network, has_late_reports=False)
+    network.run_rounds(60)
+    rows = create_transactions(IDS, time_s := network.now.wall_s, LabelCode.LEGITIMATE)
+    send_batch(network, rows)
+    skip_days(network, day_count)
+    reports = create_reports(FRAUD_IDS, time_s + 1, event_time_s=time_s)
+    reports.indexes[::2] = OTHER_INDEXES[FRAUD_IDS[::2]]
+    send_batch(network, reports)
+    assert count_reports(network) == (0, len(FRAUD_IDS))
+    send_batch(network, rows, is_local_only=True)
+    assert count_reports(network) == (len(FRAUD_IDS), 0)
+
+
+def test_report_joins_a_resent_row_whose_id_has_expired(network):
+    resend_unstored_rows(network, 10)
+
+
+@pytest.mark.parametrize(
+    "day_count", [0, pytest.param(10, marks=mark_open_bug("an expired id is counted again"))]
+)
+def test_resent_row_counts_once_without_late_reports(network, day_count):
+    resend_unstored_rows(network, day_count)
+    check_sample(network, INDEXES)
+
+
+@mark_open_bug("the first stored copy replaces the features of the frauds only")
+@pytest.mark.parametrize("is_labelled", [False, True])
+def test_changed_copies_of_only_the_unstored_frauds_keep_the_first_features(network, is_labelled):
     send_batch(network, create_transactions(IDS, time_s := network.now.wall_s))
     upgrade_learner(network)
-    candidates = INDEXES[
-        np.random.default_rng(0).choice(IDS, INDEXES.shape * np.array([20, 1])),
-        range(INDEXES.shape[1]),
-    ]
-    if is_value_new:
-        candidates[:, -1] = min(set(INDEXES[:, -1]) - set(INDEXES[IDS, -1]))
-    fingerprints = compute_fingerprints(candidates.tobytes(), len(candidates))
-    report = create_reports([1], time_s + 1, event_time_s=time_s)
-    report.indexes[0] = candidates[
-        fingerprints.index(compute_fingerprints(INDEXES[1].tobytes(), 1))
-    ]
-    send_batch(network, report)
-    for has_checkpoint in (False, True):
-        restart_learner(network, has_checkpoint)
-        assert count_reports(network) == (not is_value_new, is_value_new)
-    send_batch(network, create_transactions(IDS, time_s), is_local_only=True)
-    assert count_reports(network) == (1, 0)
-    check_sample(network, INDEXES, [1])
+    label = LabelCode.FRAUD if is_labelled else TRANSACTION
+    rows = change_features(create_transactions(FRAUD_IDS, time_s, label))
+    send_batch(network, rows, is_local_only=True)
+    if not is_labelled:
+        send_batch(network, create_reports(FRAUD_IDS, time_s + 1))
+    check_sample(network, INDEXES)
+
+
+@pytest.mark.parametrize(
+    "day_count", [0, pytest.param(10, marks=mark_open_bug("it may repeat an expired id"))]
+)
+def test_new_row_from_before_an_upgrade_is_counted(network, day_count):
+    send_batch(network, create_transactions(IDS[:-1], time_s := network.now.wall_s))
+    skip_days(network, day_count)
+    upgrade_learner(network)
+    send_batch(network, create_transactions(IDS[-1:], time_s), is_local_only=True)
+    check_sample(network, INDEXES, [])
 
 
 @pytest.mark.parametrize("cause", ["expired_id", "no_late_reports"])

@@ -19,8 +19,8 @@ def member(tmp_path):
     group.close()
 
 
-@pytest.mark.parametrize("remedy", ["transactions", "features"])
-def test_dispute_of_an_earlier_transaction_waits_for_either_remedy(member, remedy):
+@pytest.mark.parametrize("has_features", [False, True])
+def test_dispute_of_an_earlier_transaction_waits_for_its_resend(member, has_features):
     def send_reports(sequence, rows):
         arguments = "disputes", sequence, rows, None, False, RowKind.FRAUD_REPORTS
         member.call_api("put_batch", *arguments)
@@ -29,14 +29,13 @@ def test_dispute_of_an_earlier_transaction_waits_for_either_remedy(member, remed
     wait_until(member.get_status)
     old_status = member.get_status()
     reports = [{"transaction_id": f"t{index}", "reported_at": time.time()} for index in OLD_IDS]
+    if has_features:
+        pairs = zip(generate_rows(len(TIMED_BATCHES[0][1])), reports, strict=False)
+        reports = [row | report | {"is_fraud": 1} for row, report in pairs]
     send_reports(0, reports)
     status = member.get_status()
     assert status["unmatched_report_count"] == len(OLD_IDS)
     assert status["fraud_report_count"] == old_status["fraud_report_count"]
-    if remedy == "transactions":
-        send_timed_batch(member, "resend", RowKind.TRANSACTIONS, OLD_IDS)
-    else:
-        pairs = zip(generate_rows(len(TIMED_BATCHES[0][1])), reports, strict=False)
-        send_reports(1, [row | report | {"is_fraud": 1} for row, report in pairs])
+    send_timed_batch(member, "resend", RowKind.TRANSACTIONS, OLD_IDS)
     wait_until(lambda: member.get_status()["unmatched_report_count"] == 0)
     assert member.get_status()["fraud_report_count"] > old_status["fraud_report_count"]

@@ -80,7 +80,7 @@ class Member:
         return self
 
     def send_batch(self, batch, arrival_s):
-        join_batch(self.join, batch, arrival_s, self.train_rows, self.id_flags)
+        join_batch(self.join, batch, arrival_s, self.train_rows)
 
     def train_rows(self, batch, arrival_s):
         ids = batch.id_hashes.tolist()

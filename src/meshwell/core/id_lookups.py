@@ -4,7 +4,6 @@ It runs on the writing thread, just before the write, so that a replay reads no 
 """
 
 from collections.abc import Callable, Sequence
-from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,9 +12,8 @@ from meshwell.arrays import BoolArray, ByteArray
 from meshwell.core.logged_state import FRAUD_REPORT, BatchProgress
 from meshwell.core.records import BatchRecord
 from meshwell.core.report_join import ReportJoin, get_day
-from meshwell.privacy.id_memory import MAX_DAY, IdMemory, compute_fingerprints
+from meshwell.privacy.id_memory import MAX_DAY, IdMemory
 from meshwell.privacy.id_retention import SHORT_RETENTION_S
-from meshwell.privacy.id_rules import TRANSACTION_TRAINED
 from meshwell.storage.transaction_segments import Rows
 
 
@@ -37,31 +35,10 @@ def look_up_ids(
             )
             batch.rows = replace(batch.rows, id_hashes=record.id_hashes)
         record.stored_id_values = read_values(record.id_hashes)
-        if batch.unverified_reports:
-            _verify_reports(ids, batch)
-            record.stored_id_values = read_values(record.id_hashes)
-        elif record.labels and record.labels[0] < FRAUD_REPORT:
+        if record.labels and record.labels[0] < FRAUD_REPORT:
             transaction_batches.append(batch)
     if any(join.is_lookup_needed(batch.rows) for batch in transaction_batches):
         _find_repeated_rows(ids, join, transaction_batches)
-
-
-def _verify_reports(ids: IdMemory, batch: BatchProgress) -> None:
-    """Make each unverified report wait, unless its transaction came with the same features."""
-    record, row_count = batch.record, batch.rows.row_count
-    indexes = list(batch.unverified_reports)
-    flags, fingerprints = _find_payloads(ids, record)
-    own_fingerprints = np.frombuffer(compute_fingerprints(record.indexes, row_count), np.uint8)
-    is_unmatched = (flags & TRANSACTION_TRAINED == 0) | (fingerprints != own_fingerprints)
-    unmatched_reports = compress(batch.unverified_reports.values(), is_unmatched[indexes])
-    record.waiting_reports = [*record.waiting_reports, *unmatched_reports]
-    is_kept = np.ones(row_count, bool)
-    is_kept[indexes] = ~is_unmatched[indexes]
-    record.verified_row_indexes = (is_kept.cumsum() - 1)[indexes][is_kept[indexes]].tolist()
-    batch.rows = rows = batch.rows.unpack_columns().select_rows(is_kept).pack_columns()
-    record.indexes, record.labels, record.id_hashes = rows.indexes, rows.labels, rows.id_hashes
-    record.transaction_times, record.report_times = rows.transaction_times, rows.event_times
-    record.share_times = np.frombuffer(record.share_times)[is_kept].tobytes()
 
 
 def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[BatchProgress]) -> None:
@@ -70,7 +47,7 @@ def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[Batch
     rows = np.frombuffer(b"".join(item.tobytes() for item in all_rows), join.dtype)
     sizes = list(map(len, all_rows))
     id_hashes = np.frombuffer(b"".join(batch.record.id_hashes for batch in batches), np.uint64)
-    is_known = np.concatenate([_find_payloads(ids, batch.record)[0] for batch in batches]) > 0
+    is_known = np.concatenate([_find_flags(ids, batch.record) for batch in batches]) > 0
     # A row of an unknown id can only repeat one that arrived before the ids' retention.
     limits_s = np.repeat([batch.record.expiry_limit_s for batch in batches], sizes)
     limits_s -= SHORT_RETENTION_S
@@ -87,8 +64,8 @@ def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[Batch
         batch.record.repeated_rows = indexes.astype("<u4").tobytes(), found_rows[indexes].tobytes()
 
 
-def _find_payloads(ids: IdMemory, record: BatchRecord) -> ByteArray:
-    return ids.find_payloads(record.id_hashes, record.stored_id_values, record.expiry_limit_s)
+def _find_flags(ids: IdMemory, record: BatchRecord) -> ByteArray:
+    return ids.find_flags(record.id_hashes, record.stored_id_values, record.expiry_limit_s)
 
 
 def _copy_earlier_rows(rows: Rows, is_stored: BoolArray, first_rows: Rows) -> None:

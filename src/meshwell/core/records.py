@@ -38,7 +38,6 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     passed_times_s: tuple[UnixTime, ...] = (0.0, 0.0)
     # As in `JoinResult`. The rows above are the joined ones, so that a replay reads no segment.
     waiting_reports: Sequence[Report] = ()
-    verified_row_indexes: Sequence[int] = ()  # of reports whose features are their transactions'
     # The uint32 indexes of the rows whose ids the transaction store has, and its rows for them.
     # None if the ids were not looked up. Set just before the write.
     repeated_rows: tuple[bytes, bytes] | None = None
@@ -118,7 +117,6 @@ def encode_log_record(record: msgspec.Struct) -> bytes:
         record.id_times,
         record.passed_times_s,
         record.waiting_reports,
-        record.verified_row_indexes,
         record.repeated_rows,
     )
     return encode_record(packed)

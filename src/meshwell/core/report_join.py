@@ -73,8 +73,6 @@ class JoinResult(NamedTuple):
     own_report_times: bytes  # the reports' times for the scheduler
     # For a producer's batch, the reports that have no transaction. Otherwise, those of `rows`.
     reports: list[Report]
-    # By index in `rows`, those that have their own features. Each waits unless the ids confirm it.
-    unverified_reports: dict[int, Report]
 
 
 class StoredRows(NamedTuple):
@@ -175,9 +173,9 @@ class ReportJoin:
         return self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
 
     def find_rows(self, id_hashes: KeyArray, last_day: int) -> Rows:
-        """As `TransactionStore.find_rows`, with the day 0 for an expired row or a report."""
+        """As `TransactionStore.find_rows`, with the day 0 for an expired row."""
         rows = self.store.find_rows(id_hashes, last_day)
-        rows["day"] *= (rows["day"] >= self._first_day) & ~rows["is_report"]
+        rows["day"] *= rows["day"] >= self._first_day
         return rows
 
     def add_transactions(
@@ -235,16 +233,6 @@ class ReportJoin:
         replacements = batch.select_rows(is_kept) if is_kept.any() else None
         return StoredRows(rows, training_labels, replacements)
 
-    def add_verified_reports(self, reports: EncodedBatch, arrival_s: float) -> None:
-        """Store reports that have their transactions' fingerprints, until those are resent."""
-        stored_rows = self.store.create_rows(
-            reports.id_hashes, reports.transaction_times, reports.indexes, get_day(arrival_s)
-        )
-        is_unstored = self._fill_times(reports, arrival_s) > self._store_start_s
-        stored_rows["instant_index"][is_unstored], stored_rows["is_report"] = NO_INSTANT, True
-        self._release_reports(reports.id_hashes.tolist(), stored_rows)
-        self.store.add_rows(stored_rows)
-
     def add_waiting_reports(self, reports: Sequence[Report]) -> None:
         for report in reports:
             id_reports = self._waiting.setdefault(report.id_hash, {})
@@ -299,8 +287,7 @@ class ReportJoin:
         found_rows = found_rows[:row_count]
         is_found = found_rows["day"] >= self._first_day
         is_unmatched = ~is_found & (batch.id_hashes != 0)
-        is_unverified = is_unmatched & batch.indexes.any(axis=1)
-        is_joined = ~is_unmatched | is_unverified
+        is_joined = ~is_unmatched
         times_s = np.where(is_found, found_rows["time_s"], batch.transaction_times)
         rows = EncodedBatch(
             np.where(is_found[:, None], found_rows["indexes"], batch.indexes),
@@ -310,11 +297,10 @@ class ReportJoin:
             times_s,
         )
         own_times_s = np.where(times_s >= 0, times_s, batch.transaction_times)
-        is_unstored = is_unverified & (self._fill_times(batch, arrival_s) > self._store_start_s)
         found_rows["instant_index"] *= is_found  # An expired row may still be in a segment.
-        own_times_s[is_unstored | (found_rows["instant_index"] == NO_INSTANT)] = MISSED_TIME_S
+        own_times_s[found_rows["instant_index"] == NO_INSTANT] = MISSED_TIME_S
         unmatched = batch.select_rows(is_unmatched)
-        all_reports = map(
+        unmatched_reports = map(
             Report,
             unmatched.id_hashes.tolist(),
             [None if math.isnan(time_s) else time_s for time_s in unmatched.event_times.tolist()],
@@ -324,15 +310,11 @@ class ReportJoin:
             compress(earlier_hashes, is_unmatched),
             repeat(declaration_id),
         )
-        unmatched_reports = list(all_reports)
-        unverified_indexes = np.flatnonzero(is_unverified[is_joined]).tolist()
-        unverified_reports = compress(unmatched_reports, is_unverified[is_unmatched])
         return JoinResult(
             _pack_rows(rows.select_rows(is_joined), list(compress(earlier_hashes, is_joined))),
             own_times_s[is_joined].tobytes(),
             _postpone_reports(batch.event_times, found_rows)[is_joined].tobytes(),
-            list(compress(unmatched_reports, ~is_unverified[is_unmatched])),
-            dict(zip(unverified_indexes, unverified_reports, strict=True)),
+            list(unmatched_reports),
         )
 
     def list_released_reports(self) -> list[JoinResult]:
@@ -356,11 +338,6 @@ class ReportJoin:
         reports, transactions = self._list_waiting_reports(), self._arrived_transactions.copy()
         until_s = self._unstored_until_s if self._has_late_reports else None
         return JoinState(until_s, store, reports, transactions, self._store_start_s), obsolete_ids
-
-    def _fill_times(self, reports: EncodedBatch, arrival_s: float) -> Float64Array:
-        """Return the transactions' times, with the start of the horizon for a missing one."""
-        times_s = reports.transaction_times
-        return np.where(np.isnan(times_s), arrival_s - self._horizon_day_count * DAY_S, times_s)
 
     def _list_waiting_reports(self) -> list[Report]:
         return [report for reports in self._waiting.values() for report in reports.values()]
@@ -390,5 +367,4 @@ class ReportJoin:
             np.select([is_missed, times_s >= 0], [MISSED_TIME_S, times_s], np.nan).tobytes(),
             _postpone_reports(rows.event_times, transactions).tobytes(),
             reports,
-            {},
         )

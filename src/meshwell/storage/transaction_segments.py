@@ -30,11 +30,10 @@ def create_transaction_dtype(field_count: int) -> np.dtype[np.void]:
     """`day` is that of the row's arrival, since 1970. It is 0 in a row that was not found.
 
     `instant_index` bounds the instant that the row got, or shows that it got none.
-    With `is_report`, the features and time are those of a report about an unstored transaction.
     """
     indexes = "indexes", "<u2", (field_count,)
     columns = ("key", "<u8"), ("time_s", "<f8"), ("day", "<u2"), ("instant_index", "u1")
-    return np.dtype([*columns, ("is_report", "?"), indexes])
+    return np.dtype([*columns, indexes])
 
 
 def sort_rows(rows: Rows) -> Rows:
