@@ -48,5 +48,34 @@ expected failure in `tests/learning/test_report_pulses.py`). Longer windows of a
 
 Weekly files whose reports have their own times needed no spread, and now wait three days longer.
 
-**A possible regression.** With the default delay, the study's snapshot has 0.261 on seed 0, where release 0.5.0 had 0.349. It is one run, on a build with other changes too, and was not traced. The surrogate went from
-0.541 to 0.534 on six seeds. The first suspect is the scale's higher least slope.
+## The cost with default settings
+
+The fixes lower the gain share of `meshwell study production`, whose reports were already spread over a day. This regression is open.
+Figures are single simulations of the first row's snapshot. Those in parentheses are for one member's weights at a fixed scale of 0.8, which separates training from the scale.
+
+| Seed | 0 | 1 | 2 |
+| --- | --- | --- | --- |
+| Release 0.5.0 | 0.349 (0.411) | 0.535 (0.546) | 0.522 (0.546) |
+| With the fixes | 0.261 (0.299) | 0.510 (0.520) | 0.509 (0.529) |
+
+With outages, seed 0 fell from 0.274 to 0.243. The weights are also published later: on day 30 their scale was 0.44 to 0.50, and is now 0. Both builds schedule and share exactly the same numbers of transactions and reports on all three seeds, so the report join is not a cause.
+
+| Reverted, on seed 0 | Gain share |
+| --- | --- |
+| Muted links and agreed alarms; no link was muted in any run | 0.275 (0.320) |
+| The [changes for idle periods](uneven-volume.md) | 0.251 (0.339) |
+| The least slope, to 0.76 | 0.288 (0.299) |
+| The longer windows | 0.177 (0.328) |
+| The linear intercept | 0.257 (0.370) |
+| The longer windows, the linear intercept and the check of the labels | 0.248 (0.381) |
+| Those three and the least slope | 0.327 (0.381) |
+
+The first two rows suggest that any change of the noise moves a run by about 0.02. Two causes exceed that:
+
+- **The least slope** lowers the scale. It costs 0.03 with the longer windows, and 0.08 without them, because they raise the slope. The surrogate had predicted 0.009.
+- **The averaging**, mostly the linear intercept, lowers the level. From day 60, at the fixed scale, the mean score over the fraud rate is 0.73, 0.93 and 0.95 on the three seeds.
+  Release 0.5.0 has 1.04 on seeds 1 and 2, and seed 0 has 0.80 without the averaging. Seed 0 loses most because its scores were already too low. With the level corrected in hindsight,
+  the weights of seeds 1 and 2 still gain 4% and 3% less.
+
+Neither was reverted: the least slope keeps fast drift above the declared rate, and the averaging prevents gain shares of -1 with reports in office hours.
+An untested remedy is to average only when the reports do arrive in pulses, which the intercept's short windows can measure.

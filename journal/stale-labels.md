@@ -22,7 +22,7 @@ The slope of the weights on their copy of one delay earlier, weighted by rows, f
 
 Wrong guess: that the slope is the scale. Delays overlap and the filter has a memory, so weights without any
 persistence have a slope of 0.6, at every alliance size tried. Half the lag separated the cases less. Weights by
-variance, or common parameters alone, separated them no better. The scale rises from 0 at 0.76 to 1 at 0.95. An
+variance, or common parameters alone, separated them no better. The scale rose from 0 at 0.76 ([now 0.8](report-pulses.md)) to 1 at 0.95. An
 end at 1.0 lost 0.035 with slow drift, and one at 0.88 gained nothing.
 
 No evidence exists before two delays have passed, and the floor was already broken on day 14. What has been
