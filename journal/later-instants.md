@@ -21,7 +21,7 @@ Four details were not obvious.
 
 - **The series is added to the row's time, and is not a multiple of the delay.** Otherwise a changed delay would give a copy another series.
 - **The instant is selected once the batch is durable,** because the write is what an overload delays. So the log cannot hold it. It holds the ranges
-  that the process had passed on arrival. A replay selects the same instant, or an earlier one that has passed, and the row survives a crash.
+  that the process had passed on arrival. A replay selects the same instant, and the row survives a crash, unless that instant [passed during the write](#a-crash-after-a-slow-write).
 - **A pause leaves a gap in those ranges.** A first version forgot everything before a pause, so a host that stalled for 4 s made its producer's
   whole backlog late. Only rows with an instant in the gap can have been shared by a memory image's original.
 - **A quick clean restart keeps the ranges.** At first every restart made a lagging producer's backlog late. The checkpoint now has the ranges. In the ledger they
@@ -33,6 +33,16 @@ Gaps had another leak, which a tester found. A lost process shared a report befo
 as a labelled row. Denying labelled rows the earlier ranges would have cost the main job its backlog. The stored transaction now has a one-byte bound of its instant, and its report waits for that.
 
 The first version also derived the index of the instant from a logarithm alone. Rounding made 1 row of 9.6 million late on real processes.
+
+## A crash after a slow write
+
+If a row's instant passes during its write, the process selects a later one. After a crash before the next checkpoint, the replay selects the earlier one and finds the row late.
+The row is then neither shared nor counted: 74 of 200 rows after a write of 15 s, and 30 after one of 8 s. None is shared twice. This is open, and
+`test_crash_after_a_batch_write_counts_each_unshared_row` has the strict `xfail`. The log lacks the watermark after the write, so a replay cannot tell these rows from those that were
+shared after a fast write. Counting them all would exceed the stated overcount of 14 rounds. An extra `BacklogRecord` or checkpoint could hold the count, but one row would then cause a write that
+delays other batches and moves their instants. Neither was built. A count that is only appended to other writes moves no row, but misses a crash before the next one.
+
+The same cause lets a report precede its transaction, because it waits only for the transaction's instant on arrival. The proof had claimed the final instant.
 
 ## The density of the series
 

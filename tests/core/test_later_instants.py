@@ -257,3 +257,45 @@ def test_image_of_a_stopped_learner_repeats_no_row_of_a_backlog(
     network.send_rows(rows)
     network.run_rounds(250)
     assert_shared_once(network)
+
+
+UNCOUNTED_ROWS_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a replay lacks the watermark after a slow write"
+)
+
+
+@pytest.mark.parametrize(
+    ("write_round_count", "crash_round_count"),
+    [
+        (0, 5),
+        (0, 75),
+        (0, 200),
+        (75, 200),
+        pytest.param(40, 5, marks=UNCOUNTED_ROWS_MARK),
+        pytest.param(75, 5, marks=UNCOUNTED_ROWS_MARK),
+    ],
+)
+def test_crash_after_a_batch_write_counts_each_unshared_row(
+    tmp_path, write_round_count, crash_round_count
+):
+    network = Network(tmp_path, 2)
+    network.run_rounds(600)
+    learner, rows = network.learners[0], create_old_rows(network, 100, 110)
+    network.stalled_queues.add((0, WriteQueue.BATCH_LOG))
+    learner.submit_batch(BatchRequest("producer", 0, None, rows), lambda _: None)
+    write = learner.take_write(WriteQueue.BATCH_LOG)
+    network.run_rounds(write_round_count)
+    network.stores[0].execute_write(write)
+    learner.complete_write(write, None)
+    network.stalled_queues.clear()
+    network.run_rounds(max(0, crash_round_count - 14))
+    earlier_shared_count = len(network.shared_rows)
+    network.run_rounds(min(14, crash_round_count))
+    max_overcount = len(network.shared_rows) - earlier_shared_count
+    assert get_status(network).waiting_row_count + len(network.shared_rows) == len(IDS)
+    network.restart_learner(0)
+    network.run_rounds(300)
+    assert_shared_once(network)
+    status = get_status(network)
+    assert status.waiting_row_count == 0
+    assert 0 <= len(network.shared_rows) + status.skipped_row_count - len(IDS) <= max_overcount
