@@ -152,3 +152,25 @@ def test_watermarks_stand_still_while_the_ledger_says_so(network, clock_error_s)
     watermarks_s = gate.ledger.used_watermarks_s
     network.run_rounds(50)
     assert gate.ledger.used_watermarks_s == watermarks_s
+
+
+def test_image_from_the_wait_keeps_no_window_that_was_closable(network):
+    """Windows still close after a record of standing watermarks."""
+    network.run_rounds(100)
+    gate = network.learners[0]._gate
+    assert gate.ledger.durable.stop_times_s
+    hold_times_s = network.now.wall_s + np.arange(1, 61)
+    gate._mechanism._hold_times_s[1:61], gate._mechanism._sums[1:61] = hold_times_s, 1
+    network.learners[0].request_checkpoint()
+    network.execute_writes(0)
+    image = network.copy_disk(0)
+    network.run_rounds(55)
+    is_closable = hold_times_s <= gate._mechanism.time_s
+    network.replace_disk(0, image, delay_s=20)
+    network.start_learner(1)
+    while not network.learners[0]._control._time.is_agreed:
+        network.run_rounds(1)
+    is_kept = network.learners[0]._gate._mechanism._sums[1:61].any(axis=1)
+    assert is_kept.any()
+    assert is_closable.sum() >= 10
+    assert not (is_kept & is_closable).any()

@@ -133,7 +133,7 @@ def populate_member(member, neighbor, directory):
     send_timed_batch(member, "feed", *TIMED_BATCHES[2])
     rows = [{**row, "channel": f"c{i % 13}"} for i, row in enumerate(generate_rows(FILE_ROW_COUNT))]
     (directory / "rows.csv").write_text(format_csv(rows, lineterminator="\n"))
-    member.run("ingest", directory / "rows.csv")
+    member.run("ingest", directory / "rows.csv", "--allow-overlap")
     wait_until(lambda: member.call_api("is_ready") and member.get_status()["release_count"] > 10)
 
 
@@ -163,6 +163,8 @@ def generate_samples(group, directory):
     cards = (member.card_path, neighbor.card_path)
     options = "--features", directory / "features.toml", "--base-rate", 0.1, "--label-delay", 3_600
     group.apply_next_version(group.members, *cards, *options)
+    for item in (member, neighbor):
+        update_member_file(item.config_path, {"columns": {"channel": "shared"}})
     member.start([sys.executable, "-c", SMALL_SEGMENT_PROGRAM])
     neighbor.start()
     wait_for_full_mesh(member, neighbor)

@@ -158,7 +158,7 @@ def test_reports_of_earlier_rows_wait_and_then_count_as_without_the_upgrade(rele
     ("release", "is_new"),
     [
         *((release, True) for release in ("0.2.0", "0.3.0", "0.4.0")),
-        *(pytest.param(release, False, marks=FLOOD_MARK) for release in ("0.3.0", "0.4.0")),
+        *(pytest.param(item, False, marks=FLOOD_MARK) for item in ("0.2.0", "0.3.0", "0.4.0")),
     ],
 )
 def test_frauds_raise_a_terminal_after_the_upgrade(release, is_new):
