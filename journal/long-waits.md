@@ -51,3 +51,9 @@ supplies those clocks, but only in a record with a confirmed clock: a review sho
 | A warm-up of the whole shortest delay, 58 s by default | It would cover most reboots, but every start would share nothing for that long. Not measured. |
 
 **Tests.** `test_held_rows.py` in `tests/core` and `tests/simulation`. The checker reports a process that logs the record and does not wait.
+
+## Open: a second quick restart
+
+A backlog that has survived a crash is skipped, and counted, by another restart about 16 s after that crash, even a clean one (4 of 4 runs on real
+processes). `hold_rows` logs a bound for windows that is over 20 s ahead. Until then the next process does not log its own start, so the
+crashed process's record expires. An untried fix is to log the new start whenever only the windows' bound is ahead.

@@ -174,3 +174,20 @@ def test_image_from_the_wait_keeps_no_window_that_was_closable(network):
     assert is_kept.any()
     assert is_closable.sum() >= 10
     assert not (is_kept & is_closable).any()
+
+
+SECOND_RESTART_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/long-waits.md"
+)
+
+
+@pytest.mark.parametrize("is_first_clean", [True, pytest.param(False, marks=SECOND_RESTART_MARK)])
+@pytest.mark.parametrize("is_clean", [False, True])
+def test_backlog_survives_two_quick_restarts(network, is_first_clean, is_clean):
+    send_backlog(network, 60)
+    restart_learner(network, is_first_clean, 25)
+    network.start_learner(1)
+    network.run_rounds(55)
+    restart_learner(network, is_clean, 5)
+    network.run_rounds(350)
+    assert (len(network.shared_rows), get_status(network).skipped_row_count) == (len(IDS), 0)
