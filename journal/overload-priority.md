@@ -28,6 +28,16 @@ by more than some of these differences. All have a producer that merges its back
 The fixed interval of 0.5 s was also run with 1,000 learners, alternately with the runs above. It reached
 0.68, 0.65 and 0.17. In the third, a round cost 5.3 ms instead of 4.2, and a third of the rounds were late.
 
+The chosen design, alternately with 0.5.0, which had its own load generator (1,000 learners, 300 rounds, seeds 52; 53; 54):
+
+| | Rows shared, % | Gain share | Ack p99, s | Score p99, s | Peak disagreement |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 0.4; 7.1; 7.5 | 0.00; 0.39; 0.22 | 59; 7.9; 4.2 | 13; 0.03; 0.02 | 0.02; 0.24; 0.15 |
+| With later instants, merging and pacing | 100; 100; no result | 0.76; 0.80 | 2.4; 2.7 | 0.22; 0.22 | 0.34; 0.40 |
+
+The last run was ended after 600 s, twice the usual duration, and its cause was not traced. Its virtual CPUs waited 5,372 s for the host's, against
+1,015 s in 0.5.0's first run and at most 23 s in the others. Scores are slower and the disagreement is higher than in 0.5.0's calmer runs, which shared few rows.
+
 ## Decision
 
 A fixed interval sheds no load: merged requests still carry twice the live rate, so a backlog takes whatever
