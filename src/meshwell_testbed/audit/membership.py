@@ -223,11 +223,13 @@ def _send_rows(
     if not has_fraud_reports:
         producer.send({**rows, FEATURE_SPEC.label_column: labels})
         return
-    producer.send(rows, kind=RowKind.TRANSACTIONS)
     reports = {name: values[labels == 1] for name, values in rows.items()}
     id_hashes = RowEncoder(FEATURE_SPEC).encode_columns(reports, RowKind.TRANSACTIONS).id_hashes
     reports[EVENT_TIME_COLUMN] -= compute_report_spreads_s(id_hashes, SHARE_DELAY_S)
     reports[REPORT_TIME_COLUMN] = reports[EVENT_TIME_COLUMN]
+    # A report's spread counts from its transaction's time, so that must be as early.
+    rows[EVENT_TIME_COLUMN][labels == 1] = reports[EVENT_TIME_COLUMN]
+    producer.send(rows, kind=RowKind.TRANSACTIONS)
     producer.send(reports, kind=RowKind.FRAUD_REPORTS)
 
 
