@@ -2,14 +2,16 @@
 
 import re
 
+import msgspec
 import numpy as np
 import pytest
 
-from meshwell.core import LearnerState
+from meshwell.core import LearnerState, PauseReason
 from meshwell.features import LabelCode
 from meshwell.node.status_warnings import list_warnings
 from tests.core.network import Network
 from tests.core.test_ledger_summaries import restore_disk
+from tests.node.sample_status import STATUS, create_recent_rows
 
 
 @pytest.fixture
@@ -50,6 +52,26 @@ def test_advised_share_delay_ends_the_lateness_after_the_named_pause(network):
     assert network.shared_rows
     send_old_rows(30)
     assert get_warning_text(network) == ""
+
+
+def test_warning_of_a_late_file_ends_with_its_remedy_and_no_sooner(network):
+    network.send_rows(network.create_rows(range(1, 201), -29.5))
+    network.run_rounds(200)
+    apply_settings(
+        network, delay_s=10 * int(re.search(r"above (\d+)", get_warning_text(network))[1])
+    )
+    network.run_rounds(2)
+    assert get_warning_text(network) == ""
+
+
+@pytest.mark.parametrize("pause_reason", PauseReason)
+def test_present_pause_is_not_given_as_the_cause_of_earlier_skips(pause_reason):
+    def describe_skips(reason):
+        changes = create_recent_rows(shared=4, skipped=5)
+        status = msgspec.structs.replace(STATUS, pause_reason=reason, **changes)
+        return [item.message for item in list_warnings(status) if "5 of 9" in item.message]
+
+    assert describe_skips(pause_reason) == describe_skips(None) != []
 
 
 @pytest.mark.parametrize(

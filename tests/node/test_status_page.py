@@ -274,6 +274,14 @@ def test_verdict_compares_with_training_alone_and_the_base_rate(
     losses = {"local_loss": local_loss, "alone_loss": alone_loss, "base_rate_loss": 1.0}
     show_status(**losses, loss_fraud_count=fraud_count)
     assert expected_text in get_text(browser, "verdict")
+    is_bad = "hurts" in expected_text or "worse" in expected_text
+    assert get_state_class(browser) == ("bad" if is_bad else "good")
+    assert (expected_text in get_text(browser, "warnings")) == is_bad
+
+
+def test_caption_calls_the_range_of_a_chart_its_axis(browser, show_status):
+    show_status(local_loss=0.875, snapshot_loss=0.9, alone_loss=0.9, base_rate_loss=1.0)
+    assert get_text(browser, "loss-range").endswith("axis spans -12.5% (bottom) and 0.0% (top).")
 
 
 def test_losses_of_a_stopped_feed_are_dated_and_their_chart_stands_still(browser, show_status):

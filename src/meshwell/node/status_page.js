@@ -114,7 +114,7 @@ function drawLines(samples, getters, baseline, rangeId, formatValue) {
   const ageS = performance.now() / 1000 - samples.at(-1).timeS;
   const period = `${formatInteger(durationS)} s`;
   const label = ageS > MAX_CURRENT_LOSS_AGE_S ? `${period} until ${formatDuration(ageS)} ago` : `Last ${period}`;
-  setText(rangeId, `${label}, from ${formatValue(minimum)} to ${formatValue(maximum)}`);
+  setText(rangeId, `${label}. The axis spans ${formatValue(minimum)} (bottom) and ${formatValue(maximum)} (top).`);
 }
 
 /** Return the relative change of the loss from the reference model's, or null without both. */
@@ -183,7 +183,9 @@ function describeDownNeighbors({ down_neighbor_ids: ids }) {
 
 function listWarnings(status) {
   const unreachableCount = status.member_count - status.reachable_member_count;
+  const [verdict, verdictClassName] = getVerdict(status);
   return [
+    verdictClassName === "bad" && verdict,
     STATE_WARNINGS[status.state]?.concat(status.state === "isolated" ? describeDownNeighbors(status) : ""),
     ...status.warnings.map(({ message }) => `${message[0].toUpperCase()}${message.slice(1)}.`),
     status.settings_error && `The settings were not applied: ${status.settings_error}`,

@@ -12,7 +12,7 @@ from meshwell.features.column_policy import describe_undecided_columns
 from meshwell.privacy import RecentRows, RowOutcome, compute_mu_limit
 from meshwell.privacy.id_retention import LONG_RETENTION_S
 from meshwell.privacy.ledger_record import MAX_FUTURE_S
-from meshwell.privacy.row_counts import MAX_CLOCK_LEAD_S
+from meshwell.privacy.row_counts import MAX_CLOCK_LEAD_S, RECENT_PERIOD_S
 
 MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office hours.
 MAX_DUPLICATE_SHARE = 0.9  # A daily export of the last week has 86%.
@@ -22,8 +22,6 @@ MAX_DELAYED_SHARE = 0.5  # as in MeshwellFeedLagging
 MAX_MALFORMED_SHARE = 0.1  # Unlike old rows, these are in no correct export.
 MALFORMED_OUTCOMES = RowOutcome.NO_ID, RowOutcome.NO_TIME, RowOutcome.FUTURE_TIME
 PAUSE_CAUSES = {
-    None: "the learner was stopped, starting or without a neighbor then; see its log",
-    PauseReason.NOT_ACTIVE: "the learner is not active; see its state",
     PauseReason.SETTINGS_UNREADABLE: (
         "the member file or the alliance file is unreadable or refused; "
         "see reload_failed in the learner's log"
@@ -88,7 +86,7 @@ def list_warnings(
 ) -> list[StatusWarning]:
     """`certificate_expiry_s` is the Unix time at which the API's certificate expires, if any."""
     warnings = []
-    if status.pause_reason not in (None, PauseReason.NOT_ACTIVE):
+    if status.pause_reason in PAUSE_CAUSES:
         message = f"sharing is paused: {PAUSE_CAUSES[status.pause_reason]}"
         warnings.append(StatusWarning("sharing", message))
     if status.undecided_columns:
@@ -129,6 +127,18 @@ def list_warnings(
     return warnings
 
 
+def list_model_warnings(pinned_id: str | None, history_error: str | None) -> list[StatusWarning]:
+    messages = (
+        pinned_id
+        and f"the pinned model {pinned_id} scores in place of the local model, which keeps "
+        "training; end that with `meshwell model unpin`",
+        history_error
+        and f"recent scores may not be reproducible: {history_error}; free the disk, or remove "
+        "that file if it is damaged",
+    )
+    return [StatusWarning("model", message) for message in messages if message]
+
+
 def _is_exhausted_by_lost_cap(status: LearnerStatus) -> bool:
     """Only `lost_mu_squared_cap` exhausts a learner whose cap covers the spend and a release."""
     return (
@@ -139,10 +149,11 @@ def _is_exhausted_by_lost_cap(status: LearnerStatus) -> bool:
 
 
 def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[str]:
-    """Local-only rows are never a fault."""
+    """Local-only rows are never a fault, nor are late ones once their remedy has taken effect."""
+    is_lateness_past = not rows.max_lateness_s and rows.age_s > RECENT_PERIOD_S
 
     def get_count(name: str) -> int:
-        return rows.counts.get(name, 0)
+        return 0 if name == RowOutcome.LATE and is_lateness_past else rows.counts.get(name, 0)
 
     def format_share(count: int, total_count: int) -> str:
         return f"{count:,} of {total_count:,} recent rows of kind {kind}"
@@ -182,8 +193,9 @@ def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[
         )
     if (skipped_count := get_count("skipped")) > get_count("shared"):
         yield (
-            f"{format_share(skipped_count, skipped_count + get_count('shared'))} fell due while "
-            f"sharing was paused: {PAUSE_CAUSES[status.pause_reason]}"
+            f"{format_share(skipped_count, skipped_count + get_count('shared'))} were skipped: "
+            "they fell due while the learner was stopped or sharing was paused; see its log of "
+            "that time"
         )
 
 
