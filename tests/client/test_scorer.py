@@ -23,6 +23,7 @@ from tests.node.support import run_cluster
 def write_snapshot(path, round_number):
     """Write and return parameters that depend on `round_number`."""
     parameters = np.random.default_rng(round_number).normal(size=SPEC.parameter_count)
+    parameters = parameters.astype(np.float32).astype(float)  # as a learner sends them
     save_snapshot(Snapshot(round_number, parameters, SPEC.compute_hash()), SPEC, path)
     return parameters
 
@@ -92,6 +93,10 @@ def test_invalid_request_is_refused(path, batch, field_count):
     "damage_text",
     [
         lambda text: text[: len(text) // 2],
+        lambda text: json.dumps(
+            {**json.loads(text), "model_id": "", "parameters": [1e39] * SPEC.parameter_count}
+        ),
+        lambda text: json.dumps({**json.loads(text), "parameters": [0.0] * SPEC.parameter_count}),
         lambda text: text.replace("snapshot/1", "snapshot/2"),
         lambda text: json.dumps({**json.loads(text), "parameters": [0.0]}),
         lambda text: json.dumps(

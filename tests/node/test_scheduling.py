@@ -9,6 +9,7 @@ import pytest
 
 from meshwell.core import Write, WriteQueue
 from meshwell.features import BENCHMARK_FEATURES, MAX_ROW_COUNT
+from meshwell.features.scores import ScoringModel
 from meshwell.node.api import MemberApi
 from meshwell.node.disk_writer import QueueWriter
 from meshwell.node.http_messages import Request, Response, Target
@@ -52,11 +53,12 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
     learner = SimpleNamespace(
         scoring_round=1,
         can_score=True,
-        score_rows=lambda *_: np.zeros(1),
         submit_batch=lambda *_: events.append("batch"),
     )
     writer = SimpleNamespace(start_batch_write=lambda _: None)
-    api = MemberApi(learner, BENCHMARK_FEATURES, writer, None, lambda: None, None, None, None)
+    model = ScoringModel("", np.zeros(BENCHMARK_FEATURES.parameter_count))
+    models = SimpleNamespace(get_model=lambda _: model, record_use=lambda *_: None)
+    api = MemberApi(learner, BENCHMARK_FEATURES, writer, None, lambda: None, *[None] * 3, models)
     batch_route, score_route = api.create_routes()[:2]
     batch = Request(Target(batch_route, ["producer", "0"], {}, ""), 0, encode_rows(MAX_ROW_COUNT))
     score = Request(Target(score_route, [], {}, ""), 0, encode_rows(1))

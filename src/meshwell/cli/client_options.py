@@ -19,6 +19,23 @@ def _get_token_variable(scope: str) -> str:
     return f"MESHWELL_{scope.upper()}_TOKEN"
 
 
+def get_token(scope: str) -> str:
+    token_variable = _get_token_variable(scope)
+    if not (token := os.environ.get(token_variable, "").strip()):
+        raise click.UsageError(f"--api-url requires the {scope} token in {token_variable}.")
+    return token
+
+
+api_certificate_option = click.option(
+    "--api-certificate",
+    "ca_path",
+    type=FILE_PATH,
+    envvar="MESHWELL_API_CERTIFICATE",
+    show_envvar=True,
+    help="The certificate to trust at --api-url, in place of the system's authorities.",
+)
+
+
 def get_api_url() -> str | None:
     """Return the current command's --api-url. An explicit --config overrides its variable."""
     context = click.get_current_context()
@@ -40,14 +57,11 @@ def pass_client(
     def create_client(
         scope: str, config_path: Path, api_url: str | None, ca_path: Path | None
     ) -> Client:
-        token_variable = _get_token_variable(scope)
         if api_url is None:
             config = load_member_config(config_path)
             check_alliance_installed(config)
             return Client.from_config(config)
-        if not (token := os.environ.get(token_variable, "").strip()):
-            raise click.UsageError(f"--api-url requires the {scope} token in {token_variable}.")
-        tokens: dict[str, Any] = {f"{scope}_token": token}
+        tokens: dict[str, Any] = {f"{scope}_token": get_token(scope)}
         return Client(api_url, ca_path=ca_path, **tokens)
 
     def decorate_command(command: Command) -> Command:
@@ -59,14 +73,7 @@ def pass_client(
             help="A learner on another host, used in place of --config. "
             f"Set {_get_token_variable(default_scope)}.",
         )
-        @click.option(
-            "--api-certificate",
-            "ca_path",
-            type=FILE_PATH,
-            envvar="MESHWELL_API_CERTIFICATE",
-            show_envvar=True,
-            help="The certificate to trust at --api-url, in place of the system's authorities.",
-        )
+        @api_certificate_option
         @functools.wraps(command)
         def run_command(
             config_path: Path, api_url: str | None, ca_path: Path | None, **options: object

@@ -5,7 +5,7 @@ import ssl
 from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote
 
 import httpx
@@ -17,7 +17,7 @@ from meshwell.client.errors import ApiError, ClientError, InvalidBatchError, Tra
 from meshwell.client.messages import (
     Batch,
     BatchReceipt,
-    ModelName,
+    ModelList,
     ProducerStatus,
     ReportCheck,
     Scores,
@@ -129,23 +129,41 @@ class Endpoints:
         owner = "" if producer_id is None else f"/producers/{_quote_segment(producer_id)}"
         yield from self._call_endpoint("DELETE", f"/v1{owner}/fence", "ingest", query)
 
-    def _score(self, batch: Batch, model: ModelName = "local") -> Call[Scores]:
-        query = {"model": None if model == "local" else model}
+    def _score(
+        self, batch: Batch, model: str = "local", on_invalid: Literal["error", "missing"] = "error"
+    ) -> Call[Scores]:
+        """`model` is "local", "snapshot", or the `model_id` of earlier scores to reproduce."""
+        query = {
+            "model": None if model == "local" else model,
+            "on_invalid": None if on_invalid == "error" else on_invalid,
+        }
         body = yield from self._call_endpoint("POST", "/v1/score", "score", query, batch)
         return _decode_json(body, Scores)
 
-    def _get_snapshot(self) -> Call[Snapshot]:
-        body = yield from self._call_endpoint(
-            "GET", "/v1/snapshot", "monitor", {"encoding": "base64"}
-        )
+    def _get_snapshot(self, max_age_s: int | None = None) -> Call[Snapshot]:
+        """With `max_age_s`, return a model of at most that age that the history has whole."""
+        query = {"encoding": "base64", "max_age_s": max_age_s}
+        body = yield from self._call_endpoint("GET", "/v1/snapshot", "monitor", query)
         return _decode_json(body, Snapshot)
 
-    def _get_local_model(self) -> Call[Snapshot]:
+    def _get_local_model(self, max_age_s: int | None = None) -> Call[Snapshot]:
         """Return the local model's parameters. They have no noise: protect them like the rows."""
-        body = yield from self._call_endpoint(
-            "GET", "/v1/local-model", "score", {"encoding": "base64"}
-        )
+        query = {"encoding": "base64", "max_age_s": max_age_s}
+        body = yield from self._call_endpoint("GET", "/v1/local-model", "score", query)
         return _decode_json(body, Snapshot)
+
+    def _list_models(self, before_s: int | None = None) -> Call[ModelList]:
+        """Return the last 100 complete models before that Unix time. Any token is accepted."""
+        scope = next(iter(self._tokens), "monitor")
+        body = yield from self._call_endpoint("GET", "/v1/models", scope, {"before_s": before_s})
+        return _decode_json(body, ModelList)
+
+    def _pin_model(self, model_id: str) -> Call[None]:
+        """Score with an earlier model in place of the local one, until `unpin_model`."""
+        yield from self._call_endpoint("PUT", f"/v1/pin/{_quote_segment(model_id)}", "ingest")
+
+    def _unpin_model(self) -> Call[None]:
+        yield from self._call_endpoint("DELETE", "/v1/pin", "ingest")
 
     def _get_features(self) -> Call[FeatureSpec]:
         """Return the alliance's feature specification. The token of any scope is accepted."""

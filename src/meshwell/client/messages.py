@@ -75,10 +75,15 @@ class ProducerStatus(msgspec.Struct, frozen=True):
 
 
 class Scores(msgspec.Struct, frozen=True):
-    """Fraud probabilities in row order, and the round of the snapshot behind them."""
+    """Fraud probabilities in row order, and the model and the snapshot's round behind them."""
 
     probabilities: list[float]
     round: int | None  # None while a restarted learner cannot confirm its clock
+    model_id: str = ""
+    invalid_rows: dict[
+        str, list[int]
+    ] = {}  # by column, the row indexes that were scored without it
+    model_age_s: float = 0.0  # at a replica
 
 
 class Snapshot(msgspec.Struct, frozen=True, eq=False):
@@ -87,6 +92,19 @@ class Snapshot(msgspec.Struct, frozen=True, eq=False):
     round: int
     parameters: Float64Array
     feature_spec_hash: str
+    model_id: str = ""
+    age_s: float = 0.0
+
+
+class StoredModel(msgspec.Struct, frozen=True):
+    model_id: str
+    model: ModelName
+    time_s: float  # Unix time at which it was served
+
+
+class ModelList(msgspec.Struct, frozen=True):
+    pinned_model_id: str | None
+    models: list[StoredModel]  # newest first
 
 
 def _convert_value(value: object) -> object:

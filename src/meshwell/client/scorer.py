@@ -6,15 +6,14 @@ import os
 import threading
 import time
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
 
 from meshwell.arrays import Float64Array, IndexArray
-from meshwell.client.messages import Row, Snapshot
+from meshwell.client.messages import Row, Scores, Snapshot
 from meshwell.config import ConfigError
 from meshwell.config.files import (
     SECRET_MODE,
@@ -25,16 +24,12 @@ from meshwell.config.files import (
     read_json_file,
     write_json_file,
 )
-from meshwell.features import (
-    Contribution,
-    FeatureSpec,
-    RowEncoder,
-    compute_probabilities,
-    find_top_contributions,
-)
+from meshwell.features import Contribution, FeatureSpec, RowEncoder, find_top_contributions
+from meshwell.features.scores import ScoringModel
 
 SNAPSHOT_FORMAT = "meshwell-snapshot/1"
 LOCAL_MODEL_FORMAT = "meshwell-private-local-model/1"
+MAX_PARAMETER = float(np.finfo(np.float32).max)
 
 _logger = logging.getLogger(__name__)
 
@@ -44,7 +39,8 @@ class SnapshotFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     round: int
     features: FeatureSpec
-    parameters: list[float]
+    parameters: list[Annotated[float, msgspec.Meta(ge=-MAX_PARAMETER, le=MAX_PARAMETER)]]
+    model_id: str = ""  # absent up to release 0.5.0
 
     def __post_init__(self) -> None:
         if len(self.parameters) != self.features.parameter_count:
@@ -67,7 +63,8 @@ def save_snapshot(
     """
     if snapshot.feature_spec_hash != spec.compute_hash():
         raise ConfigError("the snapshot's feature specification differs from the given one")
-    content = SnapshotFile(snapshot.round, spec, snapshot.parameters.tolist())
+    model_id = ScoringModel(snapshot.feature_spec_hash, snapshot.parameters).id
+    content = SnapshotFile(snapshot.round, spec, snapshot.parameters.tolist(), model_id)
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):  # No model to keep.
             stack.enter_context(lock_file(path))
@@ -96,16 +93,28 @@ class _SnapshotHeader(msgspec.Struct):
     format: str = ""
 
 
-@dataclass(frozen=True, slots=True)
-class _Model:
-    round: int
-    parameters: Float64Array
-    encoder: RowEncoder
+class ExportedModel(ScoringModel):
+    def __init__(self, round_number: int, parameters: Float64Array, encoder: RowEncoder) -> None:
+        super().__init__(encoder.spec.compute_hash(), parameters)
+        self.round, self.encoder = round_number, encoder
 
     def encode_batch(self, batch: Sequence[Row] | Mapping[str, Any]) -> IndexArray:
         if isinstance(batch, Mapping):
             return self.encoder.encode_columns(batch, kind=None).indexes
         return self.encoder.encode_rows(batch, kind=None).indexes
+
+
+def load_model(
+    path: Path, unused_keys: Collection[str], encoder: RowEncoder | None = None
+) -> ExportedModel:
+    """Read a file of `save_snapshot`. `encoder` is reused if it has the file's specification."""
+    content = read_json_file(path, SnapshotFile, SNAPSHOT_FORMAT, LOCAL_MODEL_FORMAT)
+    if encoder is None or encoder.spec != content.features:
+        encoder = RowEncoder(content.features, unused_keys=unused_keys)
+    model = ExportedModel(content.round, np.array(content.parameters), encoder)
+    if content.model_id not in ("", model.id):
+        raise ConfigError(f"{path}: the features or parameters do not match model_id")
+    return model
 
 
 class Scorer:
@@ -129,17 +138,27 @@ class Scorer:
         self._next_check_s = time.monotonic() + reload_interval_s
         # Read before the content, so that a replacement in between is seen by the next check.
         self._file_stamp = read_file_stamp(self._path)
-        self._model = self._load_model(None)
+        self._model = load_model(self._path, self._unused_keys)
 
     @property
     def round(self) -> int:
         """The round of the snapshot in use."""
         return self._get_model().round
 
+    @property
+    def model_id(self) -> str:
+        """The id of the model in use. A reload can change it between two calls."""
+        return self._get_model().id
+
+    def score_with_id(self, batch: Sequence[Row] | Mapping[str, Any]) -> Scores:
+        """Return the fraud probabilities together with the `model_id` that gave them."""
+        model = self._get_model()
+        return Scores(model.score_rows(model.encode_batch(batch)).tolist(), model.round, model.id)
+
     def score(self, batch: Sequence[Row] | Mapping[str, Any]) -> Float64Array:
         """Return the fraud probabilities of a list of rows, or of a mapping of columns."""
         model = self._get_model()
-        return compute_probabilities(model.parameters[model.encode_batch(batch)].sum(axis=1))
+        return model.score_rows(model.encode_batch(batch))
 
     def score_row(self, row: Row) -> float:
         """Return the fraud probability of one row."""
@@ -153,7 +172,7 @@ class Scorer:
         indexes = model.encode_batch(batch)
         return find_top_contributions(model.encoder.spec, model.parameters, indexes, field_count)
 
-    def _get_model(self) -> _Model:
+    def _get_model(self) -> ExportedModel:
         # While one thread reloads, the others score with the previous model.
         if time.monotonic() >= self._next_check_s and self._reload_lock.acquire(blocking=False):
             try:
@@ -168,7 +187,7 @@ class Scorer:
         if file_stamp == self._file_stamp:
             return
         try:
-            model = self._load_model(self._model.encoder)
+            model = load_model(self._path, self._unused_keys, self._model.encoder)
             _check_round(self._path, model.round, self._model.round)
             self._model = model
         except ConfigError as error:
@@ -176,9 +195,3 @@ class Scorer:
             if isinstance(error, UnreadableFileError) and file_stamp is not None:
                 return  # The next check reads it again.
         self._file_stamp = file_stamp
-
-    def _load_model(self, encoder: RowEncoder | None) -> _Model:
-        content = read_json_file(self._path, SnapshotFile, SNAPSHOT_FORMAT, LOCAL_MODEL_FORMAT)
-        if encoder is None or encoder.spec != content.features:
-            encoder = RowEncoder(content.features, unused_keys=self._unused_keys)
-        return _Model(content.round, np.array(content.parameters), encoder)

@@ -83,6 +83,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     has_late_reports: bool = True
     # How long after its arrival a transaction is stored for reports, and a report waits for one.
     dispute_horizon_days: int = DEFAULT_DISPUTE_HORIZON_DAYS
+    model_history_mb: int = 1_000  # of served models; the oldest are deleted first
     # For synthetic data only: shares rows without a time, again each time that they are submitted.
     is_test_member: bool = False
     # For the benchmark only: shares undecided columns, which exceeds the cap unless each row's
@@ -115,6 +116,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         if (self.api_certificate_path is None) != (self.api_key_path is None):
             raise ConfigError("api_certificate_path and api_key_path: set both or neither")
         check_range("dispute_horizon_days", self.dispute_horizon_days, 1, MAX_DISPUTE_HORIZON_DAYS)
+        check_range("model_history_mb", self.model_history_mb, 1, 1e7)
         check_range("minimum_alliance_version", self.minimum_alliance_version, 1, 1e9)
         for member_id in self.blocked_members:
             check_member_id("blocked_members", member_id)

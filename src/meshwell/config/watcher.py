@@ -33,6 +33,7 @@ RESTART_ONLY_KEYS = (
     "has_late_reports",
     "unused_keys",
     "dispute_horizon_days",
+    "model_history_mb",
 )
 
 

@@ -101,12 +101,17 @@ class RowEncoder:
         return _encode_sources(schema, [[row.get(name) for row in rows] for name in names])
 
     def encode_body(
-        self, body: bytes, content_type: str, kind: RowKind | None = RowKind.LABELLED
+        self,
+        body: bytes,
+        content_type: str,
+        kind: RowKind | None = RowKind.LABELLED,
+        invalid_rows: dict[str, list[int]] | None = None,
     ) -> Generator[None, None, PackedBatch]:
         """Encode a JSON array of rows, a JSON object of columns, or CSV.
 
         The generator yields after about each millisecond of work, so that an event loop can serve
         other requests, and returns the batch. A typical 300-row body never yields.
+        With `invalid_rows`, for scoring, an invalid value is missing, and its row is added there.
         """
         if len(body) > MAX_BODY_BYTES:
             raise InputTooLargeError(f"the body is larger than {MAX_BODY_BYTES} bytes")
@@ -114,10 +119,14 @@ class RowEncoder:
             raise UnsupportedMediaTypeError(
                 f"the body is a {file_format} file: send uncompressed JSON or CSV"
             )
+        schema, json_encoder = self._schemas[kind], self._json_encoders[kind]
+        if invalid_rows is not None:
+            schema = schema.tolerate_invalid_values(invalid_rows)
+            json_encoder = JsonEncoder(schema)
         if is_json := content_type == "application/json" or _is_json(body, content_type):
-            steps = self._json_encoders[kind].encode_body(body)
+            steps = json_encoder.encode_body(body)
         else:
-            steps = _encode_csv(self._schemas[kind], body, content_type)
+            steps = _encode_csv(schema, body, content_type)
         if kind == RowKind.FRAUD_REPORTS:
             return self._encode_reports(steps, body, content_type, is_json)
         return steps

@@ -3,8 +3,8 @@
 import copy
 import functools
 from array import array
-from collections.abc import Collection, Container, Generator, Sequence
-from typing import cast
+from collections.abc import Callable, Collection, Container, Generator, Sequence
+from typing import Any, cast
 
 import numpy as np
 
@@ -157,6 +157,7 @@ class RowSchema:
             kind or "",
         )
         self._known_keys = list_standard_keys(spec)
+        self.convert_value: Callable[..., int] = convert_value
         self._collision_table: Codes = np.empty(0, np.uint64)
         self._field_count, self._row_bytes = len(spec.fields) + 1, CODE_BYTES * len(self.rules)
 
@@ -170,6 +171,20 @@ class RowSchema:
         """Return a schema that takes none of `keys` for a feature under another name."""
         schema = copy.copy(self)
         schema._known_keys = self._known_keys.union(keys)
+        return schema
+
+    def tolerate_invalid_values(self, invalid_rows: dict[str, list[int]]) -> "RowSchema":
+        """Return a schema that reads an invalid value as missing, and lists its row by column."""
+
+        def convert_or_omit(rule: ColumnRule, row_index: int, *arguments: Any) -> int:
+            try:
+                return convert_value(rule, row_index, *arguments)
+            except InvalidValueError:
+                invalid_rows.setdefault(rule.name, []).append(row_index)
+                return rule.compute_code(None)
+
+        schema = copy.copy(self)
+        schema.convert_value = convert_or_omit
         return schema
 
     def require_columns(self, present_columns: Container[str]) -> None:

@@ -1,7 +1,8 @@
-"""Probabilities, and the fields that raise a row's score most."""
+"""Models and their ids, probabilities, and the fields that raise a row's score most."""
 
 import msgspec
 import numpy as np
+import xxhash
 
 from meshwell.arrays import Float32Array, Float64Array, IndexArray
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
@@ -29,6 +30,19 @@ def compute_probabilities(logits: Float32Array | Float64Array) -> Float64Array:
     probabilities = logits.astype(np.float64, "C")
     _encoder.apply_sigmoid(probabilities)
     return probabilities
+
+
+class ScoringModel:
+    """Fixed parameters. Two models with one `id` give every row the same probability."""
+
+    def __init__(self, feature_spec_hash: str, parameters: Float32Array | Float64Array) -> None:
+        self.parameters: Float32Array = parameters.astype("<f4", copy=False)
+        digest = xxhash.xxh3_128(feature_spec_hash.encode())
+        digest.update(self.parameters.data)
+        self.id = digest.hexdigest()
+
+    def score_rows(self, indexes: IndexArray) -> Float64Array:
+        return compute_probabilities(sum_terms(indexes, self.parameters, 0.0, self.parameters))
 
 
 class Contribution(msgspec.Struct, frozen=True, gc=False):

@@ -1,5 +1,6 @@
 """Validation of path and query parameters."""
 
+import re
 from typing import TypeVar
 
 from meshwell.features.errors import format_value
@@ -7,6 +8,7 @@ from meshwell.node.http_messages import HttpError, Target
 
 MAX_PRODUCER_ID_BYTES = 128
 MAX_CURSOR_BYTES = 1024
+LIVE_MODEL_NAMES = "local", "snapshot"
 
 Choice = TypeVar("Choice", bound=str)
 
@@ -30,6 +32,13 @@ def parse_integer(name: str, text: str) -> int:
     if not (text.isascii() and text.isdigit() and len(text) <= 18):
         raise _create_parameter_error(name, text, "a non-negative integer of at most 18 digits")
     return int(text)
+
+
+def parse_model_name(text: str, names: tuple[str, ...] = LIVE_MODEL_NAMES) -> str:
+    if text not in names and not re.fullmatch("[0-9a-f]{32}", text):
+        expected = " or ".join([*names, "a model_id of 32 hexadecimal digits"])
+        raise _create_parameter_error("model", text, expected)
+    return text
 
 
 def parse_choice(target: Target, name: str, choices: tuple[Choice, ...]) -> Choice:

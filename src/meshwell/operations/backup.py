@@ -55,6 +55,7 @@ from meshwell.storage import (
 )
 from meshwell.storage.batch_log import CHECKPOINT_FILE_NAME, verify_batch_log
 from meshwell.storage.ledger_merge import salvage_chain, salvage_entries, write_entries
+from meshwell.storage.record_file import PIN_FILE_NAME, read_record_file, write_record_file
 from meshwell.storage.records import encode_record
 from meshwell.storage.salvage_file_system import SalvageFileSystem
 from meshwell.storage.segments import SEGMENT_PATTERN
@@ -120,6 +121,7 @@ def create_backup(
         member_directory = staging_directory / MEMBER_DIRECTORY_NAME
         for directory in (staging_directory, log_directory, member_directory):
             FILE_SYSTEM.create_directory(directory)
+        copy_pin(config.data_directory, log_directory)
         # The ledger is last, so that it reserves every round that the batch log contains.
         for path in copy_rows(FILE_SYSTEM, config.data_directory, log_directory):
             on_warning(f"{path} is damaged; its intact blocks are kept")
@@ -163,6 +165,11 @@ def create_backup(
         os.rename(staging_directory, backup_directory)
     FILE_SYSTEM.sync_directory(parent)
     return manifest
+
+
+def copy_pin(source_directory: Path, destination_directory: Path) -> None:
+    if pin := read_record_file(FILE_SYSTEM, source_directory / PIN_FILE_NAME):
+        write_record_file(FILE_SYSTEM, destination_directory / PIN_FILE_NAME, pin)
 
 
 def verify_backup(backup_directory: Path) -> None:
@@ -234,7 +241,7 @@ def _verify_hashes(directory: Path, expected_hashes: dict[str, str]) -> None:
 
 def list_data_files(directory: Path) -> list[Path]:
     paths = FILE_SYSTEM.list_files(directory)
-    names = (*LOG_FILE_NAMES, CHECKPOINT_FILE_NAME, RENEWALS_FORMAT.file_name)
+    names = (*LOG_FILE_NAMES, CHECKPOINT_FILE_NAME, RENEWALS_FORMAT.file_name, PIN_FILE_NAME)
     return [path for path in paths if path.name in names or path.match(SEGMENT_PATTERN)]
 
 

@@ -31,6 +31,7 @@ from meshwell.operations.backup import (
     BackupError,
     BackupManifest,
     check_manifest,
+    copy_pin,
     list_data_files,
     list_start_markers,
     verify_logs,
@@ -110,6 +111,7 @@ def restore_backup(
         with create_staging_directory(data_directory, RESTORE_PREFIX) as staging_directory:
             write_entries(FILE_SYSTEM, staging_directory, entries)
             copy_rows(FILE_SYSTEM, backup_directory / LOG_DIRECTORY_NAME, staging_directory)
+            copy_pin(backup_directory / LOG_DIRECTORY_NAME, staging_directory)
             if epsilon_cap != config.epsilon_cap:
                 update_member_file(config_path, {"epsilon_cap": epsilon_cap})
             replaced_directory = _preserve_files(data_directory)

@@ -7,6 +7,8 @@ from meshwell.storage.errors import convert_os_errors
 from meshwell.storage.file_system import FileSystem
 from meshwell.storage.log_file import LogFile, LogFormat
 
+PIN_FILE_NAME = "pinned-model.bin"  # float32 parameters, in the data directory
+
 
 def _create_log(file_system: FileSystem, path: Path) -> LogFile:
     return LogFile(file_system, path.parent, LogFormat(path.name, b"MWRECORD", growth_bytes=0))

@@ -47,7 +47,7 @@ def export_snapshot(
     output_path = output_path or Path(name.replace(" ", "-") + ".json")
     while True:
         try:
-            snapshot = client.get_local_model() if is_local else client.get_snapshot()
+            snapshot = (client.get_local_model if is_local else client.get_snapshot)(max_age_s=0)
             save_snapshot(snapshot, client.get_features(), output_path, is_local)
         except (ApiError, TransportError, OlderSnapshotError) as error:
             is_permanent = isinstance(error, ApiError) and error.status not in RETRYABLE_STATUSES

@@ -1,0 +1,140 @@
+"""The learner's endpoints that score with, export, list and pin models."""
+
+import asyncio
+import math
+from collections.abc import Callable, Coroutine, Generator
+
+from meshwell.arrays import IndexArray
+from meshwell.core import Learner
+from meshwell.features import RowEncoder
+from meshwell.features.scores import ScoringModel
+from meshwell.node.api_arguments import (
+    LIVE_MODEL_NAMES,
+    parse_choice,
+    parse_integer,
+    parse_model_name,
+)
+from meshwell.node.http_messages import (
+    HttpError,
+    Job,
+    Request,
+    Responder,
+    Response,
+    create_json_response,
+)
+from meshwell.node.scoring import ScoreRequest, encode_numbers
+from meshwell.node.served_models import ServedModels
+
+LISTED_MODEL_COUNT = 100
+
+
+class ModelApi:
+    def __init__(
+        self,
+        learner: Learner,
+        models: ServedModels,
+        encoder: RowEncoder,
+        convert_error: Callable[[Exception], Response],
+    ) -> None:
+        self._learner, self._models, self._encoder = learner, models, encoder
+        self._spec_hash, self._convert_error = encoder.spec.compute_hash(), convert_error
+        self._tasks: set[asyncio.Task[None]] = set()  # The event loop has only weak references.
+
+    def score_rows(self, request: Request, respond: Responder) -> Job:
+        score, learner = ScoreRequest(request, self._encoder), self._learner
+        indexes = yield from score.encode_rows()
+        if (name := score.model_name) not in LIVE_MODEL_NAMES:
+            self._respond_later(respond, self._reproduce_scores(score, indexes))
+            return
+        can_score = learner.can_score or self._models.pinned_id
+        if not (can_score if name == "local" else learner.can_serve_snapshot):
+            raise create_not_ready_error()
+        model = self._models.get_model(name)
+        response = yield from score.create_response(model, indexes, round=learner.scoring_round)
+        self._models.record_use(model, indexes)
+        respond(response)
+
+    def get_snapshot(self, request: Request, respond: Responder) -> Job:
+        can_serve = self._learner.can_serve_snapshot
+        round_number = self._learner.published_round if can_serve else None
+        return self._send_model(request, respond, "snapshot", round_number)
+
+    def get_local_model(self, request: Request, respond: Responder) -> Job:
+        """It has no noise, so it needs the score token, whose queries reveal it anyway."""
+        return self._send_model(request, respond, "local", self._learner.scoring_round)
+
+    def list_models(self, request: Request, respond: Responder) -> None:
+        text = request.target.query.get("before_s")
+        before_s = math.inf if text is None else parse_integer("before_s", text)
+
+        async def create_response() -> Response:
+            models = await self._models.list_models(before_s, LISTED_MODEL_COUNT)
+            pinned_id = self._models.pinned_id
+            return create_json_response({"pinned_model_id": pinned_id, "models": models})
+
+        self._respond_later(respond, create_response())
+
+    def pin_model(self, request: Request, respond: Responder) -> None:
+        parameters = request.target.path_parameters
+        model_id = parse_model_name(parameters[0], names=()) if parameters else None
+
+        async def create_response() -> Response:
+            await self._models.pin_model(model_id)
+            return create_json_response({"pinned_model_id": model_id})
+
+        self._respond_later(respond, create_response())
+
+    async def _reproduce_scores(self, score: ScoreRequest, indexes: IndexArray) -> Response:
+        model = await self._models.load_model(score.model_name, indexes)
+        return await _run_steps(score.create_response(model, indexes, round=None))
+
+    def _send_model(
+        self, request: Request, respond: Responder, name: str, round_number: int | None
+    ) -> Job:
+        encoding = parse_choice(request.target, "encoding", ("numbers", "base64"))
+        if round_number is None:
+            raise create_not_ready_error()
+
+        def encode_model(model: ScoringModel, age_s: float) -> Generator[None, None, Response]:
+            result = {"round": round_number, "model_id": model.id, "age_s": age_s}
+            result["feature_spec_hash"] = self._spec_hash
+            if encoding == "base64":  # msgspec encodes bytes as base64.
+                result["parameters"] = model.parameters.tobytes()
+            else:
+                result["parameters"] = yield from encode_numbers(model.parameters.astype(float))
+            return create_json_response(result)
+
+        async def keep_model(max_age_s: int) -> Response:
+            return await _run_steps(encode_model(*await self._models.keep_model(model, max_age_s)))
+
+        model = self._models.get_model(name)
+        if (text := request.target.query.get("max_age_s")) is None:
+            respond((yield from encode_model(model, 0.0)))
+        else:
+            self._respond_later(respond, keep_model(parse_integer("max_age_s", text)))
+
+    def _respond_later(self, respond: Responder, work: Coroutine[None, None, Response]) -> None:
+        async def send_response() -> None:
+            try:
+                response = await work
+            except Exception as error:
+                response = self._convert_error(error)
+            respond(response)
+
+        self._tasks.add(task := asyncio.create_task(send_response()))
+        task.add_done_callback(self._tasks.discard)
+
+
+async def _run_steps(steps: Generator[None, None, Response]) -> Response:
+    try:
+        while True:
+            next(steps)
+            await asyncio.sleep(0)
+    except StopIteration as stop:
+        response: Response = stop.value
+        return response
+
+
+def create_not_ready_error() -> HttpError:
+    cause = "it is starting, catching up, or waiting for a neighbor after an outage or upgrade"
+    return HttpError(503, "not_ready", f"the learner has no current model yet: {cause}")

@@ -1,0 +1,81 @@
+"""`POST /v1/score`, as far as a learner and a replica share it, and the errors of all routes."""
+
+from collections.abc import Generator
+
+import msgspec
+
+from meshwell.arrays import Float64Array, IndexArray
+from meshwell.features import (
+    InputTooLargeError,
+    InvalidInputError,
+    RowEncoder,
+    UnsupportedMediaTypeError,
+    find_top_contributions,
+)
+from meshwell.features.scores import ScoringModel
+from meshwell.node.api_arguments import parse_choice, parse_integer, parse_model_name
+from meshwell.node.event_log import EventLog
+from meshwell.node.http_messages import (
+    HttpError,
+    Request,
+    Response,
+    create_error_response,
+    create_json_response,
+)
+from meshwell.storage import StorageError
+
+NUMBERS_PER_STEP = 8192
+SCORE_QUERY_NAMES = "model", "explain", "on_invalid"
+
+
+class ScoreRequest:
+    def __init__(self, request: Request, encoder: RowEncoder) -> None:
+        self._request, self._encoder, target = request, encoder, request.target
+        self.model_name = parse_model_name(target.query.get("model", "local"))
+        is_tolerant = parse_choice(target, "on_invalid", ("error", "missing")) == "missing"
+        self._invalid_rows: dict[str, list[int]] | None = {} if is_tolerant else None
+
+    def encode_rows(self) -> Generator[None, None, IndexArray]:
+        body, content_type = self._request.body, self._request.target.content_type
+        rows = yield from self._encoder.encode_body(body, content_type, None, self._invalid_rows)
+        return rows.view_indexes()
+
+    def create_response(
+        self, model: ScoringModel, indexes: IndexArray, **result: object
+    ) -> Generator[None, None, Response]:
+        result["model_id"] = model.id
+        if self._invalid_rows is not None:
+            result["invalid_rows"] = self._invalid_rows
+        if (explain := self._request.target.query.get("explain")) is not None:
+            result["contributions"] = find_top_contributions(
+                self._encoder.spec, model.parameters, indexes, parse_integer("explain", explain)
+            )
+        result["probabilities"] = yield from encode_numbers(model.score_rows(indexes))
+        return create_json_response(result)
+
+
+def encode_numbers(values: Float64Array) -> Generator[None, None, object]:
+    """Return `values` for a JSON response. A long array is encoded here, in steps."""
+    if len(values) <= NUMBERS_PER_STEP:
+        return values.tolist()
+    parts = []
+    for start in range(0, len(values), NUMBERS_PER_STEP):
+        if start:
+            yield
+        parts.append(msgspec.json.encode(values[start : start + NUMBERS_PER_STEP].tolist())[1:-1])
+    return msgspec.Raw(b"[" + b",".join(parts) + b"]")
+
+
+def convert_error(log: EventLog, error: Exception) -> Response:
+    if isinstance(error, HttpError):
+        return error.response
+    if isinstance(error, InputTooLargeError):
+        return create_error_response(413, "too_large", str(error))
+    if isinstance(error, UnsupportedMediaTypeError):
+        return create_error_response(415, "unsupported_media_type", str(error))
+    if isinstance(error, InvalidInputError):
+        return create_error_response(400, "invalid_input", str(error))
+    if isinstance(error, StorageError):
+        return create_error_response(503, "storage_failed", str(error))
+    log.write_exception("request_failed", error)
+    return create_error_response(500, "internal_error", "see the learner's log")

@@ -1,0 +1,137 @@
+"""A scoring replica. It has a learner's model and the score token, and no rows, ledger or key."""
+
+import asyncio
+import os
+import secrets
+import signal
+import socket
+import ssl
+import sys
+import threading
+import time
+from functools import partial
+from pathlib import Path
+
+import uvloop
+
+from meshwell.client import Client
+from meshwell.client.scorer import ExportedModel, load_model, save_snapshot
+from meshwell.config import ConfigError, Tokens
+from meshwell.errors import MeshwellError
+from meshwell.features import RowEncoder
+from meshwell.node.daemon import GIL_SWITCH_INTERVAL_S, MAINTENANCE_INTERVAL_S
+from meshwell.node.event_log import EventLog
+from meshwell.node.http_messages import (
+    HttpError,
+    Job,
+    Request,
+    Responder,
+    Route,
+    create_json_response,
+)
+from meshwell.node.http_server import HttpServer
+from meshwell.node.jobs import JobQueue
+from meshwell.node.routing import Router
+from meshwell.node.scoring import SCORE_QUERY_NAMES, ScoreRequest, convert_error
+from meshwell.paths import is_present
+
+POLL_INTERVAL_S, REQUEST_TIMEOUT_S = 1.0, 5.0
+
+
+class Replica:
+    """The modification time of the model's file is when the learner last had that model."""
+
+    def __init__(
+        self, client: Client, path: Path, max_age_s: int, unused_keys: tuple[str, ...]
+    ) -> None:
+        self._client, self._path, self._max_age_s = client, path, max_age_s
+        self._unused_keys, self._log = unused_keys, EventLog("replica")
+        self._state: tuple[ExportedModel, float] | None = None  # with that Unix time
+        self._saved_id, self._error = "", "the learner has not answered yet"
+        try:
+            if is_present(path):
+                self._state = load_model(path, unused_keys), path.stat().st_mtime
+        except ConfigError as error:
+            self._log.write_event("error", "model_file_ignored", cause=str(error))
+
+    def run_server(
+        self, listener: socket.socket, tls_context: ssl.SSLContext | None, token: str
+    ) -> None:
+        """Run until SIGTERM or SIGINT."""
+        router = Router(Tokens(secrets.token_hex(), token, secrets.token_hex()))
+        router.add_routes(self._create_routes())
+        server = HttpServer(router.route_head, lambda *_: None)
+
+        async def serve_requests() -> None:
+            task = asyncio.create_task(server.accept_connections(listener, tls_context))
+            for signal_number in (signal.SIGTERM, signal.SIGINT):
+                asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+            while not (await asyncio.wait([task], timeout=MAINTENANCE_INTERVAL_S))[0]:
+                server.close_expired_connections()
+
+        sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
+        threading.Thread(target=self._follow_learner, daemon=True).start()
+        uvloop.run(serve_requests())
+
+    def _create_routes(self) -> list[Route]:
+        schedule = JobQueue(lambda: None, partial(convert_error, self._log)).schedule_request
+        return [
+            Route(b"POST", "/v1/score", "", "score", self._score_rows, schedule, SCORE_QUERY_NAMES),
+            Route(b"GET", "/v1/status", "", "score", self._get_status, schedule),
+            Route(b"GET", "/healthz", "", None, self._get_health, schedule),
+            Route(b"GET", "/readyz", "", None, self._get_health, schedule),
+        ]
+
+    def _get_model(self) -> tuple[ExportedModel, float]:
+        """Return the model and its age."""
+        if self._state is None:
+            raise HttpError(503, "not_ready", "the replica has no model yet; see its log")
+        model, time_s = self._state
+        return model, max(0.0, time.time() - time_s)
+
+    def _score_rows(self, request: Request, respond: Responder) -> Job:
+        model, age_s = self._get_model()
+        score = ScoreRequest(request, model.encoder)
+        if score.model_name not in ("local", model.id):
+            message = f"this replica has only the local model {model.id}; ask the learner"
+            raise HttpError(404, "unknown_model", message)
+        indexes = yield from score.encode_rows()
+        steps = score.create_response(model, indexes, round=model.round, model_age_s=age_s)
+        respond((yield from steps))
+
+    def _get_status(self, _: Request, respond: Responder) -> None:
+        model, age_s = self._get_model()
+        status = {"model_id": model.id, "round": model.round, "model_age_s": age_s}
+        respond(create_json_response(status | {"error": self._error or None}))
+
+    def _get_health(self, request: Request, respond: Responder) -> None:
+        if request.target.route.path == "/readyz":
+            self._get_model()
+        respond(create_json_response({}))
+
+    def _follow_learner(self) -> None:
+        while True:
+            previous_error = self._error
+            try:
+                self._update_model()
+                self._error = ""
+            except (MeshwellError, OSError) as error:
+                self._error = str(error)
+            if self._error and self._error != previous_error:
+                self._log.write_event("warning", "update_failed", cause=self._error)
+            time.sleep(POLL_INTERVAL_S)
+
+    def _update_model(self) -> None:
+        """A model that cannot be saved still scores: it may be a pin that undoes a bad one."""
+        request_time_s, snapshot = time.time(), self._client.get_local_model(self._max_age_s)
+        encoder = self._state and self._state[0].encoder
+        if not encoder or encoder.spec.compute_hash() != snapshot.feature_spec_hash:
+            encoder = RowEncoder(self._client.get_features(), unused_keys=self._unused_keys)
+        model = ExportedModel(snapshot.round, snapshot.parameters, encoder)
+        if model.id != snapshot.model_id:
+            raise MeshwellError("the learner's model does not match its model_id")
+        self._state = model, (time_s := request_time_s - snapshot.age_s)
+        if model.id != self._saved_id or not is_present(self._path):
+            save_snapshot(snapshot, encoder.spec, self._path, is_local=True)
+            self._saved_id = model.id
+        os.utime(self._path, (time_s, time_s))

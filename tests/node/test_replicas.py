@@ -1,0 +1,94 @@
+"""Scoring replicas, as real processes."""
+
+import contextlib
+import json
+import time
+
+import pytest
+from click.testing import CliRunner
+
+from benchmarks.replicas import ReplicaProcess, run_scenario
+from meshwell.cli import root_command
+from meshwell.client import ApiError, Client, ClientError, Scorer
+from meshwell.config import ConfigError
+from meshwell_testbed.cluster.ports import PortReservation
+from tests.node.support import generate_rows, run_cluster
+from tests.waiting import wait_until
+
+ROWS = generate_rows(20)
+
+
+@pytest.fixture
+def port():
+    with contextlib.closing(PortReservation()) as reservation:
+        yield reservation.allocate_ports(1)[0]
+
+
+def test_every_score_is_answered_and_reproduced_while_processes_are_killed(tmp_path):
+    answers, model_count, wrong_count = run_scenario(tmp_path, rate=200, phase_s=0.5, seed=1)
+    assert len(answers) > 200 and all(answer.body for answer in answers)
+    assert model_count >= 3 and wrong_count == 0
+
+
+def test_replica_follows_pins_and_reports_its_age_across_outages(tmp_path, port):
+    path = tmp_path / "model.json"
+    with (
+        run_cluster(tmp_path / "cluster", 1) as cluster,
+        cluster.members[0].create_client() as learner,
+        ReplicaProcess(cluster.members[0], path, port, "--max-age=3600") as replica,
+    ):
+        learner.put_batch("feed", 0, generate_rows(3_000), local_only=True)
+        pinned = learner.score(ROWS)
+        learner.put_batch("feed", 1, generate_rows(3_000, seed=1), local_only=True)
+        replica.start()
+        first = replica.client.score(ROWS)
+        assert first.model_id != pinned.model_id
+        learner.put_batch("feed", 2, generate_rows(3_000, seed=2), local_only=True)
+        assert learner.get_local_model(max_age_s=3_600).model_id == first.model_id
+        learner.pin_model(pinned.model_id)
+        wait_until(lambda: Scorer(path).model_id == pinned.model_id)
+        assert path.stat().st_mode & 0o777 == 0o600
+        cluster.kill()
+        kill_time_s = time.time()
+        replica.process.terminate()
+        assert replica.process.wait() == 0
+        replica.start()
+        outage_s, scores = time.time() - kill_time_s, replica.client.score(ROWS)
+        assert (scores.model_id, scores.probabilities) == (pinned.model_id, pinned.probabilities)
+        assert outage_s <= scores.model_age_s < outage_s + 60
+        invalid = replica.client.score([ROWS[0] | {"amount": "?!"}], on_invalid="missing")
+        assert invalid.invalid_rows == {"amount": [0]}
+        for model in "snapshot", first.model_id:
+            with pytest.raises(ApiError, match="404"):
+                replica.client.score(ROWS, model)
+        with (
+            Client(replica.url, score_token="x" * 20) as other,
+            pytest.raises(ApiError, match="401"),
+        ):
+            other.score(ROWS)
+
+        replica.kill()
+        document = json.loads(path.read_text())
+        document["parameters"][0] += 1
+        path.write_text(json.dumps(document))
+        replica.start(is_waiting=False)
+
+        def is_refused():
+            with pytest.raises(ClientError) as error:
+                replica.client.score(ROWS)
+            return "503" in str(error.value)
+
+        wait_until(is_refused, timeout_s=120)
+        cluster.start()
+        wait_until(lambda: Scorer(path).model_id == pinned.model_id, 120, (ConfigError,))
+        learner.unpin_model()
+        wait_until(
+            lambda: replica.client.score(ROWS).model_id not in (pinned.model_id, first.model_id)
+        )
+
+
+def test_plain_http_off_loopback_is_refused(tmp_path, port):
+    arguments = ["serve", str(tmp_path / "model.json"), "--listen", f"0.0.0.0:{port}"]
+    variables = {"MESHWELL_SCORE_TOKEN": "x" * 20, "MESHWELL_API_URL": f"http://127.0.0.1:{port}"}
+    result = CliRunner().invoke(root_command, arguments, env=variables)
+    assert result.exit_code == 2 and "requires --certificate" in result.output
