@@ -16,7 +16,7 @@ DAY_S = 86_400
 @pytest.mark.parametrize(
     ("options", "expected"),
     [
-        ((), ShareDelays(60, 60, 5 * DAY_S)),
+        ((), ShareDelays(60, 60, DAY_S)),
         (("--feed", "Nightly", "--report-feed", "live"), ShareDelays(5 * DAY_S, 5 * DAY_S, 60)),
     ],
 )
@@ -37,7 +37,7 @@ def test_terminal_user_is_asked_for_the_feeds(tmp_path):
     finally:
         os.close(controller)
         os.close(terminal)
-    expected = ShareDelays(10_800, 10_800, 10 * DAY_S)
+    expected = ShareDelays(10_800, 10_800, 7 * DAY_S)
     assert load_member_config(tmp_path / "member.toml").share_delay_s == expected
 
 

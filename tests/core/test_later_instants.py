@@ -5,7 +5,8 @@ import pytest
 
 from meshwell.core import BatchRequest, WriteQueue
 from meshwell.features import LabelCode
-from meshwell.privacy.id_retention import SHORT_RETENTION_S
+from meshwell.privacy import later_instants
+from meshwell.privacy.id_retention import LONG_RETENTION_S, SHORT_RETENTION_S
 from meshwell.privacy.later_instants import FIRST_STEP_S, GROWTH, MAX_LATENESS_S, select_instants
 from tests.core.network import DELAY_S, Network
 from tests.core.test_ledger_summaries import restore_disk
@@ -62,6 +63,23 @@ def test_rows_behind_the_watermark_are_shared_once(network, label):
         network.run_rounds(20)
         assert network.send_rows(rows) == (0, 0, 0, len(IDS))
     assert list_shared_ids(network) == IDS
+
+
+@pytest.mark.parametrize("label", [LabelCode.FRAUD, LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT])
+def test_only_reports_get_an_instant_beyond_the_usual_lateness(network, monkeypatch, label):
+    monkeypatch.setattr(later_instants, "MAX_LATENESS_S", 5)
+    network.run_rounds(150)
+    network.send_rows(create_old_rows(network, 10, 20, label))
+    network.run_rounds(80)
+    assert list_shared_ids(network) == (IDS if label == LabelCode.FRAUD_REPORT else [])
+
+
+@pytest.mark.parametrize(("lateness_days", "has_instant"), [(4, True), (6.99, True), (7.01, False)])
+def test_reports_of_a_long_weekend_get_an_instant_within_their_claim(lateness_days, has_instant):
+    until_s, ids = 1 + lateness_days * 86_400, np.array(IDS, np.uint64)
+    instants_s = select_instants(np.ones(len(ids)), ids, (0, until_s), is_report=True)
+    assert ((instants_s > until_s) == has_instant).all()
+    assert instants_s.max() < LONG_RETENTION_S / 2
 
 
 def test_producer_that_is_ten_minutes_behind_shares_its_rows(tmp_path):

@@ -51,3 +51,28 @@ def test_report_is_not_shared_again_after_a_rollback_and_an_upgrade(
     network.send_rows(rows)
     network.run_rounds(200)
     assert list_shared_ids(network) == sorted(set(list_shared_ids(network)))
+
+
+@pytest.mark.parametrize("resend_round_count", [0, 3, 90])
+@pytest.mark.parametrize("delay_factors", [(5, 5, 1), (5, 1, 1), (1, 1, 5)])
+def test_report_is_not_shared_again_after_a_rollback_and_another_delay(
+    tmp_path, monkeypatch, delay_factors, resend_round_count
+):
+    """The factors are those of the restored disk, the lost process and the new process."""
+    monkeypatch.setattr(report_spread, "FILE_INTERVALS_S", (DELAY_S / 4,))
+    stored_s, lost_s, new_s = (DELAY_S / 4 * item for item in delay_factors)
+    network = Network(tmp_path, 2)
+    network.run_rounds(30)
+    network.restart_learner(0, delay_s=stored_s)
+    network.run_rounds(200)
+    image = network.copy_disk(0)
+    network.restart_learner(0, delay_s=lost_s)
+    network.run_rounds(100)
+    network.send_rows(rows := network.create_rows(IDS, 0, LabelCode.FRAUD_REPORT))
+    network.run_rounds(round(5 * lost_s) + 12)
+    assert 0.1 < len(list_shared_ids(network)) / len(IDS) < 0.9
+    network.replace_disk(0, image, delay_s=new_s)
+    network.run_rounds(resend_round_count)
+    network.send_rows(rows)
+    network.run_rounds(200)
+    assert list_shared_ids(network) == sorted(set(list_shared_ids(network)))

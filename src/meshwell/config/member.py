@@ -34,6 +34,8 @@ DEFAULT_DISPUTE_HORIZON_DAYS, MAX_DISPUTE_HORIZON_DAYS = 120, 1_000
 MAX_SHARE_DELAY_S = 180 * DAY_S
 # The age of the oldest row that a feed delivers. A nightly export may skip a three-day weekend.
 FEED_SHARE_DELAYS_S = {"live": 60, "hourly": 3 * 3_600, "nightly": 5 * DAY_S, "weekly": 10 * DAY_S}
+# A day of delay costs about 0.03 gain share, so older reports rely on their later instants.
+REPORT_SHARE_DELAYS_S = FEED_SHARE_DELAYS_S | {"nightly": DAY_S, "weekly": 7 * DAY_S}
 
 
 class ShareDelays(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -41,7 +43,7 @@ class ShareDelays(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     labelled: float = FEED_SHARE_DELAYS_S["live"]
     transactions: float = FEED_SHARE_DELAYS_S["live"]
-    fraud_reports: float = FEED_SHARE_DELAYS_S["nightly"]
+    fraud_reports: float = REPORT_SHARE_DELAYS_S["nightly"]
 
     def __post_init__(self) -> None:
         for kind, delay_s in msgspec.structs.asdict(self).items():

@@ -8,7 +8,7 @@ import msgspec
 # One cycle closes some parameters' windows, and averages their sums with one step per round.
 CYCLE_ROUND_COUNT = 7
 MIN_TIME_SCALE_ROUNDS, MAX_TIME_SCALE_ROUNDS = 3_000, 30_000_000
-DEFAULT_LABEL_DELAY_S = (7 + 5) * 86_400.0  # until a report is made, then its default share delay
+DEFAULT_LABEL_DELAY_S = (7 + 1) * 86_400.0  # until a report is made, then its default share delay
 
 
 class ScheduleSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -17,7 +17,7 @@ from meshwell.operations.backup import find_backup_directory, verify_backup
 from meshwell.operations.data_checks import salvage_start_marker
 from meshwell.paths import is_present
 from meshwell.privacy import ALL_PRODUCERS, compute_epsilon, compute_mu_limit
-from meshwell.privacy.later_instants import GROWTH, MAX_LATENESS_S
+from meshwell.privacy.later_instants import GROWTH, MAX_LATENESS_S, MAX_REPORT_LATENESS_S
 from meshwell.privacy.ledger_record import is_renewal
 from meshwell.privacy.report_spread import compute_max_spread_s
 from meshwell.storage import LEDGER_FORMAT, LocalFileSystem, read_ledger
@@ -322,6 +322,7 @@ def _describe_overlap(history: Sequence[LedgerRecord]) -> Iterator[str]:
             )
         yield (
             "So may rows that had missed their share delay, with a time up to "
-            f"{math.ceil(GROWTH * MAX_LATENESS_S / 3_600)} hours before those periods."
+            f"{math.ceil(GROWTH * MAX_LATENESS_S / 3_600)} hours before those periods, or "
+            f"{math.ceil(GROWTH * MAX_REPORT_LATENESS_S / 86_400)} days for fraud reports."
         )
     yield f"No ledger shows whether both also ran before {format_time(last.overlap_start_s)}."

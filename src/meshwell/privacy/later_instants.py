@@ -15,7 +15,8 @@ from meshwell.arrays import Float64Array
 # Instant k is FIRST_STEP_S * (GROWTH ** (k + phase) - 1) after the row's time. A denser series
 # admits a backlog sooner, but at a higher rate; see journal/later-instants.md.
 FIRST_STEP_S, GROWTH = 4.0, 1.25
-MAX_LATENESS_S = 26 * 3_600  # The last instant is then days before the id can expire.
+# The last instant is then days before the id can expire. Reports have the long retention.
+MAX_LATENESS_S, MAX_REPORT_LATENESS_S = 26 * 3_600, 7 * 86_400
 
 
 def compute_offsets_s(exponents: Float64Array) -> Float64Array:
@@ -27,7 +28,10 @@ def compute_exponents(offsets_s: Float64Array) -> Float64Array:
 
 
 def select_instants(
-    times_s: Float64Array, id_hashes: NDArray[np.uint64], passed_times_s: Sequence[float]
+    times_s: Float64Array,
+    id_hashes: NDArray[np.uint64],
+    passed_times_s: Sequence[float],
+    is_report: bool = False,
 ) -> Float64Array:
     """Return each row's first instant that is in none of the ranges of `passed_times_s`.
 
@@ -36,7 +40,7 @@ def select_instants(
     instants_s = times_s.copy()
     for after_s, until_s in zip(passed_times_s[-2::-2], passed_times_s[::-2], strict=True):
         is_missed = (after_s < instants_s) & (instants_s <= until_s)
-        is_missed &= times_s > until_s - MAX_LATENESS_S
+        is_missed &= times_s > until_s - (MAX_REPORT_LATENESS_S if is_report else MAX_LATENESS_S)
         missed_times_s = times_s[is_missed]
         phases = (id_hashes[is_missed] >> 32) / 2**32  # They spread the rows that have one time.
         exponents = compute_exponents(until_s - missed_times_s)

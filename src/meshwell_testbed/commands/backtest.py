@@ -26,7 +26,7 @@ from meshwell.cli.read_options import (
     reports_option,
 )
 from meshwell.config import DEFAULT_EPSILON_CAP
-from meshwell.config.member import FEED_SHARE_DELAYS_S
+from meshwell.config.member import REPORT_SHARE_DELAYS_S
 from meshwell.learning import ScheduleSettings
 from meshwell.paths import is_present, is_regular_file
 from meshwell_testbed.backtest import summary
@@ -63,7 +63,7 @@ from meshwell_testbed.report import Report, Table, write_report
 )
 @click.option(
     "--report-feed",
-    type=click.Choice(list(FEED_SHARE_DELAYS_S)),
+    type=click.Choice(list(REPORT_SHARE_DELAYS_S)),
     default="nightly",
     help="How often fraud reports arrive. As in `meshwell init`, it sets their share delay.",
 )
@@ -143,7 +143,7 @@ def command(
     files = HistoryFiles(**options)
     _check_options(files, report_path, scores_path)
     history = read_history(files, seed)
-    settings = BacktestSettings(member_count, epsilon, seed, FEED_SHARE_DELAYS_S[report_feed])
+    settings = BacktestSettings(member_count, epsilon, seed, REPORT_SHARE_DELAYS_S[report_feed])
     clock = create_clock(history, drift_horizon or None, settings.report_delay_s)
     clock = replace(clock, round_count=max(clock.round_count, min_round_count or 0))
     warnings = list_warnings(history, settings.report_delay_s)

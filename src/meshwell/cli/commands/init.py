@@ -16,7 +16,11 @@ from meshwell.config import (
 )
 from meshwell.config.creation import create_member
 from meshwell.config.keys import compute_key_id
-from meshwell.config.member import DEFAULT_API_LISTEN_ADDRESS, FEED_SHARE_DELAYS_S
+from meshwell.config.member import (
+    DEFAULT_API_LISTEN_ADDRESS,
+    FEED_SHARE_DELAYS_S,
+    REPORT_SHARE_DELAYS_S,
+)
 from meshwell.features import DEFAULT_FEATURES
 from meshwell.features.column_policy import DECISION_ADVICE
 from meshwell.privacy import DEFAULT_DELTA
@@ -103,8 +107,8 @@ def command(
     """
     host, port = parse_address(address)
     all_interfaces = "[::]" if ":" in host else "0.0.0.0"
-    delay_s = _select_share_delay(feed, "transactions", "live")
-    report_delay_s = _select_share_delay(report_feed, "fraud reports", "nightly")
+    delay_s = FEED_SHARE_DELAYS_S[_select_feed(feed, "transactions", "live")]
+    report_delay_s = REPORT_SHARE_DELAYS_S[_select_feed(report_feed, "fraud reports", "nightly")]
     card = create_member(
         directory,
         member_id,
@@ -131,8 +135,8 @@ def command(
     click.echo("Next: exchange cards with the other members and run `meshwell alliance build`.")
 
 
-def _select_share_delay(feed: str | None, row_description: str, default_feed: str) -> float:
+def _select_feed(feed: str | None, row_description: str, default_feed: str) -> str:
     if feed is None and sys.stdin.isatty() and sys.stdout.isatty():
         question = f"How often will the learner receive {row_description}?"
         feed = click.prompt(question, default=default_feed, type=FEED_CHOICE)
-    return FEED_SHARE_DELAYS_S[feed or default_feed]
+    return feed or default_feed
