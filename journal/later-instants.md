@@ -22,8 +22,7 @@ Four details were not obvious.
 - **The series is added to the row's time, and is not a multiple of the delay.** Otherwise a changed delay would give a copy another series.
 - **The instant is selected once the batch is durable,** because the write is what an overload delays. So the log cannot hold it. It holds the ranges
   that the process had passed on arrival. A replay selects the same instant, and the row survives a crash, unless that instant [passed during the write](#a-crash-after-a-slow-write).
-- **A pause leaves a gap in those ranges.** A first version forgot everything before a pause, so a host that stalled for 4 s made its producer's
-  whole backlog late. Only rows with an instant in the gap can have been shared by a memory image's original.
+- **A pause ends those ranges,** although that makes a lagging producer's whole backlog late. [Keeping them](#ranges-from-before-a-pause) leaked.
 - **A quick clean restart keeps the ranges.** At first every restart made a lagging producer's backlog late. The checkpoint now has the ranges. In the ledger they
   would be unsafe, because a ledger can outlive the claims that justify them. Only a start after a clean stop reads them: rows decide when the other checkpoints
   are made, and when a batch is logged. A first version also kept them after a longer downtime, as a gap. A review showed that a lost id with an earlier time
@@ -37,12 +36,33 @@ The first version also derived the index of the instant from a logarithm alone. 
 ## A crash after a slow write
 
 If a row's instant passes during its write, the process selects a later one. After a crash before the next checkpoint, the replay selects the earlier one and finds the row late.
-The row is then neither shared nor counted: 74 of 200 rows after a write of 15 s, and 30 after one of 8 s. None is shared twice. This is open, and
-`test_crash_after_a_batch_write_counts_each_unshared_row` has the strict `xfail`. The log lacks the watermark after the write, so a replay cannot tell these rows from those that were
-shared after a fast write. Counting them all would exceed the stated overcount of 14 rounds. An extra `BacklogRecord` or checkpoint could hold the count, but one row would then cause a write that
-delays other batches and moves their instants. Neither was built. A count that is only appended to other writes moves no row, but misses a crash before the next one.
+The row was then neither shared nor counted: 74 of 200 rows after a write of 15 s, and 30 after one of 8 s. The log lacked the watermark after the write, so a replay could not tell
+these rows from those that were shared after a fast write.
 
-The same cause lets a report precede its transaction, because it waits only for the transaction's instant on arrival. The proof had claimed the final instant.
+| Option, compared by reasoning | Verdict |
+| --- | --- |
+| Count them all | It exceeds the stated overcount of 14 rounds. |
+| Log the count when a row has moved | One row would cause a write, which delays other batches. A crash before that write still counts nothing. |
+| Begin each write with the watermarks at which the previous one's batches were scheduled (chosen) | No row decides a write. The replay repeats the selection, and counts the rows whose instant the ledger had not passed. |
+
+If that record is missing, the replay takes the ledger's watermarks, which counts all. A record that no write has carried within two cycles gets its own, so that overcount stays within 14 rounds.
+The rows are not shared, because a batch is scheduled in steps, and the record only bounds the watermark of each. An instant that is too late could be a row's second.
+Test: `test_crash_after_a_batch_write_counts_each_unshared_row`.
+
+## Ranges from before a pause
+
+A pause at first left only a gap in the ranges: a row was late if one of its instants was in it. That is safe for copies with one time. But the original of a memory image can
+share an id in the gap, and a copy with an earlier time has another series, which may miss the gap. The image then shared it again, which 0.5.0 did not.
+
+A stalled process and a resumed image have the same memory, disk and clocks. An open link does not tell them apart either, because a dishonest neighbor can keep both states of it.
+An unknown id is new in the first run and may be lost in the second, so only `late` is safe in both. A pause now counts like a crash, also during a warm-up.
+
+By the spacing of the series, a gap of 6 s already had an instant of every row that is up to 20 s late, so an overloaded host loses little more. A producer that is 10 minutes behind
+loses those 10 minutes instead of about two, as it did under 0.5.0. A batch that arrived before the pause keeps its ranges, because the original had it too. So does one that is read before the overdue round, which
+runs before a new connection can deliver one.
+
+A report still waits for its transaction's instant on arrival. The proof no longer needs that, but it keeps a backlog's frauds behind its transactions.
+Test: `test_resumed_memory_image_repeats_no_id_with_an_equal_or_earlier_time`.
 
 ## The density of the series
 

@@ -5,6 +5,7 @@ import shutil
 from dataclasses import replace
 from itertools import permutations
 
+import numpy as np
 import pytest
 
 from meshwell.config import ShareDelays
@@ -201,7 +202,7 @@ def test_local_only_copy_of_a_shared_row_keeps_its_report(network, local_only_fl
 
 
 def test_reports_of_a_backlog_are_shared_with_it_after_a_pause(network):
-    rows = network.create_rows(IDS, 0, TRANSACTION)
+    rows = network.create_rows(IDS, np.linspace(50, 68, len(IDS)), TRANSACTION)
     network.run_rounds(300)
     learner = network.learners.pop(0)
     network.run_rounds(20)
@@ -285,8 +286,10 @@ def test_report_waits_for_the_later_instant_of_its_transaction(
     rows.labels[:] = LABELLED
     image.send_rows(rows)
     image.run_rounds(250)
-    assert image.shared_rows
-    assert not dict(image.shared_rows).keys() & dict(original.shared_rows).keys()
+    assert not image.shared_rows
+    original.run_rounds(400)
+    positions = {row: index for index, row in enumerate(original.shared_rows)}
+    assert all(positions[row_id, TRANSACTION] < positions[row_id, REPORT] for row_id in IDS)
 
 
 @pytest.mark.parametrize("lateness_s", [0, 400])

@@ -150,25 +150,29 @@ def test_rows_from_before_a_possible_memory_image_get_no_instant(network, event)
     assert network.send_rows(rows) == (0, len(IDS), 0, 0)
 
 
-@pytest.mark.parametrize("twin_round_count", [1, 20, 40])
-def test_pause_makes_only_the_rows_late_that_a_memory_image_may_have_shared(
-    tmp_path, twin_round_count
+@pytest.mark.parametrize(("lateness_s", "shift_s"), [(20, 0), (-2, -100), (20, -100)])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_resumed_memory_image_repeats_no_id_with_an_equal_or_earlier_time(
+    tmp_path, is_restarted, lateness_s, shift_s
 ):
-    """One copy runs on for 8 s, and gets the rows. The other is paused then, and gets them next."""
+    """One copy runs on for 30 s with the rows. The other is paused then, and gets them next."""
     original, image = networks = [Network(tmp_path / name, 2) for name in ("original", "image")]
     for network in networks:
         network.run_rounds(700)
-    rows = create_old_rows(original, 130, 130)
-    original.run_rounds(twin_round_count - 1)
+        if is_restarted:
+            stop_learner(network)
+            network.start_learner(0)
+            wait_for_agreed_time(network)
+    rows = create_old_rows(original, lateness_s, lateness_s)
     original.send_rows(rows)
-    original.run_rounds(41 - twin_round_count)
-    image.time_s += 8
-    image.run_rounds(20)
-    scheduled_count, late_count, _, _ = image.send_rows(rows)
-    image.run_rounds(250)
-    assert late_count < len(IDS) / 2 < scheduled_count == len(image.shared_rows)
-    assert twin_round_count == 40 or original.shared_rows
-    assert not set(original.shared_rows) & set(image.shared_rows)
+    original.run_rounds(150)
+    assert list_shared_ids(original) == IDS
+    image.time_s = original.time_s
+    image.run_rounds(1)
+    rows.event_times += shift_s
+    assert image.send_rows(rows) == (0, len(IDS), 0, 0)
+    image.run_rounds(200)
+    assert not image.shared_rows
 
 
 @pytest.mark.parametrize("round_count", [5, 20, 60])
@@ -277,21 +281,9 @@ def test_image_of_a_stopped_learner_repeats_no_row_of_a_backlog(
     assert_shared_once(network)
 
 
-UNCOUNTED_ROWS_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a replay lacks the watermark after a slow write"
-)
-
-
 @pytest.mark.parametrize(
     ("write_round_count", "crash_round_count"),
-    [
-        (0, 5),
-        (0, 75),
-        (0, 200),
-        (75, 200),
-        pytest.param(40, 5, marks=UNCOUNTED_ROWS_MARK),
-        pytest.param(75, 5, marks=UNCOUNTED_ROWS_MARK),
-    ],
+    [(0, 5), (0, 20), (0, 75), (0, 200), (7, 20), (40, 0), (40, 5), (75, 5), (75, 30), (75, 200)],
 )
 def test_crash_after_a_batch_write_counts_each_unshared_row(
     tmp_path, write_round_count, crash_round_count

@@ -273,8 +273,8 @@ def test_round_numbers_that_trust_the_disk(monkeypatch, expect_violation, promis
 
 
 def test_restart_returns_to_the_checkpointed_snapshot(expect_violation):
-    def replay_batches_only(replay_records, state, records, field_count):
-        replay_records(state, [r for r in records if isinstance(r, BatchRecord)], field_count)
+    def replay_batches_only(replay_records, state, records, *arguments):
+        replay_records(state, [r for r in records if isinstance(r, BatchRecord)], *arguments)
 
     isolation = faults.create_partition([[0], [1, 2, 3]], POWER_LOSS.start_round)
     patch = LoggedState, "replay_records", replay_batches_only

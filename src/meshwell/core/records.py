@@ -83,6 +83,12 @@ class BacklogRecord(msgspec.Struct, frozen=True, array_like=True, tag=3):
     open_entry_count: Count = 0  # as in `StoredWindows`
 
 
+class AppliedRecord(msgspec.Struct, frozen=True, array_like=True, tag=4):
+    """The watermarks once the previous write's batches were scheduled; see `count_moved_rows`."""
+
+    watermarks_s: tuple[UnixTime, UnixTime, UnixTime]
+
+
 class PackedBatchRecord(BatchRecord, tag=2):
     """The stored form of a batch, in which each column is a result of `pack_table`."""
 
@@ -183,7 +189,7 @@ def encode_checkpoint(
     return b"".join([*parts, tail.removeprefix(encode({}))])
 
 
-LogRecord = BatchRecord | SnapshotRecord | BacklogRecord
+LogRecord = BatchRecord | SnapshotRecord | BacklogRecord | AppliedRecord
 LOG_DECODER: msgspec.msgpack.Decoder[LogRecord] = msgspec.msgpack.Decoder(
     LogRecord | PackedBatchRecord
 )

@@ -89,7 +89,7 @@ def get_day(time_s: float) -> int:
 def _postpone_reports(times_s: Float64Array, transactions: Rows) -> Float64Array:
     """Return times that are not before the later instant of each report's transaction.
 
-    Otherwise a restored disk could still give the id that instant as a labelled row.
+    Otherwise the snapshot would get the frauds of a backlog before its transactions.
     """
     indexes = transactions["instant_index"] % NO_INSTANT
     instants_s = transactions["time_s"] + compute_offsets_s(indexes.astype(np.float64))
