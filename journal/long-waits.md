@@ -52,8 +52,11 @@ supplies those clocks, but only in a record with a confirmed clock: a review sho
 
 **Tests.** `test_held_rows.py` in `tests/core` and `tests/simulation`. The checker reports a process that logs the record and does not wait.
 
-## Open: a second quick restart
+## A second quick restart skipped the backlog
 
-A backlog that has survived a crash is skipped, and counted, by another restart about 16 s after that crash, even a clean one (4 of 4 runs on real
-processes). `hold_rows` logs a bound for windows that is over 20 s ahead. Until then the next process does not log its own start, so the
-crashed process's record expires. An untried fix is to log the new start whenever only the windows' bound is ahead.
+A backlog that had survived a crash was skipped, and counted, by another restart about 16 s after that crash, even a clean one (4 of 4 runs on real
+processes). `hold_rows` logs a bound for windows that is over 20 s ahead. Until it had passed, the next process logged neither its start nor its stop, so the
+crashed process's record expired.
+
+After a quick start, a process now logs both, with that bound if it is still ahead. A stop's time was derived from the bound, which would then have extended the
+next warm-up into time that another process can use. It is now the last agreed time. Tests: the last two of `tests/core/test_held_rows.py`.

@@ -176,18 +176,42 @@ def test_image_from_the_wait_keeps_no_window_that_was_closable(network):
     assert not (is_kept & is_closable).any()
 
 
-SECOND_RESTART_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/long-waits.md"
+@pytest.mark.parametrize(
+    ("is_first_clean", "is_clean", "round_count"),
+    [
+        (True, False, 55),
+        (True, True, 55),
+        (False, False, 55),
+        (False, True, 55),
+        (False, True, 80),
+        (False, True, 90),
+    ],
 )
-
-
-@pytest.mark.parametrize("is_first_clean", [True, pytest.param(False, marks=SECOND_RESTART_MARK)])
-@pytest.mark.parametrize("is_clean", [False, True])
-def test_backlog_survives_two_quick_restarts(network, is_first_clean, is_clean):
+def test_backlog_survives_two_quick_restarts(network, is_first_clean, is_clean, round_count):
     send_backlog(network, 60)
     restart_learner(network, is_first_clean, 25)
     network.start_learner(1)
-    network.run_rounds(55)
+    network.run_rounds(round_count)
     restart_learner(network, is_clean, 5)
     network.run_rounds(350)
     assert (len(network.shared_rows), get_status(network).skipped_row_count) == (len(IDS), 0)
+
+
+@pytest.mark.parametrize("is_clean", [False, True])
+def test_image_from_between_two_quick_restarts_repeats_no_row(network, is_clean):
+    """The image's bound for windows is ahead of its time, but must not extend its warm-up."""
+    send_backlog(network, 60)
+    restart_learner(network, False, 0)
+    network.start_learner(1)
+    network.run_rounds(20)
+    stop_learner(network) if is_clean else network.kill_learner(0)
+    image = network.copy_disk(0)
+    network.start_learner(0, delay_s=DELAY_S)
+    for _ in range(400):
+        if not network.shared_rows:
+            network.run_rounds(1)
+    assert network.shared_rows
+    network.replace_disk(0, image, delay_s=DELAY_S)
+    network.restart_learner(1)  # It forgets the ledger's summary.
+    network.run_rounds(250)
+    assert list_shared_ids(network) == sorted(set(list_shared_ids(network)))

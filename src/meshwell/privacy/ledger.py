@@ -276,16 +276,12 @@ class SpendLedger:
         self,
         last_used_round: int,
         stop_times_s: tuple[float, float] | None,
-        idle_round_count: int = 0,
+        idle_start_s: float | None = None,
     ) -> None:
-        """Release nothing more, and hand the rest of the reservation to the next process.
-
-        `idle_round_count` rounds have passed since `stop_times_s`.
-        """
+        """Release nothing more, and hand the rest of the reservation to the next process."""
         stop_round = min(last_used_round, self.draft.reserved_round)
         self.update_draft(stop_round=stop_round)
         if stop_times_s is not None:
-            idle_start_s = stop_times_s[0] + idle_round_count * self._round_interval_s
             self.update_draft(stop_times_s=stop_times_s, idle_start_s=idle_start_s)
 
     def request_write(self) -> None:

@@ -69,6 +69,10 @@ class WarmUp:
         """The `idle_duration_s` that a clean stop logs."""
         return 0.0 if self._latest_s else self._idle_duration_s + self._uptime_s
 
+    def compute_stop_s(self, elapsed_s: float) -> float:
+        """Return the time of a stop that is `elapsed_s` after the last `advance_time`."""
+        return self._latest_s + elapsed_s
+
     def create_stop_clocks(self, elapsed_s: float) -> StopClocks:
         """The stop is `elapsed_s` after the last `record_uptime`."""
         monotonic_s = self._start_monotonic_s + self._uptime_s + elapsed_s
@@ -154,8 +158,10 @@ class WarmUp:
         self._row_s = min(row_s, self._latest_s) if self.is_lagging else self._latest_s
         start_s = max(self._subtract_idle_duration(now), self._earlier_end_s)
         start_s = self._stop_s if self._is_quick(now) else start_s
-        is_past_bounds = self._row_s >= row_start_s and self._latest_s >= start_s
-        self.stop_times_s = (self._latest_s, self._row_s) if is_past_bounds else None
+        # The bound of `hold_rows` for windows can be ahead after a quick start. It is handed on.
+        is_past_bounds = self._row_s >= row_start_s
+        is_past_bounds &= self._latest_s >= start_s or self._is_quick(now)
+        self.stop_times_s = (max(self._latest_s, start_s), self._row_s) if is_past_bounds else None
         self.max_reserved_s = row_start_s
         if self._is_over or now.time_s >= end_s - now.tolerance_s:
             self.logged_times_s = None, None
