@@ -216,3 +216,17 @@ def test_damaged_source_leaves_no_backup(tmp_path, config_path, data_directory, 
     with pytest.raises(StorageError, match=r"batches\.log"):
         create_backup(config_path, tmp_path / "backups/second")
     assert not (tmp_path / "backups").exists()
+
+
+def test_rehearsal_leaves_the_live_learners_external_marker(
+    config_path, data_directory, backup_directory, tmp_path
+):
+    marker_path = tmp_path / "external-marker"
+    config_path.write_text(f'start_marker_path = "{marker_path}"\n{config_path.read_text()}')
+    (record,) = create_records(1, **HIGHER_SPEND)
+    write_record_file(LocalFileSystem(), marker_path, encode_record(record))
+    marker_data = marker_path.read_bytes()
+    shutil.rmtree(data_directory)
+    restore_backup(config_path, backup_directory)
+    check_restored(data_directory, 2 * LIMIT, record.reserved_round)
+    assert marker_path.read_bytes() == marker_data

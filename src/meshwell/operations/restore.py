@@ -118,8 +118,10 @@ def restore_backup(
             _install_files(staging_directory, data_directory)
         if markers is None:
             warnings.append(f"{marker_path} was damaged, so the ledgers alone gave the spend")
-        with contextlib.suppress(StorageError):  # The learner writes it again.
-            write_start_marker(FILE_SYSTEM, marker_path, record)
+        # In a rehearsal, a copied start_marker_path names the marker of the live learner.
+        if not (markers and config.start_marker_path):
+            with contextlib.suppress(StorageError):  # The learner writes it again.
+                write_start_marker(FILE_SYSTEM, marker_path, record)
     for path in file_system.partial_contents:
         warnings.append(f"{path} had unreadable sectors, whose records were not used")
     return RestoreResult(manifest, is_kept, replaced_directory, warnings)
