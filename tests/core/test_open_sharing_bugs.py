@@ -264,3 +264,16 @@ def test_two_copies_with_different_neighbors_share_a_row_once(tmp_path):
         network.send_rows(network.create_rows([1]))
         network.run_rounds(60)
     assert sum(len(network.shared_rows) for network in sides) <= 1
+
+
+@mark_open_bug("the stored transaction does not show that it was skipped")
+def test_report_of_a_skipped_transaction_is_not_shared(tmp_path):
+    network = Network(tmp_path, 2, has_transactions=False)
+    network.run_rounds(60)
+    network.send_rows(network.create_rows([1], 5, LabelCode.TRANSACTION))
+    network.time_s += 30
+    network.restart_learner(0)
+    network.run_rounds(60)
+    network.send_rows(network.create_rows([1], 0, LabelCode.FRAUD_REPORT))
+    network.run_rounds(60)
+    assert not network.shared_rows

@@ -78,6 +78,11 @@ def test_entry_modes_with_a_pin_digit_share_no_parameter_with_another_mode(fille
             assert modes_by_index.setdefault(index, mode) == mode
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="leading zeros do not count")
+def test_keyed_entry_mode_with_a_pin_digit_differs_from_card_on_file():
+    assert len(set(encode_values(DEFAULT_FEATURES, "entry_mode", ["010", "10"]))) == 2
+
+
 @pytest.mark.parametrize(
     ("name", "spellings"),
     [

@@ -219,7 +219,7 @@ def _count_rows(settings: MembershipSettings, is_member: BoolArray) -> NDArray[n
 def _send_rows(
     producer: Producer, rows: dict[str, NDArray[Any]], labels: NDArray[Any], has_fraud_reports: bool
 ) -> None:
-    """All rows are due at the same time, so that they enter the same windows."""
+    """All rows are due at one time, but a fraud's transaction by its report's spread earlier."""
     if not has_fraud_reports:
         producer.send({**rows, FEATURE_SPEC.label_column: labels})
         return
