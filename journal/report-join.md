@@ -96,6 +96,26 @@ The resend was first judged by the mean score alone (0.00302 and 0.00300 on 300,
 It had doubled the exact row counts, which cut a risky merchant's score by a quarter to 43%. A row that
 the store has, or that may repeat an unstored one whose id has expired, now only restates its id.
 
+## Old rows: copy or new
+
+After an upgrade, the learner took every unknown id from before it, and over 7 days old, for a copy. A new one was then not counted, against P4. An untimed copy counted twice.
+
+No rule can decide this. In one run release 0.5.0 trained on the id, and in another on a row with the same features and time but another id. If neither was sampled, the two states are
+equal once the ids have expired. The row must be ignored in the first run, and counted in the second.
+
+| Option, compared by reasoning | Verdict |
+| --- | --- |
+| Always a copy | It breaks P4 for a member that imports older history. |
+| Always new, as in 0.5.0 | The upgrade's resend doubles the row counts. |
+| A copy if it is `local_only` | History is sent that way too. |
+| Ask the sample | It decides only the sampled rows. |
+| The member states it, by a producer id that starts with `resend-` (chosen) | It also covers untimed copies, and `has_late_reports = false`. A resend without the prefix counts twice, as in 0.5.0. |
+
+A query parameter would say the same, but the resend needs a new producer id anyway, and every client and the log already carry it.
+
+Two limits have no answer. A copy under another id looks like a second purchase with equal features. And if only the frauds return with other features, their first features
+are needed. Two runs in which unsampled rows exchange a feature have equal counts and samples, but need different frauds. Refusing changed copies selects the frauds by their features, as above.
+
 ## Wrong guesses
 
 - The encoder first read a whole body again without features if any JSON row lacked them. The test
@@ -107,7 +127,9 @@ the store has, or that may repeat an unstored one whose id has expired, now only
 
 ## Open
 
-- A resend of only the frauds, with other features, is wrong if the store lacks their first copies.
+- A declared resend of rows that had no ids replaces them in the sample, but the estimate of uncounted rows adds them to the counts again.
+- The report of a skipped transaction is shared. The reports that fell due in the same downtime are skipped, so the two errors cancel only over the label delay.
+  Fencing it needs the skipped ranges for 60 days.
 - A batch of 50,000 unmatched reports holds the event loop for up to 90 ms, and 200,000 waiting ones
   add 20 ms to it per checkpoint. They are Python objects; arrays would fix both.
 - A feed that cannot afford 1 TB could store a hash share of its ids.

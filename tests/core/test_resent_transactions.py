@@ -47,6 +47,10 @@ def upgrade_learner(network):
     network.run_rounds(60)
 
 
+def resend_batch(network, rows):
+    return send_batch(network, rows, "resend-1", is_local_only=True)
+
+
 def skip_days(network, day_count):
     network.time_s += day_count * DAY_S
     network.run_rounds(200 * bool(day_count))
@@ -121,7 +125,7 @@ def test_resend_after_an_upgrade_fills_the_store_and_the_sample(
     assert send_batch(network, create_reports(FRAUD_IDS[10:20], time_s + 1)).unmatched_row_count
     rows = create_transactions(IDS, time_s)
     rows.indexes = indexes[IDS]
-    send_batch(network, rows, is_local_only=True)
+    resend_batch(network, rows)
     send_batch(network, create_transactions(FRAUD_IDS, time_s), is_local_only=True)
     send_batch(network, create_reports(FRAUD_IDS[20:], time_s + 1))
     assert count_reports(network) == (len(FRAUD_IDS), 0)
@@ -135,7 +139,7 @@ def test_resend_with_ids_replaces_the_transactions_that_had_none(network, day_co
     send_batch(network, rows)
     skip_days(network, day_count)
     upgrade_learner(network)
-    send_batch(network, create_transactions(IDS, time_s), is_local_only=True)
+    resend_batch(network, create_transactions(IDS, time_s))
     state = network.learners[0]._logged
     state.local_model.refit_model(state.snapshot)
     expected_keys = compute_keys(np.array(IDS, np.uint64))
@@ -150,7 +154,7 @@ def test_resend_fills_the_store_once_late_reports_are_enabled(network, day_count
     send_batch(network, rows)
     skip_days(network, day_count)
     restart_learner(network, has_checkpoint=True)
-    send_batch(network, rows, is_local_only=True)
+    resend_batch(network, rows)
     assert send_batch(network, create_reports(FRAUD_IDS, time_s + 1)).unmatched_row_count == 0
     check_sample(network, INDEXES)
 
@@ -183,7 +187,7 @@ def resend_unstored_rows(network, day_count):
     reports.indexes[::2] = OTHER_INDEXES[FRAUD_IDS[::2]]
     send_batch(network, reports)
     assert count_reports(network) == (0, len(FRAUD_IDS))
-    send_batch(network, rows, is_local_only=True)
+    resend_batch(network, rows)
     assert count_reports(network) == (len(FRAUD_IDS), 0)
 
 
@@ -191,9 +195,7 @@ def test_report_joins_a_resent_row_whose_id_has_expired(network):
     resend_unstored_rows(network, 10)
 
 
-@pytest.mark.parametrize(
-    "day_count", [0, pytest.param(10, marks=mark_open_bug("an expired id is counted again"))]
-)
+@pytest.mark.parametrize("day_count", [0, 10])
 def test_resent_row_counts_once_without_late_reports(network, day_count):
     resend_unstored_rows(network, day_count)
     check_sample(network, INDEXES)
@@ -212,14 +214,45 @@ def test_changed_copies_of_only_the_unstored_frauds_keep_the_first_features(netw
     check_sample(network, INDEXES)
 
 
-@pytest.mark.parametrize(
-    "day_count", [0, pytest.param(10, marks=mark_open_bug("it may repeat an expired id"))]
-)
+@pytest.mark.parametrize("day_count", [0, 10])
 def test_new_row_from_before_an_upgrade_is_counted(network, day_count):
     send_batch(network, create_transactions(IDS[:-1], time_s := network.now.wall_s))
     skip_days(network, day_count)
     upgrade_learner(network)
     send_batch(network, create_transactions(IDS[-1:], time_s), is_local_only=True)
+    check_sample(network, INDEXES, [])
+
+
+@pytest.mark.parametrize("day_count", [0, 10])
+@pytest.mark.parametrize("shift_s", [math.nan, -3_600], ids=["untimed", "shifted"])
+def test_resend_without_the_original_times_counts_once(network, shift_s, day_count):
+    send_batch(network, create_transactions(IDS, time_s := network.now.wall_s))
+    skip_days(network, day_count)
+    upgrade_learner(network)
+    resend_batch(network, create_transactions(IDS, time_s + shift_s))
+    send_batch(network, create_reports(FRAUD_IDS, time_s + 1))
+    check_sample(network, INDEXES)
+
+
+def test_recent_row_of_a_resend_counts_if_its_id_is_unknown(network):
+    send_batch(network, create_transactions(IDS[:-1], network.now.wall_s))
+    skip_days(network, 10)
+    resend_batch(network, create_transactions(IDS[-1:], network.now.wall_s - DAY_S))
+    check_sample(network, INDEXES, [])
+
+
+def test_resend_to_a_learner_without_old_rows_counts(network):
+    resend_batch(network, create_transactions(IDS, network.now.wall_s - 10 * DAY_S))
+    check_sample(network, INDEXES, [])
+
+
+@mark_open_bug("nothing links a copy to the row that had another id")
+def test_resend_under_other_ids_counts_once(network):
+    rows = create_transactions(IDS, time_s := network.now.wall_s)
+    rows.id_hashes = rows.id_hashes + np.uint64(len(IDS))
+    send_batch(network, rows)
+    upgrade_learner(network)
+    resend_batch(network, create_transactions(IDS, time_s))
     check_sample(network, INDEXES, [])
 
 

@@ -52,17 +52,15 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class JoinState(msgspec.Struct, frozen=True, array_like=True):
-    # The learner may have trained on rows until this time without storing them. None means until
-    # now, as in the checkpoint of a release that had no store.
-    unstored_until_s: UnixTime | None = None
+    # A report about an earlier time needs no timely transaction. None means now, as in the
+    # checkpoint of a release that had no store.
+    store_start_s: UnixTime | None = None
     store: TransactionStoreState = TransactionStoreState()
     waiting_reports: list[Report] = []
     arrived_transactions: dict[int, bytes] = {}  # by id hash, stored rows that reports wait for
-    # The first `unstored_until_s`. A report about an earlier time needs no timely transaction.
-    store_start_s: UnixTime | None = None
 
 
-NEW_JOIN_STATE = JoinState(unstored_until_s=0.0)
+NEW_JOIN_STATE = JoinState(store_start_s=0.0)
 
 
 class JoinResult(NamedTuple):
@@ -77,7 +75,7 @@ class JoinResult(NamedTuple):
 
 class StoredRows(NamedTuple):
     rows: PackedBatch  # with the features and times that stand for their ids
-    training_labels: bytes  # NOT_TRAINED also for a row that may repeat an expired id
+    training_labels: bytes  # NOT_TRAINED also for a stored row whose id has expired
     # Those that entered the store, and whose ids the local model may have with other features.
     replacements: EncodedBatch | None
 
@@ -126,11 +124,7 @@ class ReportJoin:
     ) -> None:
         self.store = TransactionStore(state.store, directory, field_count, create_segment_id)
         self._horizon_day_count, self._has_late_reports = horizon_day_count, has_late_reports
-        until_s, start_s = state.unstored_until_s, state.store_start_s
-        self._unstored_until_s = wall_s if until_s is None else until_s
-        self._store_start_s = self._unstored_until_s if start_s is None else start_s
-        if not has_late_reports:
-            self._unstored_until_s = self._store_start_s
+        self._store_start_s = wall_s if state.store_start_s is None else state.store_start_s
         self.dtype = self.store.dtype
         self._first_day = 1  # Rows that arrived earlier have expired.
         self._waiting: dict[int, dict[object, Report]] = {}  # by id hash and by content
@@ -185,13 +179,11 @@ class ReportJoin:
         groups: bytes,
         record: TimedBatch,
         first_rows: Rows | None,
-        first_arrival_s: float,
     ) -> StoredRows:
         """Store the rows of a durable batch of transactions or labelled rows that the store lacks.
 
         `groups` has each row's `RowGroup`, and `first_rows` the stored row with its id or day 0.
         Without `first_rows`, only the rows whose `training_labels` show a new id are stored.
-        The local model got its first transaction at `first_arrival_s`.
         """
         if first_rows is None and not (self.is_stored(rows) or self._waiting):
             return StoredRows(rows, training_labels, None)
@@ -223,10 +215,7 @@ class ReportJoin:
         if not is_absent.all():
             rows = _copy_first_rows(batch, first_rows, ~is_absent).pack_columns()
         expiry_s = record.expiry_limit_s - SHORT_RETENTION_S  # Ids of earlier rows may be unknown.
-        is_trained = first_rows["day"] > 0
-        if first_arrival_s < expiry_s:
-            is_trained |= (times_s > 0) & (times_s < min(expiry_s, self._unstored_until_s))
-        if (is_trained := is_trained & is_new & (batch.id_hashes != 0)).any():
+        if (is_trained := (first_rows["day"] > 0) & is_new & (batch.id_hashes != 0)).any():
             labels = np.frombuffer(training_labels, np.uint8)
             training_labels = np.where(is_trained, NOT_TRAINED, labels).tobytes()
         is_kept &= ~is_new | (times_s < expiry_s)
@@ -336,8 +325,7 @@ class ReportJoin:
         """Return the state, and the ids of the segments that only earlier states refer to."""
         store, obsolete_ids = self.store.create_checkpoint()
         reports, transactions = self._list_waiting_reports(), self._arrived_transactions.copy()
-        until_s = self._unstored_until_s if self._has_late_reports else None
-        return JoinState(until_s, store, reports, transactions, self._store_start_s), obsolete_ids
+        return JoinState(self._store_start_s, store, reports, transactions), obsolete_ids
 
     def _list_waiting_reports(self) -> list[Report]:
         return [report for reports in self._waiting.values() for report in reports.values()]

@@ -67,7 +67,7 @@ UNSHARED_CAUSES = {
 INCOMPLETE_HISTORY_MESSAGE = (
     "local scores are approximate, because an earlier release did not store all that they need; "
     "resend the transactions, labels and reports from before the upgrade with `meshwell ingest "
-    "--local-only` and a new --producer-id"
+    "--local-only` and a new --producer-id that starts with resend-"
 )
 REJECTED_SNAPSHOT_MESSAGE = (
     "the snapshot of release 0.2.0 is not served, because it is older than one that was, or scores "
