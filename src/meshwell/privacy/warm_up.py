@@ -159,8 +159,8 @@ class WarmUp:
         start_s = max(self._subtract_idle_duration(now), self._earlier_end_s)
         start_s = self._stop_s if self._is_quick(now) else start_s
         # The bound of `hold_rows` for windows can be ahead after a quick start. It is handed on.
-        is_past_bounds = self._row_s >= row_start_s
-        is_past_bounds &= self._latest_s >= start_s or self._is_quick(now)
+        min_time_s = min(start_s, self._idle_start_s) if self._is_quick(now) else start_s
+        is_past_bounds = self._row_s >= row_start_s and self._latest_s >= min_time_s
         self.stop_times_s = (max(self._latest_s, start_s), self._row_s) if is_past_bounds else None
         self.max_reserved_s = row_start_s
         if self._is_over or now.time_s >= end_s - now.tolerance_s:
