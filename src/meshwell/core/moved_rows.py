@@ -39,6 +39,7 @@ def count_moved_rows(
                 id_hashes = np.frombuffer(record.id_hashes, np.uint64)[is_late]
                 passed_times_s = arrival_watermark_s, applied_s, *record.passed_times_s
                 times_s = np.frombuffer(record.share_times)[is_late]
-                instants_s = select_instants(times_s, id_hashes, passed_times_s)
+                is_report = kind is RowKind.FRAUD_REPORTS
+                instants_s = select_instants(times_s, id_hashes, passed_times_s, is_report)
                 counts[kind] += int(np.count_nonzero(instants_s > used_s))
     return counts
