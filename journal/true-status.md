@@ -17,3 +17,12 @@ Independent testers of the operator's tools and of the page found these.
 
 **Tests.** `tests/node/test_status_advice.py` follows the advice on learners. `test_status_page.py` checks the texts in
 Chromium, and `test_metrics.py` the route and the alert.
+
+## Causes of past rows
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Skipped rows were blamed on a fault that began after them | The text used the present pause reason | It names no single cause, and points to the log. A present pause has its own warning. |
+| A file feed stayed red until its next file, after the share delay was raised | Its late rows remained the recent ones | They are no warning once the delay is enough and no row has arrived for 30 s |
+| The page was green beside "worse than a constant" | The verdict was not a warning | It is one |
+| An improvement was captioned "from -12.5% to 0.0%" | That was the axis range | The caption says so |

@@ -20,6 +20,7 @@ from meshwell.node.event_log import EventLog
 from meshwell.node.http_messages import HttpError
 from meshwell.node.served_models import COMPLETE_BURST_COUNT, HISTORY_FILE_NAME, ServedModels
 from meshwell.storage import StorageError
+from meshwell.storage.record_file import PIN_FILE_NAME
 from tests.node.support import generate_rows, run_cluster
 from tests.waiting import wait_until
 
@@ -198,6 +199,15 @@ def test_unusable_history_is_reported_and_completed_after_its_removal(tmp_path, 
     monkeypatch.setattr(served_models, "MAX_UNWRITTEN_BYTES", 500_000)
     (path := tmp_path / HISTORY_FILE_NAME).write_bytes(b"damaged" * 1_000)
     run_with_models(tmp_path, run_steps)
+
+
+def test_damaged_pin_refuses_the_start_and_names_the_remedy(tmp_path):
+    run_with_models(tmp_path, lambda models, serve_model: models.pin_model(serve_model().id))
+    content = (path := tmp_path / PIN_FILE_NAME).read_bytes()
+    for damaged in content[:40_000], content[:9_000] + bytes(512) + content[9_512:]:
+        path.write_bytes(damaged)
+        with pytest.raises(StorageError, match=f"{PIN_FILE_NAME} is damaged; remove it"):
+            run_with_models(tmp_path, None)
 
 
 def test_damaged_parameters_are_never_used(tmp_path):

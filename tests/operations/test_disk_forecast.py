@@ -21,6 +21,7 @@ def test_forecast_follows_the_feed(tmp_path, monkeypatch, kind, has_late_reports
         member_id="a",
         has_late_reports=has_late_reports,
         dispute_horizon_days=120,
+        model_history_mb=1_000,
         data_directory=tmp_path,
     )
     member = SimpleNamespace(declared_rate=1_500.0)

@@ -22,7 +22,7 @@ from meshwell.node.event_log import EventLog
 from meshwell.node.http_messages import HttpError
 from meshwell.node.model_history import ModelHistory, ModelRecord
 from meshwell.node.rate_limit import TokenBucket
-from meshwell.storage import LocalFileSystem, StorageError
+from meshwell.storage import CorruptionError, LocalFileSystem, StorageError
 from meshwell.storage.errors import convert_os_errors
 from meshwell.storage.record_file import PIN_FILE_NAME, read_record_file, write_record_file
 
@@ -67,8 +67,13 @@ class ServedModels:
         self._delayed_write: asyncio.Task[None] | None = None
         self.error: str | None = None  # why the history lacks recent models
         self._pinned: ServedModel | None = None
-        if (data := read_record_file(FILE_SYSTEM, self._pin_path)) is not None:
-            self._pinned = ServedModel(self._spec_hash, np.frombuffer(data, "<f4"))
+        try:
+            if (data := read_record_file(FILE_SYSTEM, self._pin_path)) is not None:
+                self._pinned = ServedModel(self._spec_hash, np.frombuffer(data, "<f4"))
+        except CorruptionError:  # The local model may be the one that the pin replaced as bad.
+            raise StorageError(
+                f"{self._pin_path} is damaged; remove it, start the learner, and pin again"
+            ) from None
 
     @property
     def pinned_id(self) -> str | None:

@@ -7,6 +7,7 @@ from typing import Any
 from meshwell.config import Alliance, MemberConfig
 from meshwell.config.member import DAY_S
 from meshwell.features import RowKind
+from meshwell.node.served_models import HISTORY_FILE_NAME
 from meshwell.operations.findings import OK, WARNING, Finding
 from meshwell.privacy.id_retention import IdRetention
 from meshwell.privacy.row_buffer import create_row_dtype
@@ -45,8 +46,9 @@ def check_disk_forecast(
         message += f" with dispute_horizon_days = {config.dispute_horizon_days}"
     if kind is RowKind.LABELLED and config.has_late_reports:
         message += "; a feed without fraud reports needs far less with has_late_reports = false"
-    available_bytes = shutil.disk_usage(config.data_directory).free
-    for path in config.data_directory.glob(SEGMENT_PATTERN):
+    directory = config.data_directory
+    available_bytes = max(0, shutil.disk_usage(directory).free - config.model_history_mb * 10**6)
+    for path in (*directory.glob(SEGMENT_PATTERN), directory / HISTORY_FILE_NAME):
         with suppress(FileNotFoundError):  # The learner has removed it meanwhile.
             available_bytes += path.stat().st_size
     if disk_bytes > available_bytes:
