@@ -19,7 +19,7 @@ from meshwell.features.csv_layout import (
 from meshwell.features.errors import AbsentColumnsError, InputTooLargeError, InvalidInputError
 from meshwell.features.limits import MAX_COLUMN_COUNT, MAX_ROW_COUNT, check_name_lengths
 from meshwell.features.rules import NATIVE_DECIMAL_MARKS
-from meshwell.features.schema import STEP_BYTES, RowSchema
+from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value
 from meshwell.features.spelling import DecimalMark, normalize_column_name
 from meshwell.native import _encoder
 
@@ -203,7 +203,9 @@ def _encode_records(
 
     def convert_deferred(row_index: int, column_index: int, cell: bytes) -> int:
         rule = schema.rules[column_index]
-        return schema.convert_value(rule, row_index, cell.decode(), decimal_mark, earlier_id_hashes)
+        return convert_value(
+            rule, row_index, cell.decode(), decimal_mark, earlier_id_hashes, schema.invalid_rows
+        )
 
     codes, row_count = schema.allocate_codes(body), 0
     while True:

@@ -12,7 +12,7 @@ from meshwell.features.errors import (
     InvalidValueError,
 )
 from meshwell.features.rules import Role
-from meshwell.features.schema import STEP_BYTES, RowSchema
+from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value
 from meshwell.features.spelling import DecimalMark
 from meshwell.native import _encoder
 
@@ -40,8 +40,8 @@ def _convert_deferred(
     if rule.role is Role.ID and isinstance(value, float) and b"e" in text.lower():
         reason = "a number with an exponent may be rounded; send the id as text"
         raise InvalidValueError(row_index, rule.name, reason)
-    return schema.convert_value(
-        rule, row_index, value, DecimalMark.ASSUMED_POINT, earlier_id_hashes
+    return convert_value(
+        rule, row_index, value, DecimalMark.ASSUMED_POINT, earlier_id_hashes, schema.invalid_rows
     )
 
 

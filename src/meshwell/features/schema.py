@@ -3,8 +3,8 @@
 import copy
 import functools
 from array import array
-from collections.abc import Callable, Collection, Container, Generator, Sequence
-from typing import Any, cast
+from collections.abc import Collection, Container, Generator, Sequence
+from typing import cast
 
 import numpy as np
 
@@ -108,12 +108,16 @@ def convert_value(
     value: object,
     decimal_mark: DecimalMark = DecimalMark.ASSUMED_POINT,
     earlier_id_hashes: dict[int, EarlierIdHash] | None = None,
+    invalid_rows: dict[str, list[int]] | None = None,
 ) -> int:
     """Return the code of a value, or raise InvalidValueError. Add to `earlier_id_hashes`."""
     try:
         code = rule.compute_code(rule.parse_value(value, decimal_mark))
     except ValueError as error:
-        raise InvalidValueError(row_index, rule.name, str(error)) from None
+        if invalid_rows is None:
+            raise InvalidValueError(row_index, rule.name, str(error)) from None
+        invalid_rows.setdefault(rule.name, []).append(row_index)
+        return rule.compute_code(None)
     is_id = isinstance(rule, IdRule) and code != 0
     if earlier_id_hashes is not None and is_id and (id_hash := compute_earlier_id_hash(value)):
         earlier_id_hashes[row_index] = id_hash
@@ -157,7 +161,7 @@ class RowSchema:
             kind or "",
         )
         self._known_keys = list_standard_keys(spec)
-        self.convert_value: Callable[..., int] = convert_value
+        self.invalid_rows: dict[str, list[int]] | None = None
         self._collision_table: Codes = np.empty(0, np.uint64)
         self._field_count, self._row_bytes = len(spec.fields) + 1, CODE_BYTES * len(self.rules)
 
@@ -175,16 +179,8 @@ class RowSchema:
 
     def tolerate_invalid_values(self, invalid_rows: dict[str, list[int]]) -> "RowSchema":
         """Return a schema that reads an invalid value as missing, and lists its row by column."""
-
-        def convert_or_omit(rule: ColumnRule, row_index: int, *arguments: Any) -> int:
-            try:
-                return convert_value(rule, row_index, *arguments)
-            except InvalidValueError:
-                invalid_rows.setdefault(rule.name, []).append(row_index)
-                return rule.compute_code(None)
-
         schema = copy.copy(self)
-        schema.convert_value = convert_or_omit
+        schema.invalid_rows = invalid_rows
         return schema
 
     def require_columns(self, present_columns: Container[str]) -> None:
