@@ -87,7 +87,7 @@ def merge_parts(table, parts, quorum, vote_count, trimmed_count, codes_per_unit,
     columns, last = np.flatnonzero(counts >= quorum), table.shape[1] - 1
     own_codes = np.rint(table[:, columns] * codes_per_unit).clip(-32_767, 32_767)
     means = compute_trimmed_means(own_codes, columns, parts, vote_count, trimmed_count)
-    kinds = np.isin(columns, [0, last - 1]) + 2 * (columns == last)
+    kinds = np.isin(columns, [0, last - 2]) + 2 * (columns >= last - 1)
     changes = (np.rint(means.clip(lows[:, kinds], highs[:, kinds])) - own_codes) / codes_per_unit
     merged = table.copy()
     merged[:, columns] += changes
@@ -103,13 +103,13 @@ def compute_trimmed_means(values, columns, parts, vote_count, trimmed_count):
 
 
 def encode_part(table, indexes, codes_per_unit):
-    codes = np.rint(table[:, [*indexes, -2, -1]] * codes_per_unit).clip(-32_767, 32_767)
+    codes = np.rint(table[:, [*indexes, -3, -2, -1]] * codes_per_unit).clip(-32_767, 32_767)
     return indexes.astype("<u2").tobytes() + codes.astype("<i2").tobytes()
 
 
 def list_disputed_indexes(weights, parts, codes_per_unit, min_logits, max_count):
-    indexes = np.concatenate([columns[:-2] for columns, _ in parts])
-    codes = np.concatenate([codes[0, :-2] for _, codes in parts])
+    indexes = np.concatenate([columns[:-3] for columns, _ in parts])
+    codes = np.concatenate([codes[0, :-3] for _, codes in parts])
     distances = np.abs(codes / codes_per_unit[0] - weights[indexes])
     positions = np.argsort(-distances, kind="stable")[:max_count]
     return indexes[positions[distances[positions] > min_logits]]

@@ -1,5 +1,7 @@
 """Reports that all members send in the same hours teach as much as reports that arrive evenly."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -11,8 +13,8 @@ from tests.learning.test_rule import BASE_RATE, end_cycle
 FIELD_COUNT, FIELD_SIZE, FRAUDS_PER_CYCLE, DELAY_DAYS = 16, 8, 30, 8
 
 
-def measure_logit_errors(seed, day_cycles, pulse_cycles):
-    """Return the RMS errors of the weights' sum and of the level in the last 20 days."""
+def run_pulses(seed, day_cycles, pulse_cycles):
+    """Return the rule, and the RMS errors of the weights' sum and the level in the last 20 days."""
     schedule = ScheduleSettings(0.2, None, BASE_RATE, DELAY_DAYS * day_cycles * CYCLE_S)
     rule = InformationFilter(schedule, (1, *[FIELD_SIZE] * FIELD_COUNT))
     rule.set_declared_snr(FRAUDS_PER_CYCLE / BASE_RATE / CYCLE_S)
@@ -32,15 +34,23 @@ def measure_logit_errors(seed, day_cycles, pulse_cycles):
         odds = snapshot[1:].reshape(FIELD_COUNT, -1)
         level_error = np.log(snapshot[0] * odds.mean(1).prod() / BASE_RATE)
         errors.append((np.sqrt(np.log(odds / true_odds).var(1).sum()), abs(level_error)))
-    return np.sqrt(np.square(errors[-20 * day_cycles :]).mean(0))
+    return rule, np.sqrt(np.square(errors[-20 * day_cycles :]).mean(0))
 
 
 OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/report-pulses.md")
 
 
-@pytest.mark.parametrize("day_cycles", [24, 48])
-@pytest.mark.parametrize("pulse_hours", [pytest.param(1, marks=OPEN_BUG), 6, 9, 24])
+@pytest.mark.parametrize(
+    ("day_cycles", "pulse_hours"),
+    [pytest.param(24, 1, marks=OPEN_BUG), (48, 1), *product([24, 48], [6, 9, 12, 16, 24])],
+)
 def test_pulses_harm_neither_the_weights_nor_the_level(day_cycles, pulse_hours):
     """The true logits have a deviation of 1.1, so each error may cost 5% of the gain."""
-    errors = measure_logit_errors(pulse_hours, day_cycles, pulse_hours * day_cycles // 24)
+    _, errors = run_pulses(pulse_hours, day_cycles, pulse_hours * day_cycles // 24)
     assert errors.max() < 0.25
+
+
+@pytest.mark.parametrize(("pulse_hours", "expected_days"), [(6, 4), (9, 4), (24, 0)])
+def test_reports_are_averaged_only_if_they_arrive_in_pulses(pulse_hours, expected_days):
+    rule, _ = run_pulses(0, 24, pulse_hours)
+    assert rule.updater.report_memory_cycles / 24 == pytest.approx(expected_days)

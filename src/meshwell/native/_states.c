@@ -44,7 +44,7 @@ VECTORIZED static void merge_block(const Merge *merge, Sources *sources, const i
         average_block(votes[channel], merge->vote_count, merge->trimmed_count, size, means);
         for (int i = 0; i < size; i++) {
             Py_ssize_t rest = merge->column_count - columns[i];
-            int bound = 3 * channel + (rest == 1 ? 2 : rest == 2 || columns[i] == 0);
+            int bound = 3 * channel + (rest <= 2 ? 2 : rest == 3 || columns[i] == 0);
             float code = rintf(select_min(select_max(means[i], merge->min_codes[bound]), merge->max_codes[bound]));
             float change = (code - own[channel][i]) / merge->codes_per_unit[channel];
             merge->table[channel * merge->column_count + columns[i]] += change;
