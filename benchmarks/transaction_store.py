@@ -57,7 +57,7 @@ def run_benchmark(path, rate, hour_count):
         rows = create_rows(id_hashes, LabelCode.TRANSACTION, START_S + offset_s)
         record = BatchRecord("", 0, None, b"", b"", b"", b"", rows.event_times)
         record.arrival_s, start_s = START_S + offset_s, time.process_time()
-        join.add_transactions(rows, rows.labels, bytes(batch_row_count), record, None, START_S)
+        join.add_transactions(rows, rows.labels, bytes(batch_row_count), record, None)
         add_s, start_s = add_s + time.process_time() - start_s, time.process_time()
         row_count += batch_row_count
         if offset_s >= checkpoint_s:

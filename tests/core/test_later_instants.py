@@ -150,12 +150,12 @@ def test_rows_from_before_a_possible_memory_image_get_no_instant(network, event)
     assert network.send_rows(rows) == (0, len(IDS), 0, 0)
 
 
-@pytest.mark.parametrize(("lateness_s", "shift_s"), [(20, 0), (-2, -100), (20, -100)])
+@pytest.mark.parametrize(("lateness_s", "shift_s"), [(10, 0), (-2, -100), (10, -100)])
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_resumed_memory_image_repeats_no_id_with_an_equal_or_earlier_time(
     tmp_path, is_restarted, lateness_s, shift_s
 ):
-    """One copy runs on for 30 s with the rows. The other is paused then, and gets them next."""
+    """One copy runs on for 8 s with the rows. The other is paused then, and gets them next."""
     original, image = networks = [Network(tmp_path / name, 2) for name in ("original", "image")]
     for network in networks:
         network.run_rounds(700)
@@ -165,7 +165,7 @@ def test_resumed_memory_image_repeats_no_id_with_an_equal_or_earlier_time(
             wait_for_agreed_time(network)
     rows = create_old_rows(original, lateness_s, lateness_s)
     original.send_rows(rows)
-    original.run_rounds(150)
+    original.run_rounds(40)
     assert list_shared_ids(original) == IDS
     image.time_s = original.time_s
     image.run_rounds(1)
