@@ -62,12 +62,14 @@ def test_local_model_keeps_up_with_the_snapshot_and_with_training_alone():
     assert [row[2] for row in table.rows] == [1.0] * 4  # the share of members within 1%
 
 
-def test_regret_shrinks_on_a_stationary_stream_within_the_cap():
-    rows = STUDIES["regret"].run(StudySettings(5, 1_500, 0, 1)).rows
-    _, regrets, average_regrets, epsilons = zip(*rows, strict=True)
-    assert regrets[-1] < regrets[-2] < regrets[-3]
-    assert average_regrets[-1] < average_regrets[-2] < average_regrets[-3]
-    assert 0 < float(epsilons[-1]) <= 4
+def test_regret_shrinks_on_a_stationary_and_a_drifting_stream_within_the_cap():
+    all_rows = STUDIES["regret"].run(StudySettings(5, 1_500, 0, 1)).rows
+    for name in ("stationary", "drifting"):
+        rows = [row[2:] for row in all_rows if row[0] == name]
+        regrets, average_regrets, epsilons = zip(*rows, strict=True)
+        assert regrets[-1] < regrets[-2] < regrets[-3]
+        assert average_regrets[-1] < average_regrets[-2] < average_regrets[-3]
+        assert 0 < float(epsilons[-1]) <= 4
 
 
 @pytest.mark.parametrize("name", ["curves", "credit-unions", "budgets", "campaigns"])

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from meshwell.learning import ScheduleStatus
 from meshwell.privacy import RecentRows, SharingCounts
 
 
@@ -102,4 +103,5 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     undecided_columns: list[str] = []  # those of them that the member file does not name
     is_history_incomplete: bool = False  # An earlier release did not store all that scores need.
     is_snapshot_rejected: bool = False  # It is release 0.2.0's, and stale or diverged.
+    schedules: ScheduleStatus | None = None
     pause_reason: PauseReason | None = None  # why rows that fall due now are not shared

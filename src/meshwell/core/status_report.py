@@ -6,6 +6,7 @@ from copy import copy
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.peers import Peers
 from meshwell.core.status import LearnerState, LearnerStatus, PauseReason
+from meshwell.learning import ScheduleStatus
 from meshwell.privacy import LedgerView, compute_epsilon
 
 
@@ -18,6 +19,7 @@ def create_status(
     pause_reason: PauseReason | None,
     round_number: int | None,
     schedule_round: int,
+    schedules: ScheduleStatus,
     wall_clock_error_s: float,
     fenced_producers: list[str],
     local_columns: list[str],
@@ -42,6 +44,7 @@ def create_status(
         state=state,
         round=round_number,
         schedule_round=schedule_round,
+        schedules=schedules,
         last_release_round=ledger.last_release_round,
         release_count=ledger.release_count,
         transaction_count=logged.transaction_count,

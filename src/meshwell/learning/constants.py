@@ -47,10 +47,7 @@ COUPLING_EXPONENT = 0.8
 # A window is also short enough to notice a campaign. See journal/campaign-windows.md.
 CAMPAIGN_COUPLING = 30.0  # at one campaign and an SNR of 1 per time scale
 MAX_CAMPAIGN_SHARE = 0.003  # of a field's campaigns, for one parameter
-MIN_COUPLING = 3.0
 INTERCEPT_COUPLING = 20.0
-YOUNG_COUPLING = 0.5  # over the age in cycles
-MAX_YOUNG_COUPLING = 0.1
 INITIAL_EXPOSURE = (0.001, -0.7)
 EXPOSURE_SMOOTHING = 0.2
 EXPOSURE_NOISE_DEVIATIONS = 0.2

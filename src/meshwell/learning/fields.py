@@ -6,6 +6,7 @@ import numpy as np
 
 from meshwell.arrays import Float32Array
 from meshwell.learning import constants
+from meshwell.privacy import NO_GROUP, assign_groups
 
 INTERCEPTS = [0, -1]  # among the fields, and among the parameters
 TUNED_FIELD_COUNT, MAX_FIELD_COUNT_FACTOR = 17, 5.0
@@ -20,6 +21,8 @@ class Fields:
     def __init__(self, field_sizes: Sequence[int]) -> None:
         self.sizes = np.array([*field_sizes, 1])
         self.offsets = self.sizes.cumsum() - self.sizes
+        self.is_ungrouped = assign_groups(field_sizes) == NO_GROUP  # by parameter
+        self.is_ungrouped[INTERCEPTS] = False
         create = self.create_values
         self.initial_variances = create(constants.INITIAL_VARIANCE, 1)
         # Per time scale, before `FieldPriors` has estimated it.

@@ -1,7 +1,7 @@
-"""The public settings of the update rule, and the time scale that follows from them."""
+"""The public settings of the update rule, its time scale, and the schedules that follow it."""
 
 import math
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -9,6 +9,48 @@ import msgspec
 CYCLE_ROUND_COUNT = 7
 MIN_TIME_SCALE_ROUNDS, MAX_TIME_SCALE_ROUNDS = 3_000, 30_000_000
 DEFAULT_LABEL_DELAY_S = (7 + 1) * 86_400.0  # until a report is made, then its default share delay
+
+
+class StepSchedule(NamedTuple):
+    """A weight's step is its variance times its gradient. Sums lower that variance, and the assumed
+    drift raises it, so steps decay as the time scale grows."""
+
+    drift: float  # per time scale, in units of the field's variance
+
+    def compute_drift(self, time_scale_cycles: float) -> float:
+        """Return the drift per cycle."""
+        return self.drift / time_scale_cycles
+
+
+class CouplingSchedule(NamedTuple):
+    """The lowest coupling of any parameter. Higher ones are also inversely proportional to the time
+    scale, and rise with the variance and the exposure."""
+
+    min_coupling: float  # per time scale
+    # Over the age in cycles. Windows are aligned, so one whose length doubles before its end stays
+    # open. From twice `windows.DUE_THRESHOLD`, each length is planned for a whole window.
+    young_coupling: float
+    max_young_coupling: float
+
+    def compute_min_coupling(self, age_cycles: float, time_scale_cycles: float) -> float:
+        young_coupling = min(self.young_coupling / max(1, age_cycles), self.max_young_coupling)
+        return max(self.min_coupling / time_scale_cycles, young_coupling)
+
+
+STEP_SCHEDULE = StepSchedule(drift=1.0)
+COUPLING_SCHEDULE = CouplingSchedule(min_coupling=3.0, young_coupling=0.5, max_young_coupling=0.1)
+# For the fields that have no groups, so that no alarm can close their windows.
+UNGROUPED_COUPLING_SCHEDULE = COUPLING_SCHEDULE._replace(young_coupling=1.5)
+
+
+class ScheduleStatus(msgspec.Struct, frozen=True):
+    """The present values. A mean is over the expected frauds, and omits the intercepts."""
+
+    time_scale_s: float
+    drift: float
+    mean_step_size: float
+    min_coupling: float
+    mean_coupling: float
 
 
 class ScheduleSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

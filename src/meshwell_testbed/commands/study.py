@@ -55,7 +55,7 @@ def command(
       production     90 days on the defaults, with dispute files and outages
       history        a warm start from the members' old rows
       budgets        caps mixed from 0.5 to 8
-      regret         a stationary stream with no drift horizon
+      regret         a stationary stream and a drifting one
       campaigns      the time to learn a new fraud campaign
 
     Prints a Markdown table. The learners run in the simulator of `meshwell simulate`.

@@ -1,4 +1,4 @@
-"""Regret without a horizon, and the response to a fraud campaign with one."""
+"""Regret on a stationary and a drifting stream, and the response to a fraud campaign."""
 
 import math
 from collections.abc import Sequence
@@ -14,6 +14,10 @@ from meshwell_testbed.studies.measures import collect_snapshots, compute_true_sh
 from meshwell_testbed.studies.settings import StudySettings
 from meshwell_testbed.workload import STANDARD_SCHEDULE, StandardWorkload, get_campaign_merchants
 
+REGRET_SCHEDULES = {
+    "stationary": ScheduleSettings(drift_horizon=None),
+    "drifting": STANDARD_SCHEDULE,
+}
 REGRET_SAMPLE_COUNT = 100
 REPORTED_SAMPLE_COUNTS = (1, 3, 10, 30, 100)
 LATE_ROUND = 10_000_000
@@ -22,20 +26,21 @@ CAMPAIGN_HOLDOUT_ROW_COUNT = 2_000_000
 
 
 def study_regret(settings: StudySettings) -> Table:
-    """Regret is the loss above the true model's, as a share of the base rate's, with no drift."""
-    workload = StandardWorkload(settings.member_count, settings.seed, has_drift=False)
-    schedule = ScheduleSettings(drift_horizon=None)
-    interval = max(1, settings.round_count // REGRET_SAMPLE_COUNT)
-    regrets, rows = [], []
-    with settings.start_simulation(workload, schedule=schedule) as simulation:
-        for sample_count in range(1, REGRET_SAMPLE_COUNT + 1):
-            rounds = [sample_count * interval]
-            snapshots = collect_snapshots(simulation, rounds)
-            regrets.append(1 - float(compute_true_shares(workload, rounds, snapshots).mean()))
-            if sample_count in REPORTED_SAMPLE_COUNTS:
-                epsilon = max(item.epsilon_spent for item in simulation.get_statuses() if item)
-                rows.append((*rounds, regrets[-1], float(np.mean(regrets)), f"{epsilon:.7f}"))
-    return Table(("round", "regret", "average regret", "epsilon spent"), rows)
+    """Regret is the loss above the true model's, as a share of the base rate's."""
+    interval, rows = max(1, settings.round_count // REGRET_SAMPLE_COUNT), []
+    for name, schedule in REGRET_SCHEDULES.items():
+        has_drift, regrets = schedule.drift_horizon is not None, []
+        workload = StandardWorkload(settings.member_count, settings.seed, has_drift=has_drift)
+        with settings.start_simulation(workload, schedule=schedule) as simulation:
+            for sample_count in range(1, REGRET_SAMPLE_COUNT + 1):
+                rounds = [sample_count * interval]
+                snapshots = collect_snapshots(simulation, rounds)
+                regrets.append(1 - float(compute_true_shares(workload, rounds, snapshots).mean()))
+                if sample_count in REPORTED_SAMPLE_COUNTS:
+                    epsilon = max(item.epsilon_spent for item in simulation.get_statuses() if item)
+                    average = float(np.mean(regrets))
+                    rows.append((name, *rounds, regrets[-1], average, f"{epsilon:.7f}"))
+    return Table(("stream", "round", "regret", "average regret", "epsilon spent"), rows)
 
 
 def _find_campaigns(workload: StandardWorkload, rounds: range) -> list[tuple[int, int]]:
