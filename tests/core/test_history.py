@@ -21,8 +21,8 @@ def count_skipped_rows(network):
         (0, LabelCode.FRAUD_REPORT, 5 * DAY_S, 600),
         (7_200, LabelCode.TRANSACTION, 60, 7_200),
         (30 * DAY_S, LabelCode.FRAUD, 60, DAY_S),
-        (30 * DAY_S, LabelCode.TRANSACTION, 60, 8 * DAY_S),
-        (30 * DAY_S, LabelCode.FRAUD_REPORT, 5 * DAY_S, 8 * DAY_S),
+        (30 * DAY_S, LabelCode.TRANSACTION, 60, 12 * DAY_S),
+        (30 * DAY_S, LabelCode.FRAUD_REPORT, 5 * DAY_S, 12 * DAY_S),
     ],
 )
 def test_history_is_spread_over_the_time_scale_whatever_the_delay(

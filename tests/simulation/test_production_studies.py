@@ -17,7 +17,7 @@ def test_history_with_reports_trains_the_snapshot_from_its_first_minutes():
 def test_production_study_has_the_default_durations_and_the_stated_outages():
     settings = create_production_settings(StudySettings(12, 22_500, 3, 1))
     assert settings.schedule.compute_time_scale_s(22_500, has_late_labels=True) == pytest.approx(
-        8 * DAY_S
+        12 * DAY_S
     )
     outages = settings.create_outages()
     assert len(select_faults(outages, Crash)) == round(0.01 * 12 * 90 * 24)

@@ -9,6 +9,7 @@ import msgspec
 CYCLE_ROUND_COUNT = 7
 MIN_TIME_SCALE_ROUNDS, MAX_TIME_SCALE_ROUNDS = 3_000, 30_000_000
 DEFAULT_LABEL_DELAY_S = (7 + 1) * 86_400.0  # until a report is made, then its default share delay
+LATE_TIME_SCALE_FACTOR = 1.5  # times the median delay: about the mean one
 
 
 class StepSchedule(NamedTuple):
@@ -68,7 +69,9 @@ class ScheduleSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return the time in which weights are assumed to drift: the age, up to the horizon."""
         horizon = min(self.drift_horizon or MAX_TIME_SCALE_ROUNDS, MAX_TIME_SCALE_ROUNDS)
         if has_late_labels:  # Reports cannot show a change that is faster than their delay.
-            horizon = max(horizon, round(self.label_delay_cycles * CYCLE_ROUND_COUNT))
+            horizon = max(
+                horizon, round(LATE_TIME_SCALE_FACTOR * self.label_delay_cycles * CYCLE_ROUND_COUNT)
+            )
         rounds = max(MIN_TIME_SCALE_ROUNDS, min(cycle * CYCLE_ROUND_COUNT, horizon))
         return rounds / CYCLE_ROUND_COUNT
 

@@ -26,7 +26,7 @@ def command(
     declaration is false for a report whose labelled row was submitted before, and for the reverse.
 
     History is shared gradually, over a period as long as the alliance is old: at least 10 minutes,
-    and by default at most 8 days. Without --history, rows without a time count as live, and are
+    and by default at most 12 days. Without --history, rows without a time count as live, and are
     shared within one share delay.
 
     The declaration is logged in the ledger, and lapses when the learner's process ends.
