@@ -2,7 +2,7 @@
  * tests/privacy/mechanism_twin.py the arithmetic. */
 #include "native.h"
 
-enum { FRAUD = 1, TRANSACTION, FRAUD_REPORT }; /* as in features.LabelCode */
+enum { FRAUD = 1, TRANSACTION, RETRACTION = 4, CODE_COUNT = 7 }; /* as in LabelCode and report_ages */
 enum { CHANNEL_COUNT = 3, BLOCK_SIZE = 128 };
 
 /* A NaN becomes `low`. */
@@ -15,7 +15,7 @@ VECTORIZED static int are_rows_valid(const uint16_t *indexes, const uint8_t *lab
                                      const int64_t *offsets, Py_ssize_t field_count) {
     int is_valid = 1;
     for (Py_ssize_t row = 0; row < row_count; row++, indexes += field_count) {
-        is_valid &= labels[row] <= FRAUD_REPORT;
+        is_valid &= (labels[row] < CODE_COUNT) & (labels[row] != RETRACTION);
         for (Py_ssize_t field = 0; field < field_count; field++)
             is_valid &= (indexes[field] >= offsets[field]) & (indexes[field] < offsets[field + 1]);
     }
@@ -24,13 +24,14 @@ VECTORIZED static int are_rows_valid(const uint16_t *indexes, const uint8_t *lab
 
 typedef struct {
     double *sums, *group_sums;
-    const float *weights, *allocations, *gains;
+    const float *weights, *allocations, *gains, *log_exposures;
+    const double *cuts;
     const uint8_t *is_grouped;
     const int16_t *groups;
     const int64_t *offsets;
     Py_ssize_t count, field_count;
     size_t group_count;
-    double group_share, count_gain, report_gain, probability_clip, transaction_side_norm;
+    double group_share, count_gain, report_gain, probability_clip, transaction_side_norm, half_cut_log_exposure;
 } Mechanism;
 
 /* Each array has one element per row. Loops over one field of many rows have no unpredictable
@@ -38,11 +39,11 @@ typedef struct {
 typedef struct {
     const uint16_t *indexes;
     const uint8_t *labels;
-    int size;
+    int size, has_cuts;
     double logits[BLOCK_SIZE], squared_allocations[BLOCK_SIZE];
     int group_counts[BLOCK_SIZE];
     double gradients[BLOCK_SIZE], curvatures[BLOCK_SIZE], side_norms[BLOCK_SIZE];
-    double normalizers[BLOCK_SIZE], group_gradients[BLOCK_SIZE];
+    double normalizers[BLOCK_SIZE], group_gradients[BLOCK_SIZE], cuts[BLOCK_SIZE];
 } Block;
 
 INLINE void list_parameters(const Mechanism *m, const Block *b, Py_ssize_t field, int32_t *restrict indexes) {
@@ -87,6 +88,7 @@ VECTORIZED static void compute_derivatives(const Mechanism *m, Block *restrict b
             side_norm = label == TRANSACTION ? m->transaction_side_norm : 0;
             curvature *= row_weight;
         }
+        b->has_cuts |= (b->cuts[row] = m->cuts[label]) != 0;
         double squared_norm = 1 + m->group_share * (group_count > 0);
         b->gradients[row] = gradient, b->curvatures[row] = curvature, b->side_norms[row] = side_norm;
         b->normalizers[row] = 1 / sqrt(b->squared_allocations[row] * squared_norm);
@@ -110,6 +112,10 @@ VECTORIZED static void add_field(const Mechanism *m, const Block *b, Py_ssize_t 
         terms[1][row] = share * clamp(b->curvatures[row] * m->gains[indexes[row]], 0, curvature_share * side_norm);
         terms[2][row] = share * m->count_gain * side_norm;
     }
+    for (int row = 0; b->has_cuts && row < b->size; row++) {
+        double ramp = field ? clamp((1 + m->log_exposures[indexes[row]] - m->half_cut_log_exposure) / 2, 0, 1) : 1;
+        for (int channel = 0; channel < CHANNEL_COUNT; channel++) terms[channel][row] *= clamp(1 - ramp * b->cuts[row], 0, 1);
+    }
     for (int row = 0; row < b->size; row++)
         for (int channel = 0; channel < CHANNEL_COUNT; channel++)
             m->sums[CHANNEL_COUNT * indexes[row] + channel] += terms[channel][row];
@@ -119,21 +125,22 @@ VECTORIZED static void add_field(const Mechanism *m, const Block *b, Py_ssize_t 
 
 static PyObject *add_rows(PyObject *self, PyObject *args) {
     BUFFER(sums); BUFFER(group_sums); BUFFER(weights); BUFFER(allocations); BUFFER(gains); BUFFER(is_grouped);
-    BUFFER(indexes); BUFFER(labels); BUFFER(offsets); BUFFER(groups);
-    double group_share, count_gain, report_gain, probability_clip, transaction_side_norm;
-    if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*y*y*ddddd", &sums, &group_sums, &weights, &allocations, &gains,
+    BUFFER(indexes); BUFFER(labels); BUFFER(offsets); BUFFER(groups); BUFFER(log_exposures); BUFFER(cuts);
+    double group_share, count_gain, report_gain, probability_clip, transaction_side_norm, half_cut_log_exposure;
+    if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*y*y*dddddy*y*d", &sums, &group_sums, &weights, &allocations, &gains,
                           &is_grouped, &indexes, &labels, &offsets, &groups, &group_share, &count_gain, &report_gain,
-                          &probability_clip, &transaction_side_norm))
+                          &probability_clip, &transaction_side_norm, &log_exposures, &cuts, &half_cut_log_exposure))
         return NULL;
     Py_ssize_t count = COUNT(weights, float), field_count = COUNT(offsets, int64_t) - 1;
     REQUIRE(field_count > 0 && ((int64_t *)offsets.buf)[0] == 0 && ((int64_t *)offsets.buf)[field_count] == count - 1);
     REQUIRE(COUNT(sums, double) == CHANNEL_COUNT * count && allocations.len == weights.len && gains.len == weights.len);
+    REQUIRE(log_exposures.len == weights.len && COUNT(cuts, double) == CODE_COUNT);
     REQUIRE(is_grouped.len == count && COUNT(groups, int16_t) == count);
     REQUIRE(COUNT(indexes, uint16_t) == labels.len * field_count);
     REQUIRE(are_rows_valid(indexes.buf, labels.buf, labels.len, offsets.buf, field_count));
-    Mechanism m = {sums.buf, group_sums.buf, weights.buf, allocations.buf, gains.buf, is_grouped.buf, groups.buf,
-                   offsets.buf, count, field_count, COUNT(group_sums, double), group_share, count_gain, report_gain,
-                   probability_clip, transaction_side_norm};
+    Mechanism m = {sums.buf, group_sums.buf, weights.buf, allocations.buf, gains.buf, log_exposures.buf, cuts.buf,
+                   is_grouped.buf, groups.buf, offsets.buf, count, field_count, COUNT(group_sums, double), group_share,
+                   count_gain, report_gain, probability_clip, transaction_side_norm, half_cut_log_exposure};
     for (Py_ssize_t start = 0; start < labels.len; start += BLOCK_SIZE) {
         Block block = {(uint16_t *)indexes.buf + start * field_count, (uint8_t *)labels.buf + start,
                        Py_MIN(BLOCK_SIZE, labels.len - start)};

@@ -17,6 +17,9 @@ def add_rows(
     report_gain: float,
     probability_clip: float,
     transaction_side_norm: float,
+    log_exposures: NDArray[np.float32],
+    cuts: NDArray[np.float64],  # by label code
+    half_cut_log_exposure: float,
     /,
 ) -> None: ...
 def compute_normals(normals: NDArray[np.float64], random_bytes: NDArray[np.uint8], /) -> None: ...

@@ -8,7 +8,9 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import BoolArray, ByteArray, Float32Array, Float64Array, IndexArray, IntArray
+from meshwell.features import LabelCode
 from meshwell.native import _mechanism
+from meshwell.privacy import report_ages
 from meshwell.privacy.groups import GROUP_COUNT, GROUP_SHARE, assign_groups
 from meshwell.privacy.random_source import RandomSource
 from meshwell.storage.records import Count, RecordError
@@ -19,6 +21,7 @@ COUNT_GAIN = 0.5
 # PROBABILITY_CLIP, and its curvature and count take what is left of the pair's unit norm.
 REPORT_GAIN, PROBABILITY_CLIP = 0.92, 0.2
 TRANSACTION_SIDE_NORM = math.sqrt(1 - REPORT_GAIN**2 * (1 + PROBABILITY_CLIP**2))
+AGE_GAIN = REPORT_GAIN * math.sqrt(report_ages.COUNT_NORM_SHARE)  # of a report in its age's count
 # Outputs are rounded to multiples of z / GRID_RESOLUTION. Their low-order bits would otherwise
 # tell which floating-point sums are possible.
 GRID_RESOLUTION = 16
@@ -35,7 +38,7 @@ class RowWeighting(NamedTuple):
     allocations: Float32Array  # a row's squared norm is split in proportion to their squares
     curvature_gains: Float32Array
     is_grouped: BoolArray  # whether a row also adds its gradient to the group, if there is one
-    log_exposures: Float32Array  # of the expected frauds; only for the values of withheld fields
+    log_exposures: Float32Array  # of the expected frauds; for withheld fields and slow reports
 
 
 class NoisedSums(NamedTuple):
@@ -54,6 +57,7 @@ class StoredWindows(msgspec.Struct, frozen=True, array_like=True):
     sums: bytes = b""  # float64, exact
     row_counts: bytes = b""  # int64; empty before version 5
     open_entry_count: Count = 0  # `count_open_entries`, which includes the windows not stored
+    report_counts: tuple[float, float] = (0.0, 0.0)  # noised, as in `report_ages`
 
     def decode_indexes(self) -> IntArray:
         return np.frombuffer(self.indexes, "<u4").astype(np.int64)
@@ -80,7 +84,7 @@ def draw_normals(random_source: RandomSource, count: int) -> Float64Array:
 
 
 class WindowMechanism:
-    """Holds exact sums. They leave the machine through `close_windows` and `close_groups` alone."""
+    """Holds exact sums. Only their noised values, from the `close_` methods, affect an output."""
 
     def __init__(
         self, field_sizes: Sequence[int], noise_multiplier: float, random_source: RandomSource
@@ -92,6 +96,8 @@ class WindowMechanism:
         self._hold_times_s = np.zeros(len(self._sums))
         self._groups = assign_groups(field_sizes).astype(np.int16)
         self._group_sums = np.zeros(GROUP_COUNT)  # never stored, so they need no hold
+        # The label delay if slow reports are cut, and the counts of the quick and the slow ones.
+        self.report_delay_cycles, self._age_sums, self._report_counts = 0.0, *np.zeros((2, 2))
         self.time_s = 0.0  # not after the true time, nor after the ledger's reservation
         # For the status alone. An entry is one row in one window other than an intercept's.
         self._row_counts, self._discarded_entry_count = np.zeros(len(self._sums), np.int64), 0
@@ -99,9 +105,15 @@ class WindowMechanism:
     def add_rows(self, weighting: RowWeighting, indexes: IndexArray, labels: ByteArray) -> None:
         """Add each row to the open windows of its parameters.
 
-        Raises ValueError, before any change, if a row has an index outside its field or a label
-        code above 3, because the sensitivity bound would not hold.
+        Raises ValueError, before any change, if a row has an index outside its field or an unknown
+        label code, because the sensitivity bound would not hold.
         """
+        count_share, cuts = 0.0, report_ages.NO_CUTS
+        if self.report_delay_cycles and labels.max(initial=0) > LabelCode.FRAUD:
+            count_share, deviation = report_ages.COUNT_NORM_SHARE, self.noise_multiplier / AGE_GAIN
+            cuts = report_ages.compute_cuts(
+                self._report_counts, deviation, weighting.log_exposures, self.report_delay_cycles
+            )
         _mechanism.add_rows(
             self._sums,
             self._group_sums,
@@ -115,10 +127,16 @@ class WindowMechanism:
             self._groups,
             GROUP_SHARE,
             COUNT_GAIN,
-            REPORT_GAIN,
+            REPORT_GAIN * math.sqrt(1 - count_share),
             PROBABILITY_CLIP,
             TRANSACTION_SIDE_NORM,
+            weighting.log_exposures,
+            *cuts,
         )
+        if count_share:
+            self._age_sums += (
+                AGE_GAIN * np.bincount(labels, minlength=7)[report_ages.QUICK_REPORT :]
+            )
         self._row_counts += np.bincount(indexes.ravel(), minlength=len(self._row_counts))
         self._row_counts[0] = 0
 
@@ -150,11 +168,12 @@ class WindowMechanism:
             self._sums.take(indexes, 0).tobytes(),
             self._row_counts[indexes].tobytes(),
             self.count_open_entries(),
+            (self._report_counts.item(0), self._report_counts.item(1)),
         )
 
     def load_windows(self, windows: StoredWindows) -> None:
         try:
-            indexes = windows.decode_indexes()
+            indexes, self._report_counts[:] = windows.decode_indexes(), windows.report_counts
             self._hold_times_s[indexes] = np.frombuffer(windows.hold_times_s, "<f8")
             self._sums[indexes] = np.frombuffer(windows.sums, "<f8").reshape(
                 -1, self._sums.shape[1]
@@ -170,7 +189,7 @@ class WindowMechanism:
 
     def retain_windows(self, start_s: float) -> IntArray:
         """Discard the windows that a process may have closed by `start_s`, and return them."""
-        self._group_sums[:] = 0
+        self._group_sums[:] = self._age_sums[:] = 0
         return self._discard_windows(~(self._hold_times_s > start_s))
 
     def discard_missed_holds(self, start_s: float) -> IntArray:
@@ -203,6 +222,11 @@ class WindowMechanism:
     def close_groups(self, groups: IntArray) -> Float32Array:
         """Return the noised gradient sums of `groups`, and reset them to zero."""
         return self._release_sums(self._group_sums, groups)
+
+    def close_report_counts(self) -> None:
+        """Add the noised counts of the quick and the slow reports to their decaying sums."""
+        self._report_counts *= report_ages.COUNT_RETENTION
+        self._report_counts += self._release_sums(self._age_sums, np.arange(2)) / AGE_GAIN
 
     def _release_sums(self, all_sums: Float64Array, indexes: IntArray) -> Float32Array:
         """Raises ValueError unless `indexes` increase, or a window could be released twice."""
