@@ -12,14 +12,14 @@ from tests.core.test_sharing import list_shared_ids, skip_time
 from tests.privacy import test_mechanism
 from tests.privacy.test_mechanism import ALL_GROUPS, ALL_INDEXES, close_windows
 
-DAY_S, DELAY_CYCLES, RARE_INDEX, BUSY_INDEX = 86_400, 1_000, 1, 2
+DAY_S, RARE_INDEX, BUSY_INDEX = 86_400, 1, 2
 TRANSACTION, REPORT = LabelCode.TRANSACTION, LabelCode.FRAUD_REPORT
 
 
 def create_mechanism(counts, **options):
     mechanism = test_mechanism.create_mechanism(**options)
     mechanism.load_windows(StoredWindows(report_counts=counts))
-    mechanism.report_delay_cycles = DELAY_CYCLES
+    mechanism.delay_fraud_count = 10
     return mechanism
 
 
@@ -27,10 +27,12 @@ def get_counts(mechanism):
     return mechanism._report_counts.copy()
 
 
-def sum_gradients(counts, row_counts):
+def sum_gradients(counts, row_counts, log_report_share=0):
     """Return the gradients of the rare parameter, the busy one and the intercept, per fraud."""
     mechanism = create_mechanism(counts, sizes=(1, 2))
     weights, log_exposures = np.float32([[0, 0, 0, np.log(0.01 / 0.99)], [0, -15, 0, 5]])
+    weights[-1] += log_report_share
+    log_exposures[-1] += log_report_share
     weighting = RowWeighting(
         weights, *np.ones((2, 4), np.float32), np.zeros(4, bool), log_exposures
     )
@@ -58,14 +60,16 @@ def test_right_model_has_no_gradient_at_any_share_of_quick_reports(quick_count, 
         ((500, 9_500), SLOW_REPORT, [-1, -1, -1]),  # The declared delay is far too short.
     ],
 )
-def test_slow_report_enters_only_the_sums_that_lack_frauds(counts, label, expected):
-    assert sum_gradients(counts, {label: 1}) == pytest.approx(expected, abs=1e-6)
+@pytest.mark.parametrize("log_report_share", [0, -5], ids=["weekday", "weekend"])
+def test_slow_report_enters_only_the_sums_that_lack_frauds(
+    counts, label, expected, log_report_share
+):
+    assert sum_gradients(counts, {label: 1}, log_report_share) == pytest.approx(expected, abs=1e-6)
 
 
-@pytest.mark.parametrize(("deviation", "log_exposure"), [(60, 5), (1, 0)])
-def test_no_report_is_cut_with_much_noise_or_in_a_small_alliance(deviation, log_exposure):
-    arguments = np.array([400.0, 600]), deviation, np.float32([log_exposure]), DELAY_CYCLES
-    assert not compute_cuts(*arguments)[0].any()
+@pytest.mark.parametrize(("deviation", "log_snr"), [(60, 15), (1, 6)])
+def test_no_report_is_cut_with_much_noise_or_in_a_small_alliance(deviation, log_snr):
+    assert not compute_cuts(np.array([400.0, 600]), deviation, log_snr)[0].any()
 
 
 @pytest.mark.parametrize("label", [REPORT, QUICK_REPORT, SLOW_REPORT])

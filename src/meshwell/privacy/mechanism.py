@@ -96,8 +96,9 @@ class WindowMechanism:
         self._hold_times_s = np.zeros(len(self._sums))
         self._groups = assign_groups(field_sizes).astype(np.int16)
         self._group_sums = np.zeros(GROUP_COUNT)  # never stored, so they need no hold
-        # The label delay if slow reports are cut, and the counts of the quick and the slow ones.
-        self.report_delay_cycles, self._age_sums, self._report_counts = 0.0, *np.zeros((2, 2))
+        # The declared frauds in a label delay at one row per cycle, or 0 if no report is cut.
+        self.delay_fraud_count = 0.0
+        self._age_sums, self._report_counts = np.zeros((2, 2))  # exact, and noised
         self.time_s = 0.0  # not after the true time, nor after the ledger's reservation
         # For the status alone. An entry is one row in one window other than an intercept's.
         self._row_counts, self._discarded_entry_count = np.zeros(len(self._sums), np.int64), 0
@@ -109,11 +110,12 @@ class WindowMechanism:
         label code, because the sensitivity bound would not hold.
         """
         count_share, cuts = 0.0, report_ages.NO_CUTS
-        if self.report_delay_cycles and labels.max(initial=0) > LabelCode.FRAUD:
+        if self.delay_fraud_count and labels.max(initial=0) > LabelCode.FRAUD:
             count_share, deviation = report_ages.COUNT_NORM_SHARE, self.noise_multiplier / AGE_GAIN
-            cuts = report_ages.compute_cuts(
-                self._report_counts, deviation, weighting.log_exposures, self.report_delay_cycles
-            )
+            # Unlike the exposure, the volume does not fall while reports pause, as at weekends.
+            log_volume = weighting.log_exposures.item(-1) - weighting.weights.item(-1)
+            log_snr = log_volume + math.log(self.delay_fraud_count)
+            cuts = report_ages.compute_cuts(self._report_counts, deviation, log_snr)
         _mechanism.add_rows(
             self._sums,
             self._group_sums,

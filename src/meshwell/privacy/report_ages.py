@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array
+from meshwell.arrays import Float64Array
 from meshwell.features import LabelCode
 
 QUICK_REPORT, SLOW_REPORT = 5, 6  # the label codes of live reports in the buffer
@@ -18,8 +18,8 @@ COUNT_NORM_SHARE = 1 / 32  # of a report's squared norm
 COUNT_RETENTION = 0.75  # per period
 # Slow reports are cut from these values on, and wholly from twice as much.
 MIN_COUNT, MIN_COUNT_DEVIATIONS, MIN_QUICK_SHARE = 100, 20, 0.1
-MIN_TOTAL_SNR = 10_000.0  # of the alliance in one label delay
-HALF_CUT_SNR = 25.0  # of a parameter in one label delay
+MIN_TOTAL_SNR = 1_000.0  # of the alliance in one label delay
+HALF_CUT_SNR = 40.0  # of a parameter in one label delay
 NO_CUTS = np.zeros(SLOW_REPORT + 1), 0.0
 
 
@@ -36,13 +36,13 @@ def classify_reports(
 
 
 def compute_cuts(
-    counts: Float64Array, deviation: float, log_exposures: Float32Array, delay_cycles: float
+    counts: Float64Array, deviation: float, log_snr: float
 ) -> tuple[Float64Array, float]:
     """Return each label code's cut, and the log exposure at which half of it applies.
 
-    `counts` are decaying sums of the quick and the slow reports, with noise of `deviation` a period.
+    `counts` are decaying sums of the quick and the slow reports, whose terms have noise of
+    `deviation`. `log_snr` is that of the alliance's frauds in one label delay.
     """
-    log_snr = log_exposures.item(-1) + math.log(delay_cycles)
     count = max(1.0, float(counts.sum()))
     share = min(1.0, counts.item(0) / count)
     ratio = min(
