@@ -61,7 +61,18 @@ By the spacing of the series, a gap of 6 s already had an instant of every row t
 loses those 10 minutes instead of about two, as it did under 0.5.0. A batch that arrived before the pause keeps its ranges, because the original had it too. So does one that is read before the overdue round, which
 runs before a new connection can deliver one.
 
-A report still waits for its transaction's instant on arrival. The proof no longer needs that, but it keeps a backlog's frauds behind its transactions.
+**Open.** An image whose own clocks continue from where they stopped detects the gap only through its neighbors. A row that arrives before then keeps its later instant, so a lost id
+with an earlier time is shared again if that instant follows the gap: about 120 of 200 rows that were 110 s late, after a gap of 8 s. Dropping those rows at the jump needs a mark in the buffer and
+in a replay, which was not built. `test_memory_image_repeats_no_id_that_returns_before_it_detects_its_gap` has the strict `xfail`.
+
+The cost of a pause of 4 s, in seconds of a feed that became late (20 rows/s, two learners in one process, one run each):
+
+| The producer's lag beyond the share delay | 0 | 5 | 20 | 60 | 200 |
+| --- | --- | --- | --- | --- | --- |
+| With a gap in the ranges | 5 | 10 | 25 | 56 | 93 |
+| With the ranges ended | 5 | 10 | 25 | 65 | 205 |
+
+A report still waits for its transaction's instant on arrival. The proof needs that only while a raised delay stops the transactions' watermark, so that a pause ends no range. It also keeps a backlog's frauds behind its transactions.
 Test: `test_resumed_memory_image_repeats_no_id_with_an_equal_or_earlier_time`.
 
 ## The density of the series

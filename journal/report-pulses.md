@@ -79,3 +79,9 @@ The first two rows suggest that any change of the noise moves a run by about 0.0
 
 Neither was reverted: the least slope keeps fast drift above the declared rate, and the averaging prevents gain shares of -1 with reports in office hours.
 An untested remedy is to average only when the reports do arrive in pulses, which the intercept's short windows can measure.
+
+## A quick restart made overdue reports late
+
+The check for the earlier spread took the last start as the bound of other processes' times, although a quick restart keeps the passed ranges. It applies only where the two spreads differ, which
+they did not at a delay of five days. At one day, a clean restart thus made a weekend's reports late: 147 of 200 in a scaled run. The bound is now the start of the unbroken range.
+Test: `test_overdue_reports_are_shared_after_quick_restarts`.

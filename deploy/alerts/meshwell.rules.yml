@@ -156,7 +156,8 @@ groups:
         annotations:
           summary: >-
             Over 10% of the fraud reports have no transaction, so scores may be too low. Ingest those
-            transactions, and check that both feeds have the same transaction_id.
+            transactions, under a producer id that starts with resend- if the learner has had them,
+            and check that both feeds have the same transaction_id.
 
       - alert: MeshwellStateLost
         expr: meshwell_rollback_unresolved == 1

@@ -7,7 +7,8 @@ from meshwell.features import LabelCode
 from meshwell.privacy import report_spread
 from meshwell.privacy.report_spread import DAY_S, compute_report_spreads_s, select_report_spreads_s
 from tests.core.network import Network
-from tests.core.test_later_instants import IDS
+from tests.core.test_later_instants import IDS, assert_shared_once, wait_for_agreed_time
+from tests.core.test_outages import stop_learner
 from tests.core.test_sharing import list_shared_ids
 
 DELAY_S = 16.0  # With a file interval of as much, the spread is four times that of 0.5.0.
@@ -76,3 +77,52 @@ def test_report_is_not_shared_again_after_a_rollback_and_another_delay(
     network.send_rows(rows)
     network.run_rounds(200)
     assert list_shared_ids(network) == sorted(set(list_shared_ids(network)))
+
+
+def start_with_overdue_reports(directory, monkeypatch):
+    """Return a network whose spread is as long as its delay, as by default, and the reports."""
+    monkeypatch.setattr(report_spread, "FILE_INTERVALS_S", (DELAY_S,))
+    network = Network(directory, 2)
+    network.restart_learner(0, delay_s=DELAY_S)
+    network.run_rounds(400)
+    offsets_s = -np.linspace(DELAY_S, 60, len(IDS))
+    return network, network.create_rows(IDS, offsets_s, LabelCode.FRAUD_REPORT)
+
+
+@pytest.mark.parametrize("start_round_count", [0, 100])
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_overdue_reports_are_shared_after_quick_restarts(
+    tmp_path, monkeypatch, restart_count, start_round_count
+):
+    network, rows = start_with_overdue_reports(tmp_path, monkeypatch)
+    for _ in range(restart_count):
+        network.run_rounds(100)
+        stop_learner(network)
+        network.start_learner(0, delay_s=DELAY_S)
+    wait_for_agreed_time(network)
+    network.run_rounds(start_round_count)
+    assert network.send_rows(rows) == (len(IDS), 0, 0, 0)
+    network.run_rounds(300)
+    assert list_shared_ids(network) == IDS
+
+
+@pytest.mark.parametrize("resend_round_count", [0, 100])
+@pytest.mark.parametrize("start_round_count", [0, 100], ids=["short spread", "long spread"])
+def test_image_of_a_stopped_learner_repeats_no_overdue_report(
+    tmp_path, monkeypatch, start_round_count, resend_round_count
+):
+    network, rows = start_with_overdue_reports(tmp_path, monkeypatch)
+    stop_learner(network)
+    image = network.copy_disk(0)
+    network.start_learner(0, delay_s=DELAY_S)
+    wait_for_agreed_time(network)
+    network.run_rounds(start_round_count)
+    network.send_rows(rows)
+    network.run_rounds(30 if start_round_count else 100)
+    assert network.shared_rows
+    network.replace_disk(0, image, delay_s=DELAY_S)
+    network.restart_learner(1)  # It forgets the ledger's summary.
+    network.run_rounds(resend_round_count)
+    network.send_rows(rows)
+    network.run_rounds(250)
+    assert_shared_once(network)

@@ -118,8 +118,9 @@ def list_warnings(
     ):
         message = (
             f"{unmatched_count:,} of {count:,} reports have no transaction, so scores may be too "
-            "low; ingest those transactions (history with --local-only), and check that both feeds "
-            "have the same transaction_id, and dispute_horizon_days in the member file"
+            "low; ingest those transactions (history with --local-only, and with a --producer-id "
+            "that starts with resend- if the learner has had it), and check that both feeds have "
+            "the same transaction_id, and dispute_horizon_days in the member file"
         )
         warnings.append(StatusWarning("fraud reports", message))
     if certificate_expiry_s is not None and (text := describe_expiry(certificate_expiry_s)):

@@ -43,6 +43,9 @@ def select_report_spreads_s(
     foreign_until_s, used_until_s = passed_times_s[:2]
     if used_until_s == foreign_until_s:  # That bound may still be from a disk that went back.
         return short_spreads_s
+    for after_s, until_s in zip(passed_times_s[2::2], passed_times_s[3::2], strict=True):
+        if until_s >= foreign_until_s:  # A quick restart left no time for another process.
+            foreign_until_s = after_s
     # The second more covers the rounding of a time that is close to the bound.
     late_spreads_s = np.minimum(short_spreads_s, passed_times_s[-2] - 1 - times_s)
     return np.where(times_s + short_spreads_s <= foreign_until_s, late_spreads_s, spreads_s)
