@@ -92,7 +92,7 @@ def test_examples_run(name, tmp_path):
         script = create_script(PAGES[name], ports)
         directory, variables = tmp_path, {}
         if not re.search("meshwell (init|cluster up)", script):
-            settings = ClusterSettings(declared_rates=(100.0,) * 3)
+            settings = ClusterSettings(declared_rates=(100.0,) * 3, has_local_features=True)
             cluster = stack.enter_context(Cluster(tmp_path / "cluster", settings))
             cluster.start()
             cluster.wait_until_ready()

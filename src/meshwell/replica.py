@@ -12,6 +12,7 @@ import time
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 import uvloop
 
 from meshwell.client import Client
@@ -95,8 +96,9 @@ class Replica:
         if score.model_name not in ("local", model.id):
             message = f"this replica has only the local model {model.id}; ask the learner"
             raise HttpError(404, "unknown_model", message)
-        indexes = yield from score.encode_rows()
-        steps = score.create_response(model, indexes, round=model.round, model_age_s=age_s)
+        indexes = (yield from score.encode_rows()).view_indexes()
+        terms = np.full(len(indexes), np.nan) if model.omits_local_features else None
+        steps = score.create_response(model, indexes, terms, round=model.round, model_age_s=age_s)
         respond((yield from steps))
 
     def _get_status(self, _: Request, respond: Responder) -> None:
@@ -127,7 +129,9 @@ class Replica:
         encoder = self._state and self._state[0].encoder
         if not encoder or encoder.spec.compute_hash() != snapshot.feature_spec_hash:
             encoder = RowEncoder(self._client.get_features(), unused_keys=self._unused_keys)
-        model = ExportedModel(snapshot.round, snapshot.parameters, encoder)
+        model = ExportedModel(
+            snapshot.round, snapshot.parameters, encoder, snapshot.omits_local_features
+        )
         if model.id != snapshot.model_id:
             raise MeshwellError("the learner's model does not match its model_id")
         self._state = model, (time_s := request_time_s - snapshot.age_s)

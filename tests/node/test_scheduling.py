@@ -53,6 +53,7 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
     learner = SimpleNamespace(
         scoring_round=1,
         can_score=True,
+        local_features=SimpleNamespace(is_used=False),
         submit_batch=lambda *_: events.append("batch"),
     )
     writer = SimpleNamespace(start_batch_write=lambda _: None)

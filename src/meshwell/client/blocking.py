@@ -60,6 +60,7 @@ class Client(Endpoints):
     pin_model = _create_method(Endpoints._pin_model)
     unpin_model = _create_method(Endpoints._unpin_model)
     get_features = _create_method(Endpoints._get_features)
+    get_local_columns = _create_method(Endpoints._get_local_columns)
     get_status = _create_method(Endpoints._get_status)
     get_metrics = _create_method(Endpoints._get_metrics)
     is_ready = _create_method(Endpoints._is_ready)

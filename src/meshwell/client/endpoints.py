@@ -172,6 +172,12 @@ class Endpoints:
             (yield from self._call_endpoint("GET", "/v1/features", scope)), FeatureSpec
         )
 
+    def _get_local_columns(self) -> Call[dict[str, str]]:
+        """Return the type of `card_id` and of each local column that the learner reads."""
+        scope = next(iter(self._tokens), "monitor")
+        body = yield from self._call_endpoint("GET", "/v1/local-columns", scope)
+        return _decode_json(body, dict[str, str])
+
     def _get_status(self) -> Call[dict[str, Any]]:
         return _decode_json((yield from self._call_endpoint("GET", "/v1/status", "monitor")), dict)
 

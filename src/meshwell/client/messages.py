@@ -84,6 +84,11 @@ class Scores(msgspec.Struct, frozen=True):
         str, list[int]
     ] = {}  # by column, the row indexes that were scored without it
     model_age_s: float = 0.0  # at a replica
+    # None for a member without card history or local columns. Each probability has the logit of
+    # its base probability, which `model_id` determines, plus its local features' logit.
+    has_local_features: list[bool] | None = None
+    base_probabilities: list[float] | None = None
+    local_feature_logits: list[float] | None = None
 
 
 class Snapshot(msgspec.Struct, frozen=True, eq=False):
@@ -94,6 +99,7 @@ class Snapshot(msgspec.Struct, frozen=True, eq=False):
     feature_spec_hash: str
     model_id: str = ""
     age_s: float = 0.0
+    omits_local_features: bool = False  # The learner's own scores have a further term.
 
 
 class StoredModel(msgspec.Struct, frozen=True):

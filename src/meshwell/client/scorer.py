@@ -5,6 +5,7 @@ import logging
 import os
 import threading
 import time
+import warnings
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any
@@ -30,17 +31,22 @@ from meshwell.features.scores import ScoringModel
 SNAPSHOT_FORMAT = "meshwell-snapshot/1"
 LOCAL_MODEL_FORMAT = "meshwell-private-local-model/1"
 MAX_PARAMETER = float(np.finfo(np.float32).max)
+OMISSION_MESSAGE = (
+    "has the local model without card history and local columns, which only the learner has: "
+    "its scores are calibrated, but weaker"
+)
 
 _logger = logging.getLogger(__name__)
 
 
-class SnapshotFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class SnapshotFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Everything that scoring needs. In `SNAPSHOT_FORMAT` it holds published values only."""
 
     round: int
     features: FeatureSpec
     parameters: list[Annotated[float, msgspec.Meta(ge=-MAX_PARAMETER, le=MAX_PARAMETER)]]
     model_id: str = ""  # absent up to release 0.5.0
+    omits_local_features: bool = False
 
     def __post_init__(self) -> None:
         if len(self.parameters) != self.features.parameter_count:
@@ -64,7 +70,9 @@ def save_snapshot(
     if snapshot.feature_spec_hash != spec.compute_hash():
         raise ConfigError("the snapshot's feature specification differs from the given one")
     model_id = ScoringModel(snapshot.feature_spec_hash, snapshot.parameters).id
-    content = SnapshotFile(snapshot.round, spec, snapshot.parameters.tolist(), model_id)
+    content = SnapshotFile(
+        snapshot.round, spec, snapshot.parameters.tolist(), model_id, snapshot.omits_local_features
+    )
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):  # No model to keep.
             stack.enter_context(lock_file(path))
@@ -94,9 +102,16 @@ class _SnapshotHeader(msgspec.Struct):
 
 
 class ExportedModel(ScoringModel):
-    def __init__(self, round_number: int, parameters: Float64Array, encoder: RowEncoder) -> None:
+    def __init__(
+        self,
+        round_number: int,
+        parameters: Float64Array,
+        encoder: RowEncoder,
+        omits_local_features: bool,
+    ) -> None:
         super().__init__(encoder.spec.compute_hash(), parameters)
         self.round, self.encoder = round_number, encoder
+        self.omits_local_features = omits_local_features
 
     def encode_batch(self, batch: Sequence[Row] | Mapping[str, Any]) -> IndexArray:
         if isinstance(batch, Mapping):
@@ -111,9 +126,13 @@ def load_model(
     content = read_json_file(path, SnapshotFile, SNAPSHOT_FORMAT, LOCAL_MODEL_FORMAT)
     if encoder is None or encoder.spec != content.features:
         encoder = RowEncoder(content.features, unused_keys=unused_keys)
-    model = ExportedModel(content.round, np.array(content.parameters), encoder)
+    model = ExportedModel(
+        content.round, np.array(content.parameters), encoder, content.omits_local_features
+    )
     if content.model_id not in ("", model.id):
         raise ConfigError(f"{path}: the features or parameters do not match model_id")
+    if model.omits_local_features:
+        warnings.warn(f"{path} {OMISSION_MESSAGE}", stacklevel=1)
     return model
 
 
@@ -153,7 +172,9 @@ class Scorer:
     def score_with_id(self, batch: Sequence[Row] | Mapping[str, Any]) -> Scores:
         """Return the fraud probabilities together with the `model_id` that gave them."""
         model = self._get_model()
-        return Scores(model.score_rows(model.encode_batch(batch)).tolist(), model.round, model.id)
+        scores = model.score_rows(model.encode_batch(batch)).tolist()
+        flags = [False] * len(scores) if model.omits_local_features else None
+        return Scores(scores, model.round, model.id, has_local_features=flags)
 
     def score(self, batch: Sequence[Row] | Mapping[str, Any]) -> Float64Array:
         """Return the fraud probabilities of a list of rows, or of a mapping of columns."""

@@ -69,6 +69,14 @@ undecided_columns = "local"
 
 [tokens]
 {tokens}"""
+LOCAL_FEATURES_TEMPLATE = """
+# Rows with a card_id improve the local model. A card is stored only as a hash with this key.
+[local_features]
+card_key = "{card_key}"
+
+# Your own columns, which no peer sees: name = "number" or "category".
+[local_features.columns]
+"""
 
 
 def select_noise_multiplier(
@@ -97,6 +105,7 @@ def create_member(
     is_test_member: bool = False,
     has_late_reports: bool = True,
     has_synthetic_rows: bool = False,
+    has_local_features: bool = True,
 ) -> MemberCard:
     """Write a member's files into `directory` and return its card. Never replaces a member.
 
@@ -148,5 +157,7 @@ def create_member(
         share_delays=tomlkit.dumps(msgspec.structs.asdict(share_delay_s)),
         tokens=tomlkit.dumps(tokens),
     )
+    if has_local_features:
+        text += LOCAL_FEATURES_TEMPLATE.format(card_key=secrets.token_hex(32))
     save_member_file(config_path, text)  # Last, so that an interrupted call can be repeated.
     return card

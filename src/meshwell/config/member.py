@@ -19,6 +19,7 @@ from meshwell.config.validation import (
     parse_address,
 )
 from meshwell.features.column_policy import ColumnDecision, ColumnPolicy
+from meshwell.features.local_columns import LocalColumns, list_local_columns
 from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA, is_delta_deliverable
 
@@ -72,6 +73,22 @@ class Tokens(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return "Tokens(<redacted>)"
 
 
+class LocalFeatures(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Card history and the member's own columns. `card_key` is the key of the cards' hashes."""
+
+    card_key: str
+    columns: dict[str, Literal["number", "category"]] = {}
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch("[0-9a-fA-F]{64}", self.card_key):
+            raise ConfigError(
+                "card_key: expected 64 hexadecimal digits; run `openssl rand -hex 32`"
+            )
+
+    def __repr__(self) -> str:
+        return f"columns {self.columns} and a card_key"
+
+
 class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format: str = MEMBER_FORMAT
     member_id: str
@@ -95,6 +112,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # `init` writes "local". A file without the key is from a release that shared those columns.
     undecided_columns: Literal["local", "wait"] = "wait"
     unused_keys: tuple[str, ...] = ()  # of JSON rows; none is a feature under another name
+    local_features: LocalFeatures | None = None  # `init` writes it.
     peer_listen_address: str = DEFAULT_PEER_LISTEN_ADDRESS
     api_listen_address: str = DEFAULT_API_LISTEN_ADDRESS
     api_certificate_path: Path | None = None  # None: the API uses plain HTTP.
@@ -134,6 +152,10 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     def column_policy(self) -> ColumnPolicy:
         is_synthetic = self.is_test_member or self.has_synthetic_rows
         return ColumnPolicy(self.columns, "shared" if is_synthetic else self.undecided_columns)
+
+    @property
+    def local_columns(self) -> LocalColumns:
+        return list_local_columns(self.local_features.columns) if self.local_features else ()
 
     @property
     def api_url(self) -> str:

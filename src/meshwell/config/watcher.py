@@ -18,6 +18,8 @@ from meshwell.config.member import MemberConfig, load_member_alliance, load_memb
 from meshwell.config.succession import check_succession
 from meshwell.config.tls import PeerTls, get_own_entry
 from meshwell.config.validation import ConfigError, create_setting_error, prefix_errors
+from meshwell.features import FeatureSpecError
+from meshwell.features.local_columns import create_local_rules
 
 RESTART_ONLY_KEYS = (
     "member_id",
@@ -32,6 +34,7 @@ RESTART_ONLY_KEYS = (
     "has_synthetic_rows",
     "has_late_reports",
     "unused_keys",
+    "local_features",
     "dispute_horizon_days",
     "model_history_mb",
 )
@@ -104,6 +107,10 @@ class ConfigWatcher:
     def _check_columns(self, config: MemberConfig) -> None:
         if message := config.column_policy.describe_unknown_columns(self.alliance.features):
             raise ConfigError(f"{self._config_path}: {message}")
+        try:
+            create_local_rules(self.alliance.features, config.local_columns)
+        except FeatureSpecError as error:
+            raise ConfigError(f"{self._config_path}: [local_features]: {error}") from None
 
     def _keep_restart_only_values(self, config: MemberConfig) -> MemberConfig:
         current_values = {key: getattr(self.config, key) for key in RESTART_ONLY_KEYS}

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from meshwell.core.report_join import JoinState, Report
 from meshwell.features import EncodedBatch, LabelCode, RowKind
+from meshwell.local_features import LocalFeatureState, LocalRows
 from meshwell.local_model.formats import State, pack_state
 from meshwell.native._storage import pack_table, unpack_table
 from meshwell.privacy import SchedulerState, StoredWindows
@@ -41,6 +42,7 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     # The uint32 indexes of the rows whose ids the transaction store has, and its rows for them.
     # None if the ids were not looked up. Set just before the write.
     repeated_rows: tuple[bytes, bytes] | None = None
+    local_rows: LocalRows | None = None
 
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""
@@ -124,6 +126,7 @@ def encode_log_record(record: msgspec.Struct) -> bytes:
         record.passed_times_s,
         record.waiting_reports,
         record.repeated_rows,
+        record.local_rows,
     )
     return encode_record(packed)
 
@@ -164,6 +167,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     snapshot_summary: bytes = b""
     feed_profile: bytes = b""  # unused; it keeps the position that version 4 gave it
     join: JoinState = JoinState()
+    local_features: LocalFeatureState = LocalFeatureState()
 
 
 def encode_checkpoint(

@@ -1,13 +1,14 @@
 """The member's own settings that the state machine needs."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Self
 
 from meshwell.config import MemberConfig, ShareDelays
 from meshwell.config.member import DEFAULT_DISPUTE_HORIZON_DAYS, DEFAULT_SHARE_DELAYS
 from meshwell.features import RowKind
 from meshwell.features.column_policy import ColumnPolicy
+from meshwell.features.local_columns import LocalColumns
 from meshwell.privacy import LedgerRecord, calibrate_noise_multiplier, compute_mu_limit
 
 SYNTHETIC_COLUMN_POLICY = ColumnPolicy(undecided="shared")
@@ -25,6 +26,8 @@ class LearnerSettings:
     has_late_reports: bool = True
     column_policy: ColumnPolicy = SYNTHETIC_COLUMN_POLICY
     dispute_horizon_days: int = DEFAULT_DISPUTE_HORIZON_DAYS
+    local_columns: LocalColumns = ()
+    card_key: bytes = field(default=b"", repr=False)
 
     @classmethod
     def from_config(cls, config: MemberConfig) -> Self:
@@ -39,6 +42,8 @@ class LearnerSettings:
             config.has_late_reports,
             config.column_policy,
             dispute_horizon_days=config.dispute_horizon_days,
+            local_columns=config.local_columns,
+            card_key=bytes.fromhex(config.local_features.card_key if config.local_features else ""),
         )
 
     def list_share_delays(self) -> tuple[float, ...]:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from meshwell.learning import ScheduleStatus
+from meshwell.local_features import LocalFeatureStatus
 from meshwell.privacy import RecentRows, SharingCounts
 
 
@@ -105,3 +106,4 @@ class LearnerStatus(msgspec.Struct, frozen=True):
     is_snapshot_rejected: bool = False  # It is release 0.2.0's, and stale or diverged.
     schedules: ScheduleStatus | None = None
     pause_reason: PauseReason | None = None  # why rows that fall due now are not shared
+    local_features: LocalFeatureStatus | None = None  # None until a row has a local column

@@ -96,6 +96,7 @@ def create_status(
         is_history_incomplete=logged.local_model.is_history_incomplete,
         is_snapshot_rejected=logged.local_model.is_snapshot_rejected,
         pause_reason=pause_reason,
+        local_features=logged.local_features.get_status(),
         local_columns=local_columns,
         undecided_columns=undecided_columns,
     )

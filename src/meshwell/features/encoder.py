@@ -23,6 +23,7 @@ from meshwell.features.errors import (
 )
 from meshwell.features.json_body import START_PATTERN, JsonEncoder
 from meshwell.features.limits import MAX_BODY_BYTES
+from meshwell.features.local_columns import LocalColumns
 from meshwell.features.rules import Role
 from meshwell.features.schema import RowSchema, convert_value, get_row_schema
 from meshwell.features.spec import FeatureSpec
@@ -42,6 +43,7 @@ class RowEncoder:
     With `kind` None, for scoring, only features are read. Other columns are ignored. Bad input
     raises InvalidInputError. Fraud reports have no features if their table lacks a required one.
     A row that omits a feature may have no unknown key other than `unused_keys`.
+    Only `encode_body` returns the codes of `local_columns`.
     """
 
     def __init__(
@@ -49,10 +51,11 @@ class RowEncoder:
         spec: FeatureSpec,
         collisions: CollisionTracker | None = None,
         unused_keys: Collection[str] = (),
+        local_columns: LocalColumns = (),
     ) -> None:
         self.spec = spec
         self._schemas = {
-            kind: get_row_schema(spec, kind).declare_unused_keys(unused_keys)
+            kind: get_row_schema(spec, kind, True, local_columns).declare_unused_keys(unused_keys)
             for kind in (None, *RowKind)
         }
         if collisions:

@@ -5,7 +5,7 @@ import re
 from collections.abc import Generator
 from functools import partial
 
-from meshwell.features.batch import EarlierIdHash, PackedBatch
+from meshwell.features.batch import EVENT_TIME_COLUMN, EarlierIdHash, PackedBatch
 from meshwell.features.errors import (
     InputTooLargeError,
     InvalidInputError,
@@ -59,8 +59,12 @@ class JsonEncoder:
         self._schema = schema
         self._find_column = partial(_find_column, schema.column_names)
         self._check_row = partial(_check_row, schema)
+        # A feature is checked only beside an unused key. A scored row's time is none with a card.
+        has_time = schema.kind is None and EVENT_TIME_COLUMN in schema.column_names
         self._required_flags = bytes(
-            rule.is_required << (rule.name in schema.feature_keys) for rule in schema.rules
+            x.is_required
+            << (x.name in schema.feature_keys and not (has_time and x.format == "hour"))
+            for x in schema.rules
         )
         self._absent_counts = b"\xff" * (8 * len(schema.rules))  # int64 -1 for each column
 

@@ -52,6 +52,7 @@ class ColumnRule(ABC):
 
     role: Role
     format: FieldFormat | None = None
+    _native_role: str | None = None  # if it differs from `role`
     # Numbers in this range are valid and canonical.
     _plain_range = (-sys.float_info.max, sys.float_info.max)
     # Whether text is valid only if the rule knows it.
@@ -99,7 +100,7 @@ class ColumnRule(ABC):
         keys = sorted(table)
         return _encoder.compile_column(
             self.name.encode(),
-            self.role,
+            self._native_role or self.role,
             self._plain_range,
             self.is_closed,
             array("d", self.edges if isinstance(self, NumberRule) else ()).tobytes(),

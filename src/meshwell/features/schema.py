@@ -26,6 +26,12 @@ from meshwell.features.errors import (
     format_value,
 )
 from meshwell.features.limits import MAX_ROW_COUNT, check_name_lengths, check_row_count
+from meshwell.features.local_columns import (
+    LocalColumns,
+    ValueRule,
+    create_local_rules,
+    find_amount_field,
+)
 from meshwell.features.rules import Codes, ColumnRule, LabelRule, NumberRule
 from meshwell.features.spec import FeatureSpec, Field, list_standard_keys
 from meshwell.features.spelling import DecimalMark, normalize_column_name
@@ -97,9 +103,11 @@ def _list_source_keys(rule: ColumnRule) -> set[str]:
     return set(map(normalize_column_name, names))
 
 
-def create_column_rules(spec: FeatureSpec, kind: RowKind | None) -> dict[str, ColumnRule]:
+def create_column_rules(
+    spec: FeatureSpec, kind: RowKind | None, local_columns: LocalColumns = ()
+) -> dict[str, ColumnRule]:
     """Return the rule of each column that rows of `kind` can have."""
-    return {rule.name: rule for rule in get_row_schema(spec, kind).rules}
+    return {rule.name: rule for rule in get_row_schema(spec, kind, True, local_columns).rules}
 
 
 def convert_value(
@@ -118,7 +126,7 @@ def convert_value(
             raise InvalidValueError(row_index, rule.name, str(error)) from None
         invalid_rows.setdefault(rule.name, []).append(row_index)
         return rule.compute_code(None)
-    is_id = isinstance(rule, IdRule) and code != 0
+    is_id = isinstance(rule, IdRule) and rule.is_transaction_id and code != 0
     if earlier_id_hashes is not None and is_id and (id_hash := compute_earlier_id_hash(value)):
         earlier_id_hashes[row_index] = id_hash
     return code
@@ -131,10 +139,16 @@ class RowSchema:
     """A specification compiled for one kind of row, or for scoring if `kind` is None.
 
     Its codes are uint64, indexed by column and then by row. Without `has_features`, which only
-    fraud reports may lack, it reads no feature column.
+    fraud reports may lack, it reads no feature column. Fraud reports have no `local_columns`.
     """
 
-    def __init__(self, spec: FeatureSpec, kind: RowKind | None, has_features: bool = True) -> None:
+    def __init__(
+        self,
+        spec: FeatureSpec,
+        kind: RowKind | None,
+        has_features: bool = True,
+        local_columns: LocalColumns = (),
+    ) -> None:
         self.kind = kind
         feature_names, fields = (spec.column_names, spec.fields) if has_features else ((), ())
         self.rules = [_create_feature_rule(spec, name) for name in feature_names]
@@ -144,6 +158,11 @@ class RowSchema:
             if rule.name in spec.column_names:  # Version 1 did not reserve these names.
                 rule.name = f"row_{rule.name}"
             self.rules.append(rule)
+        self._shared_names = {rule.name for rule in self.rules}
+        self._local_indexes: list[int] = []
+        self._amount_index: int | None = None
+        if local_columns and kind != RowKind.FRAUD_REPORTS:
+            self._add_local_rules(spec, local_columns)
         self.column_names = tuple(rule.name for rule in self.rules)
         self.required_names = {rule.name for rule in self.rules if rule.is_required}
         self.native_columns = tuple(rule.native_column for rule in self.rules)
@@ -160,10 +179,33 @@ class RowSchema:
             len(feature_names),
             kind or "",
         )
-        self._known_keys = list_standard_keys(spec)
+        self._known_keys = list_standard_keys(spec).union(self.column_names)
         self.invalid_rows: dict[str, list[int]] | None = None
         self._collision_table: Codes = np.empty(0, np.uint64)
         self._field_count, self._row_bytes = len(spec.fields) + 1, CODE_BYTES * len(self.rules)
+
+    def _add_local_rules(self, spec: FeatureSpec, columns: LocalColumns) -> None:
+        if amount := find_amount_field(spec):
+            index = self._amount_index = spec.column_names.index(amount.name)
+            self.rules[index] = ValueRule(amount, self.rules[index].is_required)
+        if self.kind is None:
+            self.rules += _create_kind_rules(spec.label_column, RowKind.LABELLED)[:2]
+        id_index, start = len(spec.column_names), len(self.rules)
+        self.rules += create_local_rules(spec, columns)
+        amount_index = id_index if self._amount_index is None else self._amount_index
+        self._local_indexes = [id_index, id_index + 1, amount_index, *range(start, len(self.rules))]
+
+    def select_local_codes(self, codes: Codes) -> Codes:
+        """Return a copy of the codes of the id, the time, the amount and each local column.
+
+        This leaves in `codes` only the amount's bucket, so the indexes are as without them.
+        """
+        local_codes = codes[self._local_indexes]
+        if self._amount_index is not None:
+            codes[self._amount_index] &= 2**32 - 1
+        elif self._local_indexes:
+            local_codes[2] = 0
+        return local_codes
 
     def track_collisions(self, table: Codes) -> "RowSchema":
         """Return a schema that records its rows' codes in the `table` of a `CollisionTracker`."""
@@ -197,7 +239,7 @@ class RowSchema:
         A fraud report needs no feature.
         """
         absent_rules = [rule for rule in self.rules if rule.name not in keys]
-        unused_names = [str(key) for key in keys if key not in self.column_names]
+        unused_names = [str(key) for key in keys if key not in self._shared_names]
         check_name_lengths(unused_names)
         unused_keys = set(map(normalize_column_name, unused_names))
         has_features = any(name in keys for name in self.feature_keys)
@@ -224,7 +266,9 @@ class RowSchema:
     def check_absent_columns(self, absent_rules: Sequence[ColumnRule], prefix: str = "") -> None:
         if names := [repr(rule.name) for rule in absent_rules if rule.is_required]:
             message = f"{prefix}required columns are absent: {', '.join(names)}"
-            if self.kind == RowKind.LABELLED and isinstance(absent_rules[-1], LabelRule):
+            if self.kind == RowKind.LABELLED and any(
+                isinstance(x, LabelRule) for x in absent_rules
+            ):
                 message += "; rows without a label need kind 'transactions' or 'fraud_reports'"
             raise InvalidInputError(message) if prefix else AbsentColumnsError(message)
         if len(absent_rules) == len(self.rules):
@@ -266,6 +310,8 @@ class RowSchema:
 
     def create_batch(self, codes: Codes, start: int, stop: int) -> EncodedBatch:
         """Return the rows from `start` to `stop`. The batch shares no memory with `codes`."""
+        if self._local_indexes:
+            self.select_local_codes(codes := codes.copy())
         columns = _encoder.pack_codes(
             self._layout, codes, len(codes), start, stop, self._collision_table
         )
@@ -279,6 +325,10 @@ class RowSchema:
     ) -> Generator[None, None, PackedBatch]:
         """Return the first `row_count` rows, in steps."""
         layout, column_count, table = self._layout, len(self.rules), self._collision_table
+        local_codes = b""
+        if self._local_indexes:
+            values = self.select_local_codes(self.view_codes(codes)[:, :row_count])
+            local_codes = values.tobytes() if len(values) > 4 or values[3].any() else b""
         stop = row_count if row_count < STEP_ROW_COUNT else STEP_ROW_COUNT
         columns = _encoder.pack_codes(layout, codes, column_count, 0, stop, table)
         if row_count > STEP_ROW_COUNT:
@@ -291,9 +341,8 @@ class RowSchema:
             columns = tuple(map(b"".join, zip(*parts, strict=True)))
         if self.kind == RowKind.FRAUD_REPORTS:
             columns = self._clear_absent_features(columns, self.view_codes(codes)[:, :row_count])
-        return PackedBatch(
-            row_count, self._field_count, *cast(_PackedColumns, columns), earlier_id_hashes
-        )
+        packed = cast(_PackedColumns, columns)
+        return PackedBatch(row_count, self._field_count, *packed, earlier_id_hashes, local_codes)
 
     def _clear_absent_features(self, columns: Sequence[bytes], codes: Codes) -> tuple[bytes, ...]:
         """Set to 0 all indexes of each report in which every feature is missing."""

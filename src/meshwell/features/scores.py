@@ -41,8 +41,11 @@ class ScoringModel:
         digest.update(self.parameters.data)
         self.id = digest.hexdigest()
 
+    def compute_logits(self, indexes: IndexArray) -> Float64Array:
+        return sum_terms(indexes, self.parameters, 0.0, self.parameters)
+
     def score_rows(self, indexes: IndexArray) -> Float64Array:
-        return compute_probabilities(sum_terms(indexes, self.parameters, 0.0, self.parameters))
+        return compute_probabilities(self.compute_logits(indexes))
 
 
 class Contribution(msgspec.Struct, frozen=True, gc=False):
@@ -57,18 +60,20 @@ def find_top_contributions(
     parameters: Float32Array | Float64Array,
     indexes: IndexArray,
     field_count: int,
+    local_terms: Float64Array | None = None,
 ) -> list[list[Contribution]]:
     """Return each row's `field_count` largest terms in descending order, without the bias."""
     if field_count < 1:
         raise InvalidInputError(f"the number of fields to explain is {field_count}, expected >= 1")
-    field_count = min(field_count, len(spec.fields))
+    field_count = min(field_count, len(spec.fields) + (local_terms is not None))
     if len(indexes) * field_count > MAX_CONTRIBUTION_COUNT:
         raise InputTooLargeError(
             f"{len(indexes)} rows with {field_count} fields each exceed the limit of "
             f"{MAX_CONTRIBUTION_COUNT} contributions per call"
         )
-    field_names = spec.field_names[1:]
-    terms = parameters[indexes[:, 1:]]
+    field_names, terms = (*spec.field_names[1:], "local_features"), parameters[indexes[:, 1:]]
+    if local_terms is not None:
+        terms = np.column_stack([terms, np.nan_to_num(local_terms)])
     top_fields = np.argsort(-terms, axis=1, kind="stable")[:, :field_count]
     top_terms = np.take_along_axis(terms, top_fields, axis=1)
     return [

@@ -9,7 +9,7 @@ from typing import Any, Literal
 import msgspec
 
 from meshwell.features import standard_codes
-from meshwell.features.batch import ROW_COLUMNS
+from meshwell.features.batch import CARD_COLUMN, ROW_COLUMNS
 from meshwell.features.errors import FeatureSpecError
 from meshwell.features.spelling import (
     CanonicalValue,
@@ -195,8 +195,8 @@ class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
         for name in set(ROW_COLUMNS).intersection(self.column_names) if self.version > 1 else ():
             raise FeatureSpecError(f"column name {name!r} is reserved and cannot be a feature")
-        _require_distinct_names("field", self.field_names[1:])
-        _require_distinct_names("column", (*self.column_names, self.label_column))
+        require_distinct_names("field", self.field_names[1:])
+        require_distinct_names("column", (*self.column_names, self.label_column))
         for name in self.optional_columns:
             if name not in self.column_names:
                 raise FeatureSpecError(f"optional column {name!r} is not in any field")
@@ -234,7 +234,7 @@ def _describe_declaration(field: Field) -> tuple[object, ...]:
     return [float(limit).hex() for limit in field.range or ()], field.codes, field.format
 
 
-def _require_distinct_names(kind: str, names: tuple[str, ...]) -> None:
+def require_distinct_names(kind: str, names: tuple[str, ...]) -> None:
     seen_names = {""}
     for name in names:
         normalized_name = normalize_column_name(name)
@@ -252,7 +252,7 @@ def list_standard_keys(spec: FeatureSpec) -> set[str]:
 
     Producers that follow the default specification of releases up to 0.3.0 send `txn_count_1h`.
     """
-    return {*spec.column_names, spec.label_column, *ROW_COLUMNS, "txn_count_1h"}
+    return {*spec.column_names, spec.label_column, *ROW_COLUMNS, CARD_COLUMN, "txn_count_1h"}
 
 
 def load_feature_spec(path: Path) -> FeatureSpec:

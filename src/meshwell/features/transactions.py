@@ -36,7 +36,7 @@ class IdRule(ColumnRule):
     """The code is a hash of the id, or 0. Every spelling of an id must have the same hash."""
 
     role = Role.ID
-    is_closed = False
+    is_closed, is_transaction_id = False, True
 
     def parse_value(self, value: object, decimal_mark: DecimalMark) -> str | None:
         scalar = spelling.normalize_scalar(value)

@@ -20,6 +20,7 @@ from meshwell.features import (
     Role,
     spread_times,
 )
+from meshwell.features.batch import CARD_COLUMN
 from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN
 from meshwell.features.rules import DEFERRED_CODE
 from meshwell.features.transactions import DATE_SPREAD_S, UTC_OFFSET_UNIT_S, is_rounded_float
@@ -196,7 +197,7 @@ def _convert_cell(rule: ColumnRule, cell: str, decimal_mark: DecimalMark) -> tup
     if cell in _PLACEHOLDER_REASONS:
         raise ValueError(_PLACEHOLDER_REASONS[cell])
     value = rule.parse_value(cell, decimal_mark)
-    if value is None and rule.role is Role.ID:
+    if value is None and rule.role is Role.ID and rule.name != CARD_COLUMN:
         raise ValueError(f"the id is missing; if no row has one, pass --column {rule.name}=")
     # Case folding can turn a category into a reserved word, as "NAN" into "nan".
     return cell if isinstance(value, str) else value, rule.compute_code(value)

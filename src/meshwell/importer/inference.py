@@ -144,7 +144,14 @@ class _Sample:
     def fits_default_column(self, name: str, default_name: str) -> bool:
         return bool(self._parse_cells(self._rules[default_name], self._columns[name][:2_000]))
 
-    def infer_field(self, name: str) -> Field | str:
+    def infer_local_type(self, name: str) -> str | None:
+        """Return the type of a column that only the member's own model reads, if it can be one."""
+        field = self.infer_field(name, is_local=True)
+        if isinstance(field, str) or field.format == "hour":
+            return None
+        return "number" if field.edges else "category"
+
+    def infer_field(self, name: str, is_local: bool = False) -> Field | str:
         """Return the field for a column, or the reason why it must not have one."""
         words, cells = split_words(name), self._columns[name]
         if redact_text(name) != name:
@@ -157,11 +164,11 @@ class _Sample:
             return replace(_DEFAULT_FIELDS["merchant_country"], columns=(name,))
         if _GROWING_PATTERN.search(words):
             return _GROWING_REASON
-        if self._is_cardholder_attribute(cells):
+        if not is_local and self._is_cardholder_attribute(cells):
             return "it is constant for each cardholder, and few of them share a value"
         if not _CODE_PATTERN.search(words) and (field := self._infer_numeric_field(name)):
             return field
-        return self._infer_categorical_field(name)
+        return self._infer_categorical_field(name, is_local)
 
     def _infer_numeric_field(self, name: str) -> Field | str | None:
         """Return None if the column is categorical."""
@@ -195,7 +202,7 @@ class _Sample:
             return None
         return Field((name,), edges=find_edges(numbers, self._labels[rows]))
 
-    def _infer_categorical_field(self, name: str) -> Field | str:
+    def _infer_categorical_field(self, name: str, is_local: bool) -> Field | str:
         cells = self._columns[name]
         counts = Counter(self._parse_cells(self._rules["merchant_id"], cells))
         if len(counts) < 2:
@@ -208,7 +215,7 @@ class _Sample:
         if not is_public_column(name) and name not in self._anonymous_columns:
             if len(counts) > MAX_DISTINCT_SHARE * len(cells):
                 return "it identifies a row"
-            if len(counts) > MAX_ANONYMOUS_CATEGORY_COUNT:
+            if len(counts) > MAX_ANONYMOUS_CATEGORY_COUNT and not is_local:
                 return f"it has {describe_many_categories(name)}"
         return fit_categorical_field(name, counts, MAX_FIELD_SIZE)
 
@@ -246,12 +253,14 @@ def infer_feature_spec(
     report_omission: Callable[[str, str], None] = lambda name, reason: None,
     test_rows: Collection[int] = (),
     fraud_ids: Collection[int] | None = None,
+    report_local_column: Callable[[str, str], None] = lambda name, column_type: None,
 ) -> FeatureSpec:
     """Return a specification with a field per useful column in the first rows of `path`.
 
     If the file's columns fit the default specification, its fields are returned instead.
     The labels of the rows with the indexes in `test_rows` influence no field. `fraud_ids`, the
-    hashes of the reported ids, replaces the label column.
+    hashes of the reported ids, replaces the label column. `report_local_column` gets each other
+    column that the member's own model can use, with "card" for a cardholder's key.
     """
     options = options or ReadOptions()
     label_names = (label_column,) if label_column else LABEL_NAMES
@@ -300,14 +309,24 @@ def infer_feature_spec(
         for default_name, name in find_columns(DEFAULT_FEATURES.column_names).items()
         if name in candidates.keys() - reasons and sample.fits_default_column(name, default_name)
     }
-    if fitting_names == set(DEFAULT_FEATURES.column_names):
-        return replace(DEFAULT_FEATURES, label_column=label_name)
+    is_default = fitting_names == set(DEFAULT_FEATURES.column_names)
+    default_names = find_columns(DEFAULT_FEATURES.column_names).values() if is_default else ()
     fields = []
-    for name in candidates:
-        if isinstance(result := reasons.get(name) or sample.infer_field(name), Field):
+    for name in (name for name in candidates if name not in default_names):
+        result = reasons.get(name) or (
+            "the default lacks it" if is_default else sample.infer_field(name)
+        )
+        if isinstance(result, Field):
             fields.append(result)
-        else:
+            continue
+        if not is_default:
             report_omission(name, result)
+        if is_cardholder_key(name):
+            report_local_column(name, "card")
+        elif column_type := name not in reasons and sample.infer_local_type(name):
+            report_local_column(name, column_type)
+    if is_default:
+        return replace(DEFAULT_FEATURES, label_column=label_name)
     has_hour = find_columns(["hour"]) or any(field.format == "hour" for field in fields)
     is_time_excluded = row_columns.get(EVENT_TIME_COLUMN) in excluded.values()
     if sample.has_time_of_day and not has_hour and not is_time_excluded:

@@ -21,7 +21,7 @@ from meshwell.features import (
     RowKind,
     concatenate_batches,
 )
-from meshwell.features.batch import IMPORTER_PRODUCER_ID
+from meshwell.features.batch import CARD_COLUMN, IMPORTER_PRODUCER_ID
 from meshwell.importer.chunk import (
     FileChunk,
     ValidRows,
@@ -111,6 +111,7 @@ class FileIngest:
             if self.rejects is not None:
                 indexes = self.reader.column_indexes.values()
                 self.rejects.omitted_names = self.reader.omitted_names
+                self.rejects.card_index = self.reader.column_indexes.get(CARD_COLUMN)
                 self.rejects.add_rows(
                     chunk, indexes, self.reader.date_order, self.reader.decimal_mark
                 )

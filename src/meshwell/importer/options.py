@@ -14,6 +14,7 @@ from meshwell.features import (
     InvalidInputError,
     format_value,
 )
+from meshwell.features.local_columns import LocalColumns
 from meshwell.features.spelling import normalize_column_name
 
 FileFormat = Literal["csv", "jsonl", "parquet"]
@@ -86,6 +87,7 @@ class ReadOptions:
     has_signed_amounts: bool = False
     has_trailing_delimiters: bool = False
     ignored_columns: Sequence[str] = ()
+    local_columns: LocalColumns = ()  # of the member file
 
     def remove_report_mapping(self) -> "ReadOptions":
         """Return the options for a file of transactions, if these also describe a dispute file."""

@@ -28,6 +28,8 @@ from meshwell.features import (
     create_column_rules,
     format_value,
 )
+from meshwell.features.batch import CARD_COLUMN
+from meshwell.features.cardholders import is_cardholder_key
 from meshwell.features.collisions import CollisionTracker
 from meshwell.features.rules import Codes
 from meshwell.features.schema import get_row_schema
@@ -66,13 +68,14 @@ class FileReader:
         self, table: FileTable, spec: FeatureSpec, options: ReadOptions, kind: RowKind
     ) -> None:
         self.table, self.spec, self.kind = table, spec, kind
-        self.rules = _create_file_rules(spec, kind)
+        self.rules = _create_file_rules(spec, kind, options)
         self._chunks = read_complete_rows(table, self.rules, options)
         self.head = next(self._chunks)
         options = add_recorded_options(options, self.head.header)
         self.has_features = kind is not RowKind.FRAUD_REPORTS or self._has_all_features(options)
         self.options = options = options if self.has_features else self._omit_features(options)
-        self._schema, self._collisions = get_row_schema(spec, kind), CollisionTracker(spec)
+        self._schema = get_row_schema(spec, kind, True, options.local_columns)
+        self._collisions = CollisionTracker(spec)
         self._converter = ColumnConverter(self.rules, options)
         self._detector = DecimalMarkDetector(
             self.rules, options.decimal_mark or table.decimal_mark, table.delimiter
@@ -85,6 +88,7 @@ class FileReader:
         joined_head = join_time_columns(self.head, options)
         self._drop_unreadable_time_alias(joined_head)
         self._check_event_time(joined_head)
+        self._note_absent_local_columns()
         for name in self._derived_hour_names:
             index = self.column_indexes[name]
             check_midnights(name, joined_head.header[index], joined_head.cells[index])
@@ -115,10 +119,14 @@ class FileReader:
     def create_batch(self, codes_by_name: Mapping[str, Codes], row_count: int) -> EncodedBatch:
         return self._schema.create_batch(self._stack_codes(codes_by_name, row_count), 0, row_count)
 
+    def select_local_codes(self, chunk: FileChunk) -> Codes:
+        codes = {name: column.codes for name, column in chunk.columns.items()}
+        return self._schema.select_local_codes(self._stack_codes(codes, chunk.batch.row_count))
+
     def _stack_codes(self, codes_by_name: Mapping[str, Codes], row_count: int) -> Codes:
-        codes = np.empty((len(self.rules), row_count), np.uint64)
-        for index, (name, rule) in enumerate(self.rules.items()):
-            codes[index] = codes_by_name.get(name, rule.compute_code(None))
+        codes = np.empty((len(self._schema.rules), row_count), np.uint64)
+        for index, rule in enumerate(self._schema.rules):
+            codes[index] = codes_by_name.get(rule.name, rule.compute_code(None))
         return codes
 
     def describe_rejection(self, chunk: FileChunk, line_number: int) -> str:
@@ -136,6 +144,21 @@ class FileReader:
             f"Rows without {' and '.join(names)} are not shared: export "
             f"{'it' if len(names) == 1 else 'them'}, or pass --column {names[0]}=FILE_COLUMN."
         )
+
+    def _note_absent_local_columns(self) -> None:
+        unread_names = self._get_unread_columns(self.head)
+        for name in (
+            self.rules.keys() & dict(self.options.local_columns)
+        ) - self.column_indexes.keys():
+            if self.options.column_mapping.get(name) == "":
+                continue
+            if name != CARD_COLUMN:
+                self.table.notes.append(f"Warning: the file lacks the local column {name!r}.")
+            elif other_name := next(filter(is_cardholder_key, unread_names), None):
+                self.table.notes.append(
+                    f"For card history, pass --column {name}={format_value(other_name)}, and send "
+                    f"the same values as {name} with rows to be scored."
+                )
 
     def _has_all_features(self, options: ReadOptions) -> bool:
         """A column that is mapped to "" is present but empty, and an hour comes from the time."""
@@ -334,11 +357,17 @@ class FileReader:
         )
 
 
-def _create_file_rules(spec: FeatureSpec, kind: RowKind) -> dict[str, ColumnRule]:
+def _create_file_rules(
+    spec: FeatureSpec, kind: RowKind, options: ReadOptions
+) -> dict[str, ColumnRule]:
     """An export of transactions may have a report time in some rows; see `_check_kind`."""
-    rules = create_column_rules(spec, kind)
+    rules = create_column_rules(spec, kind, options.local_columns)
     if kind is RowKind.TRANSACTIONS:
-        rules.popitem()  # The last rule refuses a report time.
+        del rules[
+            f"row_{REPORT_TIME_COLUMN}"
+            if REPORT_TIME_COLUMN in spec.column_names
+            else REPORT_TIME_COLUMN
+        ]
     return rules
 
 
@@ -352,9 +381,10 @@ def open_file_reader(
     path: Path | None, spec: FeatureSpec, options: ReadOptions, kind: RowKind = RowKind.LABELLED
 ) -> Iterator[FileReader]:
     """Open `path`, or standard input if it is None."""
-    rules = _create_file_rules(spec, kind)
+    rules = _create_file_rules(spec, kind, options)
     # A backtest reads transactions and fraud reports with the same options.
-    for name in options.column_mapping.keys() - create_column_rules(spec, RowKind.FRAUD_REPORTS):
+    names = {*create_column_rules(spec, RowKind.FRAUD_REPORTS), *dict(options.local_columns)}
+    for name in options.column_mapping.keys() - names:
         raise InvalidInputError(f"cannot map {name!r}: the columns are {', '.join(rules)}")
     for name in options.implied_decimals:
         if name not in rules or rules[name].role is not Role.NUMBER:
@@ -370,6 +400,7 @@ class FileRows:
     batch: EncodedBatch
     extra_columns: dict[str, list[str]]
     notes: list[str]
+    local_codes: Codes  # as from `RowSchema.select_local_codes`
 
 
 def read_file(
@@ -382,6 +413,7 @@ def read_file(
     """Read a whole file, with those `extra_columns` that it has. An invalid row is an error."""
     batches: list[EncodedBatch] = []
     extra_cells: dict[str, list[str]] = {}
+    local_codes = []
     with open_file_reader(path, spec, options, kind) as reader:
         for chunk in reader.read_chunks():
             for line_number in chunk.rejections:
@@ -394,7 +426,8 @@ def read_file(
                     extra_cells[name] = [""] * sum(batch.row_count for batch in batches)
                 extra_cells[name] += cells[index].to_pylist()
             batches.append(chunk.batch)
+            local_codes.append(reader.select_local_codes(chunk))
     batch = concatenate_batches(batches)
     if batch.row_count == 0:
         raise InvalidInputError(reader.describe_empty_file())
-    return FileRows(batch, extra_cells, reader.table.notes)
+    return FileRows(batch, extra_cells, reader.table.notes, np.hstack(local_codes))

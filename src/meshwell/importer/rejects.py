@@ -89,6 +89,7 @@ class RejectsWriter:
         self._encoding = "utf-8-sig" if codecs.lookup(encoding).name == "utf-8" else encoding
         self._names_by_index: dict[int, str] = {}
         self._option_values: dict[str, str] = {}
+        self.card_index: int | None = None  # of the column whose every value is withheld
         self.omitted_names: list[str] = []  # JSON Lines need no key for these, but CSV a column.
 
     def add_rows(
@@ -114,8 +115,10 @@ class RejectsWriter:
         for line_number, reason in rejections.items():
             row = rows.get(line_number, [""] * len(self._names_by_index))
             cells = (
-                _redact_cell(name, cell, cell in chunk.invalid_cells)
-                for name, cell in zip(self._names_by_index.values(), row, strict=True)
+                REDACTED_CELL
+                if cell and index == self.card_index
+                else _redact_cell(name, cell, cell in chunk.invalid_cells)
+                for (index, name), cell in zip(self._names_by_index.items(), row, strict=True)
             )
             print(json.dumps([str(line_number), reason, *cells]), file=self._buffer)
 

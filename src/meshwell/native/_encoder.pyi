@@ -24,6 +24,7 @@ def compile_column(
     """Describe the plain values of a column: numbers in `plain_range`, the values in `keys`, and
     any ordinary text unless `is_closed`.
 
+    The role "value" is "number" with the float32 in the high half of the code.
     `edges` is float64. `keys` is sorted uint64, each an integer or a `compute_text_code`.
     """
 

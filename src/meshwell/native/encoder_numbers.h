@@ -80,7 +80,7 @@ VECTORIZED static void parse_block(NumberBlock *restrict block, const char *star
  * plain. Integer categories and numbers that are in the column's range need no call. */
 VECTORIZED static void convert_block(NumberBlock *restrict block, const Column *restrict column) {
     Py_ssize_t count = block->count, deferred_count = 0;
-    int is_category = column->role == CATEGORY, is_number = column->role == NUMBER && column->edge_count <= MAX_COUNTED_EDGES;
+    int is_category = column->role == CATEGORY, is_number = column->role == NUMBER && column->edge_count <= MAX_COUNTED_EDGES && !column->keeps_value;
     double values[BLOCK_BYTES], low = column->low, high = column->high;
     for (Py_ssize_t i = 0; i < count; i++) {
         int64_t digits = block->digits[i], scale = block->scales[i];

@@ -10,7 +10,7 @@ static const uint64_t FNV_OFFSET = 0xCBF29CE484222325, FNV_PRIME = 0x100000001B3
 /* The arguments of compile_column, which _encoder.pyi describes. Never modified. */
 typedef struct {
     enum { CATEGORY, NUMBER, ID, TIME } role;
-    int is_closed;
+    int is_closed, keeps_value;
     double low, high;
     Py_ssize_t name_length, edge_count, key_count;
     const char *name;
@@ -65,7 +65,8 @@ INLINE uint64_t convert_double(const Column *column, double value) {
     int is_in_range = column->low <= value && value <= column->high;
     uint64_t bits;
     memcpy(&bits, &value, sizeof bits);
-    if (column->role == NUMBER) return is_in_range ? find_bucket(column, value) : DEFERRED_CODE;
+    union { float value; uint32_t bits; } kept = {column->keeps_value ? value : 0};
+    if (column->role == NUMBER) return is_in_range ? find_bucket(column, value) | (uint64_t)kept.bits << 32 : DEFERRED_CODE;
     if (column->role == TIME) return is_in_range ? bits : DEFERRED_CODE;
     if (!(fabs(value) < 0x1p53) || value != (int64_t)value) return DEFERRED_CODE;
     if (column->role == ID) return value >= 0 ? hash_integer_id(value) : DEFERRED_CODE;

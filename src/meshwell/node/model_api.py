@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Callable, Coroutine, Generator
 
 from meshwell.arrays import IndexArray
@@ -42,15 +43,22 @@ class ModelApi:
 
     def score_rows(self, request: Request, respond: Responder) -> Job:
         score, learner = ScoreRequest(request, self._encoder), self._learner
-        indexes = yield from score.encode_rows()
+        rows = yield from score.encode_rows()
+        indexes, terms = rows.view_indexes(), None
         if (name := score.model_name) not in LIVE_MODEL_NAMES:
             self._respond_later(respond, self._reproduce_scores(score, indexes))
             return
         can_score = learner.can_score or self._models.pinned_id
         if not (can_score if name == "local" else learner.can_serve_snapshot):
             raise create_not_ready_error()
+        if name == "local" and learner.local_features.is_used:
+            terms = yield from learner.local_features.score_rows(rows, time.time())
+            if self._models.pinned_id:  # The terms belong to the present model.
+                terms[:] = math.nan
         model = self._models.get_model(name)
-        response = yield from score.create_response(model, indexes, round=learner.scoring_round)
+        response = yield from score.create_response(
+            model, indexes, terms, round=learner.scoring_round
+        )
         self._models.record_use(model, indexes)
         respond(response)
 
@@ -98,6 +106,8 @@ class ModelApi:
         def encode_model(model: ScoringModel, age_s: float) -> Generator[None, None, Response]:
             result = {"round": round_number, "model_id": model.id, "age_s": age_s}
             result["feature_spec_hash"] = self._spec_hash
+            if name == "local" and self._learner.local_features.is_used:
+                result["omits_local_features"] = True
             if encoding == "base64":  # msgspec encodes bytes as base64.
                 result["parameters"] = model.parameters.tobytes()
             else:

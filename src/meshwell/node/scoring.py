@@ -3,13 +3,16 @@
 from collections.abc import Generator
 
 import msgspec
+import numpy as np
 
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.features import (
     InputTooLargeError,
     InvalidInputError,
+    PackedBatch,
     RowEncoder,
     UnsupportedMediaTypeError,
+    compute_probabilities,
     find_top_contributions,
 )
 from meshwell.features.scores import ScoringModel
@@ -35,22 +38,34 @@ class ScoreRequest:
         is_tolerant = parse_choice(target, "on_invalid", ("error", "missing")) == "missing"
         self._invalid_rows: dict[str, list[int]] | None = {} if is_tolerant else None
 
-    def encode_rows(self) -> Generator[None, None, IndexArray]:
+    def encode_rows(self) -> Generator[None, None, PackedBatch]:
         body, content_type = self._request.body, self._request.target.content_type
-        rows = yield from self._encoder.encode_body(body, content_type, None, self._invalid_rows)
-        return rows.view_indexes()
+        return self._encoder.encode_body(body, content_type, None, self._invalid_rows)
 
     def create_response(
-        self, model: ScoringModel, indexes: IndexArray, **result: object
+        self,
+        model: ScoringModel,
+        indexes: IndexArray,
+        terms: Float64Array | None = None,
+        **result: object,
     ) -> Generator[None, None, Response]:
-        result["model_id"] = model.id
+        """`terms` are those of the local features, which are NaN in a row that has none."""
+        result["model_id"], logits = model.id, model.compute_logits(indexes)
         if self._invalid_rows is not None:
             result["invalid_rows"] = self._invalid_rows
         if (explain := self._request.target.query.get("explain")) is not None:
+            count = parse_integer("explain", explain)
             result["contributions"] = find_top_contributions(
-                self._encoder.spec, model.parameters, indexes, parse_integer("explain", explain)
+                self._encoder.spec, model.parameters, indexes, count, terms
             )
-        result["probabilities"] = yield from encode_numbers(model.score_rows(indexes))
+        if terms is not None:
+            result["has_local_features"] = (~np.isnan(terms)).tolist()
+            result["base_probabilities"] = yield from encode_numbers(compute_probabilities(logits))
+            result["local_feature_logits"] = yield from encode_numbers(
+                terms := np.nan_to_num(terms)
+            )
+            logits += terms
+        result["probabilities"] = yield from encode_numbers(compute_probabilities(logits))
         return create_json_response(result)
 
 

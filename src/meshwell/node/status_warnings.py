@@ -9,6 +9,7 @@ from meshwell.config.certificate_expiry import describe_expiry
 from meshwell.config.member import DAY_S, FEED_SHARE_DELAYS_S
 from meshwell.core import LearnerState, LearnerStatus, PauseReason
 from meshwell.features.column_policy import describe_undecided_columns
+from meshwell.local_features import LocalFeatureStatus
 from meshwell.privacy import RecentRows, RowOutcome, compute_mu_limit
 from meshwell.privacy.id_retention import LONG_RETENTION_S
 from meshwell.privacy.ledger_record import MAX_FUTURE_S
@@ -20,6 +21,7 @@ MAX_CHANGED_SHARE = 0.1  # Some amounts change between authorization and posting
 MAX_UNMATCHED_SHARE = 0.1  # as in MeshwellReportsUnmatched
 MAX_DELAYED_SHARE = 0.5  # as in MeshwellFeedLagging
 MAX_MALFORMED_SHARE = 0.1  # Unlike old rows, these are in no correct export.
+MIN_JUDGED_SCORE_COUNT, MAX_BASE_SCORE_SHARE, MAX_NEW_CARD_SHARE = 100, 0.1, 0.3
 MALFORMED_OUTCOMES = RowOutcome.NO_ID, RowOutcome.NO_TIME, RowOutcome.FUTURE_TIME
 PAUSE_CAUSES = {
     PauseReason.SETTINGS_UNREADABLE: (
@@ -123,9 +125,30 @@ def list_warnings(
             "the same transaction_id, and dispute_horizon_days in the member file"
         )
         warnings.append(StatusWarning("fraud reports", message))
+    if status.local_features:
+        texts = _check_local_features(status.local_features)
+        warnings += (StatusWarning("local features", text) for text in texts)
     if certificate_expiry_s is not None and (text := describe_expiry(certificate_expiry_s)):
         warnings.append(StatusWarning("certificate", f"the API certificate in use {text}"))
     return warnings
+
+
+def _check_local_features(status: LocalFeatureStatus) -> Iterator[str]:
+    count = max(status.recent_score_count, MIN_JUDGED_SCORE_COUNT)
+    if status.base_score_count > MAX_BASE_SCORE_SHARE * count:
+        yield (
+            f"{status.base_score_count:,} of {status.recent_score_count:,} recent rows were scored "
+            "without card history and local columns; send card_id, event_time and each local "
+            "column with them, and keep the feed of transactions running"
+        )
+    if status.new_card_score_count > MAX_NEW_CARD_SHARE * count:
+        yield (
+            f"{status.new_card_score_count:,} of {status.recent_score_count:,} recent rows were "
+            "scored as those of new cards; send the same card_id as with the transactions"
+        )
+    if status.indexed_card_share < 1:
+        share = status.indexed_card_share
+        yield f"only {share:.0%} of the cards are within the memory limit, and readable"
 
 
 def list_model_warnings(pinned_id: str | None, history_error: str | None) -> list[StatusWarning]:

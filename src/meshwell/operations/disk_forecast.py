@@ -7,6 +7,9 @@ from typing import Any
 from meshwell.config import Alliance, MemberConfig
 from meshwell.config.member import DAY_S
 from meshwell.features import RowKind
+from meshwell.local_features.history import HISTORY_DTYPE, MAX_INDEXED_ROW_COUNT
+from meshwell.local_features.model import INDEXED_DAY_COUNT
+from meshwell.local_features.rows import Layout
 from meshwell.node.served_models import HISTORY_FILE_NAME
 from meshwell.operations.findings import OK, WARNING, Finding
 from meshwell.privacy.id_retention import IdRetention
@@ -38,9 +41,16 @@ def check_disk_forecast(
         row_bytes = create_transaction_dtype(field_count).itemsize * (1 + 1 / MAX_DATA_FILE_COUNT)
         # The horizon ends with a day, and a merge copies up to one more.
         disk_bytes += row_bytes * rate * ((config.dispute_horizon_days + 2) * DAY_S + delay_s)
+    memory_bytes = MEMORY_BYTES_PER_ID * id_count
+    if status.get("local_features"):
+        row_bytes = Layout(b"", config.local_columns[1:], field_count).create_dtype().itemsize
+        day_count = max(config.dispute_horizon_days, INDEXED_DAY_COUNT) + 2
+        disk_bytes += row_bytes * (1 + 1 / MAX_DATA_FILE_COUNT) * rate * day_count * DAY_S
+        row_count = min(rate * INDEXED_DAY_COUNT * DAY_S, MAX_INDEXED_ROW_COUNT)
+        memory_bytes += 2 * HISTORY_DTYPE.itemsize * row_count  # A fit builds a second copy.
     message = (
         f"{rate:g} rows/s of kind {kind} will need {disk_bytes / 1e9:.1f} GB of disk and "
-        f"{MEMORY_BYTES_PER_ID * id_count / 1e9:.1f} GB of memory"
+        f"{memory_bytes / 1e9:.1f} GB of memory"
     )
     if is_stored:
         message += f" with dispute_horizon_days = {config.dispute_horizon_days}"

@@ -85,11 +85,12 @@ class TransactionStore:
         self,
         state: TransactionStoreState,
         directory: SegmentDirectory,
-        field_count: int,
+        row_type: int | np.dtype[np.void],
         create_segment_id: Callable[[], int],
     ) -> None:
+        """`row_type` is a transaction's number of fields, or any type with `key` and `day`."""
         self._directory, self._create_segment_id = directory, create_segment_id
-        self.dtype = create_transaction_dtype(field_count)
+        self.dtype = create_transaction_dtype(row_type) if isinstance(row_type, int) else row_type
         self._segments, self._new_rows = list(state.segments), bytearray(state.new_rows)
         self._flush_row_count = FLUSH_ROW_COUNT
         self._obsolete_segment_ids: list[int] = []
@@ -121,6 +122,18 @@ class TransactionStore:
 
     def add_rows(self, rows: Rows) -> None:
         self._new_rows += rows.tobytes()
+
+    def count_rows(self) -> int:
+        return _count_rows(self._segments) + len(self._new_rows) // self.dtype.itemsize
+
+    def create_readers(self, first_day: int) -> list[Iterator[Rows]]:
+        """Return the arguments of `merge_rows` for the present rows, at least from `first_day`."""
+        new_rows = [np.frombuffer(bytes(self._new_rows), self.dtype)] if self._new_rows else []
+        segments = (item for item in self._segments if item.last_day >= first_day)
+        return [
+            *(read_rows(self._directory, x, self.dtype) for x in segments),
+            map(sort_rows, new_rows),
+        ]
 
     def start_search(self, id_hashes: NDArray[np.uint64]) -> Search:
         """Unless the result is complete, it needs `create_search_task`."""

@@ -1,7 +1,7 @@
 """A member's past transactions, with the time at which each fraud became known."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -21,8 +21,11 @@ from meshwell.features import (
     format_value,
     load_feature_spec,
 )
+from meshwell.features.batch import CARD_COLUMN
 from meshwell.features.cardholders import is_cardholder_key
 from meshwell.features.column_policy import ColumnPolicy
+from meshwell.features.local_columns import LocalColumns, list_local_columns
+from meshwell.features.rules import Codes
 from meshwell.features.spelling import normalize_number
 from meshwell.importer import FileRows, ReadOptions, read_file
 from meshwell.importer.inference import LABEL_NAMES, infer_feature_spec
@@ -77,6 +80,8 @@ class History:
     file_rows: IntArray | None = None
     id_cells: Sequence[str] = ()
     report_end_s: float | None = None  # the last time in the file of reports
+    local_columns: LocalColumns = ()
+    local_codes: Codes | None = None  # as in `FileRows`, if there are cards or other local columns
 
     @property
     def test_start(self) -> int:
@@ -95,7 +100,7 @@ def compute_test_start(row_count: int) -> int:
 
 
 def read_history(files: HistoryFiles, seed: int) -> History:
-    options, features = files.read_options, None
+    options, features = replace(files.read_options, local_columns=list_local_columns({})), None
     header_names = [ID_COLUMN, *([files.label_column] if files.label_column else LABEL_NAMES)]
     if files.features_path:
         features = load_feature_spec(files.features_path)
@@ -118,9 +123,17 @@ def read_history(files: HistoryFiles, seed: int) -> History:
         excluded,
         fraud_ids=find_fraud_ids(statements) if statements else None,
     )
-    features = features or infer_features()
+    local_types: dict[str, str] = {}
+    features = features or infer_features(report_local_column=local_types.__setitem__)
+    local_types = {name: x for name, x in local_types.items() if x != "card"}
     kind = RowKind.TRANSACTIONS if files.reports_path else RowKind.LABELLED
-    feed_options = options.remove_report_mapping()
+    local_columns = list_local_columns(local_types)
+    if not (card_column or local_types) or {card_column, CARD_COLUMN} & {*features.column_names}:
+        local_columns = ()
+    feed_options = replace(options.remove_report_mapping(), local_columns=local_columns)
+    if local_columns:
+        mapping = {CARD_COLUMN: card_column or "", **feed_options.column_mapping}
+        feed_options = replace(feed_options, column_mapping=mapping)
     rows = read_file(files.path, features, feed_options, kind, extra_columns)
     order, has_times = _order_rows(files, rows, seed)
     order = order[_find_distinct_rows(rows)[order]]
@@ -151,6 +164,14 @@ def read_history(files: HistoryFiles, seed: int) -> History:
     if card_column:
         cards = _number_cards(rows.extra_columns[card_column])[order]
         notes.append(f"Members are split by {card_column!r}.")
+    local_codes = rows.local_codes[:, order] if local_columns else None
+    if local_codes is not None:
+        # The file may have no ids, which join the reports and select the sample.
+        local_codes[0] = np.random.default_rng(seed).integers(1, 2**64, len(order), np.uint64)
+        local_codes[3] *= has_times
+        names = [f"the history of {card_column!r}"] * bool(card_column and has_times)
+        if names := names + list(map(repr, local_types)):
+            notes.append(f"All models but the snapshot also use {', '.join(names)}.")
     if score_column:
         scores = _parse_scores(score_column, rows.extra_columns[score_column], decimal_mark)[order]
         notes.append(f"The present score is {score_column!r}.")
@@ -159,6 +180,8 @@ def read_history(files: HistoryFiles, seed: int) -> History:
         file_rows=order,
         id_cells=rows.extra_columns.get(ID_COLUMN, ()),
         report_end_s=float(statements.event_times.max()) if statements else None,
+        local_columns=local_columns,
+        local_codes=local_codes,
     )
 
 

@@ -14,9 +14,9 @@ import numpy as np
 from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.config.member import DEFAULT_SHARE_DELAYS
-from meshwell.local_model import LocalModel
 from meshwell_testbed.backtest.clock import ReplayClock
 from meshwell_testbed.backtest.history import TEST_SHARE, BacktestError, History
+from meshwell_testbed.backtest.member_model import MemberModel
 from meshwell_testbed.backtest.split import SharedRows, SplitHistory
 from meshwell_testbed.checker import Violation
 from meshwell_testbed.cores import count_usable_cores
@@ -69,7 +69,7 @@ def run_backtest(
     arrivals = split.schedule_arrivals(bounds)
     prior = np.zeros(history.features.parameter_count, np.float32)
     prior[0] = math.log(base_rate / (1 - base_rate))
-    create_model = partial(LocalModel, prior, history.features.field_sizes, base_rate)
+    create_model = partial(MemberModel, history, prior, base_rate)
     joined, alone = ([create_model() for _ in range(settings.member_count)] for _ in range(2))
     pooled = create_model()
     names = ("base rate", "alone", "snapshot", "local model", "pooled")
@@ -87,16 +87,16 @@ def run_backtest(
             if len(indexes):  # Scoring refits a model.
                 logits[:, own_rows - test_start] = (
                     compute_logits(prior, indexes),
-                    alone[member].compute_logits(prior, indexes),
+                    alone[member].compute_logits(prior, own_rows),
                     compute_logits(snapshot, indexes),
-                    joined[member].compute_logits(snapshot, indexes),
-                    pooled.compute_logits(prior, indexes),
+                    joined[member].compute_logits(snapshot, own_rows),
+                    pooled.compute_logits(prior, own_rows),
                 )
-            new = arrivals.get_rows(step, member)
-            joined[member].learn_rows(new)
-            alone[member].learn_rows(new)
-        new = arrivals.get_rows(step)
-        pooled.learn_rows(new)
+            new_rows = split.transaction_rows[arrivals.get_positions(step, member)]
+            for model in joined[member], alone[member]:
+                model.learn_rows(arrivals.get_rows(step, member), new_rows)
+        new_rows = split.transaction_rows[arrivals.get_positions(step)]
+        pooled.learn_rows(arrivals.get_rows(step), new_rows)
         on_step()
     logits_by_name = dict(zip(names, logits, strict=True))
     return Predictions(history, slice(test_start, None), logits_by_name, violations)

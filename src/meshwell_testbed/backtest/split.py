@@ -18,15 +18,16 @@ class RowSchedule:
         self, batch: EncodedBatch, members: IntArray, intervals: IntArray, interval_count: int
     ) -> None:
         order = np.lexsort((batch.event_times, intervals))
-        self._batch, self._members = batch.select_rows(order), members[order]
+        self._batch, self._members, self._order = batch, members[order], order
         self._offsets = np.searchsorted(intervals[order], np.arange(interval_count + 1))
 
-    def get_rows(self, interval: int, member: int | None = None) -> EncodedBatch:
-        """Return the rows of `member`, or of all members, in the order of arrival."""
+    def get_positions(self, interval: int, member: int | None = None) -> IntArray:
+        """Return the indexes of the rows of `member`, or of all, in the order of arrival."""
         rows = np.arange(*self._offsets[interval : interval + 2])
-        return self._batch.select_rows(
-            rows if member is None else rows[self._members[rows] == member]
-        )
+        return self._order[rows if member is None else rows[self._members[rows] == member]]
+
+    def get_rows(self, interval: int, member: int | None = None) -> EncodedBatch:
+        return self._batch.select_rows(self.get_positions(interval, member))
 
 
 class SplitHistory:
@@ -38,7 +39,7 @@ class SplitHistory:
         members = rng.integers(member_count, size=batch.row_count)
         # By transaction.
         self.members: IntArray = members if history.cards is None else members[history.cards]
-        self._batch, self._row_members = batch, self.members
+        self._batch, self.transaction_rows = batch, np.arange(batch.row_count)  # by position
         if reports := history.reports:
             codes = np.full_like(batch.labels, LabelCode.TRANSACTION)
             reported = batch.select_rows(reports.rows)
@@ -54,7 +55,8 @@ class SplitHistory:
                     ),
                 ]
             )
-            self._row_members = np.append(self.members, self.members[reports.rows])
+            self.transaction_rows = np.append(self.transaction_rows, reports.rows)
+        self._row_members = self.members[self.transaction_rows]
 
     def schedule_arrivals(self, step_bounds: IntArray) -> RowSchedule:
         """A step has the transactions between two bounds, and the reports that arrive meanwhile."""
@@ -72,8 +74,8 @@ class SplitHistory:
         rounds = clock.compute_rounds(times)
         # The file may have no ids, and a learner shares a report only under its transaction's.
         ids = np.zeros(len(times), np.uint64)
-        if history_reports := self._history.reports:
-            ids[:] = 1 + np.append(np.arange(len(self.members)), history_reports.rows)
+        if self._history.reports:
+            ids[:] = 1 + self.transaction_rows
         rows = self._batch
         batch = EncodedBatch(
             rows.indexes, rows.labels, ids, rows.event_times, rows.transaction_times

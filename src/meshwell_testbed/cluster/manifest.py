@@ -55,6 +55,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     share_delay_s: float = 5.0  # for every kind of row
     has_test_members: bool = True  # which also share rows without a time
     has_late_reports: bool = False
+    has_local_features: bool = False  # The standard workload's cards have no habits.
 
 
 class MemberPorts(msgspec.Struct, frozen=True):
@@ -191,6 +192,7 @@ def _create_member(
         is_test_member=settings.has_test_members,
         has_synthetic_rows=not settings.has_test_members,  # A test member implies it.
         has_late_reports=settings.has_late_reports,
+        has_local_features=settings.has_local_features,
     )
     config = load_member_config(member_directory / MEMBER_FILE_NAME)
     member = ClusterMember(

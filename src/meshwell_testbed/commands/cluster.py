@@ -93,7 +93,9 @@ def _resolve_settings(
         settings = manifest.settings
     else:
         rates = StandardWorkload(member_count or DEFAULT_MEMBER_COUNT).rates
-        settings = ClusterSettings(tuple(rates.tolist()), has_late_reports=True)  # as `init` does
+        settings = ClusterSettings(  # as `init` does
+            tuple(rates.tolist()), has_late_reports=True, has_local_features=True
+        )
     given_fields = {name: value for name, value in fields.items() if value is not None}
     return msgspec.structs.replace(settings, **given_fields)
 

@@ -1,10 +1,12 @@
 """`meshwell data`."""
 
+from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
 
 import click
 import msgspec
+import tomlkit
 from click.core import ParameterSource
 from rich.console import Console
 from rich.table import Column, Table
@@ -29,6 +31,7 @@ from meshwell.features import (
     format_value,
     load_feature_spec,
 )
+from meshwell.features.batch import CARD_COLUMN
 from meshwell.features.column_policy import ColumnPolicy
 from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.inference import infer_feature_spec
@@ -68,6 +71,10 @@ def check_file(
     if `meshwell ingest` would reject any row, or if a feature identifies a cardholder.
     """
     spec, spec_source = _load_spec(config_path, features_path)
+    if is_present(config_path) and not features_path:
+        read_options = replace(
+            read_options, local_columns=load_member_config(config_path).local_columns
+        )
     with open_file_reader(input_path, spec, read_options, kind) as reader:
         profile = profile_file(reader)
     if profile.valid_row_count + profile.rejected_row_count == 0:
@@ -107,6 +114,7 @@ def infer_features(
     fraud_ids = (
         find_fraud_ids(read_statements(reports_path, read_options)) if reports_path else None
     )
+    local_types: dict[str, str] = {}
     spec = infer_feature_spec(
         input_path,
         label_column,
@@ -114,8 +122,22 @@ def infer_features(
         excluded_columns,
         report_omission,
         fraud_ids=fraud_ids,
+        report_local_column=local_types.__setitem__,
     )
     click.echo(format_feature_spec(spec), nl=False)
+    card_names = [name for name, column_type in local_types.items() if column_type == "card"]
+    for name in sorted(card_names, key=lambda name: "card" not in name.lower())[:1]:
+        click.echo(
+            f"For card history in your local model, send {format_value(name)} as {CARD_COLUMN}.",
+            err=True,
+        )
+    if columns := {name: x for name, x in local_types.items() if x != "card"}:
+        table = tomlkit.dumps({"local_features": {"columns": columns}})
+        click.echo(
+            f"For these columns in your local model, add to the member file:\n{table}",
+            err=True,
+            nl=False,
+        )
     if open_decisions := ColumnPolicy().describe_open_decisions(spec):
         click.echo(f"For each member, {open_decisions}.", err=True)
 

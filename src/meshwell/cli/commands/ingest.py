@@ -2,6 +2,7 @@
 
 import logging
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 from urllib.parse import quote
 
@@ -83,6 +84,7 @@ def command(
         raise click.UsageError("--local-only and --unfence exclude each other.")
     client.create_producer(IMPORTER_PRODUCER_ID, CONNECT_TIMEOUT_S)  # Waits for the learner.
     spec = client.get_features()
+    read_options = replace(read_options, local_columns=tuple(client.get_local_columns().items()))
     console = Console(stderr=True)
     with ExitStack() as stack:
         client_logger = logging.getLogger("meshwell.client")

@@ -9,7 +9,7 @@ from meshwell.cli.client_options import pass_client
 from meshwell.cli.options import FILE_PATH, FiniteRange
 from meshwell.client import ApiError, Client, TransportError
 from meshwell.client.calls import RETRYABLE_STATUSES
-from meshwell.client.scorer import OlderSnapshotError, save_snapshot
+from meshwell.client.scorer import OMISSION_MESSAGE, OlderSnapshotError, save_snapshot
 
 
 @click.group()
@@ -56,6 +56,8 @@ def export_snapshot(
             click.echo(f"Keeping {output_path}: {error}", err=True)
         else:
             click.echo(f"Wrote the {name} of round {snapshot.round} to {output_path}.")
+            if snapshot.omits_local_features:
+                click.echo(f"Warning: it {OMISSION_MESSAGE}.", err=True)
         if interval_s is None:
             return
         time.sleep(interval_s)

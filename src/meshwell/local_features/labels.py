@@ -1,0 +1,72 @@
+"""Which of the rows are fraud, and since when that has been known."""
+
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshwell.arrays import BoolArray
+from meshwell.features import EncodedBatch, LabelCode
+from meshwell.features.transactions import remove_date_spread
+from meshwell.local_features.history import MerchantFrauds
+from meshwell.storage.transaction_segments import Rows
+
+MAX_STATEMENT_COUNT = 500_000  # Beyond it, those that arrived first expire.
+# `known_s` is the time of a report or retraction, and that of the transaction for a label.
+STATEMENT_DTYPE = np.dtype(
+    {
+        "names": ["id", "time_s", "known_s", "merchant", "day", "code"],
+        "formats": ["<u8", "<f8", "<f8", "<u2", "<u2", "u1"],
+    }
+)
+
+
+def find_members(sorted_ids: NDArray[np.uint64], ids: NDArray[np.uint64]) -> BoolArray:
+    return np.asarray(sorted_ids.searchsorted(ids) < sorted_ids.searchsorted(ids, "right"))
+
+
+class LabelTable:
+    """Has every report and retraction, every label 1, and each label 0 that corrects one.
+
+    Reports and retractions outrank labels. Of those, the later one stands, and on a tie the
+    retraction. Of labels, the last one stands.
+    """
+
+    def __init__(self, state: bytes) -> None:
+        self.merged, self.new = b"", bytearray(state)
+        self.merge_statements(state, 0)()
+
+    def add_statements(self, rows: EncodedBatch, merchant_field: int, day: int) -> int:
+        """Return the number of new statements."""
+        is_stated = (rows.labels != LabelCode.LEGITIMATE) & (rows.labels != LabelCode.TRANSACTION)
+        if (is_legitimate := rows.labels == LabelCode.LEGITIMATE).any():
+            new_ids = np.frombuffer(self.new, STATEMENT_DTYPE)["id"]
+            for ids in self.fraud_ids, np.sort(np.append(new_ids, rows.id_hashes[is_stated])):
+                is_stated |= is_legitimate & find_members(ids, rows.id_hashes)
+            del new_ids  # A view would prevent the growth of `new`.
+        rows = rows.select_rows(is_stated & (rows.id_hashes != 0))
+        statements = np.empty(rows.row_count, STATEMENT_DTYPE)
+        statements["id"], statements["time_s"] = rows.id_hashes, rows.transaction_times
+        statements["known_s"] = remove_date_spread(rows.event_times, rows.id_hashes)
+        statements["merchant"], statements["code"] = rows.indexes[:, merchant_field], rows.labels
+        statements["day"] = day
+        self.new += statements.tobytes()
+        return rows.row_count
+
+    def merge_statements(self, new: bytes, first_day: int) -> Callable[[], None]:
+        """Any thread may call this with a copy of `self.new`. The result applies the merge."""
+        rows = np.frombuffer(self.merged + new, STATEMENT_DTYPE)
+        is_report = rows["code"] >= LabelCode.FRAUD_REPORT
+        ranks = rows["code"] * is_report, np.where(is_report, rows["known_s"], 0)
+        rows = rows[np.lexsort((*ranks, rows["id"]))]
+        is_last = np.append(rows["id"][1:] != rows["id"][:-1], True)[: len(rows)]
+        rows = rows[is_last & (rows["day"] >= first_day) & (rows["code"] != LabelCode.LEGITIMATE)]
+        rows = rows[np.sort(rows["day"].argsort(kind="stable")[-MAX_STATEMENT_COUNT:])]
+        frauds: Rows = rows[rows["code"] != LabelCode.RETRACTION]
+        merchant_frauds = MerchantFrauds(frauds)
+
+        def apply_merge() -> None:
+            self.merged, self.new = rows.tobytes(), self.new[len(new) :]
+            self.fraud_ids, self.merchant_frauds = frauds["id"].copy(), merchant_frauds
+
+        return apply_merge

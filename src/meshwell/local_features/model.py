@@ -1,0 +1,311 @@
+"""The state of the local features. Apart from scored rows and the fit, the batch log defines it."""
+
+from collections.abc import Callable, Generator, Iterator
+from functools import partial
+from hashlib import blake2b
+from itertools import islice
+
+import msgspec
+import numpy as np
+
+from meshwell.arrays import Float32Array, Float64Array
+from meshwell.features import FeatureSpec, LabelCode, PackedBatch
+from meshwell.features.local_columns import LocalColumns
+from meshwell.local_features.history import HISTORY_DTYPE, CardHistory, CardIndex, select_history
+from meshwell.local_features.labels import STATEMENT_DTYPE, LabelTable
+from meshwell.local_features.rows import DAY_S, Layout, LocalRows, create_rows, has_local_values
+from meshwell.local_features.store import LocalRowStore, StoreStates
+from meshwell.local_features.training import FeatureTable, Fit, Sampler, fit_trees
+from meshwell.local_features.trees import TREE_DTYPE
+from meshwell.storage import StorageError
+from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
+
+# Memory has the rows of this many days before the newest one, or all rows if they are few.
+INDEXED_DAY_COUNT, MAX_FULLY_INDEXED_ROW_COUNT = 45, 2_000_000
+MERGED_STATEMENTS_PER_S = 20_000
+# A fit follows a change of this share of the rows or frauds, or of the local model's logits by this
+# deviation. After a smaller change it waits for an interval that grows with the rows.
+BULK_SHARE, BULK_LOGIT_DEVIATION, BULK_INTERVAL_S = 0.03, 0.3, 2.0
+FIT_INTERVAL_S, FITTED_ROWS_PER_S = 300.0, 2_000
+MAX_FIT_TIME_SHARE = 0.1  # while rows keep arriving
+STEPS_PER_TASK = 16  # so that a fit delays no refit of the local model
+RECENT_SCORE_COUNT = 20_000
+ROWS_PER_STEP = 200  # of a request for scores; a few milliseconds
+RELABELLED_CODES = LabelCode.FRAUD_REPORT, LabelCode.RETRACTION
+FitSteps = Iterator[Callable[[], None] | None]  # The last one applies the fit.
+
+
+class LocalFeatureState(msgspec.Struct, frozen=True, array_like=True):
+    stores: StoreStates = []
+    statements: bytes = b""
+    scored_rows: bytes = b""
+    newest_time_s: float = 0.0  # of an ingested row with a card
+    fit: Fit | None = None
+    change_counts: tuple[int, int] = (0, 0)  # the rows and statements that no fit has seen
+
+    def list_segments(self) -> list[SegmentShape]:
+        return [shape for _, store in self.stores for shape in store.list_segments()]
+
+
+class LocalFeatureStatus(msgspec.Struct, frozen=True):
+    tree_count: int  # 0 until the local features lower the loss on rows that are held out
+    fitted_row_count: int
+    fitted_fraud_count: int
+    pending_row_count: int  # rows and labels that no fit has seen
+    history_row_count: int  # in memory
+    indexed_card_share: float
+    # Rows that were scored while there were trees; those without them; those without earlier rows.
+    recent_score_count: int
+    base_score_count: int
+    new_card_score_count: int
+
+
+class LocalFeatureModel:
+    """Trained without noise. No value of this class may reach the shared model or a peer.
+
+    Without `key` it stores no new row, but keeps its rows until they expire.
+    """
+
+    def __init__(
+        self,
+        state: LocalFeatureState,
+        spec: FeatureSpec,
+        columns: LocalColumns,
+        key: bytes,
+        horizon_day_count: int,
+        directory: SegmentDirectory,
+        create_segment_id: Callable[[], int],
+    ) -> None:
+        self._key, self._horizon_day_count = key, max(horizon_day_count, INDEXED_DAY_COUNT)
+        key_digest = blake2b(key=key, digest_size=8).digest()
+        self._layout = Layout(key_digest, columns[1:], len(spec.field_sizes))
+        self._table, self._labels = FeatureTable(spec, self._layout), LabelTable(state.statements)
+        self._store = LocalRowStore(state.stores, directory, create_segment_id)
+        self._obsolete_segment_ids: list[int] = []
+        self._fit = state.fit if state.fit and state.fit.layout == self._layout else None
+        self._change_counts = np.array(state.change_counts)
+        if self._fit is not state.fit:
+            self._change_counts[0] = self._store.count_rows()
+        self._fit_steps: FitSteps | None = None
+        self._is_step_running, self._score_counts = False, np.zeros(3, int)
+        self._first_day, self._fit_time_s, self._merge_time_s, self._check_time_s = 0, 0.0, 0.0, 0.0
+        self._fit_start_s, self._checked_count = 0.0, 0  # changes at the last check
+        scored_rows = np.frombuffer(state.scored_rows, HISTORY_DTYPE)
+        self._history = CardHistory(scored_rows, state.newest_time_s)
+        index = self._create_index()
+        try:  # A row arrives at most a day before its time.
+            for rows in self._store.read_cards(
+                self._layout, int(max(0, index.start_s / DAY_S - 1))
+            ):
+                index.add_cards(select_history(rows[rows["has_card"]], self._table.merchant_field))
+        except StorageError:  # No card gets a term until a fit has read them all.
+            index.key_limit, self._change_counts[0] = 0, self._store.count_rows()
+        self._history.replace_index(index)
+
+    @property
+    def is_full(self) -> bool:
+        return any(store.is_full for store in self._store.stores.values())
+
+    @property
+    def is_active(self) -> bool:
+        return bool(self._store.stores or self._labels.new)
+
+    @property
+    def is_used(self) -> bool:
+        return bool(self._key and self._store.stores)
+
+    @property
+    def has_trees(self) -> bool:
+        return bool(self._fit and self._fit.trees)
+
+    def create_rows(self, batch: PackedBatch, arrival_s: float) -> LocalRows | None:
+        """Return what the batch log stores, in which a card is only a keyed hash."""
+        if not (self._key and batch.local_codes):
+            return None
+        rows = create_rows(batch, self._layout, self._key, arrival_s)
+        return LocalRows(self._layout, rows.tobytes()) if has_local_values(rows).any() else None
+
+    def add_batch(
+        self,
+        batch: PackedBatch,
+        local: LocalRows | None,
+        start: int,
+        labels: bytes,
+        arrival_s: float,
+    ) -> None:
+        """`batch` has the rows of `local` from `start` on, and `labels` their training labels."""
+        is_reports = batch.row_count and batch.labels[0] >= LabelCode.FRAUD_REPORT
+        if not (local or self._store.stores or (is_reports and self._key)):
+            return
+        encoded, merchant_field = batch.unpack_columns(), self._table.merchant_field
+        if local:
+            rows = np.frombuffer(local.data, local.layout.create_dtype())[start:][: batch.row_count]
+            rows = rows.copy()
+            rows["id"] = encoded.id_hashes = np.where(
+                encoded.id_hashes, encoded.id_hashes, rows["id"]
+            )
+            # A copy that changes a label keeps the stored values, or its own would predict fraud.
+            is_relabelled = np.isin(np.frombuffer(labels, np.uint8), RELABELLED_CODES)
+            rows = rows[has_local_values(rows) & ~is_relabelled]
+            self._store.add_rows(local.layout, rows)
+            self._change_counts[0] += len(rows)
+            if local.layout.key_digest == self._layout.key_digest:
+                self._history.add_rows(
+                    select_history(rows[rows["has_card"]], merchant_field), arrival_s
+                )
+        day = int(min(arrival_s / DAY_S, 2**16 - 1))
+        self._change_counts[1] += self._labels.add_statements(encoded, merchant_field, day)
+
+    def score_rows(self, batch: PackedBatch, wall_s: float) -> Generator[None, None, Float64Array]:
+        """Return each row's term, or NaN if it lacks what the trees need. Later scores see it."""
+        terms, is_new_card = np.full(batch.row_count, np.nan), np.zeros(batch.row_count, bool)
+        if batch.local_codes:
+            rows = create_rows(batch, self._layout, self._key, wall_s)
+            rows["time_s"][np.isnan(rows["time_s"])] = wall_s  # for the merchant's frauds
+            queries = select_history(rows, self._table.merchant_field)
+            is_recorded = self._history.add_scored_rows(queries[rows["has_card"]])
+            for start in range(0, len(rows), ROWS_PER_STEP):
+                if start:
+                    yield
+                if is_recorded and (fit := self._fit) and fit.trees:
+                    part, frauds = slice(start, start + ROWS_PER_STEP), self._labels.merchant_frauds
+                    history, day_counts = self._history.compute_features(queries[part])
+                    terms[part] = self._table.compute_terms(
+                        fit, rows[part], history, day_counts, frauds
+                    )
+                    is_new_card[part] = rows["has_card"][part] & (history[:, :2] == 0).all(1)
+        if self.has_trees:
+            self._score_counts += len(terms), np.isnan(terms).sum(), is_new_card.sum()
+            self._score_counts //= 1 + self._score_counts[0] // RECENT_SCORE_COUNT
+        return terms
+
+    def advance_time(self, expiry_limit_s: float) -> None:
+        self._first_day = max(
+            self._first_day, int(expiry_limit_s / DAY_S) - self._horizon_day_count
+        )
+
+    def create_write_task(self) -> SegmentTask | None:
+        return self._store.create_write_task(self._first_day)
+
+    def create_refit_task(
+        self, compute_parameters: Callable[[], Float32Array], wall_s: float
+    ) -> SegmentTask | None:
+        """Call only while no such task is running. `compute_parameters` has the local weights."""
+        labels = self._labels
+        if self._is_step_running:  # A read failed.
+            self._fit_steps, self._is_step_running = None, False
+            self._fit_time_s = self._check_time_s = wall_s
+        merge_interval_s = len(labels.merged) / STATEMENT_DTYPE.itemsize / MERGED_STATEMENTS_PER_S
+        if labels.new and abs(wall_s - self._merge_time_s) >= merge_interval_s:
+            self._merge_time_s = wall_s
+            first_day = self._first_day - self._horizon_day_count  # A resent row expires later.
+            return partial(labels.merge_statements, bytes(labels.new), first_day)
+        if self._fit_steps is None:
+            if not self.is_used or abs(wall_s - self._check_time_s) < BULK_INTERVAL_S:
+                return None
+            self._check_time_s, parameters = wall_s, compute_parameters()
+            if not self._is_fit_due(parameters, abs(wall_s - self._fit_time_s)):
+                return None
+            self._fit_steps, self._fit_start_s = self._start_fit(parameters), wall_s
+        self._is_step_running, self._fit_time_s, self._check_time_s = True, wall_s, wall_s
+        return partial(self._run_steps, self._fit_steps)
+
+    def update_model(self, parameters: Float32Array | None) -> None:
+        """For replays: on this thread, apply the labels, and with `parameters` fit the trees."""
+        self._labels.merge_statements(bytes(self._labels.new), 0)()
+        self._history.remove_scored_rows()
+        if parameters is not None:
+            next(filter(None, self._start_fit(parameters)))()
+
+    def create_checkpoint(self) -> tuple[LocalFeatureState, list[int]]:
+        """Return the state, and the ids of the segments that no state or fit needs any more."""
+        stores, obsolete_ids = self._store.create_checkpoint()
+        self._obsolete_segment_ids += obsolete_ids
+        obsolete_ids = [] if self._fit_steps else self._obsolete_segment_ids.copy()
+        del self._obsolete_segment_ids[: len(obsolete_ids)]
+        state = LocalFeatureState(
+            stores,
+            self._labels.merged + self._labels.new,
+            self._history.remove_scored_rows().tobytes(),
+            self._history.newest_time_s,
+            self._fit,
+            tuple(self._change_counts.tolist()),
+        )
+        return state, obsolete_ids
+
+    def get_status(self) -> LocalFeatureStatus | None:
+        if not self.is_used:
+            return None
+        fit, indexes = self._fit, self._history.indexes
+        return LocalFeatureStatus(
+            *(
+                (len(fit.trees) // TREE_DTYPE.itemsize, fit.row_count, fit.fraud_count)
+                if fit
+                else (0, 0, 0)
+            ),
+            int(self._change_counts.sum()),
+            sum(index.row_count for index in indexes),
+            indexes[0].key_limit / 2**64,
+            *self._score_counts.tolist(),
+        )
+
+    def _create_index(self) -> CardIndex:
+        if self._store.count_rows() <= MAX_FULLY_INDEXED_ROW_COUNT:
+            return CardIndex()
+        return CardIndex(self._history.newest_time_s - INDEXED_DAY_COUNT * DAY_S)
+
+    def _is_fit_due(self, parameters: Float32Array, age_s: float) -> bool:
+        checked_count, self._checked_count = self._checked_count, self._change_counts.sum()
+        duration_s = abs(self._fit_time_s - self._fit_start_s)
+        if checked_count != self._checked_count and age_s < duration_s / MAX_FIT_TIME_SHARE:
+            return False
+        sizes = self._store.count_rows(), len(self._labels.fraud_ids)
+        bulk_counts = np.minimum(BULK_SHARE * np.array(sizes), MAX_FULLY_INDEXED_ROW_COUNT)
+        is_old = age_s >= FIT_INTERVAL_S + sizes[0] / FITTED_ROWS_PER_S
+        if (self._change_counts > (0 if is_old else bulk_counts)).any():
+            return True
+        if not self._fit:
+            return False
+        indexes = np.frombuffer(self._fit.probe_indexes, "<u2").reshape(
+            -1, self._layout.field_count
+        )
+        changes = self._table.sum_offsets(parameters, indexes) - np.frombuffer(
+            self._fit.probe_offsets
+        )
+        return bool(changes.std() > BULK_LOGIT_DEVIATION)
+
+    def _start_fit(self, parameters: Float32Array) -> FitSteps:
+        self._history.start_index()
+        cards, index = self._store.read_cards(self._layout, self._first_day), self._create_index()
+        row_count, change_counts = self._store.count_rows(), self._change_counts.copy()
+        labels, table = LabelTable(b""), self._table
+        statements = self._labels.merged + self._labels.new
+
+        def generate_steps() -> FitSteps:
+            labels.merge_statements(statements, 0)()
+            sampler = Sampler(row_count, labels.fraud_ids)
+            for rows in cards:
+                history = select_history(rows, table.merchant_field)
+                index.add_cards(history[rows["has_card"]])
+                sampler.add_cards(rows, history)
+                yield None
+            fit = yield from fit_trees(sampler, table, parameters, labels.merchant_frauds)
+
+            def apply_fit() -> None:
+                self._history.replace_index(index)
+                self._fit, self._fit_steps = fit, None
+                self._change_counts -= change_counts
+
+            yield apply_fit
+
+        return generate_steps()
+
+    def _run_steps(self, steps: FitSteps) -> Callable[[], None]:
+        apply_fit = next(filter(None, islice(steps, STEPS_PER_TASK)), None)
+
+        def apply_result() -> None:
+            self._is_step_running = False
+            if apply_fit:
+                apply_fit()
+
+        return apply_result

@@ -1,0 +1,90 @@
+"""The stored form of rows with local columns, and of their labels."""
+
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher
+from cryptography.hazmat.primitives.ciphers.algorithms import AES
+from cryptography.hazmat.primitives.ciphers.modes import ECB
+
+from meshwell.arrays import BoolArray
+from meshwell.features import PackedBatch
+from meshwell.features.local_columns import LocalColumns
+from meshwell.features.rules import MISSING_CODE, Codes
+from meshwell.storage.key_lookup import KEY_MULTIPLIER
+from meshwell.storage.transaction_segments import Rows
+
+DAY_S = 86_400
+# A row's key has 40 bits of its card's keyed hash and then 24 of its id's, so that a store that is
+# sorted by key yields each card's rows together, and a resent row replaces its copy.
+CARD_MASK = 2**64 - 2**24
+
+
+class Layout(msgspec.Struct, frozen=True, array_like=True):
+    """What the member file said when rows were stored. Rows under another key are not read."""
+
+    key_digest: bytes
+    columns: LocalColumns  # without the card
+    field_count: int
+
+    def create_dtype(self) -> np.dtype[np.void]:
+        """`day` is that of the row's arrival. A missing number or time is NaN."""
+        columns = ("key", "<u8"), ("time_s", "<f8"), ("day", "<u2"), ("id", "<u8")
+        arrays = ("indexes", "<u2", (self.field_count,)), ("values", "<f4", (len(self.columns),))
+        return np.dtype([*columns, ("has_card", "?"), ("amount", "<f4"), *arrays])
+
+    def convert_rows(self, parts: Iterator[Rows], source: "Layout") -> Iterator[Rows]:
+        """A column that `source` lacks is missing."""
+        for rows in parts:
+            converted = np.empty(len(rows), self.create_dtype())
+            for name in set(rows.dtype.names or ()) - {"values"}:
+                converted[name] = rows[name]
+            values = dict(zip(source.columns, rows["values"].T, strict=True))
+            for index, column in enumerate(self.columns):
+                converted["values"][:, index] = values.get(column, np.nan)
+            yield converted
+
+
+class LocalRows(msgspec.Struct, frozen=True, array_like=True):
+    layout: Layout
+    data: bytes
+
+
+def compute_keyed_hashes(codes: Codes, key: bytes) -> Codes:
+    """Return half of the AES encryption of each code as its own block: a pseudorandom function."""
+    blocks = np.stack([codes, np.zeros_like(codes)], 1).astype("<u8")
+    data = Cipher(AES(key), ECB()).encryptor().update(blocks.tobytes())
+    return np.frombuffer(data, "<u8")[::2]
+
+
+def create_rows(batch: PackedBatch, layout: Layout, key: bytes, arrival_s: float) -> Rows:
+    """Return the rows of a request. A time over a day after `arrival_s` is missing."""
+    ids, times, amounts, cards, *columns = np.frombuffer(batch.local_codes, np.uint64).reshape(
+        4 + len(layout.columns), -1
+    )
+    rows, times_s = np.empty(batch.row_count, layout.create_dtype()), times.view(np.float64)
+    rows["time_s"] = np.where(times_s <= arrival_s + DAY_S, times_s, np.nan)
+    rows["has_card"] = has_card = (cards != 0) & (times_s <= arrival_s + DAY_S)
+    rows["day"], rows["indexes"] = min(arrival_s // DAY_S, 2**16 - 1), batch.view_indexes()
+    rows["amount"] = amounts.view(np.float32)[1::2]
+    for values, codes, (_, column_type) in zip(
+        rows["values"].T, columns, layout.columns, strict=True
+    ):
+        values[:] = codes.view(np.float32)[1::2]
+        if column_type == "category":  # A float32 has 24 exact bits.
+            values[:] = np.where(
+                codes == MISSING_CODE, np.nan, compute_keyed_hashes(codes, key) >> 40
+            )
+    if not ids.all():  # Its content identifies a row without an id.
+        contents = np.zeros(len(rows), np.uint64)
+        for codes in times, amounts, cards, *columns, *rows["indexes"].T:
+            contents = (contents ^ contents >> 29 ^ codes) * np.uint64(KEY_MULTIPLIER)
+        ids = np.where(ids, ids, compute_keyed_hashes(contents, key))
+    owners = compute_keyed_hashes(np.where(has_card, cards, ids), key)
+    rows["id"], rows["key"] = ids, owners & np.uint64(CARD_MASK) | ids >> 40
+    return rows
+
+
+def has_local_values(rows: Rows) -> BoolArray:
+    return np.asarray(rows["has_card"] | ~np.isnan(rows["values"]).all(1))

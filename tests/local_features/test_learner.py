@@ -1,0 +1,350 @@
+"""Card history and local columns in a learner with a real store."""
+
+import errno
+import json
+import shutil
+import tracemalloc
+from functools import cache
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from meshwell.core import WriteQueue, copy_rows
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder, RowKind
+from meshwell.features.local_columns import list_local_columns
+from meshwell.local_features import history, model, training
+from meshwell.native._encoder import compute_id_hash
+from meshwell.node.status_warnings import list_warnings
+from meshwell.storage import LocalFileSystem, transaction_store
+from meshwell.storage.segments import SegmentDirectory
+from meshwell_testbed.backtest.figures import compute_ranking_quality
+from meshwell_testbed.backtest.member_model import finish_steps
+from tests.core.network import GENESIS_TIME_S, Network
+from tests.local_features.histories import DAY_S, START_S, generate_stolen_cards
+
+DAY_COUNT, KEY = 60, bytes(range(32))
+COLUMNS = list_local_columns({"device_score": "number"})
+SPEC = replace(BENCHMARK_FEATURES, optional_columns=BENCHMARK_FEATURES.column_names)
+
+
+@pytest.fixture(autouse=True)
+def shrink_limits(monkeypatch):
+    monkeypatch.setattr(transaction_store, "FLUSH_ROW_COUNT", 4_000)
+    monkeypatch.setattr("meshwell.local_features.store.PART_ROW_COUNT", 3_000)
+    monkeypatch.setattr("meshwell.local_features.trees.MAX_TREE_COUNT", 20)
+
+
+@cache
+def create_history(card_count=500):
+    """Return the rows of the first 55 days, and those of the last 5, which end before genesis."""
+    columns = generate_stolen_cards(DAY_COUNT, card_count, seed=1, fraud_rate=0.02)
+    is_later = columns["event_time"] >= START_S + 55 * DAY_S
+    columns["event_time"] += GENESIS_TIME_S - START_S - DAY_COUNT * DAY_S
+    columns["card_id"] += 4_000_123_400_000_000
+    return select_rows(columns, ~is_later), select_rows(columns, is_later)
+
+
+def select_rows(columns, rows, omitted=()):
+    return {name: values[rows] for name, values in columns.items() if name not in omitted}
+
+
+class Member:
+    """Learner 0 of a network."""
+
+    def __init__(self, directory, member_count=1, **settings):
+        self.network = Network(directory, member_count, has_transactions=False)
+        self.restart_learner(**settings)
+
+    def restart_learner(self, local_columns=COLUMNS, card_key=KEY):
+        self._encoder = RowEncoder(SPEC, local_columns=local_columns)
+        self.learner = self.network.restart_learner(
+            0, local_columns=local_columns, card_key=card_key
+        )
+        self.model = self.learner.local_features
+
+    def encode_rows(self, columns, kind):
+        body = json.dumps({name: values.tolist() for name, values in columns.items()}).encode()
+        return finish_steps(self._encoder.encode_body(body, "application/json", kind))
+
+    def send_rows(self, columns, kind=RowKind.TRANSACTIONS):
+        for start in range(0, len(columns["transaction_id"]), 5_000):
+            omitted = ["is_fraud"] * (kind != RowKind.LABELLED)
+            part = select_rows(columns, slice(start, start + 5_000), omitted)
+            self.network.send_rows(self.encode_rows(part, kind))
+
+    def send_reports(self, columns, is_retracted=False):
+        is_fraud = columns["is_fraud"] > 0
+        reports = {
+            "transaction_id": columns["transaction_id"][is_fraud],
+            "reported_at": columns["event_time"][is_fraud] + DAY_S * (1 + is_retracted),
+            "is_retracted": np.full(is_fraud.sum(), is_retracted),
+        }
+        self.send_rows(reports, RowKind.FRAUD_REPORTS)
+
+    def load_history(self, columns):
+        self.send_rows(columns)
+        self.send_reports(columns)
+        self.network.run_rounds(30)
+        assert self.model.has_trees
+
+    def score_rows(self, columns, omitted=()):
+        batch = self.encode_rows(select_rows(columns, slice(None), omitted), None)
+        return finish_steps(self.model.score_rows(batch, self.network.now.wall_s))
+
+    def write_checkpoint(self):
+        self.learner.request_checkpoint()
+        self.network.execute_writes(0)
+
+    def list_warnings(self):
+        warnings = list_warnings(self.learner.get_status())
+        return [item.message for item in warnings if item.subject == "local features"]
+
+
+@pytest.fixture
+def member(tmp_path):
+    member = Member(tmp_path)
+    member.load_history(create_history()[0])
+    return member
+
+
+def test_term_raises_average_precision(member):
+    later = create_history()[1]
+    scores = member.learner.score_rows(member.encode_rows(later, None).view_indexes(), False)
+    base, full = (
+        compute_ranking_quality(values, later["is_fraud"].astype(float), 0.01)[0]
+        for values in (scores, scores * np.exp(member.score_rows(later)))
+    )
+    assert full > base + 0.15
+    assert (scores * np.exp(member.score_rows(later))).clip(0, 1).mean() > 0.7 * scores.mean()
+    assert member.list_warnings() == []
+
+
+def test_releases_are_identical_with_and_without_local_features(tmp_path):
+    earlier, later = create_history()
+    outputs = []
+    for settings in ({}, {"local_columns": (), "card_key": b""}):
+        member = Member(tmp_path / str(len(outputs)), 3, **settings)
+        member.network.run_rounds(30)
+        member.send_rows(earlier, RowKind.LABELLED)
+        member.network.run_rounds(30)
+        assert member.model.has_trees == (not settings)
+        live = later | {"event_time": np.full(len(later["hour"]), member.network.now.wall_s)}
+        member.score_rows(live)
+        member.send_rows(live, RowKind.LABELLED)
+        member.network.run_rounds(100)
+        assert len(member.network.shared_rows) == len(live["hour"])
+        outputs.append((member.network.releases, member.learner.get_snapshot().parameters.tolist()))
+    assert outputs[0] == outputs[1]
+
+
+def test_order_and_resends_change_no_term(tmp_path, member):
+    earlier, later = create_history()
+    other, rng = Member(tmp_path / "other"), np.random.default_rng(0)
+    order = rng.permutation(len(earlier["hour"]))
+    other.send_reports(select_rows(earlier, order[:9_000]))  # They wait for their transactions.
+    other.send_rows(select_rows(earlier, slice(None, -5_000, -1)))  # "live" rows before history
+    other.network.run_rounds(30)
+    other.send_rows(select_rows(earlier, order))
+    other.restart_learner()
+    other.send_reports(earlier)
+    other.send_rows(select_rows(earlier, order[:3_000]))
+    for item in member, other:
+        item.model.update_model(np.zeros(SPEC.parameter_count, np.float32))
+    np.testing.assert_array_equal(member.score_rows(later), other.score_rows(later))
+
+
+def test_term_is_equal_before_and_after_ingest_and_in_any_batches(member, monkeypatch):
+    later = create_history()[1]
+    monkeypatch.setattr(model, "BULK_INTERVAL_S", np.inf)
+    parts = [
+        select_rows(later, slice(start, start + 90)) for start in range(0, len(later["hour"]), 90)
+    ]
+    before = np.concatenate([member.score_rows(part) for part in parts])
+    assert not np.isnan(before).any()
+    np.testing.assert_array_equal(member.score_rows(later), before)
+    member.send_rows(select_rows(later, slice(None, 1_000)))
+    np.testing.assert_array_equal(member.score_rows(later), before)
+    member.send_rows(later)
+    np.testing.assert_array_equal(member.score_rows(later, ["transaction_id"]), before)
+
+
+def test_scored_burst_counts_until_the_feed_has_passed_it(member, monkeypatch):
+    later = create_history()[1]
+    monkeypatch.setattr(model, "BULK_INTERVAL_S", np.inf)
+    burst = select_rows(later, np.zeros(8, int), ["transaction_id"])
+    burst["event_time"] = burst["event_time"] + 60 * np.arange(8)
+    last = select_rows(burst, slice(7, None))
+    (alone,), (*_, after_burst) = member.score_rows(last), member.score_rows(burst)
+    assert after_burst > alone + 0.5
+    member.write_checkpoint()
+    member.restart_learner()
+    assert member.score_rows(last) == [after_burst]
+    member.send_rows(select_rows(later, slice(-1, None)))
+    assert member.score_rows(last) == [alone]
+
+
+@pytest.mark.parametrize("fault", ["crash", "restore", "damage"])
+def test_history_survives(tmp_path, member, monkeypatch, fault):
+    later, directory = create_history()[1], tmp_path / "0/data"
+    monkeypatch.setattr(model, "BULK_INTERVAL_S", np.inf)
+    member.write_checkpoint()
+    member.send_rows(later)  # These are only in the log.
+    member.send_reports(later)
+    member.network.run_rounds(10)
+    expected = member.score_rows(later)
+    segments = member.model.create_checkpoint()[0].list_segments()
+    if fault == "restore":
+        (tmp_path / "copy/data").mkdir(parents=True)
+        assert copy_rows(LocalFileSystem(), directory, tmp_path / "copy/data") == []
+        for path in directory.glob("*ledger*"):
+            shutil.copy(path, tmp_path / "copy/data")
+        member.network.replace_disk(0, tmp_path / "copy")
+    elif fault == "damage":
+        member.network.stores[0]._segments.get_path(segments[0].segment_id).unlink()
+    member.restart_learner()
+    member.network.run_rounds(10)
+    np.testing.assert_array_equal(member.score_rows(later), expected)
+
+
+def test_unreadable_history_at_a_start_gives_no_term_until_it_is_read(member, monkeypatch):
+    later = create_history()[1]
+    member.write_checkpoint()
+    with monkeypatch.context() as patch:
+        patch.setattr(SegmentDirectory, "_open_segment", lambda *_: OSError(errno.EIO, "failed"))
+        member.restart_learner()
+    assert np.isnan(member.score_rows(later)).all()
+    assert "readable" in member.list_warnings()[-1]
+    member.network.run_rounds(30)
+    assert not np.isnan(member.score_rows(later)).any()
+
+
+def test_failed_fit_is_repeated(member):
+    member.network.failing_queues.add((0, WriteQueue.REFITS))
+    member.learner._logged.local_model.create_refit_task = lambda snapshot: None
+    member.send_rows(create_history()[1])
+    member.network.run_rounds(30)
+    assert member.model.get_status().pending_row_count > 0
+    member.network.failing_queues.clear()
+    member.network.run_rounds(30)
+    assert member.model.get_status().pending_row_count == 0
+
+
+@pytest.mark.parametrize("name", ["card_id", "event_time", "device_score"])
+def test_row_without_an_input_gets_no_term_and_a_warning(member, name):
+    assert np.isnan(member.score_rows(create_history()[1], [name])).all()
+    assert "scored without card history" in member.list_warnings()[0]
+
+
+def test_other_spelling_of_the_cards_gives_a_warning(member):
+    later = create_history()[1]
+    member.score_rows(select_rows(later | {"card_id": later["card_id"] % 10_000}, slice(300)))
+    assert "the same card_id" in member.list_warnings()[0]
+
+
+def test_row_long_after_the_feed_gets_no_term(tmp_path):
+    member, (earlier, later) = Member(tmp_path), create_history()
+    member.load_history(earlier | {"event_time": earlier["event_time"] - 25 * DAY_S})
+    assert np.isnan(member.score_rows(later)).all()
+
+
+def test_cards_and_times_outside_the_memory_get_no_term(tmp_path, monkeypatch):
+    monkeypatch.setattr(model, "MAX_FULLY_INDEXED_ROW_COUNT", 1_000)
+    monkeypatch.setattr(history, "MAX_INDEXED_ROW_COUNT", 10_000)
+    member, (earlier, later) = Member(tmp_path), create_history()
+    member.load_history(earlier)
+    share = member.model.get_status().indexed_card_share
+    assert 0.2 < share < 0.8
+    assert np.isnan(member.score_rows(later)).mean() == pytest.approx(1 - share, abs=0.1)
+    is_old = earlier["event_time"] < earlier["event_time"][-1] - 15.01 * DAY_S
+    assert np.isnan(member.score_rows(select_rows(earlier, is_old))).all()
+    assert "memory limit" in member.list_warnings()[-1]
+
+
+def test_disk_has_no_card_id(tmp_path, member):
+    member.write_checkpoint()
+    member.send_rows(later := create_history()[1])
+    data = b"".join(path.read_bytes() for path in (tmp_path / "0/data").iterdir())
+    assert member.encode_rows(later, RowKind.LABELLED).id_hashes[-8:] in data
+    for card in set(later["card_id"][:100].tolist()):
+        for number in card, compute_id_hash(str(card)):
+            assert number.to_bytes(8, "little")[2:7] not in data
+            assert str(number).encode() not in data
+    assert KEY not in data
+
+
+def test_retractions_remove_the_trees(member):
+    member.send_reports(create_history()[0], is_retracted=True)
+    member.network.run_rounds(30)
+    assert not member.model.has_trees
+
+
+def test_label_feed_without_a_local_column_does_not_predict_fraud(tmp_path, member):
+    other, (earlier, later) = Member(tmp_path / "other"), create_history()
+    other.send_rows(earlier)
+    other.send_rows(
+        select_rows(earlier, earlier["is_fraud"] > 0, ["device_score"]), RowKind.LABELLED
+    )
+    other.network.run_rounds(30)
+    assert other.model.get_status().fitted_fraud_count == earlier["is_fraud"].sum()
+    assert np.isnan(other.score_rows(later, ["device_score"])).all()
+
+
+def test_corrected_labels_count(tmp_path):
+    member, earlier = Member(tmp_path), create_history()[0]
+    member.send_rows(earlier, RowKind.LABELLED)
+    frauds = select_rows(earlier, np.flatnonzero(earlier["is_fraud"])[:100])
+    member.send_rows(frauds | {"is_fraud": 0 * frauds["is_fraud"]}, RowKind.LABELLED)
+    member.network.run_rounds(30)
+    assert member.model.get_status().fitted_fraud_count == earlier["is_fraud"].sum() - 100
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_history_outlives_a_change_of_the_columns_but_not_of_the_key(member, has_checkpoint):
+    later = create_history()[1]
+    if has_checkpoint:
+        member.write_checkpoint()
+    for settings, has_terms in [
+        ({"local_columns": list_local_columns({"branch": "category"})}, True),
+        ({"card_key": bytes(32)}, False),
+        ({"local_columns": (), "card_key": b""}, False),
+        ({}, True),
+    ]:
+        member.restart_learner(**settings)
+        member.network.run_rounds(30)
+        assert np.isnan(member.score_rows(later)).all() != has_terms
+
+
+def test_local_column_works_without_cards_or_times(tmp_path):
+    member, (earlier, later) = Member(tmp_path), create_history()
+    member.send_rows(select_rows(earlier, slice(None), ["card_id", "event_time"]), RowKind.LABELLED)
+    member.network.run_rounds(30)
+    terms = member.score_rows(later, ["card_id", "event_time"])
+    assert np.corrcoef(terms, later["device_score"])[0, 1] > 0.4
+
+
+def test_member_without_local_values_stores_and_fits_nothing(tmp_path):
+    member = Member(tmp_path, local_columns=COLUMNS[:1])
+    member.send_rows(select_rows(create_history()[0], slice(None), ["card_id"]), RowKind.LABELLED)
+    assert not member.model.is_active
+    assert member.model.create_checkpoint() == (model.LocalFeatureState(), [])
+
+
+def test_ten_times_the_cards_need_at_most_ten_times_the_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(training, "MIN_FRAUD_COUNT", 10**9)
+    byte_counts = []
+    for card_count in 150, 1_500:
+        member, columns = Member(tmp_path / str(card_count)), create_history(card_count)[0]
+        member.send_rows(columns)
+        member.write_checkpoint()
+        tracemalloc.start()
+        member.restart_learner()
+        traces = tracemalloc.take_snapshot().filter_traces(
+            [tracemalloc.Filter(True, "*/local_features/*")]
+        )
+        tracemalloc.stop()
+        assert member.model.get_status().history_row_count == pytest.approx(
+            len(columns["hour"]), 1e-3
+        )
+        byte_counts.append(sum(trace.size for trace in traces.traces) / len(columns["hour"]))
+    assert byte_counts[1] <= byte_counts[0] < 40  # per row, of which each card has equally many
