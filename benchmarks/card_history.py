@@ -3,7 +3,7 @@
 Usage: python -m benchmarks.card_history [SEED...]
 
 Both score each day of the last fifth before they get its rows and reports, and both fit their trees
-once a week. LightGBM (`pip install lightgbm`; without it that column is empty) has the same history
+once a week. LightGBM (`pip install -e .[benchmarks]`, or it is skipped) has the same history
 and merchant features, the raw columns, and every row whose label is known. Its settings are the
 best of a grid on the newest fifth of its first training set.
 """

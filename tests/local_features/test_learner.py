@@ -219,6 +219,70 @@ def test_unreadable_history_at_a_start_gives_no_term_until_it_is_read(member, mo
     assert not np.isnan(member.score_rows(later)).any()
 
 
+def test_no_segment_is_removed_while_a_fit_reads_it(member, monkeypatch):
+    earlier, later = create_history()
+    monkeypatch.setattr(model, "STEPS_PER_TASK", 1)
+    member.network.stalled_queues.add((0, WriteQueue.REFITS))
+    member.send_rows(later)
+    member.network.run_rounds(30)
+    fit_task = member.model.create_refit_task(lambda: np.zeros(SPEC.parameter_count, "f4"), 2e9)
+    old_segments = member.model.create_checkpoint()[0].list_segments()
+    monkeypatch.setattr(transaction_store, "FAN_IN", 2)
+    member.send_rows(select_rows(earlier, slice(5_000)))
+    member.write_checkpoint()
+    assert not set(old_segments) <= set(member.model.create_checkpoint()[0].list_segments())
+    fit_task()()
+    member.network.stalled_queues.clear()
+    member.network.run_rounds(30)
+    member.write_checkpoint()
+    assert member.learner.get_status().damaged_file_count == 0
+    directory = member.network.stores[0]._segments
+    assert not all(directory.get_path(item.segment_id).exists() for item in old_segments)
+
+
+def test_rows_and_reports_expire(member):
+    member.model.advance_time(GENESIS_TIME_S + 250 * DAY_S)
+    member.send_reports(select_rows(create_history()[0], slice(2_000)))
+    member.network.run_rounds(30)
+    state = member.model.create_checkpoint()[0]
+    assert (state.list_segments(), state.statements, state.fit) == ([], b"", None)
+    assert member.model.get_status().history_row_count == 0
+
+
+def test_rows_beyond_the_limit_of_scored_rows_get_no_term(member, monkeypatch):
+    later = create_history()[1]
+    monkeypatch.setattr(history, "MAX_SCORED_ROW_COUNT", 100)
+    first, second = select_rows(later, slice(150)), select_rows(later, slice(150, 200))
+    assert not np.isnan(member.score_rows(first)).any()
+    assert np.isnan(member.score_rows(second)).all()
+    member.send_rows(first)
+    member.write_checkpoint()
+    assert not np.isnan(member.score_rows(second)).any()
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("seed", range(16))
+def test_degenerate_columns_stop_no_fit_and_give_finite_terms(tmp_path, seed):
+    rng, member = np.random.default_rng(seed), Member(tmp_path)
+    columns = select_rows(create_history()[0], slice(3_000))
+    degenerate_values = {
+        "card_id": [[7], [7, 8, 9], [None, 7], range(1, 10**6)],
+        "event_time": [[None], [GENESIS_TIME_S - 9], [1e8, 1.7e9, 9e9, None]],
+        "amount": [[None], [0, -1], [1e-44, 1e38, 1e300]],
+        "device_score": [[None], [1], [-1e300, 1e300, None]],
+        "merchant_id": [[None], range(10**6)],
+        "transaction_id": [[None], range(200)],
+        "is_fraud": [[0, 1], [1] * 30 + [0]],
+    }
+    for name, choices in degenerate_values.items():
+        if rng.random() < 0.4:
+            columns[name] = rng.choice(np.array(choices[rng.integers(len(choices))]), 3_000)
+    member.send_rows(columns, RowKind.LABELLED)
+    member.model.update_model(rng.normal(0, 2, SPEC.parameter_count).astype(np.float32))
+    terms = member.score_rows(columns)
+    assert (abs(terms[~np.isnan(terms)]) < 50).all()
+
+
 def test_failed_fit_is_repeated(member):
     member.network.failing_queues.add((0, WriteQueue.REFITS))
     member.learner._logged.local_model.create_refit_task = lambda snapshot: None

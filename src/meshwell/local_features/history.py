@@ -33,11 +33,8 @@ MAX_SCORED_ROW_COUNT, MAX_SCORED_CARD_ROW_COUNT = 1_000_000, 512
 
 def select_history(rows: Rows, merchant_field: int) -> Rows:
     history = np.empty(len(rows), HISTORY_DTYPE)
-    history["key"], history["time_s"], history["amount"] = (
-        rows["key"],
-        rows["time_s"],
-        rows["amount"],
-    )
+    for name in "key", "time_s", "amount":
+        history[name] = rows[name]
     history["merchant"] = rows["indexes"][:, merchant_field]
     return history
 
@@ -145,20 +142,15 @@ class CardHistory:
 
     def compute_features(self, queries: Rows) -> tuple[Float32Array, Float64Array]:
         """Return the results of `compute_history`, and of `count_covered_days` or -1 if unknown."""
-        cards, times_s, first = (
-            set((queries["key"] >> 24).tolist()),
-            queries["time_s"],
-            self.indexes[0],
-        )
-        scored = self._scored.get_rows(cards)
-        parts = (
-            scored[scored["time_s"] > self.newest_time_s],
-            *(x.get_rows(cards) for x in self.indexes),
-        )
-        rows = np.frombuffer(b"".join(map(bytes, parts)), HISTORY_DTYPE)[::-1]
-        features = compute_history(queries, rows[np.unique(rows["key"], return_index=True)[1]])
-        day_counts = count_covered_days(
-            times_s, self._scored.days.union(*(x.days for x in self.indexes))
-        )
+        cards, times_s = set((queries["key"] >> 24).tolist()), queries["time_s"]
+        scored, first = self._scored.get_rows(cards), self.indexes[0]
+        parts = [scored[scored["time_s"] > self.newest_time_s].tobytes()]
+        parts += (index.get_rows(cards).tobytes() for index in self.indexes)
+        rows = np.frombuffer(b"".join(parts), HISTORY_DTYPE)[::-1]
+        rows = rows.take(np.unique(rows["key"], return_index=True)[1])  # the last copy of each
+        is_recent = rows["time_s"] > times_s.min() - HISTORY_DAY_COUNT * DAY_S
+        features = compute_history(queries, rows.compress(is_recent))
+        days = self._scored.days.union(*(index.days for index in self.indexes))
+        day_counts = count_covered_days(times_s, days)
         is_known = times_s - HISTORY_DAY_COUNT * DAY_S >= first.start_s
         return features, np.where(is_known & (queries["key"] < first.key_limit), day_counts, -1)

@@ -30,7 +30,7 @@ FIT_INTERVAL_S, FITTED_ROWS_PER_S = 300.0, 2_000
 MAX_FIT_TIME_SHARE = 0.1  # while rows keep arriving
 STEPS_PER_TASK = 16  # so that a fit delays no refit of the local model
 RECENT_SCORE_COUNT = 20_000
-ROWS_PER_STEP = 200  # of a request for scores; a few milliseconds
+ROWS_PER_STEP = 100  # of a request for scores; a few milliseconds
 RELABELLED_CODES = LabelCode.FRAUD_REPORT, LabelCode.RETRACTION
 FitSteps = Iterator[Callable[[], None] | None]  # The last one applies the fit.
 
@@ -93,10 +93,9 @@ class LocalFeatureModel:
         scored_rows = np.frombuffer(state.scored_rows, HISTORY_DTYPE)
         self._history = CardHistory(scored_rows, state.newest_time_s)
         index = self._create_index()
-        try:  # A row arrives at most a day before its time.
-            for rows in self._store.read_cards(
-                self._layout, int(max(0, index.start_s / DAY_S - 1))
-            ):
+        first_day = int(max(0, index.start_s / DAY_S - 1))  # A row arrives at most a day early.
+        try:
+            for rows in self._store.read_cards(self._layout, first_day):
                 index.add_cards(select_history(rows[rows["has_card"]], self._table.merchant_field))
         except StorageError:  # No card gets a term until a fit has read them all.
             index.key_limit, self._change_counts[0] = 0, self._store.count_rows()
@@ -140,19 +139,16 @@ class LocalFeatureModel:
         encoded, merchant_field = batch.unpack_columns(), self._table.merchant_field
         if local:
             rows = np.frombuffer(local.data, local.layout.create_dtype())[start:][: batch.row_count]
-            rows = rows.copy()
-            rows["id"] = encoded.id_hashes = np.where(
-                encoded.id_hashes, encoded.id_hashes, rows["id"]
-            )
+            rows, ids = rows.copy(), encoded.id_hashes
+            rows["id"] = encoded.id_hashes = np.where(ids, ids, rows["id"])
             # A copy that changes a label keeps the stored values, or its own would predict fraud.
             is_relabelled = np.isin(np.frombuffer(labels, np.uint8), RELABELLED_CODES)
             rows = rows[has_local_values(rows) & ~is_relabelled]
             self._store.add_rows(local.layout, rows)
             self._change_counts[0] += len(rows)
             if local.layout.key_digest == self._layout.key_digest:
-                self._history.add_rows(
-                    select_history(rows[rows["has_card"]], merchant_field), arrival_s
-                )
+                history = select_history(rows[rows["has_card"]], merchant_field)
+                self._history.add_rows(history, arrival_s)
         day = int(min(arrival_s / DAY_S, 2**16 - 1))
         self._change_counts[1] += self._labels.add_statements(encoded, merchant_field, day)
 
@@ -180,9 +176,8 @@ class LocalFeatureModel:
         return terms
 
     def advance_time(self, expiry_limit_s: float) -> None:
-        self._first_day = max(
-            self._first_day, int(expiry_limit_s / DAY_S) - self._horizon_day_count
-        )
+        first_day = int(expiry_limit_s / DAY_S) - self._horizon_day_count
+        self._first_day = max(self._first_day, first_day)
 
     def create_write_task(self) -> SegmentTask | None:
         return self._store.create_write_task(self._first_day)
@@ -237,12 +232,9 @@ class LocalFeatureModel:
         if not self.is_used:
             return None
         fit, indexes = self._fit, self._history.indexes
+        sizes = fit and (len(fit.trees) // TREE_DTYPE.itemsize, fit.row_count, fit.fraud_count)
         return LocalFeatureStatus(
-            *(
-                (len(fit.trees) // TREE_DTYPE.itemsize, fit.row_count, fit.fraud_count)
-                if fit
-                else (0, 0, 0)
-            ),
+            *(sizes or (0, 0, 0)),
             int(self._change_counts.sum()),
             sum(index.row_count for index in indexes),
             indexes[0].key_limit / 2**64,
@@ -264,14 +256,10 @@ class LocalFeatureModel:
         is_old = age_s >= FIT_INTERVAL_S + sizes[0] / FITTED_ROWS_PER_S
         if (self._change_counts > (0 if is_old else bulk_counts)).any():
             return True
-        if not self._fit:
+        if (fit := self._fit) is None:
             return False
-        indexes = np.frombuffer(self._fit.probe_indexes, "<u2").reshape(
-            -1, self._layout.field_count
-        )
-        changes = self._table.sum_offsets(parameters, indexes) - np.frombuffer(
-            self._fit.probe_offsets
-        )
+        indexes = np.frombuffer(fit.probe_indexes, "<u2").reshape(-1, self._layout.field_count)
+        changes = self._table.sum_offsets(parameters, indexes) - np.frombuffer(fit.probe_offsets)
         return bool(changes.std() > BULK_LOGIT_DEVIATION)
 
     def _start_fit(self, parameters: Float32Array) -> FitSteps:

@@ -7,30 +7,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import (
-    BoolArray,
-    Float32Array,
-    Float64Array,
-    IndexArray,
-    IntArray,
-    compute_median,
-)
+from meshwell.arrays import BoolArray, Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.features import FeatureSpec, compute_probabilities
-from meshwell.local_features.history import (
-    MerchantFrauds,
-    compute_history,
-    count_covered_days,
-)
+from meshwell.local_features.history import MerchantFrauds, compute_history, count_covered_days
 from meshwell.local_features.labels import find_members
 from meshwell.local_features.rows import DAY_S, Layout, has_local_values
-from meshwell.local_features.trees import (
-    BIN_COUNT,
-    TREE_DTYPE,
-    add_trees,
-    boost_trees,
-    find_bins,
-    find_edges,
-)
+from meshwell.local_features.trees import TREE_DTYPE, add_trees, boost_trees, find_bins, find_edges
 from meshwell.storage.transaction_segments import Rows
 
 MAX_CONTROL_COUNT, MAX_FRAUD_COUNT, MIN_FRAUD_COUNT = 300_000, 30_000, 30
@@ -97,10 +79,8 @@ class FeatureTable:
         """Return the features, and a key for each value of a categorical one."""
         times_s, merchants = rows["time_s"], rows["indexes"][:, self.merchant_field]
         daily_counts = history[:, 1] / np.maximum(1, day_counts)
-        velocities, shares = (
-            (history[:, 0] + 0.5) / (daily_counts + 0.5),
-            merchant_shares[merchants],
-        )
+        velocities = (history[:, 0] + 0.5) / (daily_counts + 0.5)
+        shares = merchant_shares[merchants]
         counts = frauds.count_frauds(merchants, times_s)
         columns = rows["indexes"][:, self._fields], rows["values"], rows["amount"], history
         merchant_columns = shares, *counts, *(count / shares for count in counts)
@@ -131,24 +111,21 @@ class FeatureTable:
         values, keys = self.create_columns(rows, history, day_counts, frauds, shares)
         ratios = np.frombuffer(fit.category_ratios, "<f4")
         self.set_category_ratios(values, keys, np.frombuffer(fit.category_keys, "<i8"), ratios)
-        bins = find_bins(values, np.frombuffer(fit.edges, "<f4").reshape(-1, BIN_COUNT - 1))
+        bins = find_bins(values, np.frombuffer(fit.edges, "<f4").reshape(values.shape[1], -1))
         is_absent = np.isnan(rows["values"]) & np.frombuffer(fit.is_required, bool)
         is_complete = has_local_values(rows) & ~is_absent.any(1)
         if fit.min_covered_day_count is not None:
             is_complete &= rows["has_card"] & (day_counts >= fit.min_covered_day_count)
-        return add_trees(
-            bins, np.frombuffer(fit.trees, TREE_DTYPE), np.where(is_complete, 0, np.nan)
-        )
+        terms = np.where(is_complete, 0, np.nan)
+        return add_trees(bins, np.frombuffer(fit.trees, TREE_DTYPE), terms)
 
 
 class Sampler:
     """Selects rows by a hash of their ids."""
 
     def __init__(self, row_count: int, fraud_ids: NDArray[np.uint64]) -> None:
-        self._rates = 1 / np.maximum(
-            1, [row_count / MAX_CONTROL_COUNT, len(fraud_ids) / MAX_FRAUD_COUNT]
-        )
-        self._fraud_ids = fraud_ids
+        intervals = row_count / MAX_CONTROL_COUNT, len(fraud_ids) / MAX_FRAUD_COUNT
+        self._rates, self._fraud_ids = 1 / np.maximum(1, intervals), fraud_ids
         self._parts: list[Sample] = []
         self.days: set[float] = set()  # on which there are rows with cards
 
@@ -156,11 +133,9 @@ class Sampler:
         """`rows` has all rows of its cards."""
         labels = find_members(self._fraud_ids, rows["id"])
         rates, card_rows = self._rates[labels.view(np.uint8)], history[rows["has_card"]]
-        is_sampled = rows["id"] % 2**32 < rates * 2**32
-        features = compute_history(history[is_sampled], card_rows)
-        self._parts.append(
-            Sample(rows[is_sampled], features, labels[is_sampled], 1 / rates[is_sampled])
-        )
+        is_kept = rows["id"] % 2**32 < rates * 2**32
+        features = compute_history(history[is_kept], card_rows)
+        self._parts.append(Sample(rows[is_kept], features, labels[is_kept], 1 / rates[is_kept]))
         self.days.update(np.unique(card_rows["time_s"] // DAY_S).tolist())
 
     def take_sample(self) -> Sample:
@@ -208,7 +183,9 @@ def fit_trees(
     else:
         sample.history[:] = np.nan
     rows, labels, merchant_field = sample.rows, sample.labels, table.merchant_field
-    if min(labels.sum(), (~labels).sum()) < MIN_FRAUD_COUNT:
+    folds = (rows["key"] >> 24).astype(np.int64) % FOLD_COUNT
+    is_balanced = np.bincount(2 * folds + labels, minlength=2 * FOLD_COUNT).all()
+    if not is_balanced or min(labels.sum(), (~labels).sum()) < MIN_FRAUD_COUNT:
         return None
     weights, indexes = _limit_clusters(sample, merchant_field), rows["indexes"]
     counts = np.bincount(indexes[:, merchant_field], weights * ~labels, len(parameters))
@@ -235,8 +212,7 @@ def fit_trees(
     groupings = [periods, *bins[:, -MERCHANT_FEATURE_COUNT:].T // 4]
     offsets -= np.log(weights @ np.exp(offsets) / (weights @ labels))
     offsets = _fit_offsets(offsets, groupings, labels, weights)
-    folds, parts = (rows["key"] >> 24) % FOLD_COUNT, []
-    held_logits = offsets.copy()
+    held_logits, parts = offsets.copy(), []
     for is_held in (folds == fold for fold in range(FOLD_COUNT)):
         parts.append((yield from boost_trees(bins, labels, weights, offsets, is_held)))
         held_logits[is_held] = add_trees(bins[is_held], parts[-1], offsets[is_held])
@@ -249,7 +225,7 @@ def fit_trees(
     is_required = np.isnan(rows["values"]).mean(0) < MIN_MISSING_SHARE
     return Fit(
         table.layout,
-        compute_median(day_counts) / 2 if has_cards else None,
+        float(np.sort(day_counts)[len(rows) // 2]) / 2 if has_cards else None,
         round(sample.weights.sum()),
         round(sample.weights[labels].sum()),
         *(x.tobytes() for x in (known_keys, ratios, shares, edges, trees, *probes, is_required)),
