@@ -112,6 +112,11 @@ def test_history_and_two_field_reports_across_a_crash_and_a_restore(tmp_path, ta
     assert not any(b"tok_0" in path.read_bytes() for path in Path(member.data_directory).iterdir())
 
 
+def test_learner_without_a_key_loads_no_cipher():
+    program = "import sys, meshwell.node.daemon; print('cryptography' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "False\n"
+
+
 def test_infer_proposes_the_card_and_local_columns(tmp_path, table):
     table.assign(gender=np.where(table.index % 2, "F", "M")).to_csv(
         tmp_path / "rows.csv", index=False

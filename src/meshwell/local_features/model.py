@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Generator, Iterator
 from functools import partial
-from hashlib import blake2b
 from itertools import islice
 
 import msgspec
@@ -13,7 +12,14 @@ from meshwell.features import FeatureSpec, LabelCode, PackedBatch
 from meshwell.features.local_columns import LocalColumns
 from meshwell.local_features.history import HISTORY_DTYPE, CardHistory, CardIndex, select_history
 from meshwell.local_features.labels import STATEMENT_DTYPE, LabelTable
-from meshwell.local_features.rows import DAY_S, Layout, LocalRows, create_rows, has_local_values
+from meshwell.local_features.rows import (
+    DAY_S,
+    Layout,
+    LocalRows,
+    compute_keyed_hashes,
+    create_rows,
+    has_local_values,
+)
 from meshwell.local_features.store import LocalRowStore, StoreStates
 from meshwell.local_features.training import FeatureTable, Fit, Sampler, fit_trees
 from meshwell.local_features.trees import TREE_DTYPE
@@ -77,7 +83,7 @@ class LocalFeatureModel:
         create_segment_id: Callable[[], int],
     ) -> None:
         self._key, self._horizon_day_count = key, max(horizon_day_count, INDEXED_DAY_COUNT)
-        key_digest = blake2b(key=key, digest_size=8).digest()
+        key_digest = key and compute_keyed_hashes(np.zeros(1, np.uint64), key).tobytes()
         self._layout = Layout(key_digest, columns[1:], len(spec.field_sizes))
         self._table, self._labels = FeatureTable(spec, self._layout), LabelTable(state.statements)
         self._store = LocalRowStore(state.stores, directory, create_segment_id)

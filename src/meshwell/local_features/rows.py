@@ -4,9 +4,6 @@ from collections.abc import Iterator
 
 import msgspec
 import numpy as np
-from cryptography.hazmat.primitives.ciphers import Cipher
-from cryptography.hazmat.primitives.ciphers.algorithms import AES
-from cryptography.hazmat.primitives.ciphers.modes import ECB
 
 from meshwell.arrays import BoolArray
 from meshwell.features import PackedBatch
@@ -53,8 +50,11 @@ class LocalRows(msgspec.Struct, frozen=True, array_like=True):
 
 def compute_keyed_hashes(codes: Codes, key: bytes) -> Codes:
     """Return half of the AES encryption of each code as its own block: a pseudorandom function."""
+    # Only a learner with a key imports these 6 MB, when it computes its `key_digest`.
+    from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
     blocks = np.stack([codes, np.zeros_like(codes)], 1).astype("<u8")
-    data = Cipher(AES(key), ECB()).encryptor().update(blocks.tobytes())
+    data = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update(blocks.tobytes())
     return np.frombuffer(data, "<u8")[::2]
 
 
