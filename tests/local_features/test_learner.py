@@ -240,6 +240,26 @@ def test_no_segment_is_removed_while_a_fit_reads_it(member, monkeypatch):
     assert not all(directory.get_path(item.segment_id).exists() for item in old_segments)
 
 
+def test_rows_of_a_card_whose_ids_give_one_key_both_count(member):
+    ids_by_bits = {}
+    first_id, second_id = next(
+        (other, number)
+        for number in range(10**6, 2 * 10**6)
+        if (other := ids_by_bits.setdefault(compute_id_hash(str(number)) >> 40, number)) != number
+    )
+    rows = select_rows(create_history()[1], np.zeros(2, int))
+    rows |= {"transaction_id": np.array([first_id, second_id]), "card_id": np.array([1, 1])}
+    rows["event_time"] += [0, 60]
+    row_count = member.model.get_status().history_row_count
+    for _ in range(2):
+        member.send_rows(rows)
+    member.write_checkpoint()
+    member.restart_learner()
+    assert member.model.get_status().history_row_count == row_count + 2
+    member.score_rows(rows)
+    assert member.model.get_status().new_card_score_count == 1
+
+
 def test_rows_and_reports_expire(member):
     member.model.advance_time(GENESIS_TIME_S + 250 * DAY_S)
     member.send_reports(select_rows(create_history()[0], slice(2_000)))
@@ -407,8 +427,6 @@ def test_ten_times_the_cards_need_at_most_ten_times_the_memory(tmp_path, monkeyp
             [tracemalloc.Filter(True, "*/local_features/*")]
         )
         tracemalloc.stop()
-        assert member.model.get_status().history_row_count == pytest.approx(
-            len(columns["hour"]), 1e-3
-        )
+        assert member.model.get_status().history_row_count == len(columns["hour"])
         byte_counts.append(sum(trace.size for trace in traces.traces) / len(columns["hour"]))
     assert byte_counts[1] <= byte_counts[0] < 40  # per row, of which each card has equally many

@@ -16,8 +16,9 @@ from meshwell.native import _local_features
 from meshwell.storage.transaction_segments import Rows
 
 HISTORY_DAY_COUNT = 30
+# `tag` has more bits of the id, which tell apart two rows with one key.
 HISTORY_DTYPE = np.dtype(
-    [("key", "<u8"), ("time_s", "<f8"), ("amount", "<f4"), ("merchant", "<u2")]
+    [("key", "<u8"), ("time_s", "<f8"), ("amount", "<f4"), ("merchant", "<u2"), ("tag", "<u2")]
 )
 # Of the card's latest 256 rows. "usual" is from 30 days to 24 hours earlier, so that a burst
 # cannot change it. Amounts are those above 0.
@@ -27,7 +28,7 @@ HISTORY_FEATURES = (
     *("amount_over_usual_max", "amount_deviations", "merchant_count_24h", "usual_merchant_count"),
 )
 FRAUD_WINDOWS_S = 14 * DAY_S, 30 * DAY_S
-MAX_INDEXED_ROW_COUNT = 50_000_000  # 1.1 GB. Further cards are scored without local features.
+MAX_INDEXED_ROW_COUNT = 50_000_000  # 1.2 GB. Further cards are scored without local features.
 MAX_SCORED_ROW_COUNT, MAX_SCORED_CARD_ROW_COUNT = 1_000_000, 512
 
 
@@ -35,12 +36,12 @@ def select_history(rows: Rows, merchant_field: int) -> Rows:
     history = np.empty(len(rows), HISTORY_DTYPE)
     for name in "key", "time_s", "amount":
         history[name] = rows[name]
-    history["merchant"] = rows["indexes"][:, merchant_field]
+    history["merchant"], history["tag"] = rows["indexes"][:, merchant_field], rows["id"] % 2**16
     return history
 
 
 def compute_history(queries: Rows, history: Rows) -> Float32Array:
-    """Return the HISTORY_FEATURES of `queries`. `history` has each key once, in any order."""
+    """Return the HISTORY_FEATURES of `queries`. `history` has each row once, in any order."""
     features = np.empty((len(queries), len(HISTORY_FEATURES)), np.float32)
     order = np.lexsort((history["key"], history["time_s"], history["key"] >> 24))
     _local_features.compute_history(queries, history.take(order), CARD_MASK, features)
@@ -147,7 +148,8 @@ class CardHistory:
         parts = [scored[scored["time_s"] > self.newest_time_s].tobytes()]
         parts += (index.get_rows(cards).tobytes() for index in self.indexes)
         rows = np.frombuffer(b"".join(parts), HISTORY_DTYPE)[::-1]
-        rows = rows.take(np.unique(rows["key"], return_index=True)[1])  # the last copy of each
+        identities = rows["key"] ^ rows["tag"].astype(np.uint64) << 48
+        rows = rows.take(np.unique(identities, return_index=True)[1])  # the last copy of each
         is_recent = rows["time_s"] > times_s.min() - HISTORY_DAY_COUNT * DAY_S
         features = compute_history(queries, rows.compress(is_recent))
         days = self._scored.days.union(*(index.days for index in self.indexes))

@@ -9,7 +9,7 @@ typedef struct __attribute__((packed)) { /* HISTORY_DTYPE */
     uint64_t key;
     double time_s;
     float amount;
-    uint16_t merchant;
+    uint16_t merchant, tag;
 } Row;
 
 typedef struct { double count, merchant_count, amount_count, sum, square_sum, max; } Window;
@@ -19,7 +19,7 @@ static void compute_row(const Row *row, const Row *first, const Row *end, float 
     double hour_count = 0, week_max = NAN, gap_s = NAN, previous_amount = NAN;
     for (const Row *other = Py_MAX(first, end - MAX_HISTORY_ROW_COUNT); other < end; other++) {
         double age_s = row->time_s - other->time_s, amount = other->amount;
-        if (age_s >= HISTORY_S || other->key == row->key) continue;
+        if (age_s >= HISTORY_S || (other->key == row->key && other->tag == row->tag)) continue;
         gap_s = age_s, previous_amount = amount;
         Window *window = age_s < DAY_S ? &day : &usual;
         window->count++, window->merchant_count += other->merchant == row->merchant, hour_count += age_s < HOUR_S;

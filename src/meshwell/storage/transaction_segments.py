@@ -37,11 +37,16 @@ def create_transaction_dtype(field_count: int) -> np.dtype[np.void]:
 
 
 def sort_rows(rows: Rows) -> Rows:
-    """Sort by key, and keep each key's last row among those with its largest day."""
+    """Sort by key, and keep each key's last row among those with its largest day.
+
+    Rows of a type with an `id` are copies only if that is equal too.
+    """
     keys = rows["key"].copy()
     keys = keys.take(order := keys.argsort())
     if not (is_last := np.append(keys[1:] != keys[:-1], True)[: len(keys)]).all():
-        order = np.lexsort((rows["day"], rows["key"]))[is_last]
+        ids = rows["id" if "id" in (rows.dtype.names or ()) else "key"]
+        ids = ids.take(order := np.lexsort((rows["day"], ids, rows["key"])))
+        order = order[is_last | np.append(ids[1:] != ids[:-1], True)]
     return rows.take(order)
 
 
