@@ -50,7 +50,7 @@ Weekly files whose reports have their own times needed no spread, and now wait t
 
 ## The cost with default settings
 
-The fixes lower the gain share of `meshwell study production`, whose reports were already spread over a day. This regression is open.
+The fixes lower the gain share of `meshwell study production`, whose reports were already spread over a day. The [next section](#averaging-only-when-pulses-are-measured) removes that cost.
 Figures are single simulations of the first row's snapshot. Those in parentheses are for one member's weights at a fixed scale of 0.8, which separates training from the scale.
 
 | Seed | 0 | 1 | 2 |
@@ -78,7 +78,29 @@ The first two rows suggest that any change of the noise moves a run by about 0.0
   the weights of seeds 1 and 2 still gain 4% and 3% less.
 
 Neither was reverted: the least slope keeps fast drift above the declared rate, and the averaging prevents gain shares of -1 with reports in office hours.
-An untested remedy is to average only when the reports do arrive in pulses, which the intercept's short windows can measure.
+
+## Averaging only when pulses are measured
+
+Figures are from the [larger surrogate](quick-reports.md#method), with all reports, on seeds 0 and 1. Pairs are 100 members, and ten small ones. Office hours are eight hours on five days, without a share delay.
+
+| Rule | Even reports | None at weekends | Office hours |
+| --- | --- | --- | --- |
+| Always averaging | 0.72; 0.51 | 0.67; 0.48 | 0.57; 0.47 |
+| Never, as in 0.5.0 | 0.78; 0.54 | 0.75; 0.51 | 0.40; -1.19 |
+| Never, with a lower bound on the intercept and no resets | | | -12; -0.70 |
+| A slow intercept with short windows | 0.76 | -8.7 | -124 |
+| Always, over half the time | 0.75; 0.53 | 0.72; 0.48 | 0.13; 0.44 |
+| Always, but with the intercept's own short windows | 0.50 for the small ones | 0.70; 0.47 | 0.66; 0.57 |
+| That, only while pulses are measured (chosen) | 0.77; 0.55 | 0.73; 0.56 | 0.66; 0.58 |
+
+Wrong guess: that the intercept's windows must be long too. They straddle the weights' windows, and so mismeasure the common error. With short ones, a pulse of an hour passes its test at 48 cycles a day, but not at 24.
+
+The measure is the mean square of the reports' ratio to their long-run rate, above a threshold. With a threshold of 1, as in the table, working days triggered it half of the time, which cost 0.036 once slow reports were cut. With 1.6 they do not, and a small alliance's
+office hours, which its intercept's windows blur, trigger it most of the time. Members must agree on it to close the same windows, so the shared state has one more column. The rising reports of a new alliance count as a pulse for about three weeks.
+
+A design without pulses was not found. A day's spread for every feed would have to depend on a report's age, and so on a second time, and would leave the weekends.
+
+In the simulator, `meshwell study production` has 0.469 on seed 0, with a share delay of one day. The median member alone has 0.416.
 
 ## A quick restart made overdue reports late
 
