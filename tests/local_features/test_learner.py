@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from meshwell.core import WriteQueue, copy_rows
 from meshwell.features import BENCHMARK_FEATURES, RowEncoder, RowKind
+from meshwell.features.batch import RESEND_PRODUCER_PREFIX
 from meshwell.features.local_columns import list_local_columns
 from meshwell.local_features import history, model, training
 from meshwell.native._encoder import compute_id_hash
@@ -67,11 +68,11 @@ class Member:
         body = json.dumps({name: values.tolist() for name, values in columns.items()}).encode()
         return finish_steps(self._encoder.encode_body(body, "application/json", kind))
 
-    def send_rows(self, columns, kind=RowKind.TRANSACTIONS):
+    def send_rows(self, columns, kind=RowKind.TRANSACTIONS, producer_id="producer"):
         for start in range(0, len(columns["transaction_id"]), 5_000):
             omitted = ["is_fraud"] * (kind != RowKind.LABELLED)
             part = select_rows(columns, slice(start, start + 5_000), omitted)
-            self.network.send_rows(self.encode_rows(part, kind))
+            self.network.send_rows(self.encode_rows(part, kind), producer_id)
 
     def send_reports(self, columns, is_retracted=False):
         is_fraud = columns["is_fraud"] > 0
@@ -228,7 +229,7 @@ def test_no_segment_is_removed_while_a_fit_reads_it(member, monkeypatch):
     fit_task = member.model.create_refit_task(lambda: np.zeros(SPEC.parameter_count, "f4"), 2e9)
     old_segments = member.model.create_checkpoint()[0].list_segments()
     monkeypatch.setattr(transaction_store, "FAN_IN", 2)
-    member.send_rows(select_rows(earlier, slice(5_000)))
+    member.send_rows(select_rows(earlier, slice(5_000)), producer_id=f"{RESEND_PRODUCER_PREFIX}1")
     member.write_checkpoint()
     assert not set(old_segments) <= set(member.model.create_checkpoint()[0].list_segments())
     fit_task()()
@@ -363,15 +364,30 @@ def test_retractions_remove_the_trees(member):
     assert not member.model.has_trees
 
 
-def test_label_feed_without_a_local_column_does_not_predict_fraud(tmp_path, member):
+@pytest.mark.parametrize("kind", [RowKind.LABELLED, RowKind.TRANSACTIONS])
+@pytest.mark.parametrize("has_only_frauds", [False, True])
+def test_copies_with_other_values_change_no_term(tmp_path, member, kind, has_only_frauds):
     other, (earlier, later) = Member(tmp_path / "other"), create_history()
-    other.send_rows(earlier)
-    other.send_rows(
-        select_rows(earlier, earlier["is_fraud"] > 0, ["device_score"]), RowKind.LABELLED
-    )
-    other.network.run_rounds(30)
-    assert other.model.get_status().fitted_fraud_count == earlier["is_fraud"].sum()
-    assert np.isnan(other.score_rows(later, ["device_score"])).all()
+    copies = select_rows(earlier, earlier["is_fraud"] >= has_only_frauds, ["device_score", "mcc"])
+    copies |= {"event_time": copies["event_time"] // DAY_S * DAY_S, "amount": 2 * copies["amount"]}
+    for item, rows in (member, earlier), (other, copies):
+        if item is other:
+            item.send_rows(earlier)
+        item.send_rows(rows, kind)
+        item.send_reports(earlier)
+        item.model.update_model(np.zeros(SPEC.parameter_count, np.float32))
+    np.testing.assert_array_equal(member.score_rows(later), other.score_rows(later))
+
+
+def test_declared_resend_replaces_the_local_values_but_not_the_times(tmp_path):
+    (earlier, later), members = create_history(), [Member(tmp_path / x) for x in "ab"]
+    members[0].send_rows(earlier, RowKind.LABELLED)
+    members[1].send_rows(earlier | {"device_score": 0 * earlier["device_score"]})
+    copies = earlier | {"event_time": earlier["event_time"] - 600}
+    members[1].send_rows(copies, RowKind.LABELLED, f"{RESEND_PRODUCER_PREFIX}1")
+    for member in members:
+        member.model.update_model(np.zeros(SPEC.parameter_count, np.float32))
+    np.testing.assert_array_equal(*(member.score_rows(later) for member in members))
 
 
 def test_corrected_labels_count(tmp_path):

@@ -13,6 +13,7 @@ import pytest
 
 from meshwell.client import Scorer
 from meshwell.features import BENCHMARK_FEATURES
+from meshwell.features.batch import RESEND_PRODUCER_PREFIX
 from meshwell.importer import ReadOptions
 from meshwell_testbed.backtest.clock import create_clock
 from meshwell_testbed.backtest.figures import compute_ranking_quality
@@ -78,7 +79,9 @@ def test_history_and_two_field_reports_across_a_crash_and_a_restore(tmp_path, ta
         start_learners([0, 1])
         ingest = "ingest", tmp_path / "transactions.csv", "--kind", "transactions", "--local-only"
         assert "--column card_id='card_token'" in run_member_command(*ingest)
-        run_member_command(*ingest, "--column", "card_id=card_token")  # The resend adds the cards.
+        ingest += "--column", "card_id=card_token"
+        assert f"--producer-id {RESEND_PRODUCER_PREFIX}NAME" in run_member_command(*ingest)
+        run_member_command(*ingest, "--producer-id", f"{RESEND_PRODUCER_PREFIX}1")
         cluster.kill([0])
         start_learners([0])
         ingest_reports("first", len(reports[::2]))

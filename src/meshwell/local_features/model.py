@@ -37,7 +37,6 @@ MAX_FIT_TIME_SHARE = 0.1  # while rows keep arriving
 STEPS_PER_TASK = 16  # so that a fit delays no refit of the local model
 RECENT_SCORE_COUNT = 20_000
 ROWS_PER_STEP = 100  # of a request for scores; a few milliseconds
-RELABELLED_CODES = LabelCode.FRAUD_REPORT, LabelCode.RETRACTION
 FitSteps = Iterator[Callable[[], None] | None]  # The last one applies the fit.
 
 
@@ -138,7 +137,11 @@ class LocalFeatureModel:
         labels: bytes,
         arrival_s: float,
     ) -> None:
-        """`batch` has the rows of `local` from `start` on, and `labels` their training labels."""
+        """`batch` has the rows of `local` from `start` on, with their stored features and times.
+
+        A row whose entry in `labels` differs from its own is a copy, which only states a label. The
+        first row stands: the values of copies could predict which rows get one.
+        """
         is_reports = batch.row_count and batch.labels[0] >= LabelCode.FRAUD_REPORT
         if not (local or self._store.stores or (is_reports and self._key)):
             return
@@ -147,10 +150,12 @@ class LocalFeatureModel:
             rows = np.frombuffer(local.data, local.layout.create_dtype())[start:][: batch.row_count]
             rows, ids = rows.copy(), encoded.id_hashes
             rows["id"] = encoded.id_hashes = np.where(ids, ids, rows["id"])
-            # A copy that changes a label keeps the stored values, or its own would predict fraud.
-            is_relabelled = np.isin(np.frombuffer(labels, np.uint8), RELABELLED_CODES)
-            rows = rows[has_local_values(rows) & ~is_relabelled]
-            self._store.add_rows(local.layout, rows)
+            rows["indexes"], is_timed = encoded.indexes, encoded.transaction_times <= arrival_s
+            rows["time_s"][is_timed] = encoded.transaction_times[is_timed]
+            is_new = np.frombuffer(labels, np.uint8) == encoded.labels
+            rows = rows[has_local_values(rows) & is_new & (encoded.labels < LabelCode.FRAUD_REPORT)]
+            if len(rows):
+                self._store.add_rows(local.layout, rows)
             self._change_counts[0] += len(rows)
             if local.layout.key_digest == self._layout.key_digest:
                 history = select_history(rows[rows["has_card"]], merchant_field)

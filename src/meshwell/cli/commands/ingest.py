@@ -15,7 +15,7 @@ from meshwell.cli.options import FILE_PATH, check_output_path
 from meshwell.cli.read_options import add_read_options, input_argument, kind_option
 from meshwell.client import Client
 from meshwell.features import ID_COLUMN, RowKind
-from meshwell.features.batch import IMPORTER_PRODUCER_ID
+from meshwell.features.batch import IMPORTER_PRODUCER_ID, RESEND_PRODUCER_PREFIX
 from meshwell.importer import ReadOptions, open_file_reader
 from meshwell.importer.history import HISTORY_FILE_NAME, open_history
 from meshwell.importer.ingest import FileIngest
@@ -119,6 +119,13 @@ def command(
         click.echo(f"The rejected rows are in {rejects_path}.")
     for note in reader.table.notes:
         click.echo(note)
+    has_local_values = reader.column_indexes.keys() & dict(read_options.local_columns)
+    is_resent = (producer_id or "").startswith(RESEND_PRODUCER_PREFIX)
+    if summary.duplicate_row_count and has_local_values and not is_resent:
+        click.echo(
+            "Rows that were already ingested keep their first card_id and local columns. To add or "
+            f"replace those, resend whole periods with --producer-id {RESEND_PRODUCER_PREFIX}NAME."
+        )
     if summary.unmatched_row_count:
         click.echo(summary.describe_unmatched())
     click.echo(summary.describe_sharing(reader, local_only, unfence))
