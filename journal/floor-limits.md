@@ -41,6 +41,8 @@ lasts. The floor at every instant and the aim for gain share thus exclude each o
 That argument covers only the time until the sums could show the change. In the traces, several small fields had absorbed one flood, and kept it
 for 30 to 70 cycles after its end. A filter with covariances between fields would recover sooner.
 
+[One cause of long failures](campaign-ends.md) was found later.
+
 ## Failed attempts
 
 None of these lowered the number of runs below the floor beyond its noise, on 40 to 80 seeds: 10 to 30 times the intercept's fixed share of a row's

@@ -31,8 +31,8 @@ From a coupling of 1.5 over the age, each length is planned for a whole window, 
 Real processes then reached 0.51 in one run. A popular value of a grouped field can still wait for up to 128 cycles, unless it raises an alarm. After an idle start, the age rises up to three times as fast as the clock, so a length
 can still be skipped, but not the first. The test is `test_every_parameter_without_alarms_closes_a_window_soon_after_the_first_rows`.
 
-The shorter windows exposed a second fault: while no rows arrive, the total exposure is that of noise, and a window of 32 times the intercept's length mistook it for rows. Relative
-exposures are now not measured while the alliance is idle.
+The shorter windows exposed a second fault: while no rows arrive, the total exposure is that of noise, and a window of up to 64 times the intercept's length mistook it for rows. The threshold for known rows is now 16 deviations instead of 5 while the alliance is idle. One threshold of 6.5 for both was too low, and 8 failed a test of report pulses, whose limit is missed on one to four of eight seeds at any of those values.
+A first fix measured no relative exposure while the intercept showed no rows. But neighbors limit a busy member's sums until they look idle, and a backlog's gain share fell from 0.30 to 0.11 (one seed).
 
 ## Wrong guess
 
