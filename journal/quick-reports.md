@@ -34,6 +34,8 @@ is noise, and a level that follows the fraud rate weeks late: the mean score was
 | Snapshot | 0.674 | 0.670 | 0.636 |
 | The median member's local model alone | 0.502 | 0.492 | 0.541 |
 
+With eight members, 15,000 rounds and ten times the fraud rate, which stands for a larger alliance, the real learners reached 0.798 on seed 14, and 0.758 without the cuts. The median member alone had 0.527.
+
 ## The share delay
 
 Five days let a nightly file skip a long weekend. One day suffices if overdue reports get [later instants](later-instants.md), which for them now last a week. That has a price: after a crash, a pause

@@ -98,6 +98,9 @@ Wrong guess: that the intercept's windows must be long too. They straddle the we
 The measure is the mean square of the reports' ratio to their long-run rate, above a threshold. With a threshold of 1, as in the table, working days triggered it half of the time, which cost 0.036 once slow reports were cut. With 1.6 they do not, and a small alliance's
 office hours, which its intercept's windows blur, trigger it most of the time. Members must agree on it to close the same windows, so the shared state has one more column. The rising reports of a new alliance count as a pulse for about three weeks.
 
+Reports in 16 hours of each day have the ratio of working days, and are not averaged. In the test's stream, the level's error is then 0.24 logits instead of 0.05, and the weights' 0.21 instead of 0.12
+(eight seeds; an expected failure). Only the period tells the two apart, which would take a second mean in the shared state.
+
 A design without pulses was not found. A day's spread for every feed would have to depend on a report's age, and so on a second time, and would leave the weekends.
 
 In the simulator, `meshwell study production` has 0.469 on seed 0, with a share delay of one day. The median member alone has 0.416.
