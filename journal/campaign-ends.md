@@ -32,6 +32,8 @@ The merchant's weight on three seeds, from about 4.5. The test is `tests/learnin
 **So the fixes do not lower that count.** Ten of the twelve runs are at most 0.11 below. On seed 3079 the pooled model gains almost nothing, so its shares are in the thousands.
 The fixes matter where a campaign has most of the frauds: on two tuning seeds, the lowest shares rose from -0.72 and -0.35 to above -0.02.
 
+With reports after 20 s, 15 of the 80 runs are below, seven of them by over 0.2.
+
 With 600 members, the surrogate's gain share is unchanged, at 0.932 over four streams.
 
 ## Not kept

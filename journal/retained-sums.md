@@ -55,7 +55,9 @@ a new campaign `1 - r²` times as much in its first window. The filter was left 
 python surrogate.py STREAMS/* -- PATCH=field_factors,RETENTION=0.5,MAX_RETAINED_STEP=9,MC=1.5,MS=1.5,MINC=5,CAMPAIGN_COUPLING=45,MAX_GROUPED_COUPLING=13,MAX_CLOSING_COUNT=700
 ```
 
-It needs a new proof, because a row is now in one release per parameter, and a stored window's hold must cover what remains of it. The audits must also look for a canary in several windows.
+On seed 0, that command gives 0.955 against 0.947.
+
+It needs a new proof, because the present one has a row in one release per parameter, and a stored window's hold must cover what remains of it. The audits must also look for a canary in several windows.
 
 ## Wrong guesses
 
