@@ -36,6 +36,9 @@ is noise, and a level that follows the fraud rate weeks late: the mean score was
 
 With eight members, 15,000 rounds and ten times the fraud rate, which stands for a larger alliance, the real learners reached 0.798 on seed 14, and 0.758 without the cuts. The median member alone had 0.527.
 
+**The floor is still missed** on the workload `family`, whose horizon turns the cuts off. With reports after 20 s, on seeds 3000 to 3079 of `experiments/common-errors/surrogate.py` at `edbf7de`, 16 runs were over 0.02 below
+the declared rate. With the delay declared as half and as double, they were 17 and 15. With the right delay, the lowest were -2.8 and -1,465. The latter's final gain share is about 170, so its unit, the pooled gain, is probably near 0.
+
 ## The share delay
 
 Five days let a nightly file skip a long weekend. One day suffices if overdue reports get [later instants](later-instants.md), which for them now last a week. That has a price: after a crash, a pause
