@@ -170,7 +170,7 @@ def test_term_is_equal_before_and_after_ingest_and_in_any_batches(member, monkey
     np.testing.assert_array_equal(member.score_rows(later, ["transaction_id"]), before)
 
 
-def test_scored_burst_counts_until_the_feed_has_passed_it(member, monkeypatch):
+def test_scored_burst_counts_until_its_cards_feed_has_passed_it(member, monkeypatch):
     later = create_history()[1]
     monkeypatch.setattr(model, "BULK_INTERVAL_S", np.inf)
     burst = select_rows(later, np.zeros(8, int), ["transaction_id"])
@@ -181,8 +181,26 @@ def test_scored_burst_counts_until_the_feed_has_passed_it(member, monkeypatch):
     member.write_checkpoint()
     member.restart_learner()
     assert member.score_rows(last) == [after_burst]
-    member.send_rows(select_rows(later, slice(-1, None)))
-    assert member.score_rows(last) == [alone]
+    member.send_rows(select_rows(later, later["card_id"] != later["card_id"][0]))
+    assert member.score_rows(last)[0] == pytest.approx(after_burst, abs=0.2)
+    member.send_rows(
+        select_rows(later, slice(-1, None))
+        | {"card_id": last["card_id"], "transaction_id": np.array([10**9])}
+    )
+    assert member.score_rows(last)[0] == pytest.approx(alone, abs=0.2)
+
+
+def test_scored_row_without_an_id_and_its_earlier_copy_count_once(tmp_path, member):
+    other, (earlier, later) = Member(tmp_path / "other"), create_history()
+    other.load_history(earlier)
+    rows = select_rows(later, np.unique(later["card_id"], return_index=True)[1])
+    other.score_rows(rows | {"event_time": rows["event_time"] + 2}, ["transaction_id"])
+    for item in member, other:
+        item.send_rows(rows)
+    rows["event_time"] = rows["event_time"] + 7_200
+    np.testing.assert_array_equal(
+        *(x.score_rows(rows, ["transaction_id"]) for x in (member, other))
+    )
 
 
 @pytest.mark.parametrize("fault", ["crash", "restore", "damage"])

@@ -30,6 +30,8 @@ HISTORY_FEATURES = (
 FRAUD_WINDOWS_S = 14 * DAY_S, 30 * DAY_S
 MAX_INDEXED_ROW_COUNT = 50_000_000  # 1.2 GB. Further cards are scored without local features.
 MAX_SCORED_ROW_COUNT, MAX_SCORED_CARD_ROW_COUNT = 1_000_000, 512
+MAX_FEED_LAG_S = 10 * DAY_S  # A scored row this far behind the newest ingested one expires.
+MAX_COPY_LEAD_S = 3_600  # of a scored row's time over that of its ingested copy
 
 
 def select_history(rows: Rows, merchant_field: int) -> Rows:
@@ -102,8 +104,19 @@ class CardIndex:
         return np.frombuffer(b"".join([self.cards.get(card, b"") for card in cards]), HISTORY_DTYPE)
 
 
+def select_pending_rows(scored: Rows, ingested: Rows) -> Rows:
+    """Return the scored rows that are after their card's last ingested row, and no copy of it."""
+    rows = ingested[ingested["time_s"] >= scored["time_s"].min(initial=np.inf) - MAX_COPY_LEAD_S]
+    if not len(rows):
+        return scored
+    rows = rows.take(np.lexsort((rows["time_s"], rows["key"] >> 24)))
+    last = rows.take((rows["key"] >> 24).searchsorted(scored["key"] >> 24, "right") - 1)
+    end_s = last["time_s"] + MAX_COPY_LEAD_S * (last["amount"] == scored["amount"])
+    return scored.compress((last["key"] >> 24 != scored["key"] >> 24) | (scored["time_s"] > end_s))
+
+
 class CardHistory:
-    """What a score sees: the ingested rows, and the scored ones that are newer than all of those.
+    """What a score sees: the ingested rows, and the scored ones that their card's feed lacks.
 
     Without the latter, a nightly feed would hide today's burst. They never train a model.
     """
@@ -125,18 +138,25 @@ class CardHistory:
         newest_time_s = min(arrival_s, float(history["time_s"].max(initial=0)))
         self.newest_time_s = max(self.newest_time_s, newest_time_s)
         self.indexes[-1].add_rows(history)
+        if cards := self._scored.cards.keys() & (history["key"] >> 24).tolist():
+            scored = self._scored.get_rows(cards)
+            self._scored.row_count -= len(scored)
+            for card in cards:
+                del self._scored.cards[card]
+            self._scored.add_rows(select_pending_rows(scored, history))
 
     def add_scored_rows(self, history: Rows) -> bool:
         """Return False if no more fit, so that later scores would lack them."""
-        history = history[history["time_s"] > self.newest_time_s]
+        history = history[history["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
         if is_complete := not len(history) or self._scored.row_count < MAX_SCORED_ROW_COUNT:
             self._scored.add_rows(history, MAX_SCORED_CARD_ROW_COUNT)
         return is_complete
 
     def remove_scored_rows(self) -> Rows:
-        """Free the scored rows that the feed has passed, and return the others."""
+        """Free the scored rows that have expired, and return the others."""
         rows = np.frombuffer(b"".join(self._scored.cards.values()), HISTORY_DTYPE)
-        if 2 * len(rows := rows[rows["time_s"] > self.newest_time_s]) < self._scored.row_count:
+        rows = rows[rows["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
+        if 2 * len(rows) < self._scored.row_count:
             self._scored = CardIndex()
             self._scored.add_rows(rows)
         return rows
@@ -145,9 +165,10 @@ class CardHistory:
         """Return the results of `compute_history`, and of `count_covered_days` or -1 if unknown."""
         cards, times_s = set((queries["key"] >> 24).tolist()), queries["time_s"]
         scored, first = self._scored.get_rows(cards), self.indexes[0]
-        parts = [scored[scored["time_s"] > self.newest_time_s].tobytes()]
-        parts += (index.get_rows(cards).tobytes() for index in self.indexes)
-        rows = np.frombuffer(b"".join(parts), HISTORY_DTYPE)[::-1]
+        data = b"".join([index.get_rows(cards).tobytes() for index in self.indexes])
+        scored = scored[scored["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
+        scored = select_pending_rows(scored, np.frombuffer(data, HISTORY_DTYPE))
+        rows = np.frombuffer(scored.tobytes() + data, HISTORY_DTYPE)[::-1]
         identities = rows["key"] ^ rows["tag"].astype(np.uint64) << 48
         rows = rows.take(np.unique(identities, return_index=True)[1])  # the last copy of each
         is_recent = rows["time_s"] > times_s.min() - HISTORY_DAY_COUNT * DAY_S
