@@ -39,7 +39,7 @@ The settings hardly matter, so the ridge is 2. Logistic crosses were not measure
 ## What failed
 
 - **The level.** With 300 cards, the mean score fell to about half of the local model's: trees rate new frauds lower than their own. A constant from all rows that were
-  held out restored 0.74 to 0.80 of it. Taking the held-out logits for frauds and the ensemble's for other rows gives 0.85 to 0.97. With shuffled cards, whose history says nothing,
+  held out restored 0.74 to 0.79 of it. Taking the held-out logits for frauds and the ensemble's for other rows gives 0.85 to 0.97. With shuffled cards, whose history says nothing,
   the loss is 0.97 to 1.02 times that without trees, also under a trained snapshot.
 - **Letting the last copy stand.** It let a resend add `card_id`. But labels often come from another export. Skipping only the copies that change a label then gave frauds and
   legitimate rows different sources, and new legitimate rows scored 0.996. Replacing all copies fails likewise if only disputed rows are resent. Any rule that reads copies can

@@ -397,6 +397,21 @@ def test_copies_with_other_values_change_no_term(tmp_path, member, kind, has_onl
     np.testing.assert_array_equal(member.score_rows(later), other.score_rows(later))
 
 
+@pytest.mark.xfail(strict=True, reason="a labelled copy that arrives first keeps its own features")
+def test_frauds_from_another_export_may_precede_their_transactions(tmp_path):
+    (earlier, later), means = create_history(), []
+    frauds = select_rows(earlier, earlier["is_fraud"] > 0, ["entry_mode"])
+    feeds = [(earlier, RowKind.TRANSACTIONS), (frauds, RowKind.LABELLED)]
+    for step in 1, -1:
+        member = Member(tmp_path / str(step))
+        for rows, kind in feeds[::step]:
+            member.send_rows(rows, kind)
+        member.network.run_rounds(30)
+        scores = member.learner.score_rows(member.encode_rows(later, None).view_indexes(), False)
+        means.append(np.median(scores * np.exp(np.nan_to_num(member.score_rows(later)))))
+    assert means[1] == pytest.approx(means[0], rel=0.1)
+
+
 def test_declared_resend_replaces_the_local_values_but_not_the_times(tmp_path):
     (earlier, later), members = create_history(), [Member(tmp_path / x) for x in "ab"]
     members[0].send_rows(earlier, RowKind.LABELLED)
