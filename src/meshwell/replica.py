@@ -12,6 +12,7 @@ import time
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import uvloop
 
@@ -126,6 +127,8 @@ class Replica:
     def _update_model(self) -> None:
         """A model that cannot be saved still scores: it may be a pin that undoes a bad one."""
         request_time_s, snapshot = time.time(), self._client.get_local_model(self._max_age_s)
+        if self._state and not snapshot.round:  # a pin at a learner that has no round
+            snapshot = msgspec.structs.replace(snapshot, round=self._state[0].round)
         encoder = self._state and self._state[0].encoder
         if not encoder or encoder.spec.compute_hash() != snapshot.feature_spec_hash:
             encoder = RowEncoder(self._client.get_features(), unused_keys=self._unused_keys)

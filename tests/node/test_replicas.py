@@ -10,7 +10,9 @@ from click.testing import CliRunner
 from benchmarks.replicas import ReplicaProcess, run_scenario
 from meshwell.cli import root_command
 from meshwell.client import ApiError, Client, ClientError, Scorer
-from meshwell.config import ConfigError
+from meshwell.config import ConfigError, load_member_config
+from meshwell.core import LearnerSettings, LearnerStore
+from meshwell.storage import LocalFileSystem
 from meshwell_testbed.cluster.ports import PortReservation
 from tests.node.support import generate_rows, run_cluster
 from tests.waiting import wait_until
@@ -85,6 +87,36 @@ def test_replica_follows_pins_and_reports_its_age_across_outages(tmp_path, port)
         wait_until(
             lambda: replica.client.score(ROWS).model_id not in (pinned.model_id, first.model_id)
         )
+
+
+def test_replica_follows_a_pin_while_a_restored_learner_has_no_round(tmp_path, port):
+    path = tmp_path / "model.json"
+    with (
+        run_cluster(tmp_path / "cluster", 2) as cluster,
+        (member := cluster.members[0]).create_client() as learner,
+        ReplicaProcess(member, path, port, "--max-age=1") as replica,
+    ):
+        learner.put_batch("feed", 0, generate_rows(3_000), local_only=True)
+        pinned_id = learner.get_local_model(max_age_s=0).model_id
+        learner.put_batch("feed", 1, generate_rows(3_000, seed=1), local_only=True)
+        replica.start()
+        wait_until(lambda: Scorer(path).model_id != pinned_id)
+        cluster.kill()
+        config = load_member_config(member.config)
+        with contextlib.closing(LearnerStore(LocalFileSystem(), config.data_directory)) as store:
+            store.mark_restored(LearnerSettings.from_config(config), time.time())
+        cluster.start([0])
+        wait_until(lambda: is_answering(learner))
+        with pytest.raises(ApiError, match="503"):
+            learner.get_local_model()
+        learner.pin_model(pinned_id)
+        wait_until(lambda: Scorer(path).model_id == pinned_id)
+        assert replica.client.score(ROWS).model_id == pinned_id
+
+
+def is_answering(client):
+    with contextlib.suppress(ClientError):
+        return client.get_status()
 
 
 def test_plain_http_off_loopback_is_refused(tmp_path, port):

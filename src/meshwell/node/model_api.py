@@ -69,7 +69,10 @@ class ModelApi:
 
     def get_local_model(self, request: Request, respond: Responder) -> Job:
         """It has no noise, so it needs the score token, whose queries reveal it anyway."""
-        return self._send_model(request, respond, "local", self._learner.scoring_round)
+        round_number = self._learner.scoring_round
+        if round_number is None and self._models.pinned_id:
+            round_number = 0  # Replicas must follow a pin even while the learner has no round.
+        return self._send_model(request, respond, "local", round_number)
 
     def list_models(self, request: Request, respond: Responder) -> None:
         text = request.target.query.get("before_s")
