@@ -42,7 +42,7 @@ OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal
 
 @pytest.mark.parametrize(
     ("day_cycles", "pulse_hours"),
-    [pytest.param(24, 1, marks=OPEN_BUG), (48, 1), *product([24, 48], [6, 9, 12, 24])],
+    [pytest.param(24, 1, marks=OPEN_BUG), (48, 1), (48, 16), *product([24, 48], [6, 9, 12, 24])],
 )
 def test_pulses_harm_neither_the_weights_nor_the_level(day_cycles, pulse_hours):
     """The true logits have a deviation of 1.1, so each error may cost 5% of the gain."""
