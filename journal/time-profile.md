@@ -61,3 +61,7 @@ A learner has several threads, so its shares can overlap.
 3. Less code per round. A round costs 6.2 times the floor, and two thirds of it are outside the kernel and TLS. No single part dominates; [cycle-kernels.md](cycle-kernels.md) and [request-path.md](request-path.md) divide it further.
 
 Not run: 1,500 or 2,000 learners, since 1,300 already used 51 GB, and 5,000 on many machines.
+
+## Comparing designs at full size
+
+One run on a shared machine cannot separate two designs that differ by 0.005. The question for more machines: over three seeds, each on four hosts of 8 cores, how far are certified versions from the merge?
