@@ -50,6 +50,12 @@ def select_rows(columns, rows, omitted=()):
     return {name: values[rows] for name, values in columns.items() if name not in omitted}
 
 
+def assert_equal_terms(terms, expected):
+    assert not np.isnan(expected).any()
+    assert np.std(expected) > 0.1
+    np.testing.assert_array_equal(terms, expected)
+
+
 class Member:
     """Learner 0 of a network."""
 
@@ -152,7 +158,7 @@ def test_order_and_resends_change_no_term(tmp_path, member):
     other.send_rows(select_rows(earlier, order[:3_000]))
     for item in member, other:
         item.model.update_model(np.zeros(SPEC.parameter_count, np.float32))
-    np.testing.assert_array_equal(member.score_rows(later), other.score_rows(later))
+    assert_equal_terms(member.score_rows(later), other.score_rows(later))
 
 
 def test_term_is_equal_before_and_after_ingest_and_in_any_batches(member, monkeypatch):
@@ -163,11 +169,11 @@ def test_term_is_equal_before_and_after_ingest_and_in_any_batches(member, monkey
     ]
     before = np.concatenate([member.score_rows(part) for part in parts])
     assert not np.isnan(before).any()
-    np.testing.assert_array_equal(member.score_rows(later), before)
+    assert_equal_terms(member.score_rows(later), before)
     member.send_rows(select_rows(later, slice(None, 1_000)))
-    np.testing.assert_array_equal(member.score_rows(later), before)
+    assert_equal_terms(member.score_rows(later), before)
     member.send_rows(later)
-    np.testing.assert_array_equal(member.score_rows(later, ["transaction_id"]), before)
+    assert_equal_terms(member.score_rows(later, ["transaction_id"]), before)
 
 
 def test_scored_burst_counts_until_its_cards_feed_has_passed_it(member, monkeypatch):
@@ -198,9 +204,7 @@ def test_scored_row_without_an_id_and_its_earlier_copy_count_once(tmp_path, memb
     for item in member, other:
         item.send_rows(rows)
     rows["event_time"] = rows["event_time"] + 7_200
-    np.testing.assert_array_equal(
-        *(x.score_rows(rows, ["transaction_id"]) for x in (member, other))
-    )
+    assert_equal_terms(*(x.score_rows(rows, ["transaction_id"]) for x in (member, other)))
 
 
 @pytest.mark.parametrize("fault", ["crash", "restore", "damage"])
@@ -223,7 +227,7 @@ def test_history_survives(tmp_path, member, monkeypatch, fault):
         member.network.stores[0]._segments.get_path(segments[0].segment_id).unlink()
     member.restart_learner()
     member.network.run_rounds(10)
-    np.testing.assert_array_equal(member.score_rows(later), expected)
+    assert_equal_terms(member.score_rows(later), expected)
 
 
 def test_unreadable_history_at_a_start_gives_no_term_until_it_is_read(member, monkeypatch):
@@ -394,7 +398,7 @@ def test_copies_with_other_values_change_no_term(tmp_path, member, kind, has_onl
         item.send_rows(rows, kind)
         item.send_reports(earlier)
         item.model.update_model(np.zeros(SPEC.parameter_count, np.float32))
-    np.testing.assert_array_equal(member.score_rows(later), other.score_rows(later))
+    assert_equal_terms(member.score_rows(later), other.score_rows(later))
 
 
 @pytest.mark.xfail(strict=True, reason="a labelled copy that arrives first keeps its own features")
@@ -420,7 +424,16 @@ def test_declared_resend_replaces_the_local_values_but_not_the_times(tmp_path):
     members[1].send_rows(copies, RowKind.LABELLED, f"{RESEND_PRODUCER_PREFIX}1")
     for member in members:
         member.model.update_model(np.zeros(SPEC.parameter_count, np.float32))
-    np.testing.assert_array_equal(*(member.score_rows(later) for member in members))
+    assert_equal_terms(*(member.score_rows(later) for member in members))
+
+
+def test_labels_that_follow_their_transactions_count(tmp_path):
+    member, earlier = Member(tmp_path), create_history()[0]
+    member.send_rows(earlier)
+    frauds = select_rows(earlier, earlier["is_fraud"] > 0, ["device_score"])
+    member.send_rows(frauds, RowKind.LABELLED)
+    member.network.run_rounds(30)
+    assert member.model.get_status().fitted_fraud_count == earlier["is_fraud"].sum()
 
 
 def test_corrected_labels_count(tmp_path):
