@@ -21,7 +21,7 @@ Four details were not obvious.
 
 - **The series is added to the row's time, and is not a multiple of the delay.** Otherwise a changed delay would give a copy another series.
 - **The instant is selected once the batch is durable,** because the write is what an overload delays. So the log cannot hold it. It holds the ranges
-  that the process had passed on arrival. A replay selects the same instant, and the row survives a crash, unless that instant [passed during the write](#a-crash-after-a-slow-write).
+  that the process had passed on arrival. A replay selects the same instant, unless that instant [passed during the write](#a-crash-after-a-slow-write). At first the row thus survived a crash, which [leaked](#an-image-that-has-not-detected-its-gap).
 - **A pause ends those ranges,** although that makes a lagging producer's whole backlog late. [Keeping them](#ranges-from-before-a-pause) leaked.
 - **A quick clean restart keeps the ranges.** At first every restart made a lagging producer's backlog late. The checkpoint now has the ranges. In the ledger they
   would be unsafe, because a ledger can outlive the claims that justify them. Only a start after a clean stop reads them: rows decide when the other checkpoints
@@ -58,12 +58,7 @@ A stalled process and a resumed image have the same memory, disk and clocks. An 
 An unknown id is new in the first run and may be lost in the second, so only `late` is safe in both. A pause now counts like a crash, also during a warm-up.
 
 By the spacing of the series, a gap of 6 s already had an instant of every row that is up to 20 s late, so an overloaded host loses little more. A producer that is 10 minutes behind
-loses those 10 minutes instead of about two, as it did under 0.5.0. A batch that arrived before the pause keeps its ranges, because the original had it too. So does one that is read before the overdue round, which
-runs before a new connection can deliver one.
-
-**Open.** An image whose own clocks continue from where they stopped detects the gap only through its neighbors. A row that arrives before then keeps its later instant, so a lost id
-with an earlier time is shared again if that instant follows the gap: about 120 of 200 rows that were 110 s late, after a gap of 8 s. Dropping those rows at the jump needs a mark in the buffer and
-in a replay, which was not built. `test_memory_image_repeats_no_id_that_returns_before_it_detects_its_gap` has the strict `xfail`.
+loses those 10 minutes instead of about two, as it did under 0.5.0.
 
 The cost of a pause of 4 s, in seconds of a feed that became late (20 rows/s, two learners in one process, one run each):
 
@@ -74,6 +69,35 @@ The cost of a pause of 4 s, in seconds of a feed that became late (20 rows/s, tw
 
 A report still waits for its transaction's instant on arrival. The proof needs that only while a raised delay stops the transactions' watermark, so that a pause ends no range. It also keeps a backlog's frauds behind its transactions.
 Test: `test_resumed_memory_image_repeats_no_id_with_an_equal_or_earlier_time`.
+
+## An image that has not detected its gap
+
+An image whose own clocks continue from where they stopped detects the gap only through its neighbors. A row that arrived before then kept its later instant, so a lost id
+with an earlier time was shared again if that instant followed the gap: about 120 of 200 rows that were 110 s late, after a gap of 8 s. Release 0.5.0 called them late.
+The same held for a batch that was read before the overdue round of a pause.
+
+No design closes this and lets every such row survive a crash. In one run, a learner acknowledges a late row, crashes at once, and starts 8 s later. In another, an image of it is taken just before
+the row arrives, and the original runs for those 8 s and shares the id with a later time. The image is resumed, acknowledges the row, crashes, and starts at once with a repaired clock.
+The two starts have the same disk and the same clocks. A neighbor's summary may differ, but a dishonest one withholds it. The row is new in the first run and a repeat in the second.
+
+| Option | Verdict |
+| --- | --- |
+| No later instant while the learner is isolated | An image has open links for its first seconds, and a partition would make a lagging feed late. |
+| Drop the waiting rows at a clock jump | A restart before the detection replays them. |
+| A second buffer for these rows, discarded at a gap | Its segments' reads and writes may be in flight, and a replay needs the same decision. |
+| Keep a row if neighbors confirmed the clock after its arrival | It loses the least. It needs each row's arrival, and a durable list of the unconfirmed periods. A frame that waited in a socket's buffer confirms nothing. Not built. |
+| Check the first instant when the row enters (chosen) | The rule is that of a row without a later instant, so it needs no detection in time and no new record. |
+
+The label's spare bits hold the number of missed instants, from which the first is computed, so a buffered row has the same size.
+A crash, a pause, a clock jump or a long downtime now also skips the rows that wait for a later instant. They wait for an eighth of their lateness on average,
+and the same event already made the whole backlog late. Seconds of a feed that a pause of 4 s left unshared (20 rows/s, two learners in one process, one run each):
+
+| The producer's lag beyond the share delay | 0 | 20 | 60 |
+| --- | --- | --- | --- |
+| Without the check | 8.1 | 28.6 | 72.3 |
+| With it | 8.1 | 28.6 | 76.1 |
+
+Test: `test_memory_image_repeats_no_id_that_returns_before_it_detects_its_gap`.
 
 ## The density of the series
 

@@ -3,12 +3,22 @@
 import numpy as np
 import pytest
 
-from meshwell.core import BatchRequest, WriteQueue
+from meshwell.core import BatchRequest, Instant, WriteQueue
 from meshwell.features import LabelCode
 from meshwell.privacy import later_instants
 from meshwell.privacy.id_retention import LONG_RETENTION_S, SHORT_RETENTION_S
-from meshwell.privacy.later_instants import FIRST_STEP_S, GROWTH, MAX_LATENESS_S, select_instants
+from meshwell.privacy.later_instants import (
+    FIRST_STEP_S,
+    GROWTH,
+    MAX_LATENESS_S,
+    MAX_REPORT_LATENESS_S,
+    mark_labels,
+    select_instants,
+    unmark_rows,
+)
+from meshwell.privacy.row_buffer import create_row_dtype
 from tests.core.network import DELAY_S, Network
+from tests.core.test_absent_clocks import cut_links
 from tests.core.test_ledger_summaries import restore_disk
 from tests.core.test_outages import stop_learner
 from tests.core.test_sharing import get_status, list_shared_ids, skip_time
@@ -24,6 +34,15 @@ def create_old_rows(network, min_lateness_s, max_lateness_s, label=0):
 def wait_for_agreed_time(network):
     while not network.learners[0]._control._time.is_agreed:
         network.run_rounds(1)
+
+
+def restart_after_event(network, event):
+    if "checkpoint" in event:
+        network.learners[0].request_checkpoint()
+        network.execute_writes(0)
+    stop_learner(network) if "stop" in event else network.kill_learner(0)
+    network.run_rounds(25 * ("long" in event))
+    network.start_learner(0)
 
 
 def assert_shared_once(network):
@@ -45,6 +64,20 @@ def test_row_takes_the_first_instant_of_a_fixed_series_that_is_ahead(lateness_s)
         assert lateness_s > 600 or (later_instants_s == instants_s)[is_ahead].all()
     for instant_s in instants_s[: 20 * (lateness_s <= 600)]:  # whatever the rounding
         assert select_instants(times_s, ids, (0, instant_s)).min() > instant_s
+
+
+@pytest.mark.parametrize("codes", [(0, 1), (2,), (3, 5, 6)])
+def test_mark_restores_the_label_and_the_first_instant_at_any_lateness(codes):
+    ids, until_s = np.array(IDS, np.uint64), 1.8e9
+    times_s = until_s + 1 - np.geomspace(0.1, MAX_REPORT_LATENESS_S, len(IDS))
+    rows, labels = np.zeros(len(IDS), create_row_dtype(1)), np.resize(np.uint8(codes), len(IDS))
+    rows["id"], rows["time"] = ids, select_instants(times_s, ids, (0, until_s), is_report=True)
+    rows["label"] = list(mark_labels(labels.tobytes(), rows["time"] - times_s, ids))
+    for foreign_until_s in np.concatenate([times_s, times_s - 1e-4]):
+        is_kept = times_s > min(foreign_until_s, until_s)
+        kept_rows = unmark_rows(rows, codes[0], foreign_until_s)
+        assert kept_rows["id"].tolist() == ids[is_kept].tolist()
+        assert kept_rows["label"].tolist() == labels[is_kept].tolist()
 
 
 def test_only_rows_in_the_passed_range_get_an_instant():
@@ -93,29 +126,24 @@ def test_producer_that_is_ten_minutes_behind_shares_its_rows(tmp_path):
     assert list_shared_ids(network) == IDS
 
 
-@pytest.mark.parametrize("event", ["crash", "checkpoint and crash", "stop", "image"])
-def test_later_instants_survive_a_restart(tmp_path, event):
+@pytest.mark.parametrize("event", ["crash", "checkpoint and crash", "stop", "long stop", "image"])
+def test_later_instants_survive_only_a_quick_clean_restart(tmp_path, event):
     network = Network(tmp_path, 2)
     network.run_rounds(600)
-    network.send_rows(create_old_rows(network, 100, 110))
-    if "checkpoint" in event:
-        network.learners[0].request_checkpoint()
-        network.execute_writes(0)
+    assert network.send_rows(create_old_rows(network, 100, 110)) == (len(IDS), 0, 0, 0)
     if event == "image":
         image = network.copy_disk(0)
         network.run_rounds(100)
         network.replace_disk(0, image)
-    elif event == "stop":
-        stop_learner(network)
-        network.start_learner(0)
     else:
-        network.restart_learner(0)
+        restart_after_event(network, event)
     network.run_rounds(300)
     assert_shared_once(network)
-    assert len(network.shared_rows) > 0.5 * len(IDS)
-    assert event == "image" or len(network.shared_rows) + get_status(
-        network
-    ).skipped_row_count == len(IDS)
+    counts = len(network.shared_rows), get_status(network).skipped_row_count
+    if event == "image":
+        assert counts[0] > 0.5 * len(IDS)
+    else:
+        assert counts == ((len(IDS), 0) if event == "stop" else (0, len(IDS)))
 
 
 @pytest.mark.parametrize("is_shared_late", [False, True])
@@ -173,6 +201,36 @@ def test_resumed_memory_image_repeats_no_id_with_an_equal_or_earlier_time(
     assert image.send_rows(rows) == (0, len(IDS), 0, 0)
     image.run_rounds(200)
     assert not image.shared_rows
+
+
+@pytest.mark.parametrize("event", ["none", "crash", "checkpoint and crash", "stop"])
+@pytest.mark.parametrize("is_clock_resumed", [False, True])
+def test_memory_image_repeats_no_id_that_returns_before_it_detects_its_gap(
+    tmp_path, is_clock_resumed, event
+):
+    """With `is_clock_resumed`, the image's own clocks continue from the time of the image."""
+    original, image = networks = [Network(tmp_path / name, 5) for name in ("original", "image")]
+    for network in networks:
+        network.run_rounds(400)
+    original.send_rows(rows := create_old_rows(original, 10, 10))
+    original.run_rounds(40)
+    image.time_s, read_clock = original.time_s, image.read_clock
+
+    def read_resumed_clock(slot):
+        now, lag_s = read_clock(slot), 0 if slot else 8
+        return Instant(now.monotonic_s - lag_s, now.wall_s - lag_s)
+
+    if is_clock_resumed:
+        image.read_clock = read_resumed_clock
+        cut_links(image, [1, 2, 3, 4])
+        image.run_rounds(2)
+    rows.event_times -= 60
+    assert image.send_rows(rows) == (len(IDS), 0, 0, 0)
+    if event != "none":
+        restart_after_event(image, event)
+    cut_links(image, [])
+    image.run_rounds(200)
+    assert len(original.shared_rows) + len(image.shared_rows) == len(IDS)
 
 
 @pytest.mark.parametrize("round_count", [5, 20, 60])

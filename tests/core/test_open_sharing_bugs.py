@@ -7,7 +7,6 @@ from meshwell.core.report_join import JoinState
 from meshwell.features import EncodedBatch, LabelCode
 from tests.core.network import Network
 from tests.core.test_absent_clocks import cut_links
-from tests.core.test_later_instants import IDS, create_old_rows
 from tests.core.test_ledger_summaries import restore_disk
 from tests.core.test_outages import stop_learner
 from tests.core.test_rollback import stop_others
@@ -278,31 +277,3 @@ def test_report_of_a_skipped_transaction_is_not_shared(tmp_path):
     network.send_rows(network.create_rows([1], 0, LabelCode.FRAUD_REPORT))
     network.run_rounds(60)
     assert not network.shared_rows
-
-
-@mark_open_bug("a row keeps the later instant that it got before the gap was detected")
-@pytest.mark.parametrize("is_clock_resumed", [False, True])
-def test_memory_image_repeats_no_id_that_returns_before_it_detects_its_gap(
-    tmp_path, is_clock_resumed
-):
-    """With `is_clock_resumed`, the image's own clocks continue from the time of the image."""
-    original, image = networks = [Network(tmp_path / name, 5) for name in ("original", "image")]
-    for network in networks:
-        network.run_rounds(400)
-    original.send_rows(rows := create_old_rows(original, 10, 10))
-    original.run_rounds(40)
-    image.time_s, read_clock = original.time_s, image.read_clock
-
-    def read_resumed_clock(slot):
-        now, lag_s = read_clock(slot), 0 if slot else 8
-        return Instant(now.monotonic_s - lag_s, now.wall_s - lag_s)
-
-    if is_clock_resumed:
-        image.read_clock = read_resumed_clock
-        cut_links(image, [1, 2, 3, 4])
-        image.run_rounds(2)
-    rows.event_times -= 60
-    image.send_rows(rows)
-    cut_links(image, [])
-    image.run_rounds(200)
-    assert len(original.shared_rows) + len(image.shared_rows) == len(IDS)

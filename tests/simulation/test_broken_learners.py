@@ -116,9 +116,12 @@ def test_watermark_that_trusts_the_disk(expect_violation):
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("scenario", ["disk-rollback-late", "disk-rollback-stop"])
-def test_later_instant_for_a_time_that_another_process_passed(expect_violation, scenario, seed):
-    def ignore_other_processes(select_instants, times_s, id_hashes, passed_times_s):
-        return select_instants(times_s, id_hashes, (0.0, max(passed_times_s)))
+def test_later_instant_for_a_time_that_another_process_passed(
+    expect_violation, monkeypatch, scenario, seed
+):
+    def ignore_other_processes(select_instants, times_s, id_hashes, passed_times_s, *rest):
+        monkeypatch.setattr(scheduler, "find_unbroken_start_s", lambda _: 0.0)  # the second check
+        return select_instants(times_s, id_hashes, (0.0, max(passed_times_s)), *rest)
 
     settings = SimulationSettings(
         4, seed=seed, faults=scenario, fault_start_round=20, fault_round_count=120

@@ -11,12 +11,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import Float64Array
+from meshwell.privacy.row_buffer import RowArray
 
 # Instant k is FIRST_STEP_S * (GROWTH ** (k + phase) - 1) after the row's time. A denser series
 # admits a backlog sooner, but at a higher rate; see journal/later-instants.md.
 FIRST_STEP_S, GROWTH = 4.0, 1.25
 # The last instant is then days before the id can expire. Reports have the long retention.
 MAX_LATENESS_S, MAX_REPORT_LATENESS_S = 26 * 3_600, 7 * 86_400
+MARK_STEP = 4  # exceeds the range of one kind's label codes. A row misses at most 56 instants.
+MAX_ROUNDING_ERROR_S = 1e-6
 
 
 def compute_offsets_s(exponents: Float64Array) -> Float64Array:
@@ -25,6 +28,29 @@ def compute_offsets_s(exponents: Float64Array) -> Float64Array:
 
 def compute_exponents(offsets_s: Float64Array) -> Float64Array:
     return np.log1p(offsets_s / FIRST_STEP_S) / math.log(GROWTH)
+
+
+def compute_phases(id_hashes: NDArray[np.uint64]) -> Float64Array:
+    return (id_hashes >> 32) / 2**32  # They spread the rows that have one time.
+
+
+def mark_labels(labels: bytes, offsets_s: Float64Array, id_hashes: NDArray[np.uint64]) -> bytes:
+    """Add to each label the number of instants that its row has missed, for `unmark_rows`."""
+    counts = np.round(compute_exponents(offsets_s) - compute_phases(id_hashes)) + 1
+    marks = np.where(offsets_s > 0, MARK_STEP * counts, 0).astype(np.uint8)
+    return (np.frombuffer(labels, np.uint8) + marks).tobytes()
+
+
+def unmark_rows(rows: RowArray, min_label: int, foreign_until_s: float) -> RowArray:
+    """Restore the labels, and remove the rows whose first instant is up to `foreign_until_s`."""
+    counts = (rows["label"] - min_label) // MARK_STEP
+    if not counts.any():
+        return rows
+    offsets_s = compute_offsets_s(counts - 1.0 + compute_phases(rows["id"]))
+    is_kept = (counts == 0) | (rows["time"] - offsets_s > foreign_until_s + MAX_ROUNDING_ERROR_S)
+    rows = rows.compress(is_kept)
+    rows["label"] -= MARK_STEP * counts[is_kept]
+    return rows
 
 
 def select_instants(
@@ -42,7 +68,7 @@ def select_instants(
         is_missed = (after_s < instants_s) & (instants_s <= until_s)
         is_missed &= times_s > until_s - (MAX_REPORT_LATENESS_S if is_report else MAX_LATENESS_S)
         missed_times_s = times_s[is_missed]
-        phases = (id_hashes[is_missed] >> 32) / 2**32  # They spread the rows that have one time.
+        phases = compute_phases(id_hashes[is_missed])
         exponents = compute_exponents(until_s - missed_times_s)
         indexes = np.maximum(0, np.round(exponents - phases))
         nearest_s, next_s = (

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import Float64Array
+from meshwell.privacy.watermark import find_unbroken_start_s
 
 MAX_DELAY_SHARE, DAY_S = 1 / 4, 86_400
 FILE_INTERVALS_S = (DAY_S, 7 * DAY_S)
@@ -40,12 +41,9 @@ def select_report_spreads_s(
     if short_spread_s == (max_spread_s := compute_max_spread_s(share_delay_s)):
         return spreads_s
     short_spreads_s = spreads_s * (short_spread_s / max_spread_s)
-    foreign_until_s, used_until_s = passed_times_s[:2]
-    if used_until_s == foreign_until_s:  # That bound may still be from a disk that went back.
+    if passed_times_s[0] == passed_times_s[1]:  # That bound may be from a disk that went back.
         return short_spreads_s
-    for after_s, until_s in zip(passed_times_s[2::2], passed_times_s[3::2], strict=True):
-        if until_s >= foreign_until_s:  # A quick restart left no time for another process.
-            foreign_until_s = after_s
+    foreign_until_s = find_unbroken_start_s(passed_times_s)
     # The second more covers the rounding of a time that is close to the bound.
     late_spreads_s = np.minimum(short_spreads_s, passed_times_s[-2] - 1 - times_s)
     return np.where(times_s + short_spreads_s <= foreign_until_s, late_spreads_s, spreads_s)
