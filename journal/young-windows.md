@@ -34,6 +34,8 @@ can still be skipped, but not the first. The test is `test_every_parameter_witho
 The shorter windows exposed a second fault: while no rows arrive, the total exposure is that of noise, and a window of up to 64 times the intercept's length mistook it for rows. The threshold for known rows is now 16 deviations instead of 5 while the alliance is idle. One threshold of 6.5 for both was too low, and 8 failed a test of report pulses, whose limit is missed on one to four of eight seeds at any of those values.
 A first fix measured no relative exposure while the intercept showed no rows. But neighbors limit a busy member's sums until they look idle, and a backlog's gain share fell from 0.30 to 0.11 (one seed).
 
+A clean stop loses the windows that fall due during the restart. With lengths of 16 cycles, those had 27% of the open rows. A stop now holds each long window for at least four cycles.
+
 ## Wrong guess
 
 That the larger fields of the declared codes had narrower priors or lower initial exposures. They do, but both specifications learn alike at most start times.

@@ -142,7 +142,6 @@ def test_rows_behind_slow_links_reach_every_model(outgoing_delay_s, incoming_del
     assert np.ptp(gain_shares, axis=1).mean() < 0.02
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/link-latency.md")
 def test_rows_behind_slow_links_give_half_of_their_gain_in_every_run():
     for seed in range(20):
         expected = min(measure_gain_shares(0, 0, 3, seed))
