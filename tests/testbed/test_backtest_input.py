@@ -57,7 +57,7 @@ def create_rows(row_count=500):
 @pytest.mark.parametrize("round_factor", [1, 4])
 @pytest.mark.parametrize(
     ("day_count", "delay_days", "horizon_days", "expected_days"),
-    [(90, 7, 1, 12), (90, 0, 1, 1), (365, 2, 30, 30), (10, 7, 1, 10), (90, 7, 0, 69.4)],
+    [(90, 7, 1, 18), (90, 0, 1, 1), (365, 2, 30, 30), (10, 7, 1, 10), (90, 7, 0, 69.4)],
 )
 def test_simulated_time_scale_is_the_real_one(
     day_count, delay_days, horizon_days, expected_days, round_factor
