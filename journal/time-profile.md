@@ -2,63 +2,66 @@
 
 The question for a separate machine: what does the main job spend its time on when nothing else uses the 32 cores, and what limits it when the load grows?
 
-`python benchmarks/time_profile.py DIRECTORY --seed 50` ran it at `28f6460c`, on a 32-core AMD EPYC virtual machine with 62 GB and ext4. The other columns add
-`--members N --rounds 300 --seed 51`. Each is one run. The machine's host was shared, and took 5 to 17% of the cores' time. In the table, a learner takes the role of a machine.
+`python benchmarks/time_profile.py DIRECTORY --seed 50` ran it at `28f6460c`, on a 32-core AMD EPYC virtual machine with 62 GB and ext4. The last two columns add
+`--members N --rounds 300 --seed 51`. That machine's host was busy, and took 5 to 17% of the cores' time. The first column repeats the main job at `22a27040`, on another machine
+of that size whose host was quiet. Each is one run. In the table, a learner takes the role of a machine.
 
 ## The limit
 
 The job is paced: 3,000 rounds take 600 s on any hardware. So the useful limit is the time that the cores need for the work that no design of a round avoids.
-`python benchmarks/floor.py 600` does that work, which is six TLS frames each way, one request and one sync, in 0.63 ms. It parses no row and has no model, so it is a lower bound.
+`python benchmarks/floor.py 600` does that work, which is six TLS frames each way, one request and one sync, in 0.63 ms on the busy host's machine. It parses no row and has no model, so it is a lower bound.
 Machine time is CPU per round × learners × rounds / 32. The floor acknowledges in 0.45 ms, with a p99 of 1.0 ms, and still has 1.2 ms with 1,500 processes. With 2,000 it has 45 ms.
 
 ## The table
 
 Three values are the times at which half, 90% and all of the learners had finished, in seconds from the command's start.
 
-| | Main job: 600 learners | 1,000 | 1,300 |
-| --- | --- | --- | --- |
-| The command; its paced rounds, s | 839; 600 | 260; 60 | 437; 60 |
-| Machine time of the rounds; its limit, s | **222; 36** | 38; 5.9 | 49; 7.7 |
-| Started | 8.2, 11.0, 11.9 | 19.7, 25.4, 26.8 | 27.1, 34.6, 36.8 |
-| First link | 8.5, 11.3, 12.1 | 20.0, 25.6, 27.0 | 27.2, 34.8, 36.9 |
-| Active, after waiting for genesis | 56.6, 56.7, 56.8 | 95.0, 95.1, 95.7 | 121.5, 121.7, 122.8 |
-| Last batch acknowledged | 656.2, 656.3, 656.3 | 155.0, 155.0, 155.1 | 228, 242, **262** |
-| Snapshots collected, and stopped | 694, 695, 696 | 217, 218, 220 | 368, 369, 371 |
-| Acknowledgement: median; slowest 1%, ms | 5.1; **760** | 385; 7,870 | 38,400; 80,100 |
-| Score: median; slowest 1%, ms | 1.5; 24 | 1.8; 140 | 87; 6,840 |
-| The median learner's time in the rounds: on a core | 2.0% | 2.1% | 2.2% |
-| Its threads' wait for a core | 4.1% | 14% | 63% |
-| The mean learner: a thread is blocked in the kernel, as in a sync | **11%** | **50%** | 73% |
-| It waits for its timer or a request, and nothing else | 85% | 42% | 12% |
-| Its CPU time: interpreter; NumPy; own native code; other libraries | 36; 10; 11; 10% | 33; 16; 13; 11% | 35; 8; 7; 12% |
-| Sending: TLS; the kernel's network code | 2; 4% | 3; 3% | **24**; 5% |
-| The kernel's disk code; page faults; wake-ups and other | 12; 4; 10% | 9; 7; 5% | 2; 3; 5% |
-| All cores: learners; test bed and kernel threads; idle | 44; 9; 47% | 66; 12; 22% | 89; 7; 4% |
-| Taken by the host, which is part of those | 17% | 5% | 10% |
-| Disk: writes/s; MB/s | 14,400; 87 | 15,900; 101 | 3,400; 53 |
-| Links opened per learner | 14 | 16 | **55** |
-| Rounds on time; rows shared | 99.9%; 100% | 96%; 99.98% | 80%; 99.90% |
-| Gain share | 0.939 | 0.763 | **0.019** |
+| | Main job: 600 learners, quiet host | 600, busy host | 1,000 | 1,300 |
+| --- | --- | --- | --- | --- |
+| The command; its paced rounds, s | 897; 600 | 839; 600 | 260; 60 | 437; 60 |
+| Machine time of the rounds; its limit, s | **190; 36** | 222; 36 | 38; 5.9 | 49; 7.7 |
+| Started | 8.5, 10.7, 11.4 | 8.2, 11.0, 11.9 | 19.7, 25.4, 26.8 | 27.1, 34.6, 36.8 |
+| First link | 8.5, 10.8, 11.5 | 8.5, 11.3, 12.1 | 20.0, 25.6, 27.0 | 27.2, 34.8, 36.9 |
+| Active, after waiting for genesis | 57.4, 57.4, 57.5 | 56.6, 56.7, 56.8 | 95.0, 95.1, 95.7 | 121.5, 121.7, 122.8 |
+| Last batch acknowledged | 657.0, 657.1, 657.1 | 656.2, 656.3, 656.3 | 155.0, 155.0, 155.1 | 228, 242, **262** |
+| Snapshots collected, and stopped | 692, 692, 693 | 694, 695, 696 | 217, 218, 220 | 368, 369, 371 |
+| Acknowledgement: median; slowest 1%, ms | 2.6; 8.0 | 5.1; **760** | 385; 7,870 | 38,400; 80,100 |
+| Score: median; slowest 1%, ms | 1.2; 2.7 | 1.5; 24 | 1.8; 140 | 87; 6,840 |
+| The median learner's time in the rounds: on a core | 1.7% | 2.0% | 2.1% | 2.2% |
+| Its threads' wait for a core | 0.1% | 4.1% | 14% | 63% |
+| The mean learner: a thread is blocked in the kernel, as in a sync | 0.3% | **11%** | **50%** | 73% |
+| It waits for its timer or a request, and nothing else | 98% | 85% | 42% | 12% |
+| Its CPU time: interpreter; NumPy; own native code; other libraries | 45; 12; 11; 11% | 36; 10; 11; 10% | 33; 16; 13; 11% | 35; 8; 7; 12% |
+| Sending: TLS; the kernel's network code | 2; 4% | 2; 4% | 3; 3% | **24**; 5% |
+| The kernel's disk code; page faults; wake-ups and other | 6; 3; 5% | 12; 4; 10% | 9; 7; 5% | 2; 3; 5% |
+| All cores: learners; test bed and kernel threads; idle | 31; 7; 62% | 44; 9; 47% | 66; 12; 22% | 89; 7; 4% |
+| Taken by the host, which is part of those | 0.5% | 17% | 5% | 10% |
+| Disk: writes/s; MB/s | 15,300; 91 | 14,400; 87 | 15,900; 101 | 3,400; 53 |
+| Links opened per learner | Not counted | 14 | 16 | **55** |
+| Rounds on time; rows shared | 99.999%; 100% | 99.9%; 100% | 96%; 99.98% | 80%; 99.90% |
+| Gain share | 0.935 | 0.939 | 0.763 | **0.019** |
 
 Time on a core and waiting for one come from `schedstat`, blocked and idle time from samples of the threads' states, and CPU shares from `perf`.
 A learner has several threads, so its shares can overlap.
 
 ## Why the last ones were last
 
-- **The main job has no tail of learners.** No phase has over a second from 90% to the last. The 239 s outside the rounds are the test bed's: 56 s until genesis, of which 44 are a margin for slow disks,
+- **The main job has no tail of learners.** No phase has over a second from 90% to the last. On the busy host, the 239 s outside the rounds are the test bed's: 56 s until genesis, of which 44 are a margin for slow disks,
   40 s to drain and collect, and 143 s to check and evaluate.
-- **Its slow requests wait for the disk, all at once.** The slowest 1% of the acknowledgements are spread evenly: 5% of the learners have 7% of them. But 98% fall in 28 seconds, mostly 8 to 14 s and 214 to 235 s after genesis.
-  In those, 86% of the learners are blocked, against 9% otherwise. The device writes 1.3 GB/s sequentially, so the limit is requests: a learner causes 4.8 per round. What coincides in those seconds is not traced.
-  All learners start together and have equal rates, so their id segments and merges are the first suspects.
+- **Its slow requests wait for the disk, all at once.** The slowest 1% of the acknowledgements are spread evenly: 5% of the learners have 7 to 9% of them. On the busy host, 98% fall in 28 seconds,
+  in which 86% of the learners are blocked, against 9% otherwise. A wrong guess: that 14,400 writes/s were the device's limit, and that the learners' merges coincided. The quiet host
+  took more writes with a p99 of 8 ms, so most of that tail was the host's. There, 69% of the slowest fall in 30 seconds, with nine times the usual blocking, and the worst 10 s, at 449 s, have a p99 of 62 ms.
+  What coincides then is not traced.
 - **With 1,000 learners, the tail moves to a few of them.** 5% of the learners have nearly all of the slowest acknowledgements. Why those is not traced.
 - **With 1,300, the overlay collapses.** Learners open four times as many links, and a quarter of their CPU time goes to TLS. The likely loop is that late frames close links, and their handshakes make more frames late.
   No promise broke, but the snapshot learned nothing.
 
 ## What follows
 
-1. Fewer disk requests per round, and background writes at different times. This bounds the latency at 600 learners, while half of the cores are idle.
+1. Less code per round. On the quiet host, learners wait for nothing but their schedule, and a round costs 3.4 ms, over five times the floor. Four fifths of it are outside the kernel and TLS, and 45% are the interpreter.
+   [cycle-kernels.md](cycle-kernels.md) and [request-path.md](request-path.md) divide it further. At that cost and with the test bed's share, 32 cores are full at about 1,550 learners, by calculation.
 2. A link that is late is not replaced by a handshake while the host is overloaded.
-3. Less code per round. A round costs 6.2 times the floor, and two thirds of it are outside the kernel and TLS. No single part dominates; [cycle-kernels.md](cycle-kernels.md) and [request-path.md](request-path.md) divide it further.
+3. Fewer disk requests. A learner causes five per round, so a contended disk delays acknowledgements while half of the cores are idle.
 
 Not run: 1,500 or 2,000 learners, since 1,300 already used 51 GB, and 5,000 on many machines.
 
