@@ -295,7 +295,8 @@ def test_rows_and_reports_expire(member):
 def test_rows_beyond_the_limit_of_scored_rows_get_no_term(member, monkeypatch):
     later = create_history()[1]
     monkeypatch.setattr(history, "MAX_SCORED_ROW_COUNT", 100)
-    first, second = select_rows(later, slice(150)), select_rows(later, slice(150, 200))
+    first, second = select_rows(later, slice(100)), select_rows(later, slice(100, 200))
+    member.score_rows(select_rows(create_history()[0], slice(-500, None)))  # These need no entry.
     assert not np.isnan(member.score_rows(first)).any()
     assert np.isnan(member.score_rows(second)).all()
     member.send_rows(first)

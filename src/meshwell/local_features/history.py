@@ -148,6 +148,7 @@ class CardHistory:
     def add_scored_rows(self, history: Rows) -> bool:
         """Return False if no more fit, so that later scores would lack them."""
         history = history[history["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
+        history = select_pending_rows(history, self._get_ingested_rows(history))
         if is_complete := not len(history) or self._scored.row_count < MAX_SCORED_ROW_COUNT:
             self._scored.add_rows(history, MAX_SCORED_CARD_ROW_COUNT)
         return is_complete
@@ -161,14 +162,19 @@ class CardHistory:
             self._scored.add_rows(rows)
         return rows
 
+    def _get_ingested_rows(self, queries: Rows) -> Rows:
+        cards = set((queries["key"] >> 24).tolist())
+        parts = [index.get_rows(cards).tobytes() for index in self.indexes]
+        return np.frombuffer(b"".join(parts), HISTORY_DTYPE)
+
     def compute_features(self, queries: Rows) -> tuple[Float32Array, Float64Array]:
         """Return the results of `compute_history`, and of `count_covered_days` or -1 if unknown."""
         cards, times_s = set((queries["key"] >> 24).tolist()), queries["time_s"]
         scored, first = self._scored.get_rows(cards), self.indexes[0]
-        data = b"".join([index.get_rows(cards).tobytes() for index in self.indexes])
+        ingested = self._get_ingested_rows(queries)
         scored = scored[scored["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
-        scored = select_pending_rows(scored, np.frombuffer(data, HISTORY_DTYPE))
-        rows = np.frombuffer(scored.tobytes() + data, HISTORY_DTYPE)[::-1]
+        scored = select_pending_rows(scored, ingested)
+        rows = np.frombuffer(scored.tobytes() + ingested.tobytes(), HISTORY_DTYPE)[::-1]
         identities = rows["key"] ^ rows["tag"].astype(np.uint64) << 48
         rows = rows.take(np.unique(identities, return_index=True)[1])  # the last copy of each
         is_recent = rows["time_s"] > times_s.min() - HISTORY_DAY_COUNT * DAY_S

@@ -170,7 +170,11 @@ class LocalFeatureModel:
             rows = create_rows(batch, self._layout, self._key, wall_s)
             rows["time_s"][np.isnan(rows["time_s"])] = wall_s  # for the merchant's frauds
             queries = select_history(rows, self._table.merchant_field)
-            is_recorded = self._history.add_scored_rows(queries[rows["has_card"]])
+            card_rows, is_recorded = queries[rows["has_card"]], True
+            for start in range(0, len(card_rows), ROWS_PER_STEP):
+                if start:
+                    yield
+                is_recorded &= self._history.add_scored_rows(card_rows[start:][:ROWS_PER_STEP])
             for start in range(0, len(rows), ROWS_PER_STEP):
                 if start:
                     yield
