@@ -1,132 +1,141 @@
 # Certified versions
 
-**Not in the product yet.** `experiments/certified-versions/certified-versions.patch` runs with real signatures, in the simulator and in real processes.
-[What is left](#what-is-left) lists the work before it can replace the merge.
+**Not in the product yet.** `experiments/certified-versions/certified-versions.patch` replaces the merge, with its tests and its manual, whose `algorithm.md` has the design and the invariants.
+It loses some cases that the merge keeps, and [What is left](#what-is-left) lists them.
+
+Members still average noised sums. Every three cycles, a drawn member proposes its state, a drawn committee signs it if it is near their own, and all serve the highest certified version.
+[first-version.md](first-version.md) covers the upgrade, and [roster-certificates.md](roster-certificates.md) roster changes. The patch adds signed votes on the time to [small-ballots.md](small-ballots.md).
 
 ## The problem
 
-Members update separately and repair the differences by merging. A state has no version and no proof, so a merge can remove learned weights, and a
+Members update separately, and repair the differences by merging. A state has no version and no proof, so a merge can remove learned weights, and a
 sole survivor looks like a liar. One or two random fault runs in 1,000 break P5, one liar can replace the model of a wiped majority, and links of 400 ms halve the gain share.
 
-## The design
+A hash-chained log needs bit-exact arithmetic, and blocks that are slower than a flood. Push-sum orders no states. Both were rejected without a run.
 
-Members still average noised sums with their neighbors. Step `k` of cycle `c` is sent in round `7c + 3k`, so three cycles are in flight and codes may take three rounds.
-Each learner applies its own estimate to a private *working state*. It never merges, and it serves only certified versions.
+## Against the merge
 
-1. Every four cycles (an *epoch*), each learner copies its working state as its *candidate*.
-2. A drawn proposer floods its candidate as a difference from its version. Three backups follow, seven rounds apart, or 14 rounds later if they have seen an acceptable proposal.
-3. A committee of 64, or everybody, signs each proposal that is near its own candidate in weights, variances, exposures and calibration. A majority certifies it.
-4. Each learner keeps the highest header, `(height, reduced_height, sequence, ...)`, adds `version - candidate` to its working state, and serves the version from the epoch's round 14.
-5. After three uncertified epochs, it returns to its version and defers its rows. A version without an update then ends the pause.
-6. A learner that hears a higher header fetches that version from the announcer.
+Gain share of the worst 1%. The simulator's figures are from `experiments/muted-links/run_cases.py`, and the others from `meshwell bench` on loaded hosts. Each is one run,
+and runs vary by about 0.015. The design changed meanwhile, and * marks a build with epochs of four cycles. Seeds 601 to 606 were also used for tuning.
 
-This is not consensus. Two versions of one height can be certified, and the header orders them.
-
-### Absent members
-
-`Quorum` still decides whether a side trains, so stopped, exhausted, silent and unstarted members pause it as they do with the merge, and for up to two epochs longer. If a learner has a quorum but most of
-the committee is unreachable, it draws a *reduced* committee and the proposers from the reachable members. Such versions count in `reduced_height`, which the next full update resets.
-Each carries an *anchor*, the full certificate that proves its `height`. A learner refuses them while a full committee trains. Otherwise it accepts one with:
-
-| Signers | Needed for |
-| --- | --- |
-| A majority, and at least two, of the committee among the members that it reaches | Ordinary progress |
-| Over a tenth of the roster and at least two, or 56 of the first 192 ranks | A majority that returns after the others have trained |
-| Two, if its own version is reduced and it has had a quorum but no version for six epochs | Small islands that trained apart, and cannot verify each other |
-
-If a tenth or fewer trained alone and all others return at once, the others' older model wins. They cannot tell those members from liars.
-
-### The draw
-
-A priority is `SHA-256(alliance id, draw, slot, ticket)`. `meshwell alliance build --draw-seed` derives the tickets of new slots from text that is chosen after the cards are final, so
-builds stay reproducible. A slot keeps its ticket when its member leaves or changes keys. Only 4,096 committees exist, and they repeat.
-
-| Rejected | Why |
-| --- | --- |
-| A hash of the slot alone | Slots follow the sorted ids and the order of joining, so members can choose them. |
-| A seed from the roster's fingerprint | The last applicant can try keys, and each new roster replaces the whole committee, so learners with two rosters stall. |
-| A seed from the previous version | Its proposer can try the low bits, and a joiner would need the whole chain. |
-| Unlimited committees, with a refusal of future epochs | A forger tries 2^39 epochs at 6e-16 each. The refusal would freeze the model after all clocks go back. |
-
-### Bounded work
-
-A learner opens one ballot per proposer and epoch, and verifies each signer once, up to four beyond the majority. Those four let a learner whose roster differs accept the certificate.
-Per link and epoch, it tolerates eight invalid signatures or digests, and one refused version, which costs at most 128 signatures. Then it ignores that link's. It does not close the link for
-a signature, because an honest neighbor with another roster relays such ones.
-
-### Storage and upgrade
-
-The log stores the certificate and the changed columns, and a checkpoint has the whole version. A learner without a version loads its stored state as before, serves it, and defers its rows.
-Members stop the old release at different times, so for the first version the tolerances double with each stalled epoch, and a member signs no state over eight cycles older than its own.
-
-## Invariants
-
-They are argued, not proved. `tests/learning/test_agreement.py` has cases of the second and third, and the simulator's checker covers the first.
-
-- With an intact disk, a learner's served header never falls, and equal digests give equal parameters.
-- No reduced version outranks a version that a full committee certified with an update later in the same history, or claims a `height` that no full committee signed.
-- Connected learners reach the highest header that they can verify.
-- An honest member checked each full version, unless a tenth of the members holds half of a committee: about 3e-12 over all committees.
-
-## Measurements
-
-Gain share of the worst 1%, one run per cell, from `experiments/muted-links/run_cases.py`. Both columns have muted links. Single runs vary by about 0.015.
-The patch changed while these ran, and * marks a build that served each version at once.
-
-| Members, rounds, seed | Merge | Certified |
+| Members, rounds, seeds | Merge | Certified |
 | --- | --- | --- |
-| 32, 1,500, seeds 404; 502; 503 | 0.892; 0.863; 0.838 | 0.895*; 0.858*; 0.848* |
-| Their kB per round | 11.6; 12.1; 11.4 | 10.7*; 11.1*; 10.6* |
-| 32, 1,000, seed 505 | 0.832 | **0.805*** |
-| The same with 10% of frames lost | 0.811 | **0.782*** |
-| The same with links of 400 ms | 0.414 | 0.793* |
-| The same with links of 1 s | Not run | **-0.01, and P5 is broken** |
-| 64, 1,000, seed 401 | 0.792 | 0.793 |
-| The same with `oscillate:6`; `equivocate-proposals:6` | 0.795; - | 0.773; 0.802 |
-| 32, 1,500, seed 404, split in rounds 300 to 1,000: islands; singles | 0.889; not run | 0.883; 0.880 |
-| The same, split in rounds 100 to 1,000: halves; islands; singles | 0.880; 0.882; 0.880 | 0.873; **0.764; 0.676** |
+| 600 real, 3,000, seeds 60; 61; 62 | 0.947; 0.945; 0.950 | **0.934; 0.947; 0.944** |
+| Their kB per round | 14.1; 14.7; 12.8 | 11.9; 11.8; 11.4 |
+| Their CPU ms per round | 4.6; 4.5; 4.1 | **5.2; 5.1; 5.2** |
+| Their final disagreement | 0.027; 0.032; 0.025 | 0.008; 0.014; 0.010 |
+| Their peak disagreement | 0.43; 0.29; 0.23 | 0.27; 0.30; 0.33 |
+| 1,000 real, 300, seed 51 | 0.763 | **0.681*** |
+| 100 real on three cores, 700, seed 7 | 0.769 | **0.718*** |
+| 32, 1,000, mean of seeds 601 to 606 | 0.822 | 0.825* |
+| With 10% of frames lost, seeds 601; 602; 603 | 0.832; 0.851; 0.759 | **0.828; 0.830; 0.747*** |
+| With links of 400 ms, seed 601 (0.84 without) | 0.453 | 0.828* |
+| With links of 1 s | Not run | 0.794* |
+| Seeds 7301; 7302: no latency, 400 ms, 1 s | Not run | 0.800; 0.763, 0.792; 0.758, 0.801; 0.718 |
+| A backlog of two busy members among six idle ones, seeds 0 to 3 | 0.29; 0.38; 0.41; 0.06 | **0.27; 0.61; 0.16; 0.05** |
 
-- None of 400 random fault seeds failed: 90 from 9300000, 100 from 9400000, 150 from 9500000 and 60 from 9600000, the last 210 with the final design. That cannot show a rate below 1 in 1,000.
-- One liar no longer moves the model of a wiped majority, with inverted, erased or perturbed weights.
-- With 2 of 4, 3 of 5, 6 of 9 and 50 of 80 members stopped, the others train, and the stopped ones return to their version.
-- `experiments/rolling-upgrade/run.py` upgraded five real learners from 0.5.0, one at a time. No row was skipped, and all five served one model with what both releases had learned.
+The snapshot is about 17 rounds older than the merge's. That costs most while the model still improves quickly, and in a loaded host's first minutes.
 
-## What failed
+The loss 500 rounds after a split of 32 members in rounds 100 to 1,000, on fresh seeds:
 
-- **The first prototype** had a simulated signer, froze with half of the roster absent, and wrote 120 kB per version. Its own failures: wide tolerances let three false proposers of 32 cost 0.034, and narrow ones stalled a heal;
-  counting versions without an update as height let a wiped majority win; ordering by epoch froze the model after all clocks went back.
-- **Taking a recent certificate as the sign that neighbors train.** Members that restarted together waited for one, which the others could not make without them. Gossip now says whether its sender has a quorum.
-- **Serving a version as soon as it is certified.** Members then differ by one version for a few rounds, by up to 0.16 in a young alliance.
-- **A split during the cold start** still costs 0.13 to 0.22, although every epoch after the heal is certified. From round 300, the same split costs 0.012 to 0.015. With one round per step (`STEP_ROUND_COUNT=1`) the islands reach 0.871.
-  The likely cause is that round 100 has three fewer applied cycles, and the pause discards those in flight, which are the first estimates of most weights. Two other guesses were real defects, but not the cause:
-  a constant age share of 0.89 after a heal (0.733; 0.772 with a share from the height), and applying cycles that began in the pause, whose lack of rows cut the total exposure from 10 to 0.25 (0.764 without). `trace_heal.py` shows the latter.
-- **Links of 1 s** train nothing, also with six rounds per step and a higher limit on the delay. The checker also found snapshots that went back by 0.002 to 0.011. Neither is traced.
+| Seed | 7101 | 7102 | 7103 | 7104 | 7105 |
+| --- | --- | --- | --- | --- | --- |
+| Halves | -0.002 | 0.012 | -0.001 | 0.008 | -0.003 |
+| Eight islands | -0.001 | 0.010 | -0.010 | -0.014 | 0.007 |
+| 24 alone | 0.006 | **0.034** | -0.015 | -0.012 | 0.010 |
 
-## Clocks
+Halves on seed 7103 also broke P5, by a cause that is fixed below. These runs preceded that fix, and that one passes with it.
 
-Two liars can move a schedule while most members are absent, because a tally is an unsigned bitmap. A schedule that is behind takes 46 rounds to correct, because a tally may be false. No small fix exists:
-only a signature tells a relayed vote from an invented one. This design needs the patch's keys, and **is not built**.
+Eight members in halves lost at most 0.015 on ten seeds, on which the merge's test is an expected failure. Where only a paused quarter had traffic, seed 7101 reached 0.862, against 0.856 without the split.
 
-- A vote is a signature over the alliance id and the voter's clock, in units of the ballot's epoch. It is sent only during a ballot, relayed once, and verified within the same budget per link.
-- The voters are a fixed sample of 64 among the reachable members, drawn from the tickets without an epoch, because the time is what is disputed.
-- A tally counts only verified votes, and a learner moves as soon as one has a majority of them. That removes the wait of two ballot epochs.
-- Liars can replay old votes, but only for a past time. So a vote counts for a backward move only if its signer's newest vote is no later, or it comes directly from that neighbor. That rule is the untested part.
+| Six attackers of 64, seed 7201 (0.860 without) | Cost | Honest links muted |
+| --- | --- | --- |
+| `oscillate`; `state`; `equivocate-proposals` | -0.007; -0.003; -0.002 | 4; 0; 0 |
+| `targeted`; `quiet-proposals` | 0.006; 0.006 | 10; 0 |
+| `withdraw-late`; `quiet` | 0.021; 0.026 | 3; 0 |
+
+No attack has run at 600 members.
+
+Fresh random fault seeds ran on six successive builds. None failed of 60 from 100000, 150 from 200000 and 100 from 400000, nor with `--attacker` of 140 from 300000 and 73 from 500000.
+**Two of 129 from 600000 failed,** with `--attacker` and the latest protocol. Only the last two series had a forger that works after its own restart. Five of the six seeds that broke P5 with the merge pass.
+Seed 8600889 still fails, by the update rule: a backlog with late labels raises the published intercept by 0.8.
+
+## What each change fixed
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| A prototype's snapshot lagged by 36 rounds | Every averaging step took three rounds, to tolerate slow links | The version certifies the rounds per step, from 1 to 7. Step 0 waits four, for a few slow members. |
+| Links of 1 s trained nothing | An unselected link closed after 10 rounds, and the round trip takes 12. The clock took every frame for queued. The send window was one round trip. | All three limits cover that round trip. |
+| There, snapshots went back by 0.002 to 0.011 | A version without an update outranked its parent's sibling | `Header.origin` orders siblings first. |
+| One of 15 heals went back by 0.011 | One proposer got its content certified under two headers, around another's | One proposal per proposer, and one update per epoch |
+| A split in the cold start cost 0.07 to 0.22 | After a general pause, windows got the ages of members who had trained, though none had. No exposure was then measured for 64 cycles. | They age only if a version shows missed updates: 0.724 to 0.846 on seed 601. |
+| A bare majority certified nothing | It needed every signature | A reduced committee starts at a quarter absent. |
+| After a heal of halves, each refused the other's proposals: 0.64 against 0.81 | Their backlogs and window ages differ | Wider tolerances after a heal or a failed epoch |
+| An idle majority outranked a busy minority | The height counted every update | It weights updates by measured rows. |
+| Two liars of 12 could forge any version | Over a tenth of the roster proved a height | A running member needs over a third of a small roster, or to have seen the signers absent. |
+| Two busy members were muted during their backlog | They stay at their limits, and the overlay's far side estimated a lower exposure | A surge continues at a ratio of 2, and the limited share mutes nobody after a heal: 0.11 to 0.19 on seed 0 by the latter. |
+| A member with 15 kB/s never caught up | Each whole version took longer than an epoch | Compressed differences: a proposal has a third of the bytes, and the first one a hundredth. |
+| Signatures took 7% of the CPU time | Everybody verified 37 per epoch | The first 21 ranks sign first: 19 per epoch at 600 members. That paid for epochs of three cycles instead of four. |
+| A proposer could add up small changes of any weight, or set the weights' scale to 0 | Tolerances applied to each epoch alone, and to unscaled weights | Only closed windows may change, the calibration does not follow small differences, and distances are of served logits. |
+
+The check of closed windows first refused half of the honest proposals. Codes were rounded to even, so adding an odd change moved a tie by one code more.
+
+## What was rejected
+
+- **Wide tolerances throughout** let three false proposers of 32 cost 0.034. **Ordering by epoch** froze the model after all clocks went back.
+- **Taking a recent certificate as the sign that neighbors train.** Members that restarted together waited for one. Gossip says whether its sender has a quorum.
+- **Serving a version as soon as it is certified.** Members then differ by one version for a few rounds, by up to 0.25 on slow links.
+- **Idleness as the failure of expected rows.** A new process expects none, so a restarted idle majority still erased a minority's model.
+- **Wrong guesses for the cold-start split:** the discarded cycles in flight, and a constant age share. Both were real, and small.
+
+These were not run:
+
+- **Self-timed steps.** Members would apply a cycle in different rounds, and so plan different windows.
+- **Verifying a random sample of signatures.** A forger with 18 real ones of 33 passes a sample of eight once in 250 tries.
+- **Nine steps at 5,000 members.** They cut the mixing error from 0.24 to 0.08 deviations in a surrogate, worth about 0.003. They add a cycle of lag, which cost 0.005 there, and 29% of the bytes.
+- **Storing a version before signing its child.** A learner stores what it serves, so a version that nobody stored was never served. The wait would let a few slow disks stop the alliance.
+
+| Rejected seed of the draw | Why |
+| --- | --- |
+| The slot alone | Slots follow the sorted ids and the order of joining, so members can choose them. |
+| The roster's fingerprint | The last applicant can try keys, and each roster replaces the whole committee. |
+| The previous version | Its proposer can try the low bits, and a joiner would need the whole chain. |
+| Unlimited committees | A forger tries 2^39 epochs. Refusing future ones would freeze the model after all clocks go back. |
 
 ## What is left
 
-In this order:
+**Cases that the merge keeps.** Each of the first four is an expected failure in the patch.
 
-1. **Port the tests.** These modules import deleted code: `tests/core/test_{information,label_changes,undated_states,upgraded_states}.py`, `tests/learning/test_{adoptions,assessment_count,known_issues,missing_answers,plausibility,publication,restarts,served_model,state_exchange,step_holds,untrusted_input}.py`
-   and `tests/simulation/test_broken_learners.py`. `tests/gossip/test_{link,wire,reachability}.py` have 13 failures from the frame's new field and `receive_version`. Most other modules have not run. Have someone else check the one changed test,
-   `test_only_a_majority_trains_during_a_partition`, which now reads the snapshot, because a paused learner resets its working state.
-2. **Fix the three failures above:** links of 1 s and their P5 violation, the split during the cold start, and the lag. Sums arrive two cycles later and are served about four cycles later, which costs most in a young alliance.
-   Use one round per step while links are fast, chosen in the certified content; payloads must then name their cycle and step. That alone did not help seed 505 (0.790), so also try shorter epochs.
-3. **Run 10,000 random seeds,** five seeds of each heal, a heal where only the minority had traffic, and every attack at 64 and 600 members. `height` counts updates without rows too, so an idle majority outranks a busy minority.
-4. **Share the link flows** among the three averagers. Each has its own long flows and limited share, and the status shows only the first. Honest links are muted more often than with the merge: 6 under `oscillate:6`, and on random seed 9400098 a member with nine times its usual rows.
-5. **Make `--draw-seed` required** once a roster exceeds 64, and document it. Without it, a slot has no ticket. Earlier releases refuse a file with tickets.
-6. **Export and verify.** `GET /v1/snapshot` has `model_id`. The clients, the exported file's certificate, an offline command and the checker's test of equal ids are missing. The parameters follow from the codes, so the export needs those too.
-7. **Upgrades.** An alliance whose upgraded majority has no stored model certifies an empty one. An upgraded alliance starts at height 0, so its age share after a heal is too low. Only five members have been upgraded.
-8. **Roster changes.** An anchor whose signers have since left or changed keys cannot be verified by a member with a lower height. A neighbor that claims absent members as reachable shrinks a reduced committee to the neighborhood.
-9. **Store a version before signing its child,** and scale the proposal interval with latency. Use nine averaging steps at 5,000 members.
-10. **Delete** what only the merge used: `Information` except its date, `native/_states.c`, the state parts in `Payload`, `Link.is_answer_pending`, and the working state in checkpoints. Move the frame's `agreement` into `native/_wire.c`, and raise the wire version if 4 has been released.
-    Update `docs/algorithm.md`, `architecture.md`, `formats.md`, `dishonest-members.md`, `guarantees.md` and `privacy.md`. Candidates depend only on noised sums, but `agreement` is a new message outside the release.
+| Regression | What would fix it |
+| --- | --- |
+| After an outage of most members, over a tenth of them can forge any content: two of under 20. So can such a group after it was away from an idle majority, and after a roster change at a member without a recent version. The merge believes one neighbor while it recovers, but only a plausible state. | Keep the merge's plausibility check for a certificate below a third, and bound its distance by the time away. |
+| A tenth or fewer that trained alone lose their model when all others return at once. | No certificate tells them from liars. The same bounded check would let both through. |
+| Rows that waited during an upgrade enter last, and move the inherited model. | Weight a backlog by its age. |
+| A new alliance serves its first rare weights after about 80 rounds instead of 60. | Epochs of one cycle while it is young. That also addresses the 0.05 to 0.08 that young alliances lose above. |
+| The main job is 0.006 behind, where 0.005 is allowed, and takes 17% more CPU time. | Epochs of two cycles recover an estimated 0.001, and serving after one flood as much. Each version is hashed three times and encoded twice. |
+| Neighbors throttle a few busy members whose backlog far exceeds their declarations, and a proposer from the far side has less of it. | Take the limits' scale from the version, or prefer proposals with a lower inflation. |
+
+An idle majority does yield to a side that trained on rows, and so does one that has just returned from a stop. The merge's tests require that. After a partition of over six minutes,
+a majority with any rows wins, however many more the minority had.
+
+**Other violations of P5.** The merge was not run on these.
+
+- Seeds 600060 and 600095 with `--attacker` have one forger of sums among four members. In the first, it also declares 10,000 times its rate. It and its only neighbor in a split certify an intercept of 8, because half of a committee suffices with the lowest slot.
+  In the second, the gain share falls from 0.35 to 0.13. No version may leave a plausible range, and a tie should need more than two signers.
+- A tester's fault run on real processes saw snapshots alternate between two models at rising heights, 23 times, by 0.001. It is not traced. Proposers that round one slow value differently are an untested guess.
+- Members without a model that certify before they meet a holder erase its model. Joiners cannot verify signers that are at most a tenth of the new roster.
+- After a pause, rows resume up to 21 rounds later.
+
+**Tests.** The final patch has had no complete test run.
+
+- `test_inverted_labels_at_one_of_three_members_cost_only_its_rows` fails: 0.413, where 0.425 is required. Inverted labels raise the intercept as much with the merge, which has 0.39 against 0.38 at the fault's end.
+- `test_member_with_a_latency_of_five_rounds_follows_the_model` now allows a lag of 10 rounds instead of a spread of 0.02, which one instant missed.
+- `targeted` with two of eight members shifts its weight by 0.01, against 4.67 with the merge, so that attacker may be vacuous there. Six of 64 do shift it by 0.8.
+- The test of a young alliance's heal is ten cases that pass, instead of one expected failure. Nobody else has checked that change.
+- A test of small ballots asserts that two liars move a young schedule back by replayed votes. It should be an expected failure.
+- `absences.py`, the rule for sibling versions, `has_only_versions`, `record_catch_up` and the signed votes have had no second reader. The samples of format 5 have no version.
+
+**Not measured:** 10,000 random seeds; attacks at 600 members, and most named ones at 64; overload with the present epochs.
+
+**A tester's untested leads:** the upgrade's wait of 6 hours ends before the changelog's 12; two founders with three new members, or undecided columns, during an upgrade; a key rotation while stopped;
+`snapshot verify` counts lost keys, and does not cover `round`; members with different rosters certify two chains; silent partitions and slow links on real processes; a replica's file from another alliance.
