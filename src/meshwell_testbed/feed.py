@@ -141,7 +141,7 @@ class Feed:
 
     def _enqueue_transactions(self, columns: Columns, is_new: bool) -> None:
         settings, labels = self._settings, columns[LABEL_COLUMN]
-        if labels.max(initial=0) > LabelCode.FRAUD:
+        if labels.max(initial=0) > LabelCode.FRAUD.value:
             self._enqueue_replayed_rows(columns, is_new)
             return
         if not settings.label_delay_s or settings.is_holding_rows:
@@ -250,6 +250,8 @@ class Feed:
         }
 
     def _get_faults(self, fault_type: type[FaultType], round_index: int) -> list[FaultType]:
+        if not self._faults:
+            return []
         return [f for f in self._faults if isinstance(f, fault_type) and f.is_active(round_index)]
 
     def _create_rng(self, stream_index: int) -> np.random.Generator:
