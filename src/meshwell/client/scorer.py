@@ -6,7 +6,7 @@ import os
 import threading
 import time
 import warnings
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -67,25 +67,39 @@ def save_snapshot(
     A local model is readable by its owner only, and never replaces a snapshot, whose path others
     may copy from.
     """
+    model_id = ScoringModel(snapshot.feature_spec_hash, snapshot.parameters).id
+    with guard_replacement(snapshot, spec, path, is_local, msgspec.json.decode):
+        parameters = snapshot.parameters.tolist()
+        content = SnapshotFile(
+            snapshot.round, spec, parameters, model_id, snapshot.omits_local_features
+        )
+        if is_local:
+            write_json_file(path, content, LOCAL_MODEL_FORMAT, SECRET_MODE)
+        else:
+            write_json_file(path, content, SNAPSHOT_FORMAT)
+
+
+@contextlib.contextmanager
+def guard_replacement(
+    snapshot: Snapshot,
+    spec: FeatureSpec,
+    path: Path,
+    is_local: bool,
+    decode_file: Callable[[bytes], object],
+) -> Iterator[None]:
+    """Lock `path`, and raise unless `snapshot` may replace it."""
     if snapshot.feature_spec_hash != spec.compute_hash():
         raise ConfigError("the snapshot's feature specification differs from the given one")
-    model_id = ScoringModel(snapshot.feature_spec_hash, snapshot.parameters).id
-    content = SnapshotFile(
-        snapshot.round, spec, snapshot.parameters.tolist(), model_id, snapshot.omits_local_features
-    )
     with contextlib.ExitStack() as stack:
-        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):  # No model to keep.
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeError):  # No model.
             stack.enter_context(lock_file(path))
-            header = msgspec.json.decode(read_file(path), type=_SnapshotHeader)
+            header = msgspec.convert(decode_file(read_file(path)), _SnapshotHeader, strict=False)
             if is_local and header.format == SNAPSHOT_FORMAT:
                 raise ConfigError(
                     f"{path} holds the shared snapshot; use another file for the local model"
                 )
             _check_round(path, snapshot.round, header.round)
-        if is_local:
-            write_json_file(path, content, LOCAL_MODEL_FORMAT, SECRET_MODE)
-        else:
-            write_json_file(path, content, SNAPSHOT_FORMAT)
+        yield
 
 
 def _check_round(path: Path, new_round: int, current_round: int) -> None:

@@ -82,13 +82,13 @@ class IntegerRule(CategoryRule):
 
     def __init__(self, name: str, is_required: bool, code_range: tuple[float, float]) -> None:
         super().__init__(name, is_required)
-        self._plain_range = self._code_range = code_range
+        self._plain_range = self.valid_range = code_range
 
     def parse_value(self, value: object, decimal_mark: DecimalMark) -> int | None:
         is_grouped = isinstance(value, str) and _GROUPED_CODE_PATTERN.fullmatch(value)
         if is_grouped and decimal_mark is not DecimalMark.COMMA:
             decimal_mark = DecimalMark.POINT
-        code, (low, high) = super().parse_value(value, decimal_mark), self._code_range
+        code, (low, high) = super().parse_value(value, decimal_mark), self.valid_range
         if code is None:
             return None
         if isinstance(code, str) or code != int(code) or not low <= code <= high:

@@ -71,6 +71,10 @@ class ColumnRule(ABC):
     def compute_code(self, value: Any) -> int:
         """Return the code of a canonical value."""
 
+    @property
+    def listed_values(self) -> Collection[CanonicalValue]:
+        return self._listed_codes.keys()
+
     def list_spellings(self) -> dict[int, CanonicalValue]:
         """Return the first value that the rule lists for each code."""
         return {code: value for value, code in reversed(list(self._listed_codes.items()))}
@@ -126,8 +130,8 @@ class NumberRule(ColumnRule):
     def __init__(self, field: Field, is_required: bool) -> None:
         super().__init__(field.name, is_required)
         self.edges, self.format = field.edges, field.format
-        self._low, self._high = field.range or self._plain_range
-        self._plain_range = (max(self._low, 0 if self.format else -math.inf), self._high)
+        self.valid_range = low, high = field.range or self._plain_range
+        self._plain_range = (max(low, 0 if self.format else -math.inf), high)
 
     def parse_value(self, value: object, decimal_mark: DecimalMark) -> float | None:
         number = spelling.normalize_number(value, decimal_mark)
@@ -136,9 +140,10 @@ class NumberRule(ColumnRule):
                 "a zero-padded amount without a decimal mark may have implied decimals; write the "
                 f"mark, or read a file with --implied-decimals {self.name}=2"
             )
-        if number is not None and not self._low <= number <= self._high:
+        low, high = self.valid_range
+        if number is not None and not low <= number <= high:
             raise ValueError(
-                f"outside the declared range, {self._low:g} to {self._high:g}; "
+                f"outside the declared range, {low:g} to {high:g}; "
                 "leave a missing value empty or null"
             )
         return number

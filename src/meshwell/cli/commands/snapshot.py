@@ -1,15 +1,17 @@
 """`meshwell snapshot`."""
 
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import click
 
 from meshwell.cli.client_options import pass_client
 from meshwell.cli.options import FILE_PATH, FiniteRange
-from meshwell.client import ApiError, Client, TransportError
+from meshwell.client import ApiError, Client, Snapshot, TransportError
 from meshwell.client.calls import RETRYABLE_STATUSES
 from meshwell.client.scorer import OMISSION_MESSAGE, OlderSnapshotError, save_snapshot
+from meshwell.features import FeatureSpec
 
 
 @click.group()
@@ -29,13 +31,20 @@ def command() -> None:
     "MESHWELL_SCORE_TOKEN.",
 )
 @click.option(
+    "--format",
+    "file_format",
+    type=click.Choice(["json", "onnx"]),
+    default="json",
+    help="A Scorer reads json. onnx needs `pip install onnx`.",
+)
+@click.option(
     "--interval",
     "interval_s",
     type=FiniteRange(0.1, 86_400),
     help="Keep running and export every so many seconds, also across restarts of the learner.",
 )
 def export_snapshot(
-    output_path: Path | None, client: Client, model: str, interval_s: float | None
+    output_path: Path | None, client: Client, model: str, file_format: str, interval_s: float | None
 ) -> None:
     """Write a model and the feature specification to FILE.
 
@@ -44,11 +53,12 @@ def export_snapshot(
     """
     is_local = model == "local"
     name = "private local model" if is_local else "snapshot"
-    output_path = output_path or Path(name.replace(" ", "-") + ".json")
+    output_path = output_path or Path(name.replace(" ", "-") + f".{file_format}")
+    save_model = save_snapshot if file_format == "json" else _import_onnx_export()
     while True:
         try:
             snapshot = (client.get_local_model if is_local else client.get_snapshot)(max_age_s=0)
-            save_snapshot(snapshot, client.get_features(), output_path, is_local)
+            save_model(snapshot, client.get_features(), output_path, is_local)
         except (ApiError, TransportError, OlderSnapshotError) as error:
             is_permanent = isinstance(error, ApiError) and error.status not in RETRYABLE_STATUSES
             if interval_s is None or is_permanent:
@@ -61,3 +71,11 @@ def export_snapshot(
         if interval_s is None:
             return
         time.sleep(interval_s)
+
+
+def _import_onnx_export() -> Callable[[Snapshot, FeatureSpec, Path, bool], None]:
+    try:
+        from meshwell.client.onnx_export import save_onnx_model
+    except ModuleNotFoundError as error:
+        raise click.ClickException(f"{error}; install it with `pip install onnx`") from None
+    return save_onnx_model
