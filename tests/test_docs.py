@@ -123,6 +123,8 @@ def check_command_line(arguments):
         elif isinstance(command, click.Group):
             command = command.get_command(click.Context(command), argument)
             assert command is not None, arguments
+            if argument == "each":  # Its arguments are another command line.
+                command = root_command
 
 
 @pytest.mark.parametrize("name", PAGES)

@@ -13,15 +13,24 @@ from tests.node.support import read_events
 from tests.programs import find_program
 
 UNIT_PATH = Path(__file__).parents[2] / "deploy/meshwell.service"
+TEMPLATE_PATH = UNIT_PATH.with_name("meshwell@.service")
 
 
-def test_systemd_accepts_the_unit_without_warnings(tmp_path):
-    path = tmp_path / UNIT_PATH.name
-    path.write_text(UNIT_PATH.read_text().replace("/opt/meshwell", sys.prefix))
+@pytest.mark.parametrize("unit_path", [UNIT_PATH, TEMPLATE_PATH], ids=lambda path: path.name)
+def test_systemd_accepts_the_unit_without_warnings(tmp_path, unit_path):
+    path = tmp_path / unit_path.name
+    path.write_text(unit_path.read_text().replace("/opt/meshwell", sys.prefix))
     arguments = [find_program("systemd-analyze"), "verify", path]
     result = subprocess.run(arguments, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
-    assert UNIT_PATH.name not in result.stdout + result.stderr
+    assert unit_path.stem not in result.stdout + result.stderr
+
+
+def test_template_has_every_setting_of_the_unit_that_names_no_path():
+    pattern = r"(?m)^(?!Description|StateDirectory)\w+=[^/\n]*$"
+    settings = re.findall(pattern, UNIT_PATH.read_text())
+    assert "MemorySwapMax=0" in settings
+    assert re.findall(pattern, TEMPLATE_PATH.read_text()) == settings
 
 
 def read_unit_values(key):

@@ -13,6 +13,7 @@ from meshwell.cli.options import FILE_PATH, Command, config_option
 from meshwell.client import Client
 from meshwell.config import load_member_config
 from meshwell.config.member import check_alliance_installed
+from meshwell.config.tokens import read_token
 
 
 def _get_token_variable(scope: str) -> str:
@@ -23,7 +24,9 @@ def get_token(scope: str) -> str:
     token_variable = _get_token_variable(scope)
     if not (token := os.environ.get(token_variable, "").strip()):
         raise click.UsageError(f"--api-url requires the {scope} token in {token_variable}.")
-    return token
+    if token.startswith("file:") and not token.startswith("file:/"):
+        raise click.UsageError(f"{token_variable}: expected an absolute path after 'file:'.")
+    return read_token(token)
 
 
 api_certificate_option = click.option(

@@ -76,11 +76,12 @@ class Endpoints:
 
         That certificate is pinned, because an authority's does not list the local address.
         """
+        tokens = config.tokens.load_tokens()
         client = cls(
             config.api_url,
-            ingest_token=config.tokens.ingest,
-            score_token=config.tokens.score,
-            monitor_token=config.tokens.monitor,
+            ingest_token=tokens.ingest,
+            score_token=tokens.score,
+            monitor_token=tokens.monitor,
             timeout_s=timeout_s,
             ca_path=config.api_certificate_path,
         )

@@ -16,12 +16,12 @@ from meshwell.config.member import (
     MEMBER_FILE_NAME,
     MemberConfig,
     ShareDelays,
-    Tokens,
     get_card_path,
     load_member_alliance,
     load_member_config,
 )
 from meshwell.config.tls import PROBE_PROTOCOL, PeerIdentityError, PeerTls, encode_probe_reply
+from meshwell.config.tokens import Tokens
 from meshwell.config.validation import ConfigError, parse_address
 from meshwell.config.watcher import ConfigWatcher
 

@@ -100,6 +100,7 @@ def create_member(
     noise_multiplier: float | None = None,
     alliance_path: Path | None = None,
     data_directory: Path | None = None,
+    start_marker_path: str | None = None,
     share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS,
     api_hosts: Sequence[str] = (),
     is_test_member: bool = False,
@@ -141,6 +142,8 @@ def create_member(
         "certificate_path": certificate_path.name,
     }
     optional_values: dict[str, object] = {"is_test_member": True} if is_test_member else {}
+    if start_marker_path:
+        optional_values["start_marker_path"] = start_marker_path
     if not has_late_reports:
         optional_values["has_late_reports"] = False
     if has_synthetic_rows:

@@ -10,6 +10,7 @@ import msgspec
 from meshwell.config.alliance import Alliance, load_alliance
 from meshwell.config.card import NOISE_MULTIPLIER_RANGE
 from meshwell.config.files import UnreadableFileError, read_file
+from meshwell.config.tokens import TokenSettings
 from meshwell.config.validation import (
     ConfigError,
     check_member_id,
@@ -29,7 +30,6 @@ MEMBER_FORMAT_1 = "meshwell-member/1"
 DEFAULT_EPSILON_CAP = 4.0
 DEFAULT_PEER_LISTEN_ADDRESS = "0.0.0.0:7400"
 DEFAULT_API_LISTEN_ADDRESS = "127.0.0.1:7401"
-TOKEN_PATTERN = re.compile(r"[A-Za-z0-9._~+/=-]{16,256}")
 DAY_S = 86_400
 DEFAULT_DISPUTE_HORIZON_DAYS, MAX_DISPUTE_HORIZON_DAYS = 120, 1_000
 MAX_SHARE_DELAY_S = 180 * DAY_S
@@ -54,23 +54,12 @@ class ShareDelays(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 DEFAULT_SHARE_DELAYS = ShareDelays()
 
 
-class Tokens(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """One bearer token per scope of the member API."""
-
-    ingest: str
-    score: str
-    monitor: str
-
-    def __post_init__(self) -> None:
-        scopes: dict[str, str] = {}
-        for scope, token in msgspec.structs.asdict(self).items():
-            if not TOKEN_PATTERN.fullmatch(token):
-                raise ConfigError(f"{scope}: expected 16 to 256 characters from A-Za-z0-9._~+/=-")
-            if scopes.setdefault(token, scope) != scope:
-                raise ConfigError(f"{scope}: must differ from the {scopes[token]} token")
-
-    def __repr__(self) -> str:
-        return "Tokens(<redacted>)"
+def select_share_delays(feed: str, report_feed: str) -> ShareDelays:
+    for key, value in ("feed", feed), ("report_feed", report_feed):
+        if value not in FEED_SHARE_DELAYS_S:
+            raise create_setting_error(key, value, f"expected {' or '.join(FEED_SHARE_DELAYS_S)}")
+    delay_s = FEED_SHARE_DELAYS_S[feed]
+    return ShareDelays(delay_s, delay_s, REPORT_SHARE_DELAYS_S[report_feed])
 
 
 class LocalFeatures(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -125,7 +114,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     certificate_path: Path
     blocked_members: tuple[str, ...] = ()
     peer_address_overrides: dict[str, str] = msgspec.field(default_factory=dict)
-    tokens: Tokens
+    tokens: TokenSettings
 
     def __post_init__(self) -> None:
         if self.format != MEMBER_FORMAT:

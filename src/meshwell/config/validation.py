@@ -82,7 +82,9 @@ def is_loopback_host(host: str) -> bool:
         return host.lower() == "localhost"
 
 
-def convert_document(document: Any, struct_type: type[StructType], path: Path) -> StructType:
+def convert_document(
+    document: Any, struct_type: type[StructType], path: Path, is_strict: bool = True
+) -> StructType:
     """Convert the parsed content of `path`. Relative paths in it start at the file's directory."""
 
     def decode_path(_: type, value: object) -> Path:
@@ -91,7 +93,7 @@ def convert_document(document: Any, struct_type: type[StructType], path: Path) -
         return path.absolute().parent / value
 
     try:
-        return msgspec.convert(document, struct_type, dec_hook=decode_path)
+        return msgspec.convert(document, struct_type, strict=is_strict, dec_hook=decode_path)
     except msgspec.ValidationError as error:
         raise ConfigError(f"{path}: {_describe_error(error, document)}") from None
     except MeshwellError as error:

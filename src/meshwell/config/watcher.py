@@ -1,6 +1,7 @@
 """Reloads a running learner's member file and alliance file."""
 
 import contextlib
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
@@ -17,6 +18,7 @@ from meshwell.config.files import FileStamp, UnreadableFileError, read_file_stam
 from meshwell.config.member import MemberConfig, load_member_alliance, load_member_config
 from meshwell.config.succession import check_succession
 from meshwell.config.tls import PeerTls, get_own_entry
+from meshwell.config.tokens import Tokens
 from meshwell.config.validation import ConfigError, create_setting_error, prefix_errors
 from meshwell.features import FeatureSpecError
 from meshwell.features.local_columns import create_local_rules
@@ -57,6 +59,11 @@ class ConfigWatcher:
         self.alliance = self._load_successor(self.config, None)
         self._check_columns(self.config)
         self.tls = PeerTls(self.config, self.alliance)
+
+    @cached_property
+    def tokens(self) -> Tokens:
+        """Read on first use, so that a backup needs no access to them."""
+        return self.config.tokens.load_tokens()
 
     @property
     def error(self) -> str | None:
@@ -99,6 +106,7 @@ class ConfigWatcher:
                 self._errors.append(str(error))
                 alliance = self.alliance
             self.tls, self.alliance = PeerTls(self.config, alliance), alliance
+            self.tokens = self.config.tokens.load_tokens()
         except (ConfigError, OSError) as error:
             self._errors.append(str(error))
             return False
@@ -139,6 +147,7 @@ class ConfigWatcher:
         self._stamps = {str(self._config_path): read_file_stamp(str(self._config_path))}
         config = load_member_config(self._config_path)
         copy_path = get_applied_copy_path(config.alliance_path)
-        for path in (config.alliance_path, copy_path, config.key_path, config.certificate_path):
+        secret_paths = config.key_path, *config.tokens.list_paths()
+        for path in (config.alliance_path, copy_path, config.certificate_path, *secret_paths):
             self._stamps[str(path)] = read_file_stamp(str(path))
         return config

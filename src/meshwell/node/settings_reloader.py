@@ -22,6 +22,7 @@ class _LoadedSettings(NamedTuple):
     tls: PeerTls
     is_current: bool
     error: str | None
+    tokens: Tokens
 
 
 class SettingsReloader:
@@ -66,13 +67,18 @@ class SettingsReloader:
     def _get_loaded_settings(self) -> _LoadedSettings:
         watcher = self._watcher
         return _LoadedSettings(
-            watcher.config, watcher.alliance, watcher.tls, watcher.is_current, watcher.error
+            watcher.config,
+            watcher.alliance,
+            watcher.tls,
+            watcher.is_current,
+            watcher.error,
+            watcher.tokens,
         )
 
     def _apply_settings(self, loaded: _LoadedSettings) -> None:
         self._learner.is_suspended = True
         self._applied, self.error = loaded, loaded.error
-        self._apply_tokens(loaded.config.tokens)
+        self._apply_tokens(loaded.tokens)
         try:
             self._learner.apply_settings(
                 LearnerSettings.from_config(loaded.config), loaded.alliance

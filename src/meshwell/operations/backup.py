@@ -7,7 +7,8 @@ without `meshwell restore`, which fences it.
 import hashlib
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated
 
@@ -97,8 +98,6 @@ def create_backup(
     """
     config = load_member_config(config_path)
     alliance = load_member_alliance(config)
-    if is_present(backup_directory):
-        raise BackupError(f"{backup_directory} already exists; each backup needs a new directory")
     if not any(is_present(config.data_directory / name) for name in LOG_FILE_NAMES):
         raise BackupError(f"{config.data_directory} contains no logs: the learner has never run")
     check_owner(config, config.data_directory)
@@ -111,12 +110,7 @@ def create_backup(
         verify_ledger(config.data_directory)
     verify_alliance(alliance := ConfigWatcher(config_path).alliance)
     contents = {path.name: read_file(path) for path in _list_member_files(config_path, config)}
-    parent = backup_directory.absolute().parent
-    parent.mkdir(parents=True, exist_ok=True)
-    if not os.access(parent, os.W_OK):
-        raise BackupError(f"cannot create {backup_directory}: {parent} is not writable")
-    with create_staging_directory(parent, STAGING_PREFIX) as temporary_directory:
-        staging_directory = temporary_directory / "backup"
+    with stage_output(backup_directory) as staging_directory:
         log_directory = staging_directory / LOG_DIRECTORY_NAME
         member_directory = staging_directory / MEMBER_DIRECTORY_NAME
         for directory in (staging_directory, log_directory, member_directory):
@@ -162,9 +156,22 @@ def create_backup(
         )
         write_json_file(staging_directory / MANIFEST_FILE_NAME, manifest, BACKUP_FORMAT)
         verify_backup(staging_directory)
-        os.rename(staging_directory, backup_directory)
-    FILE_SYSTEM.sync_directory(parent)
     return manifest
+
+
+@contextmanager
+def stage_output(path: Path) -> Iterator[Path]:
+    """Yield a path in a private directory, and rename it to `path` unless the block raises."""
+    if is_present(path):
+        raise BackupError(f"{path} already exists; each backup needs a new directory or file")
+    parent = path.absolute().parent
+    parent.mkdir(parents=True, exist_ok=True)
+    if not os.access(parent, os.W_OK):
+        raise BackupError(f"cannot create {path}: {parent} is not writable")
+    with create_staging_directory(parent, STAGING_PREFIX) as temporary_directory:
+        yield temporary_directory / "backup"
+        os.rename(temporary_directory / "backup", path)
+    FILE_SYSTEM.sync_directory(parent)
 
 
 def copy_pin(source_directory: Path, destination_directory: Path) -> None:

@@ -14,6 +14,7 @@ from typing import Any
 from meshwell.client import ApiError, Client, ClientError, TransportError
 from meshwell.config import (
     Alliance,
+    ConfigError,
     ConfigWatcher,
     MemberConfig,
     get_card_path,
@@ -79,7 +80,7 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
         yield Finding(FAILURE, "learner", message)
     except TransportError:
         yield from _check_stopped_learner(config)
-    except ClientError as error:
+    except (ClientError, ConfigError) as error:
         yield Finding(FAILURE, "learner", str(error))
     else:
         linked_ids = [neighbor["id"] for neighbor in status["neighbors"]]

@@ -203,6 +203,6 @@ def _create_member(
         api_url=config.api_url,
         directory_name=str(member_directory),
         data_directory_name=str(data_directory),
-        tokens=config.tokens,
+        tokens=config.tokens.load_tokens(),
     )
     return member, card

@@ -5,11 +5,10 @@ from pathlib import Path
 
 import click
 
-from meshwell.cli.options import DIRECTORY_PATH
+from meshwell.cli.options import DIRECTORY_PATH, FILE_PATH
 from meshwell.config import (
     DEFAULT_EPSILON_CAP,
     MEMBER_FILE_NAME,
-    ShareDelays,
     get_card_path,
     load_member_config,
     parse_address,
@@ -19,7 +18,7 @@ from meshwell.config.keys import compute_key_id
 from meshwell.config.member import (
     DEFAULT_API_LISTEN_ADDRESS,
     FEED_SHARE_DELAYS_S,
-    REPORT_SHARE_DELAYS_S,
+    select_share_delays,
 )
 from meshwell.features import DEFAULT_FEATURES
 from meshwell.features.column_policy import DECISION_ADVICE
@@ -81,6 +80,11 @@ FEED_CHOICE = click.Choice(list(FEED_SHARE_DELAYS_S), case_sensitive=False)
     type=DIRECTORY_PATH,
     help="Where the learner stores its ledger and batch log.  [default: DIRECTORY/data]",
 )
+@click.option(
+    "--start-marker-path",
+    type=FILE_PATH,
+    help="A file on a writable, persistent volume, if DIRECTORY will be read-only.",
+)
 @click.option("--epsilon", default=DEFAULT_EPSILON_CAP, help="The lifetime privacy cap.")
 @click.option("--delta", default=DEFAULT_DELTA, help="The delta of the privacy cap.")
 def command(
@@ -94,6 +98,7 @@ def command(
     api_listen: str,
     api_hosts: tuple[str, ...],
     data_directory: Path | None,
+    start_marker_path: Path | None,
     epsilon: float,
     delta: float,
 ) -> None:
@@ -107,8 +112,8 @@ def command(
     """
     host, port = parse_address(address)
     all_interfaces = "[::]" if ":" in host else "0.0.0.0"
-    delay_s = FEED_SHARE_DELAYS_S[_select_feed(feed, "transactions", "live")]
-    report_delay_s = REPORT_SHARE_DELAYS_S[_select_feed(report_feed, "fraud reports", "nightly")]
+    feed = _select_feed(feed, "transactions", "live")
+    report_feed = _select_feed(report_feed, "fraud reports", "nightly")
     card = create_member(
         directory,
         member_id,
@@ -119,7 +124,8 @@ def command(
         epsilon_cap=epsilon,
         delta=delta,
         data_directory=data_directory,
-        share_delay_s=ShareDelays(delay_s, delay_s, report_delay_s),
+        share_delay_s=select_share_delays(feed, report_feed),
+        start_marker_path=str(start_marker_path.absolute()) if start_marker_path else None,
         api_hosts=api_hosts,
     )
     click.echo(f"Member file (private): {directory / MEMBER_FILE_NAME}")
