@@ -46,6 +46,12 @@ def test_links_name_existing_headings(page):
         assert anchor in list_anchors(page.parent / name if name else page)
 
 
+def test_journal_index_names_existing_files():
+    names = re.findall(r"\]\(([\w.-]+)\)", (REPOSITORY / "journal" / "README.md").read_text())
+    assert names
+    assert [name for name in names if not (REPOSITORY / "journal" / name).exists()] == []
+
+
 def test_every_experiment_names_a_commit():
     directory = REPOSITORY / "experiments"
     rows = re.findall(
