@@ -321,7 +321,8 @@ class ContentHistory:
         """`snapshot` differs from the previous one. Return the longest return that it makes."""
         point = center_logits(snapshot)
         points = self._points.reshape(-1, len(point))
-        distances = np.linalg.norm(points - point, axis=1)
+        differences = points - point
+        distances = np.sqrt(np.einsum("ij,ij->i", differences, differences))
         max_distances, result = self._max_distances, None
         is_return = distances < MAX_RETURN_RATIO * max_distances
         for index in sorted(np.flatnonzero(is_return), key=lambda item: -max_distances[item]):

@@ -1,11 +1,14 @@
 """The figures of each model in a backtest, and the verdict that follows from them."""
 
+from functools import partial
+
 import msgspec
 import numpy as np
 
 from meshwell.arrays import Float64Array, IntArray
 from meshwell.config.member import DAY_S
 from meshwell.features import compute_probabilities
+from meshwell_testbed.backtest.present_score import CALIBRATED, COMBINED
 from meshwell_testbed.backtest.run import Predictions
 from meshwell_testbed.evaluation import compute_ranking_quality, compute_row_losses
 from meshwell_testbed.evaluation.measures import compute_auc
@@ -99,16 +102,35 @@ def compute_figures(
     return figures
 
 
+def _is_better(
+    candidate: Float64Array, other: Float64Array, labels: Float64Array, min_gain: float
+) -> bool:
+    change, margin = compare_losses(candidate, other, labels)
+    return bool(-change > max(margin, min_gain))
+
+
+def describe_present_score(predictions: Predictions) -> list[str]:
+    """Judge the snapshot as an input to the present score, if the file has one."""
+    labels, logits = predictions.labels, predictions.logits
+    if COMBINED not in logits:
+        return []
+    loss = compute_row_losses(logits[CALIBRATED], labels).mean()
+    change, margin = compare_losses(logits[COMBINED], logits[CALIBRATED], labels)
+    is_gain = _is_better(logits[COMBINED], logits[CALIBRATED], labels, MIN_RELEVANT_GAIN * loss)
+    finding = "improves" if is_gain else "does not measurably improve"
+    return [
+        f"As an input, the snapshot {finding} your present score: the log loss changes by "
+        f"{change / loss:+.1%} ±{margin / loss:.1%}."
+    ]
+
+
 def describe_verdict(predictions: Predictions) -> str:
     """Judge the local model, which is the one that a member scores with."""
     labels, logits = predictions.labels, predictions.logits
     min_gain = MIN_RELEVANT_GAIN * compute_row_losses(logits["alone"], labels).mean()
     best_constant = np.full(len(labels), np.log(labels.mean() / (1 - labels.mean())))
 
-    def is_better(candidate: Float64Array, other: Float64Array) -> bool:
-        change, margin = compare_losses(candidate, other, labels)
-        return bool(-change > max(margin, min_gain))
-
+    is_better = partial(_is_better, labels=labels, min_gain=min_gain)
     local, alone = logits["local model"], logits["alone"]
     if is_better(local, alone) and is_better(local, best_constant):
         return "Joining helps on this file: the local model has a lower loss than training alone."

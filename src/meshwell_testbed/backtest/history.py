@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -82,10 +82,18 @@ class History:
     report_end_s: float | None = None  # the last time in the file of reports
     local_columns: LocalColumns = ()
     local_codes: Codes | None = None  # as in `FileRows`, if there are cards or other local columns
+    members: IntArray | None = None  # by transaction, if there are peers' files; the user is 0
+
+    @cached_property
+    def own_rows(self) -> IntArray:
+        """The transactions of the user's file. Only these are scored."""
+        if self.members is None:
+            return np.arange(self.transactions.row_count)
+        return np.flatnonzero(self.members == 0)
 
     @property
     def test_start(self) -> int:
-        return compute_test_start(self.transactions.row_count)
+        return int(self.own_rows[compute_test_start(len(self.own_rows))])
 
     def compute_median_delay_s(self) -> float:
         if self.reports is None:
@@ -135,8 +143,7 @@ def read_history(files: HistoryFiles, seed: int) -> History:
         mapping = {CARD_COLUMN: card_column or "", **feed_options.column_mapping}
         feed_options = replace(feed_options, column_mapping=mapping)
     rows = read_file(files.path, features, feed_options, kind, extra_columns)
-    order, has_times = _order_rows(files, rows, seed)
-    order = order[_find_distinct_rows(rows)[order]]
+    order, has_times = order_distinct_rows(files, rows, seed)
     if not files.features_path:
         # The test period is known only now. Its labels must not choose a field's edges.
         test_rows = set(order[compute_test_start(len(order)) :].tolist())
@@ -163,7 +170,7 @@ def read_history(files: HistoryFiles, seed: int) -> History:
         reports = create_reports(transactions, files.label_delay_s)
     if card_column:
         cards = _number_cards(rows.extra_columns[card_column])[order]
-        notes.append(f"Members are split by {card_column!r}.")
+        notes.append(f"The cards are in {card_column!r}.")
     local_codes = rows.local_codes[:, order] if local_columns else None
     if local_codes is not None:
         # The file may have no ids, which join the reports and select the sample.
@@ -245,8 +252,13 @@ def match_reports(
     )
 
 
-def _order_rows(files: HistoryFiles, rows: FileRows, seed: int) -> tuple[IntArray, bool]:
+def order_distinct_rows(files: HistoryFiles, rows: FileRows, seed: int) -> tuple[IntArray, bool]:
     """Return the order of the replay, and whether it follows the rows' times."""
+    order, has_times = _order_rows(files, rows, seed)
+    return order[_find_distinct_rows(rows)[order]], has_times
+
+
+def _order_rows(files: HistoryFiles, rows: FileRows, seed: int) -> tuple[IntArray, bool]:
     times = rows.batch.event_times
     missing_count = np.count_nonzero(np.isnan(times))
     if missing_count == 0 and not files.is_shuffled:

@@ -5,9 +5,14 @@ training on that step, as it would in production.
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+import multiprocessing
+import os
+import signal
+import threading
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ProcessPoolExecutor, as_completed
+from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass
-from functools import partial
 
 import numpy as np
 
@@ -17,13 +22,15 @@ from meshwell.config.member import DEFAULT_SHARE_DELAYS
 from meshwell_testbed.backtest.clock import ReplayClock
 from meshwell_testbed.backtest.history import TEST_SHARE, BacktestError, History
 from meshwell_testbed.backtest.member_model import MemberModel
+from meshwell_testbed.backtest.present_score import combine_scores
 from meshwell_testbed.backtest.split import SharedRows, SplitHistory
 from meshwell_testbed.checker import Violation
 from meshwell_testbed.cores import count_usable_cores
 from meshwell_testbed.evaluation import compute_logits
-from meshwell_testbed.simulation import Simulation, SimulationSettings, limit_worker_count
+from meshwell_testbed.simulation import Simulation, SimulationSettings
 
 STEP_COUNT = 200
+TEST_STEP = round((1 - TEST_SHARE) * STEP_COUNT)  # the first of the test period
 MIN_CLASS_ROW_COUNT = 5
 
 
@@ -40,7 +47,7 @@ class Predictions:
     """Logits by model name, for the `rows` of the history that are the test period."""
 
     history: History
-    rows: slice
+    rows: IntArray | slice
     logits: dict[str, Float64Array]
     violations: Sequence[Violation] = ()  # by the simulated learners
 
@@ -49,61 +56,126 @@ class Predictions:
         return self.history.transactions.labels[self.rows].astype(np.float64)
 
 
+class _Replay:
+    """A history, divided among members and into steps. The local models replay it one by one."""
+
+    def __init__(self, history: History, settings: BacktestSettings) -> None:
+        self.history, batch, test_start = history, history.transactions, history.test_start
+        self.bounds = np.append(
+            np.linspace(0, test_start, TEST_STEP, endpoint=False),
+            np.linspace(test_start, batch.row_count, STEP_COUNT - TEST_STEP + 1),
+        ).astype(np.int64)
+        # A child stream, or a synthetic file from the same seed would be split by its first column.
+        (rng,) = np.random.default_rng(settings.seed).spawn(1)
+        self.split = SplitHistory(history, settings.member_count, rng)
+        self._arrivals = self.split.schedule_arrivals(self.bounds)
+        own_rows = history.own_rows
+        self.steps = np.split(own_rows, own_rows.searchsorted(self.bounds[1:-1]))  # scored rows
+        self.alliance_rate = float(batch.labels[:test_start].mean())
+        self.own_rate = float(batch.labels[own_rows[own_rows < test_start]].mean())
+
+    def create_prior(self, base_rate: float) -> Float32Array:
+        prior = np.zeros(self.history.features.parameter_count, np.float32)
+        prior[0] = math.log(base_rate / (1 - base_rate))
+        return prior
+
+    def select_rows(self, step: int, member: int | None) -> IntArray:
+        rows = self.steps[step]
+        return rows if member is None else rows[self.split.members[rows] == member]
+
+    def replay_model(
+        self, member: int | None, base_rate: float, snapshots: Sequence[Float32Array]
+    ) -> tuple[IntArray, Float64Array]:
+        """Return the test rows of `member`, or with None of the pooled model, and their logits.
+
+        `snapshots` has one for each step of the test period, or none for a model that is alone.
+        """
+        prior, arrivals = self.create_prior(base_rate), self._arrivals
+        model, test_rows, logits = MemberModel(self.history, prior, base_rate), [], [np.empty(0)]
+        for step in range(STEP_COUNT):
+            if step >= TEST_STEP:
+                test_rows.append(rows := self.select_rows(step, member))
+                snapshot = snapshots[step - TEST_STEP] if snapshots else prior
+                if len(rows):  # Scoring refits the model.
+                    logits.append(model.compute_logits(snapshot, rows))
+            new_rows = self.split.transaction_rows[arrivals.get_positions(step, member)]
+            model.learn_rows(arrivals.get_rows(step, member), new_rows)
+        return np.concatenate(test_rows), np.concatenate(logits)
+
+
+_worker_replay: _Replay  # in a worker process
+
+
+def _start_worker(replay: _Replay) -> None:
+    """The simulator's workers wait for each other in every round, so they get the cores first."""
+    global _worker_replay
+    _worker_replay = replay
+    os.nice(5)
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+def _exit_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)
+
+
+def _replay_in_worker(
+    member: int | None, base_rate: float, snapshots: Sequence[Float32Array] = ()
+) -> tuple[IntArray, Float64Array]:
+    return _worker_replay.replay_model(member, base_rate, snapshots)
+
+
 def run_backtest(
     history: History,
     settings: BacktestSettings,
     clock: ReplayClock,
-    on_step: Callable[[], None] = lambda: None,
+    report_progress: Callable[[str, float], None] = lambda stage, share: None,
 ) -> Predictions:
-    batch, test_start = history.transactions, history.test_start
-    _check_labels(history, test_start)
-    base_rate = float(batch.labels[:test_start].mean())
-    test_step = round((1 - TEST_SHARE) * STEP_COUNT)
-    bounds = np.append(
-        np.linspace(0, test_start, test_step, endpoint=False),
-        np.linspace(test_start, batch.row_count, STEP_COUNT - test_step + 1),
-    ).astype(np.int64)
-    # A child stream, or a synthetic file from the same seed would be split by its first column.
-    (rng,) = np.random.default_rng(settings.seed).spawn(1)
-    split = SplitHistory(history, settings.member_count, rng)
-    arrivals = split.schedule_arrivals(bounds)
-    prior = np.zeros(history.features.parameter_count, np.float32)
-    prior[0] = math.log(base_rate / (1 - base_rate))
-    create_model = partial(MemberModel, history, prior, base_rate)
-    joined, alone = ([create_model() for _ in range(settings.member_count)] for _ in range(2))
-    pooled = create_model()
+    """The models that need no snapshot are fitted while the alliance is simulated."""
+    _check_labels(history)
+    replay, row_count = _Replay(history, settings), history.transactions.row_count
+    members = range(settings.member_count if history.members is None else 1)  # those scored
     names = ("base rate", "alone", "snapshot", "local model", "pooled")
-    logits = np.empty((len(names), batch.row_count - test_start))
-    shared_rows = SharedRows(split, clock, settings.report_delay_s, base_rate)
-    start_rounds = clock.compute_rounds(batch.event_times[bounds[:-1]])
-    violations: list[Violation] = []
-    for step, snapshots in enumerate(
-        _generate_snapshots(history, shared_rows, settings, clock, start_rounds, prior, violations)
+    logits = {name: np.zeros(row_count) for name in names}
+    logits["base rate"][:] = base_logit = float(replay.create_prior(replay.own_rate)[0])
+    worker_count = min(count_usable_cores(), len(members) + 1)
+    context = multiprocessing.get_context("fork")
+    # The pool's processes inherit the simulator's pipes, so they start later and end earlier.
+    with (
+        _create_simulation(replay, settings, clock) as simulation,
+        ProcessPoolExecutor(worker_count, context, _start_worker, (replay,)) as pool,
     ):
-        rows = np.arange(max(bounds[step], test_start), bounds[step + 1])
-        for member, snapshot in enumerate(snapshots):
-            own_rows = rows[split.members[rows] == member]
-            indexes = batch.indexes[own_rows]
-            if len(indexes):  # Scoring refits a model.
-                logits[:, own_rows - test_start] = (
-                    compute_logits(prior, indexes),
-                    alone[member].compute_logits(prior, own_rows),
-                    compute_logits(snapshot, indexes),
-                    joined[member].compute_logits(snapshot, own_rows),
-                    pooled.compute_logits(prior, own_rows),
-                )
-            new_rows = split.transaction_rows[arrivals.get_positions(step, member)]
-            for model in joined[member], alone[member]:
-                model.learn_rows(arrivals.get_rows(step, member), new_rows)
-        new_rows = split.transaction_rows[arrivals.get_positions(step)]
-        pooled.learn_rows(arrivals.get_rows(step), new_rows)
-        on_step()
-    logits_by_name = dict(zip(names, logits, strict=True))
-    return Predictions(history, slice(test_start, None), logits_by_name, violations)
+        try:
+            tasks: dict[Future[tuple[IntArray, Float64Array]], str] = {
+                pool.submit(_replay_in_worker, None, replay.alliance_rate): "pooled",
+                **{pool.submit(_replay_in_worker, x, replay.own_rate): "alone" for x in members},
+            }
+            snapshots = _run_alliance(
+                replay, simulation, clock, members, logits["snapshot"], report_progress
+            )
+            for member in members:
+                arguments = member, replay.alliance_rate, snapshots[member]
+                tasks[pool.submit(_replay_in_worker, *arguments)] = "local model"
+            violations = [item for x in simulation.get_reports() for item in x.violations]
+            report_progress("Fitting the local models", 0)
+            test_steps = replay.steps[TEST_STEP:]
+            combined = combine_scores(history, logits["snapshot"], test_steps, base_logit)
+            for index, task in enumerate(as_completed(tasks)):
+                rows, logits[tasks[task]][rows] = task.result()
+                report_progress("Fitting the local models", (index + 1) / len(tasks))
+        except BrokenProcessPool as error:
+            raise BacktestError("a worker process exited early; it may lack memory") from error
+        finally:
+            pool.shutdown(cancel_futures=True)
+    rows = np.concatenate(test_steps)
+    return Predictions(history, rows, {x: logits[x][rows] for x in names} | combined, violations)
 
 
-def _check_labels(history: History, test_start: int) -> None:
-    parts = np.split(history.transactions.labels, [test_start])
+def _check_labels(history: History) -> None:
+    test_start, own_rows = history.test_start, history.own_rows
+    parts = np.split(history.transactions.labels[own_rows], [own_rows.searchsorted(test_start)])
     for name, labels in zip(("first 80%", "last 20%"), parts, strict=True):
         fraud_count = np.count_nonzero(labels)
         if min(fraud_count, len(labels) - fraud_count) < MIN_CLASS_ROW_COUNT:
@@ -122,28 +194,46 @@ def _check_labels(history: History, test_start: int) -> None:
         )
 
 
-def _generate_snapshots(
-    history: History,
-    shared_rows: SharedRows,
-    settings: BacktestSettings,
-    clock: ReplayClock,
-    start_rounds: IntArray,
-    prior: Float32Array,
-    violations: list[Violation],
-) -> Iterator[list[Float32Array]]:
-    """Yield every member's snapshot before each of `start_rounds`, then extend `violations`."""
+def _create_simulation(
+    replay: _Replay, settings: BacktestSettings, clock: ReplayClock
+) -> Simulation:
+    """A round lasts as long as its busiest worker, so use the fewest workers that are as fast."""
+    members_per_worker = math.ceil(settings.member_count / count_usable_cores())
     simulation_settings = SimulationSettings(
         member_count=settings.member_count,
         round_count=clock.round_count,
         seed=settings.seed,
         epsilon_caps=(settings.epsilon,),
         schedule=clock.compress_schedule(),
-        custom_features=history.features,
-        worker_count=limit_worker_count(count_usable_cores(), settings.member_count),
+        custom_features=replay.history.features,
+        has_refits=False,
+        worker_count=math.ceil(settings.member_count / members_per_worker),
     )
-    with Simulation(simulation_settings, shared_rows) as simulation:
-        for start_round in start_rounds.tolist():
-            simulation.run_rounds(start_round - simulation.round_index)
-            yield [item.parameters if item else prior for item in simulation.get_snapshots()]
-        for report in simulation.get_reports():
-            violations.extend(report.violations)
+    rows = SharedRows(replay.split, clock, settings.report_delay_s, replay.alliance_rate)
+    return Simulation(simulation_settings, rows)
+
+
+def _run_alliance(
+    replay: _Replay,
+    simulation: Simulation,
+    clock: ReplayClock,
+    members: range,
+    snapshot_logits: Float64Array,
+    report_progress: Callable[[str, float], None],
+) -> list[list[Float32Array]]:
+    """Fill `snapshot_logits`, and return each member's snapshots before the test period's steps."""
+    batch, prior = replay.history.transactions, replay.create_prior(replay.alliance_rate)
+    start_rounds = clock.compute_rounds(batch.event_times[replay.bounds[:-1]]).tolist()
+    test_snapshots: list[list[Float32Array]] = [[] for _ in members]
+    stage = f"Simulating {clock.round_count:,} rounds"
+    report_progress(stage, 0)
+    for step, start_round in enumerate(start_rounds):
+        simulation.run_rounds(start_round - simulation.round_index)
+        for member, snapshot in zip(members, simulation.get_snapshots(), strict=False):
+            parameters = snapshot.parameters if snapshot else prior
+            rows = replay.select_rows(step, member)
+            snapshot_logits[rows] = compute_logits(parameters, batch.indexes[rows])
+            if step >= TEST_STEP:
+                test_snapshots[member].append(parameters)
+        report_progress(stage, (start_round + 1) / (start_rounds[-1] + 1))
+    return test_snapshots

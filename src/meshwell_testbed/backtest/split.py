@@ -6,6 +6,7 @@ import numpy as np
 
 from meshwell.arrays import IntArray
 from meshwell.features import EncodedBatch, LabelCode, RowEncoder, concatenate_batches
+from meshwell.learning import CYCLE_ROUND_COUNT
 from meshwell.privacy.report_spread import compute_report_spreads_s
 from meshwell_testbed.backtest.clock import ReplayClock
 from meshwell_testbed.backtest.history import History
@@ -31,7 +32,7 @@ class RowSchedule:
 
 
 class SplitHistory:
-    """The transactions, followed by the reports. Each card goes to a member drawn at random."""
+    """The transactions, followed by the reports. Without peers, cards are split at random."""
 
     def __init__(self, history: History, member_count: int, rng: np.random.Generator) -> None:
         self.member_count, self._history = member_count, history
@@ -39,6 +40,8 @@ class SplitHistory:
         members = rng.integers(member_count, size=batch.row_count)
         # By transaction.
         self.members: IntArray = members if history.cards is None else members[history.cards]
+        if history.members is not None:
+            self.members = history.members
         self._batch, self.transaction_rows = batch, np.arange(batch.row_count)  # by position
         if reports := history.reports:
             codes = np.full_like(batch.labels, LabelCode.TRANSACTION)
@@ -66,12 +69,17 @@ class SplitHistory:
         steps = step_bounds.searchsorted(np.append(np.arange(len(times)), preceding_rows), "right")
         return RowSchedule(self._batch, self._row_members, steps - 1, len(step_bounds) - 1)
 
-    def schedule_sharing(self, clock: ReplayClock, report_delay_s: float) -> RowSchedule:
-        """A round has the rows that are due in it. A live feed's share delay is negligible."""
+    def schedule_sharing(
+        self, clock: ReplayClock, report_delay_s: float, batch_round_count: int = 1
+    ) -> RowSchedule:
+        """Every `batch_round_count` rounds, a round has the rows that have become due.
+
+        A live feed's share delay is negligible.
+        """
         times, reports = self._batch.event_times.copy(), slice(len(self.members), None)
         spreads_s = compute_report_spreads_s(self._batch.id_hashes[reports], report_delay_s)
         times[reports] += report_delay_s + spreads_s
-        rounds = clock.compute_rounds(times)
+        rounds = -(-clock.compute_rounds(times) // batch_round_count) * batch_round_count
         # The file may have no ids, and a learner shares a report only under its transaction's.
         ids = np.zeros(len(times), np.uint64)
         if self._history.reports:
@@ -92,9 +100,13 @@ class SharedRows:
         self.member_count, self.declared_base_rate = split.member_count, base_rate
         row_counts = np.bincount(split.members, minlength=split.member_count) + 1
         self.declared_rates = row_counts / (clock.round_count * clock.schedule.round_interval_s)
-        self._schedule = split.schedule_sharing(clock, report_delay_s)
+        # A learner admits rows once per cycle, so a batch in every round would only cost time.
+        self._schedule = split.schedule_sharing(clock, report_delay_s, CYCLE_ROUND_COUNT)
+        self._empty_batch = self._schedule.get_rows(0).select_rows(slice(0))
 
     def encode_round(
         self, round_number: int, member_indexes: Sequence[int], encoder: RowEncoder
     ) -> list[EncodedBatch]:
+        if round_number % CYCLE_ROUND_COUNT:
+            return [self._empty_batch] * len(member_indexes)
         return [self._schedule.get_rows(round_number, index) for index in member_indexes]

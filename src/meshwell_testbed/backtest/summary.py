@@ -13,6 +13,7 @@ from meshwell_testbed.backtest.figures import (
     list_scores,
 )
 from meshwell_testbed.backtest.history import TEST_SHARE, History
+from meshwell_testbed.backtest.present_score import CALIBRATED, COMBINED
 from meshwell_testbed.backtest.run import STEP_COUNT, Predictions
 from meshwell_testbed.checker import Violation
 from meshwell_testbed.evaluation import compute_ranking_quality, compute_row_losses
@@ -22,15 +23,23 @@ CAVEAT = (
     "The simulated alliance has only this file's rows, so each member is a fraction of your size, "
     'and "pooled" is what you could train today. A real alliance adds rows. This shows how much of '
     'the distance from "alone" to "pooled" survives the noise at this volume, not your own gain.'
+    " For that, add your peers' files."
+)
+PEER_CAVEAT = (
+    "Each file is one member, and only your rows are scored. An alliance with more members than "
+    "these has more rows for the same noise per member."
 )
 DEFINITIONS = {
-    "test period": "The last fifth of the transactions. Every model scores each of its "
+    "test period": "The last fifth of your transactions. Every model scores each of its "
     f"{TEST_SHARE * STEP_COUNT:.0f} steps knowing only the labels that arrived before that step.",
     "base rate": "A constant: the fraud rate before the test period.",
     "alone": "Each member's local model, on its own rows, without a snapshot.",
     "snapshot": "The shared model, trained under the privacy cap.",
     "local model": 'The same learner as "alone", with the snapshot. A member scores with it.',
     "pooled": 'The same learner as "alone", on all rows, without privacy.',
+    CALIBRATED: "A logistic regression on the rank of your present score, fitted again before each "
+    "step on older rows, with the labels that were known by then.",
+    COMBINED: "The same regression, with the logit of the snapshot of each row's time as an input.",
     "against alone": "The difference in log loss; lower is better. Its 95% interval comes from "
     f"{BLOCK_COUNT} consecutive blocks. The verdict counts a difference that is outside the "
     f"interval and at least {MIN_RELEVANT_GAIN:.1%} of the loss.",

@@ -1,6 +1,7 @@
 """`meshwell backtest`."""
 
 from dataclasses import replace
+from itertools import combinations, zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -8,7 +9,6 @@ import click
 import msgspec
 from rich import box, table
 from rich.console import Console
-from rich.progress import Progress
 
 from meshwell.cli.options import (
     FILE_PATH,
@@ -23,7 +23,6 @@ from meshwell.cli.read_options import (
     add_read_options,
     exclude_option,
     label_column_option,
-    reports_option,
 )
 from meshwell.config import DEFAULT_EPSILON_CAP
 from meshwell.config.member import REPORT_SHARE_DELAYS_S
@@ -32,17 +31,33 @@ from meshwell.paths import is_present, is_regular_file
 from meshwell_testbed.backtest import summary
 from meshwell_testbed.backtest.clock import MAX_ROUND_COUNT, create_clock
 from meshwell_testbed.backtest.completeness import list_warnings
-from meshwell_testbed.backtest.figures import compute_figures, describe_verdict
-from meshwell_testbed.backtest.history import HistoryFiles, read_history
-from meshwell_testbed.backtest.run import STEP_COUNT, BacktestSettings, run_backtest
+from meshwell_testbed.backtest.figures import (
+    compute_figures,
+    describe_present_score,
+    describe_verdict,
+)
+from meshwell_testbed.backtest.history import History, HistoryFiles, read_history
+from meshwell_testbed.backtest.peers import merge_histories, read_peer
+from meshwell_testbed.backtest.progress import ProgressPrinter
+from meshwell_testbed.backtest.run import BacktestSettings, run_backtest
 from meshwell_testbed.backtest.score_file import write_scores
 from meshwell_testbed.evaluation import ALERT_RATE
 from meshwell_testbed.report import Report, Table, write_report
 
+DEFAULT_MEMBER_COUNT = 10
+
 
 @click.command()
 @click.argument("path", metavar="FILE", type=INPUT_PATH)
-@reports_option
+@click.argument("peer_paths", metavar="[PEER_FILE]...", type=INPUT_PATH, nargs=-1)
+@click.option(
+    "--fraud-reports",
+    "reports_paths",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    multiple=True,
+    help="The dispute file for FILE, which then has no label column. Ids and report times suffice. "
+    "Repeat it for each PEER_FILE, in their order.",
+)
 @click.option(
     "--label-delay",
     "label_delay_s",
@@ -55,8 +70,8 @@ from meshwell_testbed.report import Report, Table, write_report
     "--members",
     "member_count",
     type=click.IntRange(2, 1_000),
-    default=10,
-    help="Split the cards at random among this many members.",
+    help="Without a PEER_FILE, split the cards at random among this many members.  "
+    f"[default: {DEFAULT_MEMBER_COUNT}]",
 )
 @click.option(
     "--epsilon", type=FiniteRange(0.01, 100), default=DEFAULT_EPSILON_CAP, help="Each member's cap."
@@ -121,7 +136,9 @@ from meshwell_testbed.report import Report, Table, write_report
 @create_report_option("meshwell-backtest.html")
 @add_read_options
 def command(
-    member_count: int,
+    peer_paths: tuple[Path, ...],
+    reports_paths: tuple[Path, ...],
+    member_count: int | None,
     report_feed: str,
     drift_horizon: int,
     min_round_count: int | None,
@@ -138,24 +155,32 @@ def command(
 
     FILE is CSV, JSON Lines or Parquet, with any columns. It is replayed by time through simulated
     members that run the real learner, and its last fifth is scored before it is trained on.
-    Nothing leaves this machine.
+    With a PEER_FILE, each file is one member, and has the columns of FILE. Nothing leaves this
+    machine.
     """
-    files = HistoryFiles(**options)
-    _check_options(files, report_path, scores_path)
-    history = read_history(files, seed)
+    files = HistoryFiles(**options, reports_path=next(iter(reports_paths), None))
+    if peer_paths and (member_count or files.is_shuffled):
+        raise click.UsageError("with a PEER_FILE, --members and --shuffle do not apply")
+    if reports_paths and len(reports_paths) != 1 + len(peer_paths):
+        raise click.UsageError(
+            f"--fraud-reports is given {len(reports_paths)} times, expected once for each of the "
+            f"{1 + len(peer_paths)} files"
+        )
+    _check_options(files, [*peer_paths, *reports_paths], report_path, scores_path)
+    member_count = 1 + len(peer_paths) if peer_paths else member_count or DEFAULT_MEMBER_COUNT
     settings = BacktestSettings(member_count, epsilon, seed, REPORT_SHARE_DELAYS_S[report_feed])
+    report_progress = ProgressPrinter().report_progress
+    report_progress("Reading", 0)
+    history, peers = read_history(files, seed), list[History]()
+    warnings = list_warnings(history, settings.report_delay_s)
+    for path, reports_path in zip_longest(peer_paths, reports_paths[1:]):
+        report_progress("Reading", (1 + len(peers)) / member_count)
+        peers.append(read_peer(files, history, path, reports_path))
+    history = merge_histories(history, peers) if peers else history
+    report_progress("Reading", 1)
     clock = create_clock(history, drift_horizon or None, settings.report_delay_s)
     clock = replace(clock, round_count=max(clock.round_count, min_round_count or 0))
-    warnings = list_warnings(history, settings.report_delay_s)
-    console = Console(stderr=True)
-    # Without auto_refresh there is no thread at the time that the simulator forks.
-    with Progress(
-        console=console, auto_refresh=False, transient=True, disable=not console.is_terminal
-    ) as progress:
-        task = progress.add_task(f"Simulating {clock.round_count:,} rounds", total=STEP_COUNT)
-        predictions = run_backtest(
-            history, settings, clock, lambda: progress.update(task, advance=1, refresh=True)
-        )
+    predictions = run_backtest(history, settings, clock, report_progress)
     warnings += summary.describe_violations(predictions.violations)
     figures = compute_figures(predictions, alert_rate, top_card_count)
     inputs = {
@@ -171,18 +196,21 @@ def command(
         "label_column": None if files.reports_path else history.features.label_column,
         "fields": ", ".join(history.features.field_names[1:]),
     }
-    verdict = " ".join([describe_verdict(predictions), *warnings])
+    verdict = " ".join(
+        [describe_verdict(predictions), *describe_present_score(predictions), *warnings]
+    )
+    caveat = summary.PEER_CAVEAT if peers else summary.CAVEAT
     notes = [summary.describe_timing(history, clock, settings.report_delay_s), *history.notes]
     results = summary.create_table(figures, alert_rate, top_card_count)
     if is_json:
         findings = {"models": figures, "verdict": verdict, "warnings": warnings, "notes": notes}
         click.echo(msgspec.json.encode(inputs | findings))
     else:
-        _print_results(inputs, notes, results, verdict)
+        _print_results(inputs, notes, results, f"{verdict}\n\n{caveat}")
     if scores_path:
         write_scores(scores_path, predictions)
     plots = summary.create_plots(predictions, alert_rate)
-    paragraphs = [verdict, summary.CAVEAT, " ".join(notes)]
+    paragraphs = [verdict, caveat, " ".join(notes)]
     title = f"Backtest of {files.path.name}"
     write_report(
         report_path, Report(title, inputs, plots, paragraphs, [results], summary.DEFINITIONS)
@@ -192,10 +220,15 @@ def command(
         raise click.ClickException(f"a simulated learner failed: {predictions.violations[0]}")
 
 
-def _check_options(files: HistoryFiles, report_path: Path, scores_path: Path | None) -> None:
+def _check_options(
+    files: HistoryFiles, other_paths: list[Path], report_path: Path, scores_path: Path | None
+) -> None:
     if not is_regular_file(files.path):
         raise click.UsageError(f"{files.path} must be a regular file, because it is read twice")
-    paths = [*filter(None, (files.path, files.reports_path, files.features_path))]
+    paths = [*filter(None, (files.path, *other_paths, files.features_path))]
+    for path, other_path in combinations(paths, 2):
+        if _is_same_file(path, other_path):
+            raise click.UsageError(f"{other_path} is given twice")
     for option, output_path in (("--report", report_path), ("--scores", scores_path)):
         if output_path is not None:
             for path in paths:
@@ -226,4 +259,4 @@ def _print_results(inputs: dict[str, Any], notes: list[str], results: Table, ver
     grid = table.Table(*results.headings, box=box.SIMPLE, show_edge=False, padding=0)
     for row in results.rows:
         grid.add_row(*map(str, row))
-    console.print("", grid, "", verdict, "", summary.CAVEAT, sep="\n")
+    console.print("", grid, "", verdict, sep="\n")

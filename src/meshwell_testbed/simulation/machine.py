@@ -12,7 +12,7 @@ import msgspec
 
 from meshwell.config import Alliance, ShareDelays
 from meshwell.config.card import MAX_DECLARED_RATE
-from meshwell.core import Learner, LearnerSettings, LearnerStatus, Snapshot
+from meshwell.core import Learner, LearnerSettings, LearnerStatus, Snapshot, WriteQueue
 from meshwell.storage import CorruptionError, StorageError
 from meshwell.storage.key_segments import BLOCK_BYTES, BLOCK_CAPACITY
 from meshwell.storage.segments import SEGMENT_PATTERN
@@ -188,6 +188,8 @@ class Machine:
             SeededRandomSource(seed.getrandbits(64)),
             self._clock.get_instant(),
         )
+        if not self._settings.has_refits:
+            self.process.queues = tuple(x for x in WriteQueue if x is not WriteQueue.REFITS)
         self._recovery_read_bytes = self.disk.read_bytes.copy()
         self._producer.connect_learner(self.process.learner)
         observer.record_status(self.process.learner)

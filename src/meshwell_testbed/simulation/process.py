@@ -75,6 +75,7 @@ class LearnerProcess:
             settings, alliance, self.store.recover_state(), random_source, now
         )
         self.store.repair_marker()
+        self.queues = _QUEUES  # those whose writes are run
         self._tick = 0
         self._pending_writes: dict[WriteQueue, _PendingWrite] = {}
 
@@ -83,7 +84,7 @@ class LearnerProcess:
 
     def run_writes(self, delay_ticks: float, rng: random.Random) -> None:
         """A new write completes after `delay_ticks` on average, and is executed by then."""
-        for queue in _QUEUES:
+        for queue in self.queues:
             self._run_queue(queue, delay_ticks, rng)
 
     def _run_queue(self, queue: WriteQueue, delay_ticks: float, rng: random.Random) -> None:

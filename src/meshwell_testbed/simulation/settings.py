@@ -58,6 +58,8 @@ class SimulationSettings(JobSettings):
     # A message arrives in the tick after it was sent. Above 1, it can arrive in the same round.
     ticks_per_round: int = 1
     algorithm: str = "meshwell"
+    # Whether the local models are refitted. No frame or snapshot depends on it.
+    has_refits: bool = True
     worker_count: int = 1
 
     def __post_init__(self) -> None:
