@@ -29,7 +29,7 @@ def run_dials(monkeypatch, link_count, is_peer_first=False):
     monkeypatch.setattr(peer_network, "connect_socket", connect_socket)
 
     async def dial_peers():
-        network = PeerNetwork(learner, "member", alliance, tls, TransportCounters(), Mock())
+        network = PeerNetwork(learner, "member", alliance, tls, TransportCounters(), Mock(), Mock())
         network._connections.update(dict.fromkeys(range(link_count), Mock()))
 
         async def record_delay(delay_s):

@@ -44,7 +44,7 @@ def test_own_process_is_recognized(tmp_path, monkeypatch, has_proxy):
             watcher.config.member_id,
         )
         network = peer_network.PeerNetwork(
-            learner, member_id, watcher.alliance, watcher.tls, counters, log
+            learner, member_id, watcher.alliance, watcher.tls, counters, log, Mock()
         )
         acceptor = asyncio.create_task(network.accept_connections(listener))
         responder = await asyncio.wait_for(responders.get(), 30)

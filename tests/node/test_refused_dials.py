@@ -18,7 +18,9 @@ def test_learner_is_told_whether_a_dial_was_refused(monkeypatch, error_type):
     monkeypatch.setattr(peer_network, "connect_socket", AsyncMock(side_effect=error_type))
 
     async def dial_peer():
-        network = peer_network.PeerNetwork(learner, "a", Mock(), tls, TransportCounters(), Mock())
+        network = peer_network.PeerNetwork(
+            learner, "a", Mock(), tls, TransportCounters(), Mock(), Mock()
+        )
         network.start_dial(1)
         await network._dials[1]
 

@@ -1,6 +1,7 @@
 """The alliance file: the public values on which all members agree."""
 
 import hashlib
+import re
 from pathlib import Path
 
 import msgspec
@@ -19,6 +20,7 @@ from meshwell.learning import ScheduleSettings
 ALLIANCE_FORMAT = "meshwell-alliance/1"
 DEFAULT_RING_COUNT = 3
 MAX_SLOT_COUNT = 16_384
+MAX_APPROVER_COUNT = 16
 
 
 class RosterEntry(MemberCard, frozen=True, kw_only=True):
@@ -43,6 +45,22 @@ class FormerMember(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         check_member_id("id", self.id)
 
 
+class Approvers(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A version that `threshold` of them have signed spreads by gossip."""
+
+    keys: dict[str, str]  # Ed25519 public keys in hexadecimal, by name
+    threshold: int
+
+    def __post_init__(self) -> None:
+        check_range("number of approvers", len(self.keys), 1, MAX_APPROVER_COUNT)
+        # Any two majorities share an approver, who signs one version per number.
+        check_range("threshold", self.threshold, len(self.keys) // 2 + 1, len(self.keys))
+        for name, key in self.keys.items():
+            check_member_id("approver", name)
+            if not re.fullmatch("[0-9a-f]{64}", key) or [*self.keys.values()].count(key) > 1:
+                raise create_setting_error(name, key, "expected a distinct key of 64 hex digits")
+
+
 class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     alliance_id: str  # The same in every version.
     version: int = 1
@@ -50,6 +68,7 @@ class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     ring_count: int = DEFAULT_RING_COUNT
     schedule: ScheduleSettings = msgspec.field(default_factory=ScheduleSettings)
     features: FeatureSpec = BENCHMARK_FEATURES
+    approvers: Approvers | msgspec.UnsetType = msgspec.UNSET
     members: tuple[RosterEntry, ...]
     former_members: tuple[FormerMember, ...] = ()
 

@@ -10,6 +10,7 @@ from meshwell.config.checked_alliance import (
     check_replacement,
     list_accepted_copy_paths,
     load_checked_copy,
+    load_held_copy,
     save_applied_alliance,
     save_checked_copy,
 )
@@ -60,8 +61,9 @@ def check_proposal(
         check_cardholder_columns(proposed.features)
     else:
         check_succession(current, proposed, may_change_slots)
-        # `get_own_entry` compares the member's own card with its own key.
-        check_key_continuity(current, proposed, (*new_key_member_ids, config.member_id))
+        if proposed != load_held_copy(config_path, config, current):  # or approvers checked it
+            # `get_own_entry` compares the member's own card with its own key.
+            check_key_continuity(current, proposed, (*new_key_member_ids, config.member_id))
     if proposed.version < config.minimum_alliance_version:
         raise ConfigError(
             f"version {proposed.version} is older than version {config.minimum_alliance_version}, "

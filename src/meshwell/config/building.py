@@ -4,7 +4,13 @@ from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
-from meshwell.config.alliance import DEFAULT_RING_COUNT, Alliance, FormerMember, RosterEntry
+from meshwell.config.alliance import (
+    DEFAULT_RING_COUNT,
+    Alliance,
+    Approvers,
+    FormerMember,
+    RosterEntry,
+)
 from meshwell.config.card import MemberCard
 from meshwell.config.card_signing import verify_alliance
 from meshwell.config.succession import check_key_continuity, check_succession
@@ -20,6 +26,7 @@ def build_alliance(
     features: FeatureSpec = DEFAULT_FEATURES,
     schedule: ScheduleSettings | None = None,
     ring_count: int = DEFAULT_RING_COUNT,
+    approvers: Approvers | msgspec.UnsetType = msgspec.UNSET,
 ) -> Alliance:
     """Return version 1. Slots follow the sorted ids; genesis defaults to the newest card's time."""
     members = tuple(_create_entry(card, slot) for slot, card in enumerate(_sort_cards(cards)))
@@ -31,6 +38,7 @@ def build_alliance(
         ring_count=ring_count,
         schedule=schedule or ScheduleSettings(),
         features=features,
+        approvers=approvers,
         members=members,
     )
     verify_alliance(alliance)

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from meshwell.config.card import MemberCard
 from meshwell.config.card_signing import load_card, save_card, sign_card
+from meshwell.config.checked_alliance import load_applied_alliance
 from meshwell.config.claim_keys import save_previous_claim_key
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.files import read_file
@@ -18,12 +19,7 @@ from meshwell.config.keys import (
     get_key_paths,
     load_private_key,
 )
-from meshwell.config.member import (
-    MemberConfig,
-    get_card_path,
-    load_member_alliance,
-    load_member_config,
-)
+from meshwell.config.member import MemberConfig, get_card_path, load_member_config
 from meshwell.config.member_edits import update_member_file
 from meshwell.config.validation import ConfigError
 from meshwell.paths import is_present
@@ -66,7 +62,7 @@ def finish_key_rotation(config_path: Path) -> MemberCard:
     if len(card.certificates) == 1:
         raise ConfigError("no key rotation is in progress; begin one without --finish")
     new_certificate = card.certificates[1]
-    alliance = load_member_alliance(config)
+    alliance = load_applied_alliance(config_path, config)
     if new_certificate not in alliance.get_member(config.member_id).certificates:
         raise ConfigError(
             f"version {alliance.version} of the alliance does not list the new key; "
@@ -84,7 +80,8 @@ def finish_key_rotation(config_path: Path) -> MemberCard:
 def _load_own_card(config_path: Path, config: MemberConfig) -> MemberCard:
     """Return the newer of the card file, which may be from a backup, and the roster's card."""
     card = load_card(get_card_path(config_path.parent, config.member_id))
-    for entry in load_member_alliance(config).members if is_present(config.alliance_path) else ():
+    is_installed = is_present(config.alliance_path)
+    for entry in load_applied_alliance(config_path, config).members if is_installed else ():
         if entry.revision >= card.revision and set(entry.certificates) & set(card.certificates):
             card = entry.get_card()
     for certificate in card.certificates[1:]:

@@ -2,6 +2,7 @@
 
 `meshwell alliance apply` keeps one beside the installed file. A learner that accepts a file which
 was installed in another way keeps one in each directory that it may write, as either can be lost.
+It does the same with a signed version, which never replaces the installed file.
 """
 
 import hashlib
@@ -12,7 +13,7 @@ import msgspec
 from meshwell.config.alliance import Alliance, save_alliance
 from meshwell.config.files import PUBLIC_MODE, read_file, write_file
 from meshwell.config.marker_location import get_start_marker_path
-from meshwell.config.member import MemberConfig
+from meshwell.config.member import MemberConfig, load_member_alliance
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.paths import is_present
 
@@ -29,6 +30,13 @@ def list_accepted_copy_paths(config_path: Path, config: MemberConfig) -> list[Pa
         marker_path.with_name(f"{marker_path.name}.alliance"),
         config.data_directory / "accepted-alliance.json",
     ]
+
+
+def list_signed_copy_paths(config_path: Path, config: MemberConfig, is_held: bool) -> list[Path]:
+    """A held version is verified and relayed, but waits for the operator."""
+    suffix = "held" if is_held else "signed"
+    paths = list_accepted_copy_paths(config_path, config)
+    return [path.with_name(f"{path.name}.{suffix}") for path in paths]
 
 
 def save_applied_alliance(alliance: Alliance, path: Path) -> None:
@@ -50,17 +58,41 @@ def load_checked_copy(
     config_path: Path, config: MemberConfig, alliance_id: str, *other_paths: Path
 ) -> Alliance | None:
     """Return the newest intact copy of that alliance."""
-    copies = []
     paths = (
         get_applied_copy_path(config.alliance_path),
         *list_accepted_copy_paths(config_path, config),
+        *list_signed_copy_paths(config_path, config, is_held=False),
     )
-    for path in filter(is_present, (*paths, *other_paths)):
+    return _load_newest_copy([*paths, *other_paths], alliance_id)
+
+
+def load_held_copy(config_path: Path, config: MemberConfig, current: Alliance) -> Alliance | None:
+    paths = list_signed_copy_paths(config_path, config, is_held=True)
+    held = _load_newest_copy(paths, current.alliance_id)
+    return held if held and held.version > current.version else None
+
+
+def select_applied_alliance(installed: Alliance, checked_copy: Alliance | None) -> Alliance:
+    if checked_copy and checked_copy.approvers and checked_copy.version > installed.version:
+        return checked_copy
+    return installed
+
+
+def load_applied_alliance(config_path: Path, config: MemberConfig) -> Alliance:
+    """Return the installed file, or the later signed version that the learner has applied."""
+    installed = load_member_alliance(config)
+    checked_copy = load_checked_copy(config_path, config, installed.alliance_id)
+    return select_applied_alliance(installed, checked_copy)
+
+
+def _load_newest_copy(paths: list[Path], alliance_id: str) -> Alliance | None:
+    copies: dict[bytes, Alliance] = {}
+    for path in filter(is_present, paths):
         header, _, body = read_file(path).partition(b"\n")
-        if header == _encode_header(body):
-            copies.append(msgspec.json.decode(body, type=Alliance))
-    copies = [copy for copy in copies if copy.alliance_id == alliance_id]
-    return max(copies, key=lambda copy: copy.version, default=None)
+        if header not in copies and header == _encode_header(body):
+            copies[header] = msgspec.json.decode(body, type=Alliance)
+    matching_copies = [copy for copy in copies.values() if copy.alliance_id == alliance_id]
+    return max(matching_copies, key=lambda copy: copy.version, default=None)
 
 
 def check_replacement(current: Alliance | None, proposed: Alliance) -> None:

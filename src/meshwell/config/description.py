@@ -45,6 +45,11 @@ def _describe_settings(alliance: Alliance) -> dict[str, object]:
             f"{len(features.field_names)} fields, {features.parameter_count} parameters, "
             f"hash {features.compute_hash()[:16]}"
         ),
+        "approvers": (
+            f"{approvers.threshold} of {', '.join(map('='.join, approvers.keys.items()))}"
+            if (approvers := alliance.approvers)
+            else "none"
+        ),
     }
 
 

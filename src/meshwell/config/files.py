@@ -68,6 +68,13 @@ def write_file(path: Path, content: bytes, mode: int) -> None:
         raise ConfigError(f"{path}: cannot write: {error.strerror}") from None
 
 
+def create_directory(path: Path) -> None:
+    path.mkdir(mode=0o700, exist_ok=True)
+    if os.geteuid() == 0:  # The learner's account must be able to write to it.
+        os.chown(path, (owner := path.parent.stat()).st_uid, owner.st_gid)
+    LocalFileSystem().sync_directory(path.parent)
+
+
 @contextlib.contextmanager
 def lock_file(path: Path) -> Iterator[None]:
     """Exclude other callers from reading `path` for an update until this one has replaced it."""

@@ -84,6 +84,14 @@ def load_private_key(path: Path) -> Ed25519PrivateKey:
     return private_key
 
 
+def is_signature_valid(public_key_hex: str, signature: bytes, message: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key_hex)).verify(signature, message)
+    except InvalidSignature:
+        return False
+    return True
+
+
 def _hash_public_key(public_key: Ed25519PublicKey) -> str:
     return hashlib.sha256(public_key.public_bytes_raw()).hexdigest()[:32]
 

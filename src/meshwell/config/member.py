@@ -3,7 +3,7 @@
 import re
 import tomllib
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
@@ -37,6 +37,9 @@ MAX_SHARE_DELAY_S = 180 * DAY_S
 FEED_SHARE_DELAYS_S = {"live": 60, "hourly": 3 * 3_600, "nightly": 5 * DAY_S, "weekly": 10 * DAY_S}
 # A day of delay costs about 0.03 gain share, so older reports rely on their later instants.
 REPORT_SHARE_DELAYS_S = FEED_SHARE_DELAYS_S | {"nightly": DAY_S, "weekly": 7 * DAY_S}
+ChangeKind = Literal[
+    "joins", "departures", "revocations", "addresses", "declarations", "keys", "approvers"
+]
 
 
 class ShareDelays(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -108,6 +111,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     api_key_path: Path | None = None
     alliance_path: Path
     minimum_alliance_version: int = 1
+    automatic_changes: tuple[ChangeKind, ...] = get_args(ChangeKind)  # of signed versions
     data_directory: Path
     start_marker_path: Path | None = None  # None: beside the member file.
     key_path: Path

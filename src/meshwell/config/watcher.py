@@ -12,13 +12,16 @@ from meshwell.config.checked_alliance import (
     get_applied_copy_path,
     list_accepted_copy_paths,
     load_checked_copy,
+    load_held_copy,
     save_checked_copy,
+    select_applied_alliance,
 )
 from meshwell.config.files import FileStamp, UnreadableFileError, read_file_stamp
 from meshwell.config.member import MemberConfig, load_member_alliance, load_member_config
 from meshwell.config.succession import check_succession
 from meshwell.config.tls import PeerTls, get_own_entry
 from meshwell.config.tokens import Tokens
+from meshwell.config.update_policy import find_hold_reason, list_withdrawn_ids
 from meshwell.config.validation import ConfigError, create_setting_error, prefix_errors
 from meshwell.features import FeatureSpecError
 from meshwell.features.local_columns import create_local_rules
@@ -50,15 +53,14 @@ class ConfigWatcher:
     """
 
     def __init__(self, config_path: Path) -> None:
-        self._config_path = config_path
+        self.config_path = config_path
         self._stamps: dict[str, FileStamp] = {}
         self._errors: list[str] = []  # of the last reload
-        self.is_current = True
+        self.is_current, self._is_reload_requested = True, False
         self.config = self._load_config()
         self._unsaved_copies: dict[Path, Alliance] = {}
-        self.alliance = self._load_successor(self.config, None)
+        self._switch_alliance(self.config, self._load_successor(self.config, None))
         self._check_columns(self.config)
-        self.tls = PeerTls(self.config, self.alliance)
 
     @cached_property
     def tokens(self) -> Tokens:
@@ -69,6 +71,10 @@ class ConfigWatcher:
     def error(self) -> str | None:
         """Why the files' present content is not fully applied."""
         return "; ".join(self._errors) or None
+
+    def request_reload(self) -> None:
+        """Call on any thread, after writing a signed copy."""
+        self._is_reload_requested = True
 
     def save_accepted_copy(self) -> None:
         """Remember a roster that was not installed by `apply`. After a failure, call again."""
@@ -83,7 +89,8 @@ class ConfigWatcher:
         The valid part of a change is loaded, so that a refused alliance file cannot delay a lower
         cap or a block.
         """
-        is_modified = False
+        if is_modified := self._is_reload_requested:
+            self._is_reload_requested = False
         for path, stamp in self._stamps.items():
             is_modified |= read_file_stamp(path) != stamp
         if self.is_current and not is_modified:
@@ -97,40 +104,56 @@ class ConfigWatcher:
         try:
             config = self._load_config()
             self._check_columns(config)  # A later version cannot change the specification.
-            self.config = self._keep_restart_only_values(config)
+            config = self.config = self._keep_restart_only_values(config)
             try:
-                alliance = self._load_successor(self.config, self.alliance)
+                alliance = self._load_successor(config, self.alliance)
             except UnreadableFileError:
                 raise
             except ConfigError as error:
                 self._errors.append(str(error))
                 alliance = self.alliance
-            self.tls, self.alliance = PeerTls(self.config, alliance), alliance
-            self.tokens = self.config.tokens.load_tokens()
+            self._switch_alliance(config, alliance)
+            self.tokens = config.tokens.load_tokens()
         except (ConfigError, OSError) as error:
             self._errors.append(str(error))
             return False
         return True
 
+    def _switch_alliance(self, config: MemberConfig, alliance: Alliance) -> None:
+        """A held version cannot delay a revocation: its withdrawals apply as blocks."""
+        held = load_held_copy(self.config_path, config, alliance)
+        if held and (reason := find_hold_reason(config, alliance, held)):
+            self._errors.append(reason)
+            blocked_ids = *config.blocked_members, *list_withdrawn_ids(config, alliance, held)
+            config = msgspec.structs.replace(config, blocked_members=blocked_ids)
+        elif held:  # The policy has changed.
+            alliance = held
+            paths = list_accepted_copy_paths(self.config_path, config)
+            self._unsaved_copies = dict.fromkeys(paths, alliance)
+        self.config = config
+        self.tls, self.alliance = PeerTls(config, alliance), alliance
+        self.newest_alliance = held or alliance
+
     def _check_columns(self, config: MemberConfig) -> None:
         if message := config.column_policy.describe_unknown_columns(self.alliance.features):
-            raise ConfigError(f"{self._config_path}: {message}")
+            raise ConfigError(f"{self.config_path}: {message}")
         try:
             create_local_rules(self.alliance.features, config.local_columns)
         except FeatureSpecError as error:
-            raise ConfigError(f"{self._config_path}: [local_features]: {error}") from None
+            raise ConfigError(f"{self.config_path}: [local_features]: {error}") from None
 
     def _keep_restart_only_values(self, config: MemberConfig) -> MemberConfig:
         current_values = {key: getattr(self.config, key) for key in RESTART_ONLY_KEYS}
         for key, current_value in current_values.items():
             if getattr(config, key) != current_value:
                 error = create_setting_error(key, getattr(config, key), "applies after a restart")
-                self._errors.append(f"{self._config_path}: {error}")
+                self._errors.append(f"{self.config_path}: {error}")
         return msgspec.structs.replace(config, **current_values)
 
     def _load_successor(self, config: MemberConfig, current: Alliance | None) -> Alliance:
         alliance = load_member_alliance(config)
-        checked_copy = load_checked_copy(self._config_path, config, alliance.alliance_id)
+        checked_copy = load_checked_copy(self.config_path, config, alliance.alliance_id)
+        alliance = select_applied_alliance(alliance, checked_copy)
         known_alliances = filter(None, (checked_copy, current))
         newest = max(known_alliances, key=lambda known: known.version, default=None)
         with prefix_errors(config.alliance_path):
@@ -138,14 +161,14 @@ class ConfigWatcher:
                 check_succession(current, alliance)
             check_replacement(newest, alliance)
         get_own_entry(config, alliance)
-        paths = list_accepted_copy_paths(self._config_path, config)
+        paths = list_accepted_copy_paths(self.config_path, config)
         self._unsaved_copies = {} if alliance == checked_copy else dict.fromkeys(paths, alliance)
         return alliance
 
     def _load_config(self) -> MemberConfig:
         # Each stamp precedes the read of its file, so a concurrent change causes another reload.
-        self._stamps = {str(self._config_path): read_file_stamp(str(self._config_path))}
-        config = load_member_config(self._config_path)
+        self._stamps = {str(self.config_path): read_file_stamp(str(self.config_path))}
+        config = load_member_config(self.config_path)
         copy_path = get_applied_copy_path(config.alliance_path)
         secret_paths = config.key_path, *config.tokens.list_paths()
         for path in (config.alliance_path, copy_path, config.certificate_path, *secret_paths):

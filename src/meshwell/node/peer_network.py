@@ -12,6 +12,7 @@ from meshwell.core import Instant, Learner
 from meshwell.errors import MeshwellError
 from meshwell.gossip import PeerProtocolError
 from meshwell.gossip.link import MAX_TRANSFER_FRAMES
+from meshwell.gossip.update_exchange import UPDATE_FRAME_PREFIX, UpdateExchange
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 from meshwell.node.frame_stream import StreamState, read_streams, write_streams
@@ -54,8 +55,9 @@ class PeerNetwork:
         tls: PeerTls,
         counters: TransportCounters,
         log: EventLog,
+        updates: UpdateExchange,
     ) -> None:
-        self._learner = learner
+        self._learner, self._updates = learner, updates
         self._own_slot = alliance.get_member(member_id).slot
         self._round_interval_s = alliance.schedule.round_interval_s
         self._summaries = SummaryExchange(tls.claim_keys.listed, learner.receive_summary)
@@ -101,6 +103,9 @@ class PeerNetwork:
                 for index, frame in enumerate(link_frames):
                     if index:
                         self._count_extra_frame(slot)
+                    if frame[:1] == UPDATE_FRAME_PREFIX:
+                        self._updates.receive_frame(slot, frame)
+                        continue
                     learner.receive_frame(slot, self._summaries.remove_summary(slot, frame), now)
             except PeerProtocolError as error:
                 self._drop_link(slot, error)
@@ -111,6 +116,8 @@ class PeerNetwork:
         self._summaries.append_summary(frames, summary, self._learner.max_frame_bytes)
 
     def send_frames(self, frames: list[tuple[int, bytes]]) -> None:
+        if self._updates.is_active:
+            frames = frames + self._updates.create_frames()
         errors = write_streams(self._streams, frames, self._counters)
         while errors:
             self._drop_link(*errors.popitem())
@@ -261,6 +268,7 @@ class PeerNetwork:
         frames_per_s = (MAX_FRAMES_PER_ROUND - 1) / self._round_interval_s
         self._frame_buckets.setdefault(slot, TokenBucket(frames_per_s, FRAME_BURST_COUNT))
         self._delayed_frame_counts[slot] = 0
+        self._updates.open_link(slot)
         loop = asyncio.get_running_loop()
         if connection.stream.tls.server_side:
             error = TimeoutError(f"the dialer did not replace the keys within {MAX_KEY_AGE_S:g} s")
@@ -294,6 +302,7 @@ class PeerNetwork:
         connection.stream.socket.close()
         del self._streams[slot], self._delayed_frame_counts[slot]
         self._partial_frame_slots.discard(slot)
+        self._updates.close_link(slot)
         if timer := self._rekey_timers.pop(slot, None):
             timer.cancel()
         return connection

@@ -46,7 +46,7 @@ class SettingsReloader:
         self._loop = asyncio.get_running_loop()
         self._expiry_s = -math.inf  # The files may have changed during the start.
         self._loaded = self._applied = self._get_loaded_settings()
-        self.error: str | None = None  # Why the files' present content is not fully applied.
+        self.error = watcher.error  # Why the files' present content is not fully applied.
         self._check_features()
 
     def poll_files(self) -> None:

@@ -15,6 +15,7 @@ from typing import Annotated
 import msgspec
 
 from meshwell.config import (
+    Alliance,
     ConfigWatcher,
     MemberConfig,
     PeerTls,
@@ -23,6 +24,7 @@ from meshwell.config import (
     get_start_marker_path,
     load_member_alliance,
     load_member_config,
+    save_alliance,
 )
 from meshwell.config.card_signing import load_card, verify_alliance
 from meshwell.config.checked_alliance import get_applied_copy_path, save_checked_copy
@@ -109,7 +111,8 @@ def create_backup(
     if not newest_records:
         verify_ledger(config.data_directory)
     verify_alliance(alliance := ConfigWatcher(config_path).alliance)
-    contents = {path.name: read_file(path) for path in _list_member_files(config_path, config)}
+    member_paths = _list_member_files(config_path, config, alliance)
+    contents = {path.name: read_file(path) for path in member_paths}
     with stage_output(backup_directory) as staging_directory:
         log_directory = staging_directory / LOG_DIRECTORY_NAME
         member_directory = staging_directory / MEMBER_DIRECTORY_NAME
@@ -136,6 +139,8 @@ def create_backup(
         check_read_errors(file_system, config.data_directory, marker_path)  # also of later reads
         for name, content in contents.items():
             write_file(member_directory / name, content, SECRET_MODE)
+        if alliance.approvers:  # A signed version may have succeeded the installed file.
+            save_alliance(alliance, member_directory / config.alliance_path.name)
         save_checked_copy(
             alliance, member_directory / get_applied_copy_path(config.alliance_path).name
         )
@@ -252,7 +257,7 @@ def list_data_files(directory: Path) -> list[Path]:
     return [path for path in paths if path.name in names or path.match(SEGMENT_PATTERN)]
 
 
-def _list_member_files(config_path: Path, config: MemberConfig) -> set[Path]:
+def _list_member_files(config_path: Path, config: MemberConfig, alliance: Alliance) -> set[Path]:
     paths = {
         config_path,
         config.alliance_path,
@@ -262,7 +267,7 @@ def _list_member_files(config_path: Path, config: MemberConfig) -> set[Path]:
     }
     paths.update(filter(is_present, [get_previous_claim_key_path(config.key_path)]))
     # During a key rotation, the card and the roster may each list a key that the other lacks.
-    certificates = load_member_alliance(config).get_member(config.member_id).certificates
+    certificates = alliance.get_member(config.member_id).certificates
     card_path = get_card_path(config_path.parent, config.member_id)
     if is_present(card_path):
         paths.add(card_path)

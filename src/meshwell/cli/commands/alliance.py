@@ -7,10 +7,11 @@ from typing import Any
 
 import click
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from meshwell.cli.options import FILE_PATH, config_option, parse_duration
-from meshwell.config import Alliance, ConfigError, load_member_config, save_alliance
-from meshwell.config.alliance import DEFAULT_RING_COUNT
+from meshwell.config import Alliance, ConfigError, ConfigWatcher, load_member_config, save_alliance
+from meshwell.config.alliance import DEFAULT_RING_COUNT, Approvers
 from meshwell.config.application import (
     check_proposal,
     install_alliance,
@@ -19,9 +20,12 @@ from meshwell.config.application import (
     load_verified_alliance,
     save_uninstalled_alliance,
 )
+from meshwell.config.approval import publish_update, sign_update
 from meshwell.config.building import build_alliance, build_next_version
 from meshwell.config.card_signing import load_card
 from meshwell.config.description import describe_changes
+from meshwell.config.files import PUBLIC_MODE, write_file
+from meshwell.config.keys import save_private_key
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.validation import convert_document, prefix_errors
 from meshwell.features import check_cardholder_columns, load_feature_spec
@@ -38,6 +42,21 @@ accept_new_key_option = click.option(
     help="Accept this member's card although its previous key did not sign it, as after a lost "
     "key. Confirm the key id with that member first.",
 )
+fingerprint_option = click.option(
+    "--fingerprint",
+    help="The fingerprint that the members agreed on. Without it, you are asked to confirm.",
+)
+
+
+def refuse_existing_file(context: click.Context, option: click.Parameter, path: Path) -> Path:
+    if is_present(path):  # It may be the file that a learner runs, a card or a key.
+        raise ConfigError(f"{path} already exists; choose another --output")
+    return path
+
+
+output_option = click.option(
+    "--output", required=True, type=FILE_PATH, callback=refuse_existing_file, help="A new file."
+)
 
 
 @click.group()
@@ -45,17 +64,28 @@ def command() -> None:
     """Form an alliance and change its roster, without a trusted party.
 
     Anyone builds the file from the members' cards. Each member compares its fingerprint with the
-    others over a channel that it trusts, and applies it.
+    others over a channel that it trusts, and applies it. If the alliance names approvers, a later
+    version that they have signed reaches all members by gossip.
     """
 
 
 @command.command("build")
 @click.argument("card_paths", metavar="[CARD]...", nargs=-1, type=FILE_PATH)
-@click.option("--output", required=True, type=FILE_PATH, help="The alliance file to write.")
+@output_option
 @click.option("--base", type=FILE_PATH, help="Build the version that follows this file.")
 @click.option("--remove", metavar="MEMBER_ID", multiple=True, help="A member that leaves.")
 @click.option("--revoke", metavar="MEMBER_ID", multiple=True, help="A member excluded permanently.")
 @accept_new_key_option
+@click.option(
+    "--approver",
+    "approver_keys",
+    metavar="NAME=KEY",
+    multiple=True,
+    help="An approver, with the key that `create-key` printed. Replaces the whole list.",
+)
+@click.option(
+    "--threshold", type=int, help="How many approvers must sign.  [default: over half of them]"
+)
 @click.option(
     "--genesis",
     metavar="TIME",
@@ -99,6 +129,8 @@ def build_file(
     remove: tuple[str, ...],
     revoke: tuple[str, ...],
     new_key_member_ids: tuple[str, ...],
+    approver_keys: tuple[str, ...],
+    threshold: int | None,
     **founding_options: Any,
 ) -> None:
     """Build an alliance file. The same cards and options give the same bytes.
@@ -114,15 +146,17 @@ def build_file(
     """
     cards = [load_card(path) for path in card_paths]
     current = load_verified_alliance(base) if base else None
+    settings = resolve_founding_options(current, **founding_options)
+    if approver_keys or threshold is not None:
+        settings["approvers"] = resolve_approvers(current, approver_keys, threshold)
     if current is None:
         if remove or revoke or new_key_member_ids:
             raise ConfigError("--remove, --revoke and --accept-new-key require --base")
         if not cards:
             raise ConfigError("expected at least one CARD, or --base")
-        alliance = build_alliance(cards, **resolve_founding_options(None, **founding_options))
+        alliance = build_alliance(cards, **settings)
         check_cardholder_columns(alliance.features)
     else:
-        settings = resolve_founding_options(current, **founding_options)
         alliance = build_next_version(
             current,
             cards,
@@ -131,8 +165,6 @@ def build_file(
             revoked_ids=revoke,
             new_key_member_ids=new_key_member_ids,
         )
-    if is_present(output):  # It may be the file that a learner runs, or a card.
-        raise ConfigError(f"{output} already exists; choose another --output")
     save_alliance(alliance, output)
     print_changes(current, alliance)
 
@@ -165,10 +197,7 @@ def print_diff(
 @command.command("apply")
 @click.argument("path", type=FILE_PATH)
 @config_option
-@click.option(
-    "--fingerprint",
-    help="The fingerprint that the members agreed on. Without it, you are asked to confirm.",
-)
+@fingerprint_option
 @accept_new_key_option
 @click.option(
     "--accept-new-slots",
@@ -189,11 +218,7 @@ def apply_file(
     A running learner switches to it within 2 s, without a restart.
     """
     config = load_member_config(config_path)
-    proposed = load_verified_alliance(path)
-    actual_fingerprint = proposed.compute_fingerprint()
-    actual_digits = actual_fingerprint.replace("-", "")
-    if fingerprint is not None and re.sub(r"[\s-]", "", fingerprint.lower()) != actual_digits:
-        raise ConfigError(f"{path}: the fingerprint is {actual_fingerprint}, not {fingerprint!r}")
+    proposed = load_expected_alliance(path, fingerprint)
     with prefix_errors(path):
         check_proposal(config_path, proposed, new_key_member_ids, may_change_slots)
     print_changes(load_installed_alliance(config_path, proposed.alliance_id), proposed)
@@ -209,6 +234,81 @@ def apply_file(
         click.echo(f"Warning: the learner will not start: {unknown_columns}.", err=True)
     if open_decisions := config.column_policy.describe_open_decisions(proposed.features):
         click.echo(f"Warning: {open_decisions}.", err=True)
+
+
+@command.command("create-key")
+@output_option
+def create_approver_key(output: Path) -> None:
+    """Write an approver's private key, and print its public key."""
+    save_private_key(private_key := Ed25519PrivateKey.generate(), output)
+    click.echo(private_key.public_key().public_bytes_raw().hex())
+
+
+@command.command("sign")
+@click.argument("current_paths", metavar="CURRENT...", nargs=-1, required=True, type=FILE_PATH)
+@click.argument("proposed_path", metavar="PROPOSED", type=FILE_PATH)
+@click.option("--key", "key_path", required=True, type=FILE_PATH, help="From `create-key`.")
+@output_option
+@fingerprint_option
+@accept_new_key_option
+def sign_file(
+    current_paths: tuple[Path, ...],
+    proposed_path: Path,
+    key_path: Path,
+    output: Path,
+    fingerprint: str | None,
+    new_key_member_ids: tuple[str, ...],
+) -> None:
+    """As an approver, sign the update from the alliance file CURRENT to PROPOSED.
+
+    If members run different files, list each of them as CURRENT.
+    """
+    bases = [load_verified_alliance(path) for path in current_paths]
+    proposed = load_expected_alliance(proposed_path, fingerprint)
+    for base in bases:
+        print_changes(base, proposed)
+        check_succession(base, proposed)
+        check_key_continuity(base, proposed, new_key_member_ids)
+    if fingerprint is None:
+        click.confirm("Approve these changes for all members?", abort=True)
+    write_file(output, sign_update(bases, proposed, key_path).encode_line(), PUBLIC_MODE)
+
+
+@command.command("publish")
+@click.argument("update_paths", metavar="UPDATE...", nargs=-1, required=True, type=FILE_PATH)
+@config_option
+def publish_files(update_paths: tuple[Path, ...], config_path: Path) -> None:
+    """Give your learner the files that the approvers wrote with `sign`. It tells the others."""
+    click.echo(f"Published version {publish_update(config_path, update_paths).version}")
+
+
+@command.command("export")
+@config_option
+@output_option
+def export_file(config_path: Path, output: Path) -> None:
+    """Write the newest version that your learner has verified, also one that it has not applied."""
+    save_alliance(alliance := ConfigWatcher(config_path).newest_alliance, output)
+    click.echo(f"version {alliance.version}, fingerprint {alliance.compute_fingerprint()}")
+
+
+def load_expected_alliance(path: Path, fingerprint: str | None) -> Alliance:
+    alliance = load_verified_alliance(path)
+    actual_fingerprint = alliance.compute_fingerprint()
+    actual_digits = actual_fingerprint.replace("-", "")
+    if fingerprint is not None and re.sub(r"[\s-]", "", fingerprint.lower()) != actual_digits:
+        raise ConfigError(f"{path}: the fingerprint is {actual_fingerprint}, not {fingerprint!r}")
+    return alliance
+
+
+def resolve_approvers(
+    base: Alliance | None, approver_keys: tuple[str, ...], threshold: int | None
+) -> Approvers:
+    keys = dict(sorted(text.partition("=")[::2] for text in approver_keys))
+    if len(keys) < len(approver_keys):
+        raise ConfigError("--approver: a name is listed twice")
+    if base and base.approvers and not keys:
+        keys = base.approvers.keys
+    return Approvers(keys, len(keys) // 2 + 1 if threshold is None else threshold)
 
 
 def resolve_founding_options(
