@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from meshwell.learning import limits
+from meshwell.learning import limits, link_mutes
 from meshwell.learning.payload import CODE_UNIT, CODES_PER_NEPER, decode_values
 
 CANDIDATE_FACTORS = np.linspace(0, 1, 1_001)
@@ -11,6 +11,21 @@ CANDIDATE_FACTORS = np.linspace(0, 1, 1_001)
 def encode_values(values):
     codes = np.arcsinh(values / CODE_UNIT) * CODES_PER_NEPER + 128.5
     return bytes(codes.clip(0, 255).astype(np.uint8))
+
+
+def compute_correlations(flows, sums, snrs):
+    """`flows` is (link, channel, window), in units of each link's nominal deviation."""
+    scores, curvatures, variances = sums
+    results, max_result = scores / np.sqrt(variances), link_mutes.MAX_RESULT_DEVIATIONS
+    weights = [np.minimum(snrs, max_snr) ** 2 for max_snr in link_mutes.MAX_SNRS]
+    weights.append(abs(results) > link_mutes.MIN_OUTLIER_DEVIATIONS)
+    directions = np.array(weights) * results.clip(-max_result, max_result)
+    directions /= np.linalg.norm(directions, axis=1, keepdims=True) + 1e-9
+    shares = flows[:, 2] / variances
+    shares += (flows[:, 1] - shares * curvatures) / np.maximum(curvatures, variances)
+    influences = flows[:, 0] / np.sqrt(variances) - shares * results
+    mean_squares = np.square(influences) @ np.square(directions.T)
+    return influences @ directions.T / np.sqrt(np.maximum(mean_squares, 1))
 
 
 def start_flows(history, indexes, scales, snrs, durations, energy_weights):

@@ -60,15 +60,16 @@ def test_exposures_match_their_twin(count):
 
 
 def test_common_ratios_match_their_twin(count):
-    rng, ratios = np.random.default_rng(count), np.empty(count, np.float32)
+    rng, outputs = np.random.default_rng(count), np.empty((2, count), np.float32)
     windows, totals = draw_windows(rng, count), np.full(3, 100.0)
     start_totals = totals - draw_values(rng, (PARAMETER_COUNT, 3))
     start_totals[::2, 0] = 200 - start_totals[::2, 0]
+    start_totals[::5] = totals
     expected_totals = start_totals.copy()
     expected = update_twin.take_common_ratios(expected_totals, totals, windows)
     arguments = start_totals, totals, windows.indexes, windows.is_intercept, SHRINKAGE
-    _update.take_common_ratios(ratios, *arguments)
-    np.testing.assert_allclose(ratios, expected, rtol=1e-6)
+    _update.take_common_ratios(*outputs, *arguments)
+    np.testing.assert_allclose(outputs, expected, rtol=1e-6)
     np.testing.assert_array_equal(start_totals, expected_totals)
     expected = update_twin.shrink_excesses(np.float64(count), np.float64(0.1))
     assert _update.shrink_excess(count, 0.1, SHRINKAGE) == pytest.approx(expected)

@@ -48,10 +48,11 @@ def update_exposures(log_exposures, windows, snrs, is_measured):
 
 
 def take_common_ratios(start_totals, totals, windows):
-    sums = (totals - start_totals[windows.indexes]).T + 1e-9
-    start_totals[windows.indexes] = totals
+    sums = (totals - start_totals[windows.indexes]).T
+    max_volumes = np.where(sums[2] > 0, sums[1] + np.sqrt(sums[2]), np.inf)
+    start_totals[windows.indexes], sums = totals, sums + 1e-9
     excesses = shrink_excesses(sums[0] / sums[1], sums[2] / sums[1] ** 2)
-    return np.asarray(1 + excesses * ~windows.is_intercept, np.float32)
+    return np.float32([1 + excesses * ~windows.is_intercept, max_volumes])
 
 
 def shrink_excesses(excesses, variances):

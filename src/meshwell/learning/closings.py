@@ -6,6 +6,8 @@ counts only for a window that is nearly due, which bounds what a dishonest membe
 journal/agreed-closings.md has the measurements.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from meshwell.arrays import BoolArray, IntArray
@@ -14,34 +16,39 @@ from meshwell.learning.windows import NO_ALARM
 
 
 class ClosingAgreement:
-    def __init__(self, window_count: int, alarm: Alarm | None = None) -> None:
-        self._alarm = indexes, levels, self._marginal_indexes = alarm or NO_ALARM
-        self._is_proposed, self._is_sent = np.zeros((2, window_count), bool)
-        self._is_proposed[indexes[levels >= 1]] = True
+    """It keeps sets, so that a round without new proposals needs no array operation."""
+
+    def __init__(self, alarm: Alarm | None = None) -> None:
+        self._alarm = indexes, levels, marginal_indexes = alarm or NO_ALARM
+        self._marginal_indexes = set(marginal_indexes.tolist())
+        self._proposed_indexes = set(indexes[levels >= 1].tolist() if alarm else ())
+        self._sent_indexes, self._has_changed = set[int](), True
 
     def record_plan(self, marginal_indexes: IntArray, is_due: BoolArray) -> None:
-        self._marginal_indexes = np.concatenate([self._alarm.marginal_indexes, marginal_indexes])
-        self.add_proposal(marginal_indexes[is_due])
+        self._marginal_indexes = {
+            *self._alarm.marginal_indexes.tolist(),
+            *marginal_indexes.tolist(),
+        }
+        self.add_proposal(marginal_indexes[is_due].tolist())
 
-    def add_proposal(self, indexes: IntArray) -> None:
-        self._is_proposed[indexes] = True
+    def add_proposal(self, indexes: Iterable[int]) -> None:
+        self._proposed_indexes.update(indexes)
+        self._has_changed = True
 
-    def take_proposal(self) -> IntArray:
+    def take_proposal(self) -> list[int]:
         """Return the increasing indexes of the agreed windows that no earlier call returned."""
-        indexes = self._list_agreed_indexes()
-        indexes = indexes[~self._is_sent[indexes]]
-        self._is_sent[indexes] = True
-        return np.array(sorted(set(indexes.tolist())), np.int64)
+        if not self._has_changed:
+            return []
+        indexes = (self._proposed_indexes - self._sent_indexes) & self._marginal_indexes
+        self._sent_indexes |= indexes
+        self._has_changed = False
+        return sorted(indexes)
 
     def create_alarm(self) -> Alarm:
         """Return the own alarm, extended so that it closes every agreed window."""
-        indexes = self._list_agreed_indexes()
+        alarm, indexes = self._alarm, self._proposed_indexes & self._marginal_indexes
         return Alarm(
-            np.concatenate([self._alarm.indexes, indexes]),
-            np.concatenate([self._alarm.levels, np.ones(len(indexes), np.float32)]),
-            self._alarm.marginal_indexes,
+            np.array([*alarm.indexes.tolist(), *indexes], np.int64),
+            np.array(alarm.levels.tolist() + [1.0] * len(indexes), np.float32),
+            alarm.marginal_indexes,
         )
-
-    def _list_agreed_indexes(self) -> IntArray:
-        indexes: IntArray = self._marginal_indexes[self._is_proposed[self._marginal_indexes]]
-        return indexes

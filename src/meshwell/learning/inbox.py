@@ -1,6 +1,7 @@
 """Decodes the neighbors' payloads, and keeps them until the step that needs them."""
 
-from meshwell.arrays import IntArray
+from collections.abc import Sequence
+
 from meshwell.learning import payload
 from meshwell.learning.averaging import FIXED_COLUMN_COUNT, Codes
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
@@ -18,7 +19,7 @@ class CycleInbox:
         self._state = state
         self.columns: dict[int, bytes] = {}  # int64, as from `averaging.list_columns`
         self.state_parts: dict[int, Vote] = {}
-        self.proposals: dict[tuple[int, int], IntArray] = {}  # by slot and step
+        self.proposals: dict[tuple[int, int], Sequence[int]] = {}  # by slot and step
         self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
         self.neighbor_slots: set[int] = set()  # at any time of the cycle; others are subscribers
         self.mixed_slots: set[int] = set()  # whose codes were on time in any step
@@ -38,7 +39,7 @@ class CycleInbox:
         if message.state:
             self.state_parts[slot] = decode_vote(self._state, message.state)
         if message.proposal:
-            indexes = payload.decode_indexes(message.proposal, self._state.parameter_count)
+            indexes = payload.decode_proposal(message.proposal, self._state.parameter_count)
             self.proposals[slot, step] = indexes
         if (columns := self.columns.get(slot)) is not None:
             column_count = len(columns) // COLUMN_BYTES

@@ -2,6 +2,7 @@
 
 import math
 import struct
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -49,12 +50,16 @@ def decode_values(codes: bytes) -> Float32Array:
     return CODE_VALUES[np.frombuffer(codes, np.uint8)].reshape(CHANNEL_COUNT, -1)
 
 
-def encode_indexes(indexes: IntArray) -> bytes:
-    return indexes.astype("<u2").tobytes()
+def encode_indexes(indexes: IntArray | list[int]) -> bytes:
+    return np.asarray(indexes, "<u2").tobytes() if len(indexes) else b""
 
 
 def decode_indexes(data: bytes, parameter_count: int) -> IntArray:
     return np.frombuffer(decode_columns(data, parameter_count, 0, 0), np.int64)
+
+
+def decode_proposal(data: bytes, parameter_count: int) -> Sequence[int]:
+    return memoryview(decode_columns(data, parameter_count, 0, 0)).cast("q")
 
 
 def encode_information(information: Float64Array) -> bytes:

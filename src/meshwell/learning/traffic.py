@@ -6,8 +6,6 @@ little until the total exposure has found them. journal/uneven-volume.md has the
 
 import math
 
-import numpy as np
-
 from meshwell.arrays import Float32Array
 from meshwell.learning.state import SharedState
 from meshwell.learning.windows import CycleWindows
@@ -29,7 +27,7 @@ class TrafficTracker:
         log_exposures = self._state.log_exposures
         busier_index = self._state.parameter_count * bool(log_exposures[-1] > log_exposures[0])
         has_rows = False
-        for position in np.flatnonzero(windows.is_intercept & windows.is_due).tolist():
+        for position in (windows.is_intercept & windows.is_due).nonzero()[0].tolist():
             index, cycle_count = windows.indexes.item(position), windows.cycle_counts.item(position)
             snr, expected_snr = snrs.item(position), windows.snrs.item(position)
             noise = ROW_DEVIATIONS * windows.curvature_units.item(position)

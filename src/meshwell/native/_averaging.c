@@ -1,6 +1,6 @@
 /* Robust means across neighbors, for learning.averaging.
  * A matrix is (channel, column). Lists of columns increase. */
-#include "averaging_flows.h"
+#include "averaging_mutes.h"
 
 /* Replaces `size` columns by their deviations from the column's median, each within its limit.
  * Adds the energy that this removes from each source to `removed`. */
@@ -143,4 +143,5 @@ static PyObject *mix_step(PyObject *self, PyObject *args) {
     return codes;
 }
 
-DEFINE_MODULE(_averaging, METHOD(encode_values), METHOD(mix_step), METHOD(start_flows))
+DEFINE_MODULE(_averaging, METHOD(encode_values), METHOD(mix_step), METHOD(start_flows), METHOD(add_median_differences),
+              METHOD(compute_correlations))

@@ -36,3 +36,24 @@ def start_flows(
     min_peak_share: float,
     /,
 ) -> None: ...
+
+# Adds the median of 0 and of the changes that the score flows of `rows` have had.
+def add_median_differences(
+    scores: NDArray[np.float32],
+    flows: NDArray[np.float32],  # (row, flow, column)
+    earlier_score_flows: NDArray[np.float32],  # (row, column)
+    rows: bytes,
+    /,
+) -> None: ...
+def compute_correlations(
+    flows: NDArray[np.float32],
+    column_count: int,
+    rows: bytes,
+    deviations: NDArray[np.float32],
+    sums: Sequence[NDArray[np.float32]],
+    snrs: NDArray[np.float32],
+    max_snrs: tuple[float, float],
+    min_outlier_deviations: float,
+    max_result_deviations: float,
+    /,
+) -> list[tuple[float, float, float]]: ...

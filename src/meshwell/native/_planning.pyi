@@ -1,16 +1,28 @@
+from array import array
+
 import numpy as np
 from numpy.typing import NDArray
 
 def compute_plan(
-    output: NDArray[np.float32],  # exposures, allocations, couplings, odds, root demands and gains
-    field_exposures: NDArray[np.float32],  # overwritten too
+    # Exposures, allocations, couplings, odds, root demands, gains, and a copy of the weights.
+    output: NDArray[np.float32],
+    is_grouped: NDArray[np.bool_],  # overwritten too
     weights: NDArray[np.float32],
     log_variances: NDArray[np.float32],
     log_exposures: NDArray[np.float32],
+    is_ungrouped: NDArray[np.bool_],
     field_sizes: NDArray[np.int64],
     field_allocations: NDArray[np.float32],
     field_couplings: NDArray[np.float32],
     campaign_counts: NDArray[np.float32],
-    settings: tuple[float, ...],  # a planning.PlanSettings
+    settings: array[float],  # a planning.PlanSettings, in single precision
     /,
 ) -> None: ...
+def compute_mean_logit(
+    weights: NDArray[np.float32],
+    log_exposures: NDArray[np.float32],
+    field_sizes: NDArray[np.int64],
+    weight_scale: float,
+    noise_floor_factor: float,
+    /,
+) -> float: ...

@@ -50,21 +50,23 @@ static PyObject *shrink_excess(PyObject *self, PyObject *args) {
 }
 
 static PyObject *take_common_ratios(PyObject *self, PyObject *args) {
-    BUFFER(ratios); BUFFER(start_buffer); BUFFER(total_buffer); BUFFER(index_buffer); BUFFER(is_intercept);
+    BUFFER(ratios); BUFFER(max_volumes); BUFFER(start_buffer); BUFFER(total_buffer); BUFFER(index_buffer); BUFFER(is_intercept);
     Shrinkage s;
-    if (!PyArg_ParseTuple(args, "w*w*y*y*y*(ddd)", &ratios, &start_buffer, &total_buffer, &index_buffer, &is_intercept,
-                          &s.deviations, &s.min_excess, &s.max_excess))
+    if (!PyArg_ParseTuple(args, "w*w*w*y*y*y*(ddd)", &ratios, &max_volumes, &start_buffer, &total_buffer, &index_buffer,
+                          &is_intercept, &s.deviations, &s.min_excess, &s.max_excess))
         return NULL;
     Py_ssize_t count = is_intercept.len;
     REQUIRE(COUNT(ratios, float) == count && COUNT(index_buffer, int64_t) == count && COUNT(total_buffer, double) == 3);
-    REQUIRE(are_indexes_below(&index_buffer, COUNT(start_buffer, double[3])));
+    REQUIRE(are_indexes_below(&index_buffer, COUNT(start_buffer, double[3])) && max_volumes.len == ratios.len);
     double (*starts)[3] = start_buffer.buf, *totals = total_buffer.buf, sums[3];
     const int64_t *indexes = index_buffer.buf;
     for (Py_ssize_t i = 0; i < count; i++) __builtin_prefetch(starts[indexes[i]]);
     for (Py_ssize_t i = 0; i < count; i++) {
+        int is_measured = totals[2] > starts[indexes[i]][2];
         for (int k = 0; k < 3; k++) sums[k] = totals[k] - starts[indexes[i]][k] + 1e-9, starts[indexes[i]][k] = totals[k];
         double excess = compute_shrunk_excess(sums[0] / sums[1], sums[2] / (sums[1] * sums[1]), s);
         ((float *)ratios.buf)[i] = ((uint8_t *)is_intercept.buf)[i] ? 1 : 1 + excess;
+        ((float *)max_volumes.buf)[i] = is_measured ? sums[1] + sqrt(sums[2]) : INFINITY;
     }
     Py_RETURN_NONE;
 }

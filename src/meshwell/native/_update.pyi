@@ -26,9 +26,10 @@ def update_exposures(
 # `shrinkage` has the significant deviations, and the lowest and the highest result.
 def shrink_excess(excess: float, variance: float, shrinkage: tuple[float, ...], /) -> float: ...
 
-# Fills `ratios`, and sets the `start_totals` at `indexes` to `totals`.
+# Fills the first two arrays, and sets the `start_totals` at `indexes` to `totals`.
 def take_common_ratios(
     ratios: NDArray[np.float32],
+    max_volumes: NDArray[np.float32],  # the predicted frauds plus their deviation, or infinity
     start_totals: NDArray[np.float64],  # (parameter, 3)
     totals: NDArray[np.float64],
     indexes: NDArray[np.int64],

@@ -3,8 +3,8 @@
 #include "float_math.h"
 
 enum { CYCLE_COUNT, VOLUME, ODDS_SUM, GAIN_SUM, SUM_COUNT }; /* the rows of the open windows' sums */
-enum { OPEN, RELAYED, DUE };
-enum { OUTPUT_COUNT = 8, MASK_COUNT = 2 };
+enum { OPEN, RELAYED, DUE, CERTAIN };
+enum { OUTPUT_COUNT = 8, MASK_COUNT = 2, WORD_BYTES = 8 };
 
 VECTORIZED static void add_terms(float *sums, const float *allocations, const float *weights, const float *gains,
                                  float total_exposure, Py_ssize_t count) {
@@ -27,10 +27,10 @@ static PyObject *add_cycle(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-typedef struct { float relay, due; } Thresholds;
+typedef struct { float relay, due, certain; } Thresholds;
 
 INLINE uint8_t classify_ratio(float ratio, Thresholds thresholds) {
-    return (ratio >= thresholds.relay) + (ratio >= thresholds.due);
+    return (ratio >= thresholds.relay) + (ratio >= thresholds.due) + (ratio >= thresholds.certain);
 }
 
 /* A window's ratio is its coupling times the largest power of two that divides its phase. */
@@ -50,13 +50,13 @@ static PyObject *find_windows(PyObject *self, PyObject *args) {
     BUFFER(couplings); BUFFER(alarm_indexes); BUFFER(alarm_levels);
     int first_phase;
     Thresholds thresholds;
-    if (!PyArg_ParseTuple(args, "y*iffy*y*", &couplings, &first_phase, &thresholds.relay, &thresholds.due,
-                          &alarm_indexes, &alarm_levels))
+    if (!PyArg_ParseTuple(args, "y*i(fff)y*y*", &couplings, &first_phase, &thresholds.relay, &thresholds.due,
+                          &thresholds.certain, &alarm_indexes, &alarm_levels))
         return NULL;
     Py_ssize_t count = COUNT(couplings, float);
     REQUIRE(count > 0 && first_phase > 0 && count < INT32_MAX - first_phase);
     REQUIRE(COUNT(alarm_indexes, int64_t) == COUNT(alarm_levels, float) && are_indexes_below(&alarm_indexes, count));
-    uint8_t *classes = PyMem_Malloc(count);
+    uint8_t *classes = PyMem_Calloc(count + WORD_BYTES, 1);
     if (!classes) return PyErr_NoMemory();
     classify_windows(classes, couplings.buf, count, first_phase, thresholds);
     for (Py_ssize_t i = 0; i < COUNT(alarm_levels, float); i++) {
@@ -68,9 +68,15 @@ static PyObject *find_windows(PyObject *self, PyObject *args) {
     PyObject *result = PyByteArray_FromStringAndSize(NULL, relayed_count * (sizeof(int64_t) + 1));
     if (result) {
         int64_t *indexes = (int64_t *)PyByteArray_AsString(result);
-        uint8_t *is_due = (uint8_t *)(indexes + relayed_count);
-        for (Py_ssize_t i = 0, index = 0; i < relayed_count; i += classes[index++] != OPEN) indexes[i] = index;
-        for (Py_ssize_t i = 0; i < relayed_count; i++) is_due[i] = classes[indexes[i]] == DUE;
+        uint8_t *found_classes = (uint8_t *)(indexes + relayed_count);
+        for (Py_ssize_t start = 0; start < count; start += 64) {
+            uint64_t mask = 0, word; /* one bit per window: most are open, in no predictable order */
+            for (int k = 0; k < 64 && start + k < count; k += WORD_BYTES) {
+                memcpy(&word, classes + start + k, WORD_BYTES);
+                mask |= ((word | word >> 1) & 0x0101010101010101) * 0x0102040810204080 >> 56 << k;
+            }
+            for (; mask; mask &= mask - 1) *found_classes++ = classes[*indexes++ = start + __builtin_ctzll(mask)];
+        }
     }
     PyMem_Free(classes);
     return result;

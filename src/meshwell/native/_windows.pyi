@@ -10,12 +10,12 @@ def add_cycle(
     /,
 ) -> None: ...
 
-# Returns the increasing int64 indexes of the relayed windows, then a bool for each: if it is due.
+# Returns the increasing int64 indexes of the relayed windows, then a byte for each: the number of
+# `thresholds` that it reaches.
 def find_windows(
     couplings: NDArray[np.float32],
     first_phase: int,
-    relay_threshold: float,
-    due_threshold: float,
+    thresholds: tuple[float, float, float],  # relayed, due and certain
     alarm_indexes: NDArray[np.int64],
     alarm_levels: NDArray[np.float32],
     /,
