@@ -91,7 +91,7 @@ def compute_features(columns):
     reports = create_reports(columns, columns["is_fraud"] > 0).unpack_columns()
     # As for Meshwell, a report arrives at the end of its day.
     reports.event_times = (reports.event_times // DAY_S + 1) * DAY_S
-    labels.add_statements(reports, table.merchant_field, 1)
+    labels.add_statements(reports, np.zeros(reports.row_count, bool), table.merchant_field, 1)
     labels.merge_statements(bytes(labels.new), 0)()
     day_counts = count_covered_days(rows["time_s"], np.unique(rows["time_s"] // DAY_S))
     shares = (1 + np.bincount(history["merchant"], minlength=SPEC.parameter_count)) / row_count

@@ -127,6 +127,25 @@ def test_join_equals_a_dictionary(network, trained_reports, seed):
         assert count_reports(network)[1] == len({item[0] for item in statements} - transaction_ids)
 
 
+@pytest.mark.parametrize("is_one_write", [False, True])
+@pytest.mark.parametrize("kinds", ["LT", "TL", "LLT", "LTT", "LTL", "LTLT", "LL"])
+def test_first_transaction_stands_or_else_the_first_labelled_row(
+    network, trained_reports, kinds, is_one_write
+):
+    learner, time_s = network.learners[0], network.now.wall_s
+    for number, kind in enumerate(kinds):
+        label = TRANSACTION if kind == "T" else LabelCode.LEGITIMATE
+        rows = create_transactions([1], time_s + number, label)
+        rows.indexes = INDEXES[[number]]
+        learner.submit_batch(BatchRequest("producer", number, None, rows), lambda _: None)
+        if not is_one_write:
+            network.execute_writes(0)
+    network.execute_writes(0)
+    send_batch(network, create_reports([1], time_s + 9))
+    number = max(0, kinds.find("T"))
+    assert trained_reports == {(1, REPORT, time_s + 9, time_s + number, bytes(INDEXES[number]))}
+
+
 @pytest.mark.parametrize("has_features", [False, True])
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_report_waits_for_its_transaction_across_a_crash(network, has_features, has_checkpoint):

@@ -9,7 +9,7 @@ import pytest
 from meshwell.features import BENCHMARK_FEATURES, DEFAULT_FEATURES, InvalidInputError, RowEncoder
 from meshwell.features.collisions import CollisionTracker
 from meshwell.features.standard_codes import REGIONS, read_countries
-from meshwell.importer import ReadOptions, open_file_reader
+from meshwell.importer import ReadOptions, open_file_reader, read_file
 from meshwell.importer.profile import profile_file
 from tests.features import twin
 from tests.features.samples import create_body, format_csv, run_to_completion
@@ -78,9 +78,21 @@ def test_entry_modes_with_a_pin_digit_share_no_parameter_with_another_mode(fille
             assert modes_by_index.setdefault(index, mode) == mode
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="leading zeros do not count")
-def test_keyed_entry_mode_with_a_pin_digit_differs_from_card_on_file():
-    assert len(set(encode_values(DEFAULT_FEATURES, "entry_mode", ["010", "10"]))) == 2
+@pytest.mark.parametrize("body_format", ["rows", "columns", "csv"])
+@pytest.mark.parametrize("mode", range(1, 10))
+def test_entry_mode_with_a_leading_zero_is_its_first_two_digits(mode, body_format):
+    values = [10 * mode, mode, *(f"0{mode}{x}" for x in ("", 0, 1, 2, "00", 10, "0 "))]
+    other, *indexes = encode_values(DEFAULT_FEATURES, "entry_mode", values, body_format)
+    assert len(set(indexes)) == 1
+    assert (other in indexes) == (5 <= mode <= 7)  # The modes 50, 60 and 70 do not exist.
+
+
+def test_file_keeps_the_leading_zero_of_an_entry_mode(tmp_path):
+    rows = create_rows(DEFAULT_FEATURES, "entry_mode", ["010", "10", "090", "90"])
+    (path := tmp_path / "rows.csv").write_text(format_csv(rows))
+    indexes = read_file(path, DEFAULT_FEATURES, ReadOptions()).batch.indexes
+    expected = encode_values(DEFAULT_FEATURES, "entry_mode", [1, 10, 9, 90])
+    assert indexes[:, DEFAULT_FEATURES.field_names.index("entry_mode")].tolist() == expected
 
 
 @pytest.mark.parametrize(

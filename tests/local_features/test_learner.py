@@ -402,19 +402,71 @@ def test_copies_with_other_values_change_no_term(tmp_path, member, kind, has_onl
     assert_equal_terms(member.score_rows(later), other.score_rows(later))
 
 
-@pytest.mark.xfail(strict=True, reason="a labelled copy that arrives first keeps its own features")
-def test_frauds_from_another_export_may_precede_their_transactions(tmp_path):
-    (earlier, later), means = create_history(), []
-    frauds = select_rows(earlier, earlier["is_fraud"] > 0, ["entry_mode"])
+def create_other_export(columns, difference):
+    """Return the same rows as another system would export them."""
+    if difference in columns:
+        return select_rows(columns, slice(None), [difference])
+    return (
+        columns
+        | {
+            "values": {
+                "amount": 2 * columns["amount"],
+                "device_score": columns["device_score"] + 9,
+            },
+            "dates": {"event_time": columns["event_time"] // DAY_S * DAY_S},
+            "cards": {"card_id": columns["card_id"] + 10**6},
+        }[difference]
+    )
+
+
+def compute_logits(directory, feeds):
+    """Return the later rows' logits after a restart. Each feed has the arguments of `send_rows`."""
+    member, later = Member(directory), create_history()[1]
+    for feed in feeds:
+        member.send_rows(*feed)
+    member.network.run_rounds(30)
+    member.write_checkpoint()
+    member.restart_learner()
+    scores = member.learner.score_rows(member.encode_rows(later, None).view_indexes(), False)
+    return np.log(scores) + member.score_rows(later)
+
+
+def assert_equal_scores(logits, expected):
+    for label in 0, 1:
+        errors = (logits - expected)[create_history()[1]["is_fraud"] == label]
+        assert np.median(errors) == pytest.approx(0, abs=0.1)
+
+
+@pytest.mark.parametrize("difference", ["entry_mode", "device_score", "values", "dates", "cards"])
+def test_frauds_from_another_export_may_precede_their_transactions(tmp_path, difference):
+    earlier = create_history()[0]
+    frauds = create_other_export(select_rows(earlier, earlier["is_fraud"] > 0), difference)
     feeds = [(earlier, RowKind.TRANSACTIONS), (frauds, RowKind.LABELLED)]
-    for step in 1, -1:
-        member = Member(tmp_path / str(step))
-        for rows, kind in feeds[::step]:
-            member.send_rows(rows, kind)
-        member.network.run_rounds(30)
-        scores = member.learner.score_rows(member.encode_rows(later, None).view_indexes(), False)
-        means.append(np.median(scores * np.exp(np.nan_to_num(member.score_rows(later)))))
-    assert means[1] == pytest.approx(means[0], rel=0.1)
+    assert_equal_scores(*(compute_logits(tmp_path / str(x), feeds[::x]) for x in (1, -1)))
+
+
+@pytest.mark.parametrize("difference", ["device_score", "values", "cards"])
+@pytest.mark.parametrize("label", [0, 1])
+def test_resend_of_the_rows_with_one_label_does_not_reveal_it(tmp_path, difference, label):
+    feeds = [(earlier := create_history()[0], RowKind.LABELLED)]
+    copies = select_rows(earlier, earlier["is_fraud"] == label)
+    resend = create_other_export(copies, difference), RowKind.LABELLED, RESEND_PRODUCER_PREFIX
+    logits = compute_logits(tmp_path / "resent", [*feeds, resend])
+    if label:
+        assert_equal_scores(logits, compute_logits(tmp_path / "original", feeds))
+    else:  # The resent rows stand, and have no fraud to train on.
+        assert np.isnan(logits).all()
+
+
+def test_resend_that_adds_cards_only_to_old_frauds_does_not_reveal_them(tmp_path):
+    earlier = create_history()[0]
+    is_old = earlier["event_time"] < np.median(earlier["event_time"])
+    old_rows = select_rows(earlier, is_old, ["card_id", "device_score"])
+    feeds = [(old_rows, RowKind.LABELLED), (select_rows(earlier, ~is_old), RowKind.LABELLED)]
+    frauds = select_rows(earlier, is_old & (earlier["is_fraud"] > 0))
+    resend = create_other_export(frauds, "cards"), RowKind.LABELLED, RESEND_PRODUCER_PREFIX
+    logits = compute_logits(tmp_path / "resent", [*feeds, resend])
+    assert_equal_scores(logits, compute_logits(tmp_path / "original", feeds))
 
 
 def test_declared_resend_replaces_the_local_values_but_not_the_times(tmp_path):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from meshwell.arrays import BoolArray, ByteArray
 from meshwell.core.logged_state import FRAUD_REPORT, BatchProgress
 from meshwell.core.records import BatchRecord
-from meshwell.core.report_join import ReportJoin, get_day
+from meshwell.core.report_join import ReportJoin, find_superseding_rows, get_day
 from meshwell.privacy.id_memory import MAX_DAY, IdMemory
 from meshwell.privacy.id_retention import SHORT_RETENTION_S
 from meshwell.storage.transaction_segments import Rows
@@ -58,7 +58,8 @@ def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[Batch
             first_rows[is_selected] = join.find_rows(id_hashes[is_selected], last_day)
     if not np.diff(np.sort(id_hashes)).all():
         is_stored = np.repeat([join.is_stored(batch.rows) for batch in batches], sizes)
-        _copy_earlier_rows(rows, is_stored & (id_hashes != 0), first_rows)
+        for is_source in is_stored, is_stored & ~rows["is_labelled"]:
+            _copy_earlier_rows(rows, is_source & (id_hashes != 0), first_rows)
     for batch, found_rows in zip(batches, np.split(first_rows, np.cumsum(sizes[:-1])), strict=True):
         indexes = np.flatnonzero(found_rows["day"])
         batch.record.repeated_rows = indexes.astype("<u4").tobytes(), found_rows[indexes].tobytes()
@@ -69,11 +70,13 @@ def _find_flags(ids: IdMemory, record: BatchRecord) -> ByteArray:
 
 
 def _copy_earlier_rows(rows: Rows, is_stored: BoolArray, first_rows: Rows) -> None:
-    """Where `first_rows` has the day 0, set it to the first earlier stored row with that key."""
+    """Set `first_rows` to the first earlier stored row with each key, if that supersedes it."""
     keys, groups = np.unique(rows["key"], return_inverse=True)
     sources = np.full(len(keys), len(rows))
     np.minimum.at(sources, groups[is_stored], np.flatnonzero(is_stored))
     sources = sources[groups]
-    indexes = np.flatnonzero((sources < np.arange(len(rows))) & (first_rows["day"] == 0))
-    found_rows = first_rows[sources[indexes]]
-    first_rows[indexes] = np.where(found_rows["day"] > 0, found_rows, rows[sources[indexes]])
+    indexes = np.flatnonzero(sources < np.arange(len(rows)))
+    earlier_rows, found_rows = rows[sources[indexes]], first_rows[sources[indexes]]
+    found_rows = np.where(find_superseding_rows(earlier_rows, found_rows), earlier_rows, found_rows)
+    is_copied = find_superseding_rows(found_rows, first_rows[indexes])
+    first_rows[indexes[is_copied]] = found_rows[is_copied]

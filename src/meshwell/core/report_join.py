@@ -104,6 +104,14 @@ def _list_earlier_id_hashes(reports: PackedBatch) -> list[int]:
     return [hashes[index].value if index in hashes else 0 for index in range(reports.row_count)]
 
 
+def find_superseding_rows(rows: Rows, first_rows: Rows) -> BoolArray:
+    """Return the `rows` whose features stand, given the stored row with each id or the day 0.
+
+    An unlabelled transaction supersedes a labelled row, which may have been selected by its label.
+    """
+    return np.asarray((first_rows["day"] == 0) | (first_rows["is_labelled"] > rows["is_labelled"]))
+
+
 def _copy_first_rows(batch: EncodedBatch, first_rows: Rows, is_repeated: BoolArray) -> EncodedBatch:
     indexes = np.where(is_repeated[:, None], first_rows["indexes"], batch.indexes)
     is_timed = is_repeated & (first_rows["time_s"] >= 0)
@@ -164,7 +172,9 @@ class ReportJoin:
         batch = rows.unpack_columns()
         times_s = batch.transaction_times
         times_s = np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
-        return self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
+        stored = self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
+        stored["is_labelled"] = batch.labels != TRANSACTION
+        return stored
 
     def find_rows(self, id_hashes: KeyArray, last_day: int) -> Rows:
         """As `TransactionStore.find_rows`, with the day 0 for an expired row."""
@@ -201,7 +211,7 @@ class ReportJoin:
                 [is_before_store, is_timely], [0, exponents], NO_INSTANT
             )
         is_new = np.frombuffer(training_labels, np.uint8) <= TRANSACTION
-        is_absent = is_new if first_rows is None else first_rows["day"] == 0
+        is_absent = is_new if first_rows is None else find_superseding_rows(stored_rows, first_rows)
         # A fenced row gives way to the copy that is shared, whose report is shared too.
         is_first_claim = is_timely & (np.frombuffer(groups, np.uint8) <= RowGroup.LATE)
         is_absent = is_absent | (is_first_claim & (batch.labels == TRANSACTION))

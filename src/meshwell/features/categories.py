@@ -17,6 +17,9 @@ MAJOR_COUNTRY_COUNT = 64
 COUNTRY_PARAMETER_COUNT = 126
 # Beside declared codes, the native encoder converts only these other integers without a callback.
 PLAIN_UNDECLARED_INTEGERS = range(1_000)
+_PADDED_ENTRY_MODES: dict[CanonicalValue, int] = {
+    f"0{number}": int(str(number)[0]) for number in range(1, 1_000)
+}
 
 _DAMAGED_CELL_PATTERN = re.compile(r"#{3,}|#(spill|calc)!|[0-9][.,][0-9]{1,9}e\+?[1-9][0-9]")
 # With a decimal comma this would be no integer, so it has only one valid reading.
@@ -73,6 +76,18 @@ class CategoryRule(Version1CategoryRule):
         codes = {x: self.compute_code(x) for x in (*indexes, *self._listed_codes, *integers)}
         self._listed_codes = {value: new_codes.get(code, code) for value, code in codes.items()}
         self._plain_range = (math.inf, -math.inf)
+
+
+class EntryModeRule(CategoryRule):
+    """A point-of-service entry mode. In text with a leading zero, two digits are the mode."""
+
+    format = "entry_mode"
+    _native_role = "padded"
+    _listed_codes = _PADDED_ENTRY_MODES
+
+    def parse_value(self, value: object, decimal_mark: DecimalMark) -> CanonicalValue:
+        text = spelling.normalize_scalar(value)
+        return _PADDED_ENTRY_MODES.get(text) or super().parse_value(value, decimal_mark)
 
 
 class IntegerRule(CategoryRule):

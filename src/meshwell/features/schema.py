@@ -70,6 +70,8 @@ def _create_category_rule(
         return categories.HourRule(name, is_required)
     if field and field.format == "country":
         return categories.CountryRule(name, is_required)
+    if field and field.format == "entry_mode":
+        return categories.EntryModeRule(name, is_required)
     return categories.CategoryRule(name, is_required)
 
 

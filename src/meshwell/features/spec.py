@@ -27,7 +27,7 @@ HASH_STRIDE = 1_009
 # A smaller single-column field keeps integer codes in order, so that they do not collide.
 MAX_UNHASHED_SIZE = 1_000
 
-FieldFormat = Literal["amount", "hour", "country"]
+FieldFormat = Literal["amount", "hour", "country", "entry_mode"]
 
 
 class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -79,9 +79,9 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
             raise FeatureSpecError(f"the cross {self.name!r} cannot have a range, codes or format")
         if self.range and not -math.inf < self.range[0] <= self.range[1] < math.inf:
             raise FeatureSpecError(f"range of {self.name!r} must be finite and increasing")
-        is_code_list = bool(self.codes) or self.format in ("hour", "country")
+        is_code_list = bool(self.codes) or self.format not in (None, "amount")
         # With a size, `codes` only assigns parameters, and a range or a format decides validity.
-        is_refined = bool(self.size and self.codes and (self.range or self.format == "country"))
+        is_refined = bool(self.size and self.codes and self.format not in ("amount", "hour"))
         declaration_count = sum(map(bool, (self.edges, self.range, self.codes, self.format)))
         if is_code_list and declaration_count > 1 + is_refined:
             raise FeatureSpecError(
@@ -97,7 +97,7 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
                 f"size of {self.name!r} must be at least {len(self.codes) + 2}: its codes, one "
                 "other value and a missing value"
             )
-        if self.range or self.format:
+        if self.range or self.format == "country":
             low, high = self.range or (0, 999)
             if not all(isinstance(value, int) and low <= value <= high for value in values):
                 raise FeatureSpecError(
@@ -331,7 +331,7 @@ def _create_default_features() -> FeatureSpec:
     fields = {field.name: field for field in BENCHMARK_FEATURES.fields}
     del fields["txn_count_1h"]
     for field in (
-        _declare_codes("entry_mode", standard_codes.ENTRY_MODES, 101),
+        _declare_codes("entry_mode", standard_codes.ENTRY_MODES, 101, format="entry_mode"),
         _declare_codes("card_product", standard_codes.CARD_PRODUCTS, 31),
         _declare_codes("cvv_result", standard_codes.CVV_RESULTS, 13),
         _declare_codes("avs_result", standard_codes.AVS_RESULTS, 13),

@@ -28,9 +28,9 @@ def _add_other_letters(entries: Codes) -> Codes:
 def _add_pin_digits(entries: Codes) -> Codes:
     """Add each mode with a third digit, the terminal's PIN capability, and with a 0 after that.
 
-    Leading zeros do not count, so 010 and 090 equal the modes 10 and 90. The three-digit spellings
-    of such modes get their own entry, which keeps 010 and 100 apart. Numbers below 50 may be a
-    member's own codes, and stay distinct.
+    In a numeric column, 010 and 090 equal the modes 10 and 90. The three-digit spellings of such
+    modes get their own entry, which keeps 010 and 100 apart. Numbers below 50 may be a member's own
+    codes, and stay distinct.
     """
     modes = {mode for mode, *_ in entries if isinstance(mode, int)}
     spellings = {mode: tuple(10 * mode + digit for digit in (0, 1, 2, 3, 8)) for mode in modes}

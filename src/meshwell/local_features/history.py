@@ -11,7 +11,7 @@ from itertools import pairwise
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
-from meshwell.local_features.rows import CARD_MASK, DAY_S
+from meshwell.local_features.rows import CARD_MASK, DAY_S, SOURCE_MASK
 from meshwell.native import _local_features
 from meshwell.storage.transaction_segments import Rows
 
@@ -36,8 +36,8 @@ MAX_COPY_LEAD_S = 3_600  # of a scored row's time over that of its ingested copy
 
 def select_history(rows: Rows, merchant_field: int) -> Rows:
     history = np.empty(len(rows), HISTORY_DTYPE)
-    for name in "key", "time_s", "amount":
-        history[name] = rows[name]
+    history["key"] = rows["key"] | SOURCE_MASK
+    history["time_s"], history["amount"] = rows["time_s"], rows["amount"]
     history["merchant"], history["tag"] = rows["indexes"][:, merchant_field], rows["id"] % 2**16
     return history
 

@@ -29,20 +29,22 @@ class LabelTable:
     """Has every report and retraction, every label 1, and each label 0 that corrects one.
 
     Reports and retractions outrank labels. Of those, the later one stands, and on a tie the
-    retraction. Of labels, the last one stands.
+    retraction. Of labels, the last one stands. A transaction only supplies its time and merchant.
     """
 
     def __init__(self, state: bytes) -> None:
         self.merged, self.new = b"", bytearray(state)
         self.merge_statements(state, 0)()
 
-    def add_statements(self, rows: EncodedBatch, merchant_field: int, day: int) -> int:
+    def add_statements(
+        self, rows: EncodedBatch, is_replacement: BoolArray, merchant_field: int, day: int
+    ) -> int:
         """Return the number of new statements."""
         is_stated = (rows.labels != LabelCode.LEGITIMATE) & (rows.labels != LabelCode.TRANSACTION)
-        if (is_legitimate := rows.labels == LabelCode.LEGITIMATE).any():
+        if (is_update := is_replacement | (rows.labels == LabelCode.LEGITIMATE)).any():
             new_ids = np.frombuffer(self.new, STATEMENT_DTYPE)["id"]
             for ids in self.fraud_ids, np.sort(np.append(new_ids, rows.id_hashes[is_stated])):
-                is_stated |= is_legitimate & find_members(ids, rows.id_hashes)
+                is_stated |= is_update & find_members(ids, rows.id_hashes)
             del new_ids  # A view would prevent the growth of `new`.
         rows = rows.select_rows(is_stated & (rows.id_hashes != 0))
         statements = np.empty(rows.row_count, STATEMENT_DTYPE)
@@ -56,11 +58,17 @@ class LabelTable:
     def merge_statements(self, new: bytes, first_day: int) -> Callable[[], None]:
         """Any thread may call this with a copy of `self.new`. The result applies the merge."""
         rows = np.frombuffer(self.merged + new, STATEMENT_DTYPE)
+        updates = rows[is_update := rows["code"] == LabelCode.TRANSACTION]
+        rows = rows[~is_update]
         is_report = rows["code"] >= LabelCode.FRAUD_REPORT
         ranks = rows["code"] * is_report, np.where(is_report, rows["known_s"], 0)
         rows = rows[np.lexsort((*ranks, rows["id"]))]
         is_last = np.append(rows["id"][1:] != rows["id"][:-1], True)[: len(rows)]
         rows = rows[is_last & (rows["day"] >= first_day) & (rows["code"] != LabelCode.LEGITIMATE)]
+        updates = updates[find_members(rows["id"], updates["id"])]
+        indexes = rows["id"].searchsorted(updates["id"])
+        rows["time_s"][indexes], rows["merchant"][indexes] = updates["time_s"], updates["merchant"]
+        rows["known_s"] = np.where(rows["code"] == LabelCode.FRAUD, rows["time_s"], rows["known_s"])
         rows = rows[np.sort(rows["day"].argsort(kind="stable")[-MAX_STATEMENT_COUNT:])]
         frauds: Rows = rows[rows["code"] != LabelCode.RETRACTION]
         merchant_frauds = MerchantFrauds(frauds)

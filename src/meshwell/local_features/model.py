@@ -8,17 +8,23 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
-from meshwell.features import FeatureSpec, LabelCode, PackedBatch
+from meshwell.features import EncodedBatch, FeatureSpec, LabelCode, PackedBatch
 from meshwell.features.local_columns import LocalColumns
 from meshwell.local_features.history import HISTORY_DTYPE, CardHistory, CardIndex, select_history
 from meshwell.local_features.labels import STATEMENT_DTYPE, LabelTable
 from meshwell.local_features.rows import (
+    DAY_LIMIT,
     DAY_S,
+    RESENT_SOURCE,
     Layout,
     LocalRows,
+    compute_event_days,
     compute_keyed_hashes,
     create_rows,
+    find_resent_days,
+    find_resent_rows,
     has_local_values,
+    select_copies,
 )
 from meshwell.local_features.store import LocalRowStore, StoreStates
 from meshwell.local_features.training import FeatureTable, Fit, Sampler, fit_trees
@@ -47,6 +53,7 @@ class LocalFeatureState(msgspec.Struct, frozen=True, array_like=True):
     newest_time_s: float = 0.0  # of an ingested row with a card
     fit: Fit | None = None
     change_counts: tuple[int, int] = (0, 0)  # the rows and statements that no fit has seen
+    resent_days: list[int] = []  # of `find_resent_days`
 
     def list_segments(self) -> list[SegmentShape]:
         return [shape for _, store in self.stores for shape in store.list_segments()]
@@ -87,6 +94,7 @@ class LocalFeatureModel:
         self._table, self._labels = FeatureTable(spec, self._layout), LabelTable(state.statements)
         self._store = LocalRowStore(state.stores, directory, create_segment_id)
         self._obsolete_segment_ids: list[int] = []
+        self._resent_days = state.resent_days
         self._fit = state.fit if state.fit and state.fit.layout == self._layout else None
         self._change_counts = np.array(state.change_counts)
         if self._fit is not state.fit:
@@ -101,6 +109,7 @@ class LocalFeatureModel:
         first_day = int(max(0, index.start_s / DAY_S - 1))  # A row arrives at most a day early.
         try:
             for rows in self._store.read_cards(self._layout, first_day):
+                rows = rows[select_copies(rows, state.resent_days)]
                 index.add_cards(select_history(rows[rows["has_card"]], self._table.merchant_field))
         except StorageError:  # No card gets a term until a fit has read them all.
             index.key_limit, self._change_counts[0] = 0, self._store.count_rows()
@@ -136,16 +145,19 @@ class LocalFeatureModel:
         start: int,
         labels: bytes,
         arrival_s: float,
+        is_resent: bool = False,
+        replacements: EncodedBatch | None = None,
     ) -> None:
         """`batch` has the rows of `local` from `start` on, with their stored features and times.
 
-        A row whose entry in `labels` differs from its own is a copy, which only states a label. The
-        first row stands: the values of copies could predict which rows get one.
+        A row whose entry in `labels` differs from its own is a copy. Unless it `is_resent` or among
+        the join's `replacements`, it only states a label: its values could predict that label.
         """
         is_reports = batch.row_count and batch.labels[0] >= LabelCode.FRAUD_REPORT
         if not (local or self._store.stores or (is_reports and self._key)):
             return
         encoded, merchant_field = batch.unpack_columns(), self._table.merchant_field
+        is_replacement = np.isin(encoded.id_hashes, replacements.id_hashes if replacements else [])
         if local:
             rows = np.frombuffer(local.data, local.layout.create_dtype())[start:][: batch.row_count]
             rows, ids = rows.copy(), encoded.id_hashes
@@ -153,6 +165,11 @@ class LocalFeatureModel:
             rows["indexes"], is_timed = encoded.indexes, encoded.transaction_times <= arrival_s
             rows["time_s"][is_timed] = encoded.transaction_times[is_timed]
             is_new = np.frombuffer(labels, np.uint8) == encoded.labels
+            sources = np.where(
+                is_new | (not is_resent), encoded.labels == LabelCode.TRANSACTION, RESENT_SOURCE
+            )
+            rows["key"] |= sources.astype(np.uint64)
+            is_new |= is_resent or is_replacement
             rows = rows[has_local_values(rows) & is_new & (encoded.labels < LabelCode.FRAUD_REPORT)]
             if len(rows):
                 self._store.add_rows(local.layout, rows)
@@ -160,8 +177,10 @@ class LocalFeatureModel:
             if local.layout.key_digest == self._layout.key_digest:
                 history = select_history(rows[rows["has_card"]], merchant_field)
                 self._history.add_rows(history, arrival_s)
-        day = int(min(arrival_s / DAY_S, 2**16 - 1))
-        self._change_counts[1] += self._labels.add_statements(encoded, merchant_field, day)
+        day = int(min(arrival_s / DAY_S, DAY_LIMIT - 1))
+        self._change_counts[1] += self._labels.add_statements(
+            encoded, is_replacement, merchant_field, day
+        )
 
     def score_rows(self, batch: PackedBatch, wall_s: float) -> Generator[None, None, Float64Array]:
         """Return each row's term, or NaN if it lacks what the trees need. Later scores see it."""
@@ -240,6 +259,7 @@ class LocalFeatureModel:
             self._history.newest_time_s,
             self._fit,
             tuple(self._change_counts.tolist()),
+            self._resent_days,
         )
         return state, obsolete_ids
 
@@ -279,15 +299,22 @@ class LocalFeatureModel:
 
     def _start_fit(self, parameters: Float32Array) -> FitSteps:
         self._history.start_index()
-        cards, index = self._store.read_cards(self._layout, self._first_day), self._create_index()
+        counted, cards = (self._store.read_cards(self._layout, self._first_day) for _ in range(2))
+        index = self._create_index()
         row_count, change_counts = self._store.count_rows(), self._change_counts.copy()
         labels, table = LabelTable(b""), self._table
         statements = self._labels.merged + self._labels.new
 
         def generate_steps() -> FitSteps:
             labels.merge_statements(statements, 0)()
-            sampler = Sampler(row_count, labels.fraud_ids)
+            counts = np.zeros((2, DAY_LIMIT), int)  # of original and of resent rows
+            for rows in counted:
+                np.add.at(counts, (1 * find_resent_rows(rows), compute_event_days(rows)), 1)
+                yield None
+            resent_days = find_resent_days(*counts)
+            sampler = Sampler(row_count, labels.fraud_ids, resent_days)
             for rows in cards:
+                rows = rows[select_copies(rows, resent_days)]
                 history = select_history(rows, table.merchant_field)
                 index.add_cards(history[rows["has_card"]])
                 sampler.add_cards(rows, history)
@@ -296,7 +323,7 @@ class LocalFeatureModel:
 
             def apply_fit() -> None:
                 self._history.replace_index(index)
-                self._fit, self._fit_steps = fit, None
+                self._fit, self._fit_steps, self._resent_days = fit, None, resent_days
                 self._change_counts -= change_counts
 
             yield apply_fit

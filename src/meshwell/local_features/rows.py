@@ -1,21 +1,23 @@
 """The stored form of rows with local columns, and of their labels."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
 
-from meshwell.arrays import BoolArray
+from meshwell.arrays import BoolArray, IntArray
 from meshwell.features import PackedBatch
 from meshwell.features.local_columns import LocalColumns
 from meshwell.features.rules import MISSING_CODE, Codes
 from meshwell.storage.key_lookup import KEY_MULTIPLIER
 from meshwell.storage.transaction_segments import Rows
 
-DAY_S = 86_400
-# A row's key has 40 bits of its card's keyed hash and then 24 of its id's, so that a store that is
-# sorted by key yields each card's rows together, and a resent row replaces its copy.
-CARD_MASK = 2**64 - 2**24
+DAY_S, DAY_LIMIT = 86_400, 2**16
+# A row's key has 40 bits of its card's keyed hash and then 22 of its id's, so that a store that is
+# sorted by key yields each card's rows together. The last 2 bits are the source of this copy.
+CARD_MASK, SOURCE_MASK = 2**64 - 2**24, 3
+RESENT_SOURCE = 2  # A labelled row has 0, and an unlabelled transaction 1.
+MIN_RESENT_SHARE, MIN_USUAL_DAY_SHARE = 0.5, 0.1
 
 
 class Layout(msgspec.Struct, frozen=True, array_like=True):
@@ -66,7 +68,7 @@ def create_rows(batch: PackedBatch, layout: Layout, key: bytes, arrival_s: float
     rows, times_s = np.empty(batch.row_count, layout.create_dtype()), times.view(np.float64)
     rows["time_s"] = np.where(times_s <= arrival_s + DAY_S, times_s, np.nan)
     rows["has_card"] = has_card = (cards != 0) & (times_s <= arrival_s + DAY_S)
-    rows["day"], rows["indexes"] = min(arrival_s // DAY_S, 2**16 - 1), batch.view_indexes()
+    rows["day"], rows["indexes"] = min(arrival_s // DAY_S, DAY_LIMIT - 1), batch.view_indexes()
     rows["amount"] = amounts.view(np.float32)[1::2]
     for values, codes, (_, column_type) in zip(
         rows["values"].T, columns, layout.columns, strict=True
@@ -82,8 +84,39 @@ def create_rows(batch: PackedBatch, layout: Layout, key: bytes, arrival_s: float
             contents = (contents ^ contents >> 29 ^ codes) * np.uint64(KEY_MULTIPLIER)
         ids = np.where(ids, ids, compute_keyed_hashes(contents, key))
     owners = compute_keyed_hashes(np.where(has_card, cards, ids), key)
-    rows["id"], rows["key"] = ids, owners & np.uint64(CARD_MASK) | ids >> 40
+    rows["id"], rows["key"] = ids, owners & np.uint64(CARD_MASK) | ids >> 42 << 2
     return rows
+
+
+def compute_event_days(rows: Rows) -> IntArray:
+    """Rows without a time share the day 0."""
+    return np.nan_to_num(rows["time_s"] // DAY_S).clip(0, DAY_LIMIT - 1).astype(np.int64)
+
+
+def find_resent_rows(rows: Rows) -> BoolArray:
+    return np.asarray(rows["key"] & SOURCE_MASK == RESENT_SOURCE)
+
+
+def find_resent_days(original_counts: IntArray, resent_counts: IntArray) -> list[int]:
+    """Return the days that were resent whole. A few resent rows may be selected by their labels.
+
+    Originals without local values are not stored, so the median day is a second reference.
+    """
+    counts = np.sort(original_counts[original_counts > 0])
+    min_count = MIN_USUAL_DAY_SHARE * counts[len(counts) // 2 :][:1].sum()
+    is_whole = resent_counts > np.maximum(MIN_RESENT_SHARE * original_counts, min_count)
+    return list(map(int, np.flatnonzero(is_whole)))
+
+
+def select_copies(rows: Rows, resent_days: Sequence[int]) -> IntArray:
+    """Return the sorted indexes of one copy of each row, whatever its label and order of arrival.
+
+    It is the resent one on `resent_days`, or else the transaction, or else the labelled row.
+    """
+    ranks = (rows["key"] & SOURCE_MASK).astype(np.int8)
+    ranks[find_resent_rows(rows) & ~np.isin(compute_event_days(rows), resent_days)] = -1
+    order = (-ranks).argsort(kind="stable")
+    return np.sort(order[np.unique(rows["id"][order], return_index=True)[1]])
 
 
 def has_local_values(rows: Rows) -> BoolArray:

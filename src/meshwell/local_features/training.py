@@ -11,7 +11,14 @@ from meshwell.arrays import BoolArray, Float32Array, Float64Array, IndexArray, I
 from meshwell.features import FeatureSpec, compute_probabilities
 from meshwell.local_features.history import MerchantFrauds, compute_history, count_covered_days
 from meshwell.local_features.labels import find_members
-from meshwell.local_features.rows import DAY_S, Layout, has_local_values
+from meshwell.local_features.rows import (
+    DAY_S,
+    Layout,
+    compute_event_days,
+    find_resent_rows,
+    has_local_values,
+    select_copies,
+)
 from meshwell.local_features.trees import TREE_DTYPE, add_trees, boost_trees, find_bins, find_edges
 from meshwell.storage.transaction_segments import Rows
 
@@ -123,31 +130,36 @@ class FeatureTable:
 class Sampler:
     """Selects rows by a hash of their ids."""
 
-    def __init__(self, row_count: int, fraud_ids: NDArray[np.uint64]) -> None:
+    def __init__(
+        self, row_count: int, fraud_ids: NDArray[np.uint64], resent_days: list[int]
+    ) -> None:
         intervals = row_count / MAX_CONTROL_COUNT, len(fraud_ids) / MAX_FRAUD_COUNT
         self._rates, self._fraud_ids = 1 / np.maximum(1, intervals), fraud_ids
+        self._resent_days = resent_days
         self._parts: list[Sample] = []
         self.days: set[float] = set()  # on which there are rows with cards
 
     def add_cards(self, rows: Rows, history: Rows) -> None:
-        """`rows` has all rows of its cards."""
+        """`rows` has all rows of its cards. Only a day's resent rows train, or only the others."""
         labels = find_members(self._fraud_ids, rows["id"])
         rates, card_rows = self._rates[labels.view(np.uint8)], history[rows["has_card"]]
         is_kept = rows["id"] % 2**32 < rates * 2**32
+        is_kept &= find_resent_rows(rows) == np.isin(compute_event_days(rows), self._resent_days)
         features = compute_history(history[is_kept], card_rows)
         self._parts.append(Sample(rows[is_kept], features, labels[is_kept], 1 / rates[is_kept]))
         self.days.update(np.unique(card_rows["time_s"] // DAY_S).tolist())
 
     def take_sample(self) -> Sample:
         parts, self._parts = self._parts, []
-        return Sample._make(map(np.concatenate, zip(*parts, strict=True)))
+        sample = Sample._make(map(np.concatenate, zip(*parts, strict=True)))
+        indexes = select_copies(sample.rows, self._resent_days)  # Copies can have other cards.
+        return Sample._make(column[indexes] for column in sample)
 
 
 def _limit_clusters(sample: Sample, merchant_field: int) -> Float64Array:
     """Return weights under which no flood decides the trees."""
     weights, frauds = sample.weights.copy(), sample.rows[sample.labels]
-    days = np.nan_to_num(frauds["time_s"] // DAY_S, nan=-1)
-    sizes = np.ones(len(frauds))
+    days, sizes = compute_event_days(frauds), np.ones(len(frauds))
     for clusters in frauds["key"] >> 24, days * 2**16 + frauds["indexes"][:, merchant_field]:
         _, indexes, counts = np.unique(clusters, return_inverse=True, return_counts=True)
         sizes = np.maximum(sizes, counts[indexes] / MAX_CLUSTER_FRAUD_COUNT)
@@ -209,7 +221,7 @@ def fit_trees(
     offsets = table.sum_offsets(parameters, indexes)
     probes = indexes[:PROBE_ROW_COUNT], offsets[:PROBE_ROW_COUNT].copy()
     periods = rows["time_s"].argsort(kind="stable").argsort() * PERIOD_COUNT // len(rows)
-    groupings = [periods, *bins[:, -MERCHANT_FEATURE_COUNT:].T // 4]
+    groupings = [2 * periods + find_resent_rows(rows), *bins[:, -MERCHANT_FEATURE_COUNT:].T // 4]
     offsets -= np.log(weights @ np.exp(offsets) / (weights @ labels))
     offsets = _fit_offsets(offsets, groupings, labels, weights)
     held_logits, parts = offsets.copy(), []

@@ -25,6 +25,7 @@ def compile_column(
     any ordinary text unless `is_closed`.
 
     The role "value" is "number" with the float32 in the high half of the code.
+    The role "padded" is "category", but digits with a leading zero are text.
     `edges` is float64. `keys` is sorted uint64, each an integer or a `compute_text_code`.
     """
 

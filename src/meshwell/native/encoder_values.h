@@ -10,7 +10,7 @@ static const uint64_t FNV_OFFSET = 0xCBF29CE484222325, FNV_PRIME = 0x100000001B3
 /* The arguments of compile_column, which _encoder.pyi describes. Never modified. */
 typedef struct {
     enum { CATEGORY, NUMBER, ID, TIME } role;
-    int is_closed, keeps_value;
+    int is_closed, keeps_value, reads_leading_zeros;
     double low, high;
     Py_ssize_t name_length, edge_count, key_count;
     const char *name;
@@ -122,7 +122,7 @@ INLINE uint64_t convert_fraction(const Column *column, int64_t digits, int64_t s
 }
 
 INLINE uint64_t convert_decimal(const Column *column, Decimal number) {
-    if (number.has_leading_zero && column->role == NUMBER) return DEFERRED_CODE;
+    if (number.has_leading_zero && column->reads_leading_zeros) return DEFERRED_CODE;
     if (number.digit_count > MAX_DIGIT_COUNT || number.digits >> 53) return convert_long_decimal(column, number);
     return convert_fraction(column, *number.start == '-' ? -number.digits : number.digits, number.scale);
 }

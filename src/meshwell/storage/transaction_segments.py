@@ -31,9 +31,9 @@ def create_transaction_dtype(field_count: int) -> np.dtype[np.void]:
 
     `instant_index` bounds the instant that the row got, or shows that it got none.
     """
-    indexes = "indexes", "<u2", (field_count,)
+    features = ("is_labelled", "?"), ("indexes", "<u2", (field_count,))
     columns = ("key", "<u8"), ("time_s", "<f8"), ("day", "<u2"), ("instant_index", "u1")
-    return np.dtype([*columns, indexes])
+    return np.dtype([*columns, *features])
 
 
 def sort_rows(rows: Rows) -> Rows:
