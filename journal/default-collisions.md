@@ -60,8 +60,8 @@ card verification results, and with Visa's table of product ids. The merchant ca
 The first lists had only two-digit entry modes, but ISO 8583 sends three digits, and Visa four. With 37 other parameters, 051 (chip) shared one
 with 902 (swipe), and 071 with 811. Making every long spelling equal to its mode would have been wrong: a number loses its leading zeros, so 010
 (keyed) is 10 (card on file), and with 100 as a spelling of 10 one member's keyed and card-on-file rows would merge, without a message. The
-three-digit spellings of 10, 90 and 91 therefore have their own entries, and numbers below 50 stay distinct. A member that sends 010 still
-shares a parameter with another member's 10. Reading the zero would need another version of the spelling rules.
+three-digit spellings of 10, 90 and 91 therefore have their own entries, and numbers below 50 stay distinct. A member that sent 010 still
+shared a parameter with another member's 10. The format `entry_mode` now reads the zero, for that field only: a general rule would have separated `0742` from 742, and changed existing specifications.
 
 For what can still collide, the encoder records two codes per parameter of each small field. That is exact, and costs one comparison per value.
 Deferring each new value to Python would have given its text, but would have sent every integer through the table of known values, and put text

@@ -96,6 +96,24 @@ The resend was first judged by the mean score alone (0.00302 and 0.00300 on 300,
 It had doubled the exact row counts, which cut a risky merchant's score by a quarter to 43%. A row that
 the store has, or that may repeat an unstored one whose id has expired, now only restates its id.
 
+## Which copy stands
+
+"The first copy stands" depended on the order. Frauds that came as labelled rows before their transactions, without one column, made all other scores 0.00003 at a
+rate of 0.009. A `resend-` of only the frauds did the same to the trees.
+
+| Option, compared by reasoning | Verdict |
+| --- | --- |
+| Fill a missing value from any copy | A column that only the frauds' export has then predicts fraud. |
+| The kind with more rows stands | Other rows would decide what a shared report reads, which the privacy proof forbids. |
+| An unlabelled transaction supersedes a labelled row (chosen for the join) | It reads only that id's rows, and no label. It costs a byte per stored row. |
+| Keep the resent copy too, and choose per day at each fit (chosen for the trees) | The trees reach no peer, so they may count other rows. |
+
+The join cannot serve every case. A labelled fraud and then its transaction look the same, for that id, whether the labelled feed or the other one has only the frauds,
+and the two runs need different copies. So disputed rows that alone come as `transactions` beside a complete labelled feed now leak in both orders, instead of one.
+
+Two further leaks showed in the tests. A label that was dated at midnight counted among its merchant's known frauds before its own transaction, so it now takes the
+transaction's time. And resent frauds from days whose other rows had no card lowered new frauds' logits by 0.12 even with their own offsets, so the fit and the history ignore them.
+
 ## Old rows: copy or new
 
 After an upgrade, the learner took every unknown id from before it, and over 7 days old, for a copy. A new one was then not counted, against P4. An untimed copy counted twice.

@@ -292,6 +292,14 @@ def test_rows_and_reports_expire(member):
     assert member.model.get_status().history_row_count == 0
 
 
+@pytest.mark.parametrize("request_row_count", [30, 300])
+def test_repeated_scores_take_no_further_entries(member, monkeypatch, request_row_count):
+    monkeypatch.setattr(history, "MAX_SCORED_ROW_COUNT", 301)
+    for start in 3 * list(range(0, 300, request_row_count)):
+        rows = select_rows(create_history()[1], slice(start, start + request_row_count))
+        assert not np.isnan(member.score_rows(rows)).any()
+
+
 def test_rows_beyond_the_limit_of_scored_rows_get_no_term(member, monkeypatch):
     later = create_history()[1]
     monkeypatch.setattr(history, "MAX_SCORED_ROW_COUNT", 100)

@@ -20,6 +20,7 @@ HISTORY_DAY_COUNT = 30
 HISTORY_DTYPE = np.dtype(
     [("key", "<u8"), ("time_s", "<f8"), ("amount", "<f4"), ("merchant", "<u2"), ("tag", "<u2")]
 )
+ROW_BYTES = f"V{HISTORY_DTYPE.itemsize}"
 # Of the card's latest 256 rows. "usual" is from 30 days to 24 hours earlier, so that a burst
 # cannot change it. Amounts are those above 0.
 HISTORY_FEATURES = (
@@ -149,6 +150,8 @@ class CardHistory:
         """Return False if no more fit, so that later scores would lack them."""
         history = history[history["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
         history = select_pending_rows(history, self._get_ingested_rows(history))
+        known_rows = self._scored.get_rows(set((history["key"] >> 24).tolist()))
+        history = history[~np.isin(history.view(ROW_BYTES), known_rows.view(ROW_BYTES))]
         if is_complete := not len(history) or self._scored.row_count < MAX_SCORED_ROW_COUNT:
             self._scored.add_rows(history, MAX_SCORED_CARD_ROW_COUNT)
         return is_complete

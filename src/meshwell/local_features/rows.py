@@ -111,11 +111,12 @@ def find_resent_days(original_counts: IntArray, resent_counts: IntArray) -> list
 def select_copies(rows: Rows, resent_days: Sequence[int]) -> IntArray:
     """Return the sorted indexes of one copy of each row, whatever its label and order of arrival.
 
-    It is the resent one on `resent_days`, or else the transaction, or else the labelled row.
+    It is the resent one, or else the transaction, or else the labelled row. Resent rows count only
+    on `resent_days`.
     """
-    ranks = (rows["key"] & SOURCE_MASK).astype(np.int8)
-    ranks[find_resent_rows(rows) & ~np.isin(compute_event_days(rows), resent_days)] = -1
-    order = (-ranks).argsort(kind="stable")
+    is_used = ~find_resent_rows(rows) | np.isin(compute_event_days(rows), resent_days)
+    order = (~rows["key"] & SOURCE_MASK).argsort(kind="stable")
+    order = order[is_used[order]]
     return np.sort(order[np.unique(rows["id"][order], return_index=True)[1]])
 
 
