@@ -1,6 +1,7 @@
 """A model as an ONNX graph. docs/other-languages.md defines its inputs."""
 
 import contextlib
+import json
 import math
 from pathlib import Path
 from typing import Any
@@ -34,6 +35,7 @@ def save_onnx_model(snapshot: Snapshot, spec: FeatureSpec, path: Path, is_local:
         "round": str(snapshot.round),
         "model_id": model.id,
         "omits_local_features": str(snapshot.omits_local_features).lower(),
+        "entry_mode_columns": json.dumps([x.name for x in spec.fields if x.format == "entry_mode"]),
     }
     helper.set_model_props(document, metadata)
     with guard_replacement(snapshot, spec, path, is_local, _read_metadata):

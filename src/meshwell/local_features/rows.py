@@ -90,7 +90,7 @@ def create_rows(batch: PackedBatch, layout: Layout, key: bytes, arrival_s: float
 
 def compute_event_days(rows: Rows) -> IntArray:
     """Rows without a time share the day 0."""
-    return np.nan_to_num(rows["time_s"] // DAY_S).clip(0, DAY_LIMIT - 1).astype(np.int64)
+    return np.asarray(np.nan_to_num(rows["time_s"] // DAY_S).clip(0, DAY_LIMIT - 1), np.int64)
 
 
 def find_resent_rows(rows: Rows) -> BoolArray:
