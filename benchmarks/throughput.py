@@ -247,8 +247,9 @@ def print_tables(tables):
 @click.option(
     "--producers", "producer_count", default=4, help="Each waits for its acknowledgement."
 )
+@click.option("--files-only", is_flag=True, help="Time only the ingest command, and pin nothing.")
 @click.option("--seed", default=0)
-def main(core, repeats, duration_s, file_rows, peer_python, producer_count, seed):
+def main(core, repeats, duration_s, file_rows, peer_python, producer_count, files_only, seed):
     """Print each figure as its median (and range) over the passes."""
     tables = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
     settings = ClusterSettings(declared_rates=(1_500.0,) * 3)
@@ -256,16 +257,16 @@ def main(core, repeats, duration_s, file_rows, peer_python, producer_count, seed
         cluster.start()
         cluster.wait_until_ready()
         process = psutil.Process(cluster.get_pid(0))
-        for thread in process.threads():
+        for thread in () if files_only else process.threads():
             os.sched_setaffinity(thread.id, {core})
         benchmark = Benchmark(
             cluster.members[0], process, Path(name), duration_s, seed, producer_count
         )
         for _ in range(repeats):
             results = itertools.chain(
-                benchmark.measure_requests(),
+                () if files_only else benchmark.measure_requests(),
                 benchmark.measure_peers(peer_python, core) if peer_python else (),
-                benchmark.measure_scorer(),
+                () if files_only else benchmark.measure_scorer(),
                 benchmark.measure_ingest_command(file_rows),
             )
             for table, row, column, value in results:

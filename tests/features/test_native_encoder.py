@@ -109,7 +109,7 @@ def assert_file_cell_matches(spec, row, rule, mark, expected):
     if column.errors:
         assert expected is None or "the id is missing" in str(column.errors[0]), cell
     else:
-        body = create_body([row | {rule.name: column.distinct_values[0]}], "rows")
+        body = create_body([row | {rule.name: column.get_value(0)}], "rows")
         assert encode_natively(spec, [], body) == expected, cell
         assert column.codes[0] == rule.compute_code(rule.parse_value(cell, mark)), cell
 

@@ -36,10 +36,10 @@ class CollisionTracker:
     def add_spellings(self, name: str, codes: Codes, cells: Sequence[object]) -> None:
         """Name the values in `table` by the `cells` that had `codes`, for the owner of those."""
         if (spellings := self._spellings.get(name)) is not None:
-            is_recorded = np.isin(codes, self._small_fields[name] ^ np.uint64(DEFERRED_CODE))
-            for index in np.flatnonzero(is_recorded).tolist():
-                if int(codes[index]) not in spellings:
-                    spellings[int(codes[index])] = str(cells[index])
+            recorded_codes = self._small_fields[name].ravel() ^ np.uint64(DEFERRED_CODE)
+            for code in set(recorded_codes.tolist()).difference(spellings, [DEFERRED_CODE]):
+                for index in np.flatnonzero(codes == code)[:1].tolist():
+                    spellings[code] = str(cells[index])
 
     def describe_collisions(self) -> Iterator[str]:
         """Yield one message per field."""

@@ -7,8 +7,10 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from meshwell.arrays import Float64Array
 from meshwell.features import EncodedBatch
 from meshwell.features.rules import Codes
 
@@ -51,27 +53,38 @@ class TableChunk:
 
 
 class ConvertedColumn(NamedTuple):
-    """A column in which row `i` has entry `indexes[i]` of each of the `distinct_` arrays.
+    """Arrays with one entry per row. `errors` has the invalid rows, which count as missing.
 
-    A value, as JSON, encodes to its code. `errors` has the invalid entries, whose value is None.
+    `texts` are JSON values that encode to `codes`, or with `needs_quotes` the contents of strings.
     """
 
-    indexes: NDArray[np.integer[Any]]
-    distinct_cells: pa.Array
-    distinct_values: NDArray[np.object_]
-    distinct_codes: Codes
+    cells: pa.Array
+    texts: pa.Array
+    needs_quotes: bool
+    codes: Codes
+    is_missing: NDArray[np.bool_]
     errors: dict[int, ValueError]
 
-    @property
-    def codes(self) -> Codes:
-        return self.distinct_codes.take(self.indexes)
+    def select_rows(self, rows: slice | NDArray[Any]) -> "ConvertedColumn":
+        """`rows` is a slice or indexes. The result has no `errors`."""
+        cells, texts = (x[rows] if isinstance(rows, slice) else x.take(rows) for x in self[:2])
+        is_missing = self.is_missing[rows]
+        return ConvertedColumn(cells, texts, self.needs_quotes, self.codes[rows], is_missing, {})
 
-    @property
-    def is_missing(self) -> NDArray[np.bool_]:
-        return np.asarray(np.equal(self.distinct_values, np.array(None)).take(self.indexes))
+    def format_json(self) -> bytes:
+        quote = b'"' if self.needs_quotes and len(self.texts) else b""
+        lists = pa.ListArray.from_arrays([0, len(self.texts)], self.texts)
+        items = pc.binary_join(lists, '","' if self.needs_quotes else ",")[0].as_buffer()
+        return b"".join([b"[", quote, items, quote, b"]"])
 
-    def select_rows(self, rows: slice | NDArray[np.bool_]) -> "ConvertedColumn":
-        return self._replace(indexes=self.indexes[rows])
+    def get_value(self, row_index: int) -> Any:
+        text = self.texts[row_index].as_py()
+        return text if self.needs_quotes else msgspec.json.decode(text)
+
+    def parse_numbers(self) -> Float64Array:
+        """For a numeric column. A missing value is NaN."""
+        texts = pc.if_else(self.is_missing, "nan", pc.ascii_trim(self.texts, '"'))
+        return np.asarray(texts.cast(pa.float64()))
 
 
 def list_rows(cells: pa.RecordBatch) -> list[list[str]]:
@@ -80,9 +93,8 @@ def list_rows(cells: pa.RecordBatch) -> list[list[str]]:
 
 def format_json_columns(columns: Mapping[str, ConvertedColumn]) -> bytes:
     """Return a request body."""
-    return msgspec.json.encode(
-        {name: column.distinct_values[column.indexes].tolist() for name, column in columns.items()}
-    )
+    items = (msgspec.json.encode(name) + b":" + x.format_json() for name, x in columns.items())
+    return b"{%b}" % b",".join(items)
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ import re
 from collections.abc import Mapping
 from functools import lru_cache
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -22,7 +23,7 @@ from meshwell.features import (
 )
 from meshwell.features.batch import CARD_COLUMN
 from meshwell.features.csv_layout import SUMMARY_LABEL_PATTERN
-from meshwell.features.rules import DEFERRED_CODE
+from meshwell.features.rules import DEFERRED_CODE, Codes
 from meshwell.features.transactions import DATE_SPREAD_S, UTC_OFFSET_UNIT_S, is_rounded_float
 from meshwell.importer.chunk import REDACTED_CELL, UNSUPPORTED_CELL, ConvertedColumn
 from meshwell.importer.digit_times import (
@@ -40,6 +41,7 @@ from meshwell.importer.times import (
     may_start_with_year,
     parse_times,
 )
+from meshwell.native import _encoder
 
 # A spreadsheet keeps 15 digits of a number. So many longer ids end in 0 by chance once in 1e6.
 MIN_ROUNDED_ID_COUNT = 6
@@ -76,10 +78,13 @@ class ColumnConverter:
         time_names = [name for name in columns if self._rules[name].role is Role.TIME]
         hour_names = [name for name in columns if self._rules[name].format == "hour"]
         self._find_date_order([columns[name] for name in time_names or hour_names])
-        for name in time_names:
-            check_day_numbers(name, columns[name], self._options)
-        for name in {*(time_names or derived_hour_names)} - self._checked_time_names:
-            if check_unix_times(name, columns[name], self._options):
+        for name in time_names or derived_hour_names:
+            digits = columns[name].filter(pc.invert(pc.match_substring(columns[name], ":")))
+            if time_names:
+                check_day_numbers(name, digits, self._options)
+            if name not in self._checked_time_names and check_unix_times(
+                name, digits, self._options
+            ):
                 self._checked_time_names.add(name)
         for name, cells in columns.items():
             if name in derived_hour_names:
@@ -96,12 +101,11 @@ class ColumnConverter:
         """Return whether the last row sums those of all chunks so far, without a known label."""
         names = [name for name in converted if self._rules[name].role is Role.NUMBER]
         for name in names[:1]:
-            column = converted[name]
-            numbers = np.nan_to_num(column.distinct_values.astype(float))[column.indexes]
+            numbers = np.nan_to_num(converted[name].parse_numbers())
             self._number_sum += numbers.sum()
             self._number_count += int(np.count_nonzero(numbers))
             is_total = np.isclose(2 * numbers[-1:], self._number_sum, 0, 1e-3) & (numbers[-1:] != 0)
-            last_row = [x.distinct_values[i] for x in converted.values() for i in x.indexes[-1:]]
+            last_row = [x.get_value(-1) for x in converted.values() if len(numbers)]
             is_sparse = any(x is None or re.match(SUMMARY_LABEL_PATTERN, str(x)) for x in last_row)
             if is_total.any() and self._number_count > (2 if is_sparse else MIN_SUMMED_ROW_COUNT):
                 return True
@@ -122,7 +126,7 @@ class ColumnConverter:
         """
         rule, errors = self._rules[name], {}
         expanded_cells = expand_digit_times(cells, self._options)
-        times = rule.convert_plain_values(expanded_cells.to_pylist()).view(np.float64)
+        times = _convert_plain_cells(rule, expanded_cells, ord("."))[0].view(np.float64)
         resolutions_s = np.full(len(cells), self._options.time_resolution_s, np.float64)
         # DEFERRED_CODE is a negative float.
         if len(rows := np.flatnonzero(times < MIN_PLAIN_TIME_S)):
@@ -167,59 +171,97 @@ class ColumnConverter:
     def _convert_values(
         self, name: str, cells: pa.Array, decimal_mark: DecimalMark
     ) -> ConvertedColumn:
-        rule, encoded_cells = self._rules[name], cells.dictionary_encode()
-        distinct_cells = encoded_cells.dictionary
+        rule, texts = self._rules[name], cells
         errors: dict[int, ValueError] = {}
         if (digit_count := self._options.implied_decimals.get(name)) is not None:
-            distinct_cells, errors = imply_decimals(distinct_cells, digit_count, decimal_mark)
+            texts, errors = imply_decimals(texts, digit_count, decimal_mark)
         if rule.format == "hour" and (zone := self._options.time_zone):
-            distinct_cells, errors = localize_hours(distinct_cells, zone, self.date_order)
+            texts, errors = localize_hours(texts, zone, self.date_order)
         if rule.role is not Role.NUMBER:
-            _check_rounded_ids(name, distinct_cells)
-        values = distinct_cells.to_numpy(zero_copy_only=False, writable=True)
-        values[list(errors)] = ""
+            _check_rounded_ids(name, texts)
+        if errors:
+            texts = pc.if_else(np.isin(np.arange(len(texts)), list(errors)), "", texts)
         # A plain cell is sent as it is. JSON has no decimal comma, so no number with one is plain.
         has_point = decimal_mark in (DecimalMark.POINT, DecimalMark.ASSUMED_POINT)
-        codes = rule.convert_plain_values(values.tolist(), ord(".") if has_point else -1)
-        missing_code = rule.compute_code(None)
-        for index in np.flatnonzero((codes == DEFERRED_CODE) | (codes == missing_code)).tolist():
+        codes, needs_quotes = _convert_plain_cells(rule, texts, ord(".") if has_point else -1)
+        is_missing, missing_code = np.zeros(len(codes), bool), rule.compute_code(None)
+        is_deferred = codes == missing_code
+        if rule.role is Role.LABEL:  # A missing flag has the code of 0.
+            is_deferred &= np.asarray(pc.not_equal(texts, "0"))
+        is_deferred |= codes == DEFERRED_CODE
+        if not len(rows := np.flatnonzero(is_deferred)):
+            return ConvertedColumn(cells, texts, needs_quotes, codes, is_missing, errors)
+        deferred = texts.take(rows).dictionary_encode()
+        indexes = deferred.indices.to_numpy()
+        results: list[tuple[str, int, ValueError | None]] = []
+        for cell in deferred.dictionary.to_pylist():
             try:
-                values[index], codes[index] = _convert_cell(rule, values[index], decimal_mark)
+                results.append((*_convert_cell(rule, cell, decimal_mark), None))
             except ValueError as error:
-                values[index], codes[index], errors[index] = None, missing_code, error
-        indexes = encoded_cells.indices.to_numpy().astype(np.intp)
-        return ConvertedColumn(indexes, encoded_cells.dictionary, values, codes, errors)
+                results.append(("null", missing_code, error))
+        values, value_codes, value_errors = zip(*results, strict=True)
+        codes[rows] = np.array(value_codes, np.uint64)[indexes]
+        json_values = pa.array(values, pa.string()).take(indexes)
+        is_missing[rows] = pc.equal(json_values, "null")
+        for position in np.flatnonzero(np.array(value_errors, bool)[indexes]).tolist():
+            errors[int(rows[position])] = value_errors[indexes[position]]
+        if needs_quotes:
+            texts = pc.binary_join_element_wise('"', texts, '"', "")
+        texts = pc.replace_with_mask(texts, is_deferred, json_values)
+        return ConvertedColumn(cells, texts, False, codes, is_missing, errors)
+
+
+def _convert_plain_cells(
+    rule: ColumnRule, cells: pa.Array, decimal_mark: int
+) -> tuple[Codes, bool]:
+    """Return the code of each plain cell or else DEFERRED_CODE, and whether JSON must quote any."""
+    codes, (_, offsets, data) = np.empty(len(cells), np.uint64), cells.buffers()
+    if not len(cells):
+        return codes, False
+    offsets = np.frombuffer(offsets, np.int32, len(cells) + 1, 4 * cells.offset)
+    return codes, _encoder.convert_texts(
+        rule.native_column, codes, offsets, data or b"", decimal_mark
+    )
 
 
 @lru_cache(maxsize=2**16)
-def _convert_cell(rule: ColumnRule, cell: str, decimal_mark: DecimalMark) -> tuple[object, int]:
-    """Return the value to send as JSON, and its code."""
+def _convert_cell(rule: ColumnRule, cell: str, decimal_mark: DecimalMark) -> tuple[str, int]:
+    """Return the value to send, as JSON, and its code."""
     if cell in _PLACEHOLDER_REASONS:
         raise ValueError(_PLACEHOLDER_REASONS[cell])
     value = rule.parse_value(cell, decimal_mark)
     if value is None and rule.role is Role.ID and rule.name != CARD_COLUMN:
         raise ValueError(f"the id is missing; if no row has one, pass --column {rule.name}=")
     # Case folding can turn a category into a reserved word, as "NAN" into "nan".
-    return cell if isinstance(value, str) else value, rule.compute_code(value)
+    text = msgspec.json.encode(cell if isinstance(value, str) else value).decode()
+    return text, rule.compute_code(value)
 
 
 def _convert_floats(
     rule: ColumnRule, cells: pa.Array, numbers: Float64Array, errors: dict[int, ValueError]
 ) -> ConvertedColumn:
     """Convert one number per row, which is NaN for a missing value and for a row in `errors`."""
-    codes, values = rule.convert_plain_values(numbers), numbers.astype(object)
-    codes[np.isnan(numbers)], values[np.isnan(numbers)] = rule.compute_code(None), None
-    is_deferred = (codes == DEFERRED_CODE) | (np.isnan(numbers) & rule.is_required)
-    for index in np.flatnonzero(is_deferred).tolist():
+    codes, is_missing = rule.convert_plain_values(numbers), np.isnan(numbers)
+    codes[is_missing] = rule.compute_code(None)
+    for row in np.flatnonzero((codes == DEFERRED_CODE) | (is_missing & rule.is_required)).tolist():
         try:
-            codes[index] = rule.compute_code(rule.parse_value(values[index], DecimalMark.POINT))
+            value = None if is_missing[row] else float(numbers[row])
+            codes[row] = rule.compute_code(rule.parse_value(value, DecimalMark.POINT))
         except ValueError as error:
-            values[index], errors[index] = None, errors.get(index, error)
-    return ConvertedColumn(np.arange(len(cells)), cells, values, codes, errors)
+            is_missing[row], errors[row] = True, errors.get(row, error)
+    texts = pa.array(numbers, mask=is_missing).cast(pa.string()).fill_null("null")
+    return ConvertedColumn(cells, texts, False, codes, is_missing, errors)
 
 
-def _check_rounded_ids(name: str, distinct_cells: pa.Array) -> None:
-    long_ids = distinct_cells.filter(pc.match_substring_regex(distinct_cells, r"^[1-9]\d{15,}$"))
+def _check_rounded_ids(name: str, cells: pa.Array) -> None:
+    lengths = np.asarray(pc.binary_length(cells))
+    if lengths.max(initial=0) < 16:
+        return
+    cells = cells.filter((lengths >= 16) & np.asarray(pc.ascii_is_decimal(cells)))
+    cells = cells.filter(pc.invert(pc.starts_with(cells, "0")))
+    if lengths.max() == 16 and pc.ends_with(cells, "0").false_count:
+        return  # Neither refusal below applies.
+    long_ids = cells.unique()
     if len(long_ids) < MIN_ROUNDED_ID_COUNT:
         return
     if pc.all(pc.match_substring_regex(long_ids, r"^\d{15}0+$")).as_py():

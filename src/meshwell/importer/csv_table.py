@@ -48,7 +48,7 @@ def read_csv_chunks(blocks: Iterable[str], layout: CsvLayout) -> Iterator[TableC
         is_regular = np.ones(len(cells) + len(irregular_records), bool)
         is_regular[list(irregular_records)] = False
         line_counts, open_record = np.ones(len(is_regular), np.int64), ""
-        if len(is_regular) < text.count("\n"):
+        if len(is_regular) < len(text_line_numbers):
             line_counts[is_regular] += sum(pc.count_substring(x, "\n").to_numpy() for x in cells)
             for index, record in irregular_records.items():
                 line_counts[index] += record.count("\n")
@@ -151,21 +151,26 @@ def _select_data_rows(
         elif len(row) != layout.header_width and any(row[len(header) :]):
             defects[line_number] = f"{len(row)} cells, expected {len(header)}"
     is_data = ~np.isin(line_numbers, [*skipped_line_numbers, *summary_line_numbers, *defects])
-    data_cells = pa.record_batch(cells.columns[: len(header)], header).filter(is_data)
+    data_cells = pa.record_batch(cells.columns[: len(header)], header)
+    data_cells = (
+        data_cells[:-1]
+        if is_data[:-1].all() and not is_data[-1:].any()
+        else data_cells.filter(is_data)
+    )
     return TableChunk(data_cells, line_numbers[is_data], defects, summary_line_numbers)
 
 
 def _find_unusual_rows(cells: pa.RecordBatch, layout: CsvLayout) -> pa.BooleanArray:
     """Mark a superset of the rows that are not data, so that few are examined one by one."""
-    first_cells = pc.utf8_trim_whitespace(cells[0])
-    is_unusual = pc.or_(
-        pc.is_in(first_cells, pa.array(["", *layout.header])),
-        pc.match_substring_regex(first_cells, rf"{SUMMARY_LABEL_PATTERN}|^\W+$"),
-    )
-    for column in cells.columns[1:2]:
-        is_unusual = pc.or_(is_unusual, pc.equal(pc.utf8_trim_whitespace(column), ""))
-    for column in cells.columns[:2]:
-        is_unusual = pc.or_(is_unusual, pc.match_substring_regex(column, REPORT_FOOTER_PATTERN))
+    is_unusual = pa.repeat(False, len(cells))
+    for index, column in enumerate(cells.columns[:2]):
+        texts, pattern = pc.utf8_trim_whitespace(column), REPORT_FOOTER_PATTERN
+        if index == 0:
+            pattern += rf"|{SUMMARY_LABEL_PATTERN}|^\W+$"
+        is_unusual = pc.or_(is_unusual, pc.is_in(texts, pa.array(["", *layout.header])))
+        is_text = pc.invert(pc.ascii_is_decimal(texts))  # No pattern matches digits alone.
+        is_match = pc.match_substring_regex(texts.filter(is_text), pattern)
+        is_unusual = pc.or_(is_unusual, pc.replace_with_mask(is_text, is_text, is_match))
     if layout.row_width != layout.header_width:
         for column in cells.columns[len(layout.header) :]:
             is_unusual = pc.or_(is_unusual, pc.not_equal(column, ""))

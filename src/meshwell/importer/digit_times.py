@@ -101,8 +101,10 @@ def check_day_numbers(name: str, cells: pa.Array, options: ReadOptions) -> None:
     if options.time_digits == "days" or "DD" in (options.time_digits or ""):
         return
     cells = cells.filter(pc.match_substring_regex(cells, r"^\W*[3-6]\d{4}([.,]0*)?\W*$"))
+    if not len(cells):
+        return
     digits = pc.utf8_lpad(_trim_digits(cells.unique()), 6, "0")
-    if len(digits) and (layouts := [x for x in _list_fitting_layouts(digits) if x != "YYMMDD"]):
+    if layouts := [x for x in _list_fitting_layouts(digits) if x != "YYMMDD"]:
         raise InvalidInputError(
             f"column {name!r}: ambiguous digits, either a spreadsheet's day numbers or "
             f"{' or '.join(layouts)}; pass --time-digits {' or '.join(['days', *layouts])}"

@@ -74,7 +74,7 @@ def _look_up_ids(
     for start in range(0, len(row_indexes), LOOKUP_ROW_COUNT):
         part = row_indexes[start : start + LOOKUP_ROW_COUNT]
         columns = {
-            name: column.distinct_values[column.indexes[part]].tolist()
+            name: list(map(column.get_value, part))
             for name, column in rows.columns.items()
             if name in names
         }

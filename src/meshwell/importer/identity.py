@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+import numpy as np
 import pyarrow.compute as pc
 
 from meshwell.features import FeatureSpecError, Role, cardholders
@@ -36,15 +37,16 @@ def read_anonymous_chunks(reader: FileReader) -> Iterator[FileChunk]:
             if column is None or column.is_missing.all():
                 continue
             if name in distinct_codes:
-                distinct_codes[name].update(column.distinct_codes.tolist())
+                distinct_codes[name].update(np.unique(column.codes).tolist())
                 if len(distinct_codes[name] - {MISSING_CODE}) > limit:
                     reasons[name] = describe_many_categories(name)
             file_column = chunk.source.header[reader.column_indexes[name]]
-            cells = column.distinct_cells[: cardholders.MAX_SAMPLE_SIZE]
+            sample = []
             # Shorter cells match no pattern, and most columns have no others.
-            is_long = pc.max(pc.binary_length(cells)).as_py() > 7
+            is_long = pc.max(pc.binary_length(column.cells)).as_py() > 7
             # A timestamp can have the digits of a card number, but only its hour is read.
-            sample = cells.to_pylist() if is_long and reader.rules[name].format != "hour" else ()
+            if is_long and reader.rules[name].format != "hour":
+                sample = column.cells.unique()[: cardholders.MAX_SAMPLE_SIZE].to_pylist()
             reasons |= cardholders.find_cardholder_columns({file_column: (), name: sample})
         if reasons:
             raise FeatureSpecError(

@@ -1,6 +1,7 @@
 """Integers whose last digits are a fraction, such as amounts in cents."""
 
 import re
+from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
@@ -17,16 +18,18 @@ def imply_decimals(
 ) -> tuple[pa.Array, dict[int, ValueError]]:
     """Give each integer an exponent that makes its last `digit_count` digits the fraction."""
     texts = pc.replace_substring_regex(cells, _PLAIN_INTEGER_PATTERN, rf"\1\3\2e-{digit_count}")
-    texts, errors = texts.to_pylist(), {}
-    is_plain = np.array(pc.match_substring_regex(cells, _PLAIN_INTEGER_PATTERN))
-    for index in np.flatnonzero(~is_plain).tolist():
+    is_formatted = pc.invert(pc.match_substring_regex(cells, _PLAIN_INTEGER_PATTERN))
+    scaled_texts, errors = cells.filter(is_formatted).to_pylist(), {}
+    for index, row in enumerate(np.flatnonzero(is_formatted).tolist()):
         try:
-            texts[index] = _scale_formatted_number(texts[index], digit_count, decimal_mark)
+            text = scaled_texts[index]
+            scaled_texts[index] = _scale_formatted_number(text, digit_count, decimal_mark)
         except ValueError as error:
-            errors[index] = error
-    return pa.array(texts, pa.string()), errors
+            errors[row] = error
+    return pc.replace_with_mask(texts, is_formatted, pa.array(scaled_texts, pa.string())), errors
 
 
+@lru_cache(maxsize=2**16)
 def _scale_formatted_number(text: str, digit_count: int, decimal_mark: DecimalMark) -> str:
     number = normalize_number(text, decimal_mark)
     if not (number and digit_count and number.is_integer()):

@@ -4,6 +4,7 @@ The learner recognizes a row with an id, so all such rows are sent. Rows that we
 ids, or are repeated without them, are recognized here, by the file's cursor and by the history.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -16,6 +17,7 @@ from meshwell.client import BatchReceipt, Body, Client, Producer, SequenceError
 from meshwell.config.member import DAY_S
 from meshwell.features import (
     ID_COLUMN,
+    EncodedBatch,
     FeatureSpecError,
     InvalidInputError,
     RowKind,
@@ -47,7 +49,7 @@ from meshwell.importer.overlap import (
     list_ordered_overlaps,
     list_unordered_overlaps,
     record_batch,
-    record_batch_with_ids,
+    record_batches_with_ids,
 )
 from meshwell.importer.reader import FileReader
 from meshwell.importer.rejects import RejectsWriter
@@ -57,6 +59,12 @@ BATCH_ROW_COUNT = 5_000
 # How many rows may be corrected, inserted or reordered before the row that named the producer.
 CANDIDATE_ROW_COUNT = 16
 LOOKAHEAD_ROW_COUNT = 500
+
+
+def _split_rows(rows: ValidRows) -> list[tuple[ValidRows, Body]]:
+    starts = range(0, rows.batch.row_count, BATCH_ROW_COUNT)
+    parts = (rows.slice_rows(start, start + BATCH_ROW_COUNT) for start in starts)
+    return [(part, Body(format_json_columns(part.columns))) for part in parts]
 
 
 @dataclass
@@ -75,6 +83,7 @@ class FileIngest:
 
     def __post_init__(self) -> None:
         self.has_ids = ID_COLUMN in self.reader.column_indexes
+        self._new_batches = deque[EncodedBatch]()  # acknowledged with ids, and not yet recorded
 
     def send_rows(self, on_progress: Callable[[IngestSummary], None]) -> IngestSummary:
         chunks = self._read_valid_rows(on_progress)
@@ -93,17 +102,27 @@ class FileIngest:
             pending_send = pool.apply_async(lambda: None)
             try:
                 for rows, next_rows in pairwise(chain(new_rows, [no_rows])):
+                    arguments = (_split_rows(rows), producer, tracker)
                     pending_send.get()
-                    arguments = (rows, next_rows, producer, tracker)
+                    self._check_overlap(rows, next_rows, producer.producer_id)
+                    if producer.streamed_period_s:
+                        self._check_streamed_period(rows, *producer.streamed_period_s)
                     pending_send = pool.apply_async(self._send_chunk, arguments)
+                    self._record_new_batches()
+                pending_send.get()
             except (InvalidInputError, FeatureSpecError) as error:
                 pending_send.get()
                 raise InvalidInputError(
                     f"{error}. {self.summary.durable_row_count} rows are ingested; run again to "
                     "continue"
                 ) from None
-            pending_send.get()
+            finally:
+                self._record_new_batches()
         return self.summary
+
+    def _record_new_batches(self) -> None:
+        batches = [self._new_batches.popleft() for _ in range(len(self._new_batches))]
+        record_batches_with_ids(self.history, self.reader.spec, IMPORTER_PRODUCER_ID, batches)
 
     def _read_valid_rows(self, on_progress: Callable[[IngestSummary], None]) -> Iterator[ValidRows]:
         for chunk in self._read_chunks():
@@ -190,22 +209,17 @@ class FileIngest:
             tracker.verify_cursor(stored, producer.producer_id)
 
     def _send_chunk(
-        self, rows: ValidRows, next_rows: ValidRows, producer: Producer, tracker: CursorTracker
+        self, batches: list[tuple[ValidRows, Body]], producer: Producer, tracker: CursorTracker
     ) -> None:
-        self._check_overlap(rows, next_rows, producer.producer_id)
-        if producer.streamed_period_s:
-            self._check_streamed_period(rows, *producer.streamed_period_s)
-        for start in range(0, rows.batch.row_count, BATCH_ROW_COUNT):
-            batch_rows = rows.slice_rows(start, start + BATCH_ROW_COUNT)
+        """Only a file without ids uses the history here, and only one with ids elsewhere."""
+        for batch_rows, body in batches:
             if self.has_ids:
-                receipt = self._send_batch(batch_rows, producer, tracker.get_cursor().format_text())
+                receipt = self._send_batch(body, producer, tracker.get_cursor().format_text())
                 is_new = receipt.duplicate_row_count < batch_rows.batch.row_count
                 if is_new and self.reader.has_features:
-                    record_batch_with_ids(
-                        self.history, self.reader.spec, IMPORTER_PRODUCER_ID, batch_rows.batch
-                    )
+                    self._new_batches.append(batch_rows.batch)
             else:
-                receipt = self._send_recorded_batch(batch_rows, producer, tracker)
+                receipt = self._send_recorded_batch(batch_rows, body, producer, tracker)
             self.summary.add_receipt(receipt, batch_rows.batch)
 
     def _check_streamed_period(self, rows: ValidRows, first_s: float, last_s: float) -> None:
@@ -271,7 +285,7 @@ class FileIngest:
         return 0
 
     def _send_recorded_batch(
-        self, rows: ValidRows, producer: Producer, tracker: CursorTracker
+        self, rows: ValidRows, body: Body, producer: Producer, tracker: CursorTracker
     ) -> BatchReceipt:
         """The batch is recorded first, so that a crash cannot leave it out of the history."""
         producer_id, start_index = producer.producer_id, tracker.row_count
@@ -279,13 +293,12 @@ class FileIngest:
             self.history, self.reader.spec, producer_id, start_index, tracker.last_rows, rows.batch
         )
         tracker.add_rows(rows.cells, rows.batch)
-        receipt = self._send_batch(rows, producer, tracker.get_cursor().format_text())
+        receipt = self._send_batch(body, producer, tracker.get_cursor().format_text())
         if not (receipt.is_duplicate or self.summary.new_row_count):
             self.history.mark_replaced_batches(producer_id, start_index, batch_id)
         return receipt
 
-    def _send_batch(self, rows: ValidRows, producer: Producer, cursor: str) -> BatchReceipt:
-        body = Body(format_json_columns(rows.columns))
+    def _send_batch(self, body: Body, producer: Producer, cursor: str) -> BatchReceipt:
         while True:
             try:
                 return producer.send(body, cursor, self.is_local_only, self.reader.kind)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import tzinfo
+from functools import lru_cache
 from typing import Literal
 
 from meshwell.features import (
@@ -56,6 +57,7 @@ COLUMN_ALIASES = {
     ),
     RETRACTION_COLUMN: ("retracted", "is_withdrawn", "withdrawn"),
 }
+_normalize_name = lru_cache(maxsize=4_096)(normalize_column_name)  # Each chunk repeats them.
 
 
 @dataclass(frozen=True)
@@ -100,7 +102,7 @@ class ReadOptions:
 
     def find_column_indexes(self, header: Sequence[str], names: Sequence[str]) -> dict[str, int]:
         """Map each of `names` that the file has to its index in `header`."""
-        keys = [normalize_column_name(name) for name in header]
+        keys = list(map(_normalize_name, header))
         indexes = {}
         for name in names:
             key = next((key for key in self.list_column_keys([name]) if key in keys), None)
@@ -127,4 +129,4 @@ class ReadOptions:
                     file_columns.append(self.column_mapping[name].partition("+")[0])
             else:
                 file_columns += [name, *COLUMN_ALIASES.get(name, ())]
-        return [normalize_column_name(name) for name in file_columns if name]
+        return [_normalize_name(name) for name in file_columns if name]

@@ -11,6 +11,7 @@ import numpy as np
 from meshwell.features import EncodedBatch, FeatureSpec, concatenate_batches
 from meshwell.importer.history import IngestHistory, SentBatch
 from meshwell.importer.row_digests import (
+    Digests,
     compute_repeat_share,
     compute_row_digests,
     is_sampled,
@@ -61,16 +62,21 @@ def record_batch(
     return history.add_batch(producer_id, stop_index, first_digest, repeat_share, kept_digests)
 
 
-def record_batch_with_ids(
-    history: IngestHistory, spec: FeatureSpec, producer_id: str, batch: EncodedBatch
+def record_batches_with_ids(
+    history: IngestHistory, spec: FeatureSpec, producer_id: str, batches: list[EncodedBatch]
 ) -> None:
     """Record enough to refuse these rows if a later file repeats them without their ids."""
-    starts, windows = next(list_windows(spec, batch))
-    _, indexes = np.unique(starts // ID_WINDOW_INTERVAL, return_index=True)
-    digests = compute_row_digests(batch)
-    kept_digests = np.concatenate([windows[indexes], np.sort(digests)[:ID_SAMPLE_ROW_COUNT]])
-    with suppress(sqlite3.OperationalError):  # Rows with ids do not require a writable history.
-        history.add_batch(producer_id, 0, None, compute_repeat_share(digests), kept_digests)
+    kept_digests, repeat_shares = list[Digests](), list[float]()
+    for batch in batches:
+        starts, windows = next(list_windows(spec, batch))
+        _, indexes = np.unique(starts // ID_WINDOW_INTERVAL, return_index=True)
+        digests = np.sort(compute_row_digests(batch))
+        kept_digests += windows[indexes], digests[:ID_SAMPLE_ROW_COUNT]
+        repeat_shares.append(compute_repeat_share(digests))
+    if batches:
+        with suppress(sqlite3.OperationalError):  # Rows with ids do not require a writable history.
+            repeat_share = float(np.mean(repeat_shares))
+            history.add_batch(producer_id, 0, None, repeat_share, np.concatenate(kept_digests))
 
 
 def compute_first_digest(batch: EncodedBatch) -> bytes | None:

@@ -15,9 +15,9 @@ from meshwell.features.limits import MAX_COLUMN_COUNT
 from meshwell.importer.chunk import UNSUPPORTED_CELL, TableChunk
 from meshwell.importer.text_input import MAX_ROW_LENGTH
 
-CHUNK_ROW_COUNT = 15_000
+CHUNK_ROW_COUNT = 40_000
 CHUNK_BYTES = 2**25
-READ_ROW_COUNT = 250
+READ_ROW_COUNT = 1_000
 BUFFER_BYTES = 2**20
 BINARY_16_METADATA = {b"type": b"binary(16)"}
 

@@ -145,13 +145,13 @@ def _list_time_readings(reader: FileReader, chunk: FileChunk) -> list[TimeReadin
         if reader.rules[name].role is not Role.TIME:
             continue
         for row_index in np.flatnonzero(~column.is_missing)[:TIME_READING_COUNT]:
-            index, hour = column.indexes[row_index], None
+            hour = None
             if hour_columns and name == EVENT_TIME_COLUMN:
-                value = hour_columns[0].distinct_values[hour_columns[0].indexes[row_index]]
+                value = hour_columns[0].get_value(row_index)
                 hour = None if value is None else str(value).removesuffix(".0")
-            cell = column.distinct_cells[index].as_py()
+            cell = column.cells[row_index].as_py()
             cell = redact_text(cell) if has_card_number(cell) else cell
-            readings.append(TimeReading(name, cell, int(column.distinct_values[index]), hour))
+            readings.append(TimeReading(name, cell, int(column.get_value(row_index)), hour))
     return readings
 
 
@@ -169,13 +169,12 @@ def _update_column(
     is_present = ~converted.is_missing
     if reader.rules[column.name].role is Role.CATEGORY:
         if len(distinct_codes) < MAX_DISTINCT_COUNT:
-            used_indexes = np.flatnonzero(np.bincount(converted.indexes[is_present]))
-            distinct_codes.update(converted.distinct_codes[used_indexes].tolist())
+            distinct_codes.update(np.unique(converted.codes[is_present]).tolist())
         column.distinct_count = len(distinct_codes)
 
     def find_first_cell(is_selected: NDArray[np.bool_]) -> str | None:
-        for index in converted.indexes[is_selected][:1]:
-            return redact_text(converted.distinct_cells[index].as_py())
+        for index in np.flatnonzero(is_selected)[:1]:
+            return redact_text(converted.cells[index].as_py())
         return None
 
     if column.name in reader.column_indexes:

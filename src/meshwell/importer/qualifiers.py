@@ -95,14 +95,18 @@ def check_signs(
     name: str, column: ConvertedColumn, unread_columns: Mapping[str, pa.Array], is_valid: BoolArray
 ) -> None:
     """Refuse valid rows whose amount's sign may not tell a refund from a purchase."""
-    amounts = np.where(is_valid, column.distinct_values.astype(float)[column.indexes], np.nan)
+    direction_columns = list(_find_columns(unread_columns, _DIRECTION_PATTERN))
+    if not (direction_columns or pc.starts_with(pc.ascii_ltrim(column.texts, '"'), "-").true_count):
+        return
+    amounts = np.where(is_valid, column.parse_numbers(), np.nan)
     advice = (
         "export purchases as positive and refunds as negative amounts, or pass --signed-amounts if "
         "they already are"
     )
-    is_credit_cell = np.asarray(pc.match_substring_regex(column.distinct_cells, r"(?i)cr\W*$"))
-    is_unexplained = (amounts < 0) & ~is_credit_cell[column.indexes]
-    for other_name, directions in _find_columns(unread_columns, _DIRECTION_PATTERN):
+    is_unexplained = amounts < 0
+    is_credit = pc.match_substring_regex(column.cells.filter(is_unexplained), r"(?i)cr\W*$")
+    is_unexplained[is_unexplained] = ~np.asarray(is_credit)
+    for other_name, directions in direction_columns:
         is_credit = pc.match_substring_regex(directions, _CREDIT_PATTERN)
         if pc.equal(directions, "+").true_count:  # Otherwise "-" is a missing value.
             is_credit = pc.equal(directions, "-")

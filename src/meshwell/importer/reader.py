@@ -326,8 +326,7 @@ class FileReader:
         for name, column in converted.items():
             joined_index = source.joined_index if name == EVENT_TIME_COLUMN else None
             indexes = {self.column_indexes.get(name), joined_index} - {None}
-            for row_index in np.flatnonzero(np.isin(column.indexes, list(column.errors))).tolist():
-                error = column.errors[column.indexes[row_index]]
+            for row_index, error in sorted(column.errors.items()):
                 line_number, cell = int(source.line_numbers[row_index]), cells[name][row_index]
                 invalid_cells.update(original.cells[i][row_index].as_py() for i in indexes)
                 defect = f"column {name!r}, value {format_value(cell.as_py())}: {error}"
@@ -336,7 +335,7 @@ class FileReader:
                 rejections.setdefault(line_number, defect)
                 is_valid[row_index] = False
         self._check_qualifiers(source, converted, is_valid)
-        invalid_rows = list_rows(original.cells.filter(~is_valid))
+        invalid_rows = list_rows(original.cells.take(np.flatnonzero(~is_valid)))
         for number, row in zip(source.line_numbers[~is_valid].tolist(), invalid_rows, strict=True):
             if is_repeated_header(row, source.header, number):
                 del rejections[number]
@@ -345,12 +344,13 @@ class FileReader:
                 "the sum of the rows above; remove the totals"
             )
             is_valid[-1] = False
-        columns = {name: column.select_rows(is_valid) for name, column in converted.items()}
+        rows = slice(None) if is_valid.all() else np.flatnonzero(is_valid)
+        columns = {name: column.select_rows(rows) for name, column in converted.items()}
         codes = self._stack_codes({x: y.codes for x, y in columns.items()}, int(is_valid.sum()))
         schema = self._schema.track_collisions(self._collisions.table)
         batch = schema.create_batch(codes, 0, codes.shape[1])
         for name, column in columns.items():
-            self._collisions.add_spellings(name, column.distinct_codes, column.distinct_cells)
+            self._collisions.add_spellings(name, column.codes, column.cells)
         rejections = dict(sorted(rejections.items()))
         return FileChunk(
             source, original.cells, rejections, invalid_cells, is_valid, columns, batch

@@ -10,6 +10,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from meshwell.features import EncodedBatch, FeatureSpec
+from meshwell.native import _encoder
 
 WINDOW_ROW_COUNT = 24
 # A window with fewer distinct rows could recur by chance under a small feature specification.
@@ -19,7 +20,6 @@ SAMPLE_INTERVAL = 16
 SPAN_ROW_COUNT = WINDOW_ROW_COUNT + SAMPLE_INTERVAL - 1
 # A partial window omits one of so many groups of the feature columns.
 COLUMN_GROUP_COUNT = 3
-_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 Digests = NDArray[np.uint64]
 Windows = tuple[NDArray[np.intp], Digests]
@@ -50,8 +50,9 @@ def _select_windows(indexes: np.ndarray, includes_sample: bool) -> Windows:
     """
     if len(indexes) < WINDOW_ROW_COUNT:
         return np.empty(0, np.intp), np.empty(0, np.uint64)
-    windows = sliding_window_view(_hash_rows(indexes), WINDOW_ROW_COUNT)
-    digests = _hash_rows(windows)
+    windows = sliding_window_view(row_hashes := _hash_rows(indexes), WINDOW_ROW_COUNT)
+    digests = np.empty(len(windows), np.uint64)
+    _encoder.hash_rows(row_hashes, row_hashes.itemsize, WINDOW_ROW_COUNT, 1, digests)
     is_selected = is_sampled(digests) & includes_sample
     if len(indexes) >= SPAN_ROW_COUNT:
         offsets = sliding_window_view(digests, SAMPLE_INTERVAL).argmin(axis=1)
@@ -76,12 +77,11 @@ def is_sampled(digests: Digests) -> NDArray[np.bool_]:
 
 
 def compute_repeat_share(digests: Digests) -> float:
-    return 1 - len(np.unique(digests)) / len(digests)
+    return np.count_nonzero(np.diff(np.sort(digests)) == 0) / len(digests)
 
 
 def _hash_rows(matrix: np.ndarray) -> Digests:
     """Return an order-dependent hash of each row of an unsigned integer matrix."""
-    hashes = np.zeros(len(matrix), np.uint64)
-    for column in matrix.T:
-        hashes = (hashes ^ hashes >> np.uint64(32) ^ column) * _MULTIPLIER
+    hashes, width = np.empty(len(matrix), np.uint64), matrix.shape[1]
+    _encoder.hash_rows(np.ascontiguousarray(matrix), matrix.itemsize, width, width, hashes)
     return hashes

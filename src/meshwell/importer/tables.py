@@ -7,6 +7,7 @@ import os
 import sys
 import zlib
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import chain
 from pathlib import Path
@@ -101,13 +102,29 @@ class FileTable:
         return read_csv_chunks(chain([first_rows], blocks), layout)
 
 
+def _prefetch_chunks(
+    chunks: Iterator[TableChunk], pool: ThreadPoolExecutor
+) -> Iterator[TableChunk]:
+    """Parse each chunk while the caller converts the previous one."""
+    future = pool.submit(next, chunks, None)
+    while (chunk := future.result()) is not None:
+        future = pool.submit(next, chunks, None)
+        yield chunk
+
+
 @contextmanager
 def open_table(
     path: Path | None, names: Sequence[str], options: ReadOptions
 ) -> Iterator[FileTable]:
     """Open `path`, or standard input if it is None. A CSV header is found by the column `names`."""
-    with open(path or sys.stdin.fileno(), "rb", closefd=path is not None) as file:
+    with (
+        open(path or sys.stdin.fileno(), "rb", closefd=path is not None) as file,
+        ThreadPoolExecutor(1) as pool,
+    ):
         try:
-            yield FileTable(file, names, options)
+            table = FileTable(file, names, options)
+            if file.seekable():  # A read from a pipe could block the pool's shutdown.
+                table.chunks = _prefetch_chunks(table.chunks, pool)
+            yield table
         except (EOFError, gzip.BadGzipFile, zlib.error) as error:
             raise InvalidInputError(f"the gzip file is damaged or incomplete: {error}") from None

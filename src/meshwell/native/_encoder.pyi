@@ -39,6 +39,24 @@ def convert_columns(
 ) -> None:
     """Convert a list, tuple, int64 array or float64 array per column."""
 
+def convert_texts(
+    column: object,
+    codes: NDArray[np.uint64],
+    offsets: NDArray[np.int32],
+    data: object,
+    decimal_mark: int,
+    /,
+) -> bool:
+    """Convert the buffers of an Arrow string array. Text that JSON must escape is deferred.
+
+    Return whether a text that is neither empty nor deferred is not a JSON number.
+    """
+
+def hash_rows(
+    values: NDArray[Any], value_bytes: int, width: int, stride: int, hashes: NDArray[np.uint64], /
+) -> None:
+    """Hash in order the `width` unsigned `values` that start at each multiple of `stride`."""
+
 def scan_json(
     columns: tuple[object, ...],
     codes: bytearray,
