@@ -4,7 +4,6 @@ import pytest
 
 from meshwell.core.status import LearnerState, PauseReason
 from meshwell.gossip.link import SILENCE_TIMEOUT_TICKS
-from meshwell.gossip.wire import REACHABILITY_BYTES
 from meshwell.learning import quorum
 from tests.core.network import DELAY_S, Network
 
@@ -78,7 +77,7 @@ def test_one_member_that_claims_absent_members_causes_no_pause(
         network.kill_learner(slot, is_machine_on=False)
     network.run_rounds(100)
     with monkeypatch.context() as patch:
-        claim = b"\0" + b"\xff" * (REACHABILITY_BYTES - 1)
+        claim = b"\xff" * 64
         patch.setattr(network.learners[0]._peers.reachability, "advance_round", lambda *_: claim)
         network.run_rounds(15)
     network.run_rounds(130)

@@ -113,7 +113,7 @@ def create_random_editor(rng):
                 codes, state = byte * len(payload.codes), edit_state(payload.state)
                 data = encode_payload(replace(payload, codes=codes, state=state))
             release = encode_release((2**64 - 1, schedule_round, data))
-        values = schedule_round, wall_s, ballot, b"\0" + byte * 64, edit_state(frame.state)
+        values = schedule_round, wall_s, ballot, byte * 64, edit_state(frame.state)
         fields = dict(zip(names, (*values, release, True), strict=True))
         return replace(frame, **{name: fields[name] for name in edited_names})
 

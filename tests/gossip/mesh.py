@@ -57,7 +57,9 @@ class Mesh:
             genesis_time_s=GENESIS_TIME_S,
             schedule=SimpleNamespace(round_interval_s=ROUND_INTERVAL_S),
             members=[
-                SimpleNamespace(slot=slot, id=f"member-{slot}", declared_rate=1, noise_multiplier=1)
+                SimpleNamespace(
+                    slot=slot, id=f"member-{slot}", address="a", declared_rate=1, noise_multiplier=1
+                )
                 for slot in slots
             ],
         )

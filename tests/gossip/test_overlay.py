@@ -11,13 +11,14 @@ DIAL_TIMEOUT_TICKS = 15
 class OverlayNetwork:
     """Overlays whose links and dials are silently lost between different sides."""
 
-    def __init__(self, member_count):
+    def __init__(self, member_count, outbound_slots=frozenset()):
+        self.outbound_slots = outbound_slots
         self.sides = np.zeros(member_count, int)
         self.overlays = [Overlay(slot) for slot in range(member_count)]
         self.tick, self.lost_dials = 0, []
         member_ids = {slot: f"member-{slot}" for slot in range(member_count)}
         for overlay in self.overlays:
-            overlay.set_roster("alliance", 3, member_ids)
+            overlay.set_roster("alliance", 3, member_ids, outbound_slots)
 
     def run_ticks(self, count):
         for _ in range(count):
@@ -34,6 +35,7 @@ class OverlayNetwork:
         for other_slot in changes.close_slots:
             if self.sides[slot] == self.sides[other_slot]:
                 self.overlays[other_slot].close_link(slot, self.tick)
+        assert self.outbound_slots.isdisjoint(changes.dial_slots)
         for other_slot in changes.dial_slots:
             if self.sides[slot] != self.sides[other_slot]:
                 self.lost_dials.append((self.tick + DIAL_TIMEOUT_TICKS, slot, other_slot))

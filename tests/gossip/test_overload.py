@@ -38,3 +38,14 @@ def test_partition_is_repaired_and_healed_during_a_lasting_overload():
     network.sides[:] = 0
     network.run_ticks(200)
     assert network.get_edges() == original_edges
+
+
+@pytest.mark.parametrize(("is_overloaded", "max_count"), [(False, 700), (True, 55)])
+def test_handshakes_stay_within_a_budget_whatever_closes_the_links(is_overloaded, max_count):
+    overlay, link_count = SingleOverlay(0).overlay, 0
+    overlay.is_overloaded = is_overloaded
+    for tick in range(1, 1_001):
+        for slot in overlay.advance_tick(tick).dial_slots:
+            link_count += overlay.open_link(slot, tick)
+            overlay.close_link(slot, tick)
+    assert max_count / 2 < link_count <= max_count

@@ -27,8 +27,9 @@ FRAME = Frame(2, 1, -3, 1.5, True, False, True, bytes(range(65)), encode_release
 def test_byte_layout_of_version_4():
     expected = (
         bytes.fromhex("04 0d 02000000 01000000 fdffffffffffffff 000000000000f83f")
+        + bytes.fromhex("4100 17000000")
         + bytes(range(65))
-        + bytes.fromhex("17000000 0900000000000000 fdffffffffffffff")
+        + bytes.fromhex("0900000000000000 fdffffffffffffff")
         + b"payloadstate"
     )
     assert encode_frame(msgspec.structs.replace(FRAME, state=b"state")) == expected
@@ -38,7 +39,7 @@ def test_byte_layout_of_version_4():
 def test_byte_layout_of_a_ballot():
     plain, frame = encode_frame(FRAME), msgspec.structs.replace(FRAME, ballot=BALLOT)
     ballot = bytes.fromhex("01 07 02 0200 feffffffffffffff 0301 8000 0500000000000000 0000 0100")
-    assert encode_frame(frame) == b"\x04\x15" + plain[2:95] + ballot + plain[95:]
+    assert encode_frame(frame) == b"\x04\x15" + plain[2:97] + ballot + plain[97:]
     assert decode_frame(encode_frame(frame)) == frame
 
 
@@ -107,7 +108,7 @@ def test_every_changed_byte_decodes_as_in_the_plain_twin(ballot, state):
 
 
 @pytest.mark.parametrize(
-    "changes", [{"sequence": 2**32}, {"acknowledged_sequence": -1}, {"reachability": b"short"}]
+    "changes", [{"sequence": 2**32}, {"acknowledged_sequence": -1}, {"reachability": bytes(2_049)}]
 )
 def test_field_that_does_not_fit_is_not_encoded(changes):
     with pytest.raises(ValueError, match=next(iter(changes))):

@@ -4,16 +4,19 @@ import struct
 
 from meshwell.gossip.wire import NO_BALLOT, Frame, PeerProtocolError, _decode_ballot
 
-FRAME_HEADER = struct.Struct("<BBIIqd65sI")
+FRAME_HEADER = struct.Struct("<BBIIqdHI")
 
 
 def decode_frame(data):
     if len(data) < FRAME_HEADER.size:
         raise PeerProtocolError("short header")
-    version, flags, *numbers, reachability, release_bytes = FRAME_HEADER.unpack_from(data)
+    version, flags, *numbers, bitmap_bytes, release_bytes = FRAME_HEADER.unpack_from(data)
     if version != 4 or not (abs(numbers[2]) <= 2**44 and abs(numbers[3]) <= 1e11):
         raise PeerProtocolError("invalid header")
-    ballot, start = NO_BALLOT, FRAME_HEADER.size
+    if bitmap_bytes > 2_048:
+        raise PeerProtocolError("long bitmap")
+    ballot, start = NO_BALLOT, FRAME_HEADER.size + bitmap_bytes
+    reachability = data[FRAME_HEADER.size : start]
     if flags & 16:
         ballot, start = _decode_ballot(data, start)
     end = start + release_bytes

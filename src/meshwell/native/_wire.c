@@ -3,7 +3,7 @@
 
 _Static_assert(PY_LITTLE_ENDIAN, "the headers are copied as they are in memory");
 
-enum { WIRE_VERSION = 4, REACHABILITY_BYTES = 65 };
+enum { WIRE_VERSION = 4, MAX_BITMAP_BYTES = 2048 };
 enum { IS_CONTRIBUTOR = 1, IS_SELECTED = 2, NEEDS_STATE = 4, HAS_STATE = 8, HAS_BALLOT = 16 };
 static const int64_t MAX_SCHEDULE_ROUND = INT64_C(1) << 44; /* as in gossip/wire.py */
 static const double MAX_WALL_S = 1e11;
@@ -13,7 +13,7 @@ typedef struct __attribute__((packed)) {
     uint32_t sequence, acknowledged_sequence;
     int64_t schedule_round;
     double wall_s;
-    char reachability[REACHABILITY_BYTES];
+    uint16_t reachability_bytes;
     uint32_t release_bytes;
 } FrameHeader;
 
@@ -43,6 +43,9 @@ static PyObject *decode_frame(PyObject *self, PyObject *args) {
         return PyErr_Format(error_type, "frame has wire version %d, expected %d", header.version, WIRE_VERSION);
     if (!(fabs(header.wall_s) <= MAX_WALL_S)) return PyErr_Format(error_type, "frame has a wall_s outside -1e11 to 1e11");
     if (!check_schedule_round(error_type, header.schedule_round)) return NULL;
+    if (header.reachability_bytes > MAX_BITMAP_BYTES)
+        return PyErr_Format(error_type, "frame has reachability_bytes=%d, expected at most 2048", header.reachability_bytes);
+    offset += header.reachability_bytes;
     OWNED(ballot_and_end) = NULL;
     if (header.flags & HAS_BALLOT) {
         ballot_and_end = PyObject_CallFunction(decode_ballot, "On", frame, offset);
@@ -54,8 +57,8 @@ static PyObject *decode_frame(PyObject *self, PyObject *args) {
     if (size < end || (size > end && !has_state)) return PyErr_Format(error_type, "frame has %zd bytes, expected %lld", size, end);
     return PyObject_CallFunction(frame_type, "IILdOOOy#y#y#O", header.sequence, header.acknowledged_sequence,
                                  (long long)header.schedule_round, header.wall_s, get_flag(&header, IS_CONTRIBUTOR),
-                                 get_flag(&header, IS_SELECTED), get_flag(&header, NEEDS_STATE), header.reachability,
-                                 (Py_ssize_t)REACHABILITY_BYTES, data + offset, (Py_ssize_t)header.release_bytes,
+                                 get_flag(&header, IS_SELECTED), get_flag(&header, NEEDS_STATE), data + sizeof header,
+                                 (Py_ssize_t)header.reachability_bytes, data + offset, (Py_ssize_t)header.release_bytes,
                                  has_state ? data + end : NULL /* None */, (Py_ssize_t)(size - end), ballot);
 }
 
@@ -71,14 +74,13 @@ static PyObject *encode_frame(PyObject *self, PyObject *args) {
                           &release_bytes, &state, &state_bytes, &decoded_ballot, &ballot, &ballot_bytes))
         return NULL;
     REQUIRE(sequence == (uint32_t)sequence && acknowledged_sequence == (uint32_t)acknowledged_sequence);
-    REQUIRE(reachability_bytes == REACHABILITY_BYTES && release_bytes <= INT32_MAX);
+    REQUIRE(reachability_bytes <= MAX_BITMAP_BYTES && release_bytes <= INT32_MAX);
     int flags = IS_CONTRIBUTOR * is_contributor | IS_SELECTED * is_selected | NEEDS_STATE * needs_state |
                 HAS_STATE * (state != NULL) | HAS_BALLOT * (ballot_bytes > 0);
-    FrameHeader header = {WIRE_VERSION, flags, sequence, acknowledged_sequence, schedule_round, wall_s, {0}, release_bytes};
-    memcpy(header.reachability, reachability, REACHABILITY_BYTES);
-    PyObject *frame = PyBytes_FromStringAndSize(NULL, sizeof header + ballot_bytes + release_bytes + state_bytes);
+    FrameHeader header = {WIRE_VERSION, flags, sequence, acknowledged_sequence, schedule_round, wall_s, reachability_bytes, release_bytes};
+    PyObject *frame = PyBytes_FromStringAndSize(NULL, sizeof header + reachability_bytes + ballot_bytes + release_bytes + state_bytes);
     if (!frame) return NULL;
-    char *output = mempcpy(PyBytes_AS_STRING(frame), &header, sizeof header);
+    char *output = mempcpy(mempcpy(PyBytes_AS_STRING(frame), &header, sizeof header), reachability, reachability_bytes);
     output = mempcpy(mempcpy(output, ballot, ballot_bytes), release, release_bytes);
     if (state) memcpy(output, state, state_bytes);
     return frame;

@@ -11,6 +11,7 @@ import msgspec
 
 from meshwell.config import Alliance, MemberConfig, PeerIdentityError, PeerTls, RosterEntry
 from meshwell.config.tls import ProbeReply
+from meshwell.core.peers import set_overlay_roster
 from meshwell.gossip import WIRE_VERSION, Overlay
 from meshwell.gossip.clock import TOLERANCE_S
 from meshwell.operations.findings import FAILURE, OK, WARNING, Finding
@@ -25,16 +26,15 @@ def select_neighbors(
 ) -> list[RosterEntry]:
     """Return the members that a starting learner dials first, and those in `linked_ids`."""
     own_slot = alliance.get_member(config.member_id).slot
-    entries = [entry for entry in alliance.members if entry.id not in config.blocked_members]
-    overlay = Overlay(own_slot)
-    overlay.set_roster(
-        alliance.alliance_id, alliance.ring_count, {entry.slot: entry.id for entry in entries}
-    )
+    overlay, member_ids = Overlay(own_slot), {entry.slot: entry.id for entry in alliance.members}
+    set_overlay_roster(overlay, alliance, member_ids, config.blocked_members)
     dial_slots = overlay.advance_tick(1).dial_slots
     return [
         entry
-        for entry in entries
+        for entry in alliance.members
         if entry.slot != own_slot
+        and entry.address
+        and entry.id not in config.blocked_members
         and (include_all or entry.slot in dial_slots or entry.id in linked_ids)
     ]
 
