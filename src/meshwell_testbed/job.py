@@ -33,6 +33,7 @@ class JobSettings:
     label_delay_s: float = 0.0
     # The comparison: every row is held until its label is certain, and then sent with it.
     is_holding_rows: bool = False
+    outbound_only_share: float = 0.0  # of the members
     faults: str = "none"
     # None selects the default of `get_default_fault_window`.
     fault_start_round: int | None = None
@@ -52,6 +53,10 @@ class JobSettings:
     @property
     def hold_s(self) -> float:
         return self.hold_rounds * self.schedule.round_interval_s
+
+    def list_outbound_only_slots(self) -> tuple[int, ...]:
+        share = self.outbound_only_share
+        return tuple(i for i in range(self.member_count) if int((i + 1) * share) > int(i * share))
 
     def get_share_delay_s(self) -> float:
         """Return the members' setting for every kind of row."""

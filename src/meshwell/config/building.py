@@ -41,6 +41,7 @@ def build_alliance(
         approvers=approvers,
         members=members,
     )
+    _check_outbound_count(members, ())
     verify_alliance(alliance)
     alliance_id = alliance.compute_fingerprint().replace("-", "")[:16]
     return msgspec.structs.replace(alliance, alliance_id=alliance_id)
@@ -89,10 +90,22 @@ def build_next_version(
     if alliance == base:
         raise ConfigError(f"nothing differs from version {base.version}")
     alliance = msgspec.structs.replace(alliance, version=base.version + 1)
+    _check_outbound_count(members, base.members)
     verify_alliance(alliance)
     check_succession(base, alliance)
     check_key_continuity(base, alliance, new_key_member_ids)
     return alliance
+
+
+def _check_outbound_count(members: Collection[RosterEntry], base: Iterable[RosterEntry]) -> None:
+    """Each needs two neighbors with an address on a ring. Removals are never refused."""
+    outbound_ids = {entry.id for entry in members if not entry.address}
+    new_ids = outbound_ids.difference(entry.id for entry in base if not entry.address)
+    if new_ids and 2 * len(outbound_ids) > len(members):
+        raise ConfigError(
+            f"with {min(new_ids)}, {len(outbound_ids)} of {len(members)} members are "
+            "outbound-only, expected at most half; more members need `card update --address`"
+        )
 
 
 def _sort_cards(cards: Iterable[MemberCard]) -> list[MemberCard]:

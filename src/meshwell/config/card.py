@@ -20,7 +20,7 @@ SIGNATURE_BYTES = 64
 
 class MemberCard(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, gc=False):
     id: str
-    address: str
+    address: str  # Empty for an outbound-only member, which accepts no connection.
     declared_rate: float  # Transactions per second.
     noise_multiplier: float
     revision: int = 1  # Increases with each change, so that an old card cannot replace a new one.
@@ -30,7 +30,7 @@ class MemberCard(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     def __post_init__(self) -> None:
         check_member_id("id", self.id)
-        if parse_address(self.address)[0] in WILDCARD_HOSTS:
+        if self.address and parse_address(self.address)[0] in WILDCARD_HOSTS:
             raise create_setting_error(
                 "address", self.address, "other members cannot connect to a wildcard address"
             )

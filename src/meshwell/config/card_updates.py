@@ -39,6 +39,11 @@ def update_card(
             config.epsilon_cap, config.delta, config.noise_multiplier
         ),
     )
+    if updated_card.address and not config.peer_listen_address:
+        raise ConfigError(
+            "a card with an address needs a listener; set peer_listen_address and restart the "
+            "learner first, or pass --outbound-only"
+        )
     if updated_card == card:
         raise ConfigError(f"nothing differs from revision {card.revision} of the card")
     keys = [_load_key(config_path, config, certificate) for certificate in card.certificates]

@@ -149,7 +149,7 @@ def create_member(
     if has_synthetic_rows:
         optional_values["has_synthetic_rows"] = True
     if api_hosts or not is_loopback_host(parse_address(api_listen_address)[0]):
-        hosts = (*api_hosts, parse_address(advertised_address)[0])
+        hosts = (*api_hosts, *(parse_address(card.address)[:1] if card.address else ()))
         optional_values |= generate_api_certificate(directory, api_listen_address, hosts)
     tokens = {scope: secrets.token_hex(24) for scope in ("ingest", "score", "monitor")}
     comment_marker = "# " if noise_multiplier is None else ""

@@ -78,7 +78,7 @@ def _describe_holder(
 def _describe_values(entry: RosterEntry) -> dict[str, object]:
     return {
         "slot": entry.slot,
-        "address": entry.address,
+        "address": entry.address or "none (outbound-only)",
         "rate": f"{entry.declared_rate:g}/s",
         "noise multiplier": f"{entry.noise_multiplier:g}",
         "key": " and ".join(compute_key_id(certificate) for certificate in entry.certificates),

@@ -176,7 +176,8 @@ def check_privacy_settings(
 
 
 def check_listen_addresses(peer_listen_address: str, api_listen_address: str) -> None:
-    parse_address(peer_listen_address, "peer_listen_address")
+    if peer_listen_address:  # An outbound-only member has none.
+        parse_address(peer_listen_address, "peer_listen_address")
     parse_address(api_listen_address, "api_listen_address")
     if peer_listen_address == api_listen_address:
         raise create_setting_error(

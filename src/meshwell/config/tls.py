@@ -92,7 +92,8 @@ class PeerTls:
         return context
 
     def get_dial_address(self, slot: int) -> tuple[str, int]:
-        entry = self._get_peer(slot)
+        if not (entry := self._get_peer(slot)).address:
+            raise PeerIdentityError(f"{entry.id} is outbound-only")
         return parse_address(self._config.peer_address_overrides.get(entry.id, entry.address))
 
     def identify_peer(self, connection: ssl.SSLSocket | ssl.SSLObject) -> RosterEntry:

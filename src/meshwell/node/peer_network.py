@@ -141,7 +141,9 @@ class PeerNetwork:
             self._close_connection(slot)
         self._resolver.shutdown(wait=False, cancel_futures=True)
 
-    async def accept_connections(self, listener: socket.socket) -> None:
+    async def accept_connections(self, listener: socket.socket | None) -> None:
+        if listener is None:  # The member is outbound-only.
+            return
         self._dials[self._own_slot] = asyncio.create_task(self._dial_own_address())
         bucket = TokenBucket(ACCEPTS_PER_S, ACCEPT_BURST_COUNT)
         while True:

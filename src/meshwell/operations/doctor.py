@@ -128,6 +128,12 @@ def _check_alliance(
         f"fingerprint {alliance.compute_fingerprint()}"
     )
     yield Finding(OK, "alliance", message)
+    if alliance.get_member(config.member_id).address and not config.peer_listen_address:
+        message = (
+            "your card has an address, but peer_listen_address is empty; set it, or run "
+            "`meshwell card update --outbound-only`"
+        )
+        yield Finding(FAILURE, "alliance", message)
     if alliance.genesis_time_s > time.time():
         message = f"training starts at {format_time(alliance.genesis_time_s)}; learners wait for it"
         yield Finding(WARNING, "alliance", message)
@@ -239,6 +245,7 @@ def _check_stopped_learner(config: MemberConfig) -> Iterator[Finding]:
     )
     for key in ("peer_listen_address", "api_listen_address"):
         try:
-            create_listener(key, getattr(config, key)).close()
+            if address := getattr(config, key):
+                create_listener(key, address).close()
         except MeshwellError as error:
             yield Finding(FAILURE, "learner", f"{error}; free the port or change {key}")

@@ -79,6 +79,7 @@ def create_members(
         parse_address(listen_address)[1]
         for config in map(load_member_config, root.glob(f"*/{MEMBER_FILE_NAME}"))
         for listen_address in (config.peer_listen_address, config.api_listen_address)
+        if listen_address
     }
     new_members = [x for x in members if not is_present(root / x.member_id / MEMBER_FILE_NAME)]
     ports = [port for port in range(first_port, 65_536) if port not in used_ports]

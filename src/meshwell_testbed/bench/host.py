@@ -75,6 +75,7 @@ def create_cluster_settings(
         placement=placement,
         share_delay_s=settings.get_share_delay_s(),
         has_test_members=False,
+        outbound_only_indexes=settings.list_outbound_only_slots(),
         has_late_reports=settings.label_delay_s > 0,
     )
 

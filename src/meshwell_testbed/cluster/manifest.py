@@ -56,6 +56,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     has_test_members: bool = True  # which also share rows without a time
     has_late_reports: bool = False
     has_local_features: bool = False  # The standard workload's cards have no habits.
+    outbound_only_indexes: tuple[int, ...] = ()
 
 
 class MemberPorts(msgspec.Struct, frozen=True):
@@ -177,11 +178,14 @@ def _create_member(
     if is_present(data_directory):
         raise ClusterError(f"{data_directory} belongs to another cluster; use another directory")
     shutil.rmtree(member_directory, ignore_errors=True)  # Left by an interrupted call.
+    has_address = index not in settings.outbound_only_indexes
     card = create_member(
         member_directory,
         member_id,
-        advertised_address=f"{placement.hosts[host_index]}:{ports.advertised}",
-        peer_listen_address=f"{placement.listen_host}:{ports.peer}",
+        advertised_address=f"{placement.hosts[host_index]}:{ports.advertised}"
+        if has_address
+        else "",
+        peer_listen_address=f"{placement.listen_host}:{ports.peer}" if has_address else "",
         api_listen_address=f"{LOOPBACK_HOST}:{ports.api}",
         declared_rate=settings.declared_rates[index],
         epsilon_cap=settings.epsilon,

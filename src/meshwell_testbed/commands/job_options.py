@@ -71,6 +71,14 @@ def create_job_options(
             help="With --label-delay: send each row with its label, after six times the median.",
         ),
         click.option(
+            "--outbound-only",
+            "outbound_only_share",
+            type=FiniteRange(0, 0.5),
+            default=0.0,
+            metavar="SHARE",
+            help="The share of the members that accept no connection.",
+        ),
+        click.option(
             "--fault-start",
             "fault_start_round",
             type=click.IntRange(0),

@@ -136,11 +136,12 @@ class SimulationSettings(JobSettings):
 
     def create_alliance(self, workload: RowSource) -> Alliance:
         multipliers = {c: calibrate_noise_multiplier(c, DEFAULT_DELTA) for c in self.epsilon_caps}
+        outbound_slots = set(self.list_outbound_only_slots())
         members = tuple(
             RosterEntry(
                 slot=slot,
                 id=f"member-{slot:04d}",
-                address=f"member-{slot:04d}.invalid:7400",
+                address="" if slot in outbound_slots else f"member-{slot:04d}.invalid:7400",
                 certificates=(),
                 declared_rate=float(workload.declared_rates[slot]),
                 noise_multiplier=multipliers[self.get_epsilon_cap(slot)],

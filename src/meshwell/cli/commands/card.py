@@ -23,9 +23,15 @@ def command() -> None:
 @command.command("update")
 @config_option
 @click.option("--address", metavar="HOST:PORT", help="The new advertised address.")
+@click.option("--outbound-only", is_flag=True, help="Withdraw the address.")
 @click.option("--declared-rate", type=float, help="The new rate in transactions per second.")
-def update_values(config_path: Path, address: str | None, declared_rate: float | None) -> None:
+def update_values(
+    config_path: Path, address: str | None, outbound_only: bool, declared_rate: float | None
+) -> None:
     """Sign a card with a new address or rate, and the noise multiplier of your current cap."""
+    if address == "" or (address and outbound_only):
+        raise click.UsageError("pass either --address HOST:PORT or --outbound-only")
+    address = "" if outbound_only else address
     print_card(config_path, update_card(config_path, address=address, declared_rate=declared_rate))
 
 

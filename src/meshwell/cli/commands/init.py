@@ -31,9 +31,13 @@ FEED_CHOICE = click.Choice(list(FEED_SHARE_DELAYS_S), case_sensitive=False)
 @click.argument("member_id")
 @click.option(
     "--address",
-    required=True,
     metavar="HOST:PORT",
     help="The advertised address, to which other members connect.",
+)
+@click.option(
+    "--outbound-only",
+    is_flag=True,
+    help="Instead of --address: open no port for other members, and dial all links.",
 )
 @click.option(
     "--declared-rate",
@@ -89,7 +93,8 @@ FEED_CHOICE = click.Choice(list(FEED_SHARE_DELAYS_S), case_sensitive=False)
 @click.option("--delta", default=DEFAULT_DELTA, help="The delta of the privacy cap.")
 def command(
     member_id: str,
-    address: str,
+    address: str | None,
+    outbound_only: bool,
     declared_rate: float,
     feed: str | None,
     report_feed: str | None,
@@ -110,16 +115,21 @@ def command(
     Example:
       meshwell init alder --address learner.alder.example:7400 --declared-rate 20
     """
-    host, port = parse_address(address)
-    all_interfaces = "[::]" if ":" in host else "0.0.0.0"
+    if outbound_only and (address, listen) != (None, None):
+        raise click.UsageError("--outbound-only excludes --address and --listen")
+    if not outbound_only:
+        if address is None:
+            raise click.UsageError("pass --address HOST:PORT, or --outbound-only")
+        host, port = parse_address(address)
+        listen = listen or f"{'[::]' if ':' in host else '0.0.0.0'}:{port}"
     feed = _select_feed(feed, "transactions", "live")
     report_feed = _select_feed(report_feed, "fraud reports", "nightly")
     card = create_member(
         directory,
         member_id,
-        advertised_address=address,
+        advertised_address=address or "",
         declared_rate=declared_rate,
-        peer_listen_address=listen or f"{all_interfaces}:{port}",
+        peer_listen_address=listen or "",
         api_listen_address=api_listen,
         epsilon_cap=epsilon,
         delta=delta,
