@@ -1,0 +1,1 @@
+# Costs that grew with the roster

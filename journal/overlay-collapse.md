@@ -1,0 +1,25 @@
+# Slow syncs made the overlay collapse
+
+## Problem
+
+With 1,300 learners on 32 cores, each opened 55 links instead of 14, and the gain share was 0.02 ([time-profile.md](time-profile.md)).
+
+## Cause
+
+The guess was that late frames close links, whose handshakes make more frames late. **That was wrong.** A lack of CPU time alone starts no such loop.
+These are single runs of the benchmark on two cores, with 300 rounds, or 200 in the last:
+
+| Learners | Links opened per learner | Rounds on time | Gain share | Ack p99 |
+| --- | --- | --- | --- | --- |
+| 75 | 11, all before genesis | 94% | 0.69 | 2.5 s |
+| 110 | 10.5, nearly all before genesis | 85% | 0.54 | 49 s |
+| 160 | 12 in its first 100 s | | | Not drained after 420 s |
+
+The profile also had 73% of the learners blocked in the kernel. A ledger write of over 3 s makes a learner `storage_failed`, which told its neighbors that it contributes nothing.
+They dialed substitutes, which had the same disk and so the same state a second later. Learners without a neighbor then joined again, with six full states each.
+Syncs of 4 s reproduce the count of links. The large run kept no logs, so that it had this cause is an inference.
+
+## Fix
+
+A learner whose writes are only slow stays a contributor, until it has had no reserved round for 30 s. A failed write still ends that at once.
+Independently, a budget limits the dials that open links, so that no other cause can start such a loop.
