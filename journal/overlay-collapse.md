@@ -23,3 +23,22 @@ Syncs of 4 s reproduce the count of links. The large run kept no logs, so that i
 
 A learner whose writes are only slow stays a contributor, until it has had no reserved round for 30 s. A failed write still ends that at once.
 Independently, a budget limits the dials that open links, so that no other cause can start such a loop.
+While its own writes are that slow, a learner also keeps its neighbors and probes nobody: it could not use a substitute.
+
+70 idle learners on two cores, whose syncs are all delayed. Each figure is one run:
+
+| Variant | Syncs of 4 s for 21 s: links opened per learner; CPU at the peak | Syncs of 8 s for 49 s |
+| --- | --- | --- |
+| Before | 45, 49; 3.5 times the usual | |
+| The budget alone, with no time to stall | 59; 4 times | |
+| A contributor for 30 s, and the budget | **0; 1.2 times** | 295 in the simulator |
+| Also the budget of an overloaded host while stalled | | 63; 5 times, after the disk had recovered |
+| **Instead, it keeps its neighbors** | | **3.5; 1.2 times** |
+
+The budget alone gained nothing here: the loop needs only one dial per learner and second. It stays as a bound for overloaded hosts.
+
+## What remains
+
+A slow disk still costs accuracy, because a learner without a reserved round leaves its neighbors' averaging. In the simulator, 24 members had slow syncs from round 100 to 300.
+At round 600, the gain share was 0.879 without the fault, 0.852 with syncs of 4 s, and 0.795 with 8 s (seed 1, epsilon 16, before the last row above). No row was lost.
+A reservation that grows with the sync time would avoid that, but a crash would then skip more rows.

@@ -52,7 +52,8 @@ def test_card_has_an_address_only_with_a_listener(tmp_path):
 def test_member_links_and_its_later_copy_stops(tmp_path, monkeypatch):
     def run_init(member, ports):
         if member.id == "alder":
-            return run_plain_init(member, ports)
+            run_plain_init(member, ports)
+            return
         options = "--outbound-only", "--api-listen", f"127.0.0.1:{ports[1]}"
         member.run("init", member.id, "--declared-rate", 20, *options)
         member.config = update_member_file(member.config_path, {})

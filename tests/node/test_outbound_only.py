@@ -38,7 +38,7 @@ def test_members_are_mixed_through_crashes_and_a_partition(tmp_path):
             ports = {item.laddr.port for item in sockets if item.status == psutil.CONN_LISTEN}
             assert ports == {member.ports.api}
         for member in cluster.members[:2]:
-            assert not [item for item in run_checks(member.config, True) if item.severity == FAILURE]
+            assert FAILURE not in [item.severity for item in run_checks(member.config, True)]
         cluster.kill([0, 1])
         wait_for_mixing(cluster, [2, 3, 4, 5])
         cluster.start([0, 1])

@@ -1,5 +1,7 @@
 """A slow disk delays every learner of a host at once, so replacing neighbors would not help."""
 
+import pytest
+
 from meshwell.core.release_control import STALL_TIMEOUT_TICKS
 from meshwell_testbed.faults import DiskFault
 from tests.simulation.support import get_violations, start_simulation
@@ -9,16 +11,18 @@ def list_neighbors(simulation):
     return [{neighbor.slot for neighbor in item.neighbors} for item in simulation.get_statuses()]
 
 
-def test_slow_syncs_at_all_members_change_no_link():
-    fault = DiskFault(members=range(12), sync_delay_s=4.0, start_round=30, duration_rounds=150)
+@pytest.mark.parametrize("delay_s", [4.0, 8.0])
+def test_slow_syncs_at_all_members_change_no_neighbor(delay_s):
+    fault = DiskFault(members=range(12), sync_delay_s=delay_s, start_round=30, duration_rounds=250)
     with start_simulation(12, [fault]) as simulation:
         simulation.run_rounds(30)
         neighbors, states = list_neighbors(simulation), set()
-        for _ in range(170):
+        for _ in range(350):
             simulation.run_rounds(1)
             states.update(status.state for status in simulation.get_statuses())
             assert list_neighbors(simulation) == neighbors
         assert "storage_failed" in states
+        assert {status.pause_reason for status in simulation.get_statuses()} == {None}
         assert not get_violations(simulation)
 
 
