@@ -176,6 +176,14 @@ def test_term_is_equal_before_and_after_ingest_and_in_any_batches(member, monkey
     assert_equal_terms(member.score_rows(later, ["transaction_id"]), before)
 
 
+def test_arriving_batch_gets_the_terms_of_a_request_and_leaves_no_row(member):
+    later = create_history()[1]
+    batch = member.encode_rows(later, RowKind.LABELLED)
+    terms = finish_steps(member.model.score_rows(batch, GENESIS_TIME_S, is_request=False))
+    assert member.model.create_checkpoint()[0].scored_rows == b""
+    assert_equal_terms(terms, member.score_rows(later))
+
+
 def test_scored_burst_counts_until_its_cards_feed_has_passed_it(member, monkeypatch):
     later = create_history()[1]
     monkeypatch.setattr(model, "BULK_INTERVAL_S", np.inf)

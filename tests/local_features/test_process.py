@@ -115,6 +115,30 @@ def test_history_and_two_field_reports_across_a_crash_and_a_restore(tmp_path, ta
     assert not any(b"tok_0" in path.read_bytes() for path in Path(member.data_directory).iterdir())
 
 
+def test_quality_includes_the_terms(tmp_path, table):
+    is_old, is_recent = (table.event_time.to_numpy() - time.time() + 6 * DAY_S) * [
+        [-1],
+        [1],
+    ] > DAY_S / 24
+    settings = ClusterSettings((100.0,), has_late_reports=True, has_local_features=True)
+    with Cluster(tmp_path, settings) as cluster, cluster.members[0].create_client() as client:
+        cluster.start()
+        cluster.wait_until_ready()
+        client.put_batch("history", 0, table[is_old].to_dict("list"))
+        wait_until(lambda: client.get_status()["local_features"]["tree_count"])
+        rows = table[is_recent].drop(columns="is_fraud").to_dict("list")
+        scores = client.score(rows)
+        client.put_batch("nightly", 0, rows, kind="transactions")
+        assert client.get_status()["local_features"]["recent_score_count"] == is_recent.sum()
+        day = client.get_quality(0.3, period="day")["periods"][-2]
+    is_in_day = np.array(rows["event_time"]) // DAY_S == day["start_s"] // DAY_S
+    full_count, base_count = (
+        (np.array(values)[is_in_day] >= day["threshold"]).sum()
+        for values in (scores.probabilities, scores.base_probabilities)
+    )
+    assert full_count == pytest.approx(day["alert_count"], 0.05) != base_count
+
+
 def test_learner_without_a_key_loads_no_cipher():
     program = "import sys, meshwell.node.daemon; print('cryptography' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "False\n"

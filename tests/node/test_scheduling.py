@@ -53,6 +53,8 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
     learner = SimpleNamespace(
         scoring_round=1,
         can_score=True,
+        evaluation_interval=1,
+        wall_s=0.0,
         local_features=SimpleNamespace(is_used=False),
         submit_batch=lambda *_: events.append("batch"),
     )

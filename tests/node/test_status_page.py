@@ -12,9 +12,12 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
 
 from meshwell.client import Client
 from meshwell.core import PauseReason
+from meshwell.core.quality import QualityCounts, QualityState
+from meshwell.node.quality_report import create_quality_report
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from meshwell.operations import Severity, run_checks
 from meshwell.privacy.row_counts import RECENT_PERIOD_S, RecentRows
@@ -78,7 +81,9 @@ def test_page_follows_a_real_learner(browser, tmp_path):
             assert f"{name} 0.0" in get_text(browser, "losses")
 
         urls = browser.execute_script("return performance.getEntriesByType('resource')")
-        assert {entry["name"] for entry in urls} == {f"{member.api_url}/v1/status"}
+        assert {entry["name"] for entry in urls} == {
+            f"{member.api_url}/v1/{path}" for path in ("status", "quality?alert_rate=0.01")
+        }
         assert member.tokens.monitor not in browser.current_url + browser.page_source
         assert browser.execute_script("return localStorage.length + sessionStorage.length") == 0
 
@@ -157,7 +162,9 @@ class StatusHandler(BaseHTTPRequestHandler):
         for name, value in {**STATUS_PAGE_HEADERS, "Content-Type": "text/html"}.items():
             self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(STATUS_PAGE if self.path == "/" else self.server.status_body)
+        bodies = {"/": STATUS_PAGE, "/v1/status": self.server.status_body}
+        report = create_quality_report(QualityCounts(QualityState()), 0, 0)
+        self.wfile.write(bodies.get(self.path, msgspec.json.encode(report)))
 
 
 @pytest.fixture
@@ -279,17 +286,55 @@ def test_verdict_compares_with_training_alone_and_the_base_rate(
     assert (expected_text in get_text(browser, "warnings")) == is_bad
 
 
-def test_caption_calls_the_range_of_a_chart_its_axis(browser, show_status):
+def list_axis_labels(browser, chart_id, axis):
+    script = "return [...document.querySelectorAll(arguments[0])].map((x) => x.innerText)"
+    return browser.execute_script(script, f"#{chart_id} .{axis}-axis span")
+
+
+def test_charts_have_axes(browser, show_status):
     show_status(local_loss=0.875, snapshot_loss=0.9, alone_loss=0.9, base_rate_loss=1.0)
-    assert get_text(browser, "loss-range").endswith("axis spans -12.5% (bottom) and 0.0% (top).")
+    assert list_axis_labels(browser, "loss-chart", "y") == ["0.0%", "-6.3%", "-12.5%"]
+    for chart_id in "loss-chart", "ingest-chart":
+        start, end = list_axis_labels(browser, chart_id, "x")
+        assert re.fullmatch(r"(\d\d:\d\d:\d\d UTC){2}", start + end)
+
+
+def test_new_tab_shows_the_scoring_model_and_its_trend(browser, tmp_path):
+    """A pin of the untrained model makes the scores of the last two days worse."""
+    with run_cluster(tmp_path, 1, has_late_reports=True) as cluster:
+        member, now_s = cluster.members[0], time.time()
+        with member.create_client() as client:
+            untrained_id = client.get_local_model(max_age_s=0).model_id
+            for sequence, age_days in enumerate([10, 4, 3, 2, 1]):
+                columns = generate_columns(50_000, sequence)
+                columns["transaction_id"] = [f"{sequence}-{index}" for index in range(50_000)]
+                columns["event_time"] = [now_s - 86_400 * age_days] * 50_000
+                if age_days == 2:
+                    client.pin_model(untrained_id)
+                client.put_batch("producer", sequence, columns)
+                wait_until(lambda: client.get_status()["local_loss"])
+            recent = client.get_quality(alert_rate=0.05)["previous"]
+        browser.get(member.api_url)
+        enter_token(browser, member.tokens.monitor)
+        wait_until(lambda: get_text(browser, "trend").startswith("Worse"))
+        assert get_text(browser, "scoring-model") == f"The pinned model {untrained_id} scores."
+        dates = [time.strftime("%F", time.gmtime(now_s - 86_400 * days)) for days in (4, 1)]
+        for chart_id in "detection-chart", "level-chart":
+            assert list_axis_labels(browser, chart_id, "x") == dates
+            assert list_axis_labels(browser, chart_id, "y")[-1] == "0%"
+        Select(browser.find_element(By.ID, "alert-rate")).select_by_value("0.05")
+        expected_text = f"Recall 0% {100 * recent['recall']:.3g}%"
+        wait_until(lambda: expected_text in get_text(browser, "quality-table"))
+        assert not re.search("undefined|NaN|null", get_text(browser, "status"))
 
 
 def test_losses_of_a_stopped_feed_are_dated_and_their_chart_stands_still(browser, show_status):
-    def count_points(element_id):
-        return len(browser.find_element(By.ID, element_id).get_dom_attribute("points").split())
+    def count_points(chart_id):
+        script = "return document.querySelector(arguments[0]).getAttribute('points')"
+        return len(set(browser.execute_script(script, f"#{chart_id} polyline").split()))
 
     show_status(loss_age_s=240)
-    wait_until(lambda: count_points("ingest-line") >= 2)
-    assert count_points("local-line") == 1
+    wait_until(lambda: count_points("ingest-chart") >= 2)
+    assert count_points("loss-chart") == 1
     assert get_text(browser, "verdict").startswith("As of the last rows, 4 min ago: Sharing helps")
     assert "until 4 min ago" in get_text(browser, "loss-detail")

@@ -10,9 +10,9 @@ from meshwell.operations.findings import OK, WARNING
 @pytest.mark.parametrize(
     ("kind", "has_late_reports", "severity", "text"),
     [
-        ("transactions", True, WARNING, "1064.5 GB of disk and 1.5 GB of memory"),
+        ("transactions", True, WARNING, "1104.0 GB of disk and 1.5 GB of memory"),
         ("labelled", False, OK, "17.0 GB of disk and 1.5 GB of memory"),
-        ("labelled", True, WARNING, "1177.2 GB of disk"),
+        ("labelled", True, WARNING, "1216.7 GB of disk"),
     ],
 )
 def test_forecast_follows_the_feed(tmp_path, monkeypatch, kind, has_late_reports, severity, text):

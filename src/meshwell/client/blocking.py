@@ -62,6 +62,7 @@ class Client(Endpoints):
     get_features = _create_method(Endpoints._get_features)
     get_local_columns = _create_method(Endpoints._get_local_columns)
     get_status = _create_method(Endpoints._get_status)
+    get_quality = _create_method(Endpoints._get_quality)
     get_metrics = _create_method(Endpoints._get_metrics)
     is_ready = _create_method(Endpoints._is_ready)
 

@@ -182,6 +182,18 @@ class Endpoints:
     def _get_status(self) -> Call[dict[str, Any]]:
         return _decode_json((yield from self._call_endpoint("GET", "/v1/status", "monitor")), dict)
 
+    def _get_quality(
+        self,
+        alert_rate: float | None = None,
+        maturity_s: int | None = None,
+        period: str | None = None,
+    ) -> Call[dict[str, Any]]:
+        """Return how well the scores found the frauds; see docs/quality.md."""
+        query = {"alert_rate": alert_rate, "maturity_s": maturity_s, "period": period}
+        return _decode_json(
+            (yield from self._call_endpoint("GET", "/v1/quality", "monitor", query)), dict
+        )
+
     def _get_metrics(self) -> Call[str]:
         """Return the metrics in the Prometheus text format."""
         return (yield from self._call_endpoint("GET", "/metrics", "monitor")).decode(

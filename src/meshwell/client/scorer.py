@@ -26,7 +26,8 @@ from meshwell.config.files import (
     write_json_file,
 )
 from meshwell.features import Contribution, FeatureSpec, RowEncoder, find_top_contributions
-from meshwell.features.scores import ScoringModel
+from meshwell.features.columns import convert_column
+from meshwell.features.scores import ScoringModel, add_values
 
 SNAPSHOT_FORMAT = "meshwell-snapshot/1"
 LOCAL_MODEL_FORMAT = "meshwell-private-local-model/1"
@@ -204,8 +205,15 @@ class Scorer:
     ) -> list[list[Contribution]]:
         """Return, for each row, the `field_count` fields that raise its score most."""
         model = self._get_model()
-        indexes = model.encode_batch(batch)
-        return find_top_contributions(model.encoder.spec, model.parameters, indexes, field_count)
+        spec, indexes = model.encoder.spec, model.encode_batch(batch)
+        if isinstance(batch, Mapping):
+            columns = {
+                x: convert_column(x, batch[x], False) for x in spec.column_names if x in batch
+            }
+        else:
+            columns = {name: [row.get(name) for row in batch] for name in spec.column_names}
+        contributions = find_top_contributions(spec, model.parameters, indexes, field_count)
+        return add_values(spec, contributions, columns)
 
     def _get_model(self) -> ExportedModel:
         # While one thread reloads, the others score with the previous model.

@@ -94,6 +94,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     has_late_reports: bool = True
     # How long after its arrival a transaction is stored for reports, and a report waits for one.
     dispute_horizon_days: int = DEFAULT_DISPUTE_HORIZON_DAYS
+    label_maturity_s: float | None = None  # until a row's label counts for quality
     model_history_mb: int = 1_000  # of served models; the oldest are deleted first
     # For synthetic data only: shares rows without a time, again each time that they are submitted.
     is_test_member: bool = False
@@ -129,6 +130,7 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         if (self.api_certificate_path is None) != (self.api_key_path is None):
             raise ConfigError("api_certificate_path and api_key_path: set both or neither")
         check_range("dispute_horizon_days", self.dispute_horizon_days, 1, MAX_DISPUTE_HORIZON_DAYS)
+        check_range("label_maturity_s", self.label_maturity_s or 0, 0, MAX_SHARE_DELAY_S)
         check_range("model_history_mb", self.model_history_mb, 1, 1e7)
         check_range("minimum_alliance_version", self.minimum_alliance_version, 1, 1e9)
         for member_id in self.blocked_members:

@@ -43,11 +43,12 @@ def look_up_ids(
 
 def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[BatchProgress]) -> None:
     """Log the rows whose ids are in the store, or in an earlier row of `batches` that enters it."""
-    all_rows = [join.create_rows(batch.rows, batch.record.arrival_s) for batch in batches]
-    rows = np.frombuffer(b"".join(item.tobytes() for item in all_rows), join.dtype)
+    all_rows = [join.create_rows(x.rows, x.record.arrival_s, x.record.scores) for x in batches]
+    rows = np.frombuffer(bytearray().join(item.tobytes() for item in all_rows), join.dtype)
     sizes = list(map(len, all_rows))
     id_hashes = np.frombuffer(b"".join(batch.record.id_hashes for batch in batches), np.uint64)
     is_known = np.concatenate([_find_flags(ids, batch.record) for batch in batches]) > 0
+    rows["score"] *= ~is_known  # Only an id's first row is evaluated.
     # A row of an unknown id can only repeat one that arrived before the ids' retention.
     limits_s = np.repeat([batch.record.expiry_limit_s for batch in batches], sizes)
     limits_s -= SHORT_RETENTION_S

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from meshwell.core.quality import QualityState
 from meshwell.core.report_join import JoinState, Report
 from meshwell.features import EncodedBatch, LabelCode, RowKind
 from meshwell.local_features import LocalFeatureState, LocalRows
@@ -43,6 +44,7 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     # None if the ids were not looked up. Set just before the write.
     repeated_rows: tuple[bytes, bytes] | None = None
     local_rows: LocalRows | None = None
+    scores: bytes = b""  # As in `BatchRequest`. Reports have those of their transactions.
 
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""
@@ -127,6 +129,7 @@ def encode_log_record(record: msgspec.Struct) -> bytes:
         record.waiting_reports,
         record.repeated_rows,
         record.local_rows,
+        record.scores,
     )
     return encode_record(packed)
 
@@ -168,6 +171,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     feed_profile: bytes = b""  # unused; it keeps the position that version 4 gave it
     join: JoinState = JoinState()
     local_features: LocalFeatureState = LocalFeatureState()
+    quality: QualityState = QualityState()
 
 
 def encode_checkpoint(

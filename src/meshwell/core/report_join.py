@@ -71,6 +71,7 @@ class JoinResult(NamedTuple):
     own_report_times: bytes  # the reports' times for the scheduler
     # For a producer's batch, the reports that have no transaction. Otherwise, those of `rows`.
     reports: list[Report]
+    scores: bytes  # of the transactions of `rows`
 
 
 class StoredRows(NamedTuple):
@@ -78,6 +79,7 @@ class StoredRows(NamedTuple):
     training_labels: bytes  # NOT_TRAINED also for a stored row whose id has expired
     # Those that entered the store, and whose ids the local model may have with other features.
     replacements: EncodedBatch | None
+    scores: bytes = b""  # that the store has for these ids
 
 
 def get_day(time_s: float) -> int:
@@ -167,13 +169,15 @@ class ReportJoin:
     def is_lookup_needed(self, rows: PackedBatch) -> bool:
         return self.is_stored(rows) or not self.store.is_empty
 
-    def create_rows(self, rows: PackedBatch, arrival_s: float) -> Rows:
+    def create_rows(self, rows: PackedBatch, arrival_s: float, scores: bytes = b"") -> Rows:
         """Return transactions or labelled rows in the form of the store."""
         batch = rows.unpack_columns()
         times_s = batch.transaction_times
         times_s = np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
         stored = self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
         stored["is_labelled"] = batch.labels != TRANSACTION
+        if scores and self.is_stored(rows):
+            stored["score"] = np.frombuffer(scores, np.uint8)
         return stored
 
     def find_rows(self, id_hashes: KeyArray, last_day: int) -> Rows:
@@ -189,6 +193,7 @@ class ReportJoin:
         groups: bytes,
         record: TimedBatch,
         first_rows: Rows | None,
+        scores: bytes = b"",
     ) -> StoredRows:
         """Store the rows of a durable batch of transactions or labelled rows that the store lacks.
 
@@ -197,7 +202,7 @@ class ReportJoin:
         """
         if first_rows is None and not (self.is_stored(rows) or self._waiting):
             return StoredRows(rows, training_labels, None)
-        batch, stored_rows = rows.unpack_columns(), self.create_rows(rows, record.arrival_s)
+        batch, stored_rows = rows.unpack_columns(), self.create_rows(rows, record.arrival_s, scores)
         times_s = stored_rows["time_s"]
         # Unless this disk schedules the id, another disk may share it as a labelled row.
         share_times_s, passed_times_s = np.frombuffer(record.share_times), record.passed_times_s
@@ -211,6 +216,10 @@ class ReportJoin:
                 [is_before_store, is_timely], [0, exponents], NO_INSTANT
             )
         is_new = np.frombuffer(training_labels, np.uint8) <= TRANSACTION
+        stored_rows["score"] *= is_new
+        if first_rows is not None:  # A copy that replaces a row keeps its score.
+            np.copyto(stored_rows["score"], first_rows["score"], where=first_rows["day"] > 0)
+        scores = stored_rows["score"].tobytes()
         is_absent = is_new if first_rows is None else find_superseding_rows(stored_rows, first_rows)
         # A fenced row gives way to the copy that is shared, whose report is shared too.
         is_first_claim = is_timely & (np.frombuffer(groups, np.uint8) <= RowGroup.LATE)
@@ -221,7 +230,7 @@ class ReportJoin:
             is_kept[indexes] = is_absent[indexes] | (first_rows is None)
         self.store.add_rows(stored_rows if is_kept.all() else stored_rows.compress(is_kept))
         if first_rows is None:
-            return StoredRows(rows, training_labels, None)
+            return StoredRows(rows, training_labels, None, scores)
         if not is_absent.all():
             rows = _copy_first_rows(batch, first_rows, ~is_absent).pack_columns()
         expiry_s = record.expiry_limit_s - SHORT_RETENTION_S  # Ids of earlier rows may be unknown.
@@ -230,7 +239,7 @@ class ReportJoin:
             training_labels = np.where(is_trained, NOT_TRAINED, labels).tobytes()
         is_kept &= ~is_new | (times_s < expiry_s)
         replacements = batch.select_rows(is_kept) if is_kept.any() else None
-        return StoredRows(rows, training_labels, replacements)
+        return StoredRows(rows, training_labels, replacements, scores)
 
     def add_waiting_reports(self, reports: Sequence[Report]) -> None:
         for report in reports:
@@ -314,6 +323,7 @@ class ReportJoin:
             own_times_s[is_joined].tobytes(),
             _postpone_reports(batch.event_times, found_rows)[is_joined].tobytes(),
             list(unmatched_reports),
+            (found_rows["score"] * is_found)[is_joined].tobytes(),
         )
 
     def list_released_reports(self) -> list[JoinResult]:
@@ -365,4 +375,5 @@ class ReportJoin:
             np.select([is_missed, times_s >= 0], [MISSED_TIME_S, times_s], np.nan).tobytes(),
             _postpone_reports(rows.event_times, transactions).tobytes(),
             reports,
+            transactions["score"].tobytes(),
         )

@@ -28,6 +28,7 @@ class LearnerSettings:
     dispute_horizon_days: int = DEFAULT_DISPUTE_HORIZON_DAYS
     local_columns: LocalColumns = ()
     card_key: bytes = field(default=b"", repr=False)
+    label_maturity_s: float | None = None
 
     @classmethod
     def from_config(cls, config: MemberConfig) -> Self:
@@ -44,6 +45,7 @@ class LearnerSettings:
             dispute_horizon_days=config.dispute_horizon_days,
             local_columns=config.local_columns,
             card_key=bytes.fromhex(config.local_features.card_key if config.local_features else ""),
+            label_maturity_s=config.label_maturity_s,
         )
 
     def list_share_delays(self) -> tuple[float, ...]:

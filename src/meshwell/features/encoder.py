@@ -24,6 +24,7 @@ from meshwell.features.errors import (
 from meshwell.features.json_body import START_PATTERN, JsonEncoder
 from meshwell.features.limits import MAX_BODY_BYTES
 from meshwell.features.local_columns import LocalColumns
+from meshwell.features.raw_values import RecordingSchema
 from meshwell.features.rules import Role
 from meshwell.features.schema import RowSchema, convert_value, get_row_schema
 from meshwell.features.spec import FeatureSpec
@@ -133,6 +134,15 @@ class RowEncoder:
         if kind == RowKind.FRAUD_REPORTS:
             return self._encode_reports(steps, body, content_type, is_json)
         return steps
+
+    def read_values(self, body: bytes, content_type: str) -> Generator[None, None, Columns]:
+        """Return the values, as they were sent, of a body that `encode_body` read for scoring."""
+        schema = RecordingSchema(self._schemas[None])
+        if _is_json(body, content_type):
+            yield from JsonEncoder(schema).encode_body(body)
+        else:
+            yield from _encode_csv(schema, body, content_type)
+        return schema.columns
 
     def _encode_reports(
         self,

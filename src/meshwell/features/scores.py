@@ -1,10 +1,13 @@
 """Models and their ids, probabilities, and the fields that raise a row's score most."""
 
+from collections.abc import Mapping, Sequence
+
 import msgspec
 import numpy as np
 import xxhash
 
 from meshwell.arrays import Float32Array, Float64Array, IndexArray
+from meshwell.features.columns import Columns
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
 from meshwell.features.spec import FeatureSpec
 from meshwell.native import _encoder
@@ -53,6 +56,23 @@ class Contribution(msgspec.Struct, frozen=True, gc=False):
 
     field: str
     logit: float
+    value: str | None = None  # as it was sent. In a cross, `*` separates its columns' values.
+
+
+def add_values(
+    spec: FeatureSpec, contributions: Sequence[Sequence[Contribution]], columns: Columns
+) -> list[list[Contribution]]:
+    """Return `contributions` with the values that their rows have in `columns`."""
+    field_columns: Mapping[str, Sequence[str]] = {x.name: x.columns for x in spec.fields}
+
+    def add_value(item: Contribution, index: int) -> Contribution:
+        values = [
+            columns[x][index] if x in columns else None for x in field_columns.get(item.field, ())
+        ]
+        texts = ["" if x is None else str(x).encode(errors="replace").decode() for x in values]
+        return Contribution(item.field, item.logit, "*".join(texts) if any(texts) else None)
+
+    return [[add_value(item, index) for item in row] for index, row in enumerate(contributions)]
 
 
 def find_top_contributions(

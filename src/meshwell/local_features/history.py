@@ -165,16 +165,21 @@ class CardHistory:
             self._scored.add_rows(rows)
         return rows
 
-    def _get_ingested_rows(self, queries: Rows) -> Rows:
+    def _get_ingested_rows(self, queries: Rows, *batch: CardIndex) -> Rows:
         cards = set((queries["key"] >> 24).tolist())
-        parts = [index.get_rows(cards).tobytes() for index in self.indexes]
+        parts = [index.get_rows(cards).tobytes() for index in (*batch, *self.indexes)]
         return np.frombuffer(b"".join(parts), HISTORY_DTYPE)
 
-    def compute_features(self, queries: Rows) -> tuple[Float32Array, Float64Array]:
-        """Return the results of `compute_history`, and of `count_covered_days` or -1 if unknown."""
+    def compute_features(
+        self, queries: Rows, *batch: CardIndex
+    ) -> tuple[Float32Array, Float64Array]:
+        """Return the results of `compute_history`, and of `count_covered_days` or -1 if unknown.
+
+        The rows of `batch` count as ingested.
+        """
         cards, times_s = set((queries["key"] >> 24).tolist()), queries["time_s"]
         scored, first = self._scored.get_rows(cards), self.indexes[0]
-        ingested = self._get_ingested_rows(queries)
+        ingested = self._get_ingested_rows(queries, *batch)
         scored = scored[scored["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
         scored = select_pending_rows(scored, ingested)
         rows = np.frombuffer(scored.tobytes() + ingested.tobytes(), HISTORY_DTYPE)[::-1]
@@ -182,7 +187,7 @@ class CardHistory:
         rows = rows.take(np.unique(identities, return_index=True)[1])  # the last copy of each
         is_recent = rows["time_s"] > times_s.min() - HISTORY_DAY_COUNT * DAY_S
         features = compute_history(queries, rows.compress(is_recent))
-        days = self._scored.days.union(*(index.days for index in self.indexes))
+        days = self._scored.days.union(*(index.days for index in (*batch, *self.indexes)))
         day_counts = count_covered_days(times_s, days)
         is_known = times_s - HISTORY_DAY_COUNT * DAY_S >= first.start_s
         return features, np.where(is_known & (queries["key"] < first.key_limit), day_counts, -1)

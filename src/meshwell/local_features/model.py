@@ -182,29 +182,37 @@ class LocalFeatureModel:
             encoded, is_replacement, merchant_field, day
         )
 
-    def score_rows(self, batch: PackedBatch, wall_s: float) -> Generator[None, None, Float64Array]:
-        """Return each row's term, or NaN if it lacks what the trees need. Later scores see it."""
+    def score_rows(
+        self, batch: PackedBatch, wall_s: float, is_request: bool = True
+    ) -> Generator[None, None, Float64Array]:
+        """Return each row's term, or NaN if it lacks what the trees need.
+
+        Later scores see the rows of a request for scores. Other rows change nothing.
+        """
         terms, is_new_card = np.full(batch.row_count, np.nan), np.zeros(batch.row_count, bool)
         if batch.local_codes:
             rows = create_rows(batch, self._layout, self._key, wall_s)
             rows["time_s"][np.isnan(rows["time_s"])] = wall_s  # for the merchant's frauds
             queries = select_history(rows, self._table.merchant_field)
-            card_rows, is_recorded = queries[rows["has_card"]], True
+            card_rows, is_recorded, index = queries[rows["has_card"]], True, CardIndex()
             for start in range(0, len(card_rows), ROWS_PER_STEP):
                 if start:
                     yield
-                is_recorded &= self._history.add_scored_rows(card_rows[start:][:ROWS_PER_STEP])
+                if is_request:
+                    is_recorded &= self._history.add_scored_rows(card_rows[start:][:ROWS_PER_STEP])
+                else:
+                    index.add_rows(card_rows[start:][:ROWS_PER_STEP])
             for start in range(0, len(rows), ROWS_PER_STEP):
                 if start:
                     yield
                 if is_recorded and (fit := self._fit) and fit.trees:
                     part, frauds = slice(start, start + ROWS_PER_STEP), self._labels.merchant_frauds
-                    history, day_counts = self._history.compute_features(queries[part])
+                    history, day_counts = self._history.compute_features(queries[part], index)
                     terms[part] = self._table.compute_terms(
                         fit, rows[part], history, day_counts, frauds
                     )
                     is_new_card[part] = rows["has_card"][part] & (history[:, :2] == 0).all(1)
-        if self.has_trees:
+        if self.has_trees and is_request:
             self._score_counts += len(terms), np.isnan(terms).sum(), is_new_card.sum()
             self._score_counts //= 1 + self._score_counts[0] // RECENT_SCORE_COUNT
         return terms

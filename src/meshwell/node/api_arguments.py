@@ -34,6 +34,13 @@ def parse_integer(name: str, text: str) -> int:
     return int(text)
 
 
+def parse_share(target: Target, name: str, default: float) -> float:
+    text = target.query.get(name, str(default))
+    if not (re.fullmatch(r"[0-9]*\.?[0-9]+([eE]-?[0-9]+)?", text) and 0 < float(text) <= 1):
+        raise _create_parameter_error(name, text, "a number above 0 and at most 1")
+    return float(text)
+
+
 def parse_model_name(text: str, names: tuple[str, ...] = LIVE_MODEL_NAMES) -> str:
     if text not in names and not re.fullmatch("[0-9a-f]{32}", text):
         expected = " or ".join([*names, "a model_id of 32 hexadecimal digits"])

@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from meshwell.core import LearnerState, LearnerStatus, PauseReason
 from meshwell.node.counters import TransportCounters
+from meshwell.node.quality_report import QualityReport
 from meshwell.privacy import FENCED_OUTCOMES
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -40,6 +41,17 @@ _STATUS_COUNTERS = (
     ("fraud_reports", "fraud_report_count", "Joined reports and retractions, across restarts."),
     ("discarded_rows", "discarded_row_count", "Shared rows whose open windows were discarded."),
     ("releases", "release_count", "Noised releases."),
+)
+_QUALITY_GAUGES = (
+    ("rows", "row_count", "Evaluated rows whose labels have matured."),
+    ("frauds", "fraud_count", "Frauds among the evaluated rows."),
+    ("threshold", "threshold", "Score from which at most 1% of the rows are alerts."),
+    ("precision", "precision", "Share of the alerts that were frauds."),
+    ("recall", "recall", "Share of the frauds that were alerts."),
+    ("average_precision", "average_precision", "Mean precision at the scores of the frauds."),
+    ("mean_score", "mean_score", "Equal to the fraud rate if scores are calibrated."),
+    ("fraud_rate", "fraud_rate", "Share of the evaluated rows that were frauds."),
+    ("end_timestamp_seconds", "end_s", "End of the window, by the time of its transactions."),
 )
 _TRANSPORT_COUNTERS = (
     ("rounds", "round_count", "Rounds run."),
@@ -108,6 +120,7 @@ class Metrics:
         counters: TransportCounters,
         has_settings_error: bool = False,
         certificate_expiry_s: float | None = None,
+        quality: QualityReport | None = None,
     ) -> bytes:
         self._flush_observations()
         requests = CounterMetricFamily(
@@ -131,6 +144,7 @@ class Metrics:
             _collect_unshared_counts(status),
             *_collect_fields(status, counters),
             *_collect_derived_gauges(status),
+            *(_collect_quality(quality) if quality else ()),
             *(family for collector in self._collectors for family in collector.collect()),
         ]
         return generate_latest(_Scrape(families))
@@ -241,6 +255,16 @@ def _collect_derived_gauges(status: LearnerStatus) -> Iterator[Metric]:
             "base_rate": status.base_rate_loss,
         },
     )
+
+
+def _collect_quality(report: QualityReport) -> Iterator[Metric]:
+    windows = {"recent": report.recent, "previous": report.previous}
+    for name, key, help_text in _QUALITY_GAUGES:
+        values = {label: getattr(window, key, None) for label, window in windows.items()}
+        yield _create_labelled_gauge(f"meshwell_quality_{name}", help_text, "window", values)
+    trends = {name: name == report.trend for name in ("better", "worse", "unchanged")}
+    help_text = "1 for the change of the recall from the previous to the recent window."
+    yield _create_labelled_gauge("meshwell_quality_trend", help_text, "trend", trends)
 
 
 def _create_labelled_gauge(

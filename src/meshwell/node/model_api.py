@@ -5,15 +5,19 @@ import math
 import time
 from collections.abc import Callable, Coroutine, Generator
 
+import numpy as np
+
 from meshwell.arrays import IndexArray
 from meshwell.core import Learner
-from meshwell.features import RowEncoder
+from meshwell.core.quality import encode_scores, find_evaluated_rows
+from meshwell.features import PackedBatch, RowEncoder
 from meshwell.features.scores import ScoringModel
 from meshwell.node.api_arguments import (
     LIVE_MODEL_NAMES,
     parse_choice,
     parse_integer,
     parse_model_name,
+    parse_share,
 )
 from meshwell.node.http_messages import (
     HttpError,
@@ -23,6 +27,7 @@ from meshwell.node.http_messages import (
     Response,
     create_json_response,
 )
+from meshwell.node.quality_report import DEFAULT_ALERT_RATE, PERIOD_LENGTHS_S, create_quality_report
 from meshwell.node.scoring import ScoreRequest, encode_numbers
 from meshwell.node.served_models import ServedModels
 
@@ -61,6 +66,35 @@ class ModelApi:
         )
         self._models.record_use(model, indexes)
         respond(response)
+
+    def score_new_rows(self, rows: PackedBatch) -> Generator[None, None, bytes]:
+        """Return `BatchRequest.scores`: what `score_rows` gives now, before the rows train."""
+        learner, batch = self._learner, rows.unpack_columns()
+        if not (is_evaluated := find_evaluated_rows(batch, learner.wall_s)).any():
+            return b""
+        if self._models.pinned_id:
+            logits = self._models.get_model("local").compute_logits(batch.indexes)
+        elif learner.can_score:
+            logits = learner.compute_logits(batch.indexes, use_snapshot=False)
+            if learner.local_features.has_trees:
+                terms = yield from learner.local_features.score_rows(rows, time.time(), False)
+                logits += np.nan_to_num(terms)
+        else:
+            return b""
+        return (encode_scores(logits) * is_evaluated).tobytes()
+
+    def get_quality(self, request: Request, respond: Responder) -> None:
+        target, learner = request.target, self._learner
+        text = target.query.get("maturity_s")
+        report = create_quality_report(
+            learner.quality,
+            learner.wall_s,
+            learner.label_maturity_s if text is None else parse_integer("maturity_s", text),
+            parse_share(target, "alert_rate", DEFAULT_ALERT_RATE),
+            PERIOD_LENGTHS_S.get(parse_choice(target, "period", ("auto", *PERIOD_LENGTHS_S))),
+        )
+        report.batch_interval = learner.evaluation_interval
+        respond(create_json_response(report))
 
     def get_snapshot(self, request: Request, respond: Responder) -> Job:
         can_serve = self._learner.can_serve_snapshot

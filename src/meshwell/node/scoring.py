@@ -15,7 +15,7 @@ from meshwell.features import (
     compute_probabilities,
     find_top_contributions,
 )
-from meshwell.features.scores import ScoringModel
+from meshwell.features.scores import ScoringModel, add_values
 from meshwell.node.api_arguments import parse_choice, parse_integer, parse_model_name
 from meshwell.node.event_log import EventLog
 from meshwell.node.http_messages import (
@@ -55,9 +55,10 @@ class ScoreRequest:
             result["invalid_rows"] = self._invalid_rows
         if (explain := self._request.target.query.get("explain")) is not None:
             count = parse_integer("explain", explain)
-            result["contributions"] = find_top_contributions(
-                self._encoder.spec, model.parameters, indexes, count, terms
-            )
+            spec, request = self._encoder.spec, self._request
+            contributions = find_top_contributions(spec, model.parameters, indexes, count, terms)
+            values = yield from self._encoder.read_values(request.body, request.target.content_type)
+            result["contributions"] = add_values(spec, contributions, values)
         if terms is not None:
             result["has_local_features"] = (~np.isnan(terms)).tolist()
             result["base_probabilities"] = yield from encode_numbers(compute_probabilities(logits))

@@ -2,6 +2,7 @@
 // Values from the learner reach the page through textContent only, so they are never markup.
 
 const POLL_INTERVAL_MS = 1000;
+const QUALITY_INTERVAL_MS = 10000;
 const REQUEST_TIMEOUT_MS = 5000;
 const SAMPLE_LIMIT = 300;
 const RATE_SAMPLE_COUNT = 5;
@@ -38,8 +39,16 @@ const STATE_WARNINGS = {
   exhausted: "The privacy cap is below the cost of a transaction, so nothing is shared. Ingest and scoring continue.",
   superseded: "Another copy of this member ran, so this one stopped sharing. Run meshwell audit.",
 };
+const TRENDS = {
+  better: ["Better: alerts find more of the frauds than before.", "good"],
+  worse: ["Worse: alerts find fewer of the frauds than before.", "bad"],
+  unchanged: ["No measurable change in the share of frauds that alerts find.", ""],
+  unknown: ["Too few frauds to tell whether the scores have changed.", ""],
+};
 const samples = [];
 const lossSamples = []; // those with new rows
+let quality = null;
+let qualityTimeMs = -Infinity;
 
 const getElement = (id) => document.getElementById(id);
 const formatInteger = (value) => Math.round(value).toLocaleString("en-US");
@@ -47,6 +56,23 @@ const formatNumber = (value) =>
   value === null ? "–" : value.toLocaleString("en-US", { maximumSignificantDigits: 3 });
 const formatPercent = (share, signDisplay = "never") =>
   share.toLocaleString("en-US", { style: "percent", minimumFractionDigits: 1, signDisplay });
+const formatShare = (share) => share.toLocaleString("en-US", { style: "percent", maximumSignificantDigits: 3 });
+const QUALITY_ROWS = [
+  ["row_count", "Rows", formatInteger],
+  ["fraud_count", "Frauds", formatInteger],
+  ["recall", "Recall", formatShare],
+  ["precision", "Precision", formatShare],
+  ["average_precision", "Average precision", formatShare],
+  ["mean_score", "Mean score", formatShare],
+  ["fraud_rate", "Fraud rate", formatShare],
+  ["threshold", "Threshold", formatNumber],
+];
+
+/** Show the date of a period's start, its time unless periodS is a day, and without periodS only the time. */
+function formatTime(timeS, periodS) {
+  const text = new Date(1000 * timeS).toISOString().replace("T", " ");
+  return periodS ? text.slice(0, periodS < 86400 ? 16 : 10) : `${text.slice(11, 19)} UTC`;
+}
 
 function formatDuration(durationS) {
   const units = [["d", 86400], ["h", 3600], ["min", 60]];
@@ -82,7 +108,7 @@ function showError(message) {
 function addSample(status) {
   // Counters restart with the process, and a difference across a restart means nothing.
   if (status.transport.round_count < samples.at(-1)?.status.transport.round_count) samples.length = 0;
-  const sample = { timeS: performance.now() / 1000, status };
+  const sample = { timeS: (performance.timeOrigin + performance.now()) / 1000, status };
   const first = samples.at(-RATE_SAMPLE_COUNT) ?? samples[0];
   const computeRate = (getCount) =>
     first ? (getCount(status) - getCount(first.status)) / (sample.timeS - first.timeS) : null;
@@ -97,24 +123,59 @@ function addSample(status) {
   return sample;
 }
 
-/** Draw one line per entry of getters on one scale that includes baseline, and describe the axes. */
-function drawLines(samples, getters, baseline, rangeId, formatValue) {
-  const values = Object.values(getters).flatMap((getValue) => samples.map((sample) => getValue(sample) ?? baseline));
-  const [minimum, maximum] = [Math.min(baseline, ...values), Math.max(baseline, ...values)];
-  const durationS = samples.at(-1).timeS - samples[0].timeS;
-  for (const [id, getValue] of Object.entries(getters)) {
-    const points = samples
-      .filter((sample) => getValue(sample) !== null)
-      .map((sample) => [
-        (300 * (sample.timeS - samples[0].timeS)) / (durationS || 1),
-        60 - (60 * (getValue(sample) - minimum)) / (maximum - minimum || 1),
-      ]);
-    getElement(id).setAttribute("points", points.join(" "));
+/** Draw lines, each [className, name, getValue], over samples with a timeS, on a scale that includes 0. */
+function drawChart(id, samples, lines, formatValue) {
+  const values = lines.flatMap(([, , getValue]) => samples.map((sample) => getValue(sample) ?? 0));
+  const minimum = Math.min(0, ...values);
+  const maximum = Math.max(0, ...values) || (minimum ? 0 : 1);
+  const [startS, endS] = [samples[0]?.timeS, samples.at(-1)?.timeS];
+  const createShape = (tag, attributes) => {
+    const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+    Object.entries(attributes).forEach((entry) => shape.setAttribute(...entry));
+    return shape;
+  };
+  const createLabels = (tag, className, labels) => Object.assign(createElement(tag, ...labels.map(
+    ([text, color = ""]) => Object.assign(createElement("span", text), { className: color }))), { className });
+  const svg = createShape("svg", { viewBox: "0 0 300 60", preserveAspectRatio: "none" });
+  for (const [className, , getValue] of lines) {
+    const points = samples.filter((sample) => getValue(sample) !== null).map((sample) => [
+      (300 * (sample.timeS - startS)) / (endS - startS || 1),
+      60 - (60 * (getValue(sample) - minimum)) / (maximum - minimum),
+    ]);
+    if (points.length === 1) points.push(points[0]); // A round cap then draws a dot.
+    const isSingle = points[0] === points[1];
+    svg.append(createShape("polyline", { class: `${className} ${isSingle ? "single" : ""}`, points: points.join(" ") }));
   }
-  const ageS = performance.now() / 1000 - samples.at(-1).timeS;
-  const period = `${formatInteger(durationS)} s`;
-  const label = ageS > MAX_CURRENT_LOSS_AGE_S ? `${period} until ${formatDuration(ageS)} ago` : `Last ${period}`;
-  setText(rangeId, `${label}. The axis spans ${formatValue(minimum)} (bottom) and ${formatValue(maximum)} (top).`);
+  getElement(id).replaceChildren(...(samples.length ? [
+    createLabels("figcaption", "", lines.map(([className, name]) => [name, className])),
+    createLabels("div", "y-axis", [maximum, (minimum + maximum) / 2, minimum].map((value) => [formatValue(value)])),
+    svg,
+    createLabels("div", "x-axis", [startS, endS].map((timeS) => [formatTime(timeS, samples[0].periodS)])),
+  ] : []));
+}
+
+function showQuality(status) {
+  const { recent, previous, period_s: periodS, maturity_s: maturityS } = quality;
+  const hasTrees = status.local_features?.tree_count > 0;
+  const [text, className] = TRENDS[quality.trend];
+  const formatCell = (window, key, format) => ((window?.[key] ?? null) === null ? "–" : format(window[key]));
+  const windows = [recent, previous];
+  setText("trend", recent ? text : "No evaluated row has a matured label yet.");
+  getElement("trend").className = `value ${className}`;
+  setText("scoring-model", status.pinned_model_id ? `The pinned model ${status.pinned_model_id} scores.`
+    : `The local model scores${hasTrees ? ", with card history" : ""}.`);
+  getElement("quality-table").replaceChildren(
+    createRow(["Transactions from", ...windows.map((window) => formatCell(window, "start_s", (timeS) => formatTime(timeS, periodS)))]),
+    createRow(["Until the start of", ...windows.map((window) => formatCell(window, "end_s", (timeS) => formatTime(timeS, periodS)))]),
+    ...QUALITY_ROWS.map(([key, name, format]) => createRow([name, ...windows.map((window) => formatCell(window, key, format))])));
+  const periods = quality.periods.filter((item) => item.is_mature).map((item) => ({ ...item, timeS: item.start_s, periodS }));
+  const createLines = (...rows) => rows.map(([key, name], index) => [["local", "snapshot", "alone"][index], name, (item) => item[key]]);
+  drawChart("detection-chart", periods, createLines(...QUALITY_ROWS.slice(2, 5)), formatShare);
+  drawChart("level-chart", periods, createLines(...QUALITY_ROWS.slice(5, 7)), formatShare);
+  setText("quality-detail", "Each row with an id and a time in the last 6 days is scored on arrival, before it trains. " +
+    (maturityS ? `Its label counts after ${formatDuration(maturityS)}. ` : "") +
+    (quality.batch_interval > 1 ? `One in ${quality.batch_interval} labelled batches is evaluated. ` : "") +
+    (recent?.fraud_weight > 1 ? "The frauds are estimated from a sample. " : "") + "Times are UTC.");
 }
 
 /** Return the relative change of the loss from the reference model's, or null without both. */
@@ -145,19 +206,19 @@ function getVerdict(status) {
 function showLosses(status) {
   const [text, className] = getVerdict(status);
   const formatChange = (change) => (change === null ? "–" : formatPercent(change, "exceptZero"));
-  const getters = {};
+  const lines = [];
   const ageS = status.loss_age_s;
   const end = ageS > MAX_CURRENT_LOSS_AGE_S ? `${formatDuration(ageS)} ago` : null;
   setText("verdict", end ? `As of the last rows, ${end}: ${text}` : text);
   getElement("verdict").className = `value ${end && className === "good" ? "" : className}`;
   getElement("losses").replaceChildren(...Object.entries(MODEL_NAMES).map(([model, name]) => {
-    getters[`${model}-line`] = (sample) => compareLosses(sample.status, model, "base_rate");
+    lines.push([model, name, (sample) => compareLosses(sample.status, model, "base_rate")]);
     const change = formatChange(compareLosses(status, model, "base_rate"));
     const row = createRow([name, status[`${model}_loss`]?.toPrecision(3) ?? "–", change]);
     row.className = model;
     return row;
   }));
-  drawLines(lossSamples, getters, 0, "loss-range", formatChange);
+  drawChart("loss-chart", lossSamples, lines, formatChange);
   setText("loss-detail", `Lower is better. Measured on this member's ${end ? `rows until ${end},` : "last rows"} ` +
     `before training on them, with about ${formatInteger(status.loss_fraud_count)} frauds.`);
 }
@@ -217,6 +278,7 @@ function showStatus(status) {
   if (warnings.length) showState(`${state}, ${warnings.length} warning${warnings.length > 1 ? "s" : ""}`, "bad");
   else showState(state, state === "active" ? "good" : "");
   getElement("warnings").replaceChildren(...warnings.map((text) => createElement("li", text)));
+  showQuality(status);
   showLosses(status);
   showSpend(status);
   showRows(status);
@@ -227,7 +289,7 @@ function showStatus(status) {
   getElement("reachable-bar").value = status.reachable_member_count / status.member_count;
   setText("ingest-rate", `${formatNumber(ingestRate)} transactions/s`);
   setText("transactions", `${formatInteger(status.transaction_count)} acknowledged in total`);
-  drawLines(samples, { "ingest-line": (sample) => sample.ingestRate }, 0, "ingest-range", formatNumber);
+  drawChart("ingest-chart", samples, [["local", "Transactions/s", (sample) => sample.ingestRate]], formatNumber);
   getElement("neighbors").replaceChildren(...status.neighbors.map((neighbor) =>
     createRow([neighbor.id, neighbor.is_muted ? "muted" : neighbor.is_limited ? "limited" : neighbor.is_mixed ? "mixed" : "no release"])),
     ...status.down_neighbor_ids.map((id) => Object.assign(createRow([id, "down, or sharing nothing"]), { className: "bad" })));
@@ -245,18 +307,24 @@ function requestToken(message) {
 }
 
 async function pollStatus(token) {
+  // URLs are relative, so that the page also works behind a proxy with a path prefix.
+  const sendRequest = (url) => fetch(url, {
+    headers: { Authorization: `Bearer ${token}` },
+    cache: "no-store",
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  const readJson = (response) => (response.ok ? response.json() : Promise.reject(new Error(`HTTP ${response.status}`)));
   try {
-    // The URL is relative, so that the page also works behind a proxy with a path prefix.
-    const response = await fetch("v1/status", {
-      headers: { Authorization: `Bearer ${token}` },
-      cache: "no-store",
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
+    const response = await sendRequest("v1/status");
     if (response.status === 401 || response.status === 403) {
       return requestToken("The learner refused this token. It requires the monitor token.");
     }
-    if (!response.ok) throw new Error(`HTTP ${response.status}`);
-    showStatus(await response.json());
+    const [status, alertRate] = [await readJson(response), Number(getElement("alert-rate").value)];
+    if (performance.now() - qualityTimeMs > QUALITY_INTERVAL_MS || quality.alert_rate !== alertRate) {
+      quality = await readJson(await sendRequest(`v1/quality?alert_rate=${alertRate}`));
+      qualityTimeMs = performance.now();
+    }
+    showStatus(status);
     showError("");
   } catch (error) {
     showState("no answer", "bad");

@@ -1,4 +1,4 @@
-"""The status page. It is static and holds no data: its script reads /v1/status with a token."""
+"""The status page. It is static and holds no data: its script reads the API with a token."""
 
 import base64
 import hashlib

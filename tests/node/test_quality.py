@@ -1,0 +1,162 @@
+"""`GET /v1/quality` against an offline computation from the responses of `POST /v1/score`."""
+
+import json
+import time
+
+import numpy as np
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from meshwell.client import ApiError, Scorer
+from meshwell.client.scorer import save_snapshot
+from meshwell.features import BENCHMARK_FEATURES, RowKind
+from tests.features.samples import format_csv
+from tests.node.support import generate_columns, generate_rows, run_cluster, send_request
+from tests.waiting import wait_until
+
+DAY_S = 86_400
+
+
+def create_columns(seed, time_s, row_count=20_000):
+    ids = [f"{seed}-{index}" for index in range(row_count)]
+    return generate_columns(row_count, seed) | {
+        "transaction_id": ids,
+        "event_time": [time_s] * row_count,
+    }
+
+
+def check_metrics(metrics, scores, labels, alert_rate):
+    """Only the average precision and the mean score depend on the rounding of scores."""
+    is_alert = scores >= metrics["threshold"]
+    assert (metrics["row_count"], metrics["fraud_count"]) == (len(labels), labels.sum())
+    assert metrics["alert_count"] == is_alert.sum() <= alert_rate * len(labels)
+    lower_odds = np.exp(-1 / 16) * metrics["threshold"] / (1 - metrics["threshold"])
+    assert (scores / (1 - scores) >= lower_odds).mean() > alert_rate
+    assert metrics["precision"] == labels[is_alert].mean()
+    assert metrics["recall"] == is_alert[labels].mean()
+    rounded_logits = np.floor(16 * np.log(scores / (1 - scores)))
+    for values, tolerance in (rounded_logits, 1e-12), (scores, 0.15):
+        precisions = [labels[values >= value].mean() for value in values[labels]]
+        assert metrics["average_precision"] == pytest.approx(np.mean(precisions), tolerance)
+    assert metrics["mean_score"] == pytest.approx(scores.mean(), 0.003)
+
+
+def test_quality_is_that_of_the_scores_before_each_label(tmp_path):
+    with run_cluster(tmp_path, 1, has_late_reports=True) as cluster:
+        member, now_s, days = cluster.members[0], time.time(), []
+        client = member.create_client()
+        client.put_batch("history", 0, create_columns(0, now_s - 10 * DAY_S, 50_000))
+        wait_until(lambda: client.get_status()["local_loss"])
+        assert client.get_quality()["periods"] == []
+        model_id = client.get_local_model(max_age_s=0).model_id
+        client.pin_model(model_id)  # so that no refit comes between a score and its batch
+        for sequence, age_days in enumerate([5, 4, 3, 0]):
+            columns = create_columns(1 + sequence, time_s := now_s - age_days * DAY_S)
+            labels, ids = (
+                np.array(columns.pop("is_fraud"), bool),
+                np.array(columns["transaction_id"]),
+            )
+            scores = np.array(client.score(columns).probabilities)
+            reports = {
+                "transaction_id": ids[labels].tolist(),
+                "reported_at": [time_s] * labels.sum(),
+            }
+            withdrawn = {"transaction_id": ids[labels][:9].tolist(), "reported_at": [now_s] * 9}
+            batches = [
+                (RowKind.TRANSACTIONS, columns),
+                (RowKind.FRAUD_REPORTS, reports),
+                (RowKind.FRAUD_REPORTS, withdrawn | {"is_retracted": [1] * 9}),
+            ]
+            for copy_index in range(2):
+                for index, (kind, rows) in list(enumerate(batches))[:: -1 if sequence % 2 else 1]:
+                    client.put_batch(f"feed-{copy_index}-{index}", sequence, rows, kind=kind)
+                if sequence == copy_index:
+                    cluster.kill([0]) if sequence else cluster.stop()
+                    cluster.start()
+                    cluster.wait_until_ready()
+            labels[np.flatnonzero(labels)[:9]] = False
+            days.append((scores, labels))
+        for alert_rate in 0.01, 0.2:
+            report = client.get_quality(alert_rate, maturity_s=DAY_S, period="day")
+            for metrics, day in zip(report["periods"][:3], days, strict=False):
+                check_metrics(metrics, *day, alert_rate)
+            check_metrics(
+                report["recent"], *map(np.concatenate, zip(*days[1:3], strict=True)), alert_rate
+            )
+            assert report["previous"] == report["periods"][0]
+        assert [(x["is_mature"], x["recall"] is None) for x in report["periods"][2:]] == [
+            (True, False),
+            (False, True),
+        ]
+        groups = report["calibration"]
+        for key in "mean_score", "fraud_rate":
+            total = sum(group[key] * group["row_count"] for group in groups)
+            assert total / 40_000 == pytest.approx(report["recent"][key])
+        with member.config.open("r+") as file:
+            text = file.read()
+            file.seek(0)
+            file.write(f"label_maturity_s = {DAY_S}\n{text}")
+        wait_until(lambda: client.get_quality()["maturity_s"] == DAY_S)
+        samples = {
+            (sample.name, *sample.labels.values()): sample.value
+            for family in text_string_to_metric_families(client.get_metrics())
+            for sample in family.samples
+        }
+        for key in "precision", "recall", "average_precision", "threshold", "mean_score":
+            assert (
+                samples[f"meshwell_quality_{key}", "recent"] == client.get_quality()["recent"][key]
+            )
+        for alert_rate in 0, 1.5, "nan", "-1", "1e999":
+            with pytest.raises(ApiError, match="alert_rate"):
+                client.get_quality(alert_rate)
+        assert send_request(member, "GET", "/v1/quality", member.tokens.score).status == 403
+        client.close()
+
+
+def test_large_labelled_feed_is_sampled_and_scored_before_it_trains(tmp_path):
+    """All rows of one merchant are frauds, which a model that had seen them would alert on."""
+    with run_cluster(tmp_path, 1) as cluster, cluster.members[0].create_client() as client:
+        columns = create_columns(0, time.time(), 1_000)
+        columns["is_fraud"], columns["merchant_id"][:200] = [1] * 200 + [0] * 800, [7] * 200
+        score = np.mean(client.score(columns).probabilities)
+        for sequence in range(30):
+            client.put_batch(
+                "feed", sequence, create_columns(sequence, time.time(), 10) if sequence else columns
+            )
+        client.put_batch("copies", 0, columns)
+        client.put_batch("resend-1", 0, create_columns(99, time.time(), 10))
+        assert np.mean(client.score(columns).probabilities) > 3 * score
+        cluster.kill([0])
+        cluster.start()
+        cluster.wait_until_ready()
+        report = client.get_quality()
+        assert (report["batch_interval"], report["maturity_s"]) == (30, 0)
+        assert (report["recent"]["row_count"], report["recent"]["fraud_count"]) == (1_000, 200)
+        assert report["recent"]["mean_score"] == pytest.approx(score, 0.04)
+
+
+def test_explanations_have_the_values_that_were_sent(tmp_path):
+    rows = generate_rows(3)
+    rows[1] |= {"merchant_id": 'Café "7", Main St', "amount": "$1,234.50"}
+    rows[2]["amount"] = None
+    columns = {name: [row[name] for row in rows] for name in rows[0]}
+    texts = [{name: "" if x is None else str(x) for name, x in row.items()} for row in rows]
+    expected_values = [
+        {x.name: "*".join(map(row.get, x.columns)) or None for x in BENCHMARK_FEATURES.fields}
+        for row in texts
+    ]
+    with run_cluster(tmp_path, 1) as cluster, cluster.members[0].create_client() as client:
+        member, path = cluster.members[0], tmp_path / "snapshot.json"
+        for body in (
+            json.dumps(rows).encode(),
+            json.dumps(columns).encode(),
+            format_csv(rows).encode(),
+        ):
+            request = "POST", "/v1/score?explain=99", member.tokens.score, body
+            result = send_request(member, *request, Content_Type="").decode_json()
+            values = [{x["field"]: x["value"] for x in row} for row in result["contributions"]]
+            assert values == expected_values
+        save_snapshot(client.get_snapshot(), BENCHMARK_FEATURES, path)
+    for batch in rows, columns:
+        values = [{x.field: x.value for x in row} for row in Scorer(path).explain(batch, 99)]
+        assert values == expected_values
