@@ -17,7 +17,7 @@ def get_public_key(key):
 
 def create_approvers(keys):
     public_keys = {f"approver-{KEYS.index(key)}": get_public_key(key) for key in keys}
-    return Approvers(public_keys, len(keys) // 2 + 1)
+    return Approvers(dict(sorted(public_keys.items())), len(keys) // 2 + 1)
 
 
 def add_signatures(update, alliance_id, keys):

@@ -4,6 +4,7 @@ import itertools
 import os
 import random
 import shutil
+from typing import get_args
 
 import msgspec
 import pytest
@@ -23,7 +24,9 @@ from meshwell.config.approval import publish_update, sign_update
 from meshwell.config.building import build_alliance, build_next_version
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation, update_card
 from meshwell.config.keys import save_private_key
+from meshwell.config.member import ChangeKind
 from meshwell.config.member_edits import update_member_file
+from meshwell.config.model_changes import plan_change
 from meshwell.config.updates import create_update, decode_update
 from tests.config.approvers import (
     KEYS,
@@ -67,11 +70,12 @@ def build_change(root, base, kind):
         "declarations": lambda: {"cards": [update_card(birch_path, declared_rate=3)]},
         "keys": lambda: {"cards": [begin_key_rotation(birch_path)]},
         "approvers": lambda: {"settings": {"approvers": create_approvers(KEYS[:2])}},
+        "label_delay": lambda: {"settings": plan_change(base, 0.0, None, 3_600.0)},
     }
     return build_next_version(base, **options[kind]())
 
 
-KINDS = "joins", "departures", "revocations", "addresses", "declarations", "keys", "approvers"
+KINDS = get_args(ChangeKind)
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -359,6 +363,7 @@ def test_alliance_without_approvers_takes_no_update(tmp_path):
         ({"a": "1" * 64, "b": "2" * 64}, 3),
         ({"a": "1" * 64, "b": "1" * 64}, 2),
         ({"a": "a" * 64, "b": "A" * 64}, 2),
+        ({"b": "1" * 64, "a": "2" * 64}, 2),
         ({"a\n": "1" * 64}, 1),
     ],
 )

@@ -4,21 +4,24 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from meshwell.config.alliance import ModelChange
 from meshwell.core import LearnerState, PauseReason
 from meshwell.features import BENCHMARK_FEATURES, FeatureSpec, Field
 from meshwell.features.column_policy import ColumnPolicy
 from meshwell.learning import CYCLE_ROUND_COUNT
 from meshwell.privacy import RowWeighting
 from meshwell.privacy.withheld_fields import list_withheld_fields, randomize_fields
-from tests.core.network import Network, SeededSource
+from tests.core.network import GENESIS_TIME_S, Network, SeededSource
 from tests.learning import lockstep
 
 WAITING_POLICY = ColumnPolicy(undecided="wait")
 
 
-def read_outputs(directory, policy, field_name, value):
+def read_outputs(directory, policy, field_name, value, changes=()):
     network = Network(directory, 3)
+    network.alliance = replace(network.alliance, changes=changes)
     mechanism = network.restart_learner(0, column_policy=policy)._gate._mechanism
     add_rows = mechanism.add_rows = Mock(wraps=mechanism.add_rows)
     network.run_rounds(30)
@@ -46,6 +49,13 @@ def test_releases_do_not_depend_on_a_local_column(tmp_path, decisions, field_nam
     policy = ColumnPolicy(decisions)
     first, second = (read_outputs(tmp_path / str(x), policy, field_name, x) for x in (1, 5))
     assert (first == second) == is_withheld
+
+
+@pytest.mark.parametrize(("offset_s", "is_withheld"), [(5.0, True), (1e3, False)])
+def test_releases_do_not_depend_on_a_retired_field(tmp_path, offset_s, is_withheld):
+    changes = (ModelChange(GENESIS_TIME_S + offset_s, retired_fields=("hour",)),)
+    outputs = [read_outputs(tmp_path / str(x), ColumnPolicy(), "hour", x, changes) for x in (1, 5)]
+    assert (outputs[0] == outputs[1]) == is_withheld
 
 
 def decide_count_column(network, slot, decision):

@@ -1,6 +1,7 @@
 """The alliance file: the public values on which all members agree."""
 
 import hashlib
+import math
 import re
 from pathlib import Path
 
@@ -55,10 +56,23 @@ class Approvers(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         check_range("number of approvers", len(self.keys), 1, MAX_APPROVER_COUNT)
         # Any two majorities share an approver, who signs one version per number.
         check_range("threshold", self.threshold, len(self.keys) // 2 + 1, len(self.keys))
+        if [*self.keys] != sorted(self.keys):  # Equal values must have one fingerprint.
+            raise create_setting_error("keys", [*self.keys], "expected the names in sorted order")
         for name, key in self.keys.items():
             check_member_id("approver", name)
             if not re.fullmatch("[0-9a-f]{64}", key) or [*self.keys.values()].count(key) > 1:
                 raise create_setting_error(name, key, "expected a distinct key of 64 hex digits")
+
+
+class ModelChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    start_time_s: float
+    label_delay_s: float | None = None
+    retired_fields: tuple[str, ...] = ()  # They keep their parameters, which get one weight.
+
+    def __post_init__(self) -> None:
+        check_range("start_time_s", self.start_time_s, 0, MAX_CALENDAR_TIME_S)
+        if self.label_delay_s is not None:
+            check_range("label_delay_s", self.label_delay_s, 1e-3, 1e8)
 
 
 class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -68,6 +82,7 @@ class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     ring_count: int = DEFAULT_RING_COUNT
     schedule: ScheduleSettings = msgspec.field(default_factory=ScheduleSettings)
     features: FeatureSpec = BENCHMARK_FEATURES
+    changes: tuple[ModelChange, ...] | msgspec.UnsetType = msgspec.UNSET  # in the order of builds
     approvers: Approvers | msgspec.UnsetType = msgspec.UNSET
     members: tuple[RosterEntry, ...]
     former_members: tuple[FormerMember, ...] = ()
@@ -82,6 +97,8 @@ class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         check_range("ring_count", self.ring_count, 2, 4)
         if not self.members:
             raise create_setting_error("members", [], "expected at least one member")
+        if not set(self.list_retired_fields()) < set(self.features.field_names[1:]):
+            raise ConfigError("retired_fields: expected names of fields, and not all of them")
         slots: set[int] = set()
         member_ids: set[str] = set()
         for holder in self.get_slot_holders():
@@ -92,6 +109,18 @@ class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
                 raise create_setting_error("id", holder.id, "listed twice")
             slots.add(holder.slot)
             member_ids.add(holder.id)
+
+    def list_changes(self, time_s: float = math.inf) -> list[ModelChange]:
+        return [change for change in self.changes or () if change.start_time_s <= time_s]
+
+    def list_retired_fields(self, time_s: float = math.inf) -> list[str]:
+        return [name for change in self.list_changes(time_s) for name in change.retired_fields]
+
+    def get_schedule(self, time_s: float = math.inf) -> ScheduleSettings:
+        """Of the label delays that have started, the last one built applies."""
+        delays_s = (change.label_delay_s for change in reversed(self.list_changes(time_s)))
+        delay_s = next(filter(None, delays_s), self.schedule.label_delay_s)
+        return msgspec.structs.replace(self.schedule, label_delay_s=delay_s)
 
     def get_slot_holders(self) -> list[RosterEntry | FormerMember]:
         return [*self.members, *self.former_members]

@@ -20,6 +20,10 @@ def describe_changes(current: Alliance | None, proposed: Alliance) -> list[str]:
         for name, value in _describe_settings(proposed).items()
         if value != current_settings.get(name)
     ]
+    for change in proposed.list_changes()[len(current.list_changes()) if current else 0 :]:
+        parts = [f"label delay {change.label_delay_s:g} s"] if change.label_delay_s else []
+        parts += [f"{name} is retired" for name in change.retired_fields]
+        lines.append(f"from {format_time(change.start_time_s)}: {', '.join(parts)}")
     current_holders = (
         {holder.id: holder for holder in current.get_slot_holders()} if current else {}
     )
@@ -45,6 +49,7 @@ def _describe_settings(alliance: Alliance) -> dict[str, object]:
             f"{len(features.field_names)} fields, {features.parameter_count} parameters, "
             f"hash {features.compute_hash()[:16]}"
         ),
+        "optional columns": ", ".join(features.optional_columns) or "none",
         "approvers": (
             f"{approvers.threshold} of {', '.join(map('='.join, approvers.keys.items()))}"
             if (approvers := alliance.approvers)

@@ -38,7 +38,14 @@ FEED_SHARE_DELAYS_S = {"live": 60, "hourly": 3 * 3_600, "nightly": 5 * DAY_S, "w
 # A day of delay costs about 0.03 gain share, so older reports rely on their later instants.
 REPORT_SHARE_DELAYS_S = FEED_SHARE_DELAYS_S | {"nightly": DAY_S, "weekly": 7 * DAY_S}
 ChangeKind = Literal[
-    "joins", "departures", "revocations", "addresses", "declarations", "keys", "approvers"
+    "joins",
+    "departures",
+    "revocations",
+    "addresses",
+    "declarations",
+    "keys",
+    "approvers",
+    "label_delay",
 ]
 
 

@@ -4,13 +4,10 @@ from collections.abc import Collection
 
 from meshwell.config.alliance import Alliance, FormerMember, RosterEntry
 from meshwell.config.card import identify_key
+from meshwell.config.model_changes import check_model_succession
 from meshwell.config.validation import ConfigError
 
 FIXED_SETTING_REASONS = {
-    "features": (
-        "the feature specification maps values to parameters, so a change would give every "
-        "learned weight and every logged row another meaning"
-    ),
     "genesis_time_s": "round numbers count from it",
     "schedule": "neighbors on different versions would run different rounds and step sizes",
     "ring_count": "neighbors on different versions would compute different overlays",
@@ -44,6 +41,7 @@ def check_succession(current: Alliance, proposed: Alliance, may_change_slots: bo
             f"version {proposed.version} is already in use with other content; "
             "build the next version with `meshwell alliance build --base`"
         )
+    check_model_succession(current, proposed)
     withdrawn_key_owners: dict[bytes, str] = {}
     proposed_holders = {holder.id: holder for holder in proposed.get_slot_holders()}
     for holder in current.get_slot_holders():

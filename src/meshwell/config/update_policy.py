@@ -10,7 +10,7 @@ from meshwell.config.succession import check_succession
 from meshwell.config.tls import get_own_entry
 from meshwell.config.validation import ConfigError
 
-ROSTER_FIELDS = "version", "approvers", "members", "former_members"
+AUTOMATIC_FIELDS = "version", "changes", "approvers", "members", "former_members"
 
 
 def find_hold_reason(config: MemberConfig, current: Alliance, signed: Alliance) -> str | None:
@@ -18,10 +18,13 @@ def find_hold_reason(config: MemberConfig, current: Alliance, signed: Alliance) 
     kinds = {kind for kind, _, _ in _list_changes(current, signed)}
     if signed.approvers != current.approvers:
         kinds.add("approvers")
-    roster_values = {name: getattr(current, name) for name in ROSTER_FIELDS}
+    if any(change.label_delay_s for change in signed.list_changes()[len(current.list_changes()) :]):
+        kinds.add("label_delay")
+    values = {name: getattr(current, name) for name in AUTOMATIC_FIELDS}
     declined: list[str] = sorted(kinds.difference(config.automatic_changes))
-    if msgspec.structs.replace(signed, **roster_values) != current:
-        declined.append("the model")
+    is_retiring = signed.list_retired_fields() != current.list_retired_fields()
+    if is_retiring or msgspec.structs.replace(signed, **values) != current:
+        declined.append("features")
     try:
         check_succession(current, signed)
         get_own_entry(config, signed)

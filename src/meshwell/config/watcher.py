@@ -61,6 +61,7 @@ class ConfigWatcher:
         self._unsaved_copies: dict[Path, Alliance] = {}
         self._switch_alliance(self.config, self._load_successor(self.config, None))
         self._check_columns(self.config)
+        self._start_features = self.alliance.features
 
     @cached_property
     def tokens(self) -> Tokens:
@@ -103,7 +104,7 @@ class ConfigWatcher:
         """Append each failure to `_errors`, and return whether the values are current."""
         try:
             config = self._load_config()
-            self._check_columns(config)  # A later version cannot change the specification.
+            self._check_columns(config)
             config = self.config = self._keep_restart_only_values(config)
             try:
                 alliance = self._load_successor(config, self.alliance)
@@ -113,6 +114,8 @@ class ConfigWatcher:
                 self._errors.append(str(error))
                 alliance = self.alliance
             self._switch_alliance(config, alliance)
+            if self.alliance.features != self._start_features:
+                self._errors.append(f"the features of version {alliance.version} need a restart")
             self.tokens = config.tokens.load_tokens()
         except (ConfigError, OSError) as error:
             self._errors.append(str(error))

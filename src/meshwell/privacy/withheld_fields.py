@@ -17,13 +17,15 @@ from meshwell.privacy.random_source import RandomSource
 WithheldFields = Sequence[tuple[int, slice]]  # each field's index and parameter indexes
 
 
-def list_withheld_fields(spec: FeatureSpec, local_columns: Collection[str]) -> WithheldFields:
-    """Return the fields, including crosses, that have one of `local_columns`."""
+def list_withheld_fields(
+    spec: FeatureSpec, local_columns: Collection[str], retired_fields: Collection[str] = ()
+) -> WithheldFields:
+    """Return `retired_fields`, and the fields, including crosses, with one of `local_columns`."""
     pairs = zip(spec.fields, pairwise(accumulate(spec.field_sizes)), strict=True)
     return [
         (field_index, slice(*limits))
         for field_index, (field, limits) in enumerate(pairs, start=1)
-        if any(name in local_columns for name in field.columns)
+        if field.name in retired_fields or any(name in local_columns for name in field.columns)
     ]
 
 

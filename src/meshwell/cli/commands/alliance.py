@@ -26,6 +26,7 @@ from meshwell.config.card_signing import load_card
 from meshwell.config.description import describe_changes
 from meshwell.config.files import PUBLIC_MODE, write_file
 from meshwell.config.keys import save_private_key
+from meshwell.config.model_changes import plan_change
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.validation import convert_document, prefix_errors
 from meshwell.features import check_cardholder_columns, load_feature_spec
@@ -34,6 +35,7 @@ from meshwell.learning.schedule import DEFAULT_LABEL_DELAY_S
 from meshwell.paths import is_present
 
 DEFAULTS = ScheduleSettings()
+TIME = click.DateTime(["%Y-%m-%dT%H:%M:%S%z", "%Y-%m-%dT%H:%M%z"])
 accept_new_key_option = click.option(
     "--accept-new-key",
     "new_key_member_ids",
@@ -87,9 +89,15 @@ def command() -> None:
     "--threshold", type=int, help="How many approvers must sign.  [default: over half of them]"
 )
 @click.option(
+    "--start",
+    metavar="TIME",
+    type=TIME,
+    help="With --base, when new --features or a new --label-delay take effect.",
+)
+@click.option(
     "--genesis",
     metavar="TIME",
-    type=click.DateTime(["%Y-%m-%dT%H:%M:%S%z", "%Y-%m-%dT%H:%M%z"]),
+    type=TIME,
     help="When training starts, such as 2030-01-31T09:00Z.  [default: the newest card's time]",
 )
 @click.option("--features", type=FILE_PATH, help="A feature specification in TOML.")
@@ -131,12 +139,13 @@ def build_file(
     new_key_member_ids: tuple[str, ...],
     approver_keys: tuple[str, ...],
     threshold: int | None,
+    start: datetime.datetime | None,
     **founding_options: Any,
 ) -> None:
     """Build an alliance file. The same cards and options give the same bytes.
 
-    With --base, list only new and changed cards; all other members are kept. The options from
-    --genesis on are fixed when the alliance is founded.
+    With --base, list only new and changed cards; all other members are kept. Of the options from
+    --genesis on, only --features and --label-delay can change, from the time of --start.
 
     \b
     Examples:
@@ -147,11 +156,20 @@ def build_file(
     cards = [load_card(path) for path in card_paths]
     current = load_verified_alliance(base) if base else None
     settings = resolve_founding_options(current, **founding_options)
+    if current is not None:
+        features, delay_s = settings.pop("features", None), founding_options["label_delay_s"]
+        features = None if features == current.features else features
+        delay_s = None if delay_s == current.get_schedule().label_delay_s else delay_s
+        old_delay = {"label_delay_s": current.schedule.label_delay_s}
+        settings["schedule"] = msgspec.structs.replace(settings["schedule"], **old_delay)
+        if bool(start) != bool(features or delay_s):
+            raise ConfigError("pass --start together with new --features or a new --label-delay")
+        settings |= plan_change(current, start.timestamp(), features, delay_s) if start else {}
     if approver_keys or threshold is not None:
         settings["approvers"] = resolve_approvers(current, approver_keys, threshold)
     if current is None:
-        if remove or revoke or new_key_member_ids:
-            raise ConfigError("--remove, --revoke and --accept-new-key require --base")
+        if remove or revoke or start or new_key_member_ids:
+            raise ConfigError("--remove, --revoke, --start and --accept-new-key require --base")
         if not cards:
             raise ConfigError("expected at least one CARD, or --base")
         alliance = build_alliance(cards, **settings)
