@@ -57,6 +57,7 @@ FILE_ARGUMENTS = [
     "restore {}",
     "restore . --config {}",
     "run --config {}",
+    "forget --card 1 --config {}",
     "unblock birch --config {}",
     "unfence --all --config {}",
 ]
@@ -85,6 +86,7 @@ INVALID_REQUESTS = {
     "backup new": "has never run",
     "ingest alliance.json --rejects new/rejects.csv": "cannot write to new/rejects.csv",
     "backtest alliance.json --report new/report.html": "cannot write to new/report.html",
+    "forget --transaction 1": "has no batches.log",
     "block elm": "'elm' is not a member",
     "block alder": "cannot block itself",
     "unblock birch": "not in blocked_members",

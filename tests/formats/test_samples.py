@@ -122,6 +122,21 @@ def test_learner_continues_from_the_data_directory(member, sample_directory, exp
     member.run("audit", "--anchor", expected["audit"]["anchor"])
 
 
+def test_forget_upgrades_the_directory_and_keeps_its_ids(member, expected):
+    output = member.run("forget", "--transaction", "t301").stdout
+    has_ids = "waiting_row_count" in expected
+    assert output.startswith(f"Erased {int(has_ids)} transactions")
+    assert member.run("forget", "--transaction", "t301").stdout.startswith("Erased 0")
+    member.start()
+    wait_until(lambda: member.get_status()["state"] == "isolated")
+    status = member.get_status()
+    assert status["transaction_count"] == expected["transaction_count"]
+    assert not (status["is_rollback_unresolved"] or status["damaged_file_count"])
+    for kind, ids in TIMED_BATCHES * has_ids:
+        assert send_timed_batch(member, "other", kind, ids).scheduled_row_count == 0
+    member.run("audit", "--anchor", expected["audit"]["anchor"])
+
+
 def test_backup_restores_after_the_loss_of_the_data_directory(member, expected):
     anchor = audit_ledger(member.directory / "../backup/logs").anchor
     shutil.rmtree(member.config.data_directory)

@@ -119,7 +119,7 @@ def test_large_labelled_feed_is_sampled_and_scored_before_it_trains(tmp_path):
         columns = create_columns(0, time.time(), 1_000)
         columns["is_fraud"], columns["merchant_id"][:200] = [1] * 200 + [0] * 800, [7] * 200
         score = np.mean(client.score(columns).probabilities)
-        for sequence in range(30):
+        for sequence in range(100):
             client.put_batch(
                 "feed", sequence, create_columns(sequence, time.time(), 10) if sequence else columns
             )
@@ -130,7 +130,7 @@ def test_large_labelled_feed_is_sampled_and_scored_before_it_trains(tmp_path):
         cluster.start()
         cluster.wait_until_ready()
         report = client.get_quality()
-        assert (report["batch_interval"], report["maturity_s"]) == (30, 0)
+        assert (report["batch_interval"], report["maturity_s"]) == (100, 0)
         assert (report["recent"]["row_count"], report["recent"]["fraud_count"]) == (1_000, 200)
         assert report["recent"]["mean_score"] == pytest.approx(score, 0.04)
 

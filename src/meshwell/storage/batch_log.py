@@ -104,6 +104,16 @@ def copy_batch_log(file_system: FileSystem, source_directory: Path, target_direc
     return LogFile(file_system, target_directory, BATCH_LOG_FORMAT).create_copy(payloads)
 
 
+def replace_batch_log(
+    file_system: FileSystem, directory: Path, state: bytes, records: Iterable[bytes]
+) -> None:
+    """Atomically replace the checkpoint, the records and the free pages, which have old records."""
+    groups = (_LENGTH.pack(len(record)) + record for record in records)
+    LogFile(file_system, directory, BATCH_LOG_FORMAT).create_copy(
+        [_CHECKPOINT_TAG + state, *groups]
+    )
+
+
 def verify_batch_log(file_system: FileSystem, directory: Path) -> None:
     """Verify every checksum, if there is a log. Read-only, and safe beside the writer."""
     if _is_paged(file_system, directory):

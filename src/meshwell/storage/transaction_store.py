@@ -5,13 +5,14 @@ written to a segment. Segments of one day are merged. Of several rows with one i
 the last among those with the largest day, whichever segments have them.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import count, groupby, islice
 from weakref import WeakSet
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
@@ -194,6 +195,26 @@ class TransactionStore:
         steps = write_rows(self._directory, merged, merge_rows(readers, self.dtype))
         self._is_merging = True
         return partial(self._run_merge_steps, steps, sources, merged)
+
+    def erase_rows(
+        self, find_erased: Callable[[Rows], Rows], id_hashes: NDArray[np.uint64] | None = None
+    ) -> None:
+        """Blocks. With `id_hashes`, only the segments that have one of those are scanned.
+
+        A faulty segment is also rewritten, because a damaged block may have such a row.
+        """
+        rows = np.frombuffer(self._new_rows, self.dtype)
+        self._new_rows = bytearray(rows[~find_erased(rows)].tobytes())
+        for old in self._segments.copy():
+            parts: Iterable[Rows] = read_rows(self._directory, old, self.dtype)
+            if id_hashes is not None:
+                search_segment(self._directory, old, rows := Search(id_hashes, self.dtype).rows)
+                parts = [rows[rows["day"] > 0]]
+            if any(find_erased(rows).any() for rows in parts) or self._is_faulty(old):
+                new = replace(old, segment_id=self._create_segment_id(), row_count=0)
+                parts = merge_rows([read_rows(self._directory, old, self.dtype)], self.dtype)
+                list(write_rows(self._directory, new, (x[~find_erased(x)] for x in parts)))
+                self._replace_segments([old], [new] if new.row_count else [])
 
     def create_checkpoint(self) -> tuple[TransactionStoreState, list[int]]:
         """Return the state, and the ids of the segments that only earlier states refer to."""

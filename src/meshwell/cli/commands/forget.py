@@ -1,0 +1,37 @@
+"""`meshwell forget`: erase cards and transactions."""
+
+import sys
+from pathlib import Path
+
+import click
+
+from meshwell.cli.options import config_option
+from meshwell.operations.forget import forget_rows
+
+
+@click.command()
+@click.option("--card", "card_ids", metavar="ID", multiple=True, help="A card_id.")
+@click.option(
+    "--transaction", "transaction_ids", metavar="ID", multiple=True, help="A transaction_id."
+)
+@config_option
+def command(card_ids: tuple[str, ...], transaction_ids: tuple[str, ...], config_path: Path) -> None:
+    """Erase the stored rows and reports of cards or transactions while the learner is stopped.
+
+    Both options can be repeated. The ID - reads one id per line from standard input, which keeps
+    them out of the shell's history. If the command is interrupted, run it again.
+    """
+    cards, transactions = (
+        [x for item in ids for x in (filter(str.strip, sys.stdin) if item == "-" else [item])]
+        for ids in (card_ids, transaction_ids)
+    )
+    if not (cards or transactions) or ("-" in card_ids and "-" in transaction_ids):
+        raise click.UsageError("pass --card or --transaction, and at most one of them as -.")
+    erasure, replaced_directories = forget_rows(config_path, transactions, cards)
+    click.echo(
+        f"Erased {erasure.found_transaction_count} transactions. "
+        + f"Found {erasure.found_card_count} of {len(set(cards))} cards. " * bool(cards)
+        + "Backups, hashes of the ids, fitted models and released sums remain."
+    )
+    for directory in replaced_directories:
+        click.echo(f"Warning: {directory} may still have these rows; delete it.", err=True)

@@ -1,0 +1,133 @@
+"""Erases cards and transactions from a stopped learner's data directory.
+
+One rename commits the erasure. Opening the directory afterwards, here or at the learner's next
+start, replaces the old checkpoint and removes the old segments.
+"""
+
+import os
+import time
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from meshwell.config import ConfigWatcher, MemberConfig
+from meshwell.core import Learner, LearnerStore, WriteQueue
+from meshwell.core.erasure import Eraser, Erasure
+from meshwell.core.records import BacklogRecord, BatchRecord, encode_log_record
+from meshwell.errors import MeshwellError
+from meshwell.features.spelling import DecimalMark
+from meshwell.features.transactions import IdRule, compute_earlier_id_hash
+from meshwell.local_features.rows import compute_keyed_hashes
+from meshwell.node.daemon import recover_learner
+from meshwell.operations.data_checks import FILE_SYSTEM, check_owner
+from meshwell.paths import is_present
+from meshwell.storage import BATCH_LOG_FORMAT, FileSystem, StorageError
+from meshwell.storage.batch_log import read_checkpoint, replace_batch_log
+from meshwell.storage.file_system import check_unlocked
+from meshwell.storage.key_segments import KeyArray
+from meshwell.storage.records import RECORD_VERSION, encode_record
+from meshwell.storage.staging import RESTORE_PREFIX, remove_orphaned_directories
+
+
+def forget_rows(
+    config_path: Path, transaction_ids: Sequence[str], card_ids: Sequence[str]
+) -> tuple[Erasure, list[Path]]:
+    """Also return the directories in which a restore has kept earlier files."""
+    watcher = ConfigWatcher(config_path)
+    config, directory = watcher.config, watcher.config.data_directory
+    earlier_hashes = [item.value for item in map(compute_earlier_id_hash, transaction_ids) if item]
+    id_hashes = np.array(_hash_ids("transaction", transaction_ids) + earlier_hashes, np.uint64)
+    card_hashes = _hash_cards(config, card_ids)
+    if not is_present(directory / BATCH_LOG_FORMAT.file_name):
+        raise MeshwellError(f"{directory} has no {BATCH_LOG_FORMAT.file_name}")
+    if os.geteuid() != (owner_id := directory.stat().st_uid):
+        raise MeshwellError(f"{directory} belongs to user {owner_id}; run this as that user")
+    check_unlocked(FILE_SYSTEM, directory)
+    check_owner(config, directory)
+    erasure = erase_stored_rows(
+        FILE_SYSTEM,
+        directory,
+        len(watcher.alliance.features.field_sizes),
+        id_hashes,
+        card_hashes,
+        lambda store: recover_learner(config_path, watcher, store, Learner),
+    )
+    remove_orphaned_directories(directory, RESTORE_PREFIX)
+    return erasure, sorted(directory.glob("replaced-*"))
+
+
+def erase_stored_rows(
+    file_system: FileSystem,
+    directory: Path,
+    field_count: int,
+    id_hashes: KeyArray,
+    card_hashes: KeyArray,
+    create_learner: Callable[[LearnerStore], Learner],
+) -> Erasure:
+    """A learner first moves any logged batches into a checkpoint. It runs no round."""
+    while not (
+        erasure := _commit_erasure(file_system, directory, field_count, id_hashes, card_hashes)
+    ):
+        with closing(LearnerStore(file_system, directory)) as store:
+            if write := create_learner(store).take_write(WriteQueue.BATCH_LOG):
+                store.execute_write(write)
+    with closing(LearnerStore(file_system, directory)) as store:
+        store.recover_state()
+        file_system.sync_directory(directory)
+    return erasure
+
+
+def _commit_erasure(
+    file_system: FileSystem,
+    directory: Path,
+    field_count: int,
+    id_hashes: KeyArray,
+    card_hashes: KeyArray,
+) -> Erasure | None:
+    """Return None unless a checkpoint of the current format has all rows."""
+
+    def raise_error(error: StorageError) -> None:
+        raise error  # An unreadable block may have a row to erase, or rows to keep.
+
+    with closing(LearnerStore(file_system, directory)) as store:
+        if (read_checkpoint(file_system, directory) or b"\0")[0] < RECORD_VERSION:
+            return None
+        _, checkpoint, log_records, segments = store.recover_state(on_read_error=raise_error)
+        records = list(log_records)
+        if checkpoint is None or any(isinstance(record, BatchRecord) for record in records):
+            return None
+        eraser = Eraser(
+            segments, field_count, checkpoint.join.store.generate_segment_ids(time.time())
+        )
+        erasure = eraser.erase_rows(checkpoint, id_hashes, card_hashes)
+        data, scheduler = encode_record(erasure.checkpoint), erasure.checkpoint.scheduler
+        for index, record in enumerate(records):
+            if isinstance(record, BacklogRecord) and scheduler.backlog:
+                records[index] = replace(record, deferred_counts=scheduler.deferred_counts)
+        replace_batch_log(file_system, directory, data, map(encode_log_record, records))
+        return erasure
+
+
+def _hash_ids(kind: str, ids: Sequence[str]) -> list[int]:
+    rule, hashes = IdRule(kind, is_required=True), []
+    for number, text in enumerate(ids, 1):
+        try:
+            hashes.append(rule.compute_code(rule.parse_value(text, DecimalMark.ASSUMED_POINT)))
+        except ValueError as error:
+            raise MeshwellError(f"{kind} id number {number}: {error}") from None
+    return hashes
+
+
+def _hash_cards(config: MemberConfig, card_ids: Sequence[str]) -> KeyArray:
+    codes = np.array(_hash_ids("card", card_ids), np.uint64)
+    if not card_ids:
+        return codes
+    if config.local_features is None:
+        raise MeshwellError(
+            "without [local_features] in the member file, no stored row can be found by its card; "
+            "pass the ids of the card's transactions"
+        )
+    return compute_keyed_hashes(codes, bytes.fromhex(config.local_features.card_key))

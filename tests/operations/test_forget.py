@@ -1,0 +1,321 @@
+"""`meshwell forget`, checked by a search of the data directory that knows no store."""
+
+import contextlib
+import itertools
+import json
+import random
+import re
+import shutil
+import struct
+import time
+from collections import Counter
+
+import msgspec
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+from meshwell.cli import root_command
+from meshwell.core import BatchRequest, Learner, LearnerStore
+from meshwell.errors import MeshwellError
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder, RowKind
+from meshwell.features.local_columns import list_local_columns
+from meshwell.local_features.rows import compute_keyed_hashes
+from meshwell.local_model.sample import compute_keys
+from meshwell.native._encoder import compute_id_hash
+from meshwell.native._storage import unpack_table
+from meshwell.operations.forget import erase_stored_rows
+from meshwell.privacy import row_buffer
+from meshwell.storage import LocalFileSystem, StorageError, transaction_store
+from meshwell.storage.batch_log import BatchLog
+from meshwell_testbed.backtest.member_model import finish_steps
+from meshwell_testbed.simulation.disk import SimulatedCrash, SimulatedDisk
+from tests.core.network import Network, SeededSource
+from tests.core.test_outages import stop_learner
+from tests.core.test_sharing import get_status
+from tests.local_features.test_learner import COLUMNS as DEVICE_COLUMNS
+from tests.local_features.test_learner import Member, create_history
+from tests.node.support import generate_rows, run_cluster
+
+KEY, COLUMNS = bytes(range(32)), list_local_columns({})
+SETTINGS = {"delay_s": 30, "card_key": KEY, "local_columns": COLUMNS}
+ENCODER, FIELD_COUNT = (
+    RowEncoder(BENCHMARK_FEATURES, local_columns=COLUMNS),
+    len(BENCHMARK_FEATURES.field_sizes),
+)
+TABLE_SIZES_PATTERN = bytes([8, 8, *[2] * FIELD_COUNT, 1])  # in a packed block of waiting rows
+
+
+def create_rows(numbers, time_s):
+    rows = generate_rows(len(numbers), numbers[0])
+    for number, row in zip(numbers, rows, strict=True):
+        del row["is_fraud"]
+        row |= {"transaction_id": f"t{number}", "card_id": f"c{number % 10}"}
+        row |= {"event_time": time_s + number / 997, "amount": 7_000 + number / 7}
+    return rows
+
+
+def encode_rows(rows, kind):
+    return finish_steps(ENCODER.encode_body(json.dumps(rows).encode(), "", kind))
+
+
+def expand_value(value):
+    """Yield each byte string and number in `value`, also those that are encoded or packed."""
+    if isinstance(value, dict | list):
+        for item in [*value, *value.values()] if isinstance(value, dict) else value:
+            yield from expand_value(item)
+    elif isinstance(value, float | int) and value > 0:
+        yield struct.pack("<d" if isinstance(value, float) else "<Q", value)
+    elif isinstance(value, bytes):
+        yield value
+        if len(value) > 6 and value[5] == 0 < value[4] and value[6] in (1, 2, 8):
+            with contextlib.suppress(ValueError):
+                yield unpack_table(value)
+        with contextlib.suppress(msgspec.DecodeError, ValueError, TypeError):
+            yield from expand_value(msgspec.msgpack.decode(value))
+
+
+def read_contents(image):
+    disk, parts = SimulatedDisk(random.Random(0), image), list(image.values())
+    checkpoint, records = BatchLog(disk, next(iter(image)).parent).recover_records()
+    for data in checkpoint, *records:
+        parts += expand_value(data[1:])
+    for data in (data for path, data in image.items() if "segment" in path.name):
+        offset = 0
+        while (offset := data.find(TABLE_SIZES_PATTERN, offset + 1)) > 0:
+            parts += expand_value(data[max(0, offset - 6) :])
+    return re.sub(rb"\0{9,}", bytes(8), b"".join(set(parts)))  # The log is mostly zeros.
+
+
+def read_image(directory):
+    return {path: path.read_bytes() for path in directory.iterdir() if path.is_file()}
+
+
+def count_traces(image, rows, key=KEY):
+    """Count by kind the `rows` of which that value is anywhere in `image`."""
+    contents, counts = read_contents(image), Counter()
+    for row, indexes in zip(rows, ENCODER.encode_rows(rows, None).indexes, strict=True):
+        id_hash, card = (
+            np.array([compute_id_hash(row[x])], np.uint64) for x in ("transaction_id", "card_id")
+        )
+        values = {
+            "id": id_hash.tobytes(),
+            "sample key": compute_keys(id_hash).tobytes(),
+            "card": compute_keyed_hashes(card, key).tobytes()[3:],
+            "features": indexes.tobytes(),
+            "time": struct.pack("<d", row["event_time"]),
+        }
+        counts.update(name for name, value in values.items() if value in contents)
+    return counts
+
+
+class History:
+    """A stopped learner with the card c3 in every store, both in segments and in its checkpoint."""
+
+    def __init__(self, directory, is_stop_clean):
+        self.network = network = Network(directory, 2, has_transactions=False)
+        self.directory, learner = directory / "0" / "data", network.restart_learner(0, **SETTINGS)
+        network.run_rounds(60)
+        now_s = network.now.wall_s
+        self.rows = create_rows(range(900), now_s) + create_rows(range(900, 960), now_s)
+        for start in range(0, len(self.rows), 60):
+            rows = encode_rows(self.rows[start:][:60], RowKind.TRANSACTIONS)
+            learner.submit_batch(BatchRequest(f"{start}", 0, None, rows, scores=b"\x64" * 60), id)
+            network.run_rounds(7)
+            if start == 480:
+                self.send_reports(["t3", "t4", "t13", "t14", "absent-1"])
+                self.send_reports(["t13", "t14"], is_retracted=True)
+                learner.request_checkpoint()
+        scored_rows = create_rows(range(2_000, 2_010), now_s + 7_200)
+        finish_steps(learner.local_features.score_rows(encode_rows(scored_rows, None), now_s))
+        self.erased_rows = [x for x in self.rows + scored_rows if x["card_id"] == "c3"]
+        self.kept_rows = [x for x in self.rows if x["card_id"] == "c4"]
+        stop_learner(network) if is_stop_clean else network.kill_learner(0)
+
+    def send_reports(self, ids, **columns):
+        rows = [
+            {"transaction_id": x, "reported_at": self.network.now.wall_s} | columns for x in ids
+        ]
+        self.network.send_rows(encode_rows(rows, RowKind.FRAUD_REPORTS), "reports")
+
+    def erase_card(self, file_system):
+        def create_learner(store):
+            settings, stored = network.create_settings(0, **SETTINGS), store.recover_state()
+            return Learner(settings, network.alliance, stored, SeededSource(99), network.now)
+
+        network, card = self.network, np.array([compute_id_hash("c3")], np.uint64)
+        hashes = np.array([compute_id_hash("absent-1")], np.uint64), compute_keyed_hashes(card, KEY)
+        return erase_stored_rows(file_system, self.directory, FIELD_COUNT, *hashes, create_learner)
+
+
+@pytest.fixture(params=[True, False], ids=["stopped", "killed"])
+def history(request, tmp_path, monkeypatch):
+    monkeypatch.setattr(transaction_store, "FLUSH_ROW_COUNT", 400)
+    monkeypatch.setattr(row_buffer, "FLUSH_ROW_COUNT", 400)
+    return History(tmp_path, request.param)
+
+
+def test_only_the_card_is_erased_and_no_resend_is_shared_twice(history):
+    network, image = history.network, read_image(history.directory)
+    counts = count_traces(image, history.erased_rows)
+    assert len(counts) == 5 and sorted(counts.values())[1] >= 96  # The log has no sample keys.
+    erasure = history.erase_card(LocalFileSystem())
+    assert (erasure.found_card_count, erasure.found_transaction_count) == (1, 97)
+    assert erasure.checkpoint.join.waiting_reports == []
+    new_image = read_image(history.directory)
+    assert count_traces(new_image, history.erased_rows) == {}
+    assert count_traces(new_image, history.kept_rows) == dict.fromkeys(counts, 96)
+    assert all(new_image[x] == image[x] for x in image if x.stem in ("ledger", "renewals"))
+
+    learner = network.start_learner(0, **SETTINGS)
+    assert sum(counts.sum(1) for counts in learner.quality.periods[86_400].values()).tolist() == [
+        960,
+        2,
+    ]
+    network.run_rounds(25)
+    history.send_reports(["t23", "t24"])
+    assert get_status(network).unmatched_report_count == 1
+    for _ in range(2):
+        rows = [x | {"event_time": network.now.wall_s} for x in history.rows]
+        assert network.send_rows(encode_rows(rows, RowKind.TRANSACTIONS)) == (0, 0, 0, 960)
+        history.send_reports(["t3", "t4"])
+        network.run_rounds(300)
+    assert max(Counter(network.shared_rows).values()) == 1
+    shared_ids = {id_hash for id_hash, label in network.shared_rows if label == 2}
+    kept_rows = [x for x in history.rows if x["card_id"] != "c3"]
+    assert shared_ids == {compute_id_hash(x["transaction_id"]) for x in kept_rows}
+    assert get_status(network).waiting_row_count == 0
+
+
+def check_erasure(disk, history):
+    assert count_traces(disk.get_durable_image(), history.erased_rows[::24]) == {}
+    assert [*count_traces(disk.get_durable_image(), history.kept_rows[::24]).values()] == [4] * 5
+
+
+def test_power_loss_at_any_write_erases_all_or_nothing(history):
+    image, outcomes = read_image(history.directory), set()
+    for crash_index in itertools.count():
+        disk, indexes = SimulatedDisk(random.Random(crash_index), image), itertools.count()
+
+        def crash_once(_, indexes=indexes, crash_index=crash_index):
+            if next(indexes) == crash_index:
+                raise SimulatedCrash
+
+        disk.on_operation = crash_once
+        with contextlib.suppress(SimulatedCrash):
+            history.erase_card(disk)
+            break
+        disk.lose_power()
+        started_disk = SimulatedDisk(random.Random(0), disk.get_durable_image())
+        LearnerStore(started_disk, history.directory).recover_state(pytest.fail)
+        counts = count_traces(
+            started_disk.read_directory(history.directory), history.erased_rows[:96:24]
+        )
+        outcomes.add(tuple(counts[name] for name in ("id", "card", "features", "time")))
+        history.erase_card(disk)
+        check_erasure(disk, history)
+    assert outcomes == {(0,) * 4, (4,) * 4}
+
+
+def test_failed_read_or_full_disk_never_erases_another_row(history):
+    image, failure_count = read_image(history.directory), 0
+    for seed in range(12):
+        disk = SimulatedDisk(random.Random(seed), image)
+        disk.read_failure_probability, disk.is_full = 0.05 * (seed > 0), seed == 0
+        try:
+            history.erase_card(disk)
+        except StorageError:
+            disk.read_failure_probability, disk.is_full, failure_count = 0, False, failure_count + 1
+            history.erase_card(disk)
+        checkpoint = history.erase_card(
+            SimulatedDisk(disk.rng, disk.get_durable_image())
+        ).checkpoint
+        buffer = checkpoint.scheduler.buffers[RowKind.TRANSACTIONS]
+        row_count = len(buffer.unpack_rows()) // row_buffer.create_row_dtype(FIELD_COUNT).itemsize
+        assert row_count + sum(x.row_count for x in buffer.segments) == 960 - 96
+        check_erasure(disk, history)
+    assert failure_count > 5
+
+
+@pytest.mark.parametrize("damage_index", range(4))
+def test_damaged_segment_loses_no_further_row_and_keeps_no_erased_one(history, damage_index):
+    disk = SimulatedDisk(random.Random(damage_index), read_image(history.directory))
+    disk.damage_file("part-*", is_truncation=damage_index % 2)
+    history.erase_card(disk)
+    check_erasure(disk, history)
+
+
+def test_trees_lose_their_probe_rows_and_are_fitted_again(tmp_path):
+    member = Member(tmp_path)
+    member.load_history(columns := create_history()[0])
+    fitted_row_count = member.model.get_status().fitted_row_count
+    stop_learner(member.network)
+    cards = np.unique(columns["card_id"])[:5]
+    hashes = compute_keyed_hashes(
+        np.array([compute_id_hash(str(x)) for x in cards], np.uint64), KEY
+    )
+    erasure = erase_stored_rows(
+        LocalFileSystem(), tmp_path / "0/data", FIELD_COUNT, hashes[:0], hashes, None
+    )
+    assert erasure.found_transaction_count == np.isin(columns["card_id"], cards).sum()
+    assert erasure.checkpoint.local_features.fit.probe_indexes == b""
+    model = member.network.start_learner(
+        0, local_columns=DEVICE_COLUMNS, card_key=KEY
+    ).local_features
+    assert model.has_trees
+    member.network.run_rounds(30)
+    assert model.get_status().fitted_row_count == fitted_row_count - erasure.found_transaction_count
+
+
+def test_stored_backlog_loses_only_the_erased_rows(tmp_path):
+    network = Network(tmp_path, 2)
+    network.restart_learner(0, delay_s=10)
+    network.run_rounds(40)
+    network.kill_learner(1)
+    network.send_rows(network.create_rows(range(1, 101), np.arange(100) * 0.3))
+    network.run_rounds(210)
+    stop_learner(network)
+    ids = np.arange(1, 51, dtype=np.uint64)
+    erase_stored_rows(LocalFileSystem(), tmp_path / "0/data", FIELD_COUNT, ids, ids[:0], None)
+    network.start_learner(0, delay_s=10)
+    network.start_learner(1)
+    network.run_rounds(400)
+    assert sorted(id_hash for id_hash, _ in network.shared_rows) == list(range(51, 101))
+    assert (get_status(network).waiting_row_count, get_status(network).skipped_row_count) == (0, 0)
+
+
+def test_command_erases_from_a_killed_learner(tmp_path):
+    def run_command(*arguments, text=None):
+        arguments = [*arguments, "--config", str(member.config)]
+        return CliRunner().invoke(root_command, arguments, text, catch_exceptions=False).output
+
+    with run_cluster(tmp_path, 1, has_late_reports=True, has_local_features=True) as cluster:
+        member, rows = cluster.members[0], create_rows(range(300), round(time.time()))
+        directory = member.data_directory
+        key = bytes.fromhex(
+            msgspec.toml.decode(member.config.read_text())["local_features"]["card_key"]
+        )
+        with member.create_client() as client:
+            client.put_batch("feed", 0, [x | {"is_fraud": x["card_id"] < "c5"} for x in rows])
+        with pytest.raises(MeshwellError, match="is locked"):
+            run_command("forget", "--card", "c3")
+        cluster.kill([0])
+        erased_rows = [x for x in rows if x["card_id"] in ("c3", "c7")]
+        assert len(count_traces(read_image(directory), erased_rows, key)) >= 4
+        with pytest.raises(MeshwellError, match="card id number 2"):
+            run_command("forget", "--card", "c3", "--card", "4.1E+15")
+        assert "pass --card or --transaction" in run_command("forget")
+        shutil.copytree(directory, directory / "replaced-1")
+        output = run_command("forget", "--card", "-", "--transaction", "t5", text="c3\r\n\nc7\nc99")
+        assert (
+            "Erased 61 transactions. Found 2 of 3 cards." in output and "replaced-1 may" in output
+        )
+        assert count_traces(read_image(directory), erased_rows, key) == {}
+        assert count_traces(read_image(directory), [rows[5]], key) == {"card": 1}
+        cluster.start()
+        cluster.wait_until_ready()
+        with member.create_client() as client:
+            assert client.get_status()["local_features"]["history_row_count"] == 239
+            assert not client.get_status()["is_rollback_unresolved"]
+            receipt = client.put_batch("feed", 1, [x | {"is_fraud": 0} for x in erased_rows])
+            assert receipt.duplicate_row_count == 60
