@@ -314,21 +314,31 @@ class ContentHistory:
 
     def __init__(self) -> None:
         self._snapshots: list[records.SnapshotServed] = []
-        self._points = np.zeros((0, 0))
-        self._max_distances = np.zeros(0)  # of any later snapshot
+        # Row i is that of `_snapshots[i]`. Old rows are dropped in bulk, to save copies.
+        self._points = self._differences = np.zeros((0, 0))
+        self._max_distances = np.zeros(2 * SNAPSHOT_HISTORY_LENGTH)  # of any later snapshot
+        self._max_offsets = np.zeros(2 * SNAPSHOT_HISTORY_LENGTH, int)  # to that snapshot
 
     def add_snapshot(self, snapshot: records.SnapshotServed) -> ContentReturn | None:
         """`snapshot` differs from the previous one. Return the longest return that it makes."""
         point = center_logits(snapshot)
-        points = self._points.reshape(-1, len(point))
-        differences = points - point
-        distances = np.sqrt(np.einsum("ij,ij->i", differences, differences))
-        max_distances, result = self._max_distances, None
+        if not self._snapshots:
+            self._points, self._differences = np.empty((2, len(self._max_offsets), len(point)))
+        elif len(self._snapshots) == len(self._points):
+            del self._snapshots[:SNAPSHOT_HISTORY_LENGTH]
+            for values in self._points, self._max_distances, self._max_offsets:
+                values[:SNAPSHOT_HISTORY_LENGTH] = values[SNAPSHOT_HISTORY_LENGTH:]
+        count = len(self._snapshots)
+        kept = slice(max(0, count - SNAPSHOT_HISTORY_LENGTH), count)
+        points, snapshots = self._points[kept], self._snapshots[kept]
+        max_distances, max_offsets = self._max_distances[kept], self._max_offsets[kept]
+        differences = np.subtract(points, point, self._differences[: len(points)])
+        distances, result = np.sqrt(np.einsum("ij,ij->i", differences, differences)), None
         is_return = distances < MAX_RETURN_RATIO * max_distances
+        is_return &= (distances == 0) | (max_distances > MIN_RETURN_DISTANCE)
         for index in sorted(np.flatnonzero(is_return), key=lambda item: -max_distances[item]):
-            old, changes = self._snapshots[index], points[index:] - points[index]
-            offset = int(np.linalg.norm(changes, axis=1).argmax())
-            logits = changes[offset] * math.sqrt(len(point))
+            old, offset = snapshots[index], max_offsets[index]
+            logits = (points[index + offset] - points[index]) * math.sqrt(len(point))
             if old.logits == snapshot.logits:
                 is_rollback = np.abs(logits).max() > MIN_EXACT_RETURN_LOGITS
             else:
@@ -336,12 +346,12 @@ class ContentHistory:
                     np.median(np.abs(logits - np.median(logits))) > MIN_MEDIAN_RETURN_LOGITS
                 )
             if is_rollback:
-                result = ContentReturn(old, self._snapshots[index + offset])
+                result = ContentReturn(old, snapshots[index + offset])
                 break
-        kept = slice(-SNAPSHOT_HISTORY_LENGTH, None)
-        self._snapshots = [*self._snapshots, snapshot][kept]
-        self._points = np.concatenate([points, [point]])[kept]
-        self._max_distances = np.append(np.maximum(max_distances, distances), 0.0)[kept]
+        indexes = np.flatnonzero(distances > max_distances)
+        max_distances[indexes], max_offsets[indexes] = distances[indexes], len(points) - indexes
+        self._snapshots.append(snapshot)
+        self._points[count], self._max_distances[count], self._max_offsets[count] = point, 0, 0
         return result
 
 

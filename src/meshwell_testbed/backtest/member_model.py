@@ -59,7 +59,7 @@ class MemberModel:
         return logits + np.nan_to_num(finish_steps(steps))
 
     def _add_local_codes(self, batch: EncodedBatch, rows: IntArray) -> PackedBatch:
-        codes = np.take(self._history.local_codes, rows, axis=1)  # type: ignore[arg-type]
+        codes = self._history.local_codes[:, rows]  # type: ignore[index]
         return replace(
             batch.pack_columns(), id_hashes=codes[0].tobytes(), local_codes=codes.tobytes()
         )
