@@ -19,3 +19,5 @@ A search of the raw files proves little, because checkpoints and waiting rows ar
 Reading the code found two copies that the list of stores lacked: the trees keep the features of 200 rows as probes, and a record after the checkpoint counts the deferred rows.
 
 The model history cannot be searched by id. Deleting the records that contain a row's parameters would make other cardholders' decisions irreproducible, so it is listed as remaining.
+
+Erasing one card of 12,000 from 693,000 rows (120 MB) took 3.1 s, with the start of Python. Omitting the erasure from any one of nine stores made the search test fail.

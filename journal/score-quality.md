@@ -40,3 +40,6 @@ So a feed without late reports now has 15 rows/s evaluated instead of 50, every 
 A feed with reports pays for every batch, because any row may turn out to be a fraud.
 
 A step of 1/16 of a logit lowered a weak model's average precision from 0.0187 to 0.0175, because ties count at the end of their step.
+
+The trees are the real cost. With 12,000 cards and about 380 trees, a batch of 50,000 recent rows took 2.9 s, against 0.2 s for rows that are too old to be evaluated. Meanwhile single scores had a
+p99 of 30 ms, against 18 to 25. Steps of 50 rows instead of 100 did not lower that (32 ms), so they stayed. 24 such batches at once would take over a minute, so while 100,000 rows are being scored, further batches are not evaluated.

@@ -2,6 +2,7 @@
 
 import json
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,7 +10,9 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from meshwell.client import ApiError, Scorer
 from meshwell.client.scorer import save_snapshot
-from meshwell.features import BENCHMARK_FEATURES, RowKind
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder, RowKind
+from meshwell.node.model_api import ModelApi
+from meshwell_testbed.backtest.member_model import finish_steps
 from tests.features.samples import format_csv
 from tests.node.support import generate_columns, generate_rows, run_cluster, send_request
 from tests.waiting import wait_until
@@ -133,6 +136,25 @@ def test_large_labelled_feed_is_sampled_and_scored_before_it_trains(tmp_path):
         assert (report["batch_interval"], report["maturity_s"]) == (100, 0)
         assert (report["recent"]["row_count"], report["recent"]["fraud_count"]) == (1_000, 200)
         assert report["recent"]["mean_score"] == pytest.approx(score, 0.04)
+
+
+def test_batches_are_not_evaluated_while_the_trees_have_too_many_rows():
+    def score_rows(batch, *_):
+        yield
+        return np.zeros(batch.row_count)
+
+    learner = SimpleNamespace(
+        wall_s=1.8e9,
+        can_score=True,
+        compute_logits=lambda indexes, use_snapshot: np.zeros(len(indexes)),
+        local_features=SimpleNamespace(has_trees=True, score_rows=score_rows),
+    )
+    encoder = RowEncoder(BENCHMARK_FEATURES)
+    api = ModelApi(learner, SimpleNamespace(pinned_id=None), encoder, None)
+    batch = encoder.encode_columns(create_columns(0, 1.8e9, 50_000))
+    jobs = [api.score_new_rows(batch.pack_columns()) for _ in range(4)]
+    next(jobs[0]), next(jobs[1])
+    assert [len(finish_steps(jobs[index])) for index in (2, 0, 3)] == [0, 50_000, 50_000]
 
 
 def test_explanations_have_the_values_that_were_sent(tmp_path):

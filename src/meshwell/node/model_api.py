@@ -32,6 +32,8 @@ from meshwell.node.scoring import ScoreRequest, encode_numbers
 from meshwell.node.served_models import ServedModels
 
 LISTED_MODEL_COUNT = 100
+# Of batches that the trees score at once. Further ones are not evaluated, so that none times out.
+MAX_SCORING_ROW_COUNT = 100_000
 
 
 class ModelApi:
@@ -45,6 +47,7 @@ class ModelApi:
         self._learner, self._models, self._encoder = learner, models, encoder
         self._spec_hash, self._convert_error = encoder.spec.compute_hash(), convert_error
         self._tasks: set[asyncio.Task[None]] = set()  # The event loop has only weak references.
+        self._scoring_row_count = 0
 
     def score_rows(self, request: Request, respond: Responder) -> Job:
         score, learner = ScoreRequest(request, self._encoder), self._learner
@@ -74,10 +77,14 @@ class ModelApi:
             return b""
         if self._models.pinned_id:
             logits = self._models.get_model("local").compute_logits(batch.indexes)
-        elif learner.can_score:
+        elif learner.can_score and self._scoring_row_count < MAX_SCORING_ROW_COUNT:
             logits = learner.compute_logits(batch.indexes, use_snapshot=False)
             if learner.local_features.has_trees:
-                terms = yield from learner.local_features.score_rows(rows, time.time(), False)
+                self._scoring_row_count += rows.row_count
+                try:
+                    terms = yield from learner.local_features.score_rows(rows, time.time(), False)
+                finally:
+                    self._scoring_row_count -= rows.row_count
                 logits += np.nan_to_num(terms)
         else:
             return b""
