@@ -111,6 +111,24 @@ def test_tls_record_can_be_split_at_every_offset(streams):
         assert receive_frames(*streams, 1, 5) == [b"frame"]
 
 
+@pytest.mark.parametrize("tail_bytes", [1, 31, 32, 40, 5_000, 16_384, 16_437, 20_000])
+def test_last_bytes_of_large_records_complete_all_frames_in_one_read(streams, counters, tail_bytes):
+    (sender, receiver), frames = streams, [bytes(range(256)) * 127, b"frame"]
+    for frame in frames:
+        sender.tls.write(LENGTH_PREFIX.pack(len(frame)) + frame)
+    data, received, start_bytes = sender.state[-2](), [], counters.received_bytes
+
+    def count_received_bytes():
+        received.extend(receiver.read_frames(40_000))
+        return counters.received_bytes - start_bytes
+
+    sender.socket.sendall(data[:-tail_bytes])
+    wait_until(lambda: count_received_bytes() == len(data) - tail_bytes)
+    sender.socket.sendall(data[-tail_bytes:])
+    wait_until(lambda: count_received_bytes() == len(data))
+    assert received == frames
+
+
 def test_failed_stream_is_reported_and_the_others_are_served(streams, counters):
     failed_socket, closed_socket = socket.socketpair()
     closed_socket.close()

@@ -14,6 +14,7 @@ import math
 import statistics
 from collections import deque
 from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
@@ -53,14 +54,15 @@ class Instant(msgspec.Struct, frozen=True, gc=False):
     wall_s: float
 
 
-class PeerClock(msgspec.Struct, gc=False):
+@dataclass(slots=True)  # The interpreter does not specialize stores to a `Struct`.
+class PeerClock:
     """What the frames of one link show of the peer's clocks."""
 
     wall_offset_s: float = 0.0  # its wall clock minus our monotonic clock
     schedule_round: int = 0  # of its newest frame
     # Per frame since our last vote: our monotonic clock in the round that read it, an estimate of
     # its schedule round during that round, and that estimate's largest error if it was queued.
-    round_samples: deque[tuple[float, float, float]] = msgspec.field(
+    round_samples: deque[tuple[float, float, float]] = field(
         default_factory=partial(deque, maxlen=MAX_SAMPLE_COUNT)
     )
     # Their moving average, minus our monotonic clock in rounds.
@@ -330,4 +332,4 @@ class RoundClock:
 
 
 def _limit_magnitude(value: float, limit: float) -> float:
-    return min(limit, max(-limit, value))
+    return value if -limit <= value <= limit else min(limit, max(-limit, value))

@@ -96,11 +96,12 @@ class Link:
             return False
         elapsed_s = (frame.schedule_round - self.frame.schedule_round) * self._round_interval_s
         step_s = frame.wall_s - self.frame.wall_s - elapsed_s
-        had_frame, self.frame = self.has_frame, frame
+        had_frame, self.frame = self.frame.sequence > 0, frame
         round_trip_ticks = self._sent_sequence + 1 - acknowledged_sequence
         if acknowledged_sequence:
             self._acknowledged_sequence = acknowledged_sequence
-            self._base_round_trip_ticks = min(self._base_round_trip_ticks, round_trip_ticks)
+            if round_trip_ticks < self._base_round_trip_ticks:
+                self._base_round_trip_ticks = round_trip_ticks
             acknowledged_round = self._sent_round + 1 - round_trip_ticks
             self.outgoing_delay_rounds = frame.schedule_round - acknowledged_round
         if self._is_transferring and acknowledged_sequence >= self._last_state_sequence:
@@ -111,7 +112,7 @@ class Link:
             max_offset_s = wall_offset_s + round_trip_ticks * self._round_interval_s
             wall_offset_s = min(max(wall_offset_s, clock.wall_offset_s), max_offset_s)
             error_rounds = round_trip_ticks / 2 + 1
-        if had_frame and min(step_s, wall_offset_s - clock.wall_offset_s) > TOLERANCE_S:
+        if had_frame and step_s > TOLERANCE_S and wall_offset_s - clock.wall_offset_s > TOLERANCE_S:
             clock.stepped_offset_s = min(wall_offset_s, clock.wall_offset_s + step_s)
         clock.wall_offset_s, clock.ballot = wall_offset_s, frame.ballot
         clock.schedule_round = frame.schedule_round

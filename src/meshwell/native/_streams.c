@@ -17,7 +17,8 @@ static int is_stream(PyObject *stream) {
 /* The static functions below return -1 or NULL after setting an exception. */
 
 static int append_bytes(PyObject *stream, int index, PyObject *data) {
-    PyObject *joined = PySequence_Concat(ITEM(stream, index), data);
+    int is_first = !PyBytes_GET_SIZE(ITEM(stream, index)) && PyBytes_CheckExact(data);
+    PyObject *joined = is_first ? Py_NewRef(data) : PySequence_Concat(ITEM(stream, index), data);
     return joined ? PyList_SetItem(stream, index, joined) : -1;
 }
 
@@ -51,15 +52,21 @@ static Py_ssize_t receive_record(PyObject *stream) {
     return result ? count : -1;
 }
 
-/* Each call of DECRYPT returns one whole record, so OpenSSL retains no plaintext. */
+/* Asks for no more bytes than are pending, which allocates less. That covers a whole record, unless
+ * OpenSSL already had its start. It then fills the request, and may retain plaintext. */
 static int decrypt_records(PyObject *stream, PyObject *incomplete_type) {
-    for (;;) {
-        OWNED(pending_count) = PyObject_GetAttrString(ITEM(stream, INCOMING), "pending");
-        int is_pending = pending_count ? PyObject_IsTrue(pending_count) : -1;
-        if (is_pending <= 0) return is_pending;
-        OWNED(record) = PyObject_CallFunction(ITEM(stream, DECRYPT), "i", RECORD_BYTES);
+    static PyObject *pending_name;
+    if (!pending_name && !(pending_name = PyUnicode_InternFromString("pending"))) return -1;
+    for (int may_have_plaintext = 0;;) {
+        OWNED(pending_count) = PyObject_GetAttr(ITEM(stream, INCOMING), pending_name);
+        Py_ssize_t count = pending_count ? PyLong_AsSsize_t(pending_count) : -1;
+        if (count < 0 || !(count || may_have_plaintext)) return count;
+        count = may_have_plaintext ? RECORD_BYTES : Py_MIN(count, RECORD_BYTES);
+        OWNED(size) = PyLong_FromSsize_t(count);
+        OWNED(record) = size ? PyObject_CallOneArg(ITEM(stream, DECRYPT), size) : NULL;
         if (!record) return PyErr_ExceptionMatches(incomplete_type) ? (PyErr_Clear(), 0) : -1;
         if (PyObject_Not(record)) return PyErr_SetString(PyExc_ConnectionResetError, "the peer closed the TLS session"), -1;
+        may_have_plaintext = count < RECORD_BYTES && PyObject_Length(record) == count;
         if (append_bytes(stream, PLAINTEXT, record) < 0) return -1;
     }
 }

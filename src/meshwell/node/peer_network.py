@@ -91,18 +91,21 @@ class PeerNetwork:
     def deliver_frames(self, now: Instant) -> None:
         learner = self._learner
         frames, errors = read_streams(self._streams, learner.max_frame_bytes, self._counters)
-        for slot in self._partial_frame_slots:
-            count = self._delayed_frame_counts[slot] + 1
-            self._delayed_frame_counts[slot] = min(count, MAX_TRANSFER_FRAMES)
-        self._partial_frame_slots.difference_update(frames)
+        if self._partial_frame_slots:
+            for slot in self._partial_frame_slots:
+                count = self._delayed_frame_counts[slot] + 1
+                self._delayed_frame_counts[slot] = min(count, MAX_TRANSFER_FRAMES)
+            self._partial_frame_slots.difference_update(frames)
         for slot, link_frames in frames.items():
             try:
                 if not link_frames:
                     self._partial_frame_slots.add(slot)
                     learner.record_partial_frame(slot)
-                for index, frame in enumerate(link_frames):
-                    if index:
+                is_extra = False
+                for frame in link_frames:
+                    if is_extra:
                         self._count_extra_frame(slot)
+                    is_extra = True
                     if frame[:1] == UPDATE_FRAME_PREFIX:
                         self._updates.receive_frame(slot, frame)
                         continue

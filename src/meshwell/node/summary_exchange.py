@@ -40,9 +40,8 @@ class SummaryExchange:
 
     def remove_summary(self, slot: int, frame: bytes) -> bytes:
         """Keep the summary of `frame`, if it has one, and return the rest."""
-        frame, summary = split_summary(frame)
-        if summary:
-            self._peer_summaries[slot] = summary
+        if len(frame) >= SUMMARY_BYTES + 2 and frame[1] & SUMMARY_FLAG:
+            frame, self._peer_summaries[slot] = split_summary(frame)
         return frame
 
 
