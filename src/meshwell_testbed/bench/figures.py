@@ -32,7 +32,8 @@ class MemberCosts(msgspec.Struct, frozen=True):
     due_steps_ms: list[int]  # Their running sum is the due time of each acknowledged batch.
     ack_latencies: bytes
     send_lags: bytes  # sorted, which compresses better
-    score_latencies: bytes  # sorted
+    score_latencies: bytes
+    score_due_steps_ms: list[int]
     step_cpu_s: list[tuple[float, ...]] = []  # as in `StepsSampled`
 
     @property
@@ -42,13 +43,12 @@ class MemberCosts(msgspec.Struct, frozen=True):
     @property
     def acknowledgements(self) -> Float64Array:
         """Rows of a due time and a latency."""
-        due_times_s = np.cumsum(self.due_steps_ms) / 1_000
-        return np.column_stack([due_times_s, _decode_durations([self.ack_latencies])])
+        return _decode_requests(self.due_steps_ms, self.ack_latencies)
 
 
 def summarize_costs(entries: Sequence[records.Entry]) -> MemberCosts:
     totals, start_s, start_time_s, ack_time_s = _sum_counters(entries), None, 0.0, 0.0
-    sent_due_times_s = [0.0]
+    sent_due_times_s, score_due_times_ms = [0.0], [0]
     restart_times_s, due_times_ms, latencies_s, lags_s, score_latencies_s = [], [0], [], [], []
     totals["starts"] = 0
     for entry in entries:
@@ -66,6 +66,7 @@ def summarize_costs(entries: Sequence[records.Entry]) -> MemberCosts:
                 totals["retries"] += entry.retry_count
             case records.ScoreReturned():
                 score_latencies_s.append(entry.time_s - entry.due_s)
+                score_due_times_ms.append(round(1_000 * entry.due_s))
                 totals["failed_scores"] += not entry.is_answered
             case records.ProcessStarted():
                 start_time_s = entry.time_s
@@ -81,7 +82,8 @@ def summarize_costs(entries: Sequence[records.Entry]) -> MemberCosts:
         np.diff(due_times_ms).tolist(),
         _encode_durations(latencies_s),
         _encode_durations(sorted(lags_s)),
-        _encode_durations(sorted(score_latencies_s)),
+        _encode_durations(score_latencies_s),
+        np.diff(score_due_times_ms).tolist(),
         [entry.cpu_s for entry in entries if isinstance(entry, records.StepsSampled)],
     )
 
@@ -113,6 +115,7 @@ def compute_figures(run: Run, members: Sequence[MemberCosts]) -> Figures:
     training = [member for member in undisturbed if not member.score_latencies] or undisturbed
     latencies_s = _decode_durations(member.ack_latencies for member in members)
     requests = np.concatenate([member.acknowledgements for member in undisturbed])
+    scores = [_decode_requests(m.score_due_steps_ms, m.score_latencies) for m in undisturbed]
     restart_times_s = [time_s for member in members for time_s in member.restart_ack_times_s]
     totals = _sum_totals(undisturbed)
     round_count = totals["round_count"] + totals["skipped_round_count"]  # Skipped is late.
@@ -131,6 +134,7 @@ def compute_figures(run: Run, members: Sequence[MemberCosts]) -> Figures:
         "restart_ack_median_s": statistics.median(restart_times_s) if restart_times_s else None,
         "restart_ack_max_s": max(restart_times_s, default=None),
         "score_p99_ms": _compute_latency_ms(_decode_durations(m.score_latencies for m in scoring)),
+        "worst_10s_score_p99_ms": max(_list_window_p99s_ms(run, np.concatenate(scores))) or None,
         "failed_score_count": totals["failed_scores"],
         **_compute_memory_figures([member.memory for member in undisturbed if member.memory]),
         "start_s": max((member.start_s for member in members if member.start_s), default=None),
@@ -144,6 +148,10 @@ def _encode_durations(durations_s: Sequence[float]) -> bytes:
 
 def _decode_durations(parts: Iterable[bytes]) -> Float64Array:
     return np.frombuffer(b"".join(parts), "<f2").astype(np.float64)
+
+
+def _decode_requests(due_steps_ms: Sequence[int], latencies: bytes) -> Float64Array:
+    return np.column_stack([np.cumsum(due_steps_ms) / 1_000, _decode_durations([latencies])])
 
 
 def _sum_totals(members: Sequence[MemberCosts]) -> Counter[str]:
@@ -186,13 +194,19 @@ def _select_survivor_latencies(
     return np.extract(is_selected, requests[:, 1])
 
 
-def _compute_window_figures(run: Run, requests: Float64Array) -> Figures:
-    """Return the 99th percentile of the worst WINDOW_S, in the whole run and after a heal."""
+def _list_window_p99s_ms(run: Run, requests: Float64Array) -> list[float]:
+    """Return the 99th percentile of the WINDOW_S from each second after genesis."""
     requests = requests[requests[:, 0].argsort()]
     end_time_s = run.get_round_time(run.settings.round_count)
     starts_s = np.arange(run.genesis_time_s, max(end_time_s - WINDOW_S, run.genesis_time_s) + 1)
     bounds = np.searchsorted(requests[:, 0], [starts_s, starts_s + WINDOW_S]).T
-    latencies_ms = np.array([_compute_latency_ms(requests[a:b, 1]) or 0.0 for a, b in bounds])
+    return [_compute_latency_ms(requests[a:b, 1]) or 0.0 for a, b in bounds]
+
+
+def _compute_window_figures(run: Run, requests: Float64Array) -> Figures:
+    """Return the worst window's percentile, in the whole run and after a heal."""
+    latencies_ms = np.array(_list_window_p99s_ms(run, requests))
+    starts_s = run.genesis_time_s + np.arange(len(latencies_ms))
     plan = run.settings.create_plan()
     heal_rounds = [f.end_round for f in select_faults(plan.faults, LinkFault) if f.end_round]
     is_after_heal = np.zeros(len(starts_s), bool)

@@ -93,6 +93,21 @@ def test_the_worst_window_after_a_heal_leaves_out_the_time_before_it():
     assert compute_run_figures(entries)["heal_ack_p99_ms"] is None
 
 
+def test_the_worst_window_of_scores_is_that_of_the_undisturbed_members():
+    def create_score_entries(slow_s):
+        due_times_s = [index / 20 for index in range(2_400)]
+        return [
+            records.ScoreReturned(due_s + (slow_s if 50 <= due_s < 50.5 else 0.002), due_s, True)
+            for due_s in due_times_s
+        ]
+
+    restarted = [records.ProcessStarted(1.0), *create_score_entries(2.0)]
+    figures = compute_run_figures(create_score_entries(0.25), restarted)
+    assert figures["score_p99_ms"] == create_approximation(2)
+    assert figures["worst_10s_score_p99_ms"] == create_approximation(250)
+    assert compute_run_figures([])["worst_10s_score_p99_ms"] is None
+
+
 def test_the_local_model_is_compared_with_the_better_of_the_other_two():
     losses = [(1.0, 1.0, 2.0), (1.0, 2.0, 0.995), (1.0, 0.5, 2.0), (1.0, 2.0, 0.5)]
     members = [
