@@ -1,7 +1,7 @@
 """Print the costs of one real learner for several sizes of the roster.
 
-It runs alone, and then applies a version with one more member. All other members have one address,
-at which a bound socket refuses connections.
+It runs alone, and then applies a signed version with one more member. All other members have one
+address, at which a bound socket refuses connections.
 """
 
 import json
@@ -16,20 +16,32 @@ import psutil
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from meshwell.config import load_alliance
+from meshwell.config.alliance import Approvers
+from meshwell.config.approval import publish_update
 from meshwell.config.building import build_next_version
 from meshwell.config.card_signing import sign_card, verify_alliance
 from meshwell.config.checked_alliance import save_applied_alliance
+from meshwell.config.updates import create_update
 from meshwell_testbed.cluster import Cluster, ClusterSettings
 
 ROUND_INTERVAL_S = 0.2
 
 
-def add_members(alliance, address, count):
+def add_members(alliance, address, count, **settings):
     template, cards = alliance.members[0].get_card(), []
     for slot in range(len(alliance.members), len(alliance.members) + count):
         card = msgspec.structs.replace(template, id=f"member-{slot:04d}", address=address)
         cards.append(sign_card(card, [Ed25519PrivateKey.generate()]))
-    return build_next_version(alliance, cards)
+    return build_next_version(alliance, cards, settings=settings)
+
+
+def publish_version(member, alliance, successor, key):
+    update = create_update([alliance], successor)
+    signature = key.sign(update.encode_message(alliance.alliance_id))
+    signatures = dict.fromkeys(alliance.approvers.keys.values(), signature)
+    path = member.config.with_name("update.json")
+    path.write_bytes(msgspec.structs.replace(update, signatures=signatures).encode_line())
+    publish_update(member.config, [path])
 
 
 def read_cpu_ms(pid):
@@ -49,7 +61,9 @@ def read_private_mb(pid):
 
 def measure_roster(cluster, member_count, address):
     client = cluster.members[0].create_client()
-    alliance = add_members(load_alliance(cluster.alliance_path), address, member_count - 1)
+    key, founded = Ed25519PrivateKey.generate(), load_alliance(cluster.alliance_path)
+    approvers = Approvers({"approver": key.public_key().public_bytes_raw().hex()}, 1)
+    alliance = add_members(founded, address, member_count - 1, approvers=approvers)
     successor, start_s = add_members(alliance, address, 1), time.process_time()
     verify_alliance(alliance)
     yield "verification of all cards, ms", 1e3 * (time.process_time() - start_s)
@@ -61,7 +75,7 @@ def measure_roster(cluster, member_count, address):
     time.sleep(25)
     yield "round, ms", (round_ms := measure_cpu_ms(pid, 50) / 50)
     yield "status, kB", len(json.dumps(client.get_status())) / 1e3
-    save_applied_alliance(successor, cluster.alliance_path)
+    publish_version(cluster.members[0], alliance, successor, key)
     yield "next version, ms", measure_cpu_ms(pid, 25) - 25 * round_ms
     assert client.get_status()["alliance_version"] == successor.version
     yield "private memory after it, MB", read_private_mb(pid)

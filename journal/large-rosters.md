@@ -19,4 +19,34 @@ A heap of redials by due time was rejected without a run. With a limit on dials 
 ## Reachability
 
 Frames had one page of 512 slots, and each page took an epoch. The quorum forgets after 11 s, so a large minority went on training.
-Frames now carry the whole bitmap, but only when it has changed, and otherwise at 64 bytes per round. Compression would save a kilobyte per round at 5,000 members, by calculation, but runs a decoder on untrusted bytes.
+Frames now carry the whole bitmap, but only when it has changed, and otherwise at 64 bytes per round. A bitmap of over 128 bytes is compressed.
+In a simulation of the flood alone, it ends after 8 rounds at 5,000 members, and costs these bytes per learner and round:
+
+| | 600 | 5,000 | 1% absent | A quarter absent |
+| --- | --- | --- | --- | --- |
+| Pages | 390 | 390 | 390 | 390 |
+| The whole bitmap when it changes | 281 | 1,484 | 1,484 | 1,484 |
+| **Compressed** | 273 | 502 | 655 | 905 |
+
+## What sent 34 kB per round
+
+A run of 5,000 real learners for 1,500 rounds, with a partition, sent 34 kB per round. The main job sent 12.6. The simulator ran 32 members with the noise
+that gives their sums the SNR of 600 or 5,000 members (seed 1). It therefore lacks the mixing error of 5,000, but losing 5% of the frames added almost no states.
+
+| kB per round | Rounds 0 to 50 | 200 to 250 | 550 to 600 | The 200 rounds after a heal |
+| --- | --- | --- | --- | --- |
+| SNR of 600 | 69 | 20.5 | 9.4 | |
+| SNR of 5,000 | 69 | 23.4 | 11.6 | 43, of which 29 are full states |
+
+So there are three causes. A young alliance closes more windows, so a shorter run has a higher mean. A higher SNR closes a fifth more. And after a heal, every member
+requested all its neighbors' states every three cycles: 37 states, or 6 MB. A heal opened only 5 links per member, so handshakes were not the storm.
+
+## A new version
+
+A signed version with one more member took 308 ms of CPU at 5,000 members, and left 10.5 MB. It now takes 221 ms and leaves 4.6 MB (one run each): unchanged cards skip the checks of succession,
+only the newest copy is decoded, and not even that if the process has just written it. About 25 ms of it, for the rings, are on the event loop.
+
+Verifying all 5,000 cards takes 2 to 3 s. `apply` does that in its own process, and a signed version verifies its changed cards on another thread. Rounds wait only for a file
+that was copied into place and has thousands of new cards. That stays, because the file may hold a revocation.
+
+The roster itself takes 9 MB more than one of 600 members, 5 MB of them for its cards. Not done: to read certificates from the file on demand, which the event loop must not do.

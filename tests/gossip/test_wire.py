@@ -108,7 +108,7 @@ def test_every_changed_byte_decodes_as_in_the_plain_twin(ballot, state):
 
 
 @pytest.mark.parametrize(
-    "changes", [{"sequence": 2**32}, {"acknowledged_sequence": -1}, {"reachability": bytes(2_049)}]
+    "changes", [{"sequence": 2**32}, {"acknowledged_sequence": -1}, {"reachability": bytes(2_050)}]
 )
 def test_field_that_does_not_fit_is_not_encoded(changes):
     with pytest.raises(ValueError, match=next(iter(changes))):

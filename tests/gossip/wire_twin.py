@@ -13,7 +13,7 @@ def decode_frame(data):
     version, flags, *numbers, bitmap_bytes, release_bytes = FRAME_HEADER.unpack_from(data)
     if version != 4 or not (abs(numbers[2]) <= 2**44 and abs(numbers[3]) <= 1e11):
         raise PeerProtocolError("invalid header")
-    if bitmap_bytes > 2_048:
+    if bitmap_bytes > 2_049:
         raise PeerProtocolError("long bitmap")
     ballot, start = NO_BALLOT, FRAME_HEADER.size + bitmap_bytes
     reachability = data[FRAME_HEADER.size : start]

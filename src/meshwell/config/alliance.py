@@ -75,7 +75,7 @@ class ModelChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
             check_range("label_delay_s", self.label_delay_s, 1e-3, 1e8)
 
 
-class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, weakref=True):
     alliance_id: str  # The same in every version.
     version: int = 1
     genesis_time_s: float  # Unix time of round 0.

@@ -7,6 +7,7 @@ It does the same with a signed version, which never replaces the installed file.
 
 import hashlib
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -18,6 +19,13 @@ from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.paths import is_present
 
 COPY_FORMAT = "meshwell-checked-alliance/1"
+# By header. Decoding 5,000 cards again would take 30 ms, and 5 MB that versions otherwise share.
+_live_copies: WeakValueDictionary[bytes, Alliance] = WeakValueDictionary()
+
+
+class _CopyIdentity(msgspec.Struct):
+    alliance_id: str
+    version: int
 
 
 def get_applied_copy_path(alliance_path: Path) -> Path:
@@ -47,7 +55,8 @@ def save_applied_alliance(alliance: Alliance, path: Path) -> None:
 
 def save_checked_copy(alliance: Alliance, path: Path) -> None:
     body = msgspec.json.encode(alliance)
-    write_file(path, _encode_header(body) + b"\n" + body, PUBLIC_MODE)
+    _live_copies[header := _encode_header(body)] = alliance
+    write_file(path, header + b"\n" + body, PUBLIC_MODE)
 
 
 def _encode_header(body: bytes) -> bytes:
@@ -86,13 +95,16 @@ def load_applied_alliance(config_path: Path, config: MemberConfig) -> Alliance:
 
 
 def _load_newest_copy(paths: list[Path], alliance_id: str) -> Alliance | None:
-    copies: dict[bytes, Alliance] = {}
+    newest_version, newest_header, newest_body = 0, b"", b""
     for path in filter(is_present, paths):
         header, _, body = read_file(path).partition(b"\n")
-        if header not in copies and header == _encode_header(body):
-            copies[header] = msgspec.json.decode(body, type=Alliance)
-    matching_copies = [copy for copy in copies.values() if copy.alliance_id == alliance_id]
-    return max(matching_copies, key=lambda copy: copy.version, default=None)
+        if header != newest_header and header == _encode_header(body):
+            identity = msgspec.json.decode(body, type=_CopyIdentity)
+            if identity.alliance_id == alliance_id and identity.version > newest_version:
+                newest_version, newest_header, newest_body = identity.version, header, body
+    if not newest_version:
+        return None
+    return _live_copies.get(newest_header) or msgspec.json.decode(newest_body, type=Alliance)
 
 
 def check_replacement(current: Alliance | None, proposed: Alliance) -> None:

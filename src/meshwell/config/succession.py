@@ -47,6 +47,8 @@ def check_succession(current: Alliance, proposed: Alliance, may_change_slots: bo
     for holder in current.get_slot_holders():
         if (successor := proposed_holders.get(holder.id)) is None:
             raise ConfigError(f"slot {holder.slot} belongs to {holder.id}, which must stay listed")
+        if successor == holder:
+            continue
         if successor.slot != holder.slot and not may_change_slots:
             raise ConfigError(
                 f"slot {holder.slot} belongs to {holder.id}; if this file joins two that had one "

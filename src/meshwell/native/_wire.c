@@ -3,7 +3,7 @@
 
 _Static_assert(PY_LITTLE_ENDIAN, "the headers are copied as they are in memory");
 
-enum { WIRE_VERSION = 4, MAX_BITMAP_BYTES = 2048 };
+enum { WIRE_VERSION = 4, MAX_REACHABILITY_BYTES = 2049 };
 enum { IS_CONTRIBUTOR = 1, IS_SELECTED = 2, NEEDS_STATE = 4, HAS_STATE = 8, HAS_BALLOT = 16 };
 static const int64_t MAX_SCHEDULE_ROUND = INT64_C(1) << 44; /* as in gossip/wire.py */
 static const double MAX_WALL_S = 1e11;
@@ -43,8 +43,8 @@ static PyObject *decode_frame(PyObject *self, PyObject *args) {
         return PyErr_Format(error_type, "frame has wire version %d, expected %d", header.version, WIRE_VERSION);
     if (!(fabs(header.wall_s) <= MAX_WALL_S)) return PyErr_Format(error_type, "frame has a wall_s outside -1e11 to 1e11");
     if (!check_schedule_round(error_type, header.schedule_round)) return NULL;
-    if (header.reachability_bytes > MAX_BITMAP_BYTES)
-        return PyErr_Format(error_type, "frame has reachability_bytes=%d, expected at most 2048", header.reachability_bytes);
+    if (header.reachability_bytes > MAX_REACHABILITY_BYTES)
+        return PyErr_Format(error_type, "frame has reachability_bytes=%d, expected at most 2049", header.reachability_bytes);
     offset += header.reachability_bytes;
     OWNED(ballot_and_end) = NULL;
     if (header.flags & HAS_BALLOT) {
@@ -74,7 +74,7 @@ static PyObject *encode_frame(PyObject *self, PyObject *args) {
                           &release_bytes, &state, &state_bytes, &decoded_ballot, &ballot, &ballot_bytes))
         return NULL;
     REQUIRE(sequence == (uint32_t)sequence && acknowledged_sequence == (uint32_t)acknowledged_sequence);
-    REQUIRE(reachability_bytes <= MAX_BITMAP_BYTES && release_bytes <= INT32_MAX);
+    REQUIRE(reachability_bytes <= MAX_REACHABILITY_BYTES && release_bytes <= INT32_MAX);
     int flags = IS_CONTRIBUTOR * is_contributor | IS_SELECTED * is_selected | NEEDS_STATE * needs_state |
                 HAS_STATE * (state != NULL) | HAS_BALLOT * (ballot_bytes > 0);
     FrameHeader header = {WIRE_VERSION, flags, sequence, acknowledged_sequence, schedule_round, wall_s, reachability_bytes, release_bytes};
