@@ -1,13 +1,11 @@
 """What the batch log says about each producer: its position and its recent content."""
 
-import math
 import struct
 from functools import reduce
 
-import numpy as np
-
 from meshwell.core.records import BatchRecord, ProducerEntry
 from meshwell.features.batch import IMPORTER_PRODUCER_ID, LabelCode
+from meshwell.native._rows import find_time_range
 from meshwell.privacy import SharingCounts
 
 DIGEST_BYTES = 8
@@ -36,9 +34,8 @@ def _find_streamed_period(record: BatchRecord) -> Period | None:
     is_streamed = record.producer_id != IMPORTER_PRODUCER_ID and any(record.id_hashes)
     if not is_streamed or record.labels[0] >= LabelCode.FRAUD_REPORT:
         return None
-    times_s = np.frombuffer(record.transaction_times or record.share_times)
-    first_s, last_s = float(times_s[times_s.argmin()]), float(times_s[times_s.argmax()])
-    return ANY_PERIOD if math.isnan(first_s) else (first_s, last_s)
+    first_s, last_s, has_nan = find_time_range(record.transaction_times or record.share_times)
+    return ANY_PERIOD if has_nan else (first_s, last_s)
 
 
 class ProducerTable:

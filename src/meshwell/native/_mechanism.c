@@ -24,6 +24,7 @@ VECTORIZED static int are_rows_valid(const uint16_t *indexes, const uint8_t *lab
 
 typedef struct {
     double *sums, *group_sums;
+    int64_t *row_counts;
     const float *weights, *allocations, *gains, *log_exposures;
     const double *cuts;
     const uint8_t *is_grouped;
@@ -69,6 +70,7 @@ VECTORIZED static void read_field(const Mechanism *m, Block *restrict b, Py_ssiz
         for (int row = 0; row < b->size; row++) {
             __builtin_prefetch(m->sums + CHANNEL_COUNT * indexes[row]);
             __builtin_prefetch(m->gains + indexes[row]);
+            __builtin_prefetch(m->row_counts + indexes[row]);
         }
 }
 
@@ -119,6 +121,7 @@ VECTORIZED static void add_field(const Mechanism *m, const Block *b, Py_ssize_t 
     for (int row = 0; row < b->size; row++)
         for (int channel = 0; channel < CHANNEL_COUNT; channel++)
             m->sums[CHANNEL_COUNT * indexes[row] + channel] += terms[channel][row];
+    for (int row = 0; field && row < b->size; row++) m->row_counts[indexes[row]]++;
     if (has_group(m, m->offsets[field]))
         add_to_groups(m, b, indexes);
 }
@@ -126,19 +129,20 @@ VECTORIZED static void add_field(const Mechanism *m, const Block *b, Py_ssize_t 
 static PyObject *add_rows(PyObject *self, PyObject *args) {
     BUFFER(sums); BUFFER(group_sums); BUFFER(weights); BUFFER(allocations); BUFFER(gains); BUFFER(is_grouped);
     BUFFER(indexes); BUFFER(labels); BUFFER(offsets); BUFFER(groups); BUFFER(log_exposures); BUFFER(cuts);
+    BUFFER(row_counts);
     double group_share, count_gain, report_gain, probability_clip, transaction_side_norm, half_cut_log_exposure;
-    if (!PyArg_ParseTuple(args, "w*w*y*y*y*y*y*y*y*y*dddddy*y*d", &sums, &group_sums, &weights, &allocations, &gains,
-                          &is_grouped, &indexes, &labels, &offsets, &groups, &group_share, &count_gain, &report_gain,
+    if (!PyArg_ParseTuple(args, "w*w*w*y*y*y*y*y*y*y*y*dddddy*y*d", &sums, &group_sums, &row_counts, &weights, &allocations,
+                          &gains, &is_grouped, &indexes, &labels, &offsets, &groups, &group_share, &count_gain, &report_gain,
                           &probability_clip, &transaction_side_norm, &log_exposures, &cuts, &half_cut_log_exposure))
         return NULL;
     Py_ssize_t count = COUNT(weights, float), field_count = COUNT(offsets, int64_t) - 1;
     REQUIRE(field_count > 0 && ((int64_t *)offsets.buf)[0] == 0 && ((int64_t *)offsets.buf)[field_count] == count - 1);
     REQUIRE(COUNT(sums, double) == CHANNEL_COUNT * count && allocations.len == weights.len && gains.len == weights.len);
     REQUIRE(log_exposures.len == weights.len && COUNT(cuts, double) == CODE_COUNT);
-    REQUIRE(is_grouped.len == count && COUNT(groups, int16_t) == count);
+    REQUIRE(is_grouped.len == count && COUNT(groups, int16_t) == count && COUNT(row_counts, int64_t) == count);
     REQUIRE(COUNT(indexes, uint16_t) == labels.len * field_count);
     REQUIRE(are_rows_valid(indexes.buf, labels.buf, labels.len, offsets.buf, field_count));
-    Mechanism m = {sums.buf, group_sums.buf, weights.buf, allocations.buf, gains.buf, log_exposures.buf, cuts.buf,
+    Mechanism m = {sums.buf, group_sums.buf, row_counts.buf, weights.buf, allocations.buf, gains.buf, log_exposures.buf, cuts.buf,
                    is_grouped.buf, groups.buf, offsets.buf, count, field_count, COUNT(group_sums, double), group_share,
                    count_gain, report_gain, probability_clip, transaction_side_norm, half_cut_log_exposure};
     for (Py_ssize_t start = 0; start < labels.len; start += BLOCK_SIZE) {

@@ -4,6 +4,7 @@ from numpy.typing import NDArray
 def add_rows(
     sums: NDArray[np.float64],
     group_sums: NDArray[np.float64],
+    row_counts: NDArray[np.int64],  # of each parameter but the intercepts
     weights: NDArray[np.float32],
     allocations: NDArray[np.float32],
     curvature_gains: NDArray[np.float32],

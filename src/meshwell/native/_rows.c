@@ -41,6 +41,19 @@ static PyObject *classify_rows(PyObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *find_time_range(PyObject *self, PyObject *args) {
+    BUFFER(times);
+    if (!PyArg_ParseTuple(args, "y*", &times)) return NULL;
+    REQUIRE(times.len % sizeof(double) == 0);
+    double earliest = INFINITY, latest = -INFINITY;
+    int has_nan = 0;
+    for (const double *time = times.buf, *end = time + COUNT(times, double); time < end; time++) {
+        earliest = *time < earliest ? *time : earliest, latest = *time > latest ? *time : latest;
+        has_nan |= isnan(*time);
+    }
+    return Py_BuildValue("ddO", earliest, latest, has_nan ? Py_True : Py_False);
+}
+
 static PyObject *count_outcomes(PyObject *self, PyObject *args) {
     BUFFER(groups); BUFFER(times);
     if (!PyArg_ParseTuple(args, "y*y*", &groups, &times)) return NULL;
@@ -105,4 +118,4 @@ static PyObject *are_rows_sorted(PyObject *self, PyObject *args) {
 }
 
 DEFINE_MODULE(_rows, METHOD(mask_times), METHOD(classify_rows), METHOD(count_outcomes), METHOD(apply_rules),
-              METHOD(are_rows_sorted))
+              METHOD(are_rows_sorted), METHOD(find_time_range))

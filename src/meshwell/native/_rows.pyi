@@ -11,6 +11,9 @@ def mask_times(
 def classify_rows(labels: bytes, times: bytes, limit: float, /) -> bytes:
     """Return `3 * label`, plus 0 for a time after `limit`, 1 for another time, and 2 for NaN."""
 
+def find_time_range(times: bytes, /) -> tuple[float, float, bool]:
+    """Return the earliest and the latest time that is not NaN, and whether any is NaN."""
+
 def count_outcomes(groups: bytes, times: bytes, /) -> tuple[tuple[int, ...], float]:
     """Return the row count of each `RowOutcome`, and the earliest late time, or infinity."""
 

@@ -43,9 +43,9 @@ def mark_labels(labels: bytes, offsets_s: Float64Array, id_hashes: NDArray[np.ui
 
 def unmark_rows(rows: RowArray, min_label: int, foreign_until_s: float) -> RowArray:
     """Restore the labels, and remove the rows whose first instant is up to `foreign_until_s`."""
-    counts = (rows["label"] - min_label) // MARK_STEP
-    if not counts.any():
+    if rows["label"].max(initial=0) < min_label + MARK_STEP:
         return rows
+    counts = (rows["label"] - min_label) // MARK_STEP
     offsets_s = compute_offsets_s(counts - 1.0 + compute_phases(rows["id"]))
     is_kept = (counts == 0) | (rows["time"] - offsets_s > foreign_until_s + MAX_ROUNDING_ERROR_S)
     rows = rows.compress(is_kept)

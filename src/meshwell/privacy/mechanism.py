@@ -119,6 +119,7 @@ class WindowMechanism:
         _mechanism.add_rows(
             self._sums,
             self._group_sums,
+            self._row_counts,
             weighting.weights,
             weighting.allocations,
             weighting.curvature_gains,
@@ -139,8 +140,6 @@ class WindowMechanism:
             self._age_sums += (
                 AGE_GAIN * np.bincount(labels, minlength=7)[report_ages.QUICK_REPORT :]
             )
-        self._row_counts += np.bincount(indexes.ravel(), minlength=len(self._row_counts))
-        self._row_counts[0] = 0
 
     def count_open_entries(self) -> int:
         """Loaded windows that an earlier process has closed do not count."""

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from functools import cache
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -21,6 +22,7 @@ RoundNumber = Annotated[int, msgspec.Meta(ge=0)]
 UnixTime = Annotated[float, msgspec.Meta(ge=-1e21, le=1e21)]
 
 _VERSION_PREFIX = bytes([RECORD_VERSION])
+_encode, _get_decoder = msgspec.msgpack.Encoder().encode, cache(msgspec.msgpack.Decoder)
 
 
 class RecordError(MeshwellError):
@@ -30,9 +32,9 @@ class RecordError(MeshwellError):
 def encode_record(record: msgspec.Struct, decode: Callable[[bytes], object] | None = None) -> bytes:
     """Raises StorageError if the result fails `decode`, or by default the bounds of its type."""
     try:
-        data = _VERSION_PREFIX + msgspec.msgpack.encode(record)
+        data = _VERSION_PREFIX + _encode(record)
         if decode is None:
-            msgspec.msgpack.decode(memoryview(data)[1:], type=type(record))
+            _get_decoder(type(record)).decode(memoryview(data)[1:])
         else:
             decode(data)
     except (msgspec.DecodeError, OverflowError, RecordError) as error:
