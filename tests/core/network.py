@@ -157,11 +157,14 @@ class Network:
         return self.start_learner(slot, **settings)
 
     def execute_writes(self, slot):
-        for queue in (*WriteQueue, WriteQueue.BATCH_LOG):  # A search can release a batch.
+        queues = [*WriteQueue, WriteQueue.BATCH_LOG, WriteQueue.LOOKUPS]
+        for queue in queues:
             while (slot, queue) not in self.stalled_queues and (
                 write := self.learners[slot].take_write(queue)
             ):
                 self.learners[slot].complete_write(write, self._execute_write(slot, write))
+                if write.is_search:  # It can release a batch, whose write can start a lookup.
+                    queues += WriteQueue.BATCH_LOG, WriteQueue.LOOKUPS
 
     def _execute_write(self, slot, write):
         if (slot, write.queue) in self.failing_queues:

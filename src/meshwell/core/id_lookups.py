@@ -1,9 +1,12 @@
 """Completes the records of a group commit with what the disk holds about their ids.
 
-It runs on the writing thread, just before the write, so that a replay reads no segment.
+It runs before the write, so that a replay reads no segment. A lookup that may be slow runs on its
+own queue, as a `BulkLookup`, so that the batches of other producers do not wait for it.
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,7 +17,44 @@ from meshwell.core.records import BatchRecord
 from meshwell.core.report_join import ReportJoin, find_superseding_rows, get_day
 from meshwell.privacy.id_memory import MAX_DAY, IdMemory
 from meshwell.privacy.id_retention import SHORT_RETENTION_S
+from meshwell.storage import StorageError
 from meshwell.storage.transaction_segments import Rows
+
+MAX_QUICK_SEARCH_COUNT = 32  # ids of a batch that are found in a segment, or searched in the store
+
+
+class BulkLookup:
+    """The lookup for one group commit, beside other commits.
+
+    Until that commit, all lookups share `read_values`, and no segment may be deleted.
+    """
+
+    def __init__(
+        self,
+        ids: IdMemory,
+        join: ReportJoin,
+        read_values: Callable[[bytes], bytes],
+        batches: Sequence[BatchProgress],
+    ) -> None:
+        self.read_values, self.is_started, self.is_complete = read_values, False, False
+        self.other_id_hashes: list[bytes] = []  # of the commits since the lookup was created
+        self._look_up_ids = partial(look_up_ids, ids, join, read_values, None, batches)
+        self._batches, self._has_failed = batches, True
+
+    def run_lookup(self) -> Callable[[], None]:
+        with suppress(StorageError):
+            self._look_up_ids()
+            self._has_failed = False
+        return partial(setattr, self, "is_complete", True)
+
+    def update_results(self) -> None:
+        """Call just before the write. Another commit changes only the results for its own ids."""
+        own_ids, other_ids = (
+            np.frombuffer(b"".join(parts), np.uint64)
+            for parts in ([x.record.id_hashes for x in self._batches], self.other_id_hashes)
+        )
+        if self._has_failed or np.isin(other_ids[other_ids != 0], own_ids).any():
+            self._look_up_ids()
 
 
 def look_up_ids(
@@ -25,7 +65,7 @@ def look_up_ids(
     batches: Sequence[BatchProgress],
 ) -> None:
     """An id that an earlier release stored under another hash is logged with that hash."""
-    transaction_batches = []
+    transaction_batches, is_store_needed = [], False
     for batch in batches:
         record = batch.record
         if select_hashes and batch.rows.earlier_id_hashes:
@@ -35,9 +75,13 @@ def look_up_ids(
             )
             batch.rows = replace(batch.rows, id_hashes=record.id_hashes)
         record.stored_id_values = read_values(record.id_hashes)
+        if values := record.stored_id_values:
+            found_count = np.count_nonzero(np.frombuffer(values, np.uint32, len(record.labels)))
+            batch.is_lookup_slow = bool(found_count > MAX_QUICK_SEARCH_COUNT)
         if record.labels and record.labels[0] < FRAUD_REPORT:
             transaction_batches.append(batch)
-    if any(join.is_lookup_needed(batch.rows) for batch in transaction_batches):
+            is_store_needed = is_store_needed or join.is_lookup_needed(batch.rows)
+    if is_store_needed:
         _find_repeated_rows(ids, join, transaction_batches)
 
 
@@ -61,8 +105,11 @@ def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[Batch
         is_stored = np.repeat([join.is_stored(batch.rows) for batch in batches], sizes)
         for is_source in is_stored, is_stored & ~rows["is_labelled"]:
             _copy_earlier_rows(rows, is_source & (id_hashes != 0), first_rows)
-    for batch, found_rows in zip(batches, np.split(first_rows, np.cumsum(sizes[:-1])), strict=True):
-        indexes = np.flatnonzero(found_rows["day"])
+    is_searched, end = is_known | is_old, 0
+    for batch, size in zip(batches, sizes, strict=True):
+        part = slice(end, end := end + size)
+        batch.is_lookup_slow |= bool(is_searched[part].sum() > MAX_QUICK_SEARCH_COUNT)
+        indexes = np.flatnonzero((found_rows := first_rows[part])["day"])
         batch.record.repeated_rows = indexes.astype("<u4").tobytes(), found_rows[indexes].tobytes()
 
 
