@@ -21,7 +21,7 @@ from meshwell_testbed.workload import StandardWorkload
 
 WORKLOAD = StandardWorkload(3)
 SCORE_INTERVAL_S, BATCH_INTERVAL_S, RETRY_INTERVAL_S = 0.01, 0.2, 0.2
-DAY_S = 86_400
+DAY_S, TIMEOUT_S = 86_400, 120
 
 
 def generate_body(batch_index, row_count, time_s, kind):
@@ -46,7 +46,7 @@ def put_until_accepted(client, producer_id, sequence, body, kind):
 
 def send_bulk_load(member, prefix, bodies, producer_count, kind):
     def send_share(index):
-        with member.create_client() as client:
+        with member.create_client(TIMEOUT_S) as client:
             for sequence, body in enumerate(bodies[index::producer_count]):
                 put_until_accepted(client, f"{prefix}-{index}", sequence, body, kind)
 
@@ -56,7 +56,7 @@ def send_bulk_load(member, prefix, bodies, producer_count, kind):
 
 def measure_latencies_ms(member, producer_id, kind, stop):
     """Send small batches as `producer_id`, or without one single-row scores."""
-    client, latencies_ms = member.create_client(), []
+    client, latencies_ms = member.create_client(TIMEOUT_S), []
     columns = WORKLOAD.generate_batch(0, 0.0, 1, np.random.default_rng(0))
     del columns["true_probability"], columns["is_fraud"]
     row, start_s = encode_body(columns), time.time()

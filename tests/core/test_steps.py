@@ -26,7 +26,7 @@ def apply_batch(network, rows, step_row_count):
 
     sequence = learner.get_producer("p").next_sequence
     time_call(learner.submit_batch, BatchRequest("p", sequence, None, rows), results.append)
-    for queue in 2 * list(WriteQueue):
+    for queue in 3 * list(WriteQueue):
         if write := time_call(learner.take_write, queue):
             network.stores[0].execute_write(write)
             while not time_call(learner.complete_write, write, None, step_row_count):

@@ -24,37 +24,32 @@ MAX_QUICK_SEARCH_COUNT = 32  # ids of a batch that are found in a segment, or se
 
 
 class BulkLookup:
-    """The lookup for one group commit, beside other commits.
+    """One lookup for several batches, which are then committed in order, between other commits.
 
-    Until that commit, all lookups share `read_values`, and no segment may be deleted.
+    Until the last, all lookups share `read_values`, and no segment may be deleted.
     """
 
     def __init__(
-        self,
-        ids: IdMemory,
-        join: ReportJoin,
-        read_values: Callable[[bytes], bytes],
-        batches: Sequence[BatchProgress],
+        self, ids: IdMemory, join: ReportJoin, read_values: Callable[[bytes], bytes]
     ) -> None:
         self.read_values, self.is_started, self.is_complete = read_values, False, False
-        self.other_id_hashes: list[bytes] = []  # of the commits since the lookup was created
-        self._look_up_ids = partial(look_up_ids, ids, join, read_values, None, batches)
-        self._batches, self._has_failed = batches, True
+        self.other_id_hashes: list[bytes] = []  # of the other commits since the lookup
+        self._look_up_ids = partial(look_up_ids, ids, join, read_values, None)
+        self._has_results = False
 
-    def run_lookup(self) -> Callable[[], None]:
+    def run_lookup(self, batches: Sequence[BatchProgress]) -> Callable[[], None]:
         with suppress(StorageError):
-            self._look_up_ids()
-            self._has_failed = False
+            self._look_up_ids(batches)
+            self._has_results = True
         return partial(setattr, self, "is_complete", True)
 
-    def update_results(self) -> None:
-        """Call just before the write. Another commit changes only the results for its own ids."""
-        own_ids, other_ids = (
-            np.frombuffer(b"".join(parts), np.uint64)
-            for parts in ([x.record.id_hashes for x in self._batches], self.other_id_hashes)
-        )
-        if self._has_failed or np.isin(other_ids[other_ids != 0], own_ids).any():
-            self._look_up_ids()
+    def update_results(self, batches: Sequence[BatchProgress]) -> None:
+        """Call before each write, with the unwritten `batches`. A commit affects only its ids."""
+        other_ids = np.frombuffer(b"".join(self.other_id_hashes), np.uint64)
+        own_ids = np.frombuffer(b"".join(batch.record.id_hashes for batch in batches), np.uint64)
+        if not self._has_results or np.isin(own_ids, other_ids[other_ids != 0]).any():
+            self._look_up_ids(batches)
+        self.other_id_hashes, self._has_results = [], True
 
 
 def look_up_ids(
@@ -75,10 +70,10 @@ def look_up_ids(
             )
             batch.rows = replace(batch.rows, id_hashes=record.id_hashes)
         record.stored_id_values = read_values(record.id_hashes)
-        if values := record.stored_id_values:
-            found_count = np.count_nonzero(np.frombuffer(values, np.uint32, len(record.labels)))
-            batch.is_lookup_slow = bool(found_count > MAX_QUICK_SEARCH_COUNT)
         if record.labels and record.labels[0] < FRAUD_REPORT:
+            if values := record.stored_id_values:
+                found_count = np.count_nonzero(np.frombuffer(values, np.uint32, len(record.labels)))
+                batch.is_lookup_slow = bool(found_count > MAX_QUICK_SEARCH_COUNT)
             transaction_batches.append(batch)
             is_store_needed = is_store_needed or join.is_lookup_needed(batch.rows)
     if is_store_needed:
