@@ -81,8 +81,6 @@ def measure_latencies_ms(member, producer_id, kind, stop):
 @click.option("--age-days", default=0.0, help="Of the large batches' rows.")
 def main(producer_count, batch_count, row_count, kind, age_days):
     settings = ClusterSettings((1_500.0,) * 3, has_late_reports=kind != "labelled")
-    time_s = time.time() - age_days * DAY_S
-    bodies = [generate_body(index, row_count, time_s, kind) for index in range(batch_count)]
     print("| Large batches | Rows/s | Score: p50, p99, max, ms | Small batch: p50, p99, max, ms |")
     print("| --- | --- | --- | --- |")
     context = multiprocessing.get_context("spawn")
@@ -94,7 +92,8 @@ def main(producer_count, batch_count, row_count, kind, age_days):
     ):
         cluster.start()
         cluster.wait_until_ready()
-        member = cluster.members[0]
+        member, time_s = cluster.members[0], time.time() - age_days * DAY_S
+        bodies = [generate_body(index, row_count, time_s, kind) for index in range(batch_count)]
         for phase in "new", "resend":
             stop = manager.Event()
             results = [

@@ -13,7 +13,7 @@ from time import monotonic
 from typing import cast
 
 import httptools
-from msgspec import Struct
+from msgspec import Struct, field
 
 from meshwell.features import MAX_BODY_BYTES
 from meshwell.native._http import split_head
@@ -35,6 +35,7 @@ from meshwell.node.http_parsing import (
 
 MAX_DISCARDED_BODY_BYTES = 1 << 20
 MAX_PIPELINED_REQUESTS = 32
+MIN_PAUSING_READ_BYTES = 1 << 16
 HEAD_TIMEOUT_S = 10.0
 BODY_TIMEOUT_S = 60.0
 WRITE_TIMEOUT_S = 30.0
@@ -53,6 +54,7 @@ class ConnectionHooks(Struct):
     add_connection: Callable[["HttpConnection"], None]
     remove_connection: Callable[["HttpConnection"], None]
     body_budgets: defaultdict[str | None, BodyBudget]  # By scope.
+    paused_uploads: dict["HttpConnection", float] = field(default_factory=dict)  # with their starts
 
 
 class HttpConnection(asyncio.Protocol):
@@ -139,6 +141,19 @@ class HttpConnection(asyncio.Protocol):
         except HttpError as error:
             self._refuse_and_close(error.response)
         self._start_next_request()
+        if self._incoming is not None and len(data) >= MIN_PAUSING_READ_BYTES:
+            self._set_reading_paused(True)
+            if not self._hooks.paused_uploads:
+                asyncio.get_running_loop().call_soon(self._resume_oldest_upload)
+            self._hooks.paused_uploads[self] = self._incoming.start_time_s
+
+    def _resume_oldest_upload(self) -> None:
+        """One iteration of the event loop would otherwise read megabytes from each connection."""
+        uploads = self._hooks.paused_uploads
+        del uploads[oldest := min(uploads, key=uploads.__getitem__)]
+        if uploads:
+            asyncio.get_running_loop().call_soon(self._resume_oldest_upload)
+        oldest._start_next_request()
 
     def _read_head(self, data: bytes, offset: int) -> tuple[Exchange | None, int]:
         """Return the request, if its head is complete, and the offset in `data` after the head."""
