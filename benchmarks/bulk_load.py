@@ -64,13 +64,14 @@ def measure_latencies_ms(member, producer_id, kind, stop):
         due_s = start_s + sequence * (BATCH_INTERVAL_S if producer_id else SCORE_INTERVAL_S)
         time.sleep(max(0, due_s - time.time()))
         if stop.is_set():
-            return latencies_ms
+            break
         if producer_id:
             body = generate_body(int(1_000 * due_s), 300, due_s, kind)
             put_until_accepted(client, producer_id, sequence, body, kind)
         else:
             client.score(row)
         latencies_ms.append(1_000 * (time.time() - due_s))
+    return latencies_ms
 
 
 @click.command(context_settings={"show_default": True})
