@@ -1,11 +1,13 @@
 """The native bit packing, against a plain twin."""
 
+import math
 import random
 import struct
 from contextlib import suppress
 
 import pytest
 
+from meshwell.native._encoder import compute_id_hash
 from meshwell.native._storage import pack_table, unpack_table
 
 
@@ -54,3 +56,21 @@ def test_malformed_table_is_refused_or_has_a_bounded_size():
 def test_invalid_column_sizes_are_refused(table, sizes):
     with pytest.raises(ValueError, match="requires"):
         pack_table(table, sizes)
+
+
+def test_counted_ids_and_milliseconds_are_short_and_any_exception_is_restored():
+    for seed in range(200):
+        rng, row_count = random.Random(seed), 300
+        first_id, first_ms = rng.getrandbits(rng.randint(1, 62)), rng.randint(10**10, 10**14)
+        rows = [
+            [compute_id_hash(str(first_id + 3 * index)), (first_ms + index) / 1_000]
+            for index in range(row_count)
+        ]
+        table = b"".join(struct.pack("<Qd", *row) for row in rows)
+        assert len(packed := pack_table(table, b"\x08\x08")) < 3 * row_count
+        assert unpack_table(packed) == table
+        time_s = (row := rng.choice(rows))[1]
+        row[0] = rng.choice([0, 1, rng.getrandbits(64)])
+        row[1] = rng.choice([math.nextafter(time_s, 0), -time_s, -0.0, math.nan, math.inf, 1e300])
+        table = b"".join(struct.pack("<Qd", *row) for row in rows)
+        assert unpack_table(pack_table(table, b"\x08\x08")) == table

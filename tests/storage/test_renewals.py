@@ -1,6 +1,7 @@
 """The ledger keeps few of its renewals, and never forgets the newest."""
 
 import random
+from collections import Counter
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -136,3 +137,17 @@ def test_lost_renewals_are_corruption(tmp_path, mature_ledger, damage):
     with pytest.raises(CorruptionError, match=r"renewals\.log"):
         Ledger(FILE_SYSTEM, tmp_path)
     assert "renewals.log" in audit_ledger(tmp_path).violations[0]
+
+
+def test_learners_that_start_together_replace_their_renewals_at_different_records():
+    counts = Counter()
+    for member_index in range(40):
+        disk, operations = SimulatedDisk(random.Random(0)), []
+        with closing(LearnerStore(disk, DIRECTORY)) as learner_store:
+            disk.on_operation = operations.append
+            for index, record in enumerate(create_renewals(220, epsilon_cap=4.0 + member_index)):
+                learner_store.execute_write(Write(WriteQueue.LEDGER, [record]))
+                counts[index] += "rename" in operations
+                operations.clear()
+    assert counts.total() > 4 * 40
+    assert sorted(counts.values())[-2] <= 20  # All create the file at the same record.

@@ -6,6 +6,10 @@ def pack_table(table: bytes | bytearray | memoryview, column_sizes: bytes, /) ->
     The result is `row count u32 | column count u16 | column_sizes`, then for each column a bit
     width of at least 1, the smallest value, and each row's difference from it, least significant
     bit first and padded to a byte. A table without rows has no bytes.
+
+    A column of 8 bytes is stored as other integers if that restores it exactly and they are near
+    each other. 16 is added to its size if they are the inputs of `mix_bits`, as for the hashes of
+    ids that count up, and 32 if they are the milliseconds of float64 times.
     """
 
 def unpack_table(packed: bytes, /) -> bytes:

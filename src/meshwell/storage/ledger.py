@@ -109,7 +109,9 @@ class Ledger:
         if not self._has_renewals_log:
             self._renewals.open()
             self._has_renewals_log = True
-        if self._stored_renewal_count > _MAX_OBSOLETE_COUNT and not self.renewal_count:
+        # With the hash, learners that start together on one disk replace the file at other times.
+        max_count = _MAX_OBSOLETE_COUNT + self._next_link[-1] // 4
+        if self._stored_renewal_count > max_count and not self.renewal_count:
             self._renewals.replace([payload])
             self._stored_renewal_count = 0
         else:
