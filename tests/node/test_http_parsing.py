@@ -64,6 +64,7 @@ class Server:
                 lambda _: None,
                 lambda _: None,
                 defaultdict(lambda: self.budget),
+                lambda *_: None,
             )
         )
         transport = SimpleNamespace(

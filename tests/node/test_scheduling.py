@@ -56,6 +56,7 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
         evaluation_interval=1,
         wall_s=0.0,
         local_features=SimpleNamespace(is_used=False),
+        check_room=lambda *_: None,
         submit_batch=lambda *_: events.append("batch"),
     )
     writer = SimpleNamespace(start_batch_write=lambda _: None)

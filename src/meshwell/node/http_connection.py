@@ -13,7 +13,7 @@ from time import monotonic
 from typing import cast
 
 import httptools
-from msgspec import Struct, field
+from msgspec import Struct
 
 from meshwell.features import MAX_BODY_BYTES
 from meshwell.native._http import split_head
@@ -54,7 +54,7 @@ class ConnectionHooks(Struct):
     add_connection: Callable[["HttpConnection"], None]
     remove_connection: Callable[["HttpConnection"], None]
     body_budgets: defaultdict[str | None, BodyBudget]  # By scope.
-    paused_uploads: dict["HttpConnection", float] = field(default_factory=dict)  # with their starts
+    pause_upload: Callable[["HttpConnection", float], None]  # With the request's start time.
 
 
 class HttpConnection(asyncio.Protocol):
@@ -86,6 +86,9 @@ class HttpConnection(asyncio.Protocol):
 
     def abort(self) -> None:
         self._transport.abort()
+
+    def resume_upload(self) -> None:
+        self.set_reading_paused(bool(self._queue))
 
     # asyncio callbacks
 
@@ -142,18 +145,7 @@ class HttpConnection(asyncio.Protocol):
             self._refuse_and_close(error.response)
         self._start_next_request()
         if self._incoming is not None and len(data) >= MIN_PAUSING_READ_BYTES:
-            self._set_reading_paused(True)
-            if not self._hooks.paused_uploads:
-                asyncio.get_running_loop().call_soon(self._resume_oldest_upload)
-            self._hooks.paused_uploads[self] = self._incoming.start_time_s
-
-    def _resume_oldest_upload(self) -> None:
-        """One iteration of the event loop would otherwise read megabytes from each connection."""
-        uploads = self._hooks.paused_uploads
-        del uploads[oldest := min(uploads, key=uploads.__getitem__)]
-        if uploads:
-            asyncio.get_running_loop().call_soon(self._resume_oldest_upload)
-        oldest._start_next_request()
+            self._hooks.pause_upload(self, self._incoming.start_time_s)
 
     def _read_head(self, data: bytes, offset: int) -> tuple[Exchange | None, int]:
         """Return the request, if its head is complete, and the offset in `data` after the head."""
@@ -220,7 +212,7 @@ class HttpConnection(asyncio.Protocol):
         if queue and self._active is None and not self._is_writing_paused:
             exchange = self._active = queue.popleft()
         if queue or self._is_reading_paused:
-            self._set_reading_paused(bool(queue))
+            self.set_reading_paused(bool(queue))
         if exchange is None:
             return
         if exchange.refusal is not None:
@@ -255,7 +247,7 @@ class HttpConnection(asyncio.Protocol):
         self._discard_requests()
         self._read_deadline_s = monotonic() + LINGER_TIMEOUT_S
         if is_input_pending:
-            self._set_reading_paused(False)
+            self.set_reading_paused(False)
             if self._transport.can_write_eof():
                 self._transport.write_eof()
         else:
@@ -269,7 +261,7 @@ class HttpConnection(asyncio.Protocol):
         self._incoming = self._chunk_decoder = None
         self._is_parsing, self._is_closed = False, True
 
-    def _set_reading_paused(self, is_paused: bool) -> None:
+    def set_reading_paused(self, is_paused: bool) -> None:
         if is_paused != self._is_reading_paused and not self._transport.is_closing():
             self._is_reading_paused = is_paused
             (self._transport.pause_reading if is_paused else self._transport.resume_reading)()

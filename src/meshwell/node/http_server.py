@@ -30,7 +30,9 @@ class HttpServer:
             self._add_connection,
             self._connections.discard,
             defaultdict(BodyBudget),
+            self._pause_upload,
         )
+        self._paused_uploads: dict[HttpConnection, float] = {}  # With their start times.
         self._handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # Oldest first.
 
     async def accept_connections(
@@ -76,6 +78,20 @@ class HttpServer:
             pass
         finally:
             del self._handshakes[connection]
+
+    def _pause_upload(self, connection: HttpConnection, start_time_s: float) -> None:
+        """One iteration of the event loop would otherwise read megabytes from each connection."""
+        connection.set_reading_paused(True)
+        if not self._paused_uploads:
+            asyncio.get_running_loop().call_soon(self._resume_oldest_upload)
+        self._paused_uploads[connection] = start_time_s
+
+    def _resume_oldest_upload(self) -> None:
+        uploads = self._paused_uploads
+        del uploads[oldest := min(uploads, key=uploads.__getitem__)]
+        if uploads:
+            asyncio.get_running_loop().call_soon(self._resume_oldest_upload)
+        oldest.resume_upload()
 
     def _add_connection(self, connection: HttpConnection) -> None:
         """At the limit, evict a connection, so that clients without a token lock nobody out."""
