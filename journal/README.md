@@ -5,7 +5,7 @@ Each file records a problem, the options that were tried with their numbers, and
 
 | Subject | Decisions |
 | --- | --- |
-| Where it began | [The starting design](starting-design.md), [the baseline](baseline.md), [what the gain share compares](evaluation.md) |
+| Where it began | [The starting design](starting-design.md), [the baseline](baseline.md), [what the gain share compares](evaluation.md), [the backtest](backtest-peers.md) |
 | The update rule | [Its form](update-rule.md), [the filter](information-filter.md), [priors](field-priors.md), [windows](campaign-windows.md), [alarms](group-alarms.md), [which terms matter](constant-ablation.md), [where the gain share goes](retained-sums.md), [the floor](floor-limits.md) |
 | Late reports | [Stale labels](stale-labels.md), [quick reports](quick-reports.md), [pulses](report-pulses.md), [the join with transactions](report-join.md), [the default settings over 90 days](production-settings.md) |
 | Agreement | [Certified versions](certified-versions.md), [information of a state](state-information.md), [the served model](served-model.md), [a minority pauses](minority-pause.md), [after a heal](learning-after-heals.md) |
@@ -15,7 +15,7 @@ Each file records a problem, the options that were tried with their numbers, and
 | The local model | [Its purpose](local-model.md), [refits](local-refit.md), [replay](local-replay.md), [card history](card-history.md) |
 | Storage | [Logs](log-format.md), [ids](id-store.md), [parity](id-parity.md), [migrations](migrations.md), [bytes written](disk-writes.md), [erasure](erasure.md) |
 | The network | [The overlay's collapse](overlay-collapse.md), [large rosters](large-rosters.md), [outbound-only members](outbound-only.md), [roster and TLS](roster-and-pinned-tls.md), [transport](peer-transport.md), [round clock](round-clock-and-links.md), [clock ballots](clock-ballots.md), [slow links](link-latency.md), [handshake storms](handshake-storm.md) |
-| Input | [Encoding](feature-encoding.md), [one rule per column](strict-encoder.md), [files](importer.md), [counting a row once](file-ingest.md), [declared codes](default-collisions.md) |
+| Input | [Encoding](feature-encoding.md), [one rule per column](strict-encoder.md), [files](importer.md), [counting a row once](file-ingest.md), [their speed](file-speed.md), [declared codes](default-collisions.md) |
 | Serving | [Model ids and replicas](model-history.md), [OpenAPI, ONNX, secrets and hosting](serving-interfaces.md), [quality on matured labels](score-quality.md), [the client](client.md), [alerts](alerts.md) |
 | Speed | [Where the time goes](time-profile.md), [CPU per round](cpu-per-round.md), [the cycle's kernels](cycle-kernels.md), [requests](request-path.md), [links](link-cpu.md), [overload](overload-priority.md), [tail latency](tail-latency.md) |
 | Testing | [The simulator](simulator.md), [real processes](test-bed.md), [the checker](strict-checker.md), [workloads](workload-generator.md), [sanitizers and fuzzing](sanitizers.md) |

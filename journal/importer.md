@@ -89,3 +89,5 @@ interface) were about as large as the checks that were added. The rest is docume
 largest candidates are the cursor and history for files without ids (about 350 lines) and titles,
 totals and delimiters in CSV bodies. Both stay: without the first, a rolling export without ids would
 silently train the local model twice, and the second was documented in 0.2.0.
+
+[Later work on speed](file-speed.md) replaced the dictionaries of cells.

@@ -14,7 +14,8 @@ class ProgressPrinter:
             self._stage, self._start_s, self._printed_level = stage, time.monotonic(), -1
         is_terminal = sys.stderr.isatty()
         level = int(share * (100 if is_terminal else 10))
-        if level <= self._printed_level:
+        # In a log, an unusable file then leaves only the line of its error.
+        if level <= self._printed_level or not (level or is_terminal):
             return
         self._printed_level, elapsed_s = level, time.monotonic() - self._start_s
         line = f"{stage}: {share:.0%}"
