@@ -164,7 +164,7 @@ class Network:
             ):
                 self.learners[slot].complete_write(write, self._execute_write(slot, write))
                 if write.is_search:  # It can release a batch, whose write can start a lookup.
-                    queues += WriteQueue.BATCH_LOG, WriteQueue.LOOKUPS
+                    queues += WriteQueue
 
     def _execute_write(self, slot, write):
         if (slot, write.queue) in self.failing_queues:
