@@ -1,7 +1,7 @@
 # Certified versions
 
-**Not in the product yet.** `experiments/certified-versions/certified-versions.patch` replaces the merge, with its tests and its manual, whose `algorithm.md` has the design and the invariants.
-It loses some cases that the merge keeps, and [What is left](#what-is-left) lists them.
+**Rejected.** `experiments/certified-versions/certified-versions.patch` replaces the merge, with its tests and its manual, whose `algorithm.md` has the design and the invariants.
+[Why the merge won](#why-the-merge-won) has the last comparison.
 
 Members still average noised sums. Every three cycles, a drawn member proposes its state, a drawn committee signs it if it is near their own, and all serve the highest certified version.
 [first-version.md](first-version.md) covers the upgrade, and [roster-certificates.md](roster-certificates.md) roster changes. The patch adds signed votes on the time to [small-ballots.md](small-ballots.md).
@@ -13,7 +13,34 @@ sole survivor looks like a liar. One or two random fault runs in 1,000 break P5,
 
 A hash-chained log needs bit-exact arithmetic, and blocks that are slower than a flood. Push-sum orders no states. Both were rejected without a run.
 
-## Against the merge
+## Why the merge won
+
+A redesign must keep the old promises and win on fresh seeds. Certified versions win on slow links and against colluders, and lose on the main job and on random faults.
+
+| Fresh seeds | Merge | Certified |
+| --- | --- | --- |
+| 600 real learners on four hosts, seeds 70; 71; 72: gain share | 0.936; 0.959; 0.941 | **0.926; 0.955; 0.934** |
+| Their CPU ms per round | 4.38; 4.37; 4.26 | **4.52; 4.76; 4.30** |
+| Their kB per round | 12.8; 13.0; 13.1 | 11.0; 11.4; 11.6 |
+| Their final disagreement | 0.038; 0.029; 0.024 | 0.007; 0.009; 0.013 |
+| Their peak disagreement | 0.32; 0.23; 0.10 | 0.07; 0.25; 0.08 |
+| Failed random fault seeds: 100 from 42000000, and 105 from 42100000 with `--attacker` | 0 | **2** |
+| 24 simulated members, 600 rounds, seeds 4201; 4202 | 0.770; 0.715 | 0.774; **0.663** |
+| With links of 400 ms | 0.42; 0.36 | 0.72; 0.65 |
+| With three `false-lead` attackers | 0.756; 0.698 | **0.732; 0.691** |
+| Their peak disagreement | 0.29; 0.28 | 0; 0 |
+
+The hosts had disk stalls of up to 58 s, after which the merge broke P5 on seed 70 with a disagreement of 0.161.
+
+- **A certificate takes time.** The snapshot is about 15 rounds older, which costs 0.007 where 0.005 is allowed. Shorter epochs cost more signatures.
+- **Signatures take 0.2 ms per round,** however fast the rest becomes. libsodium verified one in 104 us, and OpenSSL in 203.
+- **A total order discards one side.** Seed 42200047, of 60 more, has flapping halves that each had a quorum in turn. Two snapshots went back by 0.12 when the higher version arrived. The merge passes that seed.
+  Fetching at once while the own version is old passes it too, but only narrows the window.
+
+Of the two other seeds, 42000039 is fixed below. In 42000060 all disks went back, and by the trace nobody held the lost version, so the checker seems to be wrong.
+The patch has had no passing CI run. The last one failed in five modules, two of which were fixed afterwards, and the samples of format 5 need `make samples`.
+
+## Earlier comparisons
 
 Gain share of the worst 1%. The simulator's figures are from `experiments/muted-links/run_cases.py`, and the others from `meshwell bench` on loaded hosts. Each is one run,
 and runs vary by about 0.015. The design changed meanwhile, and * marks a build with epochs of four cycles. Seeds 601 to 606 were also used for tuning.
@@ -77,8 +104,29 @@ Seed 8600889 still fails, by the update rule: a backlog with late labels raises 
 | A member with 15 kB/s never caught up | Each whole version took longer than an epoch | Compressed differences: a proposal has a third of the bytes, and the first one a hundredth. |
 | Signatures took 7% of the CPU time | Everybody verified 37 per epoch | The first 21 ranks sign first: 19 per epoch at 600 members. That paid for epochs of three cycles instead of four. |
 | A proposer could add up small changes of any weight, or set the weights' scale to 0 | Tolerances applied to each epoch alone, and to unscaled weights | Only closed windows may change, the calibration does not follow small differences, and distances are of served logits. |
+| Two of twelve could forge any content after a general outage, and a tenth that trained alone lost its model | No certificate tells the two cases apart | A version without a provably honest signer must be plausible against the last one with such a signer. The limits are those that the merge applied to one neighbor, times `sqrt(1 + cycles / 8)`. The merge let two neighbors pass any possible state. |
+| Seed 600060 with `--attacker`: two of four certified an intercept of 8 | A liar can give its only neighbor any sums, and the lowest slot wins a tie | That certificate must be plausible too, and nobody signs an impossible rate. The intercept stays at -5.81. Requiring three signers let it reach -1.25 by a reduced committee, and stopped a fast pair beside two members with 2 s links. |
+| A backup could take any epoch in which it was drawn | Signers did not check whose turn it was | They wait for that turn, so a dishonest member proposes a quarter as often. |
+| An idle alliance's snapshots alternated between two models | Small differences of the calibration are not followed, so each proposer had its own intercept: -1.92462 and -1.92476 in a simulated pair | A proposal without rows keeps its parent's intercept and calibration if they are near. The real run was not repeated. |
+| Seed 42000039: a disagreement of 0.25 for one round | A backup's version was served on arrival | The round from which it is served depends on the proposer's rank. |
 
 The check of closed windows first refused half of the honest proposals. Codes were rounded to even, so adding an odd change moved a tie by one code more.
+
+## CPU time
+
+Microseconds per learner and round, from 50 and then 65 real learners beside as many with the merge. Each is one run on a loaded host, with timers that add about 2 us per call.
+
+| Stage | Before | After | Change |
+| --- | --- | --- | --- |
+| Storing a version | 70 | 22 | The log's difference is not compressed, and is not applied again after its write. |
+| Receiving a proposal | 63 | 32 | It is hashed once, and relayed without a second compression. |
+| Following, serving and copying the state | 117 | 59 | Only changed codes are added, and the snapshot needs no whole state. |
+| Ballots and the draw | 63 | 26 | One AES call replaces a hash per member, and a finished ballot is not examined again. |
+| Gossip | 87 | 66 | Equal messages are decoded once. |
+| Signatures | 176 | 229 | None. A smaller committee needs fewer. |
+| Whole learner, over the merge's | 1.09 | 0.98 | |
+
+The second alliance also sent fewer bytes than the first, so a part of that gain may be from closing fewer windows.
 
 ## What was rejected
 
@@ -87,6 +135,10 @@ The check of closed windows first refused half of the honest proposals. Codes we
 - **Serving a version as soon as it is certified.** Members then differ by one version for a few rounds, by up to 0.25 on slow links.
 - **Idleness as the failure of expected rows.** A new process expects none, so a restarted idle majority still erased a minority's model.
 - **Wrong guesses for the cold-start split:** the discarded cycles in flight, and a constant age share. Both were real, and small.
+
+- **Epochs of one cycle in a young alliance.** At 48 members and 300 rounds on seed 901, epochs of 3, 2 and 1 cycles gave 0.729, 0.728 and 0.743, and the merge 0.746. That gain lasts for an alliance's first minutes.
+  Most fault tests run in those minutes, so they would no longer test the epochs that members use.
+- **A tolerance per weight.** Honest states differ by up to 2 deviations in single weights, so it would be no tighter than the one on their norm.
 
 These were not run:
 
@@ -102,40 +154,25 @@ These were not run:
 | The previous version | Its proposer can try the low bits, and a joiner would need the whole chain. |
 | Unlimited committees | A forger tries 2^39 epochs. Refusing future ones would freeze the model after all clocks go back. |
 
+## Tests whose limits came from the merge
+
+- **The attack comparison ran for 60 rounds,** and required that the target's weight falls. It fell by 4.67 because two of eight members could replace it in a merge. With false sums alone,
+  it falls by 0 in both designs, also with epochs of one cycle. The patch runs it for 75 rounds. `targeted` proposes as low a weight as signers accept, which gave -0.74 in one draw.
+- **A pair that upgrades first and gets rows at another fraud rate** had to leave the majority's model within a fifth of its progress. The merge met that by discarding the pair's rows. When the same rows wait in
+  a partition, it moves by 0.45 and 0.41. They now wait in an upgrade too. The limit holds until the first version, and throughout for rows at the majority's rate. Other rows must move the model toward themselves.
+- **A scorer's test waited for 100 distinct scores** from weights of about 0.001, which are now multiples of 2^-11. It waits for 20.
+
 ## What is left
 
-**Cases that the merge keeps.** Each of the first four is an expected failure in the patch.
-
-| Regression | What would fix it |
-| --- | --- |
-| After an outage of most members, over a tenth of them can forge any content: two of under 20. So can such a group after it was away from an idle majority, and after a roster change at a member without a recent version. The merge believes one neighbor while it recovers, but only a plausible state. | Keep the merge's plausibility check for a certificate below a third, and bound its distance by the time away. |
-| A tenth or fewer that trained alone lose their model when all others return at once. | No certificate tells them from liars. The same bounded check would let both through. |
-| Rows that waited during an upgrade enter last, and move the inherited model. | Weight a backlog by its age. |
-| A new alliance serves its first rare weights after about 80 rounds instead of 60. | Epochs of one cycle while it is young. That also addresses the 0.05 to 0.08 that young alliances lose above. |
-| The main job is 0.006 behind, where 0.005 is allowed, and takes 17% more CPU time. | Epochs of two cycles recover an estimated 0.001, and serving after one flood as much. Each version is hashed three times and encoded twice. |
-| Neighbors throttle a few busy members whose backlog far exceeds their declarations, and a proposer from the far side has less of it. | Take the limits' scale from the version, or prefer proposals with a lower inflation. |
-
-An idle majority does yield to a side that trained on rows, and so does one that has just returned from a stop. The merge's tests require that. After a partition of over six minutes,
-a majority with any rows wins, however many more the minority had.
-
-**Other violations of P5.** The merge was not run on these.
-
-- Seeds 600060 and 600095 with `--attacker` have one forger of sums among four members. In the first, it also declares 10,000 times its rate. It and its only neighbor in a split certify an intercept of 8, because half of a committee suffices with the lowest slot.
-  In the second, the gain share falls from 0.35 to 0.13. No version may leave a plausible range, and a tie should need more than two signers.
-- A tester's fault run on real processes saw snapshots alternate between two models at rising heights, 23 times, by 0.001. It is not traced. Proposers that round one slow value differently are an untested guess.
+- The snapshot is older than the merge's. Epochs of two cycles would recover an estimated 0.001 of the main job, for half as much CPU time again.
+- One proposer can move one weight by 1.5 deviations when its window closes. The merge's median removed one member's state entirely, but not that of two neighbors.
+- A ballot that takes longer than usual is served on arrival, so members can differ by one version for a few rounds.
+- Neighbors throttle a few busy members whose backlog far exceeds their declarations, and a proposer from the far side has less of it.
+- An idle majority yields to a side that trained on rows, and so does one that has just returned from a stop. After a partition of over six minutes, a majority with any rows wins, however many more the minority had.
 - Members without a model that certify before they meet a holder erase its model. Joiners cannot verify signers that are at most a tenth of the new roster.
-- After a pause, rows resume up to 21 rounds later.
+- Seed 600095 with `--attacker` loses gain share in both designs: from 0.35 to 0.19, and with the merge from 0.33 to 0.11.
 
-**Tests.** The final patch has had no complete test run.
+**Not measured:** 10,000 random seeds; attacks at 600 members, and most named ones at 64.
 
-- `test_inverted_labels_at_one_of_three_members_cost_only_its_rows` fails: 0.413, where 0.425 is required. Inverted labels raise the intercept as much with the merge, which has 0.39 against 0.38 at the fault's end.
-- `test_member_with_a_latency_of_five_rounds_follows_the_model` now allows a lag of 10 rounds instead of a spread of 0.02, which one instant missed.
-- `targeted` with two of eight members shifts its weight by 0.01, against 4.67 with the merge, so that attacker may be vacuous there. Six of 64 do shift it by 0.8.
-- The test of a young alliance's heal is ten cases that pass, instead of one expected failure. Nobody else has checked that change.
-- A test of small ballots asserts that two liars move a young schedule back by replayed votes. It should be an expected failure.
-- `absences.py`, the rule for sibling versions, `has_only_versions`, `record_catch_up` and the signed votes have had no second reader. The samples of format 5 have no version.
-
-**Not measured:** 10,000 random seeds; attacks at 600 members, and most named ones at 64; overload with the present epochs.
-
-**A tester's untested leads:** the upgrade's wait of 6 hours ends before the changelog's 12; two founders with three new members, or undecided columns, during an upgrade; a key rotation while stopped;
+**A tester's untested leads:** two founders with three new members, or undecided columns, during an upgrade; a key rotation while stopped;
 `snapshot verify` counts lost keys, and does not cover `round`; members with different rosters certify two chains; silent partitions and slow links on real processes; a replica's file from another alliance.

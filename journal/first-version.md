@@ -1,6 +1,6 @@
 # The first version after an upgrade
 
-**Not in the product yet.** This is part of the patch of [certified versions](certified-versions.md).
+**Not in the product.** This is part of the patch of [certified versions](certified-versions.md).
 
 ## The problem
 
@@ -38,5 +38,4 @@ and those accept no inherited state. Older alliances follow a sole holder, as th
 
 **Open.** If the members without a model certify an empty version before they meet a holder, the holder adopts it.
 
-**Open.** The rows that waited enter after the newest state, and count as recent. In three tests whose early members had other rows than the majority, they move the model
-by over a fifth of what it had learned. The merge discarded those rows. Weighting a backlog by its age would keep both, and needs the backlog's age in the noised sums.
+The rows that waited enter after the newest state, and move it if they differ. The merge discarded those rows.

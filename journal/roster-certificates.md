@@ -1,6 +1,6 @@
 # Certificates across roster changes, and the draw seed
 
-**Not in the product yet.** This is part of the patch of [certified versions](certified-versions.md).
+**Not in the product.** This is part of the patch of [certified versions](certified-versions.md).
 
 ## New members that outnumber the signers
 
