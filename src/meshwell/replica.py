@@ -38,6 +38,7 @@ from meshwell.node.scoring import SCORE_QUERY_NAMES, ScoreRequest, convert_error
 from meshwell.paths import is_present
 
 POLL_INTERVAL_S, REQUEST_TIMEOUT_S = 1.0, 5.0
+FEATURES_INTERVAL_S = 10.0  # Their hash omits the optional columns, which a version can change.
 
 
 class Replica:
@@ -50,6 +51,7 @@ class Replica:
         self._unused_keys, self._log = unused_keys, EventLog("replica")
         self._state: tuple[ExportedModel, float] | None = None  # with that Unix time
         self._saved_id, self._error = "", "the learner has not answered yet"
+        self._features_time_s = -FEATURES_INTERVAL_S  # monotonic
         try:
             if is_present(path):
                 self._state = load_model(path, unused_keys), path.stat().st_mtime
@@ -130,8 +132,11 @@ class Replica:
         if self._state and not snapshot.round:  # a pin at a learner that has no round
             snapshot = msgspec.structs.replace(snapshot, round=self._state[0].round)
         encoder = self._state and self._state[0].encoder
-        if not encoder or encoder.spec.compute_hash() != snapshot.feature_spec_hash:
-            encoder = RowEncoder(self._client.get_features(), unused_keys=self._unused_keys)
+        is_due = time.monotonic() >= self._features_time_s + FEATURES_INTERVAL_S
+        if not encoder or is_due or encoder.spec.compute_hash() != snapshot.feature_spec_hash:
+            spec, self._features_time_s = self._client.get_features(), time.monotonic()
+            if not encoder or encoder.spec != spec:
+                encoder, self._saved_id = RowEncoder(spec, unused_keys=self._unused_keys), ""
         model = ExportedModel(
             snapshot.round, snapshot.parameters, encoder, snapshot.omits_local_features
         )

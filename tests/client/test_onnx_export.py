@@ -40,6 +40,17 @@ SPECS = {
         ),
         version=2,
     ),
+    "refined": FeatureSpec(
+        "label",
+        (
+            Field(("closed",), codes=("chip", 81)),
+            Field(("open",), 5),
+            Field(("closed", "open"), 77),
+            Field(("closed",), 4, codes=(("online", 90), "yes"), refinement=1),
+            Field(("open",), 5, codes=("match", ("M", 7), 10**17), refinement=1),
+        ),
+        version=2,
+    ),
 }
 CATEGORIES = [
     *(None, "", "unknown", "N/A", "none", "true", "No", " Chip ", "online", "Acme  Inc."),

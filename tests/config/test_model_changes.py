@@ -1,5 +1,8 @@
 """Which changes of the model a later version can make, and when they apply."""
 
+import json
+
+import numpy as np
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
@@ -7,10 +10,19 @@ from msgspec.structs import replace
 from meshwell.cli import root_command
 from meshwell.config import ConfigError, load_alliance, save_alliance
 from meshwell.config.alliance import ModelChange
-from meshwell.config.application import install_alliance
+from meshwell.config.application import check_proposal, install_alliance
 from meshwell.config.building import build_alliance
 from meshwell.config.succession import check_succession
-from meshwell.features import FeatureSpec, Field, format_feature_spec
+from meshwell.errors import MeshwellError
+from meshwell.features import (
+    BENCHMARK_FEATURES,
+    FeatureSpec,
+    Field,
+    RowEncoder,
+    format_feature_spec,
+)
+from meshwell.features.collisions import CollisionTracker
+from meshwell.features.column_policy import ColumnPolicy
 from tests.config.approvers import KEYS, Follower, create_approvers, create_line
 from tests.config.support import create_card, get_config_path
 
@@ -69,11 +81,68 @@ def test_changes_apply_from_their_start_times(first, build_version):
         (START_OPTION, {"fields": (Field(("mcc",), 51), *FIELDS[1:])}, "'mcc'"),
         (START_OPTION, {"label_column": "label"}, "cannot change"),
         (START_OPTION, {"version": 1}, "cannot change"),
+        (START_OPTION, {"fields": (*FIELDS, Field(("channel",), 65))}, "a size below 65"),
+        (START_OPTION, {"fields": (*FIELDS, Field(("ssn",), 9))}, "ssn"),
+        (START_OPTION, {"fields": (*FIELDS[:2], Field(FIELDS[2].columns, 99))}, "can only gain"),
     ],
 )
 def test_other_change_is_refused(first, build_version, options, changes, message):
-    with pytest.raises(ConfigError, match=message):
+    with pytest.raises(MeshwellError, match=message):
         build_version(first, options, **changes)
+
+
+def encode_values(spec, name, values):
+    """Return the indexes of rows that have only this column, by two paths of the encoder."""
+    encoder, rows = RowEncoder(spec), [{name: value} for value in values]
+    indexes = encoder.encode_rows(rows, None).indexes
+    steps = encoder.encode_body(json.dumps(rows).encode(), "application/json", None)
+    with pytest.raises(StopIteration) as result:
+        while True:
+            next(steps)
+    assert result.value.value.indexes == indexes.tobytes()
+    return indexes
+
+
+def test_appended_codes_separate_values_and_move_none(first, build_version):
+    fields = list(BENCHMARK_FEATURES.fields)
+    first, index = replace(first, features=BENCHMARK_FEATURES), 7
+    values = "match", "M", "mismatch", "other", 5, None
+    old = encode_values(first.features, "cvv_result", values)
+    assert old[0, 1 + index] == old[2, 1 + index]
+    fields[index] = Field(("cvv_result",), codes=(("match", "M"), "mismatch"))
+    second = build_version(first, fields=tuple(fields))
+    fields[index] = Field(("cvv_result",), codes=(("match", "M"), "mismatch", 5))
+    third = build_version(second, fields=tuple(fields))
+    assert third.list_unstarted_fields(0) == ["cvv_result+1", "cvv_result+2"]
+    new = encode_values(third.features, "cvv_result", values)
+    assert np.array_equal(new[:, :-2], old)
+    for spec, message_count in (first.features, 1), (second.features, 0):
+        encoder = RowEncoder(spec, tracker := CollisionTracker(spec))
+        encoder.encode_rows([{"cvv_result": value} for value in ("match", "mismatch")], None)
+        assert len([*tracker.describe_collisions()]) == message_count
+    offsets = new[:, -2:] - first.features.parameter_count
+    assert offsets.T.tolist() == [[1, 1, 2, 0, 0, 3], [4, 4, 4, 4, 5, 6]]
+    assert build_version(third, fields=tuple(fields[:index])).list_retired_fields()[-2:] == [
+        "cvv_result+1",
+        "cvv_result+2",
+    ]
+
+
+def test_closed_list_accepts_its_appended_codes_only(first, build_version):
+    first = replace(first, features=replace(FEATURES, fields=(Field(("a",), codes=("x", "y")),)))
+    second = build_version(first, fields=(Field(("a",), codes=("x", "y", "z", 0)),))
+    indexes = encode_values(second.features, "a", ["x", "y", "z", 0, None])
+    assert indexes[:, 1:].T.tolist() == [[1, 2, 3, 3, 3], [4, 4, 5, 6, 7]]
+    with pytest.raises(MeshwellError, match="one of the codes"):
+        encode_values(second.features, "a", ["w"])
+    with pytest.raises(ConfigError, match="can only gain"):
+        build_version(second, fields=(Field(("a",), codes=(("x", "w"), "y", "z", 0)),))
+
+
+def test_appended_field_cannot_change_a_cross(first, build_version):
+    first = replace(first, features=replace(FEATURES, fields=FIELDS[2:]))
+    with pytest.raises(ConfigError, match="give it only a size"):
+        build_version(first, fields=(FIELDS[2], Field(("mcc",), edges=(5.0,))))
 
 
 def test_version_cannot_withdraw_a_change(first, build_version):
@@ -83,7 +152,7 @@ def test_version_cannot_withdraw_a_change(first, build_version):
             check_succession(second, replace(second, version=3, **settings))
 
 
-@pytest.mark.parametrize("fields", [FIELDS[:1], FIELDS[:2]])
+@pytest.mark.parametrize("fields", [FIELDS[:1], FIELDS[:2], (*FIELDS, Field(("channel",), 9))])
 def test_signed_change_of_the_features_waits_for_the_operator(
     tmp_path, first, build_version, fields
 ):
@@ -94,3 +163,17 @@ def test_signed_change_of_the_features_waits_for_the_operator(
     install_alliance(config_path, second)
     errors = ["the features of version 2 need a restart"] * (second.features != first.features)
     assert (follower.watcher.poll_files(), follower.watcher.alliance) == (errors, second)
+
+
+def test_member_file_can_name_an_appended_column_at_once(tmp_path, first, build_version):
+    install_alliance(config_path := get_config_path(tmp_path, "alder"), first)
+    second = build_version(first, fields=(*FIELDS, Field(("channel",), 9)))
+    watcher, text = Follower(config_path).watcher, config_path.read_text()
+    config_path.write_text(f'{text}channel = "category"\n')
+    with pytest.raises(ConfigError, match=r"remove that from \[local_features.columns"):
+        check_proposal(config_path, second)
+    config_path.write_text(text.replace("\n[columns]\n", '\n[columns]\nchannel = "shared"\n'))
+    install_alliance(config_path, second)
+    assert watcher.poll_files() == ["the features of version 2 need a restart"]
+    assert (watcher.is_current, watcher.config.columns) == (True, {"channel": "shared"})
+    assert not ColumnPolicy(undecided="wait").is_sharing_paused(second.features)

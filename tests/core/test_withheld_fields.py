@@ -12,7 +12,7 @@ from meshwell.features import BENCHMARK_FEATURES, FeatureSpec, Field
 from meshwell.features.column_policy import ColumnPolicy
 from meshwell.learning import CYCLE_ROUND_COUNT
 from meshwell.privacy import RowWeighting
-from meshwell.privacy.withheld_fields import list_withheld_fields, randomize_fields
+from meshwell.privacy.withheld_fields import WithheldField, list_withheld_fields, randomize_fields
 from tests.core.network import GENESIS_TIME_S, Network, SeededSource
 from tests.learning import lockstep
 
@@ -168,7 +168,7 @@ def test_snapshot_stays_calibrated_once_a_trained_field_is_withheld(monkeypatch,
     monkeypatch.setattr(lockstep, "FIELD_SIZES", (1, 14))
     alliance = VelocityAlliance(4, seed)
     assert alliance.measure_levels(100)[-1] == pytest.approx(1, abs=0.2)
-    alliance.withheld_fields = [(1, slice(1, 15))]
+    alliance.withheld_fields = [WithheldField(1, slice(1, 15), 0, is_whole=True)]
     for model in alliance.models:
         model.rule.state.log_exposures[5:15] += np.log(error)
     levels = alliance.measure_levels(300)

@@ -3,18 +3,25 @@
 import contextlib
 import json
 import time
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from benchmarks.replicas import ReplicaProcess, run_scenario
 from meshwell.cli import root_command
 from meshwell.client import ApiError, Client, ClientError, Scorer
-from meshwell.config import ConfigError, load_member_config
+from meshwell.client.scorer import load_model
+from meshwell.config import ConfigError, load_alliance, load_member_config
+from meshwell.config.application import install_alliance
+from meshwell.config.building import build_next_version
+from meshwell.config.model_changes import plan_change
 from meshwell.core import LearnerSettings, LearnerStore
+from meshwell.features import Field
 from meshwell.storage import LocalFileSystem
 from meshwell_testbed.cluster.ports import PortReservation
-from tests.node.support import generate_rows, run_cluster
+from tests.node.support import generate_columns, generate_rows, run_cluster
 from tests.waiting import wait_until
 
 ROWS = generate_rows(20)
@@ -124,3 +131,27 @@ def test_plain_http_off_loopback_is_refused(tmp_path, port):
     variables = {"MESHWELL_SCORE_TOKEN": "x" * 20, "MESHWELL_API_URL": f"http://127.0.0.1:{port}"}
     result = CliRunner().invoke(root_command, arguments, env=variables)
     assert result.exit_code == 2 and "requires --certificate" in result.output
+
+
+@pytest.mark.parametrize("new_fields", [(), (Field(("channel",), 9),)], ids=["retired", "appended"])
+def test_replica_follows_a_change_of_the_features(tmp_path, port, new_fields):
+    with (
+        run_cluster(tmp_path / "cluster", 1) as cluster,
+        ReplicaProcess(member := cluster.members[0], tmp_path / "model.json", port) as replica,
+    ):
+        replica.start()
+        columns = generate_columns(5)
+        del columns["device_type"]
+        with pytest.raises(ApiError, match="device_type"):
+            replica.client.score(columns)
+        base = load_alliance(cluster.alliance_path)
+        fields = [field for field in base.features.fields if field.name != "device_type"]
+        features = replace(base.features, fields=(*fields, *new_fields))
+        proposed = build_next_version(base, settings=plan_change(base, 0.0, features, None))
+        install_alliance(Path(member.config), proposed)
+        cluster.stop()
+        cluster.start()
+        wait_until(lambda: replica.client.score(columns), ignored_errors=[ApiError])
+        wait_until(
+            lambda: load_model(tmp_path / "model.json", ()).encoder.spec == proposed.features
+        )

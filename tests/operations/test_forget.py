@@ -145,7 +145,9 @@ class History:
 
         network, card = self.network, np.array([compute_id_hash("c3")], np.uint64)
         hashes = np.array([compute_id_hash("absent-1")], np.uint64), compute_keyed_hashes(card, KEY)
-        return erase_stored_rows(file_system, self.directory, FIELD_COUNT, *hashes, create_learner)
+        return erase_stored_rows(
+            file_system, self.directory, BENCHMARK_FEATURES, *hashes, create_learner
+        )
 
 
 @pytest.fixture(params=[True, False], ids=["stopped", "killed"])
@@ -255,7 +257,7 @@ def test_trees_lose_their_probe_rows_and_are_fitted_again(tmp_path):
         np.array([compute_id_hash(str(x)) for x in cards], np.uint64), KEY
     )
     erasure = erase_stored_rows(
-        LocalFileSystem(), tmp_path / "0/data", FIELD_COUNT, hashes[:0], hashes, None
+        LocalFileSystem(), tmp_path / "0/data", BENCHMARK_FEATURES, hashes[:0], hashes, None
     )
     assert erasure.found_transaction_count == np.isin(columns["card_id"], cards).sum()
     assert erasure.checkpoint.local_features.fit.probe_indexes == b""
@@ -276,7 +278,9 @@ def test_stored_backlog_loses_only_the_erased_rows(tmp_path):
     network.run_rounds(210)
     stop_learner(network)
     ids = np.arange(1, 51, dtype=np.uint64)
-    erase_stored_rows(LocalFileSystem(), tmp_path / "0/data", FIELD_COUNT, ids, ids[:0], None)
+    erase_stored_rows(
+        LocalFileSystem(), tmp_path / "0/data", BENCHMARK_FEATURES, ids, ids[:0], None
+    )
     network.start_learner(0, delay_s=10)
     network.start_learner(1)
     network.run_rounds(400)

@@ -34,17 +34,21 @@ def apply_change(simulation, features=None, label_delay_s=None, slots=range(MEMB
     return alliance
 
 
-def score_holdout(machine, columns):
-    indexes = RowEncoder(machine.alliance.features).encode_columns(columns, None).indexes
-    return machine.get_learner().score_rows(indexes, use_snapshot=True)
+def score_holdout(machine, columns, use_snapshot):
+    learner = machine.get_learner()
+    indexes = RowEncoder(learner._spec).encode_columns(columns, None).indexes
+    return learner.score_rows(indexes, use_snapshot)
 
 
-def measure_snapshots(simulation, missing_column=None):
+def measure_snapshots(simulation, missing_column=None, use_snapshot=True):
     """Return each member's gain share, and its mean score over the true rate."""
     columns = simulation.workload.generate_holdout(0.0, 5_000, np.random.default_rng(0))
     if missing_column:
         columns[missing_column] = [None] * 5_000
-    targets, scores = columns["true_probability"], simulation.call_machines(score_holdout, columns)
+    targets, scores = (
+        columns["true_probability"],
+        simulation.call_machines(score_holdout, columns, use_snapshot),
+    )
     base_loss, true_loss, *losses = (
         compute_log_loss(np.log(rates / (1 - rates)), targets)
         for rates in (targets.mean(keepdims=True), targets, *scores)

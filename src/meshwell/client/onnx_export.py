@@ -17,6 +17,7 @@ from meshwell.config.files import PUBLIC_MODE, SECRET_MODE, write_file
 from meshwell.features import DecimalMark, FeatureSpec, create_column_rules
 from meshwell.features.categories import IntegerRule
 from meshwell.features.rules import FIRST_DECLARED_CODE, MISSING_CODE, ColumnRule, NumberRule
+from meshwell.features.schema import index_refinement
 from meshwell.features.scores import MAX_LOGIT, ScoringModel
 from meshwell.features.spec import HASH_STRIDE, Field
 from meshwell.features.spelling import RESERVED_WORDS
@@ -71,7 +72,7 @@ class _Graph:
         bias, *weights = np.split(model.parameters.astype(float), np.cumsum(spec.field_sizes)[:-1])
         logit = self._add_constant(bias)
         for field, field_weights in zip(spec.fields, weights, strict=True):
-            term = self._add_node("Gather", field_weights, self._add_index(field, codes))
+            term = self._add_node("Gather", field_weights, self._add_index(spec, field, codes))
             logit = self._add_node("Add", logit, term)
         logit = self._add_node("Min", self._add_node("Max", logit, -MAX_LOGIT), MAX_LOGIT)
         # The Sigmoid operator of onnxruntime is not accurate for small probabilities.
@@ -106,9 +107,7 @@ class _Graph:
             if isinstance(key, int):
                 with contextlib.suppress(ValueError):
                     table[key] = rule.compute_code(rule.parse_value(value, DecimalMark.POINT))
-        keys, codes = (list(map(_convert_to_signed, items)) for items in (table, table.values()))
-        options = {"domain": "ai.onnx.ml", "keys_int64s": keys, "default_int64": -1}
-        code = self._add_node("LabelEncoder", rule.name, values_int64s=codes, **options)
+        code = self._add_lookup(rule.name, table, -1)
         is_listed = self._add_node("Not", self._add_node("Equal", code, -1))
         if isinstance(rule, IntegerRule):
             low, high = rule.valid_range
@@ -118,7 +117,14 @@ class _Graph:
         is_valid = self._add_node("Or", is_listed, is_in_range)
         return self._add_node("Where", is_listed, code, rule.name), is_valid
 
-    def _add_index(self, field: Field, codes: dict[str, str]) -> str:
+    def _add_lookup(self, value: str, table: dict[int, int], default: int) -> str:
+        keys, codes = (list(map(_convert_to_signed, items)) for items in (table, table.values()))
+        options = {"domain": "ai.onnx.ml", "keys_int64s": keys, "default_int64": default}
+        return self._add_node("LabelEncoder", value, values_int64s=codes, **options)
+
+    def _add_index(self, spec: FeatureSpec, field: Field, codes: dict[str, str]) -> str:
+        if field.refinement:
+            return self._add_lookup(codes[field.columns[0]], index_refinement(spec, field), 0)
         size = field.parameter_count
         if field.is_hashed:
             code = self._add_constant(np.array(0))

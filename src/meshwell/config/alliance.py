@@ -68,6 +68,7 @@ class ModelChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
     start_time_s: float
     label_delay_s: float | None = None
     retired_fields: tuple[str, ...] = ()  # They keep their parameters, which get one weight.
+    appended_fields: tuple[str, ...] = ()  # Their shared weights are 0 until then.
 
     def __post_init__(self) -> None:
         check_range("start_time_s", self.start_time_s, 0, MAX_CALENDAR_TIME_S)
@@ -99,6 +100,11 @@ class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             raise create_setting_error("members", [], "expected at least one member")
         if not set(self.list_retired_fields()) < set(self.features.field_names[1:]):
             raise ConfigError("retired_fields: expected names of fields, and not all of them")
+        names = [name for change in self.list_changes() for name in change.appended_fields]
+        if names != [*self.features.field_names[self.features.founding_field_count :]] or any(
+            field.is_appended != (field.name in names) for field in self.features.fields
+        ):
+            raise ConfigError("is_appended: expected it in exactly the appended_fields of changes")
         slots: set[int] = set()
         member_ids: set[str] = set()
         for holder in self.get_slot_holders():
@@ -115,6 +121,10 @@ class Alliance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     def list_retired_fields(self, time_s: float = math.inf) -> list[str]:
         return [name for change in self.list_changes(time_s) for name in change.retired_fields]
+
+    def list_unstarted_fields(self, time_s: float) -> list[str]:
+        changes = (change for change in self.list_changes() if change.start_time_s > time_s)
+        return [name for change in changes for name in change.appended_fields]
 
     def get_schedule(self, time_s: float = math.inf) -> ScheduleSettings:
         """Of the label delays that have started, the last one built applies."""

@@ -61,6 +61,11 @@ def check_proposal(
         check_cardholder_columns(proposed.features)
     else:
         check_succession(current, proposed, may_change_slots)
+        new_names = set(proposed.features.column_names) - set(current.features.column_names)
+        if names := new_names & {name for name, _ in config.local_columns}:
+            raise ConfigError(
+                f"it appends {min(names)!r}; remove that from [local_features.columns]"
+            )
         if proposed != load_held_copy(config_path, config, current):  # or approvers checked it
             # `get_own_entry` compares the member's own card with its own key.
             check_key_continuity(current, proposed, (*new_key_member_ids, config.member_id))

@@ -22,6 +22,7 @@ def describe_changes(current: Alliance | None, proposed: Alliance) -> list[str]:
     ]
     for change in proposed.list_changes()[len(current.list_changes()) if current else 0 :]:
         parts = [f"label delay {change.label_delay_s:g} s"] if change.label_delay_s else []
+        parts += [f"{name} is appended" for name in change.appended_fields]
         parts += [f"{name} is retired" for name in change.retired_fields]
         lines.append(f"from {format_time(change.start_time_s)}: {', '.join(parts)}")
     current_holders = (

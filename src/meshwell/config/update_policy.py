@@ -2,8 +2,6 @@
 
 from collections.abc import Iterator
 
-import msgspec
-
 from meshwell.config.alliance import Alliance, FormerMember, RosterEntry
 from meshwell.config.member import ChangeKind, MemberConfig
 from meshwell.config.succession import check_succession
@@ -20,10 +18,10 @@ def find_hold_reason(config: MemberConfig, current: Alliance, signed: Alliance) 
         kinds.add("approvers")
     if any(change.label_delay_s for change in signed.list_changes()[len(current.list_changes()) :]):
         kinds.add("label_delay")
-    values = {name: getattr(current, name) for name in AUTOMATIC_FIELDS}
+    names = set(Alliance.__struct_fields__).difference(AUTOMATIC_FIELDS)
     declined: list[str] = sorted(kinds.difference(config.automatic_changes))
     is_retiring = signed.list_retired_fields() != current.list_retired_fields()
-    if is_retiring or msgspec.structs.replace(signed, **values) != current:
+    if is_retiring or any(getattr(signed, name) != getattr(current, name) for name in names):
         declined.append("features")
     try:
         check_succession(current, signed)

@@ -60,7 +60,7 @@ class ConfigWatcher:
         self.config = self._load_config()
         self._unsaved_copies: dict[Path, Alliance] = {}
         self._switch_alliance(self.config, self._load_successor(self.config, None))
-        self._check_columns(self.config)
+        self._check_columns(self.config, self.alliance)
         self._start_features = self.alliance.features
 
     @cached_property
@@ -103,16 +103,18 @@ class ConfigWatcher:
     def _reload_files(self) -> bool:
         """Append each failure to `_errors`, and return whether the values are current."""
         try:
-            config = self._load_config()
-            self._check_columns(config)
-            config = self.config = self._keep_restart_only_values(config)
+            loaded = self._load_config()
+            config = self._keep_restart_only_values(loaded)
             try:
                 alliance = self._load_successor(config, self.alliance)
             except UnreadableFileError:
+                self._check_columns(loaded, self.alliance)
+                self.config = config
                 raise
             except ConfigError as error:
                 self._errors.append(str(error))
                 alliance = self.alliance
+            self._check_columns(loaded, alliance)  # It may name a column that `alliance` appends.
             self._switch_alliance(config, alliance)
             if self.alliance.features != self._start_features:
                 self._errors.append(f"the features of version {alliance.version} need a restart")
@@ -137,11 +139,11 @@ class ConfigWatcher:
         self.tls, self.alliance = PeerTls(config, alliance), alliance
         self.newest_alliance = held or alliance
 
-    def _check_columns(self, config: MemberConfig) -> None:
-        if message := config.column_policy.describe_unknown_columns(self.alliance.features):
+    def _check_columns(self, config: MemberConfig, alliance: Alliance) -> None:
+        if message := config.column_policy.describe_unknown_columns(alliance.features):
             raise ConfigError(f"{self.config_path}: {message}")
         try:
-            create_local_rules(self.alliance.features, config.local_columns)
+            create_local_rules(alliance.features, config.local_columns)
         except FeatureSpecError as error:
             raise ConfigError(f"{self.config_path}: [local_features]: {error}") from None
 

@@ -47,7 +47,10 @@ def create_report_task(
             except StorageError:
                 return partial(on_done, None)
             known_count += bool(fingerprint)
-            if fingerprint not in (0, *compute_fingerprints(content, 1)):
+            if fingerprint not in (
+                0,
+                *compute_fingerprints(state.scheduler.select_contents(content), 1),
+            ):
                 changed_rows[index] = fingerprint
         return partial(on_done, ReportCheck(known_count, changed_rows))
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from meshwell.features.errors import format_value
 from meshwell.features.rules import DEFERRED_CODE, MISSING_CODE, Codes
-from meshwell.features.schema import create_column_rules
+from meshwell.features.schema import create_column_rules, index_refinement
 from meshwell.features.spec import DEFAULT_FEATURES, FeatureSpec
 from meshwell.features.spelling import CanonicalValue
 from meshwell.native._encoder import compute_text_code
@@ -31,6 +31,9 @@ class CollisionTracker:
             for field, start in zip(spec.fields, accumulate(spec.field_sizes), strict=False)
             if field.is_small
         }
+        self._refinements = [
+            (x.columns[0], index_refinement(spec, x).get) for x in spec.fields if x.refinement
+        ]
         self._spellings: dict[str, dict[int, CanonicalValue]] = {x: {} for x in self._small_fields}
 
     def add_spellings(self, name: str, codes: Codes, cells: Sequence[object]) -> None:
@@ -44,7 +47,10 @@ class CollisionTracker:
     def describe_collisions(self) -> Iterator[str]:
         """Yield one message per field."""
         for name, table in self._small_fields.items():
-            if pairs := (table[table[:, 1] != 0] ^ np.uint64(DEFERRED_CODE)).tolist():
+            pairs = (table[table[:, 1] != 0] ^ np.uint64(DEFERRED_CODE)).tolist()
+            for get_index in (get for column, get in self._refinements if column == name):
+                pairs = [pair for pair in pairs if get_index(pair[0]) == get_index(pair[1])]
+            if pairs:
                 spellings = _list_public_spellings() | self._rules[name].list_spellings()
                 spellings |= self._spellings[name]
                 examples = "; ".join(

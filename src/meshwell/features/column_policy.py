@@ -39,7 +39,9 @@ class ColumnPolicy:
 
     def is_sharing_paused(self, spec: FeatureSpec) -> bool:
         """Every sum depends on the label, so no row can be shared without it."""
-        is_waiting = self.undecided == "wait" and bool(self.list_undecided_columns(spec))
+        # A release that shared undecided columns has not shared an appended one.
+        names = {name for field in spec.fields if not field.is_appended for name in field.columns}
+        is_waiting = self.undecided == "wait" and bool(names & {*self.list_undecided_columns(spec)})
         return is_waiting or spec.label_column in self.list_local_columns(spec)
 
     def describe_unknown_columns(self, spec: FeatureSpec) -> str | None:

@@ -4,6 +4,7 @@ import copy
 import functools
 from array import array
 from collections.abc import Collection, Container, Generator, Sequence
+from itertools import accumulate, chain
 from typing import cast
 
 import numpy as np
@@ -21,6 +22,7 @@ from meshwell.features.batch import (
 )
 from meshwell.features.errors import (
     AbsentColumnsError,
+    FeatureSpecError,
     InvalidInputError,
     InvalidValueError,
     format_value,
@@ -48,17 +50,34 @@ CODE_BYTES = 8
 @functools.lru_cache(maxsize=512)
 def _create_feature_rule(spec: FeatureSpec, name: str) -> ColumnRule:
     is_required = name not in spec.optional_columns
-    field = next((field for field in spec.fields if field.columns == (name,)), None)
+    fields = (field for field in spec.fields if field.columns == (name,))
+    field = next(fields, None)  # The others are refinements.
     if field and field.edges:
         return NumberRule(field, is_required)
     if field and field.codes and not field.size:
-        return categories.CodeListRule(name, is_required, field.index_codes())
+        codes, size = field.index_codes(), field.parameter_count
+        for value in chain.from_iterable(item.index_codes() for item in fields):
+            codes.setdefault(value, (len(codes) + 2) * size - 1)  # `field` takes it as missing.
+        return categories.CodeListRule(name, is_required, codes)
     if spec.version == 1:
         return categories.Version1CategoryRule(name, is_required)
     rule = _create_category_rule(name, is_required, field)
     if field and field.codes:
         rule.declare_codes(field.index_codes())
     return rule
+
+
+def index_refinement(spec: FeatureSpec, field: Field) -> dict[int, int]:
+    """Map codes of the column to indexes in `field`. Any other code has the index 0."""
+    rule, indexes = _create_feature_rule(spec, field.columns[0]), dict[int, int]()
+    for value, index in (*field.index_codes().items(), (None, len(field.codes))):
+        try:
+            code = rule.compute_code(rule.parse_value(value, DecimalMark.POINT))
+        except ValueError as error:
+            raise FeatureSpecError(f"code {value!r} of {field.name!r}: {error}") from None
+        if indexes.setdefault(code, 1 + index) != 1 + index:
+            raise FeatureSpecError(f"code {value!r} of {field.name!r} is a spelling of another")
+    return dict(sorted(indexes.items()))
 
 
 def _create_category_rule(
@@ -181,6 +200,13 @@ class RowSchema:
             len(feature_names),
             kind or "",
         )
+        self._refinements = [
+            (index + 1, feature_names.index(field.columns[0]), offset, np.array(table, np.uint64).T)
+            for index, (field, offset) in enumerate(
+                zip(fields, accumulate(spec.field_sizes), strict=False)
+            )
+            if field.refinement and (table := [*index_refinement(spec, field).items()])
+        ]
         self._known_keys = list_standard_keys(spec).union(self.column_names)
         self.invalid_rows: dict[str, list[int]] | None = None
         self._collision_table: Codes = np.empty(0, np.uint64)
@@ -317,6 +343,8 @@ class RowSchema:
         columns = _encoder.pack_codes(
             self._layout, codes, len(codes), start, stop, self._collision_table
         )
+        if self._refinements:
+            columns = self._refine_indexes(columns, codes[:, start:stop])
         if self.kind == RowKind.FRAUD_REPORTS:
             columns = self._clear_absent_features(columns, codes[:, start:stop])
         writable_columns = cast(_PackedColumns, map(bytearray, columns))
@@ -341,10 +369,20 @@ class RowSchema:
                 stop = min(row_count, start + STEP_ROW_COUNT)
                 parts.append(_encoder.pack_codes(layout, codes, column_count, start, stop, table))
             columns = tuple(map(b"".join, zip(*parts, strict=True)))
+        if self._refinements:
+            columns = self._refine_indexes(columns, self.view_codes(codes)[:, :row_count])
         if self.kind == RowKind.FRAUD_REPORTS:
             columns = self._clear_absent_features(columns, self.view_codes(codes)[:, :row_count])
         packed = cast(_PackedColumns, columns)
         return PackedBatch(row_count, self._field_count, *packed, earlier_id_hashes, local_codes)
+
+    def _refine_indexes(self, columns: Sequence[bytes], codes: Codes) -> tuple[bytes, ...]:
+        indexes = np.frombuffer(columns[0], np.uint16).reshape(-1, self._field_count).copy()
+        for field_index, column_index, offset, (keys, values) in self._refinements:
+            positions = keys.searchsorted(codes[column_index]) % len(keys)
+            is_listed = keys[positions] == codes[column_index]
+            indexes[:, field_index] = offset + values[positions] * is_listed
+        return indexes.tobytes(), *columns[1:]
 
     def _clear_absent_features(self, columns: Sequence[bytes], codes: Codes) -> tuple[bytes, ...]:
         """Set to 0 all indexes of each report in which every feature is missing."""

@@ -22,6 +22,7 @@ from meshwell.features.spelling import (
 LATEST_SPEC_VERSION = 2
 MAX_PARAMETER_COUNT = 65_536
 MAX_FIELD_COUNT = 128
+MAX_APPENDED_PARAMETER_COUNT = 8_192  # Every learner accepts frames with this many more.
 # The hash ends with a multiplication by this prime, so it must not divide a field's size.
 HASH_STRIDE = 1_009
 # A smaller single-column field keeps integer codes in order, so that they do not collide.
@@ -44,6 +45,9 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     the inclusive limits of a number or an integer code. `codes` has each category, as one spelling
     or several, and gives it a parameter. Other values are refused, unless a `size` leaves
     parameters for them. `format` selects built-in rules.
+
+    Only `meshwell alliance build --base` sets `is_appended` and `refinement`. The latter counts the
+    fields that give further `codes` to a column, whose first field stays as it is.
     """
 
     columns: tuple[str, ...]
@@ -53,6 +57,8 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     range: tuple[int | float, int | float] | None = None
     codes: tuple[int | str | tuple[int | str, ...], ...] = ()
     format: FieldFormat | None = None
+    is_appended: bool = False
+    refinement: int = 0
 
     def __post_init__(self) -> None:
         if not self.columns or len(set(self.columns)) != len(self.columns):
@@ -67,6 +73,10 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
             raise FeatureSpecError(
                 f"field {self.name!r} needs edges, or a size that is at least 2 and not a "
                 f"multiple of {HASH_STRIDE}; got size {self.size}"
+            )
+        if self.refinement and not (self.codes and self.size == len(self.codes) + 2):
+            raise FeatureSpecError(
+                f"the refinement {self.name!r} needs codes, and a size of 2 more"
             )
         if self.has_missing_parameter and (self.edges or len(self.columns) > 1):
             raise FeatureSpecError(
@@ -133,7 +143,7 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
     @property
     def name(self) -> str:
-        return "*".join(self.columns)
+        return "*".join(self.columns) + (f"+{self.refinement}" if self.refinement else "")
 
     @property
     def has_declared_values(self) -> bool:
@@ -161,7 +171,7 @@ class Field(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     @property
     def is_small(self) -> bool:
         """Whether it is meant for a short list of categories, of which two can still collide."""
-        is_closed = bool(self.edges or (self.codes and not self.size))
+        is_closed = bool(self.edges or self.refinement or (self.codes and not self.size))
         return not is_closed and 0 < self.modulus <= MAX_UNHASHED_SIZE
 
 
@@ -218,13 +228,23 @@ class FeatureSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """The input columns in order of first use, without the label."""
         return tuple(dict.fromkeys(name for field in self.fields for name in field.columns))
 
-    def compute_hash(self) -> str:
+    @property
+    def founding_field_count(self) -> int:
+        """With the bias. Digests of rows cover only these fields, so they outlast any version."""
+        return 1 + sum(not field.is_appended for field in self.fields)
+
+    def list_hashes(self) -> dict[str, int]:
+        """Map the hash that each earlier version may have had to its number of fields."""
+        counts = range(self.founding_field_count, len(self.field_sizes) + 1)
+        return {self.compute_hash(count): count for count in counts}
+
+    def compute_hash(self, field_count: int = MAX_FIELD_COUNT) -> str:
         """Return a SHA-256 digest of everything that determines a row's indexes."""
         fields = [
             (field.columns, field.parameter_count, [float(edge).hex() for edge in field.edges])
             + (("has_missing_parameter",) if field.has_missing_parameter else ())
             + (_describe_declaration(field) if field.has_declared_values else ())
-            for field in self.fields
+            for field in self.fields[: field_count - 1]
         ]
         content = msgspec.json.encode((self.version, self.label_column, fields))
         return hashlib.sha256(content).hexdigest()

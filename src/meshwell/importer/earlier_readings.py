@@ -20,6 +20,7 @@ from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import ValidRows, list_rows
 from meshwell.importer.options import ReadOptions
 from meshwell.importer.reader import FileReader
+from meshwell.importer.row_digests import select_founding_fields
 from meshwell.importer.time_agreement import list_wall_times
 from meshwell.importer.time_columns import join_cells, list_time_indexes, normalize_clocks
 
@@ -66,7 +67,9 @@ def list_encodings(reader: FileReader, rows: ValidRows) -> dict[str, EncodedBatc
     return {
         name: rows.batch
         if all(np.array_equal(codes.get(column, ()), x) for column, x in changes.items())
-        else reader.create_batch(codes | changes, rows.batch.row_count)
+        else select_founding_fields(
+            reader.spec, reader.create_batch(codes | changes, rows.batch.row_count)
+        )
         for name, changes in variants.items()
     }
 

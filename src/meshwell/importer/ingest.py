@@ -53,6 +53,7 @@ from meshwell.importer.overlap import (
 )
 from meshwell.importer.reader import FileReader
 from meshwell.importer.rejects import RejectsWriter
+from meshwell.importer.row_digests import select_founding_fields
 from meshwell.importer.summary import IngestSummary
 
 BATCH_ROW_COUNT = 5_000
@@ -142,6 +143,7 @@ class FileIngest:
             on_progress(self.summary)
             if chunk.batch.row_count:
                 rows = chunk.select_valid_rows()
+                rows = rows._replace(batch=select_founding_fields(self.reader.spec, rows.batch))
                 if self.has_ids:
                     check_earlier_ids(self.client, self.reader, rows)
                 elif not self.is_overlap_allowed:

@@ -25,6 +25,13 @@ Digests = NDArray[np.uint64]
 Windows = tuple[NDArray[np.intp], Digests]
 
 
+def select_founding_fields(spec: FeatureSpec, batch: EncodedBatch) -> EncodedBatch:
+    """Return the part of `batch` that digests cover, so that appended fields change none."""
+    batch = batch.select_rows(slice(None))
+    batch.indexes = np.ascontiguousarray(batch.indexes[:, : spec.founding_field_count])
+    return batch
+
+
 def list_windows(
     spec: FeatureSpec, batch: EncodedBatch, is_lookup: bool = False
 ) -> Iterator[Windows]:
@@ -37,7 +44,9 @@ def list_windows(
     for group_index in range(COLUMN_GROUP_COUNT):
         omitted_names = set(spec.column_names[group_index::COLUMN_GROUP_COUNT])
         is_included = [omitted_names.isdisjoint(field.columns) for field in spec.fields]
-        indexes = batch.indexes[:, [True, *is_included]]  # Field 0 is the bias.
+        indexes = batch.indexes[
+            :, [True, *is_included][: spec.founding_field_count]
+        ]  # Field 0 is the bias.
         starts, digests = _select_windows(indexes, includes_sample=False)
         for offset in (0, 1, 2) if is_lookup else (1,):
             yield starts, digests + _compute_minutes(batch)[starts] // (24 * 60) + np.uint64(offset)

@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+import numpy as np
+
 from meshwell.learning import payload
 from meshwell.learning.averaging import FIXED_COLUMN_COUNT, Codes
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
@@ -18,6 +20,7 @@ class CycleInbox:
     def __init__(self, state: SharedState) -> None:
         self._state = state
         self.columns: dict[int, bytes] = {}  # int64, as from `averaging.list_columns`
+        self._appended_counts: dict[int, int] = {}  # of the columns that this learner lacks
         self.state_parts: dict[int, Vote] = {}
         self.proposals: dict[tuple[int, int], Sequence[int]] = {}  # by slot and step
         self.codes: list[dict[int, Codes]] = [{} for _ in range(CYCLE_ROUND_COUNT)]  # by step
@@ -32,20 +35,27 @@ class CycleInbox:
 
     def add_payload(self, slot: int, data: bytes, step: int) -> None:
         """Raises ValueError if `data` is malformed."""
-        message = payload.decode_payload(data)
+        message, count = payload.decode_payload(data), self._state.parameter_count
         if message.indexes is not None:
-            counts = self._state.parameter_count, FIXED_COLUMN_COUNT, 1
-            self.columns[slot] = decode_columns(message.indexes, *counts)
+            indexes = payload.remove_appended_indexes(message.indexes, count)
+            self.columns[slot] = decode_columns(indexes, count, FIXED_COLUMN_COUNT, 1)
+            self._appended_counts[slot] = (
+                len(message.indexes) - len(indexes)
+            ) // payload.INDEX_BYTES
         if message.state:
             self.state_parts[slot] = decode_vote(self._state, message.state)
         if message.proposal:
-            indexes = payload.decode_proposal(message.proposal, self._state.parameter_count)
-            self.proposals[slot, step] = indexes
+            indexes = payload.remove_appended_indexes(message.proposal, count)
+            self.proposals[slot, step] = payload.decode_proposal(indexes, count)
         if (columns := self.columns.get(slot)) is not None:
-            column_count = len(columns) // COLUMN_BYTES
-            if len(message.codes) != payload.CHANNEL_COUNT * column_count:
-                raise ValueError(f"got {len(message.codes)} codes for {column_count} columns")
-            self.codes[step][slot] = columns, message.codes
+            codes, appended_count = message.codes, self._appended_counts[slot]
+            column_count = len(columns) // COLUMN_BYTES + appended_count
+            if len(codes) != payload.CHANNEL_COUNT * column_count:
+                raise ValueError(f"got {len(codes)} codes for {column_count} columns")
+            if appended_count:  # They precede the last intercept.
+                table = np.frombuffer(codes, np.uint8).reshape(payload.CHANNEL_COUNT, -1)
+                codes = np.delete(table, np.s_[-1 - appended_count : -1], 1).tobytes()
+            self.codes[step][slot] = columns, codes
 
 
 class CycleInboxes(dict[int, CycleInbox]):

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.features.spec import MAX_APPENDED_PARAMETER_COUNT
 from meshwell.native import _averaging
 from meshwell.native._indexes import decode_columns
 
@@ -48,6 +49,13 @@ def encode_values(values: Float32Array) -> bytes:
 
 def decode_values(codes: bytes) -> Float32Array:
     return CODE_VALUES[np.frombuffer(codes, np.uint8)].reshape(CHANNEL_COUNT, -1)
+
+
+def remove_appended_indexes(data: bytes, parameter_count: int) -> bytes:
+    """Remove the last indexes, if they can be of appended fields that this learner lacks."""
+    if 0 <= int.from_bytes(data[-2:], "little") - parameter_count < MAX_APPENDED_PARAMETER_COUNT:
+        return data[: INDEX_BYTES * np.count_nonzero(np.frombuffer(data, "<u2") < parameter_count)]
+    return data
 
 
 def encode_indexes(indexes: IntArray | list[int]) -> bytes:

@@ -87,7 +87,8 @@ class ModelHistory:
             for indexes, values, checksum in database.execute(query, (model_id,)).fetchall():
                 if checksum != _compute_checksum(model_id, indexes, values):
                     raise sqlite3.DatabaseError(f"the model {model_id} is damaged")
-                selection = slice(None) if indexes is None else np.frombuffer(indexes, "<u2")
+                whole = slice(len(values) // 4)  # Fields may have been appended since.
+                selection = whole if indexes is None else np.frombuffer(indexes, "<u2")
                 parameters[selection] = np.frombuffer(values, "<f4")
         return parameters
 

@@ -69,7 +69,10 @@ class ServedModels:
         self._pinned: ServedModel | None = None
         try:
             if (data := read_record_file(FILE_SYSTEM, self._pin_path)) is not None:
-                self._pinned = ServedModel(self._spec_hash, np.frombuffer(data, "<f4"))
+                self._pinned = ServedModel(
+                    self._spec_hash,
+                    np.frombuffer(data.ljust(4 * features.parameter_count, b"\0"), "<f4"),
+                )
         except CorruptionError:  # The local model may be the one that the pin replaced as bad.
             raise StorageError(
                 f"{self._pin_path} is damaged; remove it, start the learner, and pin again"
@@ -133,9 +136,13 @@ class ServedModels:
         await self._write_records()
         count = self._features.parameter_count
         parameters = await self._run_task(self._history.read_parameters, model_id, count)
-        is_absent, model = np.isnan(parameters), ServedModel(self._spec_hash, parameters)
-        if is_absent.all():
+        if (is_absent := np.isnan(parameters)).all():
             raise HttpError(404, "unknown_model", f"the history has no model {model_id}")
+        # Every score reads every field, so the model precedes those after its last parameter's.
+        ends = np.cumsum(self._features.field_sizes)
+        end = ends[ends.searchsorted(np.flatnonzero(~is_absent)[-1], "right")]
+        parameters[end:], is_absent[end:] = 0, False
+        model = ServedModel(self._spec_hash, parameters)
         if (is_absent if indexes is None else is_absent[indexes]).any():
             message = (
                 f"the history has the model {model_id} only for the rows that it has scored; "
@@ -152,6 +159,7 @@ class ServedModels:
     async def pin_model(self, model_id: str | None) -> None:
         """Score durably with that model in place of the local one, or with None end that."""
         model = None if model_id is None else await self.load_model(model_id, None)
+        model = model and ServedModel(self._spec_hash, model.parameters)  # The id covers the hash.
         await self._run_task(self._write_pin, model)
         self._log.write_event("info", "pin_changed", pinned_model_id=model_id)
         self._pinned = model

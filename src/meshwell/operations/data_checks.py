@@ -26,8 +26,9 @@ FILE_SYSTEM = LocalFileSystem()
 def check_owner(
     config: MemberConfig, directory: Path, file_system: FileSystem = FILE_SYSTEM
 ) -> None:
-    identity = get_identity(LearnerSettings.from_config(config), load_member_alliance(config))
-    check_stored_identity(file_system, directory, identity)
+    alliance = load_member_alliance(config)
+    identity = get_identity(LearnerSettings.from_config(config), alliance)
+    check_stored_identity(file_system, directory, identity, alliance.features)
 
 
 def verify_ledger(directory: Path, file_system: FileSystem = FILE_SYSTEM) -> None:

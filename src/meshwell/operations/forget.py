@@ -18,6 +18,7 @@ from meshwell.core import Learner, LearnerStore, WriteQueue
 from meshwell.core.erasure import Eraser, Erasure
 from meshwell.core.records import BacklogRecord, BatchRecord, encode_log_record
 from meshwell.errors import MeshwellError
+from meshwell.features import FeatureSpec
 from meshwell.features.spelling import DecimalMark
 from meshwell.features.transactions import IdRule, compute_earlier_id_hash
 from meshwell.local_features.rows import compute_keyed_hashes
@@ -50,7 +51,7 @@ def forget_rows(
     erasure = erase_stored_rows(
         FILE_SYSTEM,
         directory,
-        len(watcher.alliance.features.field_sizes),
+        watcher.alliance.features,
         id_hashes,
         card_hashes,
         lambda store: recover_learner(config_path, watcher, store, Learner),
@@ -62,15 +63,13 @@ def forget_rows(
 def erase_stored_rows(
     file_system: FileSystem,
     directory: Path,
-    field_count: int,
+    spec: FeatureSpec,
     id_hashes: KeyArray,
     card_hashes: KeyArray,
     create_learner: Callable[[LearnerStore], Learner],
 ) -> Erasure:
     """A learner first moves any logged batches into a checkpoint. It runs no round."""
-    while not (
-        erasure := _commit_erasure(file_system, directory, field_count, id_hashes, card_hashes)
-    ):
+    while not (erasure := _commit_erasure(file_system, directory, spec, id_hashes, card_hashes)):
         with closing(LearnerStore(file_system, directory)) as store:
             if write := create_learner(store).take_write(WriteQueue.BATCH_LOG):
                 store.execute_write(write)
@@ -83,7 +82,7 @@ def erase_stored_rows(
 def _commit_erasure(
     file_system: FileSystem,
     directory: Path,
-    field_count: int,
+    spec: FeatureSpec,
     id_hashes: KeyArray,
     card_hashes: KeyArray,
 ) -> Erasure | None:
@@ -99,6 +98,7 @@ def _commit_erasure(
         records = list(log_records)
         if checkpoint is None or any(isinstance(record, BatchRecord) for record in records):
             return None
+        field_count = spec.list_hashes()[checkpoint.identity.feature_spec_hash]
         eraser = Eraser(
             segments, field_count, checkpoint.join.store.generate_segment_ids(time.time())
         )

@@ -1,5 +1,6 @@
 """Assigns the parameters of the largest fields to groups, which each have a gradient sum."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,14 +14,17 @@ GROUP_SHARE = 0.1
 NO_GROUP = -1
 
 
+def compute_min_grouped_size(field_sizes: Sequence[int]) -> int:
+    return max(MIN_GROUPED_FIELD_SIZE, math.ceil(MIN_SHARE_OF_LARGEST_FIELD * max(field_sizes)))
+
+
 def assign_groups(field_sizes: Sequence[int]) -> IntArray:
     """Return each parameter's group, and NO_GROUP for the last intercept.
 
     No group spans two fields. A row could otherwise add to it twice, which would raise its norm.
     """
     sizes = np.array([*field_sizes, 1])
-    min_size = max(MIN_GROUPED_FIELD_SIZE, MIN_SHARE_OF_LARGEST_FIELD * sizes.max())
-    grouped_sizes = sizes * (sizes >= min_size)
+    grouped_sizes = sizes * (sizes >= compute_min_grouped_size(field_sizes))
     counts = GROUP_COUNT * grouped_sizes // max(1, grouped_sizes.sum())
     return np.concatenate(
         [

@@ -6,27 +6,43 @@ field's weights thus train toward one value, and the mean score of the true valu
 
 from collections.abc import Collection, Sequence
 from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
 from meshwell.arrays import IndexArray
 from meshwell.features import FeatureSpec
+from meshwell.features.schema import compute_missing_indexes
 from meshwell.privacy.mechanism import RowWeighting
 from meshwell.privacy.random_source import RandomSource
 
-WithheldFields = Sequence[tuple[int, slice]]  # each field's index and parameter indexes
+
+class WithheldField(NamedTuple):
+    field_index: int
+    parameters: slice
+    # Of an appended field, or 0. Earlier rows have it, so it would get reports alone.
+    missing_index: int
+    is_whole: bool  # If not, only `missing_index` is replaced.
+
+
+WithheldFields = Sequence[WithheldField]
 
 
 def list_withheld_fields(
-    spec: FeatureSpec, local_columns: Collection[str], retired_fields: Collection[str] = ()
+    spec: FeatureSpec, local_columns: Collection[str], field_names: Collection[str] = ()
 ) -> WithheldFields:
-    """Return `retired_fields`, and the fields, including crosses, with one of `local_columns`."""
-    pairs = zip(spec.fields, pairwise(accumulate(spec.field_sizes)), strict=True)
-    return [
-        (field_index, slice(*limits))
-        for field_index, (field, limits) in enumerate(pairs, start=1)
-        if field.name in retired_fields or any(name in local_columns for name in field.columns)
-    ]
+    """Withhold `field_names`, and the fields, including crosses, with one of `local_columns`."""
+    limits, missing_indexes = pairwise(accumulate(spec.field_sizes)), compute_missing_indexes(spec)
+    fields = (
+        WithheldField(
+            index + 1,
+            slice(*next(limits)),
+            missing_indexes[index] * field.is_appended,
+            field.name in field_names or any(name in local_columns for name in field.columns),
+        )
+        for index, field in enumerate(spec.fields)
+    )
+    return [field for field in fields if field.is_whole or field.missing_index]
 
 
 def randomize_fields(
@@ -36,10 +52,13 @@ def randomize_fields(
     random_source: RandomSource,
 ) -> None:
     """Overwrite `fields` in each row of `indexes` with values that depend on no row."""
-    for field_index, parameters in fields:
+    for field_index, parameters, missing_index, is_whole in fields:
         random_bytes = np.empty(4 * len(indexes), np.uint8)
         random_source.fill_bytes(random_bytes)
         log_shares = weighting.log_exposures[parameters] - weighting.weights[parameters]
+        if missing_index:
+            log_shares[missing_index - parameters.start] = -np.inf
         bounds = np.exp(log_shares - log_shares.max()).cumsum(dtype=np.float64)
         offsets = np.searchsorted(bounds[:-1] * 2**32 / bounds[-1], random_bytes.view(np.uint32))
-        indexes[:, field_index] = parameters.start + offsets
+        is_replaced = is_whole | (indexes[:, field_index] == missing_index)
+        indexes[is_replaced, field_index] = parameters.start + offsets[is_replaced]

@@ -3,10 +3,11 @@
 import math
 from collections.abc import Callable
 from functools import cache
-from typing import Annotated, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from meshwell.errors import MeshwellError
 from meshwell.storage.errors import StorageError
@@ -27,6 +28,19 @@ _encode, _get_decoder = msgspec.msgpack.Encoder().encode, cache(msgspec.msgpack.
 
 class RecordError(MeshwellError):
     """A record has a valid checksum but cannot be used by this learner."""
+
+
+def pad_rows(
+    data: bytes, dtype: np.dtype[np.void], padding: bytes, count: int = -1
+) -> NDArray[Any]:
+    """Decode rows that lack `padding` at the end of `indexes`. A row of zeros gets zeros."""
+    if not padding:
+        return np.frombuffer(data, dtype, count)
+    offset = sum(dtype[index].itemsize for index in range((dtype.names or ()).index("indexes")))
+    end = offset + dtype["indexes"].itemsize - len(padding)
+    rows = np.frombuffer(data, (np.uint8, dtype.itemsize - len(padding)), count)
+    added = np.frombuffer(padding, np.uint8) * rows[:, offset:end].any(1, keepdims=True)
+    return np.frombuffer(np.hstack([rows[:, :end], added, rows[:, end:]]).tobytes(), dtype)
 
 
 def encode_record(record: msgspec.Struct, decode: Callable[[bytes], object] | None = None) -> bytes:

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.storage.key_segments import MAX_KEY, KeyArray
-from meshwell.storage.records import Count
+from meshwell.storage.records import Count, pad_rows
 from meshwell.storage.segments import SegmentDirectory, SegmentShape
 from meshwell.storage.stripes import list_part_shapes, locate_block, scan_stripes, write_stripes
 
@@ -70,6 +70,7 @@ class TransactionSegment(msgspec.Struct, array_like=True):
     data_file_count: Count
     row_count: Count = 0
     first_day: Count = 0  # a lower bound of the rows' `day`
+    padding: bytes = b""  # the indexes of the fields that were appended since it was written
 
     def count_blocks(self) -> int:
         return math.ceil(self.row_count / BLOCK_ROW_COUNT)
@@ -105,7 +106,7 @@ def read_rows(
     """Yield the rows in order, without those of lost blocks. The last row may repeat."""
     for blocks in scan_stripes(directory, segment.list_shapes(), 0, segment.count_blocks()):
         if data := b"".join(filter(None, blocks)):
-            yield np.frombuffer(data, dtype)
+            yield pad_rows(data, dtype, segment.padding)
 
 
 def merge_rows(readers: Sequence[Iterator[Rows]], dtype: np.dtype[np.void]) -> Iterator[Rows]:
@@ -187,7 +188,7 @@ def _search_blocks(
             if start < end:
                 ranges[key] = start, end, low, high
         data = b"".join(matches.values())
-        _update_found_rows(found_rows, np.frombuffer(data, found_rows.dtype))
+        _update_found_rows(found_rows, pad_rows(data, found_rows.dtype, segment.padding))
 
 
 def _read_blocks(

@@ -212,6 +212,7 @@ class TransactionStore:
                 parts = [rows[rows["day"] > 0]]
             if any(find_erased(rows).any() for rows in parts) or self._is_faulty(old):
                 new = replace(old, segment_id=self._create_segment_id(), row_count=0)
+                new.row_bytes, new.padding = self.dtype.itemsize, b""
                 parts = merge_rows([read_rows(self._directory, old, self.dtype)], self.dtype)
                 list(write_rows(self._directory, new, (x[~find_erased(x)] for x in parts)))
                 self._replace_segments([old], [new] if new.row_count else [])

@@ -1,0 +1,153 @@
+"""A learner that gains fields continues as if it had always had them, with missing values."""
+
+from unittest.mock import Mock, patch
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from meshwell.config.model_changes import plan_change
+from meshwell.core import Outcome
+from meshwell.features import BENCHMARK_FEATURES, Field, LabelCode
+from meshwell.features.schema import compute_missing_indexes
+from meshwell.operations.forget import erase_stored_rows
+from meshwell.privacy import row_buffer
+from meshwell.storage import LocalFileSystem, transaction_store
+from meshwell.storage.records import RecordError
+from tests.core.network import GENESIS_TIME_S, Network
+
+NEW_FIELDS = Field(("channel",), 5), Field(("terminal",), 7)
+FOUNDING_COUNT = len(BENCHMARK_FEATURES.field_sizes)
+
+
+class GrowingNetwork(Network):
+    """Member 0 of two records the rows that it sums, before any value is replaced."""
+
+    def __init__(self, directory):
+        self.summed_rows = []
+        super().__init__(directory, 2, has_transactions=False)
+        self.run_rounds(100)
+
+    def start_learner(self, slot, **settings):
+        learner = super().start_learner(slot, delay_s=40.0, **settings)
+        if slot == 0:
+            sum_rows = learner._gate._sum_rows = Mock(wraps=learner._gate._sum_rows)
+            self.summed_rows.append(sum_rows.call_args_list)
+        return learner
+
+    def append_field(self, field):
+        spec = self.alliance.features
+        features = replace(spec, fields=(*spec.fields, field))
+        self.alliance = replace(
+            self.alliance, **plan_change(self.alliance, GENESIS_TIME_S, features, None)
+        )
+
+    def create_wide_rows(self, ids, label):
+        """Each id has fixed values, and the first parameter of each appended field."""
+        rows, sizes = (
+            self.create_rows(ids, label=label),
+            np.array(self.alliance.features.field_sizes),
+        )
+        offsets = np.outer(ids, np.arange(len(sizes)) < FOUNDING_COUNT) % sizes
+        rows.indexes = (sizes.cumsum() - sizes + offsets).astype(np.uint16)
+        rows.indexes *= label != LabelCode.FRAUD_REPORT
+        return rows
+
+    def stop_learner(self, slot):
+        self.learners[slot].stop_sharing()
+        self.execute_writes(slot)
+
+
+def list_expected_indexes(network, ids, field_count):
+    indexes = network.create_wide_rows(ids, 0).indexes
+    indexes[:, field_count:] = compute_missing_indexes(network.alliance.features)[field_count - 1 :]
+    return indexes.tolist()
+
+
+@pytest.mark.parametrize("flush_row_count", [50, 10**6], ids=["segments", "memory"])
+@pytest.mark.parametrize("stop", ["clean", "crash", "crash without a checkpoint"])
+def test_every_stored_row_is_shared_once_with_its_report(tmp_path, flush_row_count, stop):
+    with (
+        patch.multiple(transaction_store, FLUSH_ROW_COUNT=flush_row_count, FAN_IN=3),
+        patch.multiple(row_buffer, FLUSH_ROW_COUNT=flush_row_count),
+    ):
+        network, id_lists = GrowingNetwork(tmp_path), np.arange(1, 1_801).reshape(3, -1)
+        for ids, field in zip(id_lists, (*NEW_FIELDS, None), strict=True):
+            for part in ids.reshape(2, -1):
+                network.send_rows(network.create_wide_rows(part, LabelCode.TRANSACTION))
+                network.run_rounds(2)
+            network.send_rows(network.create_wide_rows(ids[:9], LabelCode.TRANSACTION))
+            if field is None:
+                break
+            if stop == "clean":
+                network.stop_learner(0)
+            network.append_field(field)
+            learner = network.restart_learner(0)
+            if stop == "crash without a checkpoint":
+                learner._writes._is_checkpoint_due = False
+            network.run_rounds(10)
+        network.stop_learner(0)
+        network.kill_learner(0)
+        erased_ids, features = np.array([2, 602], np.uint64), network.alliance.features
+        arguments = tmp_path / "0/data", features, erased_ids, erased_ids[:0], None
+        assert erase_stored_rows(LocalFileSystem(), *arguments).found_transaction_count == 2
+        network.start_learner(0)
+        network.run_rounds(20)
+        reported_ids = id_lists[:, ::40]
+        network.send_rows(network.create_wide_rows(reported_ids.ravel(), LabelCode.FRAUD_REPORT))
+        network.run_rounds(400)
+    status = network.learners[0].get_status()
+    assert (status.transaction_count, status.fraud_report_count) == (1_800, reported_ids.size)
+    assert len(network.shared_rows) == len(set(network.shared_rows)) == 1_798 + reported_ids.size
+    expected = [
+        row
+        for lists in (id_lists, reported_ids)
+        for index, ids in enumerate(lists)
+        for row in list_expected_indexes(
+            network, np.setdiff1d(ids, erased_ids.astype(int)), FOUNDING_COUNT + index
+        )
+    ]
+    summed = [
+        row for x in network.summed_rows for call in x for row in call.args[1]["indexes"].tolist()
+    ]
+    assert sorted(summed) == sorted(expected)
+
+
+def test_scores_spend_and_retries_continue(tmp_path):
+    network = GrowingNetwork(tmp_path)
+    rows = network.create_wide_rows(range(1, 3_001), 0)
+    rows.labels[::25] = 1
+    network.send_rows(rows)
+    network.run_rounds(215)
+    network.stop_learner(0)
+    old = network.restart_learner(0)
+    old_scores, old_status = (
+        [old.score_rows(rows.indexes, x) for x in (True, False)],
+        old.get_status(),
+    )
+    old_windows = old._gate._mechanism._sums.copy()
+    network.append_field(NEW_FIELDS[0])
+    learner, wide_rows = network.restart_learner(0), rows.select_rows(slice(None))
+    wide_rows.indexes = network.create_wide_rows(range(1, 3_001), 0).indexes
+    assert np.array_equal(learner.score_rows(wide_rows.indexes, True), old_scores[0])
+    padded_indexes = np.array(list_expected_indexes(network, range(1, 3_001), FOUNDING_COUNT))
+    assert learner.score_rows(padded_indexes, False) == pytest.approx(old_scores[1], rel=0.1)
+    assert learner.get_status().epsilon_spent == old_status.epsilon_spent > 0
+    assert old_windows[:-1].any()
+    assert np.array_equal(np.delete(learner._gate._mechanism._sums, np.s_[-6:-1], 0), old_windows)
+    assert network.submit_batch(0, 0, wide_rows).outcome is Outcome.DUPLICATE
+    result = network.submit_batch(0, 1, wide_rows)
+    assert (result.duplicate_row_count, result.changed_row_count) == (3_000, 0)
+    wide_rows.indexes[0, 1] += 1
+    assert network.submit_batch(0, 0, wide_rows).outcome is not Outcome.DUPLICATE
+
+
+def test_version_without_a_stored_field_is_refused(tmp_path):
+    network = GrowingNetwork(tmp_path)
+    founding_version = network.alliance
+    network.append_field(NEW_FIELDS[0])
+    network.restart_learner(0)
+    network.run_rounds(5)
+    network.alliance = founding_version
+    with pytest.raises(RecordError, match="feature_spec_hash"):
+        network.restart_learner(0)

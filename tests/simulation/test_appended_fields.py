@@ -1,0 +1,86 @@
+"""A running alliance gains a field, which some members lack or have not applied."""
+
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from meshwell.core import Learner
+from meshwell.features import FeatureSpec, Field
+from meshwell_testbed.faults import Crash
+from meshwell_testbed.simulation import Simulation, SimulationSettings
+from tests.simulation.support import get_violations
+from tests.simulation.test_model_changes import (
+    MEMBER_COUNT,
+    START_ROUND,
+    apply_change,
+    create_settings,
+    measure_snapshots,
+)
+
+FIELDS = Field(("cvv_result",), 4), Field(("hour",), 24), Field(("mcc",), 200)
+FEATURES = FeatureSpec("is_fraud", (*FIELDS, Field(("entry_mode",), 8, has_missing_parameter=True)))
+
+
+class GrowingSettings(SimulationSettings):
+    """The feeds have all of FEATURES from the start, and the alliance lacks the last field."""
+
+    def create_alliance(self, workload):
+        return replace(super().create_alliance(workload), features=replace(FEATURES, fields=FIELDS))
+
+
+def patch_encoding(lacking_ids):
+    """Give each learner the indexes that its own encoder would."""
+    submit_batch, score_rows = Learner.submit_batch, Learner.score_rows
+
+    def select_indexes(learner, indexes):
+        indexes = indexes[:, : len(learner._spec.field_sizes)].copy()
+        if learner._logged.identity.member_id in lacking_ids:
+            indexes[indexes[:, 1] > 0, len(FIELDS) + 1 :] = FEATURES.parameter_count - 1
+        return indexes
+
+    def submit_rows(learner, request, on_done):
+        rows = request.batch.select_rows(slice(None))
+        rows.indexes = select_indexes(learner, rows.indexes)
+        submit_batch(learner, replace(request, batch=rows), on_done)
+
+    def score(learner, indexes, use_snapshot):
+        return score_rows(learner, select_indexes(learner, indexes), use_snapshot)
+
+    return patch.multiple(Learner, submit_batch=submit_rows, score_rows=score)
+
+
+def run_growth(applied_count, lacking_count, round_counts, lead_rounds=300, **fields):
+    """Yield the simulation at the start time, and after each of `round_counts`."""
+    settings = GrowingSettings(**vars(create_settings(custom_features=FEATURES)) | fields)
+    crashes = [
+        Crash(
+            members=[slot],
+            start_round=START_ROUND - lead_rounds + 50 + 25 * slot,
+            duration_rounds=2,
+        )
+        for slot in range(applied_count)
+    ]
+    with (
+        patch_encoding({f"member-{slot:04d}" for slot in range(lacking_count)}),
+        Simulation(settings, faults=crashes) as simulation,
+    ):
+        simulation.run_rounds(START_ROUND - lead_rounds)
+        apply_change(simulation, FEATURES, slots=range(applied_count))
+        for round_count in lead_rounds, *round_counts:
+            simulation.run_rounds(round_count)
+            yield simulation
+
+
+@pytest.mark.parametrize(("applied_count", "label_delay_s"), [(8, 0.0), (6, 0.0), (8, 50.0)])
+def test_members_learn_the_field_and_the_others_keep_the_rest(applied_count, label_delay_s):
+    measurements, has_field = [], np.isin(range(MEMBER_COUNT), range(2, applied_count))
+    for simulation in run_growth(applied_count, 2, [100, 200, 500], label_delay_s=label_delay_s):
+        measurements.append(measure_snapshots(simulation))
+        # The checker of P4 compares encodings, which differ. tests/core compares the rows.
+        assert [item for item in get_violations(simulation) if item.promise != "P4"] == []
+    shares, ratios = np.stack(measurements, 1)
+    assert shares[0].max() < 0.2 < 0.3 < shares[-1, has_field].min()
+    assert shares.min() > 0.05
+    assert ratios == pytest.approx(1, abs=0.3)
