@@ -41,6 +41,14 @@ that gives their sums the SNR of 600 or 5,000 members (seed 1). It therefore lac
 So there are three causes. A young alliance closes more windows, so a shorter run has a higher mean. A higher SNR closes a fifth more. And after a heal, every member
 requested all its neighbors' states every three cycles: 37 states, or 6 MB. A heal opened only 5 links per member, so handshakes were not the storm.
 
+The interval between requests now triples during a recovery, which leaves 18 states, and 27 kB per round. [Certified versions](certified-versions.md) sent three differences with 70 kB in all.
+On real processes, 24 learners on two cores had an acknowledgement p99 of 37 ms after a heal even before that change, so the 6.6 s of the large run were not reproduced.
+
+## When nobody contributes
+
+Exhausted members, or ones that wait for a column decision, redialed each other without end: 160 links per learner in 100 rounds, among 40 simulated members.
+A member that shared nothing is now redialed only in every 25th round, which leaves 16. To delay each such member's redial by 300 rounds left 80, because only the end that closed the link knew of the delay.
+
 ## A new version
 
 A signed version with one more member took 308 ms of CPU at 5,000 members, and left 10.5 MB. It now takes 221 ms and leaves 4.6 MB (one run each): unchanged cards skip the checks of succession,

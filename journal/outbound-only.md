@@ -20,6 +20,11 @@ Only the last was built. The others were rejected by these calculations.
 The card's address is empty, so no format changes and the declaration is signed. Whether a port is open depends only on the member file.
 A member with an address skips an outbound-only one that has not dialed, as it skips a failed one. The rings are ordered before a member's own blocks are removed, or a block would move other members.
 
+## Results
+
+With a third of 24 simulated members outbound-only, the gain share after 550 rounds was 0.898 and 0.854, against 0.891 and 0.862 (seeds 11 and 12, epsilon 16). After the scenario `combined`,
+both had 0.897 and 0.860. 60 random fault seeds from 9700000 had no violation, nor had two runs of `meshwell bench --members 24 --outbound-only 0.34 --faults combined`.
+
 ## Cost
 
 - While the member between two outbound-only ones is down, each of them has a one-way link to the next member. Mixing it in return would let any

@@ -2,8 +2,9 @@
 
 import pytest
 
+from meshwell.gossip import Frame
 from meshwell.gossip.link import SILENCE_TIMEOUT_TICKS
-from meshwell.gossip.overlay import OVERLOAD_TIMEOUT_FACTOR
+from meshwell.gossip.overlay import LISTENER_REDIAL_INTERVAL_TICKS, OVERLOAD_TIMEOUT_FACTOR
 from tests.gossip.test_overlay import OverlayNetwork, SingleOverlay
 
 
@@ -49,3 +50,14 @@ def test_handshakes_stay_within_a_budget_whatever_closes_the_links(is_overloaded
             link_count += overlay.open_link(slot, tick)
             overlay.close_link(slot, tick)
     assert max_count / 2 < link_count <= max_count
+
+
+def test_members_that_share_nothing_are_rarely_redialed():
+    overlay, dial_counts = SingleOverlay(0).overlay, []
+    for tick in range(1, 1_001):
+        dial_counts.append(len(dial_slots := overlay.advance_tick(tick).dial_slots))
+        for slot in dial_slots:
+            overlay.open_link(slot, tick)
+        for slot in overlay.links:
+            overlay.accept_frame(slot, Frame(tick, 0, 0, 0), tick, 0)
+    assert 0 < sum(dial_counts[-500:]) <= 3 * 500 / LISTENER_REDIAL_INTERVAL_TICKS

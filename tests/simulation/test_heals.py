@@ -2,10 +2,11 @@
 
 import pytest
 
-from meshwell.learning import quorum
+from meshwell.learning import CYCLE_ROUND_COUNT, quorum, state_exchange
 from meshwell_testbed.evaluation import summarize_evaluations
 from meshwell_testbed.faults import ProducerStall, create_partition
 from meshwell_testbed.simulation import SimulationSettings, run_simulation
+from tests.simulation.support import start_simulation
 
 SLOTS = list(range(12))
 HEAL_ROUND = 200
@@ -62,3 +63,16 @@ def test_gain_share_is_within_the_bound_after_a_young_alliance_was_split():
     faults = create_partition([SLOTS[:4], SLOTS[4:8]], 100, 900)
     for seed in range(10):
         assert measure_final_gain_share(seed, faults) > measure_final_gain_share(seed, []) - 0.02
+
+
+def test_a_catch_up_requests_full_states_a_few_times(monkeypatch):
+    """With this threshold every merge shows a disagreement, as in a large alliance's catch-up."""
+    monkeypatch.setattr(state_exchange, "DISAGREEMENT_COUNT", 0)
+    faults, request_rounds = create_partition(UNEVEN_SIDES, 20, 80), []
+    with start_simulation(12, faults) as simulation:
+        simulation.run_rounds(100)
+        for index in range(state_exchange.RECOVERY_CYCLE_COUNT * CYCLE_ROUND_COUNT):
+            simulation.run_rounds(1)
+            if simulation.call_machines(lambda item: item.process.learner._shared.needs_state)[5]:
+                request_rounds.append(index)
+    assert 2 <= sum(index - 1 not in request_rounds for index in request_rounds) <= 4
