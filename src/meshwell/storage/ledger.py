@@ -22,7 +22,7 @@ LEDGER_FORMAT = LogFormat("ledger.log", b"MWLEDGER", growth_bytes=16 * 1024)
 RENEWALS_FORMAT = LogFormat("renewals.log", b"MWRENEWS", growth_bytes=4 * 1024)
 MAX_LEDGER_RECORD_BYTES = 4096
 
-_MAX_OBSOLETE_COUNT = 16  # of renewals; replacing their file commits the file system's journal
+_MIN_OBSOLETE_COUNT = 8  # of renewals; replacing their file commits the file system's journal
 _TAIL_BYTES = 128 * 1024
 _LINK = struct.Struct("<Q32s")
 
@@ -110,7 +110,7 @@ class Ledger:
             self._renewals.open()
             self._has_renewals_log = True
         # With the hash, learners that start together on one disk replace the file at other times.
-        max_count = _MAX_OBSOLETE_COUNT + self._next_link[-1] // 4
+        max_count = _MIN_OBSOLETE_COUNT + self._next_link[-1] // 8
         if self._stored_renewal_count > max_count and not self.renewal_count:
             self._renewals.replace([payload])
             self._stored_renewal_count = 0
