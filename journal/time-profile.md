@@ -68,3 +68,5 @@ Not run: 1,500 or 2,000 learners, since 1,300 already used 51 GB, and 5,000 on m
 ## Comparing designs at full size
 
 One run on a shared machine cannot separate two designs that differ by 0.005. The question for more machines: over three seeds, each on four hosts of 8 cores, how far are certified versions from the merge? [certified-versions.md](certified-versions.md) has the answer. The question is asked again for each revision of that design, on new seeds.
+
+The same runs answer whether a longer period between updates keeps the gain share at 600 members, which 64 simulated ones cannot show.
